@@ -1,0 +1,28 @@
+cmake_minimum_required(VERSION 3.25)
+project(lomond VERSION 0.1.0 LANGUAGES CXX)
+
+include(cmake/Targets.cmake)
+
+# Each module may use only the modules that it names, so dependencies point down this list.
+lomond_add_module(base -l:libxxhash.a -l:libzstd.a)
+lomond_add_module(io lomond_base -l:libsodium.a)
+lomond_add_module(protocol lomond_base)
+lomond_add_module(tape lomond_protocol lomond_io -l:libz.a)
+lomond_add_module(book lomond_protocol)
+lomond_add_module(journal lomond_io)
+lomond_add_module(feed lomond_journal lomond_book lomond_tape)
+lomond_add_module(venue lomond_book)
+lomond_add_module(runtime lomond_venue lomond_journal ${CMAKE_DL_LIBS})
+lomond_add_module(adapters lomond_runtime lomond_feed)
+lomond_add_module(spec lomond_runtime)
+lomond_add_module(parity lomond_adapters)
+lomond_add_library(strategies strategies lomond_base)
+lomond_add_module(cluster lomond_adapters lomond_spec lomond_strategies)
+
+file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
+add_executable(lomond ${cli_sources})
+target_link_libraries(lomond PRIVATE lomond_cluster lomond_parity)
+
+enable_testing()
+add_subdirectory(tests EXCLUDE_FROM_ALL)
+add_subdirectory(bench EXCLUDE_FROM_ALL)

@@ -1,0 +1,33 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2")
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+set(LOMOND_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
+
+# Contraction would make floating-point results depend on the processor.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
+# g++ 12 reports -Wrestrict falsely for std::string concatenation.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+add_link_options(-static-libstdc++ -static-libgcc)
+if(LOMOND_SANITIZERS)
+  add_compile_options(-fsanitize=${LOMOND_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${LOMOND_SANITIZERS})
+endif()
+include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+
+# Defines lomond_<name> from the sources under `directory`; further arguments are its dependencies.
+function(lomond_add_library name directory)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  if(sources)
+    add_library(lomond_${name} STATIC ${sources})
+    target_link_libraries(lomond_${name} PUBLIC ${ARGN})
+  else()
+    add_library(lomond_${name} INTERFACE)
+    target_link_libraries(lomond_${name} INTERFACE ${ARGN})
+  endif()
+endfunction()
+
+function(lomond_add_module name)
+  lomond_add_library(${name} src/${name} ${ARGN})
+endfunction()

@@ -1,0 +1,35 @@
+#include "base/compression.h"
+
+#include <zstd.h>
+
+#include <memory>
+
+#include "base/error.h"
+
+namespace lomond {
+namespace {
+
+std::size_t check_zstd_result(std::size_t result) {
+  if (ZSTD_isError(result) != 0) throw Error("zstd: {}", ZSTD_getErrorName(result));
+  return result;
+}
+
+}  // namespace
+
+void compress_bytes(ByteSpan input, int level, Bytes& output) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  const std::size_t offset = output.size();
+  output.resize(offset + ZSTD_compressBound(input.size()));
+  output.resize(offset + check_zstd_result(ZSTD_compressCCtx(context.get(), &output[offset], output.size() - offset,
+                                                             input.data(), input.size(), level)));
+}
+
+void decompress_bytes(ByteSpan frame, std::size_t max_size, Bytes& output) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size > max_size) throw Error("zstd: the frame header is damaged or its size exceeds max_size={}", max_size);
+  output.resize(size);
+  check_zstd_result(ZSTD_decompressDCtx(context.get(), output.data(), size, frame.data(), frame.size()));
+}
+
+}  // namespace lomond

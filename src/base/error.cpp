@@ -1,0 +1,20 @@
+#include "base/error.h"
+
+#include <cerrno>
+#include <cstdlib>
+#include <system_error>
+
+#include "base/log.h"
+
+namespace lomond {
+
+void throw_system_error(std::string_view operation) {
+  throw Error("{}: {}", operation, std::generic_category().message(errno));
+}
+
+void abort_on_failed_check(const char* file, int line, const char* condition, const std::string& message) {
+  log_error("{}:{}: check `{}` failed: {}", file, line, condition, message);
+  std::abort();
+}
+
+}  // namespace lomond

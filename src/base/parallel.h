@@ -1,0 +1,16 @@
+// Data parallelism for bulk work.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+
+namespace lomond {
+
+// Returns the number of processors on which this process may run.
+std::size_t get_core_count();
+
+// Calls `task` for each index in [0, task_count) on up to thread_count threads, the caller's included. If tasks
+// throw, rethrows the exception of the lowest index after all tasks have ended.
+void run_in_parallel(std::size_t task_count, std::size_t thread_count, const std::function<void(std::size_t)>& task);
+
+}  // namespace lomond

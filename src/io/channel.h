@@ -1,0 +1,116 @@
+// Framed connections between nodes. Both ends prove the run's key before any frame passes.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+
+#include "base/codec.h"
+#include "io/connection.h"
+
+namespace lomond {
+
+using SecretKey = std::array<std::uint8_t, 32>;
+
+inline constexpr std::size_t kMaxFrameSize = std::size_t{256} << 20;
+
+SecretKey generate_key();
+// Returns a keyed BLAKE2b hash of `context`, from which `key` cannot be recovered.
+SecretKey derive_key(const SecretKey& key, ByteSpan context);
+
+class Channel {
+ public:
+  // Throwing Error closes the channel. It must not destroy the channel.
+  using FrameHandler = std::function<void(ByteSpan frame)>;
+
+  Channel(EventLoop& loop, FileDescriptor socket, const SecretKey& key, bool is_server, FrameHandler on_frame,
+          Connection::CloseHandler on_close);
+
+  // Sends the encoding of `values` as one frame. Frames wait until the peer has proved the key.
+  template <typename... Types>
+  void send_message(const Types&... values) {
+    Bytes& output = is_authenticated_ ? connection_.get_output() : held_output_;
+    const std::size_t offset = output.size();
+    output.resize(offset + sizeof(std::uint32_t));
+    Encoder(output).write(values...);
+    write_frame_size(output, offset);
+  }
+  void flush_output() { connection_.flush_output(); }
+  std::size_t get_backlog_size() const { return connection_.get_backlog_size() + held_output_.size(); }
+  void pause_input(bool is_paused) { connection_.pause_input(is_paused); }
+  void close(std::string reason) { connection_.close(std::move(reason)); }
+
+ private:
+  friend class ChannelClient;
+
+  static void write_frame_size(Bytes& output, std::size_t offset);
+  SecretKey compute_proof(bool is_server) const;
+  std::size_t handle_input(ByteSpan input);
+  std::size_t handle_handshake(ByteSpan input);
+
+  SecretKey key_;
+  SecretKey nonce_;
+  std::optional<SecretKey> peer_nonce_;
+  bool is_server_;
+  bool is_authenticated_ = false;
+  FrameHandler on_frame_;
+  EventLoop::Callback on_authenticated_;
+  Bytes held_output_;
+  Connection connection_;
+  Timer handshake_timeout_;
+};
+
+// Keeps a channel to one node, and reconnects with backoff. Frames in flight are lost with a connection, so
+// on_connect resends whatever is unanswered.
+class ChannelClient {
+ public:
+  ChannelClient(EventLoop& loop, EndpointResolver resolve_endpoint, const SecretKey& key,
+                EventLoop::Callback on_connect, Channel::FrameHandler on_frame,
+                EventLoop::Callback on_disconnect = {});
+
+  // Returns nullptr between on_disconnect and on_connect.
+  Channel* get_channel() const { return is_connected_ ? channel_.get() : nullptr; }
+
+  // Drops the message if there is no connection.
+  template <typename... Types>
+  void send_message(const Types&... values) {
+    if (is_connected_) channel_->send_message(values...);
+  }
+
+ private:
+  void connect();
+
+  EventLoop& loop_;
+  EndpointResolver resolve_endpoint_;
+  SecretKey key_;
+  EventLoop::Callback on_connect_;
+  Channel::FrameHandler on_frame_;
+  EventLoop::Callback on_disconnect_;
+  Endpoint endpoint_;
+  std::unique_ptr<Channel> channel_;
+  Timer reconnect_timer_;
+  Timer relocation_check_;
+  Duration backoff_ = 0;
+  bool is_connected_ = false;
+};
+
+// Accepts channels and numbers them. A number is never reused.
+class ChannelServer {
+ public:
+  using ChannelId = std::uint64_t;
+
+  ChannelServer(EventLoop& loop, FileDescriptor listening_socket, const SecretKey& key,
+                std::function<void(ChannelId, ByteSpan frame)> on_frame, std::function<void(ChannelId)> on_close = {});
+
+  // Returns nullptr if the channel has closed.
+  Channel* find_channel(ChannelId channel_id) const;
+
+ private:
+  std::function<void(ChannelId, ByteSpan)> on_frame_;
+  std::function<void(ChannelId)> on_close_;
+  std::map<ChannelId, std::unique_ptr<Channel>> channels_;
+  ChannelId next_channel_id_ = 1;
+  Listener listener_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,76 @@
+// A single-threaded epoll loop with timers. It sleeps when it has no work.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "io/file.h"
+#include "lomond/types.h"
+
+namespace lomond {
+
+// CLOCK_MONOTONIC in nanoseconds.
+Timestamp get_monotonic_time();
+void sleep_for(Duration duration);
+
+class EventLoop {
+ public:
+  using Callback = std::function<void()>;
+  using ReadinessHandler = std::function<void(std::uint32_t epoll_events)>;
+
+  EventLoop();
+
+  // Level-triggered. A handler may watch or unwatch any descriptor, and must tolerate spurious readiness.
+  void watch_descriptor(int descriptor, std::uint32_t epoll_events, ReadinessHandler handler);
+  void change_events(int descriptor, std::uint32_t epoll_events);
+  void unwatch_descriptor(int descriptor);
+
+  // Runs `callback` on the loop's thread. This is the only member that other threads may call.
+  void post_callback(Callback callback);
+
+  // Runs due timers, waits up to `timeout` for readiness unless a timer ran, and runs handlers and due timers.
+  void run_once(Duration timeout = kNever);
+  // Runs the timers that are due, which sends queued output, without polling descriptors.
+  bool run_due_timers();
+  [[noreturn]] void run_forever();
+
+ private:
+  friend class Timer;
+  using TimerQueue = std::multimap<Timestamp, class Timer*>;
+
+  FileDescriptor epoll_;
+  FileDescriptor wakeup_;
+  std::vector<std::shared_ptr<ReadinessHandler>> handlers_;  // Indexed by descriptor.
+  TimerQueue timers_;
+  std::mutex posted_mutex_;
+  std::vector<Callback> posted_callbacks_;
+};
+
+// Destroying a timer cancels it. Its callback may destroy it.
+class Timer {
+ public:
+  Timer(EventLoop& loop, EventLoop::Callback callback) : loop_(loop), callback_(std::move(callback)) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { cancel(); }
+
+  // Replaces any earlier schedule. A delay of 0 fires before the loop next sleeps, which batches work.
+  void schedule_once(Duration delay);
+  void schedule_periodic(Duration period);
+  void cancel();
+  bool is_scheduled() const { return is_scheduled_; }
+
+ private:
+  friend class EventLoop;
+
+  EventLoop& loop_;
+  EventLoop::Callback callback_;
+  EventLoop::TimerQueue::iterator position_;
+  Duration period_ = 0;
+  bool is_scheduled_ = false;
+};
+
+}  // namespace lomond

@@ -1,0 +1,71 @@
+// Blocking access to named streams of records. A store and everything opened from it belong to one thread at a
+// time, and the store outlives them.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace lomond {
+
+inline constexpr std::size_t kMaxRecordSize = std::size_t{128} << 20;
+
+// A writer with a higher epoch has taken over the stream.
+class FencedError : public Error {
+ public:
+  using Error::Error;
+};
+
+// Yields committed records only, in order, with checksums verified.
+class RecordSource {
+ public:
+  virtual ~RecordSource() = default;
+
+  // Returns the next record, valid until the next call, or nullopt at the end. Throws Error, naming the stream and
+  // the record index, if a committed record has no intact copy.
+  virtual std::optional<ByteSpan> read_record() = 0;
+  // After read_record returned nullopt: whether the stream ended with a valid seal.
+  virtual bool is_sealed() const = 0;
+};
+
+// The one writer of a stream. Every member can throw FencedError.
+class RecordSink {
+ public:
+  virtual ~RecordSink() = default;
+
+  // Starts replicating `record`, which may be empty. Blocks only while too many bytes are uncommitted.
+  virtual void append_record(ByteSpan record) = 0;
+  // Returns when 2 of 3 replicas have flushed every appended record.
+  virtual void wait_for_commit() = 0;
+  // Ends the stream for good, and waits for that to commit. Does nothing if it is sealed.
+  virtual void seal_stream() = 0;
+  // Counts the records of earlier writers too.
+  virtual std::uint64_t get_record_count() const = 0;
+  virtual bool is_sealed() const = 0;
+};
+
+enum class ReadMode : std::uint8_t {
+  kCommitted,  // Ends after the last committed record. Includes every commit that preceded open_source.
+  kFollow,     // Waits for further records, and for the stream to exist, until the seal.
+};
+
+enum class StreamClass : std::uint8_t {
+  kDependent,  // Small records whose commit a strategy waits for. Replicas compress them in the background.
+  kBulk,       // Large, already compressed records. They stay off the log that dependent commits use.
+};
+
+class JournalStore {
+ public:
+  virtual ~JournalStore() = default;
+
+  // Stream names consist of [A-Za-z0-9_.-/]. A stream that does not exist is empty and unsealed.
+  virtual std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
+                                                    ReadMode mode) = 0;
+  // Fences earlier writers and adopts their tail, which is committed when this returns.
+  virtual std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) = 0;
+};
+
+}  // namespace lomond

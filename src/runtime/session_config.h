@@ -1,0 +1,84 @@
+// Everything besides the tape that determines the result of one strategy on one path.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "book/slice.h"
+#include "venue/limits.h"
+
+namespace lomond {
+
+inline constexpr Duration kMaxDelay = 60 * kSecond;
+
+struct DelayDistribution {
+  enum class Kind : std::uint8_t { kConstant, kLogUniform, kEmpirical };
+
+  Kind kind = Kind::kConstant;
+  // kConstant: the delay. kLogUniform: minimum (>= 1) and maximum. kEmpirical: equally likely samples, sorted.
+  std::vector<Duration> values{0};
+
+  static DelayDistribution make_constant(Duration delay) { return {Kind::kConstant, {delay}}; }
+  bool operator==(const DelayDistribution&) const = default;
+};
+
+struct EnvironmentConfig {
+  DelayDistribution order_delay = DelayDistribution::make_constant(25 * kMicrosecond);
+  DelayDistribution report_delay = DelayDistribution::make_constant(25 * kMicrosecond);
+  DelayDistribution feed_delay = DelayDistribution::make_constant(20 * kMicrosecond);
+  double feed_loss = 0;
+  DelayDistribution recovery_delay = DelayDistribution::make_constant(500 * kMicrosecond);
+  DelayDistribution timer_delay;
+  Duration clock_offset = 0;
+
+  bool operator==(const EnvironmentConfig&) const = default;
+};
+
+struct Parameter {
+  std::string name;
+  std::variant<bool, std::int64_t, double, std::string> value;
+  std::optional<std::string> file_content;  // Present if `name` ends in `_file`.
+
+  bool operator==(const Parameter&) const = default;
+};
+
+struct StartingPosition {
+  Symbol symbol;
+  Quantity quantity = 0;
+
+  bool operator==(const StartingPosition&) const = default;
+};
+
+enum class StrategyKind : std::uint8_t { kBundled, kLibrary, kPython };
+
+struct StrategyConfig {
+  std::string name;  // 1 to 64 characters of [A-Za-z0-9_.-], starting with a letter or digit.
+  StrategyKind kind = StrategyKind::kBundled;
+  // The bundled type, or the name of the archived file in the run's builds/ directory, which includes its hash.
+  std::string build;
+  SymbolSelection symbols;
+  std::vector<Parameter> parameters;
+  Timestamp start_time = 0;  // If positive, the strategy joins by snapshot after the messages up to this time.
+  std::vector<StartingPosition> starting_positions;
+  std::int64_t maker_fee = 0;  // Millionths of a dollar per share; negative for a rebate.
+  std::int64_t taker_fee = 0;
+  std::uint64_t seed = 0;  // Of StrategyContext::draw_random.
+
+  bool operator==(const StrategyConfig&) const = default;
+};
+
+enum class ClockMode : std::uint8_t { kVirtual, kWall };
+
+struct SessionConfig {
+  StrategyConfig strategy;
+  VenueLimits limits;
+  EnvironmentConfig environment;
+  std::uint64_t environment_seed = 0;
+  ClockMode clock = ClockMode::kVirtual;  // With kWall, the stream's stamps replace the environment's delays.
+
+  bool operator==(const SessionConfig&) const = default;
+};
+
+}  // namespace lomond

@@ -1,0 +1,116 @@
+// A run spec after validation, with defaults applied and strategy lists expanded.
+#pragma once
+
+#include "io/file.h"
+#include "runtime/session_config.h"
+
+namespace lomond {
+
+// [cluster]. No field changes a result. A 0 is replaced by a value that suits the machine and the tape.
+struct ClusterShape {
+  std::uint32_t engines = 0;
+  std::uint32_t gateways = 0;
+  std::uint32_t hosts = 0;  // Per path.
+  std::uint32_t journal_groups = 0;
+  std::uint32_t slice_messages = 0;
+  std::uint32_t window_slices = 0;
+  std::uint32_t checkpoint_slices = 0;  // Slices between checkpoints of books and strategies.
+  bool is_unicast = false;              // feed = "unicast" instead of "multicast".
+  Duration failure_timeout = 10 * kSecond;   // A node that is silent for this long is replaced.
+  Duration callback_timeout = 20 * kSecond;  // A strategy that spends this long in one callback is halted.
+};
+
+// Probabilities per feed packet and receiver.
+struct PacketFaultRates {
+  double loss = 0;        // packet_loss
+  double burst_loss = 0;  // packet_burst_loss: the probability that a burst starts.
+  std::uint32_t burst_length = 20;  // packet_burst_length
+  double duplication = 0;           // packet_duplication
+  double reordering = 0;            // packet_reordering
+};
+
+enum class FaultAction : std::uint8_t {
+  kKill,
+  kKillWorker,  // Kills one worker of a host.
+  kPause,
+  kPartition,
+  kBlockSend,     // A one-way partition.
+  kBlockReceive,  // A one-way partition.
+  kReset,
+  kWipeDisk,  // This and the following apply to journal replicas only.
+  kRollBackDisk,
+  kSlowDisk,
+  kPowerLoss,
+};
+
+// [[faults.event]]
+struct FaultEvent {
+  FaultAction action = FaultAction::kKill;
+  std::string node;             // A node name such as "engine-3", or a role, of which the seed selects one node.
+  double progress = 0;          // The event fires when the live path has passed this share of the tape...
+  Timestamp time = 0;           // ...and this tape time,
+  Duration delay = 0;           // and this much wall time later.
+  Duration duration = kSecond;  // Of a pause, partition or slow disk.
+};
+
+struct FaultConfig {
+  PacketFaultRates packets;
+  std::vector<FaultEvent> events;
+  std::uint32_t random_events = 0;  // Further events that are drawn from `seed`.
+  std::uint64_t seed = 0;           // Defaults to the run's seed.
+};
+
+// [wall]
+struct WallClockConfig {
+  double speed = 1;
+  Timestamp start_time = 0;     // Strategies join at this tape time.
+  Timestamp end_time = kNever;  // The tape ends before this time.
+};
+
+// [[session]]: an outside client of `lomond serve`.
+struct OutsideSession {
+  std::string username;
+  std::string password_file;  // Absolute path; empty if the password is generated.
+};
+
+// An `environment` verdict fails the run if a difference exceeds its limit.
+struct DivergenceLimits {
+  std::optional<Quantity> max_position_difference;
+  std::optional<Money> max_pnl_difference;
+};
+
+struct StrategySpec {
+  SessionConfig sim;
+  SessionConfig live;
+  DivergenceLimits limits;
+  std::string build_path;  // Absolute path of the library or Python file.
+  std::string location;    // "file:line" of the entry, for messages.
+};
+
+struct RunSpec {
+  std::string text;       // The spec file, for the archive.
+  std::string tape_path;  // Absolute.
+  std::uint64_t seed = 0;
+  ClockMode clock = ClockMode::kVirtual;
+  WallClockConfig wall;
+  ClusterShape cluster;
+  FaultConfig faults;
+  VenueLimits venue;
+  double feed_loss = 0;  // Of the run's live environment. The live path drops this share of packets too.
+  std::vector<StrategySpec> strategies;
+  std::vector<OutsideSession> sessions;
+};
+
+// Command-line values that replace the spec's.
+struct SpecOverrides {
+  std::optional<Path> tape;
+  std::optional<std::uint64_t> seed;
+  std::optional<std::uint32_t> engines;
+  std::vector<std::string> strategies;  // If not empty, only these are kept.
+  bool is_strategy_required = true;     // False for `lomond serve`.
+};
+
+// Throws InputError with the file, the line and the likely fix.
+RunSpec load_run_spec(const Path& path, const SpecOverrides& overrides);
+
+}  // namespace lomond

@@ -1,0 +1,18 @@
+// Per-session limits of the venue. They change results, so every run records them.
+#pragma once
+
+#include "lomond/types.h"
+
+namespace lomond {
+
+struct VenueLimits {
+  std::uint32_t throttle_rate = 50'000;   // Enter and replace messages per second of venue time.
+  std::uint32_t throttle_burst = 10'000;  // Capacity of the token bucket.
+  std::uint32_t max_order_quantity = 999'999;
+  std::uint32_t max_open_orders = 10'000;  // Per instrument.
+  Quantity max_position = 0;               // Per instrument, counting open orders on the same side; 0 is no limit.
+
+  bool operator==(const VenueLimits&) const = default;
+};
+
+}  // namespace lomond

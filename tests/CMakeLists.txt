@@ -1,0 +1,23 @@
+# tests/<suite>/<module>/ builds <module>_<suite>_test against lomond_<module>.
+add_custom_target(test_programs)
+foreach(suite unit simulation)
+  file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/${suite} ${suite}/*)
+  foreach(module ${modules})
+    set(name ${module}_${suite}_test)
+    file(GLOB sources CONFIGURE_DEPENDS ${suite}/${module}/*.cpp)
+    add_executable(${name} ${sources})
+    target_link_libraries(${name} PRIVATE lomond_${module} lomond_strategies gtest_main gtest)
+    # Optimizing GoogleTest's macros triples the compile time of a unit test.
+    target_compile_options(${name} PRIVATE $<IF:$<STREQUAL:${suite},unit>,-O0,-O1>)
+    add_test(NAME ${name} COMMAND ${name})
+    add_dependencies(test_programs ${name})
+  endforeach()
+endforeach()
+
+# Strategy plugins that the cluster tests load.
+file(GLOB plugin_sources CONFIGURE_DEPENDS plugins/*.cpp)
+foreach(source ${plugin_sources})
+  cmake_path(GET source STEM name)
+  add_library(${name} MODULE ${source})
+  add_dependencies(test_programs ${name})
+endforeach()
