@@ -1,12 +1,16 @@
+add_library(planted_bugs OBJECT support/planted_bug.cpp)
+add_executable(lomond_with_bugs)
+target_link_libraries(lomond_with_bugs PRIVATE lomond_cli planted_bugs)
+add_custom_target(test_programs DEPENDS lomond_with_bugs)
+
 # tests/<suite>/<module>/ builds <module>_<suite>_test against lomond_<module>.
-add_custom_target(test_programs)
 foreach(suite unit simulation)
   file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/${suite} ${suite}/*)
   foreach(module ${modules})
     set(name ${module}_${suite}_test)
     file(GLOB sources CONFIGURE_DEPENDS ${suite}/${module}/*.cpp)
     add_executable(${name} ${sources})
-    target_link_libraries(${name} PRIVATE lomond_${module} lomond_strategies gtest_main gtest)
+    target_link_libraries(${name} PRIVATE lomond_${module} planted_bugs gtest_main gtest)
     # Optimizing GoogleTest's macros triples the compile time of a unit test.
     target_compile_options(${name} PRIVATE $<IF:$<STREQUAL:${suite},unit>,-O0,-O1>)
     add_test(NAME ${name} COMMAND ${name})

@@ -165,11 +165,11 @@ class Strategy {
 }  // namespace lomond
 
 // Exports a strategy from a shared library. StrategyType is constructed from `const lomond::Parameters&`.
-#define LOMOND_EXPORT_STRATEGY(StrategyType)                                                    \
-  extern "C" __attribute__((visibility("default"))) std::uint32_t lomond_get_api_version() {    \
-    return lomond::kStrategyApiVersion;                                                         \
-  }                                                                                             \
-  extern "C" __attribute__((visibility("default"))) lomond::Strategy* lomond_create_strategy(   \
-      const lomond::Parameters& parameters) {                                                   \
-    return new StrategyType(parameters);                                                        \
+#define LOMOND_EXPORT_STRATEGY(StrategyType)                                                  \
+  extern "C" __attribute__((visibility("default"))) std::uint32_t lomond_get_api_version() {  \
+    return lomond::kStrategyApiVersion;                                                       \
+  }                                                                                           \
+  extern "C" __attribute__((visibility("default"))) lomond::Strategy* lomond_create_strategy( \
+      const lomond::Parameters& parameters) {                                                 \
+    return new StrategyType(parameters);                                                      \
   }

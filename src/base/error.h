@@ -37,9 +37,9 @@ Result check_system_call(Result result, std::string_view operation) {
 }  // namespace lomond
 
 // Stops the process if an invariant is broken, in every build type. The message names the values.
-#define LOMOND_CHECK(condition, ...)                                                                \
-  do {                                                                                              \
-    if (!(condition)) [[unlikely]] {                                                                \
+#define LOMOND_CHECK(condition, ...)                                                                  \
+  do {                                                                                                \
+    if (!(condition)) [[unlikely]] {                                                                  \
       ::lomond::abort_on_failed_check(__FILE_NAME__, __LINE__, #condition, fmt::format(__VA_ARGS__)); \
-    }                                                                                               \
+    }                                                                                                 \
   } while (false)

@@ -65,8 +65,7 @@ class Channel {
 class ChannelClient {
  public:
   ChannelClient(EventLoop& loop, EndpointResolver resolve_endpoint, const SecretKey& key,
-                EventLoop::Callback on_connect, Channel::FrameHandler on_frame,
-                EventLoop::Callback on_disconnect = {});
+                EventLoop::Callback on_connect, Channel::FrameHandler on_frame, EventLoop::Callback on_disconnect = {});
 
   // Returns nullptr between on_disconnect and on_connect.
   Channel* get_channel() const { return is_connected_ ? channel_.get() : nullptr; }

@@ -14,16 +14,16 @@ struct ClusterShape {
   std::uint32_t journal_groups = 0;
   std::uint32_t slice_messages = 0;
   std::uint32_t window_slices = 0;
-  std::uint32_t checkpoint_slices = 0;  // Slices between checkpoints of books and strategies.
-  bool is_unicast = false;              // feed = "unicast" instead of "multicast".
+  std::uint32_t checkpoint_slices = 0;       // Slices between checkpoints of books and strategies.
+  bool is_unicast = false;                   // feed = "unicast" instead of "multicast".
   Duration failure_timeout = 10 * kSecond;   // A node that is silent for this long is replaced.
   Duration callback_timeout = 20 * kSecond;  // A strategy that spends this long in one callback is halted.
 };
 
 // Probabilities per feed packet and receiver.
 struct PacketFaultRates {
-  double loss = 0;        // packet_loss
-  double burst_loss = 0;  // packet_burst_loss: the probability that a burst starts.
+  double loss = 0;                  // packet_loss
+  double burst_loss = 0;            // packet_burst_loss: the probability that a burst starts.
   std::uint32_t burst_length = 20;  // packet_burst_length
   double duplication = 0;           // packet_duplication
   double reordering = 0;            // packet_reordering

@@ -1,0 +1,137 @@
+#include "io/channel.h"
+
+#include <sodium.h>
+
+#include <cstring>
+
+namespace lomond {
+namespace {
+constexpr Duration kHandshakeTimeout = 60 * kSecond;
+constexpr Duration kMaxBackoff = 200 * kMillisecond;
+constexpr std::size_t kKeySize = sizeof(SecretKey);
+}  // namespace
+
+SecretKey generate_key() {
+  static const int initialization_status = sodium_init();
+  LOMOND_CHECK(initialization_status >= 0, "sodium_init returned {}", initialization_status);
+  SecretKey key;
+  randombytes_buf(key.data(), key.size());
+  return key;
+}
+
+SecretKey derive_key(const SecretKey& key, ByteSpan context) {
+  SecretKey result;
+  crypto_generichash(result.data(), result.size(), context.data(), context.size(), key.data(), key.size());
+  return result;
+}
+
+Channel::Channel(EventLoop& loop, FileDescriptor socket, const SecretKey& key, bool is_server, FrameHandler on_frame,
+                 Connection::CloseHandler on_close)
+    : key_(key),
+      nonce_(generate_key()),
+      is_server_(is_server),
+      on_frame_(std::move(on_frame)),
+      connection_(
+          loop, std::move(socket), [this](ByteSpan input) { return handle_input(input); }, std::move(on_close)),
+      handshake_timeout_(loop, [this] { close("handshake timeout"); }) {
+  connection_.send_bytes(nonce_);
+  handshake_timeout_.schedule_once(kHandshakeTimeout);
+}
+
+void Channel::write_frame_size(Bytes& output, std::size_t offset) {
+  const std::size_t size = output.size() - offset - sizeof(std::uint32_t);
+  LOMOND_CHECK(size <= kMaxFrameSize, "frame size={} exceeds {}", size, kMaxFrameSize);
+  const auto prefix = static_cast<std::uint32_t>(size);
+  std::memcpy(&output[offset], &prefix, sizeof(prefix));
+}
+
+// The proof covers both nonces and the prover's role, so it can be neither replayed nor reflected.
+SecretKey Channel::compute_proof(bool is_server) const {
+  return derive_key(
+      key_, is_server_ ? encode_value(is_server, nonce_, *peer_nonce_) : encode_value(is_server, *peer_nonce_, nonce_));
+}
+
+std::size_t Channel::handle_handshake(ByteSpan input) {
+  std::size_t offset = 0;
+  if (!peer_nonce_ && input.size() >= kKeySize) {
+    peer_nonce_ = decode_value<SecretKey>(input);
+    connection_.send_bytes(compute_proof(is_server_));
+    offset = kKeySize;
+  }
+  if (input.size() < offset + kKeySize) return offset;
+  if (crypto_verify_32(&input[offset], compute_proof(!is_server_).data()) != 0) {
+    throw Error("the peer does not have the same secret");
+  }
+  is_authenticated_ = true;
+  handshake_timeout_.cancel();
+  connection_.send_bytes(std::exchange(held_output_, {}));
+  if (on_authenticated_) on_authenticated_();
+  return offset + kKeySize;
+}
+
+std::size_t Channel::handle_input(ByteSpan input) {
+  std::size_t offset = is_authenticated_ ? 0 : handle_handshake(input);
+  std::uint32_t size = 0;
+  while (is_authenticated_ && connection_.is_open() && input.size() - offset >= sizeof(size)) {
+    std::memcpy(&size, &input[offset], sizeof(size));
+    if (size > kMaxFrameSize) throw Error("frame size={} exceeds {}", size, kMaxFrameSize);
+    if (input.size() - offset < sizeof(size) + size) break;
+    on_frame_(input.subspan(offset + sizeof(size), size));
+    offset += sizeof(size) + size;
+  }
+  return offset;
+}
+
+ChannelClient::ChannelClient(EventLoop& loop, EndpointResolver resolve_endpoint, const SecretKey& key,
+                             EventLoop::Callback on_connect, Channel::FrameHandler on_frame,
+                             EventLoop::Callback on_disconnect)
+    : loop_(loop),
+      resolve_endpoint_(std::move(resolve_endpoint)),
+      key_(key),
+      on_connect_(std::move(on_connect)),
+      on_frame_(std::move(on_frame)),
+      on_disconnect_(std::move(on_disconnect)),
+      reconnect_timer_(loop, [this] { connect(); }),
+      // A machine that is lost never closes its connections.
+      relocation_check_(loop, [this] {
+        if (channel_ && resolve_endpoint_() != endpoint_) channel_->close("the node has moved");
+      }) {
+  relocation_check_.schedule_periodic(kSecond);
+  connect();
+}
+
+void ChannelClient::connect() {
+  endpoint_ = resolve_endpoint_();
+  channel_ = std::make_unique<Channel>(loop_, connect_tcp(endpoint_), key_, false, on_frame_, [this](const auto&) {
+    channel_.reset();
+    backoff_ = std::min(2 * backoff_ + 5 * kMillisecond, kMaxBackoff);
+    reconnect_timer_.schedule_once(backoff_);
+    if (std::exchange(is_connected_, false) && on_disconnect_) on_disconnect_();
+  });
+  channel_->on_authenticated_ = [this] {
+    is_connected_ = true;
+    backoff_ = 0;
+    if (on_connect_) on_connect_();
+  };
+}
+
+ChannelServer::ChannelServer(EventLoop& loop, FileDescriptor listening_socket, const SecretKey& key,
+                             std::function<void(ChannelId, ByteSpan)> on_frame, std::function<void(ChannelId)> on_close)
+    : on_frame_(std::move(on_frame)),
+      on_close_(std::move(on_close)),
+      listener_(loop, std::move(listening_socket), [this, &loop, key](FileDescriptor socket) {
+        const ChannelId id = next_channel_id_++;
+        channels_[id] = std::make_unique<Channel>(
+            loop, std::move(socket), key, true, [this, id](ByteSpan frame) { on_frame_(id, frame); },
+            [this, id](const std::string&) {
+              channels_.erase(id);
+              if (on_close_) on_close_(id);
+            });
+      }) {}
+
+Channel* ChannelServer::find_channel(ChannelId channel_id) const {
+  const auto position = channels_.find(channel_id);
+  return position == channels_.end() ? nullptr : position->second.get();
+}
+
+}  // namespace lomond

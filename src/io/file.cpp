@@ -1,0 +1,69 @@
+#include "io/file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/error.h"
+
+namespace lomond {
+namespace {
+
+void write_and_rename(const Path& path, std::string_view content, int flags, mode_t mode) {
+  const Path temporary_path = path.string() + ".tmp";
+  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | flags, mode);
+  try {
+    write_all(file.get(), to_bytes(content));
+  } catch (const Error& error) {
+    throw Error("{}: {}", path.string(), error.what());
+  }
+  std::filesystem::rename(temporary_path, path);
+}
+
+}  // namespace
+
+FileDescriptor::~FileDescriptor() {
+  if (is_open()) ::close(descriptor_);
+}
+
+FileDescriptor open_file(const Path& path, int flags, mode_t mode) {
+  const std::string operation = "cannot open " + path.string();
+  return FileDescriptor(check_system_call(::open(path.c_str(), flags | O_CLOEXEC, mode), operation));
+}
+
+void write_all(int descriptor, ByteSpan bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::write(descriptor, bytes.data(), bytes.size()));
+    bytes = bytes.subspan(check_system_call(size, "write"));
+  }
+}
+
+std::string read_all(int descriptor) {
+  std::string content;
+  std::array<char, 1 << 16> buffer;
+  while (const ssize_t size = TEMP_FAILURE_RETRY(::read(descriptor, buffer.data(), buffer.size()))) {
+    content.append(buffer.data(), check_system_call(size, "read"));
+  }
+  return content;
+}
+
+std::string read_file(const Path& path) {
+  if (std::filesystem::is_directory(path)) throw Error("cannot read {}: it is a directory", path.string());
+  return read_all(open_file(path, O_RDONLY).get());
+}
+
+void replace_file(const Path& path, std::string_view content) { write_and_rename(path, content, 0, 0644); }
+
+void replace_file_durably(const Path& path, std::string_view content, mode_t mode) {
+  write_and_rename(path, content, O_SYNC, mode);
+  flush_directory(std::filesystem::absolute(path).parent_path());
+}
+
+void flush_directory(const Path& directory) {
+  const FileDescriptor descriptor = open_file(directory, O_RDONLY | O_DIRECTORY);
+  const std::string operation = "cannot flush " + directory.string();
+  check_system_call(::fsync(descriptor.get()), operation);
+}
+
+}  // namespace lomond

@@ -1,0 +1,66 @@
+#include "io/socket.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include "base/error.h"
+
+namespace lomond {
+namespace {
+
+FileDescriptor create_socket(int type) {
+  FileDescriptor result(check_system_call(socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  // Accepted sockets inherit the option.
+  if (type == SOCK_STREAM) set_socket_option(result.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  return result;
+}
+
+FileDescriptor bind_socket(int type, Endpoint endpoint, bool reuse_address) {
+  FileDescriptor result = create_socket(type);
+  set_socket_option(result.get(), SOL_SOCKET, SO_REUSEADDR, reuse_address);
+  const sockaddr_in address = to_socket_address(endpoint);
+  const std::string operation = "cannot bind " + format_endpoint(endpoint);
+  check_system_call(bind(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), operation);
+  return result;
+}
+
+}  // namespace
+
+sockaddr_in to_socket_address(Endpoint endpoint) {
+  return {.sin_family = AF_INET, .sin_port = htons(endpoint.port), .sin_addr = {htonl(endpoint.address)}};
+}
+
+Endpoint to_endpoint(const sockaddr_in& address) { return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)}; }
+
+std::string format_endpoint(Endpoint endpoint) {
+  const auto [address, port] = endpoint;
+  return fmt::format("{}.{}.{}.{}:{}", address >> 24, address >> 16 & 255, address >> 8 & 255, address & 255, port);
+}
+
+Endpoint get_local_endpoint(int socket) {
+  sockaddr_in address{};
+  socklen_t size = sizeof(address);
+  check_system_call(getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
+  return to_endpoint(address);
+}
+
+void set_socket_option(int socket, int level, int option, int value) {
+  check_system_call(setsockopt(socket, level, option, &value, sizeof(value)), "setsockopt");
+}
+
+FileDescriptor listen_tcp(Endpoint endpoint) {
+  FileDescriptor result = bind_socket(SOCK_STREAM, endpoint, true);
+  check_system_call(listen(result.get(), SOMAXCONN), "listen");
+  return result;
+}
+
+FileDescriptor bind_udp(Endpoint endpoint, bool is_shared) { return bind_socket(SOCK_DGRAM, endpoint, is_shared); }
+
+FileDescriptor connect_tcp(Endpoint endpoint) {
+  FileDescriptor result = create_socket(SOCK_STREAM);
+  const sockaddr_in address = to_socket_address(endpoint);
+  std::ignore = connect(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  return result;
+}
+
+}  // namespace lomond
