@@ -1,0 +1,245 @@
+#include "protocol/ouch.h"
+
+#include <string>
+
+#include "base/error.h"
+
+namespace lomond::ouch {
+namespace {
+
+constexpr std::size_t kEnterOrderSize = 49;  // The last field, customer_type, is optional.
+
+// Values of the wire fields that OrderMessage and Report lack.
+constexpr wire::Text<4> kDefaultFirm = wire::pad_right<4>("");
+constexpr char kPrincipalCapacity = 'P';
+constexpr char kNoSweep = 'N';
+constexpr std::uint32_t kNoMinimumQuantity = 0;
+constexpr char kNoCross = 'N';
+constexpr char kNotRetail = 'N';
+constexpr char kUnspecifiedBboWeight = ' ';
+
+constexpr char kMinimumQuantityReason = 'N';
+constexpr char kCrossReason = 'R';
+constexpr char kSweepReason = 'd';
+constexpr char kOtherReason = 'O';
+constexpr char kDisplayReason = 'D';
+
+constexpr char encode_reason_as_display(char reason) { return static_cast<char>(0x80 | reason); }
+
+class DecimalTokenMap final : public TokenMap {
+ public:
+  Token decode_new_token(const WireToken& token) override { return decode_existing_token(token); }
+  Token decode_existing_token(const WireToken& token) const override {
+    return wire::parse_number({token.data(), token.size()}, "OUCH token");
+  }
+  WireToken encode_token(Token token) const override {
+    LOMOND_CHECK(token <= kMaxDecimalToken, "token {} has more than 14 digits", token);
+    return wire::pad_left<sizeof(WireToken)>(std::to_string(token), '0');
+  }
+};
+
+// Reads the fields of a non-empty message by offset, after checking its length.
+class FieldReader {
+ public:
+  FieldReader(ByteSpan message, std::size_t expected_size) : data_(message.data()) {
+    if (message.size() == expected_size) return;
+    throw Error("OUCH message of type {} has {} bytes; expected {}", get_code(0), message.size(), expected_size);
+  }
+
+  char get_code(std::size_t offset) const { return wire::load_field<char>(data_ + offset); }
+  std::uint32_t get_uint32(std::size_t offset) const { return wire::load_field<std::uint32_t>(data_ + offset); }
+  std::uint64_t get_uint64(std::size_t offset) const { return wire::load_field<std::uint64_t>(data_ + offset); }
+  Symbol get_symbol(std::size_t offset) const { return wire::load_field<Symbol>(data_ + offset); }
+  WireToken get_token(std::size_t offset) const { return wire::load_field<WireToken>(data_ + offset); }
+  bool is_option_set(std::size_t offset) const { return get_code(offset) != 'N' && get_code(offset) != ' '; }
+
+ private:
+  const std::uint8_t* data_;
+};
+
+OrderMessage parse_enter_order(ByteSpan message, TokenMap& tokens) {
+  const bool has_customer_type = message.size() != kEnterOrderSize - 1;
+  const FieldReader fields(message, has_customer_type ? kEnterOrderSize : kEnterOrderSize - 1);
+  OrderMessage order;
+  order.token = tokens.decode_new_token(fields.get_token(1));
+  order.side = fields.get_code(15);
+  order.shares = fields.get_uint32(16);
+  order.symbol = fields.get_symbol(20);
+  order.price = fields.get_uint32(28);
+  order.time_in_force = fields.get_uint32(32);
+  order.display = fields.get_code(40);
+  // In ascending precedence.
+  if (has_customer_type && fields.is_option_set(48)) order.display = encode_reason_as_display(kOtherReason);
+  if (fields.is_option_set(42)) order.display = encode_reason_as_display(kSweepReason);
+  if (fields.is_option_set(47)) order.display = encode_reason_as_display(kCrossReason);
+  if (fields.get_uint32(43) != kNoMinimumQuantity) order.display = encode_reason_as_display(kMinimumQuantityReason);
+  return order;
+}
+
+OrderMessage parse_replace_order(const FieldReader& fields, TokenMap& tokens) {
+  OrderMessage order;
+  order.action = OrderAction::kReplace;
+  order.existing_token = tokens.decode_existing_token(fields.get_token(1));
+  order.token = tokens.decode_new_token(fields.get_token(15));
+  order.shares = fields.get_uint32(29);
+  order.price = fields.get_uint32(33);
+  order.time_in_force = fields.get_uint32(37);
+  order.display = fields.get_code(41);
+  if (fields.is_option_set(42)) order.display = encode_reason_as_display(kSweepReason);
+  if (fields.get_uint32(43) != kNoMinimumQuantity) order.display = encode_reason_as_display(kMinimumQuantityReason);
+  return order;
+}
+
+OrderMessage parse_cancel_order(const FieldReader& fields, const TokenMap& tokens) {
+  OrderMessage order;
+  order.action = OrderAction::kCancel;
+  order.token = tokens.decode_existing_token(fields.get_token(1));
+  order.shares = fields.get_uint32(15);
+  return order;
+}
+
+Report parse_report_fields(ReportType type, const FieldReader& fields, const TokenMap& tokens) {
+  Report report;
+  report.type = type;
+  report.timestamp = static_cast<Timestamp>(fields.get_uint64(1));
+  if (type != ReportType::kSystem) report.token = tokens.decode_existing_token(fields.get_token(9));
+  switch (type) {
+    case ReportType::kReplaced:
+      report.previous_token = tokens.decode_existing_token(fields.get_token(65));
+      [[fallthrough]];
+    case ReportType::kAccepted:
+      report.side = fields.get_code(23);
+      report.shares = fields.get_uint32(24);
+      report.symbol = fields.get_symbol(28);
+      report.price = fields.get_uint32(36);
+      report.time_in_force = fields.get_uint32(40);
+      report.display = fields.get_code(48);
+      report.reference = fields.get_uint64(49);
+      report.code = fields.get_code(64);
+      break;
+    case ReportType::kRejected:
+      report.code = fields.get_code(23);
+      break;
+    case ReportType::kFilled:
+      report.shares = fields.get_uint32(23);
+      report.price = fields.get_uint32(27);
+      report.code = fields.get_code(31);
+      report.reference = fields.get_uint64(32);
+      break;
+    case ReportType::kCanceled:
+      report.shares = fields.get_uint32(23);
+      report.code = fields.get_code(27);
+      break;
+    case ReportType::kSystem:
+      report.code = fields.get_code(9);
+      break;
+  }
+  return report;
+}
+
+std::uint8_t get_message_type(ByteSpan message) {
+  if (message.empty()) throw Error("OUCH message has 0 bytes");
+  return message[0];
+}
+
+}  // namespace
+
+TokenMap& get_decimal_token_map() {
+  static DecimalTokenMap token_map;
+  return token_map;
+}
+
+void append_order(Bytes& output, const OrderMessage& order, const TokenMap& tokens) {
+  const WireToken token = tokens.encode_token(order.token);
+  switch (order.action) {
+    case OrderAction::kEnter:
+      wire::append_fields(output, 'O', token, order.side, order.shares, order.symbol, order.price, order.time_in_force,
+                          kDefaultFirm, order.display, kPrincipalCapacity, kNoSweep, kNoMinimumQuantity, kNoCross,
+                          kNotRetail);
+      break;
+    case OrderAction::kReplace:
+      wire::append_fields(output, 'U', tokens.encode_token(order.existing_token), token, order.shares, order.price,
+                          order.time_in_force, order.display, kNoSweep, kNoMinimumQuantity);
+      break;
+    case OrderAction::kCancel:
+      wire::append_fields(output, 'X', token, order.shares);
+      break;
+  }
+}
+
+void append_report(Bytes& output, const Report& report, const TokenMap& tokens) {
+  const auto timestamp = static_cast<std::uint64_t>(report.timestamp);
+  const auto append_order_report = [&](char type, auto... fields) {
+    wire::append_fields(output, type, timestamp, tokens.encode_token(report.token), fields...);
+  };
+  const auto append_acknowledgement = [&](char type, auto... fields) {
+    append_order_report(type, report.side, report.shares, report.symbol, report.price, report.time_in_force,
+                        kDefaultFirm, report.display, report.reference, kPrincipalCapacity, kNoSweep,
+                        kNoMinimumQuantity, kNoCross, report.code, fields..., kUnspecifiedBboWeight);
+  };
+  switch (report.type) {
+    case ReportType::kAccepted:
+      append_acknowledgement('A');
+      break;
+    case ReportType::kReplaced:
+      append_acknowledgement('U', tokens.encode_token(report.previous_token));
+      break;
+    case ReportType::kRejected:
+      append_order_report('J', report.code);
+      break;
+    case ReportType::kFilled:
+      append_order_report('E', report.shares, report.price, report.code, report.reference);
+      break;
+    case ReportType::kCanceled:
+      append_order_report('C', report.shares, report.code);
+      break;
+    case ReportType::kSystem:
+      wire::append_fields(output, 'S', timestamp, report.code);
+      break;
+  }
+}
+
+OrderMessage parse_order(ByteSpan message, TokenMap& tokens) {
+  switch (get_message_type(message)) {
+    case 'O':
+      return parse_enter_order(message, tokens);
+    case 'U':
+      return parse_replace_order({message, 47}, tokens);
+    case 'X':
+      return parse_cancel_order({message, 19}, tokens);
+    default:
+      throw Error("unsupported inbound OUCH message type {:#04x}; expected O, U or X", message[0]);
+  }
+}
+
+Report parse_report(ByteSpan message, const TokenMap& tokens) {
+  switch (get_message_type(message)) {
+    case 'A':
+      return parse_report_fields(ReportType::kAccepted, {message, 66}, tokens);
+    case 'U':
+      return parse_report_fields(ReportType::kReplaced, {message, 80}, tokens);
+    case 'J':
+      return parse_report_fields(ReportType::kRejected, {message, 24}, tokens);
+    case 'E':
+      return parse_report_fields(ReportType::kFilled, {message, 40}, tokens);
+    case 'C':
+      return parse_report_fields(ReportType::kCanceled, {message, 28}, tokens);
+    case 'S':
+      return parse_report_fields(ReportType::kSystem, {message, 10}, tokens);
+    default:
+      throw Error("unsupported outbound OUCH message type {:#04x}; expected A, U, J, E, C or S", message[0]);
+  }
+}
+
+std::optional<char> get_unsupported_option_reason(const OrderMessage& order) {
+  const char display = order.display;
+  if (order.action == OrderAction::kCancel || display == 'Y' || display == 'A' || display == 'P' || display == 'L') {
+    return std::nullopt;
+  }
+  for (const char reason : {kMinimumQuantityReason, kCrossReason, kSweepReason, kOtherReason}) {
+    if (display == encode_reason_as_display(reason)) return reason;
+  }
+  return kDisplayReason;
+}
+
+}  // namespace lomond::ouch

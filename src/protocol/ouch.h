@@ -1,0 +1,44 @@
+// OUCH 4.2 wire forms of OrderMessage and Report. Messages have no framing; each is one SoupBinTCP payload.
+#pragma once
+
+#include <optional>
+
+#include "protocol/order_messages.h"
+#include "protocol/wire.h"
+
+namespace lomond::ouch {
+
+using WireToken = wire::Text<14>;
+
+inline constexpr Token kMaxDecimalToken = 99'999'999'999'999;
+
+// Maps a session's wire tokens to numeric tokens and back.
+class TokenMap {
+ public:
+  virtual ~TokenMap() = default;
+
+  // Maps the token that an Enter or a Replace introduces.
+  virtual Token decode_new_token(const WireToken& token) = 0;
+  // Maps a token that refers to an earlier order: in a Cancel, a report, or as the existing token of a Replace.
+  virtual Token decode_existing_token(const WireToken& token) const = 0;
+  virtual WireToken encode_token(Token token) const = 0;
+};
+
+// Returns the stateless mapping to 14 decimal digits. It throws Error on a wire token that is not a number.
+TokenMap& get_decimal_token_map();
+
+void append_order(Bytes& output, const OrderMessage& order, const TokenMap& tokens = get_decimal_token_map());
+void append_report(Bytes& output, const Report& report, const TokenMap& tokens = get_decimal_token_map());
+
+// Parses Enter Order (48 or 49 bytes), Replace Order or Cancel Order, and throws Error on any other type or length.
+// OrderMessage has no field for an unsupported option, so such an order gets display = 0x80 | reject reason.
+OrderMessage parse_order(ByteSpan message, TokenMap& tokens = get_decimal_token_map());
+
+// Parses the types S, A, U, C, E and J, and throws Error on any other type or length.
+Report parse_report(ByteSpan message, const TokenMap& tokens = get_decimal_token_map());
+
+// Returns the reject reason of an Enter or a Replace with an unsupported option: N (minimum quantity), R (cross
+// type), d (intermarket sweep), O (retail customer type) or D (a display other than Y, A, P and L).
+std::optional<char> get_unsupported_option_reason(const OrderMessage& order);
+
+}  // namespace lomond::ouch

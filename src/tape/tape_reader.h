@@ -1,0 +1,55 @@
+// Streams an ITCH 5.0 BinaryFILE that is plain, gzip or zstd.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "io/file.h"
+
+namespace lomond {
+
+class ByteSource;
+
+// The start of a message. Both fields count from 0, and byte_offset refers to the uncompressed data.
+struct TapePosition {
+  std::uint64_t byte_offset = 0;
+  std::uint64_t message_index = 0;
+
+  bool operator==(const TapePosition&) const = default;
+};
+
+// One or more whole framed messages with valid lengths; iterate with itch::MessageRange.
+struct TapeBlock {
+  TapePosition position;          // Of the first message.
+  std::span<std::uint8_t> bytes;  // Valid until the next read_block(). The caller may modify them.
+  std::size_t message_count = 0;
+};
+
+// Throws an InputError that names the file and the position.
+[[noreturn]] void throw_tape_error(const Path& path, TapePosition position, std::string_view description);
+
+// Validates framing and lengths, but not the consistency of orders. Messages of unknown types pass through.
+// An invalid tape throws InputError after the valid messages that precede the fault have been returned.
+class TapeReader {
+ public:
+  // `start` is a message boundary. A plain file seeks to it; a compressed one is decompressed up to it.
+  explicit TapeReader(Path path, TapePosition start = {});
+  ~TapeReader();
+
+  // Returns nullopt at the end of the tape.
+  std::optional<TapeBlock> read_block();
+  // Returns the position that follows the last block.
+  TapePosition get_position() const { return position_; }
+
+ private:
+  bool fill_buffer();
+  void check_end_of_tape();
+
+  Path path_;
+  std::unique_ptr<ByteSource> source_;
+  TapePosition position_;
+  Bytes buffer_;
+  std::span<std::uint8_t> pending_;  // The part of buffer_ that starts at position_.
+};
+
+}  // namespace lomond
