@@ -31,3 +31,16 @@ endfunction()
 function(lomond_add_module name)
   lomond_add_library(${name} src/${name} ${ARGN})
 endfunction()
+
+# Lets `source` use LOMOND_EMBED_FILE on the files that the further arguments name. Their digest is a compile
+# definition, because compiler caches do not see what the assembler includes.
+function(lomond_embed_files source)
+  set(digest "")
+  foreach(path ${ARGN})
+    file(SHA1 ${PROJECT_SOURCE_DIR}/${path} file_digest)
+    string(SHA1 digest "${digest}${file_digest}")
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${path})
+  endforeach()
+  set_property(SOURCE ${source} APPEND PROPERTY COMPILE_DEFINITIONS
+               LOMOND_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}" LOMOND_EMBEDDED_DIGEST="${digest}")
+endfunction()
