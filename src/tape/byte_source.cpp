@@ -1,0 +1,165 @@
+#include "tape/byte_source.h"
+
+#define ZLIB_CONST
+#include <fcntl.h>
+#include <unistd.h>
+#include <zlib.h>
+#include <zstd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/error.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::size_t kBufferSize = 128 << 10;
+
+class FileSource final : public ByteSource {
+ public:
+  explicit FileSource(const Path& path) : file_(open_file(path, O_RDONLY)) {}
+
+  // Returns the first 4 bytes as a little-endian number, without consuming them.
+  std::uint32_t peek_magic_number() {
+    std::uint32_t magic_number = 0;
+    for (std::uint8_t byte = 0; peeked_bytes_.size() < sizeof(magic_number) && read_from_file({&byte, 1}) == 1;) {
+      magic_number |= std::uint32_t{byte} << 8 * peeked_bytes_.size();
+      peeked_bytes_.push_back(byte);
+    }
+    return magic_number;
+  }
+
+  void seek_to(std::uint64_t offset) {
+    peeked_bytes_.clear();
+    check_system_call(::lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET), "lseek");
+  }
+
+  std::size_t read_bytes(std::span<std::uint8_t> buffer) override {
+    if (peeked_bytes_.empty()) return read_from_file(buffer);
+    buffer[0] = peeked_bytes_.front();
+    peeked_bytes_.erase(peeked_bytes_.begin());
+    return 1;
+  }
+
+ private:
+  std::size_t read_from_file(std::span<std::uint8_t> buffer) {
+    return check_system_call(TEMP_FAILURE_RETRY(::read(file_.get(), buffer.data(), buffer.size())), "read");
+  }
+
+  FileDescriptor file_;
+  Bytes peeked_bytes_;
+};
+
+class DecompressingSource : public ByteSource {
+ public:
+  DecompressingSource(FileSource file, std::string_view format_name)
+      : file_(std::move(file)), format_name_(format_name) {}
+
+  std::size_t read_bytes(std::span<std::uint8_t> buffer) final {
+    while (true) {
+      if (input_.empty()) input_ = {input_buffer_.data(), file_.read_bytes(input_buffer_)};
+      const bool is_end_of_file = input_.empty();
+      if (is_end_of_file && is_end_of_frame_) return 0;
+      const Progress progress = decompress_input(input_, buffer);
+      input_ = input_.subspan(progress.input_size);
+      is_end_of_frame_ = progress.is_end_of_frame;
+      if (progress.output_size > 0) return progress.output_size;
+      if (is_end_of_file && !is_end_of_frame_) throw Error("the {} data is truncated", format_name_);
+    }
+  }
+
+ protected:
+  struct Progress {
+    std::size_t input_size = 0;
+    std::size_t output_size = 0;
+    bool is_end_of_frame = false;
+  };
+
+  virtual Progress decompress_input(ByteSpan input, std::span<std::uint8_t> output) = 0;
+
+ private:
+  FileSource file_;
+  std::string_view format_name_;
+  Bytes input_buffer_ = Bytes(kBufferSize);
+  ByteSpan input_;
+  bool is_end_of_frame_ = false;
+};
+
+class GzipSource final : public DecompressingSource {
+ public:
+  explicit GzipSource(FileSource file) : DecompressingSource(std::move(file), "gzip") {
+    if (inflateInit2(&stream_, MAX_WBITS + 16) != Z_OK) throw std::bad_alloc();  // 16 selects the gzip wrapper.
+  }
+  ~GzipSource() override { inflateEnd(&stream_); }
+
+ private:
+  Progress decompress_input(ByteSpan input, std::span<std::uint8_t> output) override {
+    stream_.next_in = input.data();
+    stream_.avail_in = static_cast<uInt>(input.size());
+    stream_.next_out = output.data();
+    stream_.avail_out = static_cast<uInt>(output.size());
+    const int status = inflate(&stream_, Z_NO_FLUSH);
+    if (status == Z_STREAM_END) {
+      inflateReset(&stream_);
+    } else if (status != Z_OK && status != Z_BUF_ERROR) {
+      throw Error("the gzip data is damaged: {}", stream_.msg != nullptr ? stream_.msg : zError(status));
+    }
+    return {input.size() - stream_.avail_in, output.size() - stream_.avail_out, status == Z_STREAM_END};
+  }
+
+  z_stream stream_{};
+};
+
+class ZstdSource final : public DecompressingSource {
+ public:
+  explicit ZstdSource(FileSource file) : DecompressingSource(std::move(file), "zstd") {
+    if (context_ == nullptr) throw std::bad_alloc();
+  }
+  ~ZstdSource() override { ZSTD_freeDCtx(context_); }
+
+ private:
+  Progress decompress_input(ByteSpan input, std::span<std::uint8_t> output) override {
+    ZSTD_inBuffer source{input.data(), input.size(), 0};
+    ZSTD_outBuffer destination{output.data(), output.size(), 0};
+    const std::size_t status = ZSTD_decompressStream(context_, &destination, &source);
+    if (ZSTD_isError(status) != 0)
+      throw Error("the zstd data is damaged or unsupported: {}", ZSTD_getErrorName(status));
+    return {source.pos, destination.pos, status == 0};
+  }
+
+  ZSTD_DCtx* context_ = ZSTD_createDCtx();
+};
+
+void discard_bytes(ByteSource& source, std::uint64_t byte_count) {
+  Bytes buffer(kBufferSize);
+  for (std::uint64_t offset = 0; offset < byte_count;) {
+    const std::size_t size = source.read_bytes({buffer.data(), std::min(buffer.size(), byte_count - offset)});
+    if (size == 0) throw Error("the content has only {} bytes", offset);
+    offset += size;
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<ByteSource> open_byte_source(const Path& path, std::uint64_t start_offset) {
+  constexpr std::uint16_t kGzipMagicNumber = 0x8B1F;
+  FileSource file(path);
+  const std::uint32_t magic_number = file.peek_magic_number();
+  std::unique_ptr<ByteSource> source;
+  if (static_cast<std::uint16_t>(magic_number) == kGzipMagicNumber) {
+    source = std::make_unique<GzipSource>(std::move(file));
+  } else if (magic_number == ZSTD_MAGICNUMBER ||
+             (magic_number & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START) {
+    source = std::make_unique<ZstdSource>(std::move(file));
+  } else {
+    if (std::filesystem::is_regular_file(path) && start_offset <= std::filesystem::file_size(path)) {
+      file.seek_to(std::exchange(start_offset, 0));
+    }
+    source = std::make_unique<FileSource>(std::move(file));
+  }
+  discard_bytes(*source, start_offset);
+  return source;
+}
+
+}  // namespace lomond

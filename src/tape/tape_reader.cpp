@@ -1,0 +1,88 @@
+#include "tape/tape_reader.h"
+
+#include "base/error.h"
+#include "protocol/itch.h"
+#include "tape/byte_source.h"
+
+namespace lomond {
+namespace {
+
+// Larger than any frame, and small enough that a block is still in the L2 cache when the caller reads it.
+constexpr std::size_t kBufferSize = 256 << 10;
+
+// Describes why `frame`, which is not empty, does not start with a whole valid message.
+std::string describe_invalid_frame(ByteSpan frame) {
+  if (frame.size() <= wire::kLengthPrefixSize) return "the tape is truncated before the message type";
+  const std::size_t length = wire::load_field<std::uint16_t>(frame.data());
+  const ByteSpan message = frame.subspan(wire::kLengthPrefixSize);
+  const auto type = static_cast<char>(message[0]);
+  if (length == 0) return "data follows a length prefix of 0, which marks the end of a BinaryFILE";
+  if (itch::is_valid_length(type, length)) {
+    return fmt::format("the tape is truncated after {} of the {} bytes of a message of type {}", message.size(), length,
+                       type);
+  }
+  if (const std::size_t expected_length = itch::get_expected_length(type)) {
+    return fmt::format("a message of type {} has length {}; expected {}", type, length, expected_length);
+  }
+  return fmt::format("no ITCH message has type {:#04x} and length {}", message[0], length);
+}
+
+}  // namespace
+
+void throw_tape_error(const Path& path, TapePosition position, std::string_view description) {
+  throw InputError("{}: byte offset {}, message index {}: {}", path.string(), position.byte_offset,
+                   position.message_index, description);
+}
+
+TapeReader::TapeReader(Path path, TapePosition start)
+    : path_(std::move(path)), position_(start), buffer_(kBufferSize), pending_(buffer_.data(), 0) {
+  try {
+    source_ = open_byte_source(path_, start.byte_offset);
+  } catch (const Error& error) {
+    if (start.byte_offset > 0) throw_tape_error(path_, start, error.what());
+    throw InputError("tape {}: {}", path_.string(), error.what());
+  }
+}
+
+TapeReader::~TapeReader() = default;
+
+std::optional<TapeBlock> TapeReader::read_block() {
+  do {
+    const itch::ValidPrefix prefix = itch::find_valid_prefix(pending_);
+    if (prefix.message_count > 0) {
+      const TapeBlock block{position_, pending_.first(prefix.byte_count), prefix.message_count};
+      pending_ = pending_.subspan(prefix.byte_count);
+      position_.byte_offset += prefix.byte_count;
+      position_.message_index += prefix.message_count;
+      return block;
+    }
+  } while (fill_buffer());
+  check_end_of_tape();
+  return std::nullopt;
+}
+
+// Extends pending_. Returns false at the end of the file, or if an invalid frame has let pending_ fill the buffer.
+bool TapeReader::fill_buffer() {
+  if (pending_.size() == buffer_.size()) return false;
+  std::memmove(buffer_.data(), pending_.data(), pending_.size());
+  pending_ = {buffer_.data(), pending_.size()};
+  try {
+    const std::size_t size = source_->read_bytes(std::span(buffer_).subspan(pending_.size()));
+    pending_ = {buffer_.data(), pending_.size() + size};
+    return size > 0;
+  } catch (const Error& error) {
+    throw_tape_error(path_, position_, error.what());
+  }
+}
+
+void TapeReader::check_end_of_tape() {
+  const bool is_first_message = position_.byte_offset == 0;
+  const bool is_end_marker = pending_.size() == wire::kLengthPrefixSize && pending_[0] == 0 && pending_[1] == 0;
+  if (!pending_.empty() && !is_end_marker) {
+    throw_tape_error(path_, position_,
+                     (is_first_message ? "not an ITCH 5.0 BinaryFILE: " : "") + describe_invalid_frame(pending_));
+  }
+  if (is_first_message) throw_tape_error(path_, position_, "the tape is empty");
+}
+
+}  // namespace lomond
