@@ -115,6 +115,15 @@ Price parse_price(std::string_view text) {
   return price;
 }
 
+Symbol parse_symbol(std::string_view text) {
+  text = trim_whitespace(text);
+  const auto is_valid = [](char character) { return character > ' ' && character <= '~' && character != ','; };
+  if (text.empty() || text.size() > sizeof(Symbol) || !std::ranges::all_of(text, is_valid)) {
+    throw InputError("{} is not a symbol; write 1 to 8 ASCII characters without spaces or commas", quote_text(text));
+  }
+  return Symbol(to_uppercase(text));
+}
+
 std::string format_duration(Duration duration) {
   const std::uint64_t magnitude = get_magnitude(duration);
   if (magnitude >= kSecond) return format_decimal(duration, 9, 0) + "s";

@@ -1,4 +1,4 @@
-// Durations, times of day and prices as text. Parsing is exact, and throws InputError that quotes the text.
+// Durations, times of day, prices and symbols as text. Parsing is exact, and throws InputError that quotes the text.
 #pragma once
 
 #include <string>
@@ -16,6 +16,8 @@ Duration parse_duration(std::string_view text);
 Timestamp parse_time_of_day(std::string_view text);
 // Parses dollars, such as "291.10" or "$0.0001". The result is not negative.
 Price parse_price(std::string_view text);
+// Parses a ticker of 1 to 8 printable ASCII characters, and converts it to upper case.
+Symbol parse_symbol(std::string_view text);
 
 // Each result is exact, so parsing it returns the argument.
 std::string format_duration(Duration duration);  // "4.1ms"
