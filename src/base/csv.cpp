@@ -38,10 +38,11 @@ CsvReader::CsvReader(std::string_view content)
     : text_(decode_text_file(content) + '\n'), delimiter_(detect_delimiter(text_)) {}
 
 bool CsvReader::read_row() {
-  do {
+  fields_.clear();
+  while (fields_.empty()) {
     if (offset_ == text_.size()) return false;
     read_fields();
-  } while (fields_.empty());
+  }
   if (!columns_.empty() && fields_.size() > columns_.size()) {
     throw InputError("the row has {} fields but the header has {}; quote values that contain '{}'", fields_.size(),
                      columns_.size(), delimiter_);
@@ -77,7 +78,6 @@ std::string_view CsvReader::get_field(std::string_view column) const {
 
 void CsvReader::read_fields() {
   line_number_ = next_line_number_++;
-  fields_.clear();
   if (text_[offset_] == '#') offset_ = text_.find('\n', offset_);
   do {
     if (fields_.size() == kMaxColumnCount) throw InputError("the row has more than {} fields", kMaxColumnCount);

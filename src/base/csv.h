@@ -23,7 +23,7 @@ class CsvReader {
 
   // The header's names, normalized.
   const std::vector<std::string>& get_columns() const { return columns_; }
-  // The current row, trimmed and without trailing empty fields.
+  // The current row, trimmed and without trailing empty fields. It is empty at the end of the file.
   const std::vector<std::string>& get_fields() const { return fields_; }
   // Returns "" if the header or the current row lacks the column with this normalized name.
   std::string_view get_field(std::string_view column) const;

@@ -9,6 +9,7 @@ namespace lomond {
 namespace {
 
 constexpr std::size_t kMaxComparedLength = 64;
+constexpr std::size_t kMaxListedCount = 20;
 
 // Counts insertions, deletions, substitutions and transpositions of adjacent characters.
 std::size_t compute_edit_distance(std::string_view left, std::string_view right) {
@@ -52,7 +53,10 @@ std::string suggest_name(std::string_view name, const std::vector<std::string>& 
 std::string suggest_or_list_names(std::string_view name, const std::vector<std::string>& candidates) {
   std::string text = suggest_name(name, candidates);
   if (!text.empty()) return text;
-  for (const std::string& candidate : candidates) text += (text.empty() ? "; expected one of: " : ", ") + candidate;
+  for (std::size_t index = 0; index < candidates.size(); ++index) {
+    if (index == kMaxListedCount) return text + ", ...";
+    text += (index == 0 ? "; expected one of: " : ", ") + candidates[index];
+  }
   return text;
 }
 

@@ -1,0 +1,120 @@
+#include "spec/environment_spec.h"
+
+#include "base/csv.h"
+#include "base/text.h"
+#include "base/units.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::size_t kMaxSampleFileSize = 64 << 20;
+constexpr std::size_t kMaxSampleCount = 10'000;  // Every session's configuration holds a copy.
+
+const std::vector<std::string> kSampleUnits = {"ns", "us", "ms", "s"};
+
+bool starts_with_number(const std::string& field) { return field.find_first_of("0123456789.+-") == 0; }
+
+// Moves the reader to the first row that has a number. Returns the normalized name above it, if there is one.
+std::string skip_single_column_header(CsvReader& reader) {
+  std::string name;
+  while (reader.read_row() && std::ranges::none_of(reader.get_fields(), starts_with_number)) {
+    name = normalize_column_name(reader.get_fields().back());
+  }
+  return name;
+}
+
+std::string_view get_only_field(const CsvReader& reader) {
+  const std::vector<std::string>& fields = reader.get_fields();
+  if (std::ranges::count(fields, "") + 1 == std::ssize(fields)) return fields.back();
+  throw InputError("the row has several values; select one with column = \"NAME\", and use decimal points");
+}
+
+Duration parse_sample(std::string_view text, const std::string& unit) {
+  if (text.find_first_not_of("0123456789.+-") != text.npos) return parse_duration(text);
+  if (unit.empty()) throw InputError("{} has no unit; add unit = \"us\" (or ns, ms, s) beside 'csv'", quote_text(text));
+  // Digits below a nanosecond are floating-point noise of the program that wrote the file.
+  const std::size_t decimal_places = 3 * (std::ranges::find(kSampleUnits, unit) - kSampleUnits.begin());
+  return parse_duration(std::string(text.substr(0, std::min(text.find('.'), text.size()) + 1 + decimal_places)) + unit);
+}
+
+// An empty `column` selects the only column. An empty `unit` selects the suffix of its name, as in "latency_us".
+std::vector<Duration> read_samples(CsvReader& reader, const std::string& column, std::string unit, Duration minimum) {
+  if (!column.empty()) {
+    reader.read_header(column);
+    reader.read_row();
+  }
+  const std::string name = column.empty() ? skip_single_column_header(reader) : normalize_column_name(column);
+  const std::string suffix = name.substr(name.rfind('_') + 1);
+  if (unit.empty() && std::ranges::count(kSampleUnits, suffix) > 0) unit = suffix;
+  std::vector<Duration> samples;
+  for (; !reader.get_fields().empty(); reader.read_row()) {
+    const std::string_view field = column.empty() ? get_only_field(reader) : reader.get_field(name);
+    if (field.empty()) continue;
+    const Duration sample = samples.emplace_back(parse_sample(field, unit));
+    if (sample < minimum || sample > kMaxDelay) {
+      throw InputError("the delay must be from {} to {}, not {}", format_duration(minimum), format_duration(kMaxDelay),
+                       format_duration(sample));
+    }
+  }
+  if (samples.empty()) throw InputError("the file has no samples");
+  return samples;
+}
+
+// Sorts the samples, and reduces them to kMaxSampleCount evenly spaced quantiles, both extremes included.
+std::vector<Duration> compute_quantiles(std::vector<Duration> samples) {
+  std::ranges::sort(samples);
+  if (samples.size() <= kMaxSampleCount) return samples;
+  std::vector<Duration> quantiles;
+  for (std::size_t index = 0; index < kMaxSampleCount; ++index) {
+    quantiles.push_back(samples[index * (samples.size() - 1) / (kMaxSampleCount - 1)]);
+  }
+  return quantiles;
+}
+
+DelayDistribution parse_empirical_distribution(const TomlValue& table, const TomlValue& file, Duration minimum) {
+  std::string column;
+  std::string unit;
+  if (const TomlValue* value = table.find_value("column")) column = value->get_string();
+  if (const TomlValue* value = table.find_value("unit")) unit = kSampleUnits[value->get_choice(kSampleUnits)];
+  table.check_unknown_keys();
+  const std::string content = file.get_file_content(kMaxSampleFileSize);
+  std::vector<Duration> samples;
+  const auto read_rows = [&](CsvReader& reader) { samples = read_samples(reader, column, unit, minimum); };
+  table.locate_errors([&] { read_csv(content, file.get_string(), read_rows); });
+  return {DelayDistribution::Kind::kEmpirical, compute_quantiles(std::move(samples))};
+}
+
+DelayDistribution parse_distribution(const TomlValue& value, Duration minimum) {
+  if (!value.is_table()) return DelayDistribution::make_constant(value.get_duration(minimum, kMaxDelay));
+  const TomlValue& first = value.get_exclusive_value({"min", "csv"});
+  if (first.get_key() == "csv") return parse_empirical_distribution(value, first, minimum);
+  const Duration lower_bound = first.get_duration(1, kMaxDelay);
+  const Duration upper_bound = value.get_value("max").get_duration(lower_bound, kMaxDelay);
+  if (lower_bound == upper_bound) return DelayDistribution::make_constant(lower_bound);
+  return {DelayDistribution::Kind::kLogUniform, {lower_bound, upper_bound}};
+}
+
+void apply_keys(const TomlValue& table, EnvironmentConfig& environment) {
+  const auto read_distribution = [&](std::string_view key, DelayDistribution& distribution, Duration minimum) {
+    if (const TomlValue* value = table.find_value(key)) distribution = parse_distribution(*value, minimum);
+  };
+  // Without a delay, an order's report would sort before the input that caused the order.
+  read_distribution("order_delay", environment.order_delay, 1);
+  read_distribution("report_delay", environment.report_delay, 1);
+  read_distribution("feed_delay", environment.feed_delay, 0);
+  read_distribution("recovery_delay", environment.recovery_delay, 0);
+  read_distribution("timer_delay", environment.timer_delay, 0);
+  table.read_number("feed_loss", environment.feed_loss, 0, 1);
+  table.read_duration("clock_offset", environment.clock_offset, -kMaxDelay, kMaxDelay);
+}
+
+}  // namespace
+
+void apply_environment(const TomlValue& table, EnvironmentConfig& sim, EnvironmentConfig& live) {
+  apply_keys(table, sim);
+  apply_keys(table, live);
+  if (const TomlValue* overrides = table.find_value("sim")) apply_keys(*overrides, sim);
+  if (const TomlValue* overrides = table.find_value("live")) apply_keys(*overrides, live);
+}
+
+}  // namespace lomond

@@ -1,0 +1,259 @@
+#include "spec/strategy_spec.h"
+
+#include <cmath>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "base/text.h"
+#include "base/units.h"
+#include "spec/environment_spec.h"
+#include "strategies/bundled.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::size_t kMaxStrategyCount = 10'000;
+constexpr std::size_t kMaxSymbolCount = kNoInstrument - 1;
+constexpr std::size_t kMaxParameterCount = 100;
+constexpr std::size_t kMaxNameLength = 64;
+constexpr std::size_t kMaxBuildSize = 512 << 20;
+constexpr std::size_t kMaxParameterFileSize = 32 << 20;
+constexpr std::size_t kMaxTotalConfigSize = 256 << 20;  // Encoded, over all strategies and both paths.
+constexpr Quantity kMaxPosition = 1'000'000'000;
+
+// Returns a number of dollars times `scale`.
+std::int64_t parse_dollars(const TomlValue& value, double scale, double minimum, double maximum) {
+  const double dollars = value.get_number(minimum, maximum);
+  const double units = std::round(dollars * scale);
+  if (units / scale != dollars) {
+    throw value.make_error("'{}' must be a multiple of {}, not {}", value.get_key(), 1 / scale, dollars);
+  }
+  return static_cast<std::int64_t>(units);
+}
+
+// Returns the closest valid strategy name. A truncated name ends with a hash of the whole.
+std::string sanitize_name(std::string name) {
+  for (char& character : name) {
+    if (!std::isalnum(static_cast<unsigned char>(character)) && character != '.' && character != '-') character = '_';
+  }
+  if (!std::isalnum(name[0])) name.insert(0, "strategy");
+  if (name.size() <= kMaxNameLength) return name;
+  return fmt::format("{}-{:08x}", name.substr(0, kMaxNameLength - 9), hash_bytes(to_bytes(name)) >> 32);
+}
+
+// Sets the kind, the build and the name.
+void parse_identity(const TomlValue& entry, StrategySpec& strategy) {
+  StrategyConfig& config = strategy.sim.strategy;
+  const TomlValue& source = entry.get_exclusive_value({"type", "library", "python"});
+  if (source.get_key() == "type") {
+    const std::vector<std::string> types = get_bundled_types();
+    config.name = config.build = types[source.get_choice(types)];
+  } else {
+    const Path path = source.get_file_path();
+    const std::uint64_t hash = hash_bytes(to_bytes(source.get_file_content(kMaxBuildSize)));
+    config.kind = source.get_key() == "library" ? StrategyKind::kLibrary : StrategyKind::kPython;
+    config.name = path.stem().string();
+    config.build = fmt::format("{}-{:016x}{}", config.name, hash, path.extension().string());
+    strategy.build_path = path.string();
+  }
+  if (const TomlValue* name = entry.find_value("name")) {
+    config.name = name->get_string();
+    if (config.name != sanitize_name(config.name)) {
+      throw name->make_error(
+          "'name' must have 1 to {} letters, digits, '_', '.' or '-', and start with a letter or digit; try '{}'",
+          kMaxNameLength, sanitize_name(config.name));
+    }
+  }
+}
+
+SymbolSelection parse_symbols(const TomlValue& value) {
+  if (!value.is_array() && to_lowercase(value.get_string()) == "all") return {.is_all = true};
+  const std::size_t count = value.get_elements().size();
+  if (count == 0 || count > kMaxSymbolCount) {
+    throw value.make_error("'symbols' has {} symbols; list 1 to {}, or write \"all\"", count, kMaxSymbolCount);
+  }
+  SymbolSelection selection;
+  std::unordered_set<std::uint64_t> seen_symbols;
+  for (const TomlValue& element : value.get_elements()) {
+    const std::string& text = element.get_string();
+    if (text == "all") throw element.make_error("write symbols = \"all\" without brackets, or \"ALL\" for the ticker");
+    const Symbol symbol = element.locate_errors([&] { return parse_symbol(text); });
+    if (!seen_symbols.insert(symbol.get_bits()).second) throw element.make_error("'symbols' lists '{}' twice", text);
+    selection.symbols.push_back(symbol);
+  }
+  return selection;
+}
+
+Parameter parse_parameter(const TomlValue& value) {
+  Parameter parameter{value.get_key(), value.get_scalar()};
+  if (parameter.name.ends_with("_file")) parameter.file_content = value.get_file_content(kMaxParameterFileSize);
+  return parameter;
+}
+
+std::vector<StartingPosition> parse_starting_positions(const TomlValue& table, const SymbolSelection& selection) {
+  std::unordered_set<std::uint64_t> selected_symbols;
+  std::unordered_set<std::uint64_t> seen_symbols;
+  for (const Symbol symbol : selection.symbols) selected_symbols.insert(symbol.get_bits());
+  std::vector<StartingPosition> positions;
+  for (const TomlValue& entry : table.get_entries()) {
+    const Symbol symbol = entry.locate_errors([&] { return parse_symbol(entry.get_key()); });
+    if (!selection.is_all && !selected_symbols.contains(symbol.get_bits())) {
+      throw entry.make_error("'starting_positions' has '{}'; add it to 'symbols'", symbol.get_text());
+    }
+    if (!seen_symbols.insert(symbol.get_bits()).second) {
+      throw entry.make_error("'starting_positions' lists '{}' twice", symbol.get_text());
+    }
+    positions.push_back({symbol, entry.get_integer(-kMaxPosition, kMaxPosition)});
+  }
+  return positions;
+}
+
+// A setting with one or more alternative values. An entry expands to the Cartesian product of its dimensions.
+struct Dimension {
+  const TomlValue* value;
+  bool is_list;
+  void (*apply_value)(const TomlValue& value, StrategyConfig& config);
+
+  std::span<const TomlValue> get_alternatives() const { return is_list ? value->get_elements() : std::span(value, 1); }
+};
+
+std::vector<Dimension> find_dimensions(const TomlValue& entry) {
+  std::vector<Dimension> dimensions;
+  if (const TomlValue* symbols = entry.find_value("symbols")) {
+    const bool is_list = symbols->is_array() && std::ranges::any_of(symbols->get_elements(), &TomlValue::is_array);
+    dimensions.push_back({symbols, is_list, [](auto& value, auto& config) { config.symbols = parse_symbols(value); }});
+  }
+  if (const TomlValue* parameters = entry.find_value("parameters")) {
+    if (parameters->get_entries().size() > kMaxParameterCount) {
+      throw parameters->make_error("'parameters' exceeds the limit of {} keys", kMaxParameterCount);
+    }
+    const auto add_parameter = [](auto& value, auto& config) { config.parameters.push_back(parse_parameter(value)); };
+    for (const TomlValue& value : parameters->get_entries()) {
+      dimensions.push_back({&value, value.is_array(), add_parameter});
+    }
+  }
+  if (entry.find_value("seed") || entry.find_value("seeds")) {
+    const TomlValue& seeds = entry.get_exclusive_value({"seed", "seeds"});
+    const auto set_seed = [](auto& value, auto& config) { config.seed = value.get_integer(0, INT64_MAX); };
+    dimensions.push_back({&seeds, seeds.is_array(), set_seed});
+  }
+  return dimensions;
+}
+
+// Names depend on values and not on list positions, because a strategy's name selects its random numbers.
+std::string format_name_suffix(const TomlValue& value, const StrategyConfig& config) {
+  if (value.get_key() == "symbols" && !config.symbols.is_all) {
+    std::string suffix;
+    for (const Symbol& symbol : config.symbols.symbols) suffix += fmt::format("-{}", symbol.get_text());
+    return suffix;
+  }
+  const std::string key = value.get_key() == "seeds" ? "seed" : value.get_key();
+  return std::visit([&](const auto& scalar) { return fmt::format("-{}_{}", key, scalar); }, value.get_scalar());
+}
+
+// Collects expanded strategies, and enforces unique names and the limits on their total count and size.
+class StrategyExpander {
+ public:
+  void expand_entry(const TomlValue& entry, const StrategySpec& base, std::span<const Dimension> dimensions) {
+    std::size_t combination_count = 1;
+    for (const Dimension& dimension : dimensions) {
+      const TomlValue& list = *dimension.value;
+      if (dimension.get_alternatives().empty()) throw list.make_error("the list '{}' is empty", list.get_key());
+      combination_count = std::min(combination_count * dimension.get_alternatives().size(), kMaxStrategyCount + 1);
+    }
+    if (strategies_.size() + combination_count > kMaxStrategyCount) {
+      throw entry.make_error("the spec exceeds the limit of {} strategies; shorten its lists", kMaxStrategyCount);
+    }
+    for (std::size_t index = 0; index < combination_count; ++index) {
+      StrategySpec strategy = base;
+      StrategyConfig& config = strategy.sim.strategy;
+      std::size_t stride = combination_count;
+      for (const Dimension& dimension : dimensions) {
+        const std::span alternatives = dimension.get_alternatives();
+        stride /= alternatives.size();
+        const TomlValue& value = alternatives[index / stride % alternatives.size()];
+        dimension.apply_value(value, config);
+        if (dimension.is_list) config.name += format_name_suffix(value, config);
+        if (value.get_key().ends_with("_file")) compute_total_size(entry, strategy);
+      }
+      add_strategy(entry, std::move(strategy));
+    }
+  }
+
+  std::vector<StrategySpec> take_strategies() { return std::move(strategies_); }
+
+ private:
+  // Returns the size of `strategy` and all earlier ones. Throws if that exceeds the limit.
+  std::size_t compute_total_size(const TomlValue& entry, const StrategySpec& strategy) const {
+    const std::size_t size = total_size_ + encode_value(strategy.sim, strategy.live).size();
+    if (size <= kMaxTotalConfigSize) return size;
+    throw entry.make_error("the strategies' symbols, parameter files and delay samples exceed the limit of {} MiB",
+                           kMaxTotalConfigSize >> 20);
+  }
+
+  void add_strategy(const TomlValue& entry, StrategySpec strategy) {
+    StrategyConfig& config = strategy.sim.strategy;
+    config.name = sanitize_name(config.name);
+    const auto [previous, is_new] = locations_by_name_.emplace(config.name, strategy.location);
+    if (!is_new) {
+      throw entry.make_error(
+          "the strategy name '{}' is already used at {}; {}", config.name, previous->second,
+          previous->second == strategy.location ? "remove the duplicate value" : "set another 'name'");
+    }
+    if (const TomlValue* positions = entry.find_value("starting_positions")) {
+      config.starting_positions = parse_starting_positions(*positions, config.symbols);
+    }
+    strategy.live.strategy = config;
+    total_size_ = compute_total_size(entry, strategy);
+    strategies_.push_back(std::move(strategy));
+  }
+
+  std::vector<StrategySpec> strategies_;
+  std::unordered_map<std::string, std::string> locations_by_name_;
+  std::size_t total_size_ = 0;
+};
+
+}  // namespace
+
+void apply_inherited_tables(const TomlValue& parent, StrategySpec& strategy) {
+  if (const TomlValue* table = parent.find_value("environment")) {
+    apply_environment(*table, strategy.sim.environment, strategy.live.environment);
+  }
+  if (const TomlValue* table = parent.find_value("venue")) {
+    VenueLimits& limits = strategy.sim.limits;
+    table->read_integer("throttle_rate", limits.throttle_rate, 1, 1'000'000'000);
+    table->read_integer("throttle_burst", limits.throttle_burst, 1, 1'000'000'000);
+    table->read_integer("max_order_quantity", limits.max_order_quantity, 1, 999'999);
+    table->read_integer("max_open_orders", limits.max_open_orders, 1, 1'000'000);
+    table->read_integer("max_position", limits.max_position, 0, kMaxPosition);
+    strategy.live.limits = limits;
+  }
+  if (const TomlValue* table = parent.find_value("limits")) {
+    table->read_integer("max_position_difference", strategy.limits.max_position_difference, 0, kMaxPosition);
+    if (const TomlValue* value = table->find_value("max_pnl_difference")) {
+      strategy.limits.max_pnl_difference = parse_dollars(*value, kDollar, 0, 1e11);
+    }
+  }
+}
+
+std::vector<StrategySpec> parse_strategies(const TomlValue& entries, const StrategySpec& defaults) {
+  StrategyExpander expander;
+  for (const TomlValue& entry : entries.get_elements()) {
+    StrategySpec strategy = defaults;
+    strategy.location = entry.get_location();
+    parse_identity(entry, strategy);
+    apply_inherited_tables(entry, strategy);
+    StrategyConfig& config = strategy.sim.strategy;
+    entry.read_time_of_day("start_time", config.start_time);
+    config.start_time = std::max(config.start_time, defaults.sim.strategy.start_time);
+    if (const TomlValue* fee = entry.find_value("maker_fee")) config.maker_fee = parse_dollars(*fee, 1e6, -1, 1);
+    if (const TomlValue* fee = entry.find_value("taker_fee")) config.taker_fee = parse_dollars(*fee, 1e6, -1, 1);
+    expander.expand_entry(entry, strategy, find_dimensions(entry));
+    entry.check_unknown_keys();
+  }
+  return expander.take_strategies();
+}
+
+}  // namespace lomond
