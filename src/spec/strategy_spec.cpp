@@ -144,7 +144,7 @@ std::vector<Dimension> find_dimensions(const TomlValue& entry) {
 
 // Names depend on values and not on list positions, because a strategy's name selects its random numbers.
 std::string format_name_suffix(const TomlValue& value, const StrategyConfig& config) {
-  if (value.get_key() == "symbols" && !config.symbols.is_all) {
+  if (value.is_array()) {
     std::string suffix;
     for (const Symbol& symbol : config.symbols.symbols) suffix += fmt::format("-{}", symbol.get_text());
     return suffix;
