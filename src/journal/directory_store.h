@@ -1,0 +1,33 @@
+// Access to a journal's files without a cluster. The subdirectories of journal_directory are `journal-<n>` (replica
+// n % 3 of group n / 3), or the single copy `local`.
+#pragma once
+
+#include "io/file.h"
+#include "journal/store.h"
+
+namespace lomond {
+
+// Returns a read-only store that yields only provably committed records, whether the cluster has finished, was killed
+// or is running. It tolerates one damaged, truncated or missing replica per group. Throws InputError if
+// journal_directory is not a directory.
+std::unique_ptr<JournalStore> open_journal_directory(const Path& journal_directory);
+
+// Returns the single-copy store. wait_for_commit does nothing: records are visible to readers after seal_stream, and
+// flushed when every open sink of the store is sealed. Several stores or processes may write different streams.
+std::unique_ptr<JournalStore> create_local_journal(const Path& journal_directory);
+
+struct JournalVerification {
+  std::uint64_t replica_count = 0;
+  std::uint64_t stream_count = 0;
+  std::uint64_t sealed_stream_count = 0;
+  std::uint64_t record_count = 0;     // Committed records, each counted once.
+  std::uint64_t record_bytes = 0;     // Their uncompressed size.
+  std::uint64_t disk_bytes = 0;       // The files of all replicas.
+  std::vector<std::string> errors;    // Committed records without an intact copy, and replicas that disagree.
+  std::vector<std::string> warnings;  // Lost redundancy.
+};
+
+// Checks every checksum and hash chain of every copy, and that the replicas agree.
+JournalVerification verify_journal(const Path& journal_directory);
+
+}  // namespace lomond

@@ -1,0 +1,35 @@
+// One journal replica, on real sockets and a real disk.
+#pragma once
+
+#include "io/channel.h"
+
+namespace lomond {
+
+struct ReplicaConfig {
+  Path directory;                            // Created if it does not exist.
+  int replica_index = 0;                     // 0, 1 or 2.
+  std::array<EndpointResolver, 3> replicas;  // The whole group, by replica index.
+  SecretKey key{};
+  // Keeps unflushed writes in process memory, so that SIGKILL equals a power loss. It costs a copy of each segment
+  // write, so only fault tests turn it on (journal/journal-storage.md).
+  bool drop_unflushed_writes = false;
+};
+
+// A full disk or a failed flush is never acknowledged. EventLoop::run_once then throws an exception that names the
+// file, after which the server can only be destroyed. The server starts threads, which inherit the signal mask.
+class ReplicaServer {
+ public:
+  ReplicaServer(EventLoop& loop, FileDescriptor listening_socket, ReplicaConfig config);
+  ~ReplicaServer();
+
+  // False until the replica has recovered records and epochs from its peers.
+  bool is_serving() const;
+  // Moves every record to the segments and deletes the write-ahead log. Later requests are ignored.
+  void shut_down();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace lomond
