@@ -23,8 +23,13 @@ file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_library(lomond_cli OBJECT ${cli_sources})
 target_link_libraries(lomond_cli PUBLIC lomond_cluster lomond_parity)
 target_compile_definitions(lomond_cli PRIVATE LOMOND_VERSION="${PROJECT_VERSION}")
+lomond_embed_files(src/cli/init_command.cpp examples/starter/CMakeLists.txt examples/starter/quoter.cpp
+                   examples/starter/quoter.py examples/starter/run.toml python/lomond.pyi)
 add_executable(lomond)
 target_link_libraries(lomond PRIVATE lomond_cli)
+
+add_subdirectory(python)
+include(cmake/Install.cmake)
 
 enable_testing()
 add_subdirectory(tests EXCLUDE_FROM_ALL)
