@@ -1,0 +1,42 @@
+// An engine's side of the live feed: MoldUDP64, re-requests, TCP replay and GLIMPSE.
+#pragma once
+
+#include "feed/glimpse_server.h"
+#include "io/channel.h"
+
+namespace lomond {
+
+struct FeedServerSockets {
+  FileDescriptor control;    // Listening TCP.
+  FileDescriptor rerequest;  // UDP, with the same address and port number.
+  FileDescriptor glimpse;    // Listening TCP.
+};
+
+struct FeedServerConfig {
+  FeedNetwork network;
+  std::uint32_t engine_index = 0;
+  SecretKey key{};
+  CredentialCheck check_credentials;
+  // Returns the snapshot chunk of `partition` after all messages with a timestamp <= `time`. `slice` is the slice to
+  // which `time` belongs, and is published and not released.
+  std::function<Bytes(PartitionId partition, SliceIndex slice, Timestamp time)> write_snapshot;
+};
+
+// Every member and callback runs on the loop's thread; other threads use EventLoop::post_callback.
+class FeedServer {
+ public:
+  // `catalog` holds the slices that precede the first one to be published; see read_catalog.
+  FeedServer(EventLoop& loop, FeedServerSockets sockets, FeedServerConfig config, const Catalog& catalog);
+  ~FeedServer();
+
+  // Requires consecutive slices. Ignores the partitions of other engines.
+  void publish_slice(const SliceManifest& manifest, std::shared_ptr<const ChunkArray> chunks);
+  // Forgets the slices below `index`, and refuses later requests for them.
+  void release_slices(SliceIndex index);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace lomond

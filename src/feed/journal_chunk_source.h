@@ -1,0 +1,43 @@
+// Reads the feed from the journal.
+#pragma once
+
+#include "feed/chunk_source.h"
+#include "journal/store.h"
+
+namespace lomond {
+
+inline constexpr char kManifestStream[] = "feed/manifests";
+inline constexpr char kCheckpointStream[] = "feed/checkpoints";
+
+std::string get_chunk_stream(PartitionId partition);
+
+// Returns the catalog of the first slice_count slices. Throws Error if the feed ends earlier.
+Catalog read_catalog(JournalStore& store, ReadMode mode, SliceIndex slice_count);
+
+// Reports no failures: a missing or damaged chunk throws Error.
+class JournalChunkSource final : public ChunkSource {
+ public:
+  // With ReadMode::kCommitted, an unfinished feed ends without a last slice. thread_count is for decompression.
+  JournalChunkSource(JournalStore& store, ReadMode mode, SliceIndex first_slice = 0, std::size_t thread_count = 1);
+
+  const SliceManifest* read_manifest() override;
+  SliceChunks read_chunks(const PartitionSet& partitions) override;
+
+ private:
+  struct ChunkStream {
+    std::unique_ptr<RecordSource> source;
+    SliceIndex next_index = 0;
+  };
+
+  ByteSpan read_chunk_record(PartitionId partition);
+
+  JournalStore& store_;
+  ReadMode mode_;
+  SliceIndex next_slice_;
+  std::size_t thread_count_;
+  std::unique_ptr<RecordSource> manifest_source_;
+  SliceManifest manifest_;
+  std::array<ChunkStream, kPartitionCount> streams_;
+};
+
+}  // namespace lomond
