@@ -9,6 +9,7 @@ namespace {
 
 // Larger than any frame, and small enough that a block is still in the L2 cache when the caller reads it.
 constexpr std::size_t kBufferSize = 256 << 10;
+constexpr const char* kWrongFormat = "not an ITCH 5.0 BinaryFILE (plain, gzip or zstd): ";
 
 // Describes why `frame`, which is not empty, does not start with a whole valid message.
 std::string describe_invalid_frame(ByteSpan frame) {
@@ -48,6 +49,11 @@ TapeReader::~TapeReader() = default;
 
 std::optional<TapeBlock> TapeReader::read_block() {
   do {
+    // Without this check, the start of a text file would pass as one long message of an unknown type.
+    if (position_.byte_offset == 0 && !pending_.empty() && pending_[0] != 0) {
+      throw_tape_error(path_, position_,
+                       fmt::format("{}the first byte is {:#04x}; expected 0x00", kWrongFormat, pending_[0]));
+    }
     const itch::ValidPrefix prefix = itch::find_valid_prefix(pending_);
     if (prefix.message_count > 0) {
       const TapeBlock block{position_, pending_.first(prefix.byte_count), prefix.message_count};
@@ -79,8 +85,7 @@ void TapeReader::check_end_of_tape() {
   const bool is_first_message = position_.byte_offset == 0;
   const bool is_end_marker = pending_.size() == wire::kLengthPrefixSize && pending_[0] == 0 && pending_[1] == 0;
   if (!pending_.empty() && !is_end_marker) {
-    throw_tape_error(path_, position_,
-                     (is_first_message ? "not an ITCH 5.0 BinaryFILE: " : "") + describe_invalid_frame(pending_));
+    throw_tape_error(path_, position_, (is_first_message ? kWrongFormat : "") + describe_invalid_frame(pending_));
   }
   if (is_first_message) throw_tape_error(path_, position_, "the tape is empty");
 }

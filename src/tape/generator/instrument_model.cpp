@@ -89,24 +89,24 @@ void InstrumentModel::emit_order_flow() {
   const Side side = draw_side();
   if (!book_.get_pool(side, Pool::kFleeting).empty()) return emit_delete(draw_handle(side, Pool::kFleeting));
   // Builds the book early in the day; emit_pool_flow() alone would approach its depth too slowly.
-  const auto deep_count = static_cast<double>(book_.get_pool(side, Pool::kDeep).size());
-  if (deep_count + 8 < 0.97 * plan_.deep_order_count && slot_.instruction.action == Action::kOrderFlow &&
-      random_.draw_boolean(0.6)) {
-    return emit_add(side, Pool::kDeep);
+  for (const Pool pool : {Pool::kNear, Pool::kDeep}) {
+    const bool is_shallow = static_cast<double>(book_.get_pool(side, pool).size()) + 8 < 0.97 * get_mean_count(pool);
+    if (is_shallow && slot_.instruction.action == Action::kOrderFlow && random_.draw_boolean(0.5)) {
+      return emit_add(side, pool);
+    }
   }
   const double choice = random_.draw_fraction();
   if (choice < kHiddenTradeLimit && is_trading_) return emit_hidden_trade();
   if (choice < kPartialCancelLimit) return emit_partial_cancel(draw_handle(side, Pool::kNear));
   if (choice < kReplaceLimit) return emit_replace(draw_handle(side, Pool::kNear));
   if (choice < kFleetingAddLimit) return emit_add(side, Pool::kFleeting);
-  if (choice < kDeepFlowLimit) return emit_pool_flow(side, Pool::kDeep, plan_.deep_order_count);
-  emit_pool_flow(side, Pool::kNear, plan_.near_order_count);
+  emit_pool_flow(side, choice < kDeepFlowLimit ? Pool::kDeep : Pool::kNear);
 }
 
-// A birth-death process whose population reverts to mean_count.
-void InstrumentModel::emit_pool_flow(Side side, Pool pool, double mean_count) {
+// A birth-death process whose population reverts to its mean.
+void InstrumentModel::emit_pool_flow(Side side, Pool pool) {
   const auto count = static_cast<double>(book_.get_pool(side, pool).size());
-  if (random_.draw_fraction() * (count + mean_count) < count) return emit_delete(draw_handle(side, pool));
+  if (random_.draw_fraction() * (count + get_mean_count(pool)) < count) return emit_delete(draw_handle(side, pool));
   emit_add(side, pool);
 }
 

@@ -24,7 +24,7 @@ class alignas(64) InstrumentModel {
 
   // Each of these emits exactly one message and applies it to the book.
   void emit_order_flow();
-  void emit_pool_flow(Side side, Pool pool, double mean_count);
+  void emit_pool_flow(Side side, Pool pool);
   void emit_after_hours_flow();
   void emit_sweep_execution();
   void emit_cross();
@@ -37,6 +37,9 @@ class alignas(64) InstrumentModel {
   void emit_delete(Handle handle);
   void emit_execution(Handle handle, std::uint32_t shares);
 
+  double get_mean_count(Pool pool) const {
+    return pool == Pool::kNear ? plan_.near_order_count : plan_.deep_order_count;
+  }
   void advance_random_walk();
   void set_latent_price(Side side, Price price);
   Price get_latent_price(Side side) const { return side == Side::kBuy ? latent_bid_ : latent_bid_ + kCent; }
