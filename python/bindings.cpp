@@ -10,6 +10,15 @@ namespace {
 
 using namespace py::literals;
 
+// member_names is separated by spaces and follows the order of the C++ enumeration.
+template <typename Enum>
+void define_enum(py::module_& module, const char* name, const char* member_names) {
+  const py::object type =
+      py::module_::import("enum").attr("Enum")(name, member_names, "module"_a = "lomond", "start"_a = 0);
+  module.attr(name) = type;
+  for (const py::handle member : type) python_enum_members<Enum>.push_back(member.inc_ref().ptr());
+}
+
 void define_constants(py::module_& module) {
   const std::pair<const char*, std::int64_t> constants[] = {{"MICROSECOND", kMicrosecond},
                                                             {"MILLISECOND", kMillisecond},
@@ -21,27 +30,11 @@ void define_constants(py::module_& module) {
                                                             {"DAY", kDay},
                                                             {"SYSTEM_HOURS", kSystemHours}};
   for (const auto& [name, value] : constants) module.attr(name) = value;
-  py::enum_<Side>(module, "Side").value("BUY", Side::kBuy).value("SELL", Side::kSell);
-  py::enum_<MarketEventType>(module, "MarketEventType")
-      .value("ADD", MarketEventType::kAdd)
-      .value("CANCEL", MarketEventType::kCancel)
-      .value("REPLACE", MarketEventType::kReplace)
-      .value("EXECUTION", MarketEventType::kExecution)
-      .value("PRICED_EXECUTION", MarketEventType::kPricedExecution)
-      .value("AUCTION_EXECUTION", MarketEventType::kAuctionExecution)
-      .value("HIDDEN_TRADE", MarketEventType::kHiddenTrade)
-      .value("AUCTION_TRADE", MarketEventType::kAuctionTrade)
-      .value("LISTING", MarketEventType::kListing)
-      .value("TRADING_ACTION", MarketEventType::kTradingAction)
-      .value("SYSTEM_EVENT", MarketEventType::kSystemEvent)
-      .value("OTHER", MarketEventType::kOther);
-  py::enum_<ReportType>(module, "ReportType")
-      .value("ACCEPTED", ReportType::kAccepted)
-      .value("REJECTED", ReportType::kRejected)
-      .value("REPLACED", ReportType::kReplaced)
-      .value("FILLED", ReportType::kFilled)
-      .value("CANCELED", ReportType::kCanceled)
-      .value("SYSTEM", ReportType::kSystem);
+  define_enum<Side>(module, "Side", "BUY SELL");
+  define_enum<MarketEventType>(module, "MarketEventType",
+                               "ADD CANCEL REPLACE EXECUTION PRICED_EXECUTION AUCTION_EXECUTION HIDDEN_TRADE "
+                               "AUCTION_TRADE LISTING TRADING_ACTION SYSTEM_EVENT OTHER");
+  define_enum<ReportType>(module, "ReportType", "ACCEPTED REJECTED REPLACED FILLED CANCELED SYSTEM");
 }
 
 void define_value_types(py::module_& module) {

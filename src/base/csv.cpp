@@ -78,7 +78,7 @@ std::string_view CsvReader::get_field(std::string_view column) const {
 
 void CsvReader::read_fields() {
   line_number_ = next_line_number_++;
-  if (text_[offset_] == '#') offset_ = text_.find('\n', offset_);
+  if (text_.compare(offset_, 2, "# ") == 0) offset_ = text_.find('\n', offset_);
   do {
     if (fields_.size() == kMaxColumnCount) throw InputError("the row has more than {} fields", kMaxColumnCount);
     fields_.emplace_back(trim_whitespace(read_field()));

@@ -16,7 +16,7 @@ class CsvReader {
 
   explicit CsvReader(std::string_view content);
 
-  // Advances to the next row that is neither empty nor a # comment. Returns false at the end of the file.
+  // Advances to the next row that is neither empty nor a "# " comment. Returns false at the end of the file.
   bool read_row();
   // Skips title rows up to the first row that has `column`, and makes that row the header.
   void read_header(std::string_view column);

@@ -1,5 +1,8 @@
 #include "spec/environment_spec.h"
 
+#include <charconv>
+#include <cmath>
+
 #include "base/csv.h"
 #include "base/text.h"
 #include "base/units.h"
@@ -29,12 +32,20 @@ std::string_view get_only_field(const CsvReader& reader) {
   throw InputError("the row has several values; select one with column = \"NAME\", and use decimal points");
 }
 
+// A number without a unit is rounded to nanoseconds, since programs write such columns in floating point.
 Duration parse_sample(std::string_view text, const std::string& unit) {
-  if (text.find_first_not_of("0123456789.+-") != text.npos) return parse_duration(text);
+  double number = 0;
+  const auto [end, status] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (status != std::errc() || end != text.data() + text.size() || !std::isfinite(number)) return parse_duration(text);
   if (unit.empty()) throw InputError("{} has no unit; add unit = \"us\" (or ns, ms, s) beside 'csv'", quote_text(text));
-  // Digits below a nanosecond are floating-point noise of the program that wrote the file.
-  const std::size_t decimal_places = 3 * (std::ranges::find(kSampleUnits, unit) - kSampleUnits.begin());
-  return parse_duration(std::string(text.substr(0, std::min(text.find('.'), text.size()) + 1 + decimal_places)) + unit);
+  return std::llround(std::clamp(number * static_cast<double>(parse_duration("1" + unit)), -1e18, 1e18));
+}
+
+void reject_summary_row(const CsvReader& reader) {
+  const std::string label = normalize_column_name(reader.get_fields().front());
+  if (label.ends_with("total") || label == "sum" || label == "mean" || label == "average") {
+    throw InputError("the row '{}' is a summary, not a sample; remove it", reader.get_fields().front());
+  }
 }
 
 // An empty `column` selects the only column. An empty `unit` selects the suffix of its name, as in "latency_us".
@@ -48,6 +59,7 @@ std::vector<Duration> read_samples(CsvReader& reader, const std::string& column,
   if (unit.empty() && std::ranges::count(kSampleUnits, suffix) > 0) unit = suffix;
   std::vector<Duration> samples;
   for (; !reader.get_fields().empty(); reader.read_row()) {
+    reject_summary_row(reader);
     const std::string_view field = column.empty() ? get_only_field(reader) : reader.get_field(name);
     if (field.empty()) continue;
     const Duration sample = samples.emplace_back(parse_sample(field, unit));

@@ -135,8 +135,10 @@ TEST_F(RunSpecTest, ReadsDelaySamples) {
   EXPECT_EQ(load_samples("1ms\n25.5us\n"), expected);
   EXPECT_EQ(load_samples("Gateway 3\n\nLatency (us)\r\n1000\r\n25.500000000000004\r\n"), expected);
   EXPECT_EQ(load_samples("id;Ack\n1;1\n2;\n3;0.0255\n", ", column = 'ack', unit = 'ms'"), expected);
-  for (const char* content : {"latency\n25\n", "latency_us\n25,5\n", "latency_us\n", "0us\n", "61s\n", "1ms\nNaN\n",
-                              "latency_s\n2.500000000001e-05\n"}) {
+  EXPECT_EQ(load_samples("latency_s\n2.55e-05\n0.001\n"), expected);
+  EXPECT_THROW(load_samples("id,ack\n1,1ms\nTotal,1ms\n", ", column = 'ack'"), InputError);
+  for (const char* content :
+       {"latency\n25\n", "latency_us\n25,5\n", "latency_us\n", "0us\n", "61s\n", "1ms\nNaN\n", "1ms\n#DIV/0!\n"}) {
     EXPECT_THROW(load_samples(content), InputError) << content;
   }
   std::string content = "latency_ns\n";
