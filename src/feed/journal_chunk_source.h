@@ -21,6 +21,8 @@ class JournalChunkSource final : public ChunkSource {
   JournalChunkSource(JournalStore& store, ReadMode mode, SliceIndex first_slice = 0, std::size_t thread_count = 1);
 
   const SliceManifest* read_manifest() override;
+  // Like read_manifest, but throws Error at the end.
+  const SliceManifest& require_manifest();
   SliceChunks read_chunks(const PartitionSet& partitions) override;
 
  private:
@@ -29,6 +31,7 @@ class JournalChunkSource final : public ChunkSource {
     SliceIndex next_index = 0;
   };
 
+  void open_chunk_stream(PartitionId partition);
   ByteSpan read_chunk_record(PartitionId partition);
 
   JournalStore& store_;

@@ -25,7 +25,6 @@ struct ChunkInfo {
 
   FeedSequence get_end_sequence() const { return first_sequence + message_count; }
   bool matches_bytes(ByteSpan chunk) const;
-  bool operator==(const ChunkInfo&) const = default;
 };
 
 // The messages of a slice that engines send together on the wall clock.
@@ -33,8 +32,6 @@ struct TickInfo {
   Timestamp due_time = 0;  // The end of the tick, which is later than all of its messages.
   Timestamp end_time = 0;  // As in SliceInfo.
   std::vector<ChunkInfo> chunks;
-
-  bool operator==(const TickInfo&) const = default;
 };
 
 // Locates the snapshot chunk of one partition in the checkpoint stream.
@@ -42,8 +39,6 @@ struct SnapshotInfo {
   PartitionId partition = 0;
   std::uint64_t record_index = 0;
   std::uint64_t hash = 0;
-
-  bool operator==(const SnapshotInfo&) const = default;
 };
 
 struct SliceManifest {
@@ -51,18 +46,19 @@ struct SliceManifest {
   SliceInfo info;
   Timestamp start_time = 0;  // The previous slice's end_time.
   std::vector<Listing> new_listings;
-  std::vector<ChunkInfo> chunks;         // In partition order.
-  std::vector<TickInfo> ticks;           // Empty in virtual time.
-  std::vector<SnapshotInfo> checkpoint;  // The books after this slice; empty if it has no checkpoint.
+  std::vector<Locate> new_unlisted_locates;  // They repeat a symbol, or are used without a stock directory message.
+  std::vector<ChunkInfo> chunks;             // In partition order.
+  std::vector<TickInfo> ticks;               // Empty in virtual time.
+  std::vector<SnapshotInfo> checkpoint;      // The books after this slice; empty if it has no checkpoint.
 
   // The remaining fields cover the tape from its start to the end of this slice.
   std::uint64_t message_count = 0;
   std::uint64_t tape_offset = 0;  // Uncompressed bytes.
-  double file_fraction = 0;       // For progress displays; 1 in the last slice.
+  double file_fraction = 0;       // For progress; estimated if the tape is compressed, and 1 in the last slice.
   std::uint64_t raised_timestamp_count = 0;
   TapeKey last_key = 0;
 
-  bool operator==(const SliceManifest&) const = default;
+  std::vector<ChunkInfo> select_chunks(const PartitionSet& partitions) const;
 };
 
 Bytes encode_manifest(const SliceManifest& manifest);
@@ -78,12 +74,15 @@ class Catalog {
   Catalog();
 
   void add_manifest(const SliceManifest& manifest);
+  // For a reader that needs nothing else from later manifests.
+  void add_listings(std::span<const Listing> listings);
 
   SliceIndex get_slice_count() const { return infos_.size(); }
   bool is_complete() const { return !infos_.empty() && infos_.back().is_last; }
   const SliceInfo& get_info(SliceIndex index) const { return infos_.at(index); }
   // The span stays valid, and readable from any thread, while manifests are added.
   std::span<const Listing> get_listings() const { return listings_; }
+  std::span<const Locate> get_unlisted_locates() const { return unlisted_locates_; }
   // Returns the first sequence of `partition` in the next slice.
   FeedSequence get_next_sequence(PartitionId partition) const { return next_sequences_[partition]; }
   // Returns the slice to which venue time `time` belongs, or the last slice; nullopt if it has not been added yet.
@@ -94,6 +93,7 @@ class Catalog {
  private:
   std::vector<SliceInfo> infos_;
   std::vector<Listing> listings_;
+  std::vector<Locate> unlisted_locates_;
   std::vector<SliceIndex> checkpoint_slices_;
   std::array<FeedSequence, kPartitionCount> next_sequences_;
 };

@@ -24,7 +24,8 @@ struct CutSlice {
   TapePosition find_position(TapeKey key) const;
 };
 
-// A stock directory message becomes a listing only if both its locate and its symbol are new.
+// A stock directory message becomes a listing only if both its locate and its symbol are new. A listing must precede
+// the orders and trading actions of its locate, so a reader can start an instrument's book at its listing.
 class SliceCutter {
  public:
   explicit SliceCutter(const CutterConfig& config);
@@ -35,29 +36,32 @@ class SliceCutter {
   CutSlice cut_slice();
 
  private:
-  bool peek_message();
-  void copy_messages(CutSlice& slice);
-  void add_listing(ByteSpan message, SliceManifest& manifest);
-  void close_tick(CutSlice& slice, Timestamp end_time);
-  Timestamp get_tick_end(Timestamp time) const;
-
-  // The amount of a partition's chunk that has been cut.
+  // The part of a partition's chunk that has been cut.
   struct ChunkExtent {
     std::uint32_t message_count = 0;
     std::uint32_t byte_count = 0;
   };
   using Extents = std::array<ChunkExtent, kPartitionCount>;
 
+  std::optional<Timestamp> peek_time();
+  void copy_messages(CutSlice& slice, Timestamp end_time);
+  void classify_locate(ByteSpan bytes, SliceManifest& manifest);
+  void record_system_event(ByteSpan bytes);
   std::vector<ChunkInfo> describe_chunks(const ChunkArray& chunks, const Extents& start) const;
 
   CutterConfig config_;
+  TapePosition position_;
   TapeReader reader_;
-  std::span<std::uint8_t> block_;  // The unread part of the reader's block.
-  SliceManifest next_manifest_;    // What the next manifest inherits from the previous one.
+  double estimated_tape_size_;
+  std::span<std::uint8_t> block_;        // The unread part of the reader's block.
+  std::uint64_t end_message_index_ = 0;  // Of the slice being cut.
+  SliceInfo info_;                       // Of the slice being cut; until it ends, end_time is the previous slice's.
+  TapeKey last_key_;
+  std::uint64_t raised_timestamp_count_;
   std::array<FeedSequence, kPartitionCount> first_sequences_;
   Extents extents_;
-  Extents tick_start_;
-  std::bitset<1 << 16> is_listed_;  // By locate.
+  std::bitset<1 << 16> is_listed_;    // By locate.
+  std::bitset<1 << 16> is_unlisted_;  // By locate.
   std::unordered_set<std::uint64_t> listed_symbols_;
 };
 

@@ -1,0 +1,192 @@
+#include "feed/slice_cutter.h"
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/text.h"
+#include "protocol/itch.h"
+
+namespace lomond {
+namespace {
+
+// Leaves room for a session that runs past midnight, and for ordinals that carry into the timestamp.
+constexpr Timestamp kMaxTimestamp = 48 * 3600 * kSecond;
+// Ends a slice early, so that its chunks fit journal records.
+constexpr std::uint32_t kMaxChunkSize = 64 << 20;
+
+// An ordinal that overflows raises the timestamp by 1 ns.
+TapeKey assign_key(Timestamp timestamp, TapeKey last_key) {
+  return std::max(static_cast<TapeKey>(timestamp) << 16, last_key + 1);
+}
+
+itch::MessageView get_first_message(ByteSpan block) { return *itch::MessageRange(block).begin(); }
+
+Timestamp get_tick_end(const CutterConfig& config, Timestamp time) {
+  if (config.tick_duration == 0) return kNever;
+  return time < config.tick_start_time ? config.tick_start_time
+                                       : (time / config.tick_duration + 1) * config.tick_duration;
+}
+
+// Returns the uncompressed size: exact for a plain file, and huge for a pipe.
+double estimate_tape_size(const Path& path) {
+  constexpr double kTypicalCompressionRatio = 2.35;
+  std::error_code ignored_error;
+  const auto file_size = static_cast<double>(std::filesystem::file_size(path, ignored_error));
+  return path.extension() == ".gz" || path.extension() == ".zst" ? file_size * kTypicalCompressionRatio : file_size;
+}
+
+}  // namespace
+
+TapePosition CutSlice::find_position(TapeKey key) const {
+  TapePosition position{manifest.tape_offset, manifest.message_count};
+  for (const Bytes& chunk : chunks) {
+    for (const itch::MessageView message : itch::MessageRange(chunk)) {
+      if (message.get_key() < key) continue;
+      position.byte_offset -= message.get_frame().size();
+      --position.message_index;
+    }
+  }
+  return position;
+}
+
+SliceCutter::SliceCutter(const CutterConfig& config) : SliceCutter(config, {}, {}) {}
+
+SliceCutter::SliceCutter(const CutterConfig& config, const Catalog& catalog, const SliceManifest& previous)
+    : config_(config),
+      position_{previous.tape_offset, previous.message_count},
+      reader_(config.tape_path, position_),
+      estimated_tape_size_(estimate_tape_size(config.tape_path)),
+      info_(previous.info),
+      last_key_(previous.last_key),
+      raised_timestamp_count_(previous.raised_timestamp_count) {
+  LOMOND_CHECK(config.slice_messages > 0, "slice_messages={}", config.slice_messages);
+  info_.index = catalog.get_slice_count();
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    first_sequences_[partition] = catalog.get_next_sequence(partition);
+  }
+  is_listed_[0] = true;
+  for (const Listing& listing : catalog.get_listings()) {
+    is_listed_[listing.locate] = true;
+    listed_symbols_.insert(listing.symbol.get_bits());
+  }
+  for (const Locate locate : catalog.get_unlisted_locates()) is_unlisted_[locate] = true;
+}
+
+CutSlice SliceCutter::cut_slice() {
+  LOMOND_CHECK(!info_.is_last, "slice {} follows the last slice", info_.index);
+  CutSlice slice;
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    slice.chunks[partition].reserve(std::exchange(extents_[partition], {}).byte_count / 4 * 5);
+  }
+  SliceManifest& manifest = slice.manifest;
+  manifest.start_time = info_.end_time;
+
+  end_message_index_ = position_.message_index + config_.slice_messages;
+  std::optional<Timestamp> next_time = peek_time();
+  do {
+    const Timestamp due_time = get_tick_end(config_, next_time.value_or(0));
+    const Extents tick_start = extents_;
+    while (next_time && *next_time < due_time && position_.message_index < end_message_index_) {
+      copy_messages(slice, std::min(due_time, config_.end_time));
+      next_time = peek_time();
+    }
+    info_.end_time = next_time.value_or(get_key_time(last_key_) + 1);
+    if (config_.tick_duration > 0) {
+      manifest.ticks.push_back({due_time, info_.end_time, describe_chunks(slice.chunks, tick_start)});
+    }
+  } while (next_time && position_.message_index < end_message_index_);
+
+  info_.is_last = !next_time;
+  manifest.info = info_;
+  manifest.chunks = describe_chunks(slice.chunks, {});
+  manifest.message_count = position_.message_index;
+  manifest.tape_offset = position_.byte_offset;
+  manifest.file_fraction =
+      info_.is_last ? 1 : std::min(0.99, static_cast<double>(position_.byte_offset) / estimated_tape_size_);
+  manifest.raised_timestamp_count = raised_timestamp_count_;
+  manifest.last_key = last_key_;
+  for (const ChunkInfo& chunk : manifest.chunks) first_sequences_[chunk.partition] = chunk.get_end_sequence();
+  ++info_.index;
+  return slice;
+}
+
+// Returns the timestamp that the next message will get, or nullopt at the end.
+std::optional<Timestamp> SliceCutter::peek_time() {
+  if (block_.empty()) {
+    const std::optional<TapeBlock> block = reader_.read_block();
+    if (!block) return std::nullopt;
+    block_ = block->bytes;
+  }
+  const Timestamp time = get_key_time(assign_key(get_first_message(block_).get_timestamp(), last_key_));
+  if (time >= kMaxTimestamp) {
+    throw_tape_error(config_.tape_path, position_,
+                     fmt::format("timestamp {} is 48 hours or more after midnight", time));
+  }
+  return time < config_.end_time ? std::optional(time) : std::nullopt;
+}
+
+// Stops at the end of the block or the slice, or before a message at or after end_time.
+void SliceCutter::copy_messages(CutSlice& slice, Timestamp end_time) {
+  end_time = std::min(end_time, kMaxTimestamp);
+  while (!block_.empty() && position_.message_index < end_message_index_) {
+    const itch::MessageView message = get_first_message(block_);
+    const TapeKey key = assign_key(message.get_timestamp(), last_key_);
+    if (get_key_time(key) >= end_time) return;
+    raised_timestamp_count_ += get_key_time(key) != message.get_timestamp();
+    last_key_ = key;
+
+    const Locate locate = message.get_stock_locate();
+    if (!is_listed_[locate]) [[unlikely]] {
+      classify_locate(message.get_bytes(), slice.manifest);
+    }
+    if (message.get_type() == itch::kSystemEvent) [[unlikely]] {
+      record_system_event(message.get_bytes());
+    }
+
+    const ByteSpan frame = message.get_frame();
+    Bytes& chunk = slice.chunks[get_partition(locate)];
+    ChunkExtent& extent = extents_[get_partition(locate)];
+    append_bytes(chunk, frame);
+    itch::set_key(&chunk[extent.byte_count + wire::kLengthPrefixSize], key);
+    ++extent.message_count;
+    extent.byte_count += frame.size();
+    // The hardware prefetcher does not follow 256 streams.
+    __builtin_prefetch(chunk.data() + extent.byte_count + 128, 1);
+
+    block_ = block_.subspan(frame.size());
+    position_.byte_offset += frame.size();
+    ++position_.message_index;
+    if (extent.byte_count >= kMaxChunkSize) end_message_index_ = position_.message_index;
+  }
+}
+
+void SliceCutter::classify_locate(ByteSpan bytes, SliceManifest& manifest) {
+  const itch::MessageView message(bytes);
+  const Locate locate = message.get_stock_locate();
+  const char type = message.get_type();
+  if (type == itch::kStockDirectory && listed_symbols_.insert(message.get_symbol().get_bits()).second) {
+    if (is_unlisted_[locate]) {
+      throw_tape_error(config_.tape_path, position_,
+                       fmt::format("stock locate {} is listed as {} after earlier messages have used it", locate,
+                                   quote_text(message.get_symbol().get_text())));
+    }
+    is_listed_[locate] = true;
+    manifest.new_listings.push_back({last_key_, message.get_symbol(), locate});
+  } else if (!is_unlisted_[locate] && (type == itch::kStockDirectory || type == itch::kTradingAction ||
+                                       type == itch::kAddOrder || type == itch::kAttributedAddOrder)) {
+    is_unlisted_[locate] = true;
+    manifest.new_unlisted_locates.push_back(locate);
+  }
+}
+
+void SliceCutter::record_system_event(ByteSpan bytes) {
+  const itch::MessageView message(bytes);
+  if (message.get_stock_locate() != 0) {
+    throw_tape_error(config_.tape_path, position_,
+                     fmt::format("a system event has stock locate {}; expected 0", message.get_stock_locate()));
+  }
+  const char code = message.get_event_code();
+  if (code == itch::kEndOfMarketHours) info_.market_close_key = std::min(info_.market_close_key, last_key_);
+  if (code == itch::kEndOfSystemHours) info_.system_close_key = std::min(info_.system_close_key, last_key_);
+}
+
+}  // namespace lomond
