@@ -43,6 +43,7 @@ class FeedClient final : public ChunkSource {
   SliceManifest tick_manifest_;
   std::size_t next_tick_index_ = 0;  // Within slice_manifest_.
   SliceIndex tick_count_ = 0;
+  Timestamp tick_due_time_ = 0;
   EventLoop loop_;
   std::vector<std::unique_ptr<EngineLink>> links_;  // By engine; null until needed.
   bool is_stopping_ = false;                        // Belongs to the receive thread.

@@ -15,7 +15,7 @@ struct PacingClock {
   std::function<Timestamp()> get_tape_time;
   double speed = 1;  // Tape time per wall time.
 
-  // Returns the wall time until the clock reaches tape_time, which is positive exactly if it has not yet.
+  // Returns the wall time until the clock reaches tape_time, but at most 10 ms, because the clock may start or jump.
   Duration get_delay(Timestamp tape_time) const;
 };
 
@@ -39,7 +39,7 @@ struct PacketFaultConfig {
 };
 
 struct RecoveredGap {
-  SliceIndex slice_index = 0;  // Of its first message, as the client numbers slices.
+  SliceIndex slice_index = 0;  // The first slice that was read after the recovery and reaches the gap.
   PartitionId partition = 0;
   FeedSequence first_sequence = 0;
   std::uint64_t message_count = 0;
