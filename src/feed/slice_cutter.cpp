@@ -189,4 +189,19 @@ void SliceCutter::record_system_event(ByteSpan bytes) {
   if (code == itch::kEndOfSystemHours) info_.system_close_key = std::min(info_.system_close_key, last_key_);
 }
 
+// Describes what has been cut since `start`.
+std::vector<ChunkInfo> SliceCutter::describe_chunks(const ChunkArray& chunks, const Extents& start) const {
+  std::vector<ChunkInfo> infos;
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    const ByteSpan bytes = ByteSpan(chunks[partition]).subspan(start[partition].byte_count);
+    if (bytes.empty()) continue;
+    infos.push_back({.partition = partition,
+                     .first_sequence = first_sequences_[partition] + start[partition].message_count,
+                     .message_count = extents_[partition].message_count - start[partition].message_count,
+                     .byte_count = static_cast<std::uint32_t>(bytes.size()),
+                     .hash = hash_bytes(bytes)});
+  }
+  return infos;
+}
+
 }  // namespace lomond
