@@ -10,8 +10,6 @@ namespace {
 constexpr std::size_t kEnterOrderSize = 49;  // The last field, customer_type, is optional.
 
 // Values of the wire fields that OrderMessage and Report lack.
-constexpr wire::Text<4> kDefaultFirm = wire::pad_right<4>("");
-constexpr char kPrincipalCapacity = 'P';
 constexpr char kNoSweep = 'N';
 constexpr std::uint32_t kNoMinimumQuantity = 0;
 constexpr char kNoCross = 'N';
@@ -22,6 +20,7 @@ constexpr char kMinimumQuantityReason = 'N';
 constexpr char kCrossReason = 'R';
 constexpr char kSweepReason = 'd';
 constexpr char kOtherReason = 'O';
+constexpr char kOverloadReason = 'a';
 constexpr char kDisplayReason = 'D';
 
 constexpr char encode_reason_as_display(char reason) { return static_cast<char>(0x80 | reason); }
@@ -151,11 +150,11 @@ TokenMap& get_decimal_token_map() {
 
 void append_order(Bytes& output, const OrderMessage& order, const TokenMap& tokens) {
   const WireToken token = tokens.encode_token(order.token);
+  const auto [firm, capacity] = tokens.get_attribution(order.token);
   switch (order.action) {
     case OrderAction::kEnter:
       wire::append_fields(output, 'O', token, order.side, order.shares, order.symbol, order.price, order.time_in_force,
-                          kDefaultFirm, order.display, kPrincipalCapacity, kNoSweep, kNoMinimumQuantity, kNoCross,
-                          kNotRetail);
+                          firm, order.display, capacity, kNoSweep, kNoMinimumQuantity, kNoCross, kNotRetail);
       break;
     case OrderAction::kReplace:
       wire::append_fields(output, 'U', tokens.encode_token(order.existing_token), token, order.shares, order.price,
@@ -173,9 +172,10 @@ void append_report(Bytes& output, const Report& report, const TokenMap& tokens) 
     wire::append_fields(output, type, timestamp, tokens.encode_token(report.token), fields...);
   };
   const auto append_acknowledgement = [&](char type, auto... fields) {
-    append_order_report(type, report.side, report.shares, report.symbol, report.price, report.time_in_force,
-                        kDefaultFirm, report.display, report.reference, kPrincipalCapacity, kNoSweep,
-                        kNoMinimumQuantity, kNoCross, report.code, fields..., kUnspecifiedBboWeight);
+    const auto [firm, capacity] = tokens.get_attribution(report.token);
+    append_order_report(type, report.side, report.shares, report.symbol, report.price, report.time_in_force, firm,
+                        report.display, report.reference, capacity, kNoSweep, kNoMinimumQuantity, kNoCross, report.code,
+                        fields..., kUnspecifiedBboWeight);
   };
   switch (report.type) {
     case ReportType::kAccepted:
@@ -212,6 +212,12 @@ OrderMessage parse_order(ByteSpan message, TokenMap& tokens) {
   }
 }
 
+Attribution parse_attribution(ByteSpan enter_order) {
+  const char capacity = wire::load_field<char>(&enter_order[41]);
+  const bool is_known = capacity == 'A' || capacity == 'P' || capacity == 'R';
+  return {wire::load_field<wire::Text<4>>(&enter_order[36]), is_known ? capacity : 'O'};
+}
+
 Report parse_report(ByteSpan message, const TokenMap& tokens) {
   switch (get_message_type(message)) {
     case 'A':
@@ -231,12 +237,14 @@ Report parse_report(ByteSpan message, const TokenMap& tokens) {
   }
 }
 
+void mark_as_overload(OrderMessage& order) { order.display = encode_reason_as_display(kOverloadReason); }
+
 std::optional<char> get_unsupported_option_reason(const OrderMessage& order) {
   const char display = order.display;
   if (order.action == OrderAction::kCancel || display == 'Y' || display == 'A' || display == 'P' || display == 'L') {
     return std::nullopt;
   }
-  for (const char reason : {kMinimumQuantityReason, kCrossReason, kSweepReason, kOtherReason}) {
+  for (const char reason : {kMinimumQuantityReason, kCrossReason, kSweepReason, kOtherReason, kOverloadReason}) {
     if (display == encode_reason_as_display(reason)) return reason;
   }
   return kDisplayReason;

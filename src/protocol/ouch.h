@@ -12,6 +12,12 @@ using WireToken = wire::Text<14>;
 
 inline constexpr Token kMaxDecimalToken = 99'999'999'999'999;
 
+// The fields of an Enter Order that the venue only echoes, in Accepted and Replaced messages.
+struct Attribution {
+  wire::Text<4> firm = wire::pad_right<4>("");
+  char capacity = 'P';
+};
+
 // Maps a session's wire tokens to numeric tokens and back.
 class TokenMap {
  public:
@@ -22,6 +28,7 @@ class TokenMap {
   // Maps a token that refers to an earlier order: in a Cancel, a report, or as the existing token of a Replace.
   virtual Token decode_existing_token(const WireToken& token) const = 0;
   virtual WireToken encode_token(Token token) const = 0;
+  virtual Attribution get_attribution(Token /*token*/) const { return {}; }
 };
 
 // Returns the stateless mapping to 14 decimal digits. It throws Error on a wire token that is not a number.
@@ -34,8 +41,14 @@ void append_report(Bytes& output, const Report& report, const TokenMap& tokens =
 // OrderMessage has no field for an unsupported option, so such an order gets display = 0x80 | reject reason.
 OrderMessage parse_order(ByteSpan message, TokenMap& tokens = get_decimal_token_map());
 
+// Requires an Enter Order that parse_order accepts. A capacity other than A, P and R becomes O.
+Attribution parse_attribution(ByteSpan enter_order);
+
 // Parses the types S, A, U, C, E and J, and throws Error on any other type or length.
 Report parse_report(ByteSpan message, const TokenMap& tokens = get_decimal_token_map());
+
+// Makes get_unsupported_option_reason return `a` (reject all), so that the venue refuses the message in sequence.
+void mark_as_overload(OrderMessage& order);
 
 // Returns the reject reason of an Enter or a Replace with an unsupported option: N (minimum quantity), R (cross
 // type), d (intermarket sweep), O (retail customer type) or D (a display other than Y, A, P and L).
