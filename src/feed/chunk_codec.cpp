@@ -239,8 +239,6 @@ Bytes encode_chunk(ByteSpan chunk, ChunkCompression compression) {
   Bytes record = encode_value(kFeedFormatVersion, compression, chunk.size());
   if (compression == ChunkCompression::kNone) {
     append_bytes(record, chunk);
-  } else if (compression == ChunkCompression::kZstd) {
-    compress_bytes(chunk, kZstdLevel, record);
   } else {
     ColumnEncoder encoder(chunk.size());
     for (const itch::MessageView message : itch::MessageRange(chunk)) encoder.add_message(message);
@@ -257,11 +255,6 @@ Bytes decode_chunk(ByteSpan record) {
   const auto compression = decoder.read<ChunkCompression>();
   if (compression == ChunkCompression::kNone) return decoder.read<Bytes>();
   const auto size = decoder.read<std::size_t>();
-  if (compression == ChunkCompression::kZstd) {
-    Bytes chunk;
-    decompress_bytes(decoder.get_remainder(), kMaxDecodedSize, chunk);
-    return chunk;
-  }
   if (compression != ChunkCompression::kColumnar || size > kMaxDecodedSize) {
     throw Error("a stored chunk has compression {} and size {}", static_cast<int>(compression), size);
   }

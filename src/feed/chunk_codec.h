@@ -8,7 +8,6 @@ namespace lomond {
 enum class ChunkCompression : std::uint8_t {
   kNone,      // For a feed that is read once, on the same core; see journal/feed-compression.md.
   kColumnar,  // Fields as deltas in columns, then zstd.
-  kZstd,
 };
 
 // Requires whole framed ITCH messages with valid lengths.
