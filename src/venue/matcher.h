@@ -1,0 +1,58 @@
+// Matches one session's orders in one instrument against one slice. docs/matching.md states the rules.
+#pragma once
+
+#include "book/slice.h"
+#include "venue/overlay.h"
+#include "venue/report_codes.h"
+
+namespace lomond {
+
+struct MatchCommand {
+  TimedOrder order;
+  std::uint32_t inbound_index = 0;  // Orders the commands of one exchange across instruments.
+  // Set on a Replace that failed the session's checks, which cancels the existing order.
+  char reject_reason = reject_reason::kNone;
+};
+
+struct MatchRequest {
+  SliceIndex slice_index = 0;
+  Locate locate = 0;
+  // At most end_time. At end_time itself only tape messages apply, unless the slice is the last.
+  Timestamp target_time = 0;
+  // From SliceInfo.
+  Timestamp end_time = 0;
+  TapeKey market_close_key = kMaxTapeKey;
+  TapeKey system_close_key = kMaxTapeKey;
+  bool is_last_slice = false;
+  // From VenueLimits.
+  std::uint32_t max_open_orders = 0;
+  Quantity max_position = 0;
+
+  Overlay overlay;
+  std::vector<MatchCommand> commands;  // In arrival order; arrival times are <= target_time and < end_time.
+};
+
+enum class ReportPhase : std::uint8_t { kTape, kExpiry, kInbound };
+
+// A report without its order reference or match number, which the session assigns after merging.
+// The merge key is (report.timestamp, phase, sequence, locate, index in MatchResult::reports).
+struct MatchReport {
+  Report report;
+  ReportPhase phase = ReportPhase::kTape;
+  std::uint32_t sequence = 0;  // The tape message's ordinal within its timestamp, 0, or the command's inbound_index.
+  bool is_final = false;       // report.token has no open shares afterwards.
+};
+
+struct MatchResult {
+  Overlay overlay;
+  std::vector<MatchReport> reports;  // All up to target_time, in merge key order.
+  // Without further commands, this slice causes no report before this time; kNever if it causes none. It is exact,
+  // except that it may name a tape replace whose shares the session has already consumed.
+  Timestamp next_report_time = kNever;
+};
+
+// Overwrites `result` with a function of the other arguments. Moves from request.overlay, so a request can be matched
+// only once. Throws Error if partition_image has no book index for request.locate.
+void match_orders(ByteSpan partition_image, MatchRequest& request, MatchResult& result);
+
+}  // namespace lomond

@@ -1,0 +1,59 @@
+// The venue as one order-entry session sees it: a state machine without I/O.
+#pragma once
+
+#include <memory>
+
+#include "venue/limits.h"
+#include "venue/matcher.h"
+
+namespace lomond {
+
+// In an exchange the session sends orders and promises that no later order arrives before a given time; the venue
+// returns every report up to that time. The driver calls begin_exchange(), then advance_exchange() until kDone.
+// Reports do not depend on how orders and promises are batched, on slice boundaries, or on saving and restoring.
+class SessionVenue {
+ public:
+  enum class Step : std::uint8_t {
+    kNeedSlice,    // Call provide_slice() for get_slice_index().
+    kNeedResults,  // Store the result of each of get_requests() in get_results().
+    kDone,
+  };
+
+  // first_slice is not later than the slice to which start_time belongs.
+  SessionVenue(const VenueLimits& limits, Timestamp start_time, SliceIndex first_slice);
+  SessionVenue(SessionVenue&&) noexcept;
+  SessionVenue& operator=(SessionVenue&&) noexcept;
+  ~SessionVenue();
+
+  // Copies `orders`. Throws Error, and changes nothing, unless the previous promise, the arrival times and `promise`
+  // are non-decreasing and no order arrives before start_time.
+  void begin_exchange(std::span<const TimedOrder> orders, Timestamp promise);
+  // Requires that the previous step has been served.
+  Step advance_exchange();
+  // Performs a whole exchange in this process. `slices` has indexed images; releasing them is up to the caller.
+  void run_exchange(std::span<const TimedOrder> orders, Timestamp promise, SliceSource& slices);
+
+  // Returns the current slice. Earlier slices are not needed again.
+  SliceIndex get_slice_index() const;
+  // `listings` is SliceView::listings, and is not used after the call.
+  void provide_slice(const SliceInfo& info, std::span<const Listing> listings);
+  std::span<MatchRequest> get_requests();
+  std::span<MatchResult> get_results();
+
+  // Returns the reports of the finished exchange in canonical order; valid until the next begin_exchange().
+  std::span<const Report> get_reports() const;
+  // Without further orders, no report is earlier than this. It is later than the promise: start_time until that has
+  // been reached, then at most the current slice's end_time, and kNever after the end of the tape.
+  Timestamp get_next_report_time() const;
+
+  // Requires that no exchange is in progress. A restored venue asks for its current slice again.
+  Bytes save_state() const;
+  // Throws Error if `state` is truncated or has another format version.
+  static SessionVenue restore_state(ByteSpan state);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace lomond
