@@ -96,6 +96,7 @@ class FeedServer::Implementation final : PublisherOutput {
     advance_tape_time();
     const std::optional<SnapshotPosition> position = log_.find_snapshot_position(partition, time);
     if (!position) return std::nullopt;
+    if (position->next_sequence == 1) return GlimpseSnapshot{{}, 1};
     return GlimpseSnapshot{config_.write_snapshot(partition, position->slice, position->time), position->next_sequence};
   }
 

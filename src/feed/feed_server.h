@@ -18,7 +18,7 @@ struct FeedServerConfig {
   SecretKey key{};
   CredentialCheck check_credentials;
   // Returns the snapshot chunk of `partition` after all messages with a timestamp <= `time`. `slice` is the slice to
-  // which `time` belongs, and is published and not released.
+  // which `time` belongs, and is published and not released. The partition has had a message by then.
   std::function<Bytes(PartitionId partition, SliceIndex slice, Timestamp time)> write_snapshot;
 };
 

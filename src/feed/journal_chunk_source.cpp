@@ -1,9 +1,29 @@
 #include "feed/journal_chunk_source.h"
 
+#include "base/hash.h"
 #include "feed/chunk_codec.h"
 #include "feed/chunk_tasks.h"
 
 namespace lomond {
+namespace {
+
+PartitionSet get_partitions(const auto& infos) {
+  PartitionSet partitions;
+  for (const auto& info : infos) partitions.set(info.partition);
+  return partitions;
+}
+
+// Replaces a record with its verified chunk.
+void decode_record(Bytes& record, std::uint64_t hash, std::string_view stream, std::uint64_t record_index) {
+  try {
+    record = decode_chunk(record);
+    if (hash_bytes(record) != hash) throw Error("the chunk does not match its manifest");
+  } catch (const Error& error) {
+    throw Error("{}: record {}: {}", stream, record_index, error.what());
+  }
+}
+
+}  // namespace
 
 std::string get_chunk_stream(PartitionId partition) { return fmt::format("feed/partition-{:03}", partition); }
 
@@ -43,16 +63,32 @@ SliceChunks JournalChunkSource::read_chunks(const PartitionSet& partitions) {
   }
   SliceChunks result;
   for (const ChunkInfo& info : infos) append_bytes(result.chunks[info.partition], read_chunk_record(info.partition));
-  run_chunk_tasks(infos, thread_count_, [&](const ChunkInfo& info) {
-    Bytes& chunk = result.chunks[info.partition];
-    try {
-      chunk = decode_chunk(chunk);
-      if (!info.matches_bytes(chunk)) throw Error("the chunk does not match its manifest");
-    } catch (const Error& error) {
-      throw Error("{}: record {}: {}", get_chunk_stream(info.partition), manifest_.info.index, error.what());
-    }
+  run_chunk_tasks(result.chunks, get_partitions(infos), thread_count_, [&](PartitionId partition) {
+    const ChunkInfo& info = *std::ranges::find(infos, partition, &ChunkInfo::partition);
+    decode_record(result.chunks[partition], info.hash, get_chunk_stream(partition), manifest_.info.index);
   });
   return result;
+}
+
+ChunkArray JournalChunkSource::read_checkpoint(const PartitionSet& partitions) {
+  ChunkArray snapshots;
+  ChunkStream stream;
+  for (const auto& [partition, record_index, hash] : manifest_.checkpoint) {
+    if (!partitions[partition]) continue;
+    if (!stream.source || stream.next_index != record_index) {
+      stream.source = store_.open_source(kCheckpointStream, record_index, ReadMode::kCommitted);
+    }
+    stream.next_index = record_index + 1;
+    const std::optional<ByteSpan> record = stream.source->read_record();
+    if (!record) throw Error("{}: record {} is missing", kCheckpointStream, record_index);
+    append_bytes(snapshots[partition], *record);
+  }
+  run_chunk_tasks(
+      snapshots, get_partitions(manifest_.checkpoint) & partitions, thread_count_, [&](PartitionId partition) {
+        const SnapshotInfo& info = *std::ranges::find(manifest_.checkpoint, partition, &SnapshotInfo::partition);
+        decode_record(snapshots[partition], info.hash, kCheckpointStream, info.record_index);
+      });
+  return snapshots;
 }
 
 void JournalChunkSource::open_chunk_stream(PartitionId partition) {

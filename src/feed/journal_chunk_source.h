@@ -24,6 +24,8 @@ class JournalChunkSource final : public ChunkSource {
   // Like read_manifest, but throws Error at the end.
   const SliceManifest& require_manifest();
   SliceChunks read_chunks(const PartitionSet& partitions) override;
+  // Returns the snapshot chunks of `partitions` in the current slice's checkpoint.
+  ChunkArray read_checkpoint(const PartitionSet& partitions);
 
  private:
   struct ChunkStream {

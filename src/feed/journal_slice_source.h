@@ -33,6 +33,7 @@ class JournalSliceSource final : public SliceSource {
   std::deque<std::unique_ptr<OwnedSlice>> slices_;  // Consecutive, from first_index_.
   std::unique_ptr<OwnedSlice> spare_slice_;         // Released; its memory is reused.
   SliceIndex first_index_ = 0;
+  std::exception_ptr build_error_;
   JournalChunkSource catalog_source_;
   Catalog catalog_;
 };

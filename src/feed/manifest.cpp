@@ -47,6 +47,7 @@ SliceManifest make_tick_manifest(const SliceManifest& slice, std::size_t tick_in
                          .file_fraction = slice.file_fraction,
                          .raised_timestamp_count = slice.raised_timestamp_count,
                          .last_key = slice.last_key};
+  if (tick_index == 0) manifest.new_unlisted_locates = slice.new_unlisted_locates;
   for (const Listing& listing : slice.new_listings) {
     const Timestamp time = get_key_time(listing.key);
     if (time >= manifest.start_time && time < tick.due_time) manifest.new_listings.push_back(listing);
@@ -65,17 +66,18 @@ void Catalog::add_manifest(const SliceManifest& manifest) {
     throw Error("the manifest of slice {} has index {}", infos_.size(), manifest.info.index);
   }
   infos_.push_back(manifest.info);
-  add_listings(manifest.new_listings);
-  std::ranges::copy(manifest.new_unlisted_locates, std::back_inserter(unlisted_locates_));
+  add_locates(manifest);
   if (!manifest.checkpoint.empty()) checkpoint_slices_.push_back(manifest.info.index);
   for (const ChunkInfo& chunk : manifest.chunks) next_sequences_[chunk.partition] = chunk.get_end_sequence();
 }
 
-void Catalog::add_listings(std::span<const Listing> listings) {
+void Catalog::add_locates(const SliceManifest& manifest) {
+  const std::vector<Listing>& listings = manifest.new_listings;
   if (listings_.size() + listings.size() > listings_.capacity()) {
     throw Error("the feed lists {} instruments, more than there are locates", listings_.size() + listings.size());
   }
   listings_.insert(listings_.end(), listings.begin(), listings.end());
+  std::ranges::copy(manifest.new_unlisted_locates, std::back_inserter(unlisted_locates_));
 }
 
 std::optional<SliceIndex> Catalog::find_slice(Timestamp time) const {

@@ -46,7 +46,7 @@ struct SliceManifest {
   SliceInfo info;
   Timestamp start_time = 0;  // The previous slice's end_time.
   std::vector<Listing> new_listings;
-  std::vector<Locate> new_unlisted_locates;  // They repeat a symbol, or are used without a stock directory message.
+  std::vector<Locate> new_unlisted_locates;  // Their symbol is already listed under another locate.
   std::vector<ChunkInfo> chunks;             // In partition order.
   std::vector<TickInfo> ticks;               // Empty in virtual time.
   std::vector<SnapshotInfo> checkpoint;      // The books after this slice; empty if it has no checkpoint.
@@ -74,8 +74,8 @@ class Catalog {
   Catalog();
 
   void add_manifest(const SliceManifest& manifest);
-  // For a reader that needs nothing else from later manifests.
-  void add_listings(std::span<const Listing> listings);
+  // Adds only the listings and the unlisted locates, so it accepts the manifest of a tick too.
+  void add_locates(const SliceManifest& manifest);
 
   SliceIndex get_slice_count() const { return infos_.size(); }
   bool is_complete() const { return !infos_.empty() && infos_.back().is_last; }

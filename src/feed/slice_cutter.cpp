@@ -2,7 +2,6 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "base/text.h"
 #include "protocol/itch.h"
 
 namespace lomond {
@@ -63,12 +62,11 @@ SliceCutter::SliceCutter(const CutterConfig& config, const Catalog& catalog, con
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
     first_sequences_[partition] = catalog.get_next_sequence(partition);
   }
-  is_listed_[0] = true;
   for (const Listing& listing : catalog.get_listings()) {
-    is_listed_[listing.locate] = true;
+    known_locates_.insert(listing.locate);
     listed_symbols_.insert(listing.symbol.get_bits());
   }
-  for (const Locate locate : catalog.get_unlisted_locates()) is_unlisted_[locate] = true;
+  for (const Locate locate : catalog.get_unlisted_locates()) known_locates_.insert(locate);
 }
 
 CutSlice SliceCutter::cut_slice() {
@@ -134,17 +132,16 @@ void SliceCutter::copy_messages(CutSlice& slice, Timestamp end_time) {
     raised_timestamp_count_ += get_key_time(key) != message.get_timestamp();
     last_key_ = key;
 
-    const Locate locate = message.get_stock_locate();
-    if (!is_listed_[locate]) [[unlikely]] {
-      classify_locate(message.get_bytes(), slice.manifest);
-    }
-    if (message.get_type() == itch::kSystemEvent) [[unlikely]] {
+    if (message.get_type() == itch::kStockDirectory) [[unlikely]] {
+      record_listing(message.get_bytes(), slice.manifest);
+    } else if (message.get_type() == itch::kSystemEvent) [[unlikely]] {
       record_system_event(message.get_bytes());
     }
 
     const ByteSpan frame = message.get_frame();
-    Bytes& chunk = slice.chunks[get_partition(locate)];
-    ChunkExtent& extent = extents_[get_partition(locate)];
+    const PartitionId partition = get_partition(message.get_stock_locate());
+    Bytes& chunk = slice.chunks[partition];
+    ChunkExtent& extent = extents_[partition];
     append_bytes(chunk, frame);
     itch::set_key(&chunk[extent.byte_count + wire::kLengthPrefixSize], key);
     ++extent.message_count;
@@ -159,21 +156,13 @@ void SliceCutter::copy_messages(CutSlice& slice, Timestamp end_time) {
   }
 }
 
-void SliceCutter::classify_locate(ByteSpan bytes, SliceManifest& manifest) {
+void SliceCutter::record_listing(ByteSpan bytes, SliceManifest& manifest) {
   const itch::MessageView message(bytes);
   const Locate locate = message.get_stock_locate();
-  const char type = message.get_type();
-  if (type == itch::kStockDirectory && listed_symbols_.insert(message.get_symbol().get_bits()).second) {
-    if (is_unlisted_[locate]) {
-      throw_tape_error(config_.tape_path, position_,
-                       fmt::format("stock locate {} is listed as {} after earlier messages have used it", locate,
-                                   quote_text(message.get_symbol().get_text())));
-    }
-    is_listed_[locate] = true;
+  if (locate == 0 || !known_locates_.insert(locate).second) return;
+  if (listed_symbols_.insert(message.get_symbol().get_bits()).second) {
     manifest.new_listings.push_back({last_key_, message.get_symbol(), locate});
-  } else if (!is_unlisted_[locate] && (type == itch::kStockDirectory || type == itch::kTradingAction ||
-                                       type == itch::kAddOrder || type == itch::kAttributedAddOrder)) {
-    is_unlisted_[locate] = true;
+  } else {
     manifest.new_unlisted_locates.push_back(locate);
   }
 }

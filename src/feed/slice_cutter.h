@@ -24,8 +24,7 @@ struct CutSlice {
   TapePosition find_position(TapeKey key) const;
 };
 
-// A stock directory message becomes a listing only if both its locate and its symbol are new. A listing must precede
-// the orders and trading actions of its locate, so a reader can start an instrument's book at its listing.
+// A stock directory message becomes a listing only if both its locate and its symbol are new.
 class SliceCutter {
  public:
   explicit SliceCutter(const CutterConfig& config);
@@ -45,7 +44,7 @@ class SliceCutter {
 
   std::optional<Timestamp> peek_time();
   void copy_messages(CutSlice& slice, Timestamp end_time);
-  void classify_locate(ByteSpan bytes, SliceManifest& manifest);
+  void record_listing(ByteSpan bytes, SliceManifest& manifest);
   void record_system_event(ByteSpan bytes);
   std::vector<ChunkInfo> describe_chunks(const ChunkArray& chunks, const Extents& start) const;
 
@@ -60,8 +59,7 @@ class SliceCutter {
   std::uint64_t raised_timestamp_count_;
   std::array<FeedSequence, kPartitionCount> first_sequences_;
   Extents extents_;
-  std::bitset<1 << 16> is_listed_;    // By locate.
-  std::bitset<1 << 16> is_unlisted_;  // By locate.
+  std::unordered_set<Locate> known_locates_;
   std::unordered_set<std::uint64_t> listed_symbols_;
 };
 

@@ -1,0 +1,66 @@
+#include "feed/feed_writer.h"
+
+#include "feed/journal_chunk_source.h"
+
+namespace lomond {
+namespace {
+constexpr char kFingerprintStream[] = "feed/fingerprint";
+}  // namespace
+
+FeedWriter::FeedWriter(JournalStore& store)
+    : store_(store), inherited_slice_count_(get_sink(kManifestStream).get_record_count()) {}
+
+RecordSink& FeedWriter::get_sink(const std::string& stream) {
+  std::unique_ptr<RecordSink>& sink = sinks_[stream];
+  if (!sink) sink = store_.open_sink(stream, StreamClass::kBulk);
+  return *sink;
+}
+
+// Pads the stream with empty records up to `index`, so an idle partition costs nothing until its next chunk.
+bool FeedWriter::write_record(const std::string& stream, std::uint64_t index, ByteSpan record) {
+  RecordSink& sink = get_sink(stream);
+  if (index < sink.get_record_count()) {
+    const std::unique_ptr<RecordSource> source = store_.open_source(stream, index, ReadMode::kCommitted);
+    const std::optional<ByteSpan> stored_record = source->read_record();
+    if (!stored_record) throw Error("{}: record {} is missing", stream, index);
+    return std::ranges::equal(*stored_record, record);
+  }
+  while (sink.get_record_count() < index) sink.append_record({});
+  sink.append_record(record);
+  return true;
+}
+
+bool FeedWriter::write_fingerprint(ByteSpan fingerprint) {
+  const bool is_equal = write_record(kFingerprintStream, 0, fingerprint);
+  get_sink(kFingerprintStream).seal_stream();
+  return is_equal;
+}
+
+bool FeedWriter::write_slice(const EncodedSlice& slice) {
+  const SliceManifest& manifest = slice.manifest;
+  const SliceIndex index = manifest.info.index;
+  if (index >= inherited_slice_count_) {
+    // Opening every stream before the first append overlaps the round trips.
+    for (const ChunkInfo& chunk : manifest.chunks) get_sink(get_chunk_stream(chunk.partition));
+    for (const ChunkInfo& chunk : manifest.chunks) {
+      if (!write_record(get_chunk_stream(chunk.partition), index, slice.chunk_records[chunk.partition])) return false;
+    }
+    for (const auto& [partition, record_index, hash] : manifest.checkpoint) {
+      if (!write_record(kCheckpointStream, record_index, slice.snapshot_records[partition])) return false;
+    }
+    for (const auto& [stream, sink] : sinks_) sink->wait_for_commit();
+  }
+  if (!write_record(kManifestStream, index, encode_manifest(manifest))) return false;
+  get_sink(kManifestStream).wait_for_commit();
+  return true;
+}
+
+void FeedWriter::seal_feed(const Catalog& catalog) {
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    if (catalog.get_next_sequence(partition) > 1) get_sink(get_chunk_stream(partition)).seal_stream();
+  }
+  if (catalog.find_checkpoint(catalog.get_slice_count())) get_sink(kCheckpointStream).seal_stream();
+  get_sink(kManifestStream).seal_stream();
+}
+
+}  // namespace lomond

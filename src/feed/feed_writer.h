@@ -1,0 +1,42 @@
+// Writes the feed's streams so that a manifest never commits before the records that it describes.
+#pragma once
+
+#include <map>
+
+#include "feed/manifest.h"
+#include "journal/store.h"
+
+namespace lomond {
+
+// Holds records from encode_chunk, for the entries of manifest.chunks and manifest.checkpoint.
+struct EncodedSlice {
+  SliceManifest manifest;
+  ChunkArray chunk_records;
+  ChunkArray snapshot_records;
+};
+
+// Writing is idempotent: a record that an earlier writer committed is compared instead of appended.
+class FeedWriter {
+ public:
+  // Fences earlier writers of the manifests.
+  explicit FeedWriter(JournalStore& store);
+
+  // Returns the number of slices that earlier writers committed. Any thread may call it.
+  SliceIndex get_inherited_slice_count() const { return inherited_slice_count_; }
+  // Stores `fingerprint` if the feed has none. Returns whether it equals the stored one.
+  bool write_fingerprint(ByteSpan fingerprint);
+  // Returns false if the slice differs from what is journalled. An inherited slice needs only its manifest.
+  [[nodiscard]] bool write_slice(const EncodedSlice& slice);
+  // Seals every stream, the manifests last. `catalog` is complete.
+  void seal_feed(const Catalog& catalog);
+
+ private:
+  RecordSink& get_sink(const std::string& stream);
+  bool write_record(const std::string& stream, std::uint64_t index, ByteSpan record);
+
+  JournalStore& store_;
+  std::map<std::string, std::unique_ptr<RecordSink>> sinks_;
+  const SliceIndex inherited_slice_count_;
+};
+
+}  // namespace lomond
