@@ -1,0 +1,141 @@
+#include "book/book_history.h"
+
+#include "base/error.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::uint32_t kEventsPerBlock = 16;
+constexpr Priority kUnreachablePriority{.price_rank = std::numeric_limits<std::uint64_t>::max()};
+
+const InstrumentSections& get_indexed_sections(ByteSpan image, Locate locate) {
+  const InstrumentSections* sections = find_instrument_sections(image, locate);
+  if (sections == nullptr || get_image_header(image).has_book_index == 0) {
+    throw Error("the partition image has no book index for stock locate {}", locate);
+  }
+  return *sections;
+}
+
+// A hidden trade can fill the other side as well.
+Side get_filled_side(const MarketEvent& event) {
+  return static_cast<Side>(get_side_index(event.side) ^ static_cast<std::uint32_t>(is_order_added(event)));
+}
+
+}  // namespace
+
+BookHistory::BookHistory(ByteSpan image, Locate locate)
+    : image_(image), sections_(get_indexed_sections(image, locate)), events_(sections_.events.get_elements(image)) {}
+
+std::span<const StatusMessage> BookHistory::get_statuses(TapeKey last_key) const {
+  const std::span<const StatusMessage> statuses = sections_.statuses.get_elements(image_);
+  const auto get_key = [](const StatusMessage& status) { return status.get_view().get_key(); };
+  return {statuses.begin(), std::ranges::upper_bound(statuses, last_key, {}, get_key)};
+}
+
+bool BookHistory::is_halted(TapeKey last_key) const {
+  const std::span<const StatusMessage> statuses = get_statuses(last_key);
+  if (statuses.empty()) return false;
+  const itch::MessageView status = statuses.back().get_view();
+  return status.get_type() == itch::kTradingAction && status.get_trading_state() != itch::kTrading;
+}
+
+BookOrder BookHistory::get_order(OrderSlot slot, BookVersion version) const {
+  BookOrder order = sections_.orders.get_elements(image_)[slot];
+  const std::span<const std::uint32_t> offsets = sections_.change_offsets.get_elements(image_);
+  const auto changes = sections_.changes.get_elements(image_).first(offsets[slot + 1]).subspan(offsets[slot]);
+  const auto change = std::ranges::lower_bound(changes, version, {}, &OrderChange::event_index);
+  if (change != changes.end()) {
+    order.shares = change->shares;
+    order.next = change->next;
+  }
+  return order;
+}
+
+const BookOrder& BookHistory::get_first_order(Side side, BookVersion version) const {
+  return sections_.orders.get_elements(image_)[get_order(get_side_index(side), version).next];
+}
+
+inline std::array<std::uint32_t, 2> BookHistory::get_best_prices(BookVersion version) const {
+  if (version == 0) [[unlikely]] {
+    return {get_first_order(Side::kBuy, 0).price, get_first_order(Side::kSell, 0).price};
+  }
+  return {events_[version - 1].bid_price, events_[version - 1].ask_price};
+}
+
+bool BookHistory::is_locked_or_crossed(BookVersion version) const {
+  const auto [bid_price, ask_price] = get_best_prices(version);
+  return ask_price != 0 && bid_price >= ask_price;
+}
+
+BookVersion BookHistory::find_version(TapeKey last_key, BookVersion min_version) const {
+  std::span<const MarketEvent> range = events_.subspan(min_version);
+  std::size_t step = 1;
+  for (; step < range.size() && range[step - 1].key <= last_key; step *= 2) range = range.subspan(step);
+  range = range.first(std::min(step, range.size()));
+  const auto position = std::ranges::upper_bound(range, last_key, {}, &MarketEvent::key);
+  return static_cast<BookVersion>(std::to_address(position) - events_.data());
+}
+
+// Returns the lesser of the threshold and `limit`. Most events reach the limit before any costly lookup.
+inline Priority BookHistory::get_fill_threshold(Side side, std::uint32_t event_index, Priority limit) const {
+  const MarketEvent& event = events_[event_index];
+  const bool is_execution = event.type == MarketEventType::kExecution;
+  const bool is_one_sided = is_order_added(event) | is_execution | (event.type == MarketEventType::kPricedExecution);
+  const bool can_fill =
+      (is_one_sided & (get_filled_side(event) == side)) | (event.type == MarketEventType::kHiddenTrade);
+  const Priority price_threshold{is_execution ? 0 : get_price_rank(side, event.price), -kNever};
+  // One branch for all conditions: each alone is unpredictable.
+  if (!(can_fill & (price_threshold.price_rank <= limit.price_rank))) return limit;
+  if (event.quantity == 0 || is_locked_or_crossed(event_index) || is_halted(event.key)) return limit;
+
+  const std::uint32_t best_price = get_best_prices(event_index)[get_side_index(side)];
+  if (best_price == 0 || get_price_rank(side, best_price) < price_threshold.price_rank) return price_threshold;
+  if (get_price_rank(side, best_price) > limit.price_rank) return limit;
+  return std::min(limit, get_priority(side, best_price, get_key_time(get_first_order(side, event_index).key)));
+}
+
+// Node 1 is the root, node n has the children 2n and 2n + 1, and the second half of the array holds the blocks.
+std::size_t BookHistory::get_threshold_tree_size(std::size_t event_count) {
+  return event_count == 0 ? 0 : 2 * std::bit_ceil((event_count + kEventsPerBlock - 1) / kEventsPerBlock);
+}
+
+void BookHistory::write_threshold_tree(std::span<SideThresholds> tree) const {
+  std::ranges::fill(tree, SideThresholds{kUnreachablePriority, kUnreachablePriority});
+  const std::size_t first_leaf = tree.size() / 2;
+  for (std::uint32_t index = 0; index < events_.size(); ++index) {
+    const auto lower_threshold = [&](Side side) {
+      Priority& minimum = tree[first_leaf + index / kEventsPerBlock][get_side_index(side)];
+      minimum = get_fill_threshold(side, index, minimum);
+    };
+    const Side side = get_filled_side(events_[index]);
+    lower_threshold(side);
+    if (events_[index].type == MarketEventType::kHiddenTrade) lower_threshold(get_opposite_side(side));
+  }
+  for (std::size_t node = first_leaf; node-- > 1;) {
+    for (const std::size_t side : {0, 1}) tree[node][side] = std::min(tree[2 * node][side], tree[2 * node + 1][side]);
+  }
+}
+
+std::uint32_t BookHistory::find_fill_event(Side side, Priority priority, std::uint32_t first_index) const {
+  const std::span<const SideThresholds> tree = sections_.threshold_tree.get_elements(image_);
+  const std::size_t first_leaf = tree.size() / 2;
+  const auto has_fill = [&](std::size_t node) { return tree[node][get_side_index(side)] < priority; };
+  for (std::uint32_t index = first_index; index < events_.size();) {
+    std::size_t node = first_leaf + index / kEventsPerBlock;
+    while (!has_fill(node)) {
+      ++node;
+      node >>= std::countr_zero(node);  // The largest subtree that starts where the previous one ends.
+      if (node == 1) return get_last_version();
+    }
+    while (node < first_leaf) node = has_fill(2 * node) ? 2 * node : 2 * node + 1;
+
+    const auto block_begin = static_cast<std::uint32_t>(node - first_leaf) * kEventsPerBlock;
+    const std::uint32_t block_end = std::min(block_begin + kEventsPerBlock, get_last_version());
+    for (index = std::max(index, block_begin); index < block_end; ++index) {
+      if (get_fill_threshold(side, index, priority) < priority) return index;
+    }
+  }
+  return get_last_version();
+}
+
+}  // namespace lomond

@@ -1,0 +1,29 @@
+#include "book/image_format.h"
+
+#include "base/error.h"
+
+namespace lomond {
+
+const ImageHeader& get_image_header(ByteSpan image) {
+  static constexpr ImageHeader kEmptyHeader{.has_book_index = 1};
+  if (image.empty()) return kEmptyHeader;
+  const auto& header = *reinterpret_cast<const ImageHeader*>(image.data());
+  LOMOND_CHECK(header.version == kImageVersion, "partition image has version={}; expected {}", header.version,
+               kImageVersion);
+  return header;
+}
+
+const InstrumentSections* find_instrument_sections(ByteSpan image, Locate locate) {
+  const ImageHeader& header = get_image_header(image);
+  const std::span<const Locate> locates = header.locates.get_elements(image);
+  const auto position = std::ranges::lower_bound(locates, locate);
+  if (position == locates.end() || *position != locate) return nullptr;
+  return header.instruments.get_elements(image).data() + (position - locates.begin());
+}
+
+std::span<const MarketEvent> get_instrument_events(ByteSpan partition_image, Locate locate) {
+  const InstrumentSections* sections = find_instrument_sections(partition_image, locate);
+  return sections == nullptr ? std::span<const MarketEvent>() : sections->events.get_elements(partition_image);
+}
+
+}  // namespace lomond

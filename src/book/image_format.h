@@ -1,0 +1,69 @@
+// The layout of a partition image, in host byte order: an ImageHeader, then sections at multiples of kImageAlignment.
+#pragma once
+
+#include <compare>
+
+#include "book/order_book.h"
+#include "book/slice.h"
+
+namespace lomond {
+
+inline constexpr std::uint32_t kImageVersion = 1;
+
+// An array at a byte offset from the start of the image.
+template <typename Element>
+struct Section {
+  static_assert(std::has_unique_object_representations_v<Element>, "padding would make images nondeterministic");
+
+  std::uint64_t offset = 0;
+  std::uint64_t count = 0;
+
+  std::span<const Element> get_elements(ByteSpan image) const {
+    return {reinterpret_cast<const Element*>(image.data() + offset), count};
+  }
+  std::span<Element> get_elements(std::span<std::uint8_t> image) const {
+    return {reinterpret_cast<Element*>(image.data() + offset), count};
+  }
+};
+
+// A copy of a framed S, R or H message.
+struct StatusMessage {
+  std::array<std::uint8_t, 48> frame{};
+
+  itch::MessageView get_view() const { return *itch::MessageRange(frame).begin(); }
+};
+
+// A position in the queue of one side. Greater is nearer to the front.
+struct Priority {
+  std::uint64_t price_rank = 0;
+  Timestamp negated_time = 0;
+
+  auto operator<=>(const Priority&) const = default;
+};
+
+using SideThresholds = std::array<Priority, 2>;  // Indexed by Side.
+
+// In an image without a book index, only `events` has elements.
+struct InstrumentSections {
+  Section<MarketEvent> events;
+  // In key order. Locate 0: every S. Others: the first R, the last H before the slice, and every H in it.
+  Section<StatusMessage> statuses;
+  Section<BookOrder> orders;              // By slot, as of the end of the slice.
+  Section<std::uint32_t> change_offsets;  // The changes of a slot are [change_offsets[slot], change_offsets[slot + 1]).
+  Section<OrderChange> changes;           // By slot, then event index.
+  Section<SideThresholds> threshold_tree;  // See BookHistory.
+};
+
+struct ImageHeader {
+  std::uint32_t version = kImageVersion;
+  std::uint32_t has_book_index = 0;
+  Section<Locate> locates;                  // Ascending.
+  Section<InstrumentSections> instruments;  // Parallel to `locates`.
+};
+
+// Returns a header without instruments if `image` is empty.
+const ImageHeader& get_image_header(ByteSpan image);
+// Returns nullptr if `image` lacks `locate`.
+const InstrumentSections* find_instrument_sections(ByteSpan image, Locate locate);
+
+}  // namespace lomond

@@ -1,0 +1,312 @@
+#include "book/partition_normalizer.h"
+
+#include <numeric>
+
+#include "book/book_history.h"
+#include "book/snapshot_writer.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::size_t kPrefetchDistance = 8;  // Messages.
+
+// What one message adds to the book index. Only order messages have changes.
+struct IndexGrowth {
+  std::uint8_t add_count = 0;
+  std::uint8_t change_count = 0;
+};
+
+constexpr std::array<IndexGrowth, 256> kIndexGrowthByType = [] {
+  std::array<IndexGrowth, 256> growth{};
+  growth[itch::kAddOrder] = growth[itch::kAttributedAddOrder] = {1, 1};
+  growth[itch::kOrderExecuted] = growth[itch::kOrderExecutedWithPrice] = {0, 1};
+  growth[itch::kOrderCancel] = growth[itch::kOrderDelete] = {0, 1};
+  growth[itch::kOrderReplace] = {1, 2};
+  return growth;
+}();
+
+IndexGrowth get_index_growth(itch::MessageView message) { return kIndexGrowthByType[message.get_bytes()[0]]; }
+bool is_order_message(itch::MessageView message) { return get_index_growth(message).change_count != 0; }
+
+struct ChunkCounts {
+  std::uint32_t event_count = 0;
+  std::uint32_t add_count = 0;
+  std::uint32_t change_count = 0;
+};
+
+struct Instrument {
+  OrderBook book;
+  MarketEvent* next_event = nullptr;
+  ChunkCounts counts;
+  Locate locate = 0;
+  std::vector<StatusMessage> statuses;
+  InstrumentSections sections;
+};
+
+// Assigns the offsets of an image's sections.
+class ImageLayout {
+ public:
+  ImageLayout() { add_section<ImageHeader>(1); }
+
+  template <typename Element>
+  Section<Element> add_section(std::size_t count) {
+    const Section<Element> section{size_, count};
+    const std::size_t end = size_ + count * sizeof(Element);
+    size_ = align_offset(end);
+    if (size_ != end) padding_offsets_.push_back(end);
+    return section;
+  }
+
+  std::size_t get_size() const { return size_; }
+
+  void clear_padding(std::span<std::uint8_t> image) const {
+    for (const std::size_t offset : padding_offsets_) {
+      std::ranges::fill(image.first(align_offset(offset)).subspan(offset), 0);
+    }
+  }
+
+ private:
+  static std::size_t align_offset(std::size_t offset) { return (offset + kImageAlignment - 1) & -kImageAlignment; }
+
+  std::size_t size_ = 0;
+  std::vector<std::size_t> padding_offsets_;
+};
+
+// Requires that the image already holds its header and the instrument's events.
+void write_book_index(const Instrument& instrument, std::span<std::uint8_t> image) {
+  const InstrumentSections& sections = instrument.sections;
+  const auto orders = instrument.book.get_orders();
+  const auto undo_log = instrument.book.get_undo_log();
+  LOMOND_CHECK(orders.size() == sections.orders.count && undo_log.size() == sections.changes.count,
+               "locate={} has {} slots and {} changes; expected {} and {}", instrument.locate, orders.size(),
+               undo_log.size(), sections.orders.count, sections.changes.count);
+  std::copy(instrument.statuses.begin(), instrument.statuses.end(), sections.statuses.get_elements(image).begin());
+  std::copy(orders.begin(), orders.end(), sections.orders.get_elements(image).begin());
+
+  // A stable counting sort by slot.
+  const std::span<std::uint32_t> offsets = sections.change_offsets.get_elements(image);
+  const std::span<OrderChange> changes = sections.changes.get_elements(image);
+  std::ranges::fill(offsets, 0);
+  for (const OrderBook::LoggedChange& entry : undo_log) ++offsets[entry.slot];
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  for (auto entry = undo_log.rbegin(); entry != undo_log.rend(); ++entry) {
+    changes[--offsets[entry->slot]] = entry->change;
+  }
+
+  BookHistory(image, instrument.locate).write_threshold_tree(sections.threshold_tree.get_elements(image));
+}
+
+}  // namespace
+
+// A chunk takes two passes. The first selects and counts its messages, which gives the exact size of the image, so
+// that the second can write each event at its final address.
+class PartitionNormalizer::Implementation {
+ public:
+  Implementation(const SymbolSelection& selection, bool build_book_index)
+      : selection_(selection), build_book_index_(build_book_index) {
+    add_instrument(0);
+  }
+
+  void normalize_chunk(ByteSpan chunk, const ImageAllocator& allocate_image) {
+    scan_chunk(chunk);
+    const std::span<std::uint8_t> image = create_image(allocate_image);
+    apply_messages([](Instrument& instrument) -> MarketEvent& { return *instrument.next_event++; });
+    if (!build_book_index_) return;
+    for (const Instrument* instrument : selected_instruments_) write_book_index(*instrument, image);
+  }
+
+  void apply_chunk(ByteSpan chunk) {
+    scan_chunk(chunk);
+    apply_messages_without_image();
+  }
+
+  Bytes write_snapshot() const {
+    SnapshotWriter writer;
+    for (const Instrument* instrument : selected_instruments_) {
+      writer.add_statuses(instrument->statuses);
+      const std::span<const BookOrder> orders = instrument->book.get_orders();
+      for (const Side side : {Side::kBuy, Side::kSell}) {
+        for (OrderSlot slot = orders[get_side_index(side)].next; slot >= kFirstOrderSlot; slot = orders[slot].next) {
+          writer.add_order(side, orders[slot]);
+        }
+      }
+    }
+    return writer.write_chunk();
+  }
+
+ private:
+  struct SelectedMessage {
+    itch::MessageRange::Iterator position;
+    Instrument* instrument;
+  };
+
+  Instrument& add_instrument(Locate locate) {
+    instruments_.push_back(
+        std::make_unique<Instrument>(Instrument{.book = OrderBook(build_book_index_), .locate = locate}));
+    const auto position = std::ranges::lower_bound(selected_instruments_, locate, {}, &Instrument::locate);
+    return **selected_instruments_.insert(position, instruments_.back().get());
+  }
+
+  void begin_chunk() {
+    messages_.clear();
+    for (Instrument* instrument : selected_instruments_) {
+      if (instrument->counts.event_count == 0) continue;
+      instrument->counts = {};
+      instrument->book.begin_chunk();
+      std::vector<StatusMessage>& statuses = instrument->statuses;
+      if (instrument->locate != 0 && statuses.size() > 2) statuses.erase(statuses.begin() + 1, statuses.end() - 1);
+    }
+  }
+
+  void scan_chunk(ByteSpan chunk) {
+    begin_chunk();
+    for (ByteSpan remainder = chunk; !remainder.empty();) {
+      const itch::MessageRange::Iterator position{remainder.data()};
+      const std::size_t frame_size = wire::get_frame_size(remainder);
+      if (frame_size <= wire::kLengthPrefixSize ||
+          !itch::is_valid_length((*position).get_type(), frame_size - wire::kLengthPrefixSize)) {
+        throw Error("invalid ITCH frame at byte {} of a chunk of {} bytes", chunk.size() - remainder.size(),
+                    chunk.size());
+      }
+      remainder = remainder.subspan(frame_size);
+
+      Instrument* instrument = route_message(*position);
+      if (instrument == nullptr) continue;
+      const IndexGrowth growth = get_index_growth(*position);
+      ++instrument->counts.event_count;
+      instrument->counts.add_count += growth.add_count;
+      instrument->counts.change_count += growth.change_count;
+      messages_.emplace_back() = {position, instrument};
+    }
+  }
+
+  // Returns the message's instrument if it is selected. Records listings and statuses.
+  Instrument* route_message(itch::MessageView message) {
+    const Locate locate = message.get_stock_locate();
+    if (locate >= directory_.size() || directory_[locate] == 0) [[unlikely]] {
+      return route_unlisted_message(message);
+    }
+    Instrument* instrument = instruments_[directory_[locate]].get();
+    if (instrument != nullptr && message.get_type() == itch::kTradingAction) store_status(*instrument, message);
+    return instrument;
+  }
+
+  [[gnu::noinline]] Instrument* route_unlisted_message(itch::MessageView message) {
+    const Locate locate = message.get_stock_locate();
+    if (is_order_message(message)) {
+      apply_messages_without_image();  // An earlier inconsistency takes precedence.
+      throw InconsistentMessageError(
+          message.get_key(),
+          fmt::format("order reference {} has stock locate {}, which no stock directory message lists",
+                      message.get_order_reference(), locate));
+    }
+    if (locate == 0) {
+      if (message.get_type() == itch::kSystemEvent) store_status(*instruments_[0], message);
+      return instruments_[0].get();
+    }
+    if (message.get_type() != itch::kStockDirectory) return nullptr;
+    if (locate >= directory_.size()) directory_.resize(locate + 1);
+    directory_[locate] = static_cast<std::uint16_t>(instruments_.size());
+    if (selection_.is_all || std::ranges::count(selection_.symbols, message.get_symbol()) != 0) {
+      store_status(add_instrument(locate), message);
+    } else {
+      instruments_.emplace_back();
+    }
+    return instruments_.back().get();
+  }
+
+  static void store_status(Instrument& instrument, itch::MessageView message) {
+    std::ranges::copy(message.get_frame(), instrument.statuses.emplace_back().frame.begin());
+  }
+
+  // Allocates the image of the scanned chunk, writes its header and points each instrument at its events.
+  std::span<std::uint8_t> create_image(const ImageAllocator& allocate_image) {
+    ImageLayout layout;
+    const ImageHeader header{.has_book_index = build_book_index_,
+                             .locates = layout.add_section<Locate>(selected_instruments_.size()),
+                             .instruments = layout.add_section<InstrumentSections>(selected_instruments_.size())};
+    for (Instrument* instrument : selected_instruments_) add_sections(*instrument, layout);
+
+    const std::span<std::uint8_t> image = allocate_image(layout.get_size());
+    const auto address = reinterpret_cast<std::uintptr_t>(image.data());
+    LOMOND_CHECK(image.size() >= layout.get_size() && address % kImageAlignment == 0,
+                 "allocate_image({}) returned {} bytes at {:#x}", layout.get_size(), image.size(), address);
+    layout.clear_padding(image);
+    *reinterpret_cast<ImageHeader*>(image.data()) = header;
+    for (std::size_t index = 0; index < selected_instruments_.size(); ++index) {
+      Instrument& instrument = *selected_instruments_[index];
+      header.locates.get_elements(image)[index] = instrument.locate;
+      header.instruments.get_elements(image)[index] = instrument.sections;
+      instrument.next_event = instrument.sections.events.get_elements(image).data();
+    }
+    return image;
+  }
+
+  void add_sections(Instrument& instrument, ImageLayout& layout) const {
+    const ChunkCounts& counts = instrument.counts;
+    InstrumentSections& sections = instrument.sections;
+    sections.events = layout.add_section<MarketEvent>(counts.event_count);
+    if (!build_book_index_) return;
+    sections.statuses = layout.add_section<StatusMessage>(instrument.statuses.size());
+    sections.orders = layout.add_section<BookOrder>(instrument.book.predict_slot_count(counts.add_count));
+    sections.change_offsets = layout.add_section<std::uint32_t>(sections.orders.count + 1);
+    sections.changes = layout.add_section<OrderChange>(counts.change_count);
+    sections.threshold_tree =
+        layout.add_section<SideThresholds>(BookHistory::get_threshold_tree_size(counts.event_count));
+  }
+
+  template <typename EventAllocator>
+  void apply_messages(EventAllocator allocate_event) {
+    const std::span<const SelectedMessage> messages = messages_;
+    for (std::size_t index = 0; index < messages.size(); ++index) {
+      const SelectedMessage& later = messages[std::min(index + kPrefetchDistance, messages.size() - 1)];
+      if (is_order_message(*later.position)) {
+        later.instrument->book.prefetch_order((*later.position).get_order_reference());
+      }
+      Instrument& instrument = *messages[index].instrument;
+      instrument.book.apply_message(*messages[index].position, allocate_event(instrument));
+    }
+  }
+
+  void apply_messages_without_image() {
+    MarketEvent event;
+    apply_messages([&event](Instrument&) -> MarketEvent& { return event; });
+  }
+
+  SymbolSelection selection_;
+  bool build_book_index_;
+  std::vector<std::unique_ptr<Instrument>> instruments_;  // Locate 0, then in listing order; null if unselected.
+  std::vector<std::uint16_t> directory_;                  // By locate: the index in instruments_, or 0 if unlisted.
+  std::vector<Instrument*> selected_instruments_;         // In locate order.
+  std::vector<SelectedMessage> messages_;                 // Of the current chunk.
+};
+
+PartitionNormalizer::PartitionNormalizer(const SymbolSelection& selection, bool build_book_index)
+    : implementation_(std::make_unique<Implementation>(selection, build_book_index)) {}
+PartitionNormalizer::PartitionNormalizer(PartitionNormalizer&&) noexcept = default;
+PartitionNormalizer& PartitionNormalizer::operator=(PartitionNormalizer&&) noexcept = default;
+PartitionNormalizer::~PartitionNormalizer() = default;
+
+void PartitionNormalizer::normalize_chunk(ByteSpan chunk, const ImageAllocator& allocate_image) {
+  implementation_->normalize_chunk(chunk, allocate_image);
+}
+
+void PartitionNormalizer::normalize_chunk(ByteSpan chunk, ImageBuffer& image) {
+  normalize_chunk(chunk, [&image](std::size_t size) { return image.allocate_bytes(size); });
+}
+
+void PartitionNormalizer::apply_chunk(ByteSpan chunk) { implementation_->apply_chunk(chunk); }
+
+Bytes PartitionNormalizer::write_snapshot() const { return implementation_->write_snapshot(); }
+
+std::span<std::uint8_t> ImageBuffer::allocate_bytes(std::size_t size) {
+  if (size > block_count_ * sizeof(Block)) {
+    // Geometric growth, because a reused buffer sees slowly growing images and each new page costs a fault.
+    block_count_ = std::max((size + sizeof(Block) - 1) / sizeof(Block), block_count_ + block_count_ / 2);
+    blocks_ = std::make_unique_for_overwrite<Block[]>(block_count_);
+  }
+  size_ = size;
+  return {reinterpret_cast<std::uint8_t*>(blocks_.get()), size};
+}
+
+}  // namespace lomond
