@@ -55,16 +55,9 @@ const BookOrder& BookHistory::get_first_order(Side side, BookVersion version) co
   return sections_.orders.get_elements(image_)[get_order(get_side_index(side), version).next];
 }
 
-inline std::array<std::uint32_t, 2> BookHistory::get_best_prices(BookVersion version) const {
-  if (version == 0) [[unlikely]] {
-    return {get_first_order(Side::kBuy, 0).price, get_first_order(Side::kSell, 0).price};
-  }
-  return {events_[version - 1].bid_price, events_[version - 1].ask_price};
-}
-
 bool BookHistory::is_locked_or_crossed(BookVersion version) const {
-  const auto [bid_price, ask_price] = get_best_prices(version);
-  return ask_price != 0 && bid_price >= ask_price;
+  const std::uint32_t ask_price = get_best_price(Side::kSell, version);
+  return ask_price != 0 && get_best_price(Side::kBuy, version) >= ask_price;
 }
 
 BookVersion BookHistory::find_version(TapeKey last_key, BookVersion min_version) const {
@@ -88,7 +81,7 @@ inline Priority BookHistory::get_fill_threshold(Side side, std::uint32_t event_i
   if (!(can_fill & (price_threshold.price_rank <= limit.price_rank))) return limit;
   if (event.quantity == 0 || is_locked_or_crossed(event_index) || is_halted(event.key)) return limit;
 
-  const std::uint32_t best_price = get_best_prices(event_index)[get_side_index(side)];
+  const std::uint32_t best_price = get_best_price(side, event_index);
   if (best_price == 0 || get_price_rank(side, best_price) < price_threshold.price_rank) return price_threshold;
   if (get_price_rank(side, best_price) > limit.price_rank) return limit;
   return std::min(limit, get_priority(side, best_price, get_key_time(get_first_order(side, event_index).key)));
@@ -116,6 +109,10 @@ void BookHistory::write_threshold_tree(std::span<SideThresholds> tree) const {
   }
 }
 
+bool BookHistory::is_fill_event(Side side, Priority priority, std::uint32_t event_index) const {
+  return get_fill_threshold(side, event_index, priority) < priority;
+}
+
 std::uint32_t BookHistory::find_fill_event(Side side, Priority priority, std::uint32_t first_index) const {
   const std::span<const SideThresholds> tree = sections_.threshold_tree.get_elements(image_);
   const std::size_t first_leaf = tree.size() / 2;
@@ -132,7 +129,7 @@ std::uint32_t BookHistory::find_fill_event(Side side, Priority priority, std::ui
     const auto block_begin = static_cast<std::uint32_t>(node - first_leaf) * kEventsPerBlock;
     const std::uint32_t block_end = std::min(block_begin + kEventsPerBlock, get_last_version());
     for (index = std::max(index, block_begin); index < block_end; ++index) {
-      if (get_fill_threshold(side, index, priority) < priority) return index;
+      if (is_fill_event(side, priority, index)) return index;
     }
   }
   return get_last_version();

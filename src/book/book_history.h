@@ -35,11 +35,18 @@ class BookHistory {
   // Returns whether there is a trading action with a key <= last_key and the last one is not T.
   bool is_halted(TapeKey last_key) const;
   bool is_locked_or_crossed(BookVersion version) const;
+  // Returns 0 if the side is empty.
+  std::uint32_t get_best_price(Side side, BookVersion version) const {
+    if (version == 0) return get_first_order(side, 0).price;
+    return side == Side::kBuy ? events_[version - 1].bid_price : events_[version - 1].ask_price;
+  }
 
   // Returns the version after the events with keys <= last_key, or min_version if that is greater. The cost is
   // logarithmic in the distance from min_version.
   BookVersion find_version(TapeKey last_key, BookVersion min_version = 0) const;
-  // Returns the least index >= first_index of an event that would fill an order, or the event count.
+  // Returns whether the event would fill a resting order. It ignores consumed shares and the end of system hours.
+  bool is_fill_event(Side side, Priority priority, std::uint32_t event_index) const;
+  // Returns the least index >= first_index of a fill event, or the event count.
   std::uint32_t find_fill_event(Side side, Priority priority, std::uint32_t first_index) const;
 
   // Calls visit_order(const BookOrder&) in price-time priority until it returns false.
@@ -61,7 +68,6 @@ class BookHistory {
   BookOrder get_order(OrderSlot slot, BookVersion version) const;
   // Only key, reference and price are as of `version`. They are 0 if the side is empty.
   const BookOrder& get_first_order(Side side, BookVersion version) const;
-  std::array<std::uint32_t, 2> get_best_prices(BookVersion version) const;
   Priority get_fill_threshold(Side side, std::uint32_t event_index, Priority limit) const;
 
   ByteSpan image_;

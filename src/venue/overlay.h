@@ -31,7 +31,7 @@ struct ConsumedOrder {
 };
 
 struct Overlay {
-  std::array<OverlaySide, 2> sides;            // Indexed by Side.
+  std::array<OverlaySide, 2> sides{};          // Indexed by Side.
   std::vector<ConsumedOrder> consumed_orders;  // In key order.
   Quantity position = 0;                       // Maintained only under a position limit.
   std::uint32_t applied_event_count = 0;       // Of this instrument, in the current slice.

@@ -7,14 +7,13 @@ namespace reject_reason {
 inline constexpr char kNone = 0;
 inline constexpr char kClosed = 'C';
 inline constexpr char kThrottled = 't';  // An extension: OUCH 4.2 has no such code.
-inline constexpr char kInvalidDisplay = 'D';
 inline constexpr char kInvalidQuantity = 'Z';
 inline constexpr char kInvalidPrice = 'X';
 inline constexpr char kInvalidSide = 'O';
 inline constexpr char kUnknownSymbol = 'S';
 inline constexpr char kHalted = 'H';
 inline constexpr char kCrossedMarket = 'q';
-inline constexpr char kOpenOrderLimit = 'a';
+inline constexpr char kOpenOrderLimit = 'n';
 inline constexpr char kPositionLimit = 'm';
 }  // namespace reject_reason
 

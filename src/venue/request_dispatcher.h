@@ -1,0 +1,95 @@
+// Splits a session's commands into one request per instrument, and merges the results.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+
+#include "venue/limits.h"
+#include "venue/matcher.h"
+
+namespace lomond {
+
+struct SessionInstrument {
+  Locate locate = 0;
+  Overlay overlay;
+  Timestamp due_time = kNever;  // A round with this target time or a later one needs a request.
+};
+
+struct MergedReport {
+  Timestamp timestamp;
+  std::uint64_t cause;   // Phase, sequence and locate, from most to least significant.
+  const Report* report;  // Reports that tie on the other fields are in one array, in their order.
+
+  auto operator<=>(const MergedReport&) const = default;
+};
+
+inline Report create_reject(const TimedOrder& order, char reason) {
+  return {.type = ReportType::kRejected, .timestamp = order.arrival_time, .token = order.message.token, .code = reason};
+}
+
+// Owns the session's overlays. A round is begin_round(), the commands in arrival order, add_due_requests(), matching
+// and finish_round(). Unless it reaches the end of its slice, it touches only the instruments that get a request.
+class RequestDispatcher {
+ public:
+  // `instruments` comes from save_instruments().
+  explicit RequestDispatcher(std::vector<SessionInstrument> instruments = {});
+
+  // Returns the instruments with a non-empty overlay, in locate order. Requires that no round is in progress.
+  std::vector<SessionInstrument> save_instruments() const;
+  // Requires that the last round reached the end of the previous slice.
+  void begin_slice();
+
+  void begin_round(const SliceInfo& slice, const VenueLimits& limits, Timestamp target_time);
+  void add_enter(const MatchCommand& command, Locate locate);
+  // Adds a Replace or a Cancel, unless its order is known not to be live.
+  void add_amendment(const MatchCommand& command);
+  // Answers an Enter without a request.
+  void add_reject(const MatchCommand& command, char reason);
+  void add_due_requests();
+  std::span<MatchRequest> get_requests() { return std::span(requests_).first(requested_instruments_.size()); }
+  std::span<MatchResult> get_results() { return std::span(results_).first(requested_instruments_.size()); }
+  // Returns the round's reports in canonical order; valid until the next round begins.
+  std::span<const MergedReport> finish_round();
+
+  // Returns the least due_time.
+  Timestamp find_next_due_time();
+
+ private:
+  using InstrumentIndex = std::uint16_t;
+
+  struct Instrument : SessionInstrument {
+    std::optional<std::uint16_t> request_index;  // In the current round.
+  };
+
+  struct DueEntry {
+    Timestamp time;
+    InstrumentIndex index;
+
+    auto operator<=>(const DueEntry&) const = default;
+  };
+
+  InstrumentIndex find_or_add_instrument(Locate locate);
+  MatchRequest& find_or_add_request(InstrumentIndex index);
+  void set_due_time(InstrumentIndex index, Timestamp time);
+  void update_routes(InstrumentIndex index, const MatchReport& entry);
+  void merge_report(const MatchReport& entry, Locate locate);
+
+  std::vector<Instrument> instruments_;
+  boost::unordered_flat_map<Locate, InstrumentIndex> indices_by_locate_;
+  // The live tokens, and during a round also those that it may make live.
+  boost::unordered_flat_map<Token, InstrumentIndex> routes_;
+  std::vector<DueEntry> due_heap_;  // Earliest first. An entry whose time is not its instrument's due_time is stale.
+
+  // Of the current round. Requests and results are never destroyed, so that they keep their capacity.
+  SliceInfo slice_;
+  VenueLimits limits_;
+  Timestamp target_time_ = 0;
+  std::vector<InstrumentIndex> requested_instruments_;
+  std::vector<MatchRequest> requests_;
+  std::vector<MatchResult> results_;
+  std::vector<Token> replacement_tokens_;
+  std::vector<MatchReport> rejects_;
+  std::vector<MergedReport> merged_reports_;
+};
+
+}  // namespace lomond

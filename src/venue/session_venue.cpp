@@ -1,0 +1,255 @@
+#include "venue/session_venue.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/codec.h"
+#include "base/planted_bug.h"
+#include "protocol/ouch.h"
+#include "venue/request_dispatcher.h"
+#include "venue/throttle.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::uint8_t kStateVersion = 1;
+constexpr std::uint32_t kMaxPrice = 1'999'999'900;
+constexpr std::uint64_t kPlantedBugMatchNumber = 3;
+
+enum class DayPhase : std::uint8_t { kNotStarted, kOpen, kEnded };
+
+// Everything that a checkpoint holds besides the overlays.
+struct SessionState {
+  VenueLimits limits;
+  Timestamp start_time = 0;
+  SliceIndex slice_index = 0;
+  Timestamp next_report_time = 0;
+  Timestamp promise = -kNever;
+  DayPhase phase = DayPhase::kNotStarted;
+  bool has_token = false;
+  Token highest_token = 0;
+  Throttle throttle;
+  std::uint64_t last_order_reference = 0;
+  std::uint64_t last_match_number = 0;
+};
+
+}  // namespace
+
+// An exchange takes one round of requests per slice that it touches.
+class SessionVenue::Implementation {
+ public:
+  explicit Implementation(const SessionState& state) : state_(state) {}
+
+  void begin_exchange(std::span<const TimedOrder> orders, Timestamp promise) {
+    Timestamp min_time = state_.promise;
+    for (const TimedOrder& order : orders) {
+      if (order.arrival_time < std::max(min_time, state_.start_time)) {
+        throw Error("token {} has arrival_time={}, but the session has reached time {}", order.message.token,
+                    order.arrival_time, std::max(min_time, state_.start_time));
+      }
+      min_time = order.arrival_time;
+    }
+    if (promise < min_time) throw Error("promise={} precedes an earlier promise or arrival at {}", promise, min_time);
+    state_.promise = promise;
+    orders_.assign(orders.begin(), orders.end());
+    next_order_index_ = 0;
+    reports_.clear();
+  }
+
+  Step advance_exchange() {
+    if (state_.phase == DayPhase::kNotStarted) {
+      if (state_.promise < state_.start_time) return Step::kDone;
+      reports_.push_back({.timestamp = state_.start_time, .code = system_event::kStartOfDay});
+      state_.phase = DayPhase::kOpen;
+    }
+    while (state_.phase == DayPhase::kOpen) {
+      if (!slice_) return Step::kNeedSlice;
+      if (!std::exchange(is_awaiting_results_, false)) {
+        begin_round();
+        is_awaiting_results_ = !dispatcher_.get_requests().empty();
+        if (is_awaiting_results_) return Step::kNeedResults;
+      }
+      for (const MergedReport& entry : dispatcher_.finish_round()) publish_report(*entry.report);
+      if (state_.promise < slice_->end_time) {
+        state_.next_report_time = std::min(dispatcher_.find_next_due_time(), slice_->end_time);
+        return Step::kDone;
+      }
+      leave_slice();
+    }
+    reject_remaining_orders();
+    return Step::kDone;
+  }
+
+  void provide_slice(const SliceInfo& info, std::span<const Listing> listings) {
+    LOMOND_CHECK(info.index == state_.slice_index && listings.size() >= listing_count_,
+                 "got slice {} with {} listings; expected slice {} with at least {}", info.index, listings.size(),
+                 state_.slice_index, listing_count_);
+    slice_ = info;
+    for (const Listing& listing : listings.subspan(listing_count_)) {
+      listings_.try_emplace(listing.symbol.get_bits(), listing);
+    }
+    listing_count_ = listings.size();
+  }
+
+ private:
+  friend class SessionVenue;
+
+  void begin_round() {
+    dispatcher_.begin_round(*slice_, state_.limits, std::min(state_.promise, slice_->end_time));
+    for (; next_order_index_ < orders_.size() && orders_[next_order_index_].arrival_time < slice_->end_time;
+         ++next_order_index_) {
+      route_command({orders_[next_order_index_], next_order_index_});
+    }
+    dispatcher_.add_due_requests();
+  }
+
+  // Nothing here may depend on whether an order is still live: that is known only per round, so it varies with
+  // batching.
+  void route_command(MatchCommand command) {
+    const OrderMessage& message = command.order.message;
+    if (message.action == OrderAction::kCancel) return dispatcher_.add_amendment(command);
+    if (!consume_token(message.token)) return;
+    command.reject_reason = check_order(command.order);
+    if (message.action == OrderAction::kReplace) return dispatcher_.add_amendment(command);
+    if (command.reject_reason != reject_reason::kNone) return dispatcher_.add_reject(command, command.reject_reason);
+    const auto listing = listings_.find(message.symbol.get_bits());
+    if (listing == listings_.end() || get_key_time(listing->second.key) > command.order.arrival_time) {
+      return dispatcher_.add_reject(command, reject_reason::kUnknownSymbol);
+    }
+    dispatcher_.add_enter(command, listing->second.locate);
+  }
+
+  // Returns false for a duplicate.
+  bool consume_token(Token token) {
+    if (state_.has_token && token <= state_.highest_token) return false;
+    state_.has_token = true;
+    state_.highest_token = token;
+    return true;
+  }
+
+  // Charges the throttle for an Enter or a Replace, and returns its reject reason.
+  char check_order(const TimedOrder& order) {
+    const OrderMessage& message = order.message;
+    const auto has_passed = [&order](TapeKey key) {
+      return key != kMaxTapeKey && get_key_time(key) <= order.arrival_time;
+    };
+    const bool is_admitted = state_.throttle.admit_message(state_.limits, order.arrival_time);
+    if (has_passed(slice_->system_close_key)) return reject_reason::kClosed;
+    if (message.time_in_force == kDay && has_passed(slice_->market_close_key)) return reject_reason::kClosed;
+    if (!is_admitted) return reject_reason::kThrottled;
+    if (const std::optional<char> reason = ouch::get_unsupported_option_reason(message)) return *reason;
+    if (message.shares == 0 || message.shares > state_.limits.max_order_quantity)
+      return reject_reason::kInvalidQuantity;
+    if (message.price == 0 || message.price > kMaxPrice) return reject_reason::kInvalidPrice;
+    const bool is_side_valid = message.side == 'B' || message.side == 'S' || message.side == 'T' || message.side == 'E';
+    return is_side_valid || message.action == OrderAction::kReplace ? reject_reason::kNone
+                                                                    : reject_reason::kInvalidSide;
+  }
+
+  void publish_report(const Report& unnumbered_report) {
+    Report& report = reports_.emplace_back(unnumbered_report);
+    if (report.type == ReportType::kAccepted || report.type == ReportType::kReplaced) {
+      report.reference = ++state_.last_order_reference;
+    } else if (report.type == ReportType::kFilled) {
+      report.reference = ++state_.last_match_number;
+      if (report.reference != kPlantedBugMatchNumber) return;
+      if (has_wrong_fill_price_bug_) report.price += kCent;
+      if (has_fill_twice_bug_) reports_.push_back(report);
+      if (has_missing_fill_bug_) reports_.pop_back();
+    }
+  }
+
+  void leave_slice() {
+    if (slice_->is_last) {
+      reports_.push_back({.timestamp = std::max(slice_->end_time, state_.start_time), .code = system_event::kEndOfDay});
+      state_.phase = DayPhase::kEnded;
+      state_.next_report_time = kNever;
+    } else {
+      ++state_.slice_index;
+      slice_.reset();
+      dispatcher_.begin_slice();
+    }
+  }
+
+  // After the end of the tape no order is live, so only an Enter has a reply.
+  void reject_remaining_orders() {
+    for (; next_order_index_ < orders_.size(); ++next_order_index_) {
+      const OrderMessage& message = orders_[next_order_index_].message;
+      if (message.action == OrderAction::kCancel || !consume_token(message.token)) continue;
+      if (message.action == OrderAction::kEnter) {
+        reports_.push_back(create_reject(orders_[next_order_index_], reject_reason::kClosed));
+      }
+    }
+  }
+
+  SessionState state_;
+  RequestDispatcher dispatcher_;
+  std::optional<SliceInfo> slice_;
+  boost::unordered_flat_map<std::uint64_t, Listing> listings_;  // The first of each symbol, by Symbol::get_bits().
+  std::size_t listing_count_ = 0;
+
+  // Of the current exchange.
+  std::vector<TimedOrder> orders_;
+  std::uint32_t next_order_index_ = 0;
+  bool is_awaiting_results_ = false;
+  std::vector<Report> reports_;
+
+  const bool has_fill_twice_bug_ = is_bug_planted("fill_twice");
+  const bool has_wrong_fill_price_bug_ = is_bug_planted("wrong_fill_price");
+  const bool has_missing_fill_bug_ = is_bug_planted("missing_fill");
+};
+
+SessionVenue::SessionVenue(const VenueLimits& limits, Timestamp start_time, SliceIndex first_slice)
+    : implementation_(std::make_unique<Implementation>(SessionState{
+          .limits = limits, .start_time = start_time, .slice_index = first_slice, .next_report_time = start_time})) {}
+SessionVenue::SessionVenue(SessionVenue&&) noexcept = default;
+SessionVenue& SessionVenue::operator=(SessionVenue&&) noexcept = default;
+SessionVenue::~SessionVenue() = default;
+
+void SessionVenue::begin_exchange(std::span<const TimedOrder> orders, Timestamp promise) {
+  implementation_->begin_exchange(orders, promise);
+}
+
+SessionVenue::Step SessionVenue::advance_exchange() { return implementation_->advance_exchange(); }
+
+void SessionVenue::run_exchange(std::span<const TimedOrder> orders, Timestamp promise, SliceSource& slices) {
+  begin_exchange(orders, promise);
+  for (Step step = advance_exchange(); step != Step::kDone; step = advance_exchange()) {
+    const SliceView& slice = slices.get_slice(get_slice_index());
+    if (step == Step::kNeedSlice) {
+      provide_slice(slice.info, slice.listings);
+      continue;
+    }
+    auto result = get_results().begin();
+    for (MatchRequest& request : get_requests()) {
+      match_orders(slice.partitions[get_partition(request.locate)], request, *result++);
+    }
+  }
+}
+
+void SessionVenue::provide_slice(const SliceInfo& info, std::span<const Listing> listings) {
+  implementation_->provide_slice(info, listings);
+}
+
+SliceIndex SessionVenue::get_slice_index() const { return implementation_->state_.slice_index; }
+std::span<MatchRequest> SessionVenue::get_requests() { return implementation_->dispatcher_.get_requests(); }
+std::span<MatchResult> SessionVenue::get_results() { return implementation_->dispatcher_.get_results(); }
+std::span<const Report> SessionVenue::get_reports() const { return implementation_->reports_; }
+Timestamp SessionVenue::get_next_report_time() const { return implementation_->state_.next_report_time; }
+
+Bytes SessionVenue::save_state() const {
+  LOMOND_CHECK(!implementation_->is_awaiting_results_, "an exchange is in progress in slice {}", get_slice_index());
+  return encode_value(kStateVersion, implementation_->state_, implementation_->dispatcher_.save_instruments());
+}
+
+SessionVenue SessionVenue::restore_state(ByteSpan state) {
+  Decoder decoder(state);
+  if (const auto version = decoder.read<std::uint8_t>(); version != kStateVersion) {
+    throw Error("venue checkpoint has format version {}; expected {}", version, kStateVersion);
+  }
+  SessionVenue venue({}, 0, 0);
+  decoder.read_into(venue.implementation_->state_);
+  venue.implementation_->dispatcher_ = RequestDispatcher(decoder.read<std::vector<SessionInstrument>>());
+  return venue;
+}
+
+}  // namespace lomond
