@@ -1,0 +1,29 @@
+// The order loop in virtual time: a conservative protocol with exact lookahead. See docs/architecture.md.
+#pragma once
+
+#include "adapters/venue_client.h"
+#include "runtime/order_timing.h"
+
+namespace lomond {
+
+class OrderLoop final : public VenueClient {
+ public:
+  // With `recorded`, reproduces a wall-clock session in virtual time.
+  OrderLoop(const SessionConfig& config, VenueLink& link, const RecordedEnvironment* recorded = nullptr)
+      : VenueClient(config, link), timing_(config, recorded), recorded_(recorded) {}
+
+  void drive_session() override;
+  // Delivers one report later than the environment allows, to test that the verdict is `adapter`.
+  void plant_late_report(std::uint64_t sequence) { late_report_sequence_ = sequence; }
+
+ private:
+  Timestamp get_arrival_time(Timestamp send_time) const override;
+  Timestamp get_delivery_time(Timestamp venue_time) const override;
+  Timestamp get_barrier() const;
+
+  OrderTiming timing_;
+  const RecordedEnvironment* recorded_;
+  std::uint64_t late_report_sequence_ = UINT64_MAX;
+};
+
+}  // namespace lomond

@@ -1,0 +1,42 @@
+#include "adapters/replay_driver.h"
+
+#include "runtime/halt_error.h"
+
+namespace lomond {
+
+void ReplayDriver::recover_entry(const SessionEntry& entry) {
+  if (const auto* position = std::get_if<ReplayPosition>(&entry)) position_ = *position;
+}
+
+void ReplayDriver::drive_session() {
+  // After a recovery, the last consumed record is read again for its frontier and end; its inputs are present.
+  bool is_consumed = position_.record_count > 1;
+  const auto source = store_.open_source(original_stream_, position_.record_count - (is_consumed ? 1 : 0), mode_);
+  std::uint64_t frontier = 0;
+  std::optional<SessionEnd> end;
+  SessionEntry entry;
+  const auto add_input = [&](const SessionEntry& input) {
+    if (!is_consumed) session_->add_entry(input);
+  };
+  while (!end) {
+    const auto record = source->read_record();
+    if (!record) throw HaltError(HaltCause::kAdapter, "stream {} is unfinished", original_stream_);
+    for (Decoder decoder(*record); !decoder.is_at_end();) {
+      decode_session_entry(decoder, entry);
+      std::visit(Overloaded{[&](const ReportInput&) { add_input(entry); }, [&](const DeliveryStamp&) { add_input(entry); },
+                            [&](const Output& output) {
+                              if (std::holds_alternative<TimerOutput>(output.command)) add_input(InheritedTimer{output});
+                            },
+                            [&](const Frontier& value) { frontier = value.input_count; },
+                            [&](const SessionEnd& value) { end = value; }, [](const auto&) {}},
+                 entry);
+    }
+    if (!std::exchange(is_consumed, false)) session_->add_entry(position_ = {position_.record_count + 1});
+    while (session_->deliver_inputs(kNever, frontier)) {
+    }
+    session_->write_checkpoint_if_due(position_);
+  }
+  if (end->halt) throw HaltError(end->halt->cause, "{}", end->halt->reason);
+}
+
+}  // namespace lomond

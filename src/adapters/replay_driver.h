@@ -1,0 +1,26 @@
+// The `replay` path: inputs come from another session's stream only.
+#pragma once
+
+#include "runtime/session.h"
+
+namespace lomond {
+
+class ReplayDriver final : public SessionDriver {
+ public:
+  ReplayDriver(JournalStore& store, std::string original_stream, ReadMode mode)
+      : store_(store), original_stream_(std::move(original_stream)), mode_(mode) {}
+
+  void attach_session(Session& session) override { session_ = &session; }
+  void recover_entry(const SessionEntry& entry) override;
+  void handle_order(Timestamp /*send_time*/, const OrderMessage& /*message*/) override {}
+  void drive_session() override;
+
+ private:
+  JournalStore& store_;
+  std::string original_stream_;
+  ReadMode mode_;
+  Session* session_ = nullptr;
+  ReplayPosition position_{1};
+};
+
+}  // namespace lomond

@@ -1,0 +1,47 @@
+// The part of a session's driver that talks to the venue: numbering, checkpoints, and resending after a failure.
+#pragma once
+
+#include "adapters/venue_link.h"
+#include "runtime/session.h"
+
+namespace lomond {
+
+class VenueClient : public SessionDriver {
+ public:
+  void attach_session(Session& session) override;
+  void recover_entry(const SessionEntry& entry) override;
+  void handle_order(Timestamp send_time, const OrderMessage& message) override;
+
+ protected:
+  VenueClient(const SessionConfig& config, VenueLink& link);
+
+  // Of the next order; kNever if the venue stamps it.
+  virtual Timestamp get_arrival_time(Timestamp send_time) const = 0;
+  // Of the next report.
+  virtual Timestamp get_delivery_time(Timestamp venue_time) const = 0;
+
+  // Sends the unanswered orders and adds the new reports to the session.
+  void exchange_orders(Timestamp promise);
+  const TimedOrder* get_first_unanswered_order() const {
+    return answered_count_ < orders_.size() ? &orders_[answered_count_] : nullptr;
+  }
+
+  Session* session_ = nullptr;
+  VenueCheckpoint position_;  // Current counts and times, without a state.
+  Timestamp next_report_time_;
+
+ private:
+  void count_report(const ReportInput& input);
+  void stamp_next_order(Timestamp arrival_time);
+  void set_checkpoint(VenueCheckpoint checkpoint);
+  std::span<const Report> skip_repeated_reports(std::span<const Report> reports) const;
+
+  VenueLink& link_;
+  VenueCheckpoint checkpoint_;
+  std::vector<TimedOrder> orders_;  // Since the checkpoint.
+  std::size_t answered_count_ = 0;
+  std::uint64_t report_digest_ = 0;  // Since the checkpoint.
+  bool is_synchronized_ = false;
+};
+
+}  // namespace lomond

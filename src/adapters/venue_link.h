@@ -1,0 +1,34 @@
+// The order loop's view of the venue: a function call on `sim`, a SoupBinTCP session on `live`.
+#pragma once
+
+#include "runtime/session_entries.h"
+
+namespace lomond {
+
+struct ExchangeRequest {
+  // If set, the venue first returns to this state. An empty state starts a session at its promise.
+  const VenueCheckpoint* checkpoint = nullptr;
+  // On the wall clock, the venue stamps orders whose arrival_time is kNever.
+  std::span<const TimedOrder> orders;
+  // No later order arrives before this time. On the wall clock, the venue raises it to the current time.
+  Timestamp promise = 0;
+};
+
+struct ExchangeReply {
+  std::vector<Report> reports;  // All up to `promise`.
+  Timestamp promise = 0;        // On the wall clock, also the arrival time of unstamped orders.
+  Timestamp next_report_time = 0;
+  SliceIndex slice_index = 0;
+  Bytes state;  // Present if the exchange moved to another slice.
+};
+
+class VenueLink {
+ public:
+  virtual ~VenueLink() = default;
+
+  // Blocks for the reply, which is valid until the next call. Returns nullptr if the venue has lost the session;
+  // the next request must then carry a checkpoint, as must the first.
+  virtual const ExchangeReply* exchange_orders(const ExchangeRequest& request) = 0;
+};
+
+}  // namespace lomond

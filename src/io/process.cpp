@@ -1,0 +1,115 @@
+#include "io/process.h"
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "base/error.h"
+
+namespace lomond {
+namespace {
+
+// posix_spawn cannot set the parent-death signal, which is what leaves no process behind after a crash.
+[[gnu::noinline]] pid_t spawn_process(char** arguments, std::span<int> descriptors, bool is_group_leader) {
+  const pid_t parent = getpid();
+  const int count = static_cast<int>(descriptors.size());
+  if (const pid_t pid = vfork(); pid != 0) return pid;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (is_group_leader) setpgid(0, 0);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  for (int& descriptor : descriptors) descriptor = fcntl(descriptor, F_DUPFD, count);
+  for (int index = 0; index < count; ++index) dup2(descriptors[index], index);
+  closefrom(count);
+  if (getppid() == parent) execv("/proc/self/exe", arguments);
+  _exit(127);
+}
+
+}  // namespace
+
+FileDescriptor create_memory_file(std::size_t size) {
+  FileDescriptor file(check_system_call(memfd_create("lomond", MFD_CLOEXEC), "memfd_create"));
+  check_system_call(ftruncate(file.get(), static_cast<off_t>(size)), "ftruncate");
+  return file;
+}
+
+SharedMapping::SharedMapping(int descriptor, bool is_writable)
+    : size_(check_system_call(lseek(descriptor, 0, SEEK_END), "lseek")),
+      data_(mmap(nullptr, size_, PROT_READ | (is_writable ? PROT_WRITE : 0), MAP_SHARED, descriptor, 0)) {
+  if (data_ == MAP_FAILED) throw_system_error("mmap");
+}
+
+SharedMapping::~SharedMapping() { munmap(data_, size_); }
+
+ChildProcess::ChildProcess(EventLoop& loop, const ChildOptions& options, std::function<void(int)> on_exit)
+    : loop_(loop), is_group_leader_(options.is_group_leader) {
+  const FileDescriptor input = create_memory_file(0);
+  write_all(input.get(), options.input);
+  lseek(input.get(), 0, SEEK_SET);
+  std::vector<int> descriptors{input.get(), options.log_descriptor, options.log_descriptor};
+  descriptors.insert(descriptors.end(), options.descriptors.begin(), options.descriptors.end());
+  std::vector<char*> arguments{program_invocation_name};
+  for (const std::string& argument : options.arguments) arguments.push_back(const_cast<char*>(argument.c_str()));
+  arguments.push_back(nullptr);
+
+  pid_ = check_system_call(spawn_process(arguments.data(), descriptors, is_group_leader_), "cannot start a process");
+  pid_descriptor_ = FileDescriptor(check_system_call(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)), "pidfd_open"));
+  loop_.watch_descriptor(pid_descriptor_.get(), EPOLLIN,
+                         [this, on_exit = std::move(on_exit)](std::uint32_t) {
+ siginfo_t information{};
+ waitid(P_PID, pid_, &information, WEXITED | WNOHANG | WNOWAIT);
+ if (information.si_pid != 0) on_exit(reap_child()); });
+}
+
+ChildProcess::~ChildProcess() {
+  if (pid_descriptor_.is_open()) reap_child();
+}
+
+void ChildProcess::send_signal(int signal) const {
+  if (pid_descriptor_.is_open()) kill(is_group_leader_ ? -pid_ : pid_, signal);
+}
+
+int ChildProcess::reap_child() {
+  send_signal(SIGKILL);
+  int status = 0;
+  TEMP_FAILURE_RETRY(waitpid(pid_, &status, 0));
+  loop_.unwatch_descriptor(pid_descriptor_.get());
+  pid_descriptor_ = {};
+  return status;
+}
+
+std::string describe_wait_status(int status) {
+  if (WIFEXITED(status)) return fmt::format("exit status {}", WEXITSTATUS(status));
+  return fmt::format("signal {} ({})", WTERMSIG(status), strsignal(WTERMSIG(status)));
+}
+
+FileDescriptor watch_signals(EventLoop& loop, std::initializer_list<int> signals, EventLoop::Callback on_signal) {
+  sigset_t mask;
+  sigemptyset(&mask);
+  for (const int signal : signals) sigaddset(&mask, signal);
+  pthread_sigmask(SIG_BLOCK, &mask, nullptr);
+  FileDescriptor result(check_system_call(signalfd(-1, &mask, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
+  loop.watch_descriptor(result.get(), EPOLLIN, [descriptor = result.get(), on_signal = std::move(on_signal)](std::uint32_t) {
+    signalfd_siginfo information;
+    if (read(descriptor, &information, sizeof(information)) > 0) on_signal();
+  });
+  return result;
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+}
+
+}  // namespace lomond

@@ -1,0 +1,71 @@
+// Child processes of this program, and memory shared with them.
+#pragma once
+
+#include <vector>
+
+#include "io/event_loop.h"
+
+namespace lomond {
+
+// A zero-filled anonymous file.
+FileDescriptor create_memory_file(std::size_t size);
+
+// Owns a shared mapping of a whole file.
+class SharedMapping {
+ public:
+  SharedMapping(int descriptor, bool is_writable);
+  SharedMapping(const SharedMapping&) = delete;
+  SharedMapping& operator=(const SharedMapping&) = delete;
+  ~SharedMapping();
+
+  template <typename Type = std::uint8_t>
+  Type* get_data() const {
+    return static_cast<Type*>(data_);
+  }
+
+ private:
+  std::size_t size_;
+  void* data_;
+};
+
+// A child finds ChildOptions::descriptors[i] at this number + i.
+inline constexpr int kFirstInheritedDescriptor = 3;
+
+struct ChildOptions {
+  std::vector<std::string> arguments;  // After the program name.
+  Bytes input;                         // Its standard input, which keeps secrets off the command line.
+  std::vector<int> descriptors;
+  int log_descriptor = 2;        // Its standard output and error.
+  bool is_group_leader = false;  // Signals then reach its children too, and the terminal's do not reach it.
+};
+
+// Runs this program again. Destroying the object kills and reaps the child.
+class ChildProcess {
+ public:
+  // on_exit receives the wait status, and may destroy the object.
+  ChildProcess(EventLoop& loop, const ChildOptions& options, std::function<void(int status)> on_exit);
+  ChildProcess(const ChildProcess&) = delete;
+  ChildProcess& operator=(const ChildProcess&) = delete;
+  ~ChildProcess();
+
+  pid_t get_pid() const { return pid_; }
+  void send_signal(int signal) const;
+
+ private:
+  int reap_child();
+
+  EventLoop& loop_;
+  bool is_group_leader_;
+  pid_t pid_ = 0;
+  FileDescriptor pid_descriptor_;
+};
+
+// Returns "exit status 3" or "signal 11 (Segmentation fault)".
+std::string describe_wait_status(int status);
+
+// Delivers `signals` to the loop. Call it before starting threads.
+FileDescriptor watch_signals(EventLoop& loop, std::initializer_list<int> signals, EventLoop::Callback on_signal);
+
+void raise_descriptor_limit();
+
+}  // namespace lomond

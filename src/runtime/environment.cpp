@@ -1,0 +1,47 @@
+#include "runtime/environment.h"
+
+namespace lomond {
+namespace {
+
+Duration compute_geometric_mean(Duration low, Duration high) {
+  const __int128_t product = static_cast<__int128_t>(low) * high;
+  while (low < high) {
+    const Duration middle = (low + high + 1) / 2;
+    if (static_cast<__int128_t>(middle) * middle <= product) {
+      low = middle;
+    } else {
+      high = middle - 1;
+    }
+  }
+  return low;
+}
+
+std::uint64_t derive_source_key(const SessionConfig& config, std::string_view source) {
+  return hash_bytes(to_bytes(source), hash_bytes(to_bytes(config.strategy.name), config.environment_seed));
+}
+
+}  // namespace
+
+DelaySampler::DelaySampler(const DelayDistribution& distribution, std::uint64_t key)
+    : kind_(distribution.kind), key_(key), values_(distribution.values) {
+  if (kind_ != DelayDistribution::Kind::kLogUniform) return;
+  constexpr std::size_t kIntervalCount = 1 << kQuantileBits;
+  values_.assign(kIntervalCount + 1, distribution.values.at(0) << kFractionBits);
+  values_.back() = distribution.values.at(1) << kFractionBits;
+  for (std::size_t step = kIntervalCount / 2; step > 0; step /= 2) {
+    for (std::size_t index = step; index < kIntervalCount; index += 2 * step) {
+      values_[index] = compute_geometric_mean(values_[index - step], values_[index + step]);
+    }
+  }
+}
+
+Environment::Environment(const SessionConfig& config)
+    : order_(config.environment.order_delay, derive_source_key(config, "order")),
+      report_(config.environment.report_delay, derive_source_key(config, "report")),
+      feed_(config.environment.feed_delay, derive_source_key(config, "feed")),
+      recovery_(config.environment.recovery_delay, derive_source_key(config, "recovery")),
+      timer_(config.environment.timer_delay, derive_source_key(config, "timer")),
+      loss_key_(derive_source_key(config, "loss")),
+      loss_threshold_(static_cast<std::uint64_t>(config.environment.feed_loss * 0x1p63)) {}
+
+}  // namespace lomond

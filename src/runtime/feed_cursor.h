@@ -1,0 +1,59 @@
+// A strategy's feed: the events of its instruments in tape order, after a snapshot if it joins late.
+#pragma once
+
+
+
+#include "runtime/event_merger.h"
+#include "runtime/listing_filter.h"
+#include "runtime/session_config.h"
+
+namespace lomond {
+
+class FeedCursor {
+ public:
+  // Starts at the first event with a key >= next_key.
+  FeedCursor(const StrategyConfig& strategy, SliceSource& source, TapeKey next_key);
+
+  bool has_event() const { return merger_.get_next_key() != kMaxTapeKey; }
+  // The timestamp of the next event if the loaded slice has one; otherwise a lower bound, or kNever at the end.
+  Timestamp get_next_time() const { return has_event() ? get_key_time(merger_.get_next_key()) : next_slice_time_; }
+
+  // Requires has_event. The event is valid until load_next_slice.
+  const MarketEvent* take_event() {
+    next_key_ = merger_.get_next_key() + 1;
+    return merger_.take_event();
+  }
+
+  // Requires !has_event and a next time below kNever. It may block.
+  void load_next_slice();
+  // Keeps the slices from `index` on in the source, for the venue.
+  void retain_slices(SliceIndex index);
+  // Continues at the same key from a source with other slice boundaries.
+  void switch_source(SliceSource& source);
+
+  SliceIndex get_slice_index() const { return needed_slice_; }
+  TapeKey get_next_key() const { return next_key_; }
+  Symbol get_symbol(Locate locate) const;
+
+ private:
+  void load_snapshot();
+  void select_listings(std::span<const Listing> listings);
+  void merge_streams(std::vector<std::span<const MarketEvent>> streams);
+  void release_slices();
+
+  SliceSource* source_ = nullptr;
+  Timestamp start_time_;
+  SymbolSelection selection_;
+  ListingFilter listing_filter_;
+  std::vector<Listing> instruments_{Listing{}};  // Starts with the market-wide locate.
+  std::vector<MarketEvent> snapshot_events_;
+  EventMerger merger_;
+  TapeKey next_key_;
+  Timestamp next_slice_time_ = 0;
+  SliceIndex needed_slice_ = 0;
+  SliceIndex next_slice_ = 0;
+  SliceIndex retained_slice_ = UINT64_MAX;
+  bool is_snapshot_needed_ = false;
+};
+
+}  // namespace lomond

@@ -1,0 +1,123 @@
+#include "runtime/input_queue.h"
+
+#include <utility>
+
+namespace lomond {
+
+InputQueue::InputQueue(const SessionHeader& header, SliceSource& slices, QueuePosition position)
+    : environment_(header.config),
+      clock_offset_(header.config.environment.clock_offset),
+      is_stamped_(header.config.clock == ClockMode::kWall),
+      is_replay_(header.is_replay),
+      position_(std::move(position)),
+      feed_(header.config.strategy, slices, position_.next_key) {
+  position_.time = std::max(position_.time, header.config.strategy.start_time);
+  position_.last_feed_time = std::max(position_.last_feed_time, header.config.strategy.start_time);
+  for (const auto& timer : std::exchange(position_.timers, {})) {
+    timers_by_id_[timer.timer_id] = timers_.insert(timer).first;
+  }
+}
+
+void InputQueue::add_entry(const SessionEntry& entry) {
+  if (const auto* report = std::get_if<ReportInput>(&entry)) {
+    add_report(*report);
+  } else if (const auto* output = std::get_if<Output>(&entry)) {
+    if (!is_replay_ && std::holds_alternative<TimerOutput>(output->command)) add_timer_command(*output);
+  } else if (const auto* timer = std::get_if<InheritedTimer>(&entry)) {
+    add_timer_command(timer->output);
+  } else if (const auto* stamp = std::get_if<DeliveryStamp>(&entry)) {
+    stamps_.push_back(*stamp);
+    feed_run_end_ = -1;
+  }
+}
+
+void InputQueue::add_report(const ReportInput& report) {
+  reports_.push_back(report);
+  feed_run_end_ = -1;
+}
+
+void InputQueue::add_timer_command(const Output& output) {
+  timer_commands_.push_back(output);
+  feed_run_end_ = -1;
+}
+
+QueuePosition InputQueue::get_position() {
+  apply_timer_commands();
+  QueuePosition position = position_;
+  position.next_key = feed_.get_next_key();
+  position.timers.assign(timers_.begin(), timers_.end());
+  return position;
+}
+
+const Input* InputQueue::select_input(Timestamp barrier) {
+  barrier = std::min(barrier, kNever - 1);
+  apply_timer_commands();
+  while (!stamps_.empty() && stamps_.front().time < position_.time) stamps_.pop_front();
+  const Timestamp report_time = reports_.empty() ? kNever : reports_.front().get_delivery_time();
+  const Timestamp timer_time = get_timer_time();
+  feed_run_end_ = std::min({report_time, timer_time, kNever - 1});
+  for (Timestamp time = get_feed_time(); time <= std::min(barrier, feed_run_end_); time = get_feed_time()) {
+    if (feed_.has_event()) return take_feed_event(time);
+    feed_.load_next_slice();
+  }
+  if (report_time <= std::min(barrier, timer_time)) return take_report();
+  return timer_time < barrier ? take_timer(timer_time) : nullptr;
+}
+
+const Input* InputQueue::take_report() {
+  current_report_ = reports_.front();
+  reports_.pop_front();
+  ++position_.report_count;
+  if (is_end_of_day(current_report_.report)) position_.is_closed = true;
+  return set_input({InputSource::kReport, current_report_.get_delivery_time(), nullptr, &current_report_});
+}
+
+const Input* InputQueue::take_timer(Timestamp time) {
+  PendingTimer timer = *timers_.begin();
+  timers_.erase(timers_.begin());
+  if (timer.period > 0) {
+    timer.deadline += timer.period;
+    ++timer.tick_count;
+    schedule_timer(timer, timer.due_time);
+  } else {
+    timers_by_id_.erase(timer.timer_id);
+    ++position_.one_shot_timer_count;
+  }
+  return set_input({InputSource::kTimer, time, nullptr, nullptr, timer.timer_id});
+}
+
+Timestamp InputQueue::find_feed_stamp(Timestamp exchange_time) const {
+  // Most events belong to the stamp of the event before them.
+  if (!stamps_.empty() && exchange_time < stamps_.front().feed_end_time) return stamps_.front().time;
+  const auto stamp = std::ranges::upper_bound(stamps_, exchange_time, {}, &DeliveryStamp::feed_end_time);
+  return stamp == stamps_.end() ? kNever : stamp->time;
+}
+
+Timestamp InputQueue::get_timer_time() const {
+  if (!is_stamped_) return get_timer_due_time();
+  const auto stamp = std::ranges::lower_bound(stamps_, get_timer_due_time(), {}, &DeliveryStamp::time);
+  return stamp == stamps_.end() ? kNever : stamp->time;
+}
+
+void InputQueue::apply_timer_commands() {
+  while (!timer_commands_.empty() && timer_commands_.front().input_count <= position_.input_count) {
+    const auto command = std::get<TimerOutput>(timer_commands_.front().command);
+    timer_commands_.pop_front();
+    if (!command.is_cancel) {
+      // On the wall clock, a stamp that was taken before the timer was set cannot deliver it.
+      schedule_timer({0, command.timer_id, command.deadline - clock_offset_, command.period},
+                     position_.time + (is_stamped_ ? 1 : 0));
+    } else if (const auto found = timers_by_id_.find(command.timer_id); found != timers_by_id_.end()) {
+      timers_.erase(found->second);
+      timers_by_id_.erase(found);
+    }
+  }
+}
+
+void InputQueue::schedule_timer(PendingTimer timer, Timestamp earliest_time) {
+  const Duration delay = is_stamped_ ? 0 : environment_.draw_timer_delay(timer.timer_id, timer.tick_count);
+  timer.due_time = std::max(earliest_time, timer.deadline + delay);
+  timers_by_id_[timer.timer_id] = timers_.insert(timer).first;
+}
+
+}  // namespace lomond

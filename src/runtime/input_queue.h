@@ -1,0 +1,90 @@
+// Orders a strategy's inputs by (delivery time, source, source sequence). Every path and reader uses this merge.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <set>
+
+#include "runtime/environment.h"
+#include "runtime/feed_cursor.h"
+#include "runtime/input.h"
+
+namespace lomond {
+
+class InputQueue {
+ public:
+  InputQueue(const SessionHeader& header, SliceSource& slices, QueuePosition position);
+
+  // Takes what concerns inputs from an entry: a report, a timer command or a delivery stamp.
+  void add_entry(const SessionEntry& entry);
+  void add_report(const ReportInput& report);
+  // The command takes effect after output.input_count inputs.
+  void add_timer_command(const Output& output);
+
+  // Returns the next input, or nullptr if a new report with the delivery time `barrier` would precede it.
+  const Input* take_input(Timestamp barrier) {
+    if (feed_.has_event()) [[likely]] {
+      const Timestamp time = get_feed_time();
+      if (time <= std::min(barrier, feed_run_end_)) [[likely]] {
+        return take_feed_event(time);
+      }
+    }
+    return select_input(barrier);
+  }
+
+  std::uint64_t get_input_count() const { return position_.input_count; }
+  Timestamp get_time() const { return position_.time; }
+  bool is_drained() const { return position_.is_closed && reports_.empty() && feed_.get_next_time() == kNever; }
+  // Ignores delivery stamps.
+  Timestamp get_timer_due_time() const { return timers_.empty() || position_.is_closed ? kNever : timers_.begin()->due_time; }
+  QueuePosition get_position();
+  const std::deque<ReportInput>& get_pending_reports() const { return reports_; }
+  FeedCursor& get_feed() { return feed_; }
+
+ private:
+  Timestamp get_feed_time() const {
+    const Timestamp time = feed_.get_next_time();
+    if (is_stamped_) [[unlikely]] {
+      return find_feed_stamp(time);
+    }
+    return std::max(position_.last_feed_time, time + environment_.draw_feed_delay(position_.feed_count));
+  }
+
+  const Input* take_feed_event(Timestamp time) {
+    ++position_.feed_count;
+    position_.last_feed_time = time;
+    return set_input({InputSource::kFeed, time, feed_.take_event()});
+  }
+
+  const Input* set_input(const Input& input) {
+    ++position_.input_count;
+    position_.time = input.delivery_time;
+    return &(input_ = input);
+  }
+
+  const Input* select_input(Timestamp barrier);
+  const Input* take_report();
+  const Input* take_timer(Timestamp time);
+  Timestamp find_feed_stamp(Timestamp exchange_time) const;
+  Timestamp get_timer_time() const;
+  void apply_timer_commands();
+  void schedule_timer(PendingTimer timer, Timestamp earliest_time);
+
+  Environment environment_;
+  Duration clock_offset_;
+  bool is_stamped_;
+  bool is_replay_;
+  QueuePosition position_;
+  FeedCursor feed_;
+  // No report or timer precedes a feed event that is delivered at or before this time.
+  Timestamp feed_run_end_ = -1;
+  Input input_;
+  ReportInput current_report_;
+  std::deque<ReportInput> reports_;
+  std::deque<DeliveryStamp> stamps_;
+  std::deque<Output> timer_commands_;
+  std::set<PendingTimer> timers_;
+  boost::unordered_flat_map<TimerId, std::set<PendingTimer>::iterator> timers_by_id_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,61 @@
+// A strategy's open orders, and the mapping between its order ids and OUCH tokens.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "lomond/strategy.h"
+#include "runtime/session_entries.h"
+
+namespace lomond {
+
+class OrderTracker {
+ public:
+  // The commands throw std::invalid_argument for values that OUCH cannot carry, and return the message to send.
+  OrderOutput submit_order(const OrderRequest& request, Symbol symbol);
+  std::optional<OrderOutput> modify_order(ClientOrderId client_order_id, Price price, Quantity quantity);
+  std::optional<OrderOutput> reduce_order(ClientOrderId client_order_id, Quantity quantity);
+
+  // Finds the order of a report that has arrived. Throws HaltError if its token is not open.
+  ReportInput identify_report(const Report& report, Timestamp delivery_time) const;
+  // Applies a report that is being delivered. Throws HaltError if it would overfill or reopen an order.
+  OrderEvent apply_report(const ReportInput& input);
+
+  const Order* find_order(ClientOrderId client_order_id) const;
+  // Returns the venue time from which an open order has priority, or kNever while it is pending.
+  Timestamp get_priority_time(ClientOrderId client_order_id) const;
+  // In ascending order.
+  std::vector<ClientOrderId> get_open_ids(InstrumentId instrument_id) const;
+  const TradingTotals& get_totals() const { return totals_; }
+
+  Bytes save_state() const;
+  void restore_state(ByteSpan state);
+
+ private:
+  struct TrackedOrder {
+    Order order;
+    Symbol symbol;
+    TimeInForce time_in_force = kDay;
+    char display = 'Y';
+    Timestamp priority_time = kNever;
+    Token live_token = 0;               // The last token that the venue has answered.
+    std::vector<Token> pending_tokens;  // Unanswered, oldest first.
+
+    Token get_last_token() const { return pending_tokens.empty() ? live_token : pending_tokens.back(); }
+  };
+
+  TrackedOrder* find_changeable_order(ClientOrderId client_order_id);
+  TrackedOrder& insert_order(const TrackedOrder& tracked);
+  void erase_order(const TrackedOrder& tracked);
+  Token assign_token(TrackedOrder& tracked);
+  void acknowledge_token(TrackedOrder& tracked, const Report& report);
+
+  boost::unordered_flat_map<ClientOrderId, TrackedOrder> orders_;
+  boost::unordered_flat_map<Token, ClientOrderId> ids_by_token_;
+  std::vector<std::vector<ClientOrderId>> ids_by_instrument_;
+  ClientOrderId highest_id_ = 0;
+  Token last_token_ = 0;
+  std::uint64_t in_flight_count_ = 0;
+  TradingTotals totals_;
+};
+
+}  // namespace lomond

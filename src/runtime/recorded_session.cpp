@@ -1,0 +1,70 @@
+#include "runtime/recorded_session.h"
+
+namespace lomond {
+
+RecordedSession::RecordedSession(const SessionHeader& header, RecordSource& source, SliceSource& slices,
+                                 const Mark& start)
+    : reader_(source),
+      queue_(header, slices, start.position),
+      start_(start.position),
+      input_digest_(start.input_digest),
+      verified_count_(start.position.input_count) {}
+
+RecordedSession::Event RecordedSession::read_event() {
+  for (;;) {
+    if (!outputs_.empty() && outputs_.front().input_count <= get_input_count()) {
+      current_output_ = std::move(outputs_.front());
+      outputs_.pop_front();
+      return &current_output_;
+    }
+    check_marks();
+    if (get_input_count() < frontier_) {
+      const Input* input = queue_.take_input(kNever);
+      if (input == nullptr) throw DigestMismatchError(verified_count_, frontier_);
+      input_digest_ = extend_digest(input_digest_, *input);
+      return input;
+    }
+    if (!read_to_frontier()) return {};
+  }
+}
+
+bool RecordedSession::read_to_frontier() {
+  while (const SessionEntry* entry = reader_.read_entry()) {
+    if (is_before_start(*entry)) continue;
+    queue_.add_entry(*entry);
+    if (const auto* output = std::get_if<Output>(entry)) {
+      outputs_.push_back(*output);
+    } else if (const auto* mark = std::get_if<Mark>(entry)) {
+      marks_.push_back(*mark);
+    } else if (const auto* frontier = std::get_if<Frontier>(entry)) {
+      frontier_ = frontier->input_count;
+      return true;
+    } else if (const auto* end = std::get_if<SessionEnd>(entry)) {
+      end_ = *end;
+      if (!end->halt) marks_.push_back(end->mark);
+      return true;
+    }
+  }
+  return false;
+}
+
+bool RecordedSession::is_before_start(const SessionEntry& entry) {
+  const auto is_covered = [&](std::uint64_t count) { return start_.input_count > 0 && count <= start_.input_count; };
+  return std::visit(Overloaded{[&](const ReportInput&) { return read_report_count_++ < start_.report_count; },
+                               [&](const Output& output) { return is_covered(output.input_count); },
+                               [&](const InheritedTimer& timer) { return is_covered(timer.output.input_count); },
+                               [&](const Mark& mark) { return is_covered(mark.position.input_count); },
+                               [&](const DeliveryStamp& stamp) { return stamp.time < start_.time; },
+                               [](const auto&) { return false; }},
+                    entry);
+}
+
+void RecordedSession::check_marks() {
+  while (!marks_.empty() && marks_.front().position.input_count == get_input_count()) {
+    if (marks_.front().input_digest != input_digest_) throw DigestMismatchError(verified_count_, get_input_count());
+    verified_count_ = get_input_count();
+    marks_.pop_front();
+  }
+}
+
+}  // namespace lomond

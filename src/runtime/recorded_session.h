@@ -1,0 +1,54 @@
+// Expands a session stream, with the feed that it references, into its canonical inputs and outputs.
+#pragma once
+
+#include "runtime/input_queue.h"
+#include "runtime/session_reader.h"
+
+namespace lomond {
+
+// The inputs that the stream references are not those that its strategy received.
+class DigestMismatchError : public Error {
+ public:
+  DigestMismatchError(std::uint64_t first_index, std::uint64_t end_index)
+      : Error("inputs {} to {} as delivered differ from those that the journal references", first_index, end_index),
+        first_event_index(first_index) {}
+
+  std::uint64_t first_event_index;
+};
+
+class RecordedSession {
+ public:
+  // An Input, an Output or the end. The order is: outputs of on_start, then each input and its outputs.
+  using Event = std::variant<std::monostate, const Input*, const Output*>;
+
+  // `source` is positioned after the header. With one of the stream's marks, starts after that mark's outputs.
+  RecordedSession(const SessionHeader& header, RecordSource& source, SliceSource& slices, const Mark& start = {});
+
+  // The event is valid until the next call. Throws DigestMismatchError at a mark, or Error for a damaged journal.
+  Event read_event();
+
+  // The event index of the last input + 1.
+  std::uint64_t get_input_count() const { return queue_.get_input_count(); }
+  Symbol get_symbol(Locate locate) { return queue_.get_feed().get_symbol(locate); }
+  // After the last event: the end entry, unless the stream is unfinished.
+  const std::optional<SessionEnd>& get_end() const { return end_; }
+
+ private:
+  bool read_to_frontier();
+  bool is_before_start(const SessionEntry& entry);
+  void check_marks();
+
+  SessionReader reader_;
+  InputQueue queue_;
+  QueuePosition start_;
+  std::uint64_t input_digest_;
+  std::uint64_t verified_count_;
+  std::uint64_t frontier_ = 0;
+  std::uint64_t read_report_count_ = 0;
+  std::deque<Output> outputs_;
+  std::deque<Mark> marks_;
+  Output current_output_;
+  std::optional<SessionEnd> end_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,241 @@
+#include "runtime/session.h"
+
+#include "base/counters.h"
+#include "io/event_loop.h"
+#include "runtime/halt_error.h"
+
+namespace lomond {
+namespace {
+
+// A record of the session's checkpoint stream, after kSessionFormatVersion.
+struct Checkpoint {
+  std::uint64_t record_count = 0;  // Of the session stream.
+  Mark mark;
+  std::vector<ReportInput> pending_reports;
+  Bytes driver_entry;
+  Bytes runner_state;
+};
+
+std::string get_checkpoint_stream(const SessionSetup& setup) { return "checkpoint/" + setup.stream; }
+
+Bytes read_last_record(JournalStore& store, const std::string& stream, const RecordSink& sink) {
+  const auto source = store.open_source(stream, sink.get_record_count() - 1, ReadMode::kCommitted);
+  const auto record = source->read_record();
+  LOMOND_CHECK(record, "stream {} lacks its record {}", stream, sink.get_record_count() - 1);
+  return {record->begin(), record->end()};
+}
+
+}  // namespace
+
+SessionEnd run_session(const SessionSetup& setup, JournalStore& store, SliceSource& slices, SessionDriver& driver,
+                       CallMonitor& monitor) {
+  Session session(setup, store, driver);
+  if (const auto end = session.read_end()) return *end;
+  try {
+    session.start_or_recover(slices, monitor);
+    driver.drive_session();
+    return session.finish_session();
+  } catch (const HaltError& error) {
+    monitor.current_call = CallMonitor::kNoCall;
+    return session.halt_session(error.get_cause(), error.what());
+  }
+}
+
+Session::Session(const SessionSetup& setup, JournalStore& store, SessionDriver& driver)
+    : setup_(setup),
+      store_(store),
+      driver_(driver),
+      sink_(store.open_sink(setup.stream, StreamClass::kDependent)),
+      writer_(*sink_) {
+  if (sink_->get_record_count() == 0) sink_->append_record(encode_session_header(setup.header));
+}
+
+std::optional<SessionEnd> Session::read_end() {
+  if (sink_->get_record_count() == 1) return std::nullopt;
+  const Bytes record = read_last_record(store_, setup_.stream, *sink_);
+  SessionEntry entry;
+  for (Decoder decoder(record); !decoder.is_at_end();) decode_session_entry(decoder, entry);
+  if (!std::holds_alternative<SessionEnd>(entry)) return std::nullopt;
+  sink_->seal_stream();
+  return std::get<SessionEnd>(entry);
+}
+
+void Session::start_or_recover(SliceSource& slices, CallMonitor& monitor) {
+  is_recovering_ = sink_->get_record_count() > 1;
+  if (monitor.fatal_event_index == CallMonitor::kOtherCall) {
+    throw HaltError(HaltCause::kStrategyFailure, "{}", monitor.fatal_reason.data());
+  }
+  try {
+    monitor.current_call = CallMonitor::kOtherCall;
+    runner_.emplace(setup_.header.config, setup_.create_strategy(), monitor);
+    monitor.current_call = CallMonitor::kNoCall;
+  } catch (const InputError& error) {
+    throw HaltError(HaltCause::kStrategyFailure, "{}", error.what());
+  }
+  const std::uint64_t first_record_index = is_recovering_ ? restore_checkpoint(slices) : 1;
+  if (!queue_) {
+    queue_.emplace(setup_.header, slices, QueuePosition{});
+    driver_.attach_session(*this);
+    runner_->start_strategy();
+  }
+  if (is_recovering_) recover_records(first_record_index);
+  collect_outputs();
+}
+
+// Returns the index of the first record that the restored state does not cover.
+std::uint64_t Session::restore_checkpoint(SliceSource& slices) {
+  checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
+  if (checkpoint_sink_->get_record_count() == 0) return 1;
+  std::uint32_t version = 0;
+  Checkpoint checkpoint;
+  Decoder(read_last_record(store_, get_checkpoint_stream(setup_), *checkpoint_sink_)).read_into(version, checkpoint);
+  LOMOND_CHECK(version == kSessionFormatVersion, "checkpoint version={}", version);
+  input_count_ = checkpoint.mark.position.input_count;
+  input_digest_ = checkpoint.mark.input_digest;
+  output_digest_ = checkpoint.mark.output_digest;
+  queue_.emplace(setup_.header, slices, checkpoint.mark.position);
+  for (const ReportInput& report : checkpoint.pending_reports) queue_->add_report(report);
+  runner_->restore_state(checkpoint.runner_state);
+  driver_.attach_session(*this);
+  driver_.recover_entry(decode_value<SessionEntry>(checkpoint.driver_entry));
+  ++get_counter("checkpoints_restored");
+  return checkpoint.record_count;
+}
+
+void Session::recover_records(std::uint64_t first_record_index) {
+  const auto source = store_.open_source(setup_.stream, first_record_index, ReadMode::kCommitted);
+  SessionReader reader(*source);
+  while (const SessionEntry* entry = reader.read_entry()) {
+    queue_->add_entry(*entry);
+    if (const auto* output = std::get_if<Output>(entry)) {
+      expected_outputs_.push_back(*output);
+    } else if (const auto* frontier = std::get_if<Frontier>(entry)) {
+      if (input_count_ == 0) check_recovered_outputs();
+      deliver_inputs(kNever, frontier->input_count);
+      LOMOND_CHECK(input_count_ == frontier->input_count, "stream {} has {} inputs below its frontier {}",
+                   setup_.stream, input_count_, frontier->input_count);
+    }
+    driver_.recover_entry(*entry);
+  }
+  is_recovering_ = false;
+  ++get_counter("sessions_recovered");
+}
+
+void Session::add_entry(const SessionEntry& entry) {
+  writer_.write_entry(entry);
+  queue_->add_entry(entry);
+  has_unsaved_inputs_ = setup_.wait_for_commits;
+}
+
+bool Session::deliver_inputs(Timestamp barrier, std::uint64_t input_limit) {
+  InputQueue& queue = *queue_;
+  StrategyRunner& runner = *runner_;
+  const std::vector<Output>& outputs = runner.get_context().get_outputs();
+  while (input_count_ < input_limit) {
+    const Input* input = queue.take_input(barrier);
+    if (input == nullptr) break;
+    const bool is_unsaved_timer = input->timer_id > saved_timer_id_ && last_timer_id_ > saved_timer_id_;
+    if (has_unsaved_inputs_ || is_unsaved_timer) [[unlikely]] {
+      commit_entries();
+    }
+    runner.deliver_input(*input, input_count_);
+    input_digest_ = extend_digest(input_digest_, *input);
+    ++input_count_;
+    if (is_recovering_) [[unlikely]] {
+      check_recovered_outputs();
+    } else if (!outputs.empty() || input_count_ % kMarkInterval == 0) [[unlikely]] {
+      collect_outputs();
+      if (input_count_ % kMarkInterval == 0) writer_.write_entry(make_mark());
+      if (writer_.is_record_full()) writer_.append_record(input_count_);
+      return true;
+    }
+  }
+  return false;
+}
+
+void Session::commit_entries() {
+  static Counter& commit_count = get_counter("dependent_commits");
+  static Counter& commit_time = get_counter("commit_wait_ns");
+  if (setup_.wait_for_commits) {
+    const Timestamp start_time = get_monotonic_time();
+    writer_.append_record(input_count_);
+    sink_->wait_for_commit();
+    ++commit_count;
+    commit_time += get_monotonic_time() - start_time;
+  }
+  has_unsaved_inputs_ = false;
+  saved_timer_id_ = last_timer_id_;
+}
+
+void Session::write_checkpoint_if_due(const SessionEntry& driver_entry) {
+  if (setup_.checkpoint_slices == 0) return;
+  const SliceIndex period_index = queue_->get_feed().get_slice_index() / setup_.checkpoint_slices;
+  if (std::exchange(checkpoint_period_index_, period_index) == period_index) return;
+  auto runner_state = runner_->save_state();
+  if (!runner_state || runner_state->size() > kMaxRecordSize / 2) return;
+  // A checkpoint must never refer to records that a crash can lose.
+  writer_.append_record(input_count_);
+  sink_->wait_for_commit();
+  const auto& reports = queue_->get_pending_reports();
+  const Checkpoint checkpoint{sink_->get_record_count(), make_mark(), {reports.begin(), reports.end()},
+                              encode_value(driver_entry), std::move(*runner_state)};
+  if (!checkpoint_sink_) checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
+  checkpoint_sink_->append_record(encode_value(kSessionFormatVersion, checkpoint));
+}
+
+void Session::collect_outputs() {
+  std::vector<Output>& outputs = runner_->get_context().get_outputs();
+  for (Output& output : outputs) {
+    digest_output(output);
+    if (const auto* order = std::get_if<OrderOutput>(&output.command)) {
+      driver_.handle_order(output.time, order->message);
+    } else if (const auto* timer = std::get_if<TimerOutput>(&output.command); timer != nullptr && !timer->is_cancel) {
+      last_timer_id_ = timer->timer_id;
+    }
+    const SessionEntry entry = std::move(output);
+    writer_.write_entry(entry);
+    queue_->add_entry(entry);
+  }
+  outputs.clear();
+}
+
+void Session::digest_output(const Output& output) {
+  scratch_.clear();
+  Encoder(scratch_).write(output);
+  output_digest_ = mix_bits(output_digest_ ^ hash_bytes(scratch_));
+}
+
+void Session::check_recovered_outputs() {
+  std::vector<Output>& outputs = runner_->get_context().get_outputs();
+  const auto expected_end =
+      std::ranges::find_if(expected_outputs_, [&](const Output& output) { return output.input_count > input_count_; });
+  if (!std::equal(outputs.begin(), outputs.end(), expected_outputs_.begin(), expected_end)) {
+    input_count_ -= input_count_ > 0 ? 1 : 0;
+    throw HaltError(HaltCause::kNondeterminism, "after a restart, the same inputs produced other outputs");
+  }
+  if (outputs.empty()) return;
+  for (const Output& output : outputs) digest_output(output);
+  expected_outputs_.erase(expected_outputs_.begin(), expected_end);
+  outputs.clear();
+}
+
+Mark Session::make_mark() { return {queue_->get_position(), input_digest_, output_digest_}; }
+
+SessionEnd Session::finish_session() {
+  runner_->stop_strategy();
+  collect_outputs();
+  const SessionEnd end{std::nullopt, make_mark(), get_orders().get_totals(), runner_->get_context().get_profit()};
+  // One record holds the outputs of on_stop and the end, so recovery never meets the former alone.
+  writer_.write_entry(Frontier{input_count_});
+  writer_.seal_session(end);
+  return end;
+}
+
+SessionEnd Session::halt_session(HaltCause cause, const std::string& reason) {
+  const SessionEnd end{Halt{cause, input_count_, reason}, {}, runner_ ? get_orders().get_totals() : TradingTotals{}};
+  if (!is_recovering_) writer_.write_entry(Frontier{input_count_});
+  writer_.seal_session(end);
+  return end;
+}
+
+}  // namespace lomond

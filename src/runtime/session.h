@@ -1,0 +1,92 @@
+// One strategy on one path: saves inputs, delivers them, saves outputs, and recovers all that from its stream.
+// A driver supplies the reports and stamps, and decides how far delivery may go.
+#pragma once
+
+#include <functional>
+
+#include "runtime/input_queue.h"
+#include "runtime/session_writer.h"
+#include "runtime/strategy_runner.h"
+
+namespace lomond {
+
+class Session;
+
+class SessionDriver {
+ public:
+  virtual ~SessionDriver() = default;
+
+  // Precedes the other calls.
+  virtual void attach_session(Session& session) = 0;
+  // Receives each entry that recovery reads, starting with the latest checkpoint's driver entry.
+  virtual void recover_entry(const SessionEntry& entry) = 0;
+  // Receives each new order. Orders that recovery repeats come through recover_entry instead.
+  virtual void handle_order(Timestamp send_time, const OrderMessage& message) = 0;
+  // Delivers all remaining inputs.
+  virtual void drive_session() = 0;
+};
+
+struct SessionSetup {
+  SessionHeader header;
+  std::string stream;
+  std::function<std::unique_ptr<Strategy>()> create_strategy;
+  // False where inputs are saved elsewhere (replay) or are not promised to be saved (backtest, reconciliation).
+  bool wait_for_commits = true;
+  std::uint32_t checkpoint_slices = 0;  // Slices between checkpoints of the strategy; 0 for none.
+};
+
+// Runs or resumes the session to its end or halt, and seals its stream.
+SessionEnd run_session(const SessionSetup& setup, JournalStore& store, SliceSource& slices, SessionDriver& driver,
+                       CallMonitor& monitor);
+
+class Session {
+ public:
+  // Adds an entry of the driver to the stream. It commits before any further input is delivered.
+  void add_entry(const SessionEntry& entry);
+  // Delivers inputs until a report at `barrier` would be next, or until input_limit inputs have been delivered.
+  // Returns true if it stopped earlier, after outputs that may have moved the barrier.
+  bool deliver_inputs(Timestamp barrier, std::uint64_t input_limit = UINT64_MAX);
+  void commit_entries();
+  // Saves the strategy, if it has on_save. driver_entry must hold the driver's whole current state.
+  void write_checkpoint_if_due(const SessionEntry& driver_entry);
+
+  InputQueue& get_queue() { return *queue_; }
+  const OrderTracker& get_orders() { return runner_->get_context().get_orders(); }
+
+ private:
+  friend SessionEnd run_session(const SessionSetup&, JournalStore&, SliceSource&, SessionDriver&, CallMonitor&);
+
+  Session(const SessionSetup& setup, JournalStore& store, SessionDriver& driver);
+
+  std::optional<SessionEnd> read_end();
+  void start_or_recover(SliceSource& slices, CallMonitor& monitor);
+  std::uint64_t restore_checkpoint(SliceSource& slices);
+  void recover_records(std::uint64_t first_record_index);
+  void collect_outputs();
+  void digest_output(const Output& output);
+  void check_recovered_outputs();
+  Mark make_mark();
+  SessionEnd finish_session();
+  SessionEnd halt_session(HaltCause cause, const std::string& reason);
+
+  const SessionSetup& setup_;
+  JournalStore& store_;
+  SessionDriver& driver_;
+  std::unique_ptr<RecordSink> sink_;
+  std::unique_ptr<RecordSink> checkpoint_sink_;
+  SessionWriter writer_;
+  std::optional<InputQueue> queue_;
+  std::optional<StrategyRunner> runner_;
+  std::uint64_t input_count_ = 0;  // Inputs whose callbacks have returned.
+  std::uint64_t input_digest_ = 0;
+  std::uint64_t output_digest_ = 0;
+  SliceIndex checkpoint_period_index_ = 0;
+  TimerId last_timer_id_ = 0;
+  TimerId saved_timer_id_ = 0;
+  bool has_unsaved_inputs_ = false;
+  bool is_recovering_ = false;
+  std::deque<Output> expected_outputs_;
+  Bytes scratch_;
+};
+
+}  // namespace lomond

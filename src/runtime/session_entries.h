@@ -1,0 +1,161 @@
+// The stored format of a session stream: one strategy on one path. A record is a series of encoded SessionEntry
+// values that ends with a Frontier or a SessionEnd. docs/formats.md describes it.
+#pragma once
+
+#include "protocol/order_messages.h"
+#include "runtime/session_config.h"
+
+namespace lomond {
+
+inline constexpr std::uint32_t kSessionFormatVersion = 1;
+// A Mark follows every multiple of this many inputs.
+inline constexpr std::uint64_t kMarkInterval = 1 << 16;
+
+// Record 0, after the format version.
+struct SessionHeader {
+  SessionConfig config;
+  bool is_replay = false;  // Timers come from InheritedTimer entries instead of the strategy's own outputs.
+};
+
+// An execution report and the order to which its token belongs.
+struct ReportInput {
+  Report report;
+  Duration delay = 0;
+  ClientOrderId client_order_id = 0;
+  Symbol symbol;
+  Side side = Side::kBuy;
+
+  Timestamp get_delivery_time() const { return report.timestamp + delay; }
+  bool operator==(const ReportInput&) const = default;
+};
+
+struct OrderOutput {
+  ClientOrderId client_order_id = 0;
+  OrderMessage message;
+
+  bool operator==(const OrderOutput&) const = default;
+};
+
+struct TimerOutput {
+  TimerId timer_id = 0;
+  Timestamp deadline = 0;  // On the strategy's clock.
+  Duration period = 0;
+  bool is_cancel = false;
+
+  bool operator==(const TimerOutput&) const = default;
+};
+
+struct SignalOutput {
+  std::string name;
+  std::uint64_t value_bits = 0;  // Of a double, so that equal NaNs compare equal.
+
+  bool operator==(const SignalOutput&) const = default;
+};
+
+struct Output {
+  std::uint64_t input_count = 0;  // Inputs delivered so far: the cause's event index + 1, or 0 in on_start.
+  Timestamp time = 0;             // Delivery time of the cause.
+  std::variant<OrderOutput, TimerOutput, SignalOutput> command;
+
+  bool operator==(const Output&) const = default;
+};
+
+// A timer command of the session that a replay follows.
+struct InheritedTimer {
+  Output output;
+};
+
+// Wall clock: at `time` the host had every feed message with a timestamp < feed_end_time, and saw due timers.
+struct DeliveryStamp {
+  Timestamp time = 0;
+  Timestamp feed_end_time = 0;
+};
+
+// Wall clock: the gateway's stamp of the next order that has none.
+struct ArrivalStamp {
+  Timestamp time = 0;
+};
+
+// The venue's state after all orders and reports that precede this entry.
+struct VenueCheckpoint {
+  SliceIndex slice_index = 0;
+  Timestamp promise = 0;
+  Timestamp last_arrival_time = 0;
+  Timestamp last_delivery_time = 0;
+  std::uint64_t order_count = 0;
+  std::uint64_t report_count = 0;
+  Bytes state;
+};
+
+// The number of records of the followed stream that a replay has consumed.
+struct ReplayPosition {
+  std::uint64_t record_count = 0;
+};
+
+struct PendingTimer {
+  Timestamp due_time = 0;
+  TimerId timer_id = 0;
+  Timestamp deadline = 0;  // On the delivery clock.
+  Duration period = 0;
+  std::uint64_t tick_count = 0;
+
+  auto operator<=>(const PendingTimer&) const = default;
+};
+
+// Where the merge of feed, reports and timers stands.
+struct QueuePosition {
+  std::uint64_t input_count = 0;
+  std::uint64_t feed_count = 0;
+  std::uint64_t report_count = 0;
+  std::uint64_t one_shot_timer_count = 0;
+  Timestamp time = 0;
+  Timestamp last_feed_time = 0;
+  TapeKey next_key = 0;
+  bool is_closed = false;  // The end-of-day report was delivered.
+  std::vector<PendingTimer> timers;
+};
+
+// Digests of what was really delivered and produced, and a point from which a reader can resume.
+struct Mark {
+  QueuePosition position;
+  std::uint64_t input_digest = 0;
+  std::uint64_t output_digest = 0;
+};
+
+// The first input_count inputs were delivered, and the stream holds them and all their outputs.
+struct Frontier {
+  std::uint64_t input_count = 0;
+};
+
+struct TradingTotals {
+  std::uint64_t order_messages = 0;
+  std::uint64_t fills = 0;
+  std::uint64_t cancel_fill_races = 0;      // Fills that were delivered after their order's cancel was sent.
+  std::uint64_t peak_orders_in_flight = 0;  // Submissions and modifications that were unanswered at one time.
+};
+
+enum class HaltCause : std::uint8_t {
+  kStrategyFailure,  // It threw, crashed, hung or flooded.
+  kNondeterminism,   // A recovery produced other outputs from the same inputs.
+  kVenue,            // Reports contradict the session's orders or earlier reports.
+  kAdapter,          // The feed has an unrecoverable gap, or the two ends of a connection disagree.
+};
+
+struct Halt {
+  HaltCause cause = HaltCause::kStrategyFailure;
+  std::uint64_t event_index = 0;
+  std::string reason;
+};
+
+// The last entry. After a halt, `mark` is zero.
+struct SessionEnd {
+  std::optional<Halt> halt;
+  Mark mark;
+  TradingTotals totals;
+  Money profit = 0;
+};
+
+using SessionEntry = std::variant<Frontier, Output, ReportInput, InheritedTimer, DeliveryStamp, ArrivalStamp, Mark,
+                                  VenueCheckpoint, ReplayPosition, SessionEnd>;
+
+}  // namespace lomond

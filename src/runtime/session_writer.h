@@ -1,0 +1,36 @@
+// Collects a session's entries into records.
+#pragma once
+
+#include "journal/store.h"
+#include "runtime/session_reader.h"
+
+namespace lomond {
+
+class SessionWriter {
+ public:
+  explicit SessionWriter(RecordSink& sink) : sink_(sink) {}
+
+  void write_entry(const SessionEntry& entry) { encode_session_entry(entry, record_); }
+  bool is_record_full() const { return record_.size() >= kTargetRecordSize; }
+
+  // Ends the record with a frontier and starts replicating it.
+  void append_record(std::uint64_t input_count) {
+    write_entry(Frontier{input_count});
+    sink_.append_record(record_);
+    record_.clear();
+  }
+
+  void seal_session(const SessionEnd& end) {
+    write_entry(end);
+    sink_.append_record(record_);
+    sink_.seal_stream();
+  }
+
+ private:
+  static constexpr std::size_t kTargetRecordSize = 32 << 10;
+
+  RecordSink& sink_;
+  Bytes record_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,127 @@
+#include "runtime/strategy_loader.h"
+
+#include <dlfcn.h>
+
+#include "base/error.h"
+#include "base/suggestion.h"
+#include "base/units.h"
+#include "strategies/bundled.h"
+
+namespace lomond {
+namespace {
+
+// Remembers which names the strategy asks for, so that the others can be reported as unknown.
+class SpecParameters final : public Parameters {
+ public:
+  explicit SpecParameters(const std::vector<Parameter>& parameters) : parameters_(parameters) {}
+
+  std::int64_t get_integer(std::string_view name, std::int64_t default_value) const override {
+    return get_value(name, default_value, "an integer");
+  }
+
+  double get_number(std::string_view name, double default_value) const override {
+    const Parameter* parameter = find_parameter(name);
+    const auto* integer = parameter != nullptr ? std::get_if<std::int64_t>(&parameter->value) : nullptr;
+    return integer != nullptr ? static_cast<double>(*integer) : get_value(name, default_value, "a number");
+  }
+
+  bool get_boolean(std::string_view name, bool default_value) const override {
+    return get_value(name, default_value, "true or false");
+  }
+
+  std::string get_string(std::string_view name, std::string_view default_value) const override {
+    return get_value(name, std::string(default_value), "a string");
+  }
+
+  Duration get_duration(std::string_view name, Duration default_value) const override {
+    if (find_parameter(name) == nullptr) return default_value;
+    const std::string text = get_value(name, std::string(), "a duration such as \"5ms\"");
+    try {
+      return parse_duration(text);
+    } catch (const InputError& error) {
+      throw InputError("parameter '{}': {}", name, error.what());
+    }
+  }
+
+  std::string get_file_content(std::string_view name) const override {
+    const Parameter* parameter = find_parameter(name);
+    if (parameter == nullptr || !parameter->file_content) {
+      throw InputError("parameter '{}' must be given, with a file name", name);
+    }
+    return *parameter->file_content;
+  }
+
+  void check_all_used() const {
+    for (const Parameter& parameter : parameters_) {
+      if (std::ranges::find(requested_names_, parameter.name) == requested_names_.end()) {
+        throw InputError("unknown parameter '{}'{}", parameter.name, suggest_name(parameter.name, requested_names_));
+      }
+    }
+  }
+
+ private:
+  const Parameter* find_parameter(std::string_view name) const {
+    requested_names_.emplace_back(name);
+    const auto parameter = std::ranges::find(parameters_, name, &Parameter::name);
+    return parameter == parameters_.end() ? nullptr : &*parameter;
+  }
+
+  template <typename Type>
+  Type get_value(std::string_view name, Type default_value, std::string_view type_name) const {
+    const Parameter* parameter = find_parameter(name);
+    if (parameter == nullptr) return default_value;
+    if (!std::holds_alternative<Type>(parameter->value)) throw InputError("parameter '{}' must be {}", name, type_name);
+    return std::get<Type>(parameter->value);
+  }
+
+  const std::vector<Parameter>& parameters_;
+  mutable std::vector<std::string> requested_names_;
+};
+
+template <typename Function>
+Function* find_function(void* library, const Path& path, const char* name) {
+  void* function = dlsym(library, name);
+  if (function == nullptr) {
+    throw InputError("{} does not export {}; add LOMOND_EXPORT_STRATEGY(YourClass)", path.string(), name);
+  }
+  return reinterpret_cast<Function*>(function);
+}
+
+// The library stays loaded until the process ends.
+template <typename Function>
+Function* load_factory(const Path& path, int flags, const char* name) {
+  void* library = dlopen(path.c_str(), RTLD_NOW | flags);
+  if (library == nullptr) throw InputError("cannot load a library: {}", dlerror());
+  const std::uint32_t version = find_function<std::uint32_t()>(library, path, "lomond_get_api_version")();
+  if (version != kStrategyApiVersion) {
+    throw InputError("{} was built for strategy API version {}; rebuild it with the headers of version {}",
+                     path.string(), version, kStrategyApiVersion);
+  }
+  return find_function<Function>(library, path, name);
+}
+
+Strategy* create_strategy(const StrategyConfig& config, const Path& builds_directory, const Parameters& parameters) {
+  if (config.kind == StrategyKind::kBundled) return create_bundled_strategy(config.build, parameters).release();
+  const Path path = std::filesystem::absolute(builds_directory / config.build);
+  if (config.kind == StrategyKind::kLibrary) {
+    return load_factory<Strategy*(const Parameters&)>(path, RTLD_LOCAL, "lomond_create_strategy")(parameters);
+  }
+  // The program's run path finds the plugin. Python extension modules need its symbols to be global.
+  return load_factory<Strategy*(const char*, const Parameters&)>("liblomond_python.so", RTLD_GLOBAL,
+                                                                 "lomond_create_python_strategy")(path.c_str(), parameters);
+}
+
+}  // namespace
+
+std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path& builds_directory) {
+  const SpecParameters parameters(config.parameters);
+  try {
+    std::unique_ptr<Strategy> strategy(create_strategy(config, builds_directory, parameters));
+    parameters.check_all_used();
+    return strategy;
+  } catch (const std::exception& error) {
+    throw InputError("strategy '{}': {}", config.name, error.what());
+  }
+}
+
+}  // namespace lomond

@@ -1,0 +1,127 @@
+// The state that a strategy can query, and the outputs that its commands produce.
+#pragma once
+
+#include "runtime/depth_book.h"
+#include "runtime/order_tracker.h"
+#include "runtime/portfolio.h"
+
+namespace lomond {
+
+// More of either within one second of a strategy's time is a flood, which halts it.
+inline constexpr std::uint64_t kMaxOutputsPerSecond = 1'000'000;
+inline constexpr std::uint64_t kMaxTimerEventsPerSecond = 400'000;
+
+class TradingContext final : public StrategyContext {
+ public:
+  struct Instrument {
+    Symbol symbol;
+    std::uint32_t bid_price = 0;
+    std::uint32_t ask_price = 0;
+    std::uint32_t bid_quantity = 0;
+    std::uint32_t ask_quantity = 0;
+    bool is_book_subscribed = true;
+    bool is_trade_subscribed = true;
+  };
+
+  explicit TradingContext(const SessionConfig& config);
+
+  // Each input starts with begin_input and one of the three apply functions.
+  void begin_input(Timestamp delivery_time) {
+    ++state_.input_count;
+    state_.time = delivery_time;
+  }
+  // Replaces the event's stock locate with the strategy's instrument id.
+  const Instrument& apply_market_event(MarketEvent& event) {
+    if (event.type == MarketEventType::kListing) [[unlikely]] {
+      apply_listing(event);
+    }
+    event.instrument_id = event.instrument_id < state_.ids_by_locate.size() ? state_.ids_by_locate[event.instrument_id] : kNoInstrument;
+    if (event.instrument_id == kNoInstrument) [[unlikely]] {
+      return market_wide_;
+    }
+    Instrument& instrument = state_.instruments[event.instrument_id];
+    instrument.bid_price = event.bid_price;
+    instrument.ask_price = event.ask_price;
+    instrument.bid_quantity = event.bid_quantity;
+    instrument.ask_quantity = event.ask_quantity;
+    if (event.bid_price != 0 && event.ask_price != 0) {
+      state_.portfolio.set_valuation_price(event.instrument_id, (Price{event.bid_price} + event.ask_price) / 2);
+    }
+    if (state_.is_depth_subscribed) depth_.apply_event(event);
+    return instrument;
+  }
+  OrderEvent apply_report(const ReportInput& input);
+  void apply_timer_event();
+
+  // The commands since the caller last cleared this.
+  std::vector<Output>& get_outputs() { return outputs_; }
+  const OrderTracker& get_orders() const { return orders_; }
+  Bytes save_state() const;
+  void restore_state(ByteSpan state);
+
+  Timestamp get_time() const override { return state_.time + clock_offset_; }
+  InstrumentId get_instrument_id(std::string_view symbol) override;
+  std::size_t get_instrument_count() const override { return state_.instruments.size(); }
+  Symbol get_symbol(InstrumentId instrument_id) const override;
+  void subscribe_book(InstrumentId instrument_id, bool is_enabled) override;
+  void subscribe_trades(InstrumentId instrument_id, bool is_enabled) override;
+  void subscribe_depth() override;
+  PriceLevel get_best_bid(InstrumentId instrument_id) const override;
+  PriceLevel get_best_ask(InstrumentId instrument_id) const override;
+  std::vector<PriceLevel> get_book(InstrumentId instrument_id, Side side, std::size_t level_count) const override;
+  Quantity get_quantity_ahead(ClientOrderId client_order_id) const override;
+  ClientOrderId submit_order(const OrderRequest& request) override;
+  bool modify_order(ClientOrderId client_order_id, Price price, Quantity quantity) override;
+  bool reduce_order(ClientOrderId client_order_id, Quantity quantity) override;
+  void cancel_all_orders(InstrumentId instrument_id) override;
+  const Order* get_order(ClientOrderId client_order_id) const override { return orders_.find_order(client_order_id); }
+  std::vector<Order> get_open_orders(InstrumentId instrument_id) const override;
+  Quantity get_position(InstrumentId instrument_id) const override;
+  Money get_cash() const override { return state_.portfolio.get_cash(); }
+  Money get_profit() const override { return state_.portfolio.get_profit(); }
+  TimerId set_timer(Timestamp deadline, Duration period) override;
+  void cancel_timer(TimerId timer_id) override;
+  std::uint64_t draw_random() override;
+  void record_signal(std::string_view name, double value) override;
+  void write_log(std::string_view message) override;
+
+ private:
+  struct RateWindow {
+    Timestamp end_time = 0;
+    std::uint64_t count = 0;
+  };
+
+  struct State {
+    std::uint64_t input_count = 0;
+    Timestamp time = 0;
+    TimerId last_timer_id = 0;
+    std::uint64_t random_count = 0;
+    bool is_depth_subscribed = false;
+    bool is_closed = false;
+    RateWindow output_window;
+    RateWindow timer_window;
+    std::vector<Instrument> instruments;
+    std::vector<InstrumentId> ids_by_locate;
+    Portfolio portfolio;
+  };
+
+  InstrumentId intern_symbol(Symbol symbol);
+  void apply_listing(const MarketEvent& event);
+  InstrumentId check_instrument(InstrumentId instrument_id) const;
+  const DepthBook& get_depth() const;
+  void count_event(RateWindow& window, std::uint64_t limit, const char* noun);
+  bool add_order_output(const std::optional<OrderOutput>& order);
+  void add_output(decltype(Output::command) command);
+
+  StrategyConfig strategy_;
+  Duration clock_offset_;
+  std::uint64_t random_key_;
+  State state_;
+  Instrument market_wide_{.is_book_subscribed = false, .is_trade_subscribed = false};
+  boost::unordered_flat_map<std::uint64_t, InstrumentId> ids_by_symbol_;
+  OrderTracker orders_;
+  DepthBook depth_;
+  std::vector<Output> outputs_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,130 @@
+#include "spec/run_archive.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/hash.h"
+#include "io/channel.h"
+#include "journal/directory_store.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::uint32_t kRunFormatVersion = 1;
+constexpr std::string_view kRecordFile = "run.bin";
+constexpr std::string_view kAnnotationFile = "annotations.txt";
+
+// Hashes small tapes whole and samples large ones. The sequencer checks its own position when it resumes.
+std::uint64_t fingerprint_tape(const Path& path) {
+  constexpr std::uint64_t kSampleSize = 1 << 20;
+  constexpr std::uint64_t kSampleCount = 64;
+  if (!std::filesystem::is_regular_file(path)) throw InputError("the tape {} is not a file", path.string());
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  const std::uint64_t size = std::filesystem::file_size(path);
+  const bool is_sampled = size > kSampleSize * kSampleCount;
+  std::uint64_t hash = is_sampled ? size ^ mix_bits(std::filesystem::last_write_time(path).time_since_epoch().count()) : 0;
+  Bytes sample(kSampleSize);
+  for (std::uint64_t offset = 0; offset < size; offset += std::max(kSampleSize, size / kSampleCount)) {
+    const ssize_t count = check_system_call(pread(file.get(), sample.data(), sample.size(), static_cast<off_t>(offset)), "pread");
+    hash = hash_bytes(ByteSpan(sample).first(count), hash);
+  }
+  return hash;
+}
+
+// Returns what makes the results of two runs differ, or an empty string.
+std::string find_difference(const RunRecord& stored, const RunRecord& requested) {
+  const auto is_same_strategy = [](const StrategySpec& left, const StrategySpec& right) {
+    return left.sim == right.sim && left.live == right.live;
+  };
+  if (stored.kind != requested.kind) return "command";
+  if (stored.tape_fingerprint != requested.tape_fingerprint) return "tape";
+  if (stored.spec.seed != requested.spec.seed) return "seed";
+  if (stored.cluster_file != requested.cluster_file) return "cluster file";
+  const bool is_same_spec = std::ranges::equal(stored.spec.strategies, requested.spec.strategies, is_same_strategy) &&
+                            stored.spec.venue == requested.spec.venue &&
+                            encode_value(stored.spec.wall) == encode_value(requested.spec.wall);
+  return is_same_spec ? "" : "spec or strategy build";
+}
+
+void archive_builds(const Path& directory, const RunSpec& spec) {
+  std::filesystem::create_directories(directory);
+  for (const StrategySpec& strategy : spec.strategies) {
+    const Path target = directory / strategy.sim.strategy.build;
+    if (!strategy.build_path.empty() && !std::filesystem::exists(target)) {
+      replace_file_durably(target, read_file(strategy.build_path));
+    }
+  }
+}
+
+}  // namespace
+
+RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::absolute(directory)) {
+  if (!std::filesystem::is_regular_file(directory / kRecordFile)) {
+    throw InputError("{} is not the output directory of a run: it has no {}", directory.string(), kRecordFile);
+  }
+  const std::string content = read_file(directory / kRecordFile);
+  Decoder decoder(to_bytes(content));
+  if (const auto version = decoder.read<std::uint32_t>(); version != kRunFormatVersion) {
+    throw InputError("{} has format version {}; this program reads {}", directory.string(), version, kRunFormatVersion);
+  }
+  if (const auto checksum = decoder.read<std::uint64_t>(); checksum != hash_bytes(decoder.get_remainder())) {
+    throw Error("{} is damaged: its checksum does not match", (directory / kRecordFile).string());
+  }
+  decoder.read_into(record_);
+  open_store_ = [journal = get_journal_directory()] { return open_journal_directory(journal); };
+}
+
+RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec, const Path& cluster_file) {
+  RunRecord record{kind, hash_bytes(generate_key()), fingerprint_tape(spec.tape_path),
+                   cluster_file.empty() ? "" : std::filesystem::canonical(cluster_file).string(), spec};
+  if (std::error_code error; !std::filesystem::create_directories(directory, error) && error) {
+    throw InputError("cannot create the output directory {}: {}", directory.string(), error.message());
+  }
+  auto lock = std::make_shared<FileDescriptor>(open_file(directory, O_RDONLY | O_DIRECTORY));
+  if (flock(lock->get(), LOCK_EX | LOCK_NB) != 0) throw InputError("another run is writing to {}", directory.string());
+
+  if (std::filesystem::exists(directory / kRecordFile)) {
+    const RunRecord stored = RunArchive(directory).record_;
+    if (const std::string difference = find_difference(stored, record); !difference.empty()) {
+      throw InputError("{} holds a run with a different {}; choose another --output or delete it", directory.string(), difference);
+    }
+    // The stored streams depend on these values.
+    record.run_id = stored.run_id;
+    record.spec.cluster.journal_groups = stored.spec.cluster.journal_groups;
+    record.spec.cluster.slice_messages = stored.spec.cluster.slice_messages;
+    record.spec.cluster.checkpoint_slices = stored.spec.cluster.checkpoint_slices;
+  } else {
+    std::filesystem::remove(directory / (std::string(kRecordFile) + ".tmp"));
+    if (!std::filesystem::is_empty(directory)) {
+      throw InputError("{} is not empty and holds no run; choose another --output", directory.string());
+    }
+  }
+  const Bytes body = encode_value(record);
+  Bytes content = encode_value(kRunFormatVersion, hash_bytes(body));
+  append_bytes(content, body);
+  replace_file_durably(directory / kRecordFile, to_text(content));
+  replace_file(directory / "spec.toml", spec.text);
+  RunArchive archive(directory);
+  archive_builds(archive.get_builds_directory(), spec);
+  archive.lock_ = std::move(lock);
+  return archive;
+}
+
+void RunArchive::append_annotation(const Annotation& annotation) const {
+  std::ofstream(directory_ / kAnnotationFile, std::ios::app) << annotation.time << ' ' << annotation.text << '\n';
+}
+
+std::vector<Annotation> RunArchive::read_annotations() const {
+  std::vector<Annotation> annotations;
+  std::ifstream file(directory_ / kAnnotationFile);
+  for (Annotation annotation; file >> annotation.time >> std::ws && std::getline(file, annotation.text);) {
+    annotations.push_back(annotation);
+  }
+  std::ranges::stable_sort(annotations, {}, &Annotation::time);
+  return annotations;
+}
+
+}  // namespace lomond

@@ -1,0 +1,59 @@
+// A run's output directory: what was run, its strategy builds, its journal and its physical annotations.
+#pragma once
+
+#include <functional>
+
+#include "journal/store.h"
+#include "spec/run_spec.h"
+
+namespace lomond {
+
+enum class RunKind : std::uint8_t { kParity, kBacktest, kServe };
+
+// The content of run.bin, after its format version.
+struct RunRecord {
+  RunKind kind = RunKind::kParity;
+  std::uint64_t run_id = 0;  // Random; tells this run's packets and files from those of others.
+  std::uint64_t tape_fingerprint = 0;
+  std::string cluster_file;  // Absolute path; empty for a local run.
+  RunSpec spec;
+};
+
+// A physical event, such as a gap or a restart. It is never the cause of a difference.
+struct Annotation {
+  Timestamp time = 0;  // Approximate tape time.
+  std::string text;
+};
+
+class RunArchive {
+ public:
+  using StoreOpener = std::function<std::unique_ptr<JournalStore>()>;
+
+  // Throws InputError unless `directory` holds a run.
+  explicit RunArchive(const Path& directory);
+  // Creates the directory, or opens it if it holds a run with the same results. Otherwise throws InputError.
+  static RunArchive create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec, const Path& cluster_file = {});
+
+  const Path& get_directory() const { return directory_; }
+  Path get_builds_directory() const { return directory_ / "builds"; }
+  Path get_journal_directory() const { return directory_ / "journal"; }
+  const RunRecord& get_record() const { return record_; }
+  const RunSpec& get_spec() const { return record_.spec; }
+
+  // Returns a store for reading. Any thread may call it.
+  std::unique_ptr<JournalStore> open_store() const { return open_store_(); }
+  // For a journal that is on other machines.
+  void set_store_opener(StoreOpener opener) { open_store_ = std::move(opener); }
+
+  void append_annotation(const Annotation& annotation) const;
+  // In time order.
+  std::vector<Annotation> read_annotations() const;
+
+ private:
+  Path directory_;
+  RunRecord record_;
+  StoreOpener open_store_;
+  std::shared_ptr<FileDescriptor> lock_;
+};
+
+}  // namespace lomond
