@@ -9,7 +9,7 @@ VenueClient::VenueClient(const SessionConfig& config, VenueLink& link)
 
 void VenueClient::attach_session(Session& session) {
   session_ = &session;
-  position_.slice_index = session.get_queue().get_feed().get_slice_index();
+  position_.slice_index = get_first_slice();
   set_checkpoint(position_);
 }
 
@@ -81,7 +81,7 @@ void VenueClient::set_checkpoint(VenueCheckpoint checkpoint) {
   orders_.clear();
   answered_count_ = 0;
   report_digest_ = 0;
-  session_->get_queue().get_feed().retain_slices(checkpoint_.slice_index);
+  retain_slices(checkpoint_.slice_index);
 }
 
 std::span<const Report> VenueClient::skip_repeated_reports(std::span<const Report> reports) const {

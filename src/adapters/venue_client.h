@@ -20,6 +20,11 @@ class VenueClient : public SessionDriver {
   // Of the next report.
   virtual Timestamp get_delivery_time(Timestamp venue_time) const = 0;
 
+  // The slice at which the session's venue starts.
+  virtual SliceIndex get_first_slice() const = 0;
+  // Keeps the venue's slices from `index` on.
+  virtual void retain_slices(SliceIndex index) = 0;
+
   // Sends the unanswered orders and adds the new reports to the session.
   void exchange_orders(Timestamp promise);
   const TimedOrder* get_first_unanswered_order() const {

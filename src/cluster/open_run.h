@@ -7,4 +7,7 @@ namespace lomond {
 // Opens a run for reading. If its journal is on other machines, their replicas serve it while the result lives.
 RunArchive open_run(const Path& directory);
 
+// Deletes a run's directory, and its data on the machines of its cluster. Returns false if it is running.
+bool delete_run(const Path& directory);
+
 }  // namespace lomond

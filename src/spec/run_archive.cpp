@@ -14,7 +14,6 @@ namespace lomond {
 namespace {
 
 constexpr std::uint32_t kRunFormatVersion = 1;
-constexpr std::string_view kRecordFile = "run.bin";
 constexpr std::string_view kAnnotationFile = "annotations.txt";
 
 // Hashes small tapes whole and samples large ones. The sequencer checks its own position when it resumes.
@@ -61,17 +60,22 @@ void archive_builds(const Path& directory, const RunSpec& spec) {
 
 }  // namespace
 
+FileDescriptor lock_run_directory(const Path& directory) {
+  FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
+  return flock(lock.get(), LOCK_EX | LOCK_NB) == 0 ? std::move(lock) : FileDescriptor();
+}
+
 RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::absolute(directory)) {
-  if (!std::filesystem::is_regular_file(directory / kRecordFile)) {
-    throw InputError("{} is not the output directory of a run: it has no {}", directory.string(), kRecordFile);
+  if (!std::filesystem::is_regular_file(directory / kRunRecordFile)) {
+    throw InputError("{} is not the output directory of a run: it has no {}", directory.string(), kRunRecordFile);
   }
-  const std::string content = read_file(directory / kRecordFile);
+  const std::string content = read_file(directory / kRunRecordFile);
   Decoder decoder(to_bytes(content));
   if (const auto version = decoder.read<std::uint32_t>(); version != kRunFormatVersion) {
     throw InputError("{} has format version {}; this program reads {}", directory.string(), version, kRunFormatVersion);
   }
   if (const auto checksum = decoder.read<std::uint64_t>(); checksum != hash_bytes(decoder.get_remainder())) {
-    throw Error("{} is damaged: its checksum does not match", (directory / kRecordFile).string());
+    throw Error("{} is damaged: its checksum does not match", (directory / kRunRecordFile).string());
   }
   decoder.read_into(record_);
   open_store_ = [journal = get_journal_directory()] { return open_journal_directory(journal); };
@@ -83,10 +87,10 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   if (std::error_code error; !std::filesystem::create_directories(directory, error) && error) {
     throw InputError("cannot create the output directory {}: {}", directory.string(), error.message());
   }
-  auto lock = std::make_shared<FileDescriptor>(open_file(directory, O_RDONLY | O_DIRECTORY));
-  if (flock(lock->get(), LOCK_EX | LOCK_NB) != 0) throw InputError("another run is writing to {}", directory.string());
+  auto lock = std::make_shared<FileDescriptor>(lock_run_directory(directory));
+ if (!lock->is_open()) throw InputError("another run is writing to {}", directory.string());
 
-  if (std::filesystem::exists(directory / kRecordFile)) {
+  if (std::filesystem::exists(directory / kRunRecordFile)) {
     const RunRecord stored = RunArchive(directory).record_;
     if (const std::string difference = find_difference(stored, record); !difference.empty()) {
       throw InputError("{} holds a run with a different {}; choose another --output or delete it", directory.string(), difference);
@@ -97,7 +101,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
     record.spec.cluster.slice_messages = stored.spec.cluster.slice_messages;
     record.spec.cluster.checkpoint_slices = stored.spec.cluster.checkpoint_slices;
   } else {
-    std::filesystem::remove(directory / (std::string(kRecordFile) + ".tmp"));
+    std::filesystem::remove(directory / (std::string(kRunRecordFile) + ".tmp"));
     if (!std::filesystem::is_empty(directory)) {
       throw InputError("{} is not empty and holds no run; choose another --output", directory.string());
     }
@@ -105,7 +109,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   const Bytes body = encode_value(record);
   Bytes content = encode_value(kRunFormatVersion, hash_bytes(body));
   append_bytes(content, body);
-  replace_file_durably(directory / kRecordFile, to_text(content));
+  replace_file_durably(directory / kRunRecordFile, to_text(content));
   replace_file(directory / "spec.toml", spec.text);
   RunArchive archive(directory);
   archive_builds(archive.get_builds_directory(), spec);

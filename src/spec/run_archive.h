@@ -8,6 +8,8 @@
 
 namespace lomond {
 
+inline constexpr std::string_view kRunRecordFile = "run.bin";
+
 enum class RunKind : std::uint8_t { kParity, kBacktest, kServe };
 
 // The content of run.bin, after its format version.
@@ -24,6 +26,9 @@ struct Annotation {
   Timestamp time = 0;  // Approximate tape time.
   std::string text;
 };
+
+// Returns a descriptor that holds the writer's lock, or a closed one if another process holds it.
+FileDescriptor lock_run_directory(const Path& directory);
 
 class RunArchive {
  public:

@@ -1,0 +1,49 @@
+#include "adapters/wall_clock_loop.h"
+
+namespace lomond {
+
+WallClockLoop::WallClockLoop(const SessionConfig& config, VenueLink& link, RingSource& ticks)
+    : VenueClient(config, link),
+      ticks_(ticks),
+      first_slice_(find_journal_slice(ticks.get_ring(), config.strategy.start_time)),
+      last_stamp_{config.strategy.start_time} {
+  ticks.retain_venue_slices(first_slice_);
+  clock_ = ticks.wait_for_clock();
+}
+
+void WallClockLoop::recover_entry(const SessionEntry& entry) {
+  VenueClient::recover_entry(entry);
+  if (const auto* stamp = std::get_if<DeliveryStamp>(&entry)) last_stamp_ = *stamp;
+}
+
+void WallClockLoop::drive_session() {
+  InputQueue& queue = session_->get_queue();
+  queue.get_feed().switch_source(ticks_);
+  // A late joiner's first tick can come before its start time.
+  while (clock_.get_time() < last_stamp_.time) ticks_.poll_feed_end_time(clock_.get_wait(last_stamp_.time));
+  for (;;) {
+    if (get_first_unanswered_order() != nullptr || next_report_time_ <= clock_.get_time()) {
+      exchange_orders(queue.get_time() + 1);
+    }
+    const Timestamp feed_end_time = std::max(last_stamp_.feed_end_time, ticks_.poll_feed_end_time(0));
+    const Timestamp now = std::max(read_clock(), position_.last_delivery_time + 1);
+    if (feed_end_time > last_stamp_.feed_end_time || queue.get_timer_due_time() <= now) {
+      session_->add_entry(last_stamp_ = {now, feed_end_time});
+    }
+    while (session_->deliver_inputs(kNever)) {
+    }
+    if (get_first_unanswered_order() != nullptr) continue;
+    if (queue.is_drained()) return;
+    ticks_.poll_feed_end_time(clock_.get_wait(std::min(next_report_time_, queue.get_timer_due_time())));
+  }
+}
+
+Timestamp WallClockLoop::get_delivery_time(Timestamp venue_time) const {
+  return std::max({read_clock(), venue_time + 1, position_.last_delivery_time});
+}
+
+Timestamp WallClockLoop::read_clock() const {
+  return std::max({clock_.get_time(), last_stamp_.time + 1, session_->get_queue().get_time() + 1});
+}
+
+}  // namespace lomond

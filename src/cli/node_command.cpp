@@ -1,0 +1,38 @@
+// `lomond node`, and the internal commands with which the program starts its own processes.
+#include "cli/command.h"
+#include "cluster/agent.h"
+#include "cluster/backtest.h"
+#include "cluster/node_context.h"
+#include "cluster/preflight.h"
+
+namespace lomond {
+namespace {
+
+const CommandRegistration kNode({
+    .name = "node",
+    .description = "Run one machine's part of a cluster, until SIGINT or SIGTERM",
+    .example = "lomond node --cluster cluster.toml --name engine07 --data-directory /var/lib/lomond",
+    .options = {{"--cluster", OptionKind::kRequired, "FILE", "The cluster file"},
+                {"--name", OptionKind::kRequired, "NAME", "This machine's name in the cluster file"},
+                {"--data-directory", OptionKind::kRequired, "DIR", "Holds this machine's journal replicas and logs"}},
+    .run =
+        [](const Arguments& arguments) {
+          run_agent(load_cluster_file(arguments.get_text("--cluster")), arguments.get_text("--name"), arguments.get_text("--data-directory"));
+          return ExitStatus::kSuccess;
+        },
+});
+
+// LABEL only names the process in `ps`.
+CommandRegistration register_process(const char* name, void (*run_process)()) {
+  return CommandRegistration({.name = name, .options = {{"LABEL"}}, .run = [run_process](const Arguments&) {
+                                run_process();
+                                return ExitStatus::kSuccess;
+                              }});
+}
+
+const std::array kProcesses{register_process("internal-node", run_node_process), register_process("internal-worker", run_worker_process),
+                            register_process("internal-check", run_strategy_check_process),
+                            register_process("internal-backtest", run_backtest_process)};
+
+}  // namespace
+}  // namespace lomond

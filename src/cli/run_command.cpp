@@ -1,0 +1,49 @@
+// `lomond run` and `lomond backtest`.
+#include "cli/spec_arguments.h"
+#include "cluster/backtest.h"
+#include "cluster/launcher.h"
+#include "cluster/open_run.h"
+#include "io/network_namespace.h"
+#include "parity/run_verdicts.h"
+
+namespace lomond {
+namespace {
+
+ExitStatus run_parity_job(const Arguments& arguments) {
+  const RunSpec spec = load_checked_spec(arguments);
+  const Path cluster_file = arguments.has_option("--cluster") ? arguments.get_text("--cluster") : "";
+  check_cluster(spec, RunKind::kParity, cluster_file);
+  const auto archive = RunArchive::create_or_resume(arguments.get_text("--output"), RunKind::kParity, spec, cluster_file);
+  // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
+  if (cluster_file.empty()) enter_private_network();
+  RunStatus status = run_cluster(archive);
+  const RunOutcome outcome = judge_run(open_run(archive.get_directory()), status.counters);
+  status.state = "finished";
+  write_run_status(archive.get_directory(), status);
+  PRINT
+}
+
+ExitStatus run_backtest_job(const Arguments& arguments) {
+  const auto archive = RunArchive::create_or_resume(arguments.get_text("--output"), RunKind::kBacktest, load_checked_spec(arguments));
+  run_backtest(archive);
+  SUMMARY
+}
+
+const CommandRegistration kRun({
+    .name = "run",
+    .description = "Run each strategy on the sim, live and replay paths and compare them. Resumes an interrupted run",
+    .example = "lomond run night.toml --output runs/monday",
+    .options = add_spec_options({{"--cluster", OptionKind::kOptional, "FILE", "Use these machines instead of a local cluster"}}),
+    .run = run_parity_job,
+});
+
+const CommandRegistration kBacktest({
+    .name = "backtest",
+    .description = "Run the sim path alone, without a cluster or a replicated journal",
+    .example = "lomond backtest night.toml --strategy aapl-quoter --output backtest",
+    .options = add_spec_options({}),
+    .run = run_backtest_job,
+});
+
+}  // namespace
+}  // namespace lomond

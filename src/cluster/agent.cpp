@@ -1,0 +1,149 @@
+#include "cluster/agent.h"
+
+#include <csignal>
+
+#include "base/hash.h"
+#include "base/log.h"
+#include "base/suggestion.h"
+#include "cluster/metrics_server.h"
+#include "cluster/supervisor.h"
+
+namespace lomond {
+namespace {
+
+class Agent {
+ public:
+  Agent(EventLoop& loop, const SecretKey& secret, Endpoint endpoint, Path data_directory)
+      : loop_(loop),
+        secret_(secret),
+        endpoint_(endpoint),
+        data_directory_(std::move(data_directory)),
+        server_(
+            loop, listen_tcp(endpoint), secret, [this](auto id, ByteSpan frame) { handle_frame(id, frame); },
+            [this](auto id) { runs_.erase(id); }),
+        metrics_(loop, listen_tcp(get_endpoint(1)), [this] { return format_metrics(); }) {}
+
+ private:
+  using ChannelId = ChannelServer::ChannelId;
+
+  struct Run {
+    std::uint64_t run_id = 0;
+    Duration lease = 0;
+    // The nodes stop when the launcher is silent for the lease, which is before it moves them to another machine.
+    std::optional<Timer> lease_timer;
+    std::vector<NodeSpec> topology;
+    std::map<NodeIndex, NodeStatus> statuses;
+    std::optional<Supervisor> supervisor;
+  };
+
+  Endpoint get_endpoint(int port_offset) const {
+    return {endpoint_.address, static_cast<std::uint16_t>(endpoint_.port + port_offset)};
+  }
+
+  Path get_run_directory(std::uint64_t run_id) const { return data_directory_ / fmt::format("run-{:016x}", run_id); }
+
+  void send_reply(ChannelId id, const AgentReply& reply) {
+    if (Channel* channel = server_.find_channel(id)) channel->send_message(reply);
+  }
+
+  void handle_frame(ChannelId id, ByteSpan frame) {
+    try {
+      Decoder decoder(frame);
+      if (decoder.read<std::uint64_t>() != get_program_hash()) throw Error("it runs a different build of lomond");
+      std::visit(Overloaded{[&](const Heartbeat&) { send_reply(id, Heartbeat{true}); },
+                            [&](const OpenRun& request) { open_run(id, request); },
+                            [&](const MachineCommand& command) { runs_.at(id).supervisor->handle_command(command); },
+                            [&](const DeleteRun& request) {
+                              std::filesystem::remove_all(get_run_directory(request.run_id));
+                              send_reply(id, NodesStopped{});
+                            }},
+                 decoder.read<AgentRequest>());
+      if (const auto run = runs_.find(id); run != runs_.end()) run->second.lease_timer->schedule_once(run->second.lease);
+    } catch (const std::exception& error) {
+      log_error("refused a request: {}", error.what());
+      send_reply(id, error.what());
+    }
+  }
+
+  void close_run(ChannelId id, const std::string& reason) {
+    log_info("stopping run {:016x}: {}", runs_.at(id).run_id, reason);
+    server_.find_channel(id)->close(reason);
+    runs_.erase(id);
+  }
+
+  void open_run(ChannelId id, const OpenRun& request) {
+    const RunRecord& record = request.plan.record;
+    const auto previous = std::ranges::find(runs_, record.run_id, [](const auto& entry) { return entry.second.run_id; });
+    if (previous != runs_.end()) close_run(previous->first, "its launcher has reconnected");
+    const Path directory = get_run_directory(record.run_id);
+    std::filesystem::create_directories(directory / "builds");
+    flush_directory(data_directory_);
+    for (const auto& [name, content] : request.builds) replace_file(directory / "builds" / Path(name).filename(), content);
+
+    log_info("opening run {:016x}", record.run_id);
+    Run& run = runs_[id];
+    run.run_id = record.run_id;
+    run.lease = record.spec.cluster.failure_timeout;
+    run.lease_timer.emplace(loop_, [this, id] { close_run(id, "its launcher is silent"); });
+    run.topology = build_topology(record);
+    NodeLaunch launch{request.plan, derive_run_key(secret_, record.run_id), directory};
+    run.supervisor.emplace(loop_, std::move(launch), get_endpoint(2), [this, id, &run](const MachineEvent& event) {
+      if (const auto* report = std::get_if<NodeReport>(&event)) run.statuses[report->node_index] = report->status;
+      send_reply(id, event);
+    });
+  }
+
+  std::string format_metrics() const {
+    std::vector<std::string> lines{fmt::format("lomond_runs {}\n", runs_.size())};
+    for (const auto& [id, run] : runs_) {
+      for (const auto& [index, status] : run.statuses) {
+        const std::string labels = fmt::format(R"({{run="{:016x}",node="{}"}})", run.run_id, run.topology[index].name);
+        lines.push_back(fmt::format("lomond_ready{} {:d}\n", labels, status.is_ready));
+        lines.push_back(fmt::format("lomond_progress{} {}\n", labels, status.progress));
+        for (const auto& [name, value] : status.counters) {
+          lines.push_back(fmt::format("lomond_{}{} {}\n", name.substr(0, name.find('.')), labels, value));
+        }
+      }
+    }
+    // The format requires the samples of one metric to be adjacent.
+    std::ranges::sort(lines);
+    std::string text;
+    for (const std::string& line : lines) text += line;
+    return text;
+  }
+
+  EventLoop& loop_;
+  SecretKey secret_;
+  Endpoint endpoint_;
+  Path data_directory_;
+  std::map<ChannelId, Run> runs_;
+  ChannelServer server_;
+  MetricsServer metrics_;
+};
+
+}  // namespace
+
+std::uint64_t get_program_hash() {
+  static const std::uint64_t hash = hash_bytes(to_bytes(read_file("/proc/self/exe")));
+  return hash;
+}
+
+void run_agent(const ClusterFile& cluster, const std::string& machine_name, const Path& data_directory) {
+  const auto machine = std::ranges::find(cluster.machines, machine_name, &MachineSpec::name);
+  if (machine == cluster.machines.end()) {
+    std::vector<std::string> names;
+    for (const MachineSpec& candidate : cluster.machines) names.push_back(candidate.name);
+    throw InputError("the cluster file has no machine '{}'{}", machine_name, suggest_name(machine_name, names));
+  }
+  set_log_name(machine_name);
+  std::filesystem::create_directories(data_directory);
+  EventLoop loop;
+  bool is_stopping = false;
+  const FileDescriptor signals = watch_signals(loop, {SIGINT, SIGTERM}, [&] { is_stopping = true; });
+  const Endpoint endpoint = resolve_machine(*machine);
+  Agent agent(loop, cluster.secret, endpoint, std::filesystem::absolute(data_directory));
+  log_info("listening on {}", format_endpoint(endpoint));
+  while (!is_stopping) loop.run_once();
+}
+
+}  // namespace lomond

@@ -1,0 +1,39 @@
+// `lomond node`: runs a supervisor on this machine for each launcher that connects.
+#pragma once
+
+#include "cluster/cluster_file.h"
+#include "cluster/control_messages.h"
+
+namespace lomond {
+
+struct BuildFile {
+  std::string name;
+  std::string content;
+};
+
+struct OpenRun {
+  ClusterPlan plan;
+  std::vector<BuildFile> builds;
+};
+
+// Answered by NodesStopped.
+struct DeleteRun {
+  std::uint64_t run_id = 0;
+};
+
+struct Heartbeat {
+  bool is_reply = false;
+};
+
+// Each request follows the sender's get_program_hash.
+using AgentRequest = std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun>;
+// A string is the reason for a refusal.
+using AgentReply = std::variant<std::string, Heartbeat, MachineEvent>;
+
+// Identifies this build.
+std::uint64_t get_program_hash();
+
+// Returns after SIGINT or SIGTERM.
+void run_agent(const ClusterFile& cluster, const std::string& machine_name, const Path& data_directory);
+
+}  // namespace lomond

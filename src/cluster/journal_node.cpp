@@ -1,0 +1,34 @@
+// A journal replica.
+#include "cluster/node_context.h"
+#include "journal/replica_server.h"
+
+namespace lomond {
+namespace {
+
+bool can_lose_power(const FaultConfig& faults) {
+  return faults.random_events > 0 || std::ranges::count(faults.events, FaultAction::kPowerLoss, &FaultEvent::action) > 0;
+}
+
+}  // namespace
+
+void run_journal_node(NodeContext& context) {
+  const NodeSpec& node = context.get_node();
+  EventLoop loop;
+  ReplicaServer server(loop, NodeContext::take_socket(Service::kInternal),
+                       {.directory = Path(context.get_launch().directory) / "journal" / node.name,
+                        .replica_index = static_cast<int>(node.role_index % 3),
+                        .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
+                        .key = context.get_launch().key,
+                        .drop_unflushed_writes = can_lose_power(context.get_spec().faults)});
+  context.set_termination_handler([&] {
+    loop.post_callback([&] {
+      server.shut_down();
+      context.exit_process();
+    });
+  });
+  while (!server.is_serving()) loop.run_once();
+  context.set_ready();
+  loop.run_forever();
+}
+
+}  // namespace lomond

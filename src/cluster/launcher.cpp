@@ -1,0 +1,192 @@
+#include "cluster/launcher.h"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/log.h"
+#include "cluster/fault_schedule.h"
+#include "io/process.h"
+
+namespace lomond {
+namespace {
+
+constexpr Duration kPollInterval = 10 * kMillisecond;
+constexpr Duration kStatusInterval = 100 * kMillisecond;
+constexpr Duration kLoggedProgressInterval = 10 * kSecond;
+
+using CounterTotals = std::map<std::string, std::uint64_t>;
+
+void add_counters(CounterTotals& totals, const std::vector<CounterValue>& counters) {
+  for (const auto& [name, value] : counters) totals[name] = combine_counter(name, totals[name], value);
+}
+
+class Launcher {
+ public:
+  explicit Launcher(const RunArchive& archive)
+      : archive_(archive),
+        signals_(watch_signals(loop_, {SIGINT, SIGTERM}, [this] { is_interrupted_ = true; })),
+        deployment_(loop_, archive, Deployment::Scope::kAllNodes, [this](const MachineEvent& event) { handle_event(event); }),
+        faults_(archive.get_spec().faults, deployment_.get_topology()),
+        statuses_(deployment_.get_topology().size()) {
+    status_.launcher_pid = getpid();
+    for (const NodeSpec& node : deployment_.get_topology()) {
+      unready_nodes_.insert(status_.nodes.size());
+      status_.nodes.push_back({node.name, node.role});
+    }
+  }
+
+  RunStatus run_to_end(const std::function<void(const Deployment&)>& on_ready) {
+    Timer poll_timer(loop_, [this] { poll_progress(); });
+    Timer status_timer(loop_, [this] { publish_status(); });
+    poll_timer.schedule_periodic(kPollInterval);
+    status_timer.schedule_periodic(kStatusInterval);
+    publish_status();
+    bool has_started = false;
+    while (!is_done_ && !is_interrupted_ && !failure_) {
+      loop_.run_once();
+      deployment_.check_health();
+      if (unready_nodes_.empty() && !std::exchange(has_started, true)) {
+        get_counter("startup_ms") = (get_monotonic_time() - start_time_) / kMillisecond;
+        if (on_ready) on_ready(deployment_);
+      }
+    }
+    poll_timer.cancel();
+    if (is_done_) deployment_.stop_nodes();
+    status_.state = is_done_ ? "judging" : "interrupted";
+    publish_status();
+    if (is_terminal_) fmt::print(stderr, "\r\33[K");
+    if (failure_) std::rethrow_exception(failure_);
+    if (!is_done_) throw Error("interrupted; the same command resumes the run");
+    return status_;
+  }
+
+ private:
+  void handle_event(const MachineEvent& event) {
+    std::visit(Overloaded{[&](const NodeStarted& started) { handle_start(started); },
+                          [&](const NodeReport& report) { handle_report(report); },
+                          [&](const NodeExited& exited) { handle_exit(exited); }, [](const auto&) {}},
+               event);
+  }
+
+  void handle_start(const NodeStarted& event) {
+    NodeSummary& node = status_.nodes[event.node_index];
+    if (std::exchange(node.pid, event.pid) != 0) {
+      ++node.restart_count;
+      ++get_counter("node_restarts");
+      archive_.append_annotation({live_.tape_time, node.name + " restarted"});
+    }
+    node.machine = deployment_.get_machine_name(event.node_index);
+    node.endpoint = deployment_.get_address(event.node_index)[0];
+    add_counters(ended_counters_, std::exchange(statuses_[event.node_index].counters, {}));
+  }
+
+  void handle_report(const NodeReport& report) {
+    for (const Annotation& annotation : report.status.annotations) archive_.append_annotation(annotation);
+    std::ranges::copy(report.status.session_timings, std::back_inserter(session_timings_));
+    NodeStatus& status = statuses_[report.node_index];
+    // A restarted host repeats work, but what it has saved stays saved.
+    if (report.status.progress >= status.progress && !status.is_done) status = report.status;
+    status.counters = report.status.counters;
+    if (report.status.is_ready) {
+      status_.nodes[report.node_index].state = "running";
+      unready_nodes_.erase(report.node_index);
+    }
+  }
+
+  void handle_exit(const NodeExited& event) {
+    NodeSummary& node = status_.nodes[event.node_index];
+    node.state = event.is_final ? "failed" : "restarting";
+    if (!event.is_final || failure_) return;
+    if (event.is_input_error) {
+      failure_ = std::make_exception_ptr(InputError("{}", event.reason));
+    } else if (node.role == Role::kJournal && count_failed_replicas(node) == 1) {
+      log_error("{} has failed, and its group continues with two replicas: {}", node.name, event.reason);
+      unready_nodes_.erase(event.node_index);
+    } else {
+      failure_ = std::make_exception_ptr(Error("{} keeps failing: {}", node.name, event.reason));
+    }
+  }
+
+  std::ptrdiff_t count_failed_replicas(const NodeSummary& replica) const {
+    const auto group = std::span(status_.nodes).subspan((&replica - status_.nodes.data()) / 3 * 3, 3);
+    return std::ranges::count(group, "failed", &NodeSummary::state);
+  }
+
+  void poll_progress() {
+    const NodeStatus* slowest = nullptr;
+    const NodeStatus* slowest_live = nullptr;
+    is_done_ = true;
+    for (NodeIndex index = 0; index < statuses_.size(); ++index) {
+      const NodeSpec& node = deployment_.get_topology()[index];
+      const NodeStatus& status = statuses_[index];
+      const bool has_sessions = node.role == Role::kHost || node.holds_window;
+      if (has_sessions || node.role == Role::kSequencer) is_done_ = is_done_ && status.is_done;
+      if (has_sessions && (slowest == nullptr || status.progress < slowest->progress)) slowest = &status;
+      if (node.holds_window && (slowest_live == nullptr || status.progress < slowest_live->progress)) slowest_live = &status;
+    }
+    slowest_ = *slowest;
+    live_ = *slowest_live;
+    if (!deployment_.is_bound() || is_done_) return;
+    for (const InjectFault& fault : faults_.take_due_faults(live_.progress, live_.tape_time, get_monotonic_time())) {
+      ++get_counter("faults_injected");
+      archive_.append_annotation({live_.tape_time, fmt::format("injected {} of {}", describe_fault(fault.action), status_.nodes[fault.node_index].name)});
+      deployment_.inject_fault(fault);
+    }
+  }
+
+  void publish_status() {
+    const Timestamp now = get_monotonic_time();
+    status_.elapsed_seconds = static_cast<double>(now - start_time_ + 1) / kSecond;
+    status_.progress = slowest_.progress;
+    status_.tape_time = slowest_.tape_time;
+    status_.slowest_strategy = slowest_.slowest_strategy;
+    status_.messages_per_second = static_cast<double>(slowest_.message_count) / status_.elapsed_seconds;
+    status_.remaining_seconds = status_.progress > 0 ? status_.elapsed_seconds * (1 / status_.progress - 1) : 0;
+    CounterTotals totals = ended_counters_;
+    add_counters(totals, read_counters());
+    for (const NodeStatus& status : statuses_) add_counters(totals, status.counters);
+    status_.counters.clear();
+    for (const auto& [name, value] : totals) status_.counters.push_back({name, value});
+    if (status_.state != "running") status_.session_timings = session_timings_;
+    write_run_status(archive_.get_directory(), status_);
+
+    if (is_terminal_) {
+      fmt::print(stderr, "\r{}\33[K", format_progress_line(status_));
+    } else if (now - last_logged_time_ >= kLoggedProgressInterval) {
+      last_logged_time_ = now;
+      fmt::print(stderr, "{}\n", format_progress_line(status_));
+    }
+  }
+
+  const RunArchive& archive_;
+  const Timestamp start_time_ = get_monotonic_time();
+  const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
+  EventLoop loop_;
+  FileDescriptor signals_;
+  Deployment deployment_;
+  FaultSchedule faults_;
+  std::vector<NodeStatus> statuses_;
+  std::set<NodeIndex> unready_nodes_;
+  NodeStatus slowest_;
+  NodeStatus live_;
+  RunStatus status_;
+  std::vector<SessionTiming> session_timings_;
+  CounterTotals ended_counters_{{"packets_dropped", 0}, {"gap_requests", 0}, {"node_restarts", 0}};
+  Timestamp last_logged_time_ = start_time_;
+  std::exception_ptr failure_;
+  bool is_interrupted_ = false;
+  bool is_done_ = false;
+};
+
+}  // namespace
+
+RunStatus run_cluster(const RunArchive& archive, const std::function<void(const Deployment&)>& on_ready) {
+  sigset_t mask;
+  pthread_sigmask(SIG_SETMASK, nullptr, &mask);
+  RunStatus status = Launcher(archive).run_to_end(on_ready);
+  pthread_sigmask(SIG_SETMASK, &mask, nullptr);
+  return status;
+}
+
+}  // namespace lomond

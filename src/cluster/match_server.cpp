@@ -1,0 +1,41 @@
+#include "cluster/match_server.h"
+
+namespace lomond {
+
+MatchServer::MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key, std::function<void(SliceIndex)> request_slice)
+    : request_slice_(std::move(request_slice)),
+      server_(loop, std::move(socket), key, [this](auto channel_id, ByteSpan frame) { handle_request(channel_id, frame); }) {}
+
+void MatchServer::add_slice(std::shared_ptr<const SliceView> slice) {
+  const SliceIndex index = slice->info.index;
+  if (index >= first_slice_) slices_[index] = std::move(slice);
+  retry_requests();
+}
+
+void MatchServer::release_slices(SliceIndex index) {
+  first_slice_ = index;
+  slices_.erase(slices_.begin(), slices_.lower_bound(index));
+  retry_requests();
+}
+
+void MatchServer::handle_request(ChannelServer::ChannelId channel_id, ByteSpan frame) {
+  Channel* channel = server_.find_channel(channel_id);
+  if (channel == nullptr) return;
+  MatchAddress address;
+  Decoder(frame).read_into(address, request_);
+  if (const auto slice = slices_.find(request_.slice_index); slice != slices_.end()) {
+    match_orders(slice->second->partitions[get_partition(request_.locate)], request_, result_);
+    channel->send_message(address, true, result_);
+  } else if (request_.slice_index < first_slice_) {
+    channel->send_message(address, false);
+  } else {
+    waiting_requests_.push_back({channel_id, {frame.begin(), frame.end()}});
+    request_slice_(request_.slice_index);
+  }
+}
+
+void MatchServer::retry_requests() {
+  for (const auto& [channel_id, frame] : std::exchange(waiting_requests_, {})) handle_request(channel_id, frame);
+}
+
+}  // namespace lomond

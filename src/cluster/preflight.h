@@ -1,0 +1,18 @@
+// Checks of a spec that need its tape or its strategies' code, made before anything is written.
+#pragma once
+
+#include "spec/run_archive.h"
+
+namespace lomond {
+
+// Throws InputError, with the spec's file and line, for a symbol that the tape never lists, a build that does not
+// load, or a parameter that its strategy rejects.
+void check_run_inputs(const RunSpec& spec);
+
+// Throws InputError if the fault schedule or the cluster file, unless that is empty, does not suit the run's nodes.
+void check_cluster(const RunSpec& spec, RunKind kind, const Path& cluster_file);
+
+// The child process of check_run_inputs: constructs the strategies on its standard input.
+void run_strategy_check_process();
+
+}  // namespace lomond

@@ -1,0 +1,57 @@
+// The sequencer: journals the tape, a little ahead of the live path.
+#include <condition_variable>
+
+#include "cluster/window_client.h"
+#include "feed/sequencer.h"
+
+namespace lomond {
+namespace {
+
+// Beyond this lead over the window, the sequencer slows down so that its writes do not delay dependent commits. It
+// never stops, because a long order delay can make a gateway wait for any later slice.
+constexpr SliceIndex kLeadSlices = 48;
+constexpr std::chrono::milliseconds kSlowSliceInterval(200);
+constexpr Duration kTickWallTime = kMillisecond;
+
+SequencerConfig make_sequencer_config(const RunSpec& spec) {
+  SequencerConfig config{.tape_path = spec.tape_path,
+                         .slice_messages = spec.cluster.slice_messages,
+                         .checkpoint_slices = spec.cluster.checkpoint_slices,
+                         .thread_count = get_bulk_thread_count()};
+  if (spec.clock == ClockMode::kWall) {
+    config.end_time = spec.wall.end_time;
+    config.tick_duration = std::max<Duration>(1, static_cast<Duration>(kTickWallTime * spec.wall.speed));
+    config.tick_start_time = spec.wall.start_time;
+  }
+  return config;
+}
+
+}  // namespace
+
+void run_sequencer_node(NodeContext& context) {
+  std::mutex mutex;
+  std::condition_variable window_changed;
+  SliceIndex window_end = 0;
+  EventLoop loop;
+  WindowClient window_client(loop, context, [&](const FlowWindow& window) {
+    const std::scoped_lock lock(mutex);
+    window_end = window.end;
+    window_changed.notify_all();
+  });
+  start_thread([&] {
+    lower_thread_priority();
+    SequencerConfig config = make_sequencer_config(context.get_spec());
+    if (context.get_spec().clock == ClockMode::kVirtual) {
+      config.wait_for_window = [&](SliceIndex index) {
+        std::unique_lock lock(mutex);
+        window_changed.wait_for(lock, kSlowSliceInterval, [&] { return index < window_end + kLeadSlices; });
+      };
+    }
+    run_sequencer(*context.get_directory().open_journal(), config);
+    context.update_status([](NodeStatus& status) { status.is_done = true; });
+  });
+  context.set_ready();
+  loop.run_forever();
+}
+
+}  // namespace lomond

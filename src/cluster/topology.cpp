@@ -1,0 +1,77 @@
+#include "cluster/topology.h"
+
+#include <numeric>
+
+#include "base/parallel.h"
+
+namespace lomond {
+namespace {
+
+// Indexed by Role; hosts come last and are not counted.
+std::array<std::uint32_t, 5> count_nodes(const ClusterShape& shape) {
+  return {3 * shape.journal_groups, 1, 1, shape.engines, shape.gateways};
+}
+
+void set_default(std::uint32_t& field, std::uint64_t value, std::uint64_t minimum, std::uint64_t maximum) {
+  if (field == 0) field = static_cast<std::uint32_t>(std::clamp(value, minimum, maximum));
+}
+
+void add_hosts(const RunSpec& spec, SessionPath path, std::vector<NodeSpec>& nodes) {
+  const auto host_count = std::min<std::uint32_t>(spec.cluster.hosts, spec.strategies.size());
+  for (std::uint32_t host = 0; host < host_count; ++host) {
+    NodeSpec node{"", Role::kHost, static_cast<std::uint32_t>(path) * host_count + host, path};
+    for (std::uint32_t index = host; index < spec.strategies.size(); index += host_count) {
+      const StrategySpec& strategy = spec.strategies[index];
+      node.sessions.push_back({path, index});
+      // A wall-clock environment is known only after the run, so it is reconciled then.
+      if (path == SessionPath::kSim && spec.clock == ClockMode::kVirtual && strategy.sim != strategy.live) {
+        node.sessions.push_back({SessionPath::kRecheck, index});
+        node.sessions.push_back({SessionPath::kReconcile, index});
+      }
+    }
+    nodes.push_back(std::move(node));
+  }
+}
+
+}  // namespace
+
+void apply_default_shape(RunSpec& spec) {
+  constexpr std::uint64_t kBytesPerMessage = 32;
+  constexpr std::uint64_t kTargetSliceCount = 64;
+  std::error_code error;
+  const std::uint64_t tape_size = std::filesystem::file_size(spec.tape_path, error);
+  const std::uint64_t parallelism = std::min(get_core_count(), spec.strategies.size() / 4);
+  ClusterShape& shape = spec.cluster;
+  set_default(shape.engines, get_core_count() / 4, 2, 8);
+  set_default(shape.gateways, parallelism / 4, 1, 16);
+  set_default(shape.hosts, spec.strategies.size() / 400 + 1, 1, 16);
+  set_default(shape.journal_groups, parallelism / 16, 1, 4);
+  set_default(shape.slice_messages, std::bit_floor(tape_size / kBytesPerMessage / kTargetSliceCount), 1 << 14, 1 << 19);
+  set_default(shape.window_slices, 6, 6, 6);
+  set_default(shape.checkpoint_slices, 32, 32, 32);
+}
+
+std::vector<NodeSpec> build_topology(const RunRecord& record) {
+  std::vector<NodeSpec> nodes;
+  const auto counts = count_nodes(record.spec.cluster);
+  for (std::size_t role = 0; role < counts.size(); ++role) {
+    for (std::uint32_t index = 0; index < counts[role]; ++index) nodes.push_back({"", static_cast<Role>(role), index});
+  }
+  if (record.kind == RunKind::kParity) {
+    for (const auto path : {SessionPath::kLive, SessionPath::kSim, SessionPath::kReplay}) add_hosts(record.spec, path, nodes);
+  }
+  if (nodes.size() > kMaxNodeCount) {
+    throw InputError("[cluster] asks for {} nodes; the limit is {}", nodes.size(), kMaxNodeCount);
+  }
+  const Role session_role = record.kind == RunKind::kServe ? Role::kGateway : Role::kHost;
+for (NodeSpec& node : nodes) { node.name = fmt::format("{}-{}", get_name(node.role), node.role_index);
+node.holds_window = node.role == session_role && node.path == SessionPath::kLive; }
+  return nodes;
+}
+
+NodeIndex get_node_index(const ClusterShape& shape, Role role, std::uint32_t role_index) {
+  const auto counts = count_nodes(shape);
+  return std::accumulate(counts.begin(), counts.begin() + static_cast<int>(role), role_index);
+}
+
+}  // namespace lomond

@@ -1,0 +1,74 @@
+// A host's worker processes: one per session. It restarts them, and halts a strategy that keeps failing.
+#pragma once
+
+#include <list>
+
+#include "adapters/slice_ring.h"
+#include "cluster/flow_window.h"
+#include "cluster/node_context.h"
+
+namespace lomond {
+
+// The standard input of a worker process.
+struct WorkerLaunch {
+  SessionConfig config;
+  SessionAssignment assignment;
+  ClusterShape shape;
+  SecretKey key{};
+  std::uint64_t run_id = 0;
+  std::string builds_directory;
+  NodeIndex host_index = 0;
+};
+
+// Descriptors that a worker inherits after the board.
+inline constexpr int kRingDescriptor = kBoardDescriptor + 1;
+inline constexpr int kPageDescriptor = kBoardDescriptor + 2;
+inline constexpr int kHostWakeupDescriptor = kBoardDescriptor + 3;
+
+// The needs of all unfinished workers.
+struct PoolDemand {
+  SliceDemand slices{kNoSlice};
+  SliceIndex venue_slice = kNoSlice;
+  bool is_ready = true;
+  std::string_view slowest_strategy;
+};
+
+class WorkerPool {
+ public:
+  WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change);
+
+  PoolDemand get_demand() const;
+  void kill_one_worker();
+
+ private:
+  struct Worker {
+    explicit Worker(WorkerLaunch worker_launch);
+    WorkerPage& get_page() const { return *page.get_data<WorkerPage>(); }
+
+    WorkerLaunch launch;
+    std::string stream;
+    FileDescriptor page_file;
+    SharedMapping page;
+    std::optional<ChildProcess> process;  // Absent once the session is sealed.
+    std::uint64_t observed_call = CallMonitor::kNoCall;
+    Duration call_duration = 0;
+    std::uint64_t failed_call = CallMonitor::kNoCall;
+    int failure_count = 0;
+    int kill_count = 0;  // In failed_call.
+  };
+
+  void start_worker(Worker& worker);
+  void handle_exit(Worker& worker, int status);
+  void finish_worker(Worker& worker);
+  void detect_hangs();
+
+  EventLoop& loop_;
+  NodeContext& context_;
+  FileDescriptor read_only_ring_;
+  FileDescriptor wakeup_;
+  EventLoop::Callback on_demand_change_;
+  std::list<Worker> workers_;
+  Timer hang_check_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,109 @@
+// A worker: one strategy on one path.
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include "adapters/order_loop.h"
+#include "adapters/remote_venue.h"
+#include "adapters/replay_driver.h"
+#include "adapters/simulation.h"
+#include "adapters/wall_clock_loop.h"
+#include "base/log.h"
+#include "base/planted_bug.h"
+#include "cluster/feed_network.h"
+#include "cluster/worker_pool.h"
+#include "feed/glimpse_client.h"
+#include "feed/journal_slice_source.h"
+#include "runtime/strategy_loader.h"
+
+namespace lomond {
+namespace {
+
+class Worker {
+ public:
+  explicit Worker(WorkerLaunch launch)
+      : launch_(std::move(launch)),
+        path_(launch_.assignment.path),
+        directory_(launch_.shape, launch_.key, launch_.host_index),
+        ring_(kRingDescriptor, false),
+        page_(kPageDescriptor, true),
+        store_(directory_.open_journal()),
+        login_(make_strategy_login(launch_.key, launch_.assignment.strategy_index)),
+        journal_slices_(*store_, ReadMode::kFollow, launch_.config.strategy.symbols,
+                        path_ != SessionPath::kLive && path_ != SessionPath::kReplay),
+        slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, journal_slices_, make_ring_options()) {}
+
+  void run_to_end() {
+    const SessionConfig& config = launch_.config;
+    SessionSetup setup{.header = {config, path_ == SessionPath::kReplay},
+                       .stream = get_session_stream(get_name(path_), config.strategy.name),
+                       .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory); },
+                       .wait_for_commits = path_ == SessionPath::kLive || path_ == SessionPath::kSim,
+                       .checkpoint_slices = has_ticks() ? 0 : launch_.shape.checkpoint_slices};
+    set_log_name(setup.stream);
+    if (!setup.wait_for_commits) lower_thread_priority();
+    if (path_ == SessionPath::kLive) {
+      run_live_session(setup);
+    } else if (path_ == SessionPath::kReplay) {
+      ReplayDriver driver(*store_, get_session_stream(get_name(SessionPath::kLive), config.strategy.name), ReadMode::kFollow);
+      run_session(setup, *store_, slices_, driver, get_page().monitor);
+    } else {
+      run_simulation(setup, *store_, slices_, get_page().monitor);
+    }
+    const Bytes counters = encode_value(read_counters());
+    LOMOND_CHECK(counters.size() <= get_page().final_counters.size(), "counters need {} bytes", counters.size());
+    std::ranges::copy(counters, get_page().final_counters.begin());
+    get_page().is_finished = true;
+  }
+
+ private:
+  WorkerPage& get_page() const { return *page_.get_data<WorkerPage>(); }
+  bool has_ticks() const { return path_ == SessionPath::kLive && launch_.config.clock == ClockMode::kWall; }
+
+  RingSource::Options make_ring_options() const {
+    RingSource::Options options{launch_.config.strategy.symbols, has_ticks()};
+    if (path_ != SessionPath::kLive) return options;
+    options.fetch_live_snapshot = [this](PartitionId partition, Timestamp time) {
+      return fetch_glimpse_snapshot(directory_.get_resolver(Role::kEngine, partition % launch_.shape.engines, Service::kPublic),
+                                    {login_.username, login_.password, get_run_tag(launch_.run_id), partition, time}).chunk;
+    };
+    return options;
+  }
+
+  void run_live_session(const SessionSetup& setup) {
+    RemoteVenue venue(directory_.get_resolver(Role::kGateway, launch_.assignment.strategy_index % launch_.shape.gateways), login_);
+    if (has_ticks()) {
+      // Recovery reads the journal's slices; the loop then switches to ticks.
+      WallClockLoop loop(launch_.config, venue, slices_);
+      run_session(setup, *store_, journal_slices_, loop, get_page().monitor);
+    } else {
+      OrderLoop loop(launch_.config, venue);
+      if (is_bug_planted("late_report")) loop.plant_late_report(5);
+      run_session(setup, *store_, slices_, loop, get_page().monitor);
+    }
+  }
+
+  WorkerLaunch launch_;
+  SessionPath path_;
+  ClusterDirectory directory_;
+  SharedMapping ring_;
+  SharedMapping page_;
+  std::unique_ptr<JournalStore> store_;
+  soupbintcp::LoginRequest login_;
+  JournalSliceSource journal_slices_;
+  RingSource slices_;
+};
+
+}  // namespace
+
+void run_worker_process() {
+  prctl(PR_SET_NAME, "lomond");
+  // A core dump would include the whole ring and stall the host's other strategies. `lomond replay` reproduces a crash.
+  const rlimit no_core_dump{};
+  setrlimit(RLIMIT_CORE, &no_core_dump);
+  Worker worker(decode_value<WorkerLaunch>(to_bytes(read_all(STDIN_FILENO))));
+  worker.run_to_end();
+  std::fflush(nullptr);
+  _exit(0);  // A strategy's threads or exit handlers must not keep a sealed session's worker alive.
+}
+
+}  // namespace lomond

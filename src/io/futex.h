@@ -1,0 +1,43 @@
+#pragma once
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <climits>
+#include <ctime>
+
+#include "lomond/types.h"
+
+namespace lomond {
+
+// A condition signal in shared memory. Waiters need only read access.
+class Futex {
+ public:
+  void notify_all() {
+    ++change_count_;
+    syscall(SYS_futex, &change_count_, FUTEX_WAKE, INT_MAX);
+  }
+
+  // Returns is_satisfied(), after sleeping for at most one notification or `timeout` if it was false.
+  template <typename Predicate>
+  bool wait_for(Duration timeout, Predicate is_satisfied) const {
+    const std::uint32_t count = change_count_;
+    if (is_satisfied()) return true;
+    const timespec wait_time{timeout / kSecond, timeout % kSecond};
+    syscall(SYS_futex, &change_count_, FUTEX_WAIT, count, &wait_time);
+    return is_satisfied();
+  }
+
+  template <typename Predicate>
+  void wait_until(Predicate is_satisfied) const {
+    while (!wait_for(3600 * kSecond, is_satisfied)) {
+    }
+  }
+
+ private:
+  std::atomic<std::uint32_t> change_count_;
+};
+
+}  // namespace lomond
