@@ -3,6 +3,10 @@ project(lomond VERSION 0.1.0 LANGUAGES CXX)
 
 include(cmake/Targets.cmake)
 
+# Where the program finds the Python plugin, in the build directory and when installed.
+set(CMAKE_INSTALL_RPATH "$ORIGIN;$ORIGIN/../lib/lomond")
+set(CMAKE_BUILD_WITH_INSTALL_RPATH ON)
+
 # Each module may use only the modules that it names, so dependencies point down this list.
 lomond_add_module(base -l:libxxhash.a -l:libzstd.a)
 lomond_add_module(io lomond_base -l:libsodium.a)
@@ -27,6 +31,8 @@ lomond_embed_files(src/cli/init_command.cpp examples/starter/CMakeLists.txt exam
                    examples/starter/quoter.py examples/starter/run.toml python/lomond.pyi)
 add_executable(lomond)
 target_link_libraries(lomond PRIVATE lomond_cli)
+# Plugins must use the program's exception runtime, because exceptions cross the strategy API in both directions.
+target_link_options(lomond_cli INTERFACE LINKER:--dynamic-list=${PROJECT_SOURCE_DIR}/cmake/exported_symbols.txt)
 
 add_subdirectory(python)
 include(cmake/Install.cmake)

@@ -53,7 +53,8 @@ void parse_state(ByteSpan payload, Bytes& state) {
   const std::string_view text = to_text(payload).substr(1);
   const std::size_t offset = state.size();
   state.resize(offset + text.size() / 2);
-  if (text.size() < 2 || sodium_hex2bin(&state[offset], text.size() / 2, text.data(), text.size(), nullptr, nullptr, nullptr) != 0) {
+  if (text.size() < 2 ||
+      sodium_hex2bin(&state[offset], text.size() / 2, text.data(), text.size(), nullptr, nullptr, nullptr) != 0) {
     throw Error("debug packet '{}' is not hexadecimal", kStateTag);
   }
 }
@@ -62,15 +63,14 @@ bool has_tag(const soupbintcp::Packet& packet, char tag) {
   return packet.type == PacketType::kDebug && to_text(packet.payload).starts_with(tag);
 }
 
-
-
 }  // namespace
 
 soupbintcp::LoginRequest make_strategy_login(const SecretKey& key, std::uint32_t strategy_index) {
   constexpr std::string_view kAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
   soupbintcp::LoginRequest login{fmt::format("S{:05}", strategy_index), std::string(10, ' ')};
   const SecretKey bits = derive_key(key, to_bytes(login.username));
-  for (std::size_t index = 0; index < login.password.size(); ++index) login.password[index] = kAlphabet[bits[index] % 32];
+  for (std::size_t index = 0; index < login.password.size(); ++index)
+    login.password[index] = kAlphabet[bits[index] % 32];
   return login;
 }
 
@@ -104,7 +104,8 @@ void append_request(Bytes& output, const ExchangeRequest& request) {
   Timestamp arrival_time = -1;
   Bytes message;
   for (const TimedOrder& order : request.orders) {
-    if (std::exchange(arrival_time, order.arrival_time) != order.arrival_time) append_numbers(output, kArrivalTag, arrival_time);
+    if (std::exchange(arrival_time, order.arrival_time) != order.arrival_time)
+      append_numbers(output, kArrivalTag, arrival_time);
     message.clear();
     ouch::append_order(message, order.message);
     append_packet(output, PacketType::kUnsequencedData, message);
@@ -120,8 +121,7 @@ void append_reply(Bytes& output, const ExchangeReply& reply, std::uint64_t diges
     append_packet(output, PacketType::kSequencedData, message);
   }
   append_state(output, reply.state);
-  append_numbers(output, kNextReportTag, reply.promise, reply.next_report_time, reply.slice_index,
-                 digest);
+  append_numbers(output, kNextReportTag, reply.promise, reply.next_report_time, reply.slice_index, digest);
 }
 
 bool RequestParser::parse_packet(const soupbintcp::Packet& packet) {

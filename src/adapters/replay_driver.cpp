@@ -23,13 +23,14 @@ void ReplayDriver::drive_session() {
     if (!record) throw HaltError(HaltCause::kAdapter, "stream {} is unfinished", original_stream_);
     for (Decoder decoder(*record); !decoder.is_at_end();) {
       decode_session_entry(decoder, entry);
-      std::visit(Overloaded{[&](const ReportInput&) { add_input(entry); }, [&](const DeliveryStamp&) { add_input(entry); },
-                            [&](const Output& output) {
-                              if (std::holds_alternative<TimerOutput>(output.command)) add_input(InheritedTimer{output});
-                            },
-                            [&](const Frontier& value) { frontier = value.input_count; },
-                            [&](const SessionEnd& value) { end = value; }, [](const auto&) {}},
-                 entry);
+      std::visit(
+          Overloaded{[&](const ReportInput&) { add_input(entry); }, [&](const DeliveryStamp&) { add_input(entry); },
+                     [&](const Output& output) {
+                       if (std::holds_alternative<TimerOutput>(output.command)) add_input(InheritedTimer{output});
+                     },
+                     [&](const Frontier& value) { frontier = value.input_count; },
+                     [&](const SessionEnd& value) { end = value; }, [](const auto&) {}},
+          entry);
     }
     if (!std::exchange(is_consumed, false)) session_->add_entry(position_ = {position_.record_count + 1});
     while (session_->deliver_inputs(kNever, frontier)) {

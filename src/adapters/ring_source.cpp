@@ -20,7 +20,8 @@ SliceIndex find_journal_slice(const RingHeader& ring, Timestamp time, const std:
   }
 }
 
-RingSource::RingSource(const RingHeader& ring, WorkerPage& page, int host_wakeup, SliceSource& journal_slices, Options options)
+RingSource::RingSource(const RingHeader& ring, WorkerPage& page, int host_wakeup, SliceSource& journal_slices,
+                       Options options)
     : ring_(ring),
       page_(page),
       host_wakeup_(host_wakeup),
@@ -40,7 +41,8 @@ const SliceView& RingSource::get_slice(SliceIndex index) {
   SliceView& view = views_[index];
   view.info = descriptor.info;
   view.listings = listings;
-  std::ranges::transform(descriptor.images, view.partitions.begin(), [this](Extent extent) { return get_bytes(extent); });
+  std::ranges::transform(descriptor.images, view.partitions.begin(),
+                         [this](Extent extent) { return get_bytes(extent); });
   return view;
 }
 

@@ -11,7 +11,8 @@ namespace lomond {
 
 // Returns the journal slice to which venue time `time` belongs. While the sequencer has not reached it, waits and
 // passes rising lower bounds to on_bound.
-SliceIndex find_journal_slice(const RingHeader& ring, Timestamp time, const std::function<void(SliceIndex)>& on_bound = {});
+SliceIndex find_journal_slice(const RingHeader& ring, Timestamp time,
+                              const std::function<void(SliceIndex)>& on_bound = {});
 
 class RingSource final : public SliceSource {
  public:

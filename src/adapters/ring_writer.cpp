@@ -14,10 +14,13 @@ RingWriter::RingWriter() : file_(create_memory_file(kRingSize)), mapping_(file_.
 std::span<std::uint8_t> RingWriter::allocate_memory(std::size_t size) {
   const std::size_t aligned_size = align_size(size);
   const std::scoped_lock lock(mutex_);
-  const auto range = std::ranges::find_if(free_ranges_, [&](const auto& entry) { return entry.second >= aligned_size; });
+  const auto range =
+      std::ranges::find_if(free_ranges_, [&](const auto& entry) { return entry.second >= aligned_size; });
   if (range == free_ranges_.end() || published_extents_.size() == kMaxRetainedSlices) {
-    throw Error("the {} slices that the strategies need at once do not fit in {} MiB; lower cluster.window_slices or the delays",
-                published_extents_.size() + 1, kRingSize >> 20);
+    throw Error(
+        "the {} slices that the strategies need at once do not fit in {} MiB; lower cluster.window_slices or the "
+        "delays",
+        published_extents_.size() + 1, kRingSize >> 20);
   }
   const auto [offset, free_size] = *range;
   free_ranges_.erase(range);
@@ -32,7 +35,8 @@ void RingWriter::publish_slice(const BuiltSlice& slice) {
   std::ranges::copy(view.listings.subspan(listing_count_), header.listings.begin() + listing_count_);
   listing_count_ = view.listings.size();
   SliceDescriptor descriptor{view.info, listing_count_, {}, store_bytes(encode_value(slice.failures))};
-  std::ranges::transform(view.partitions, descriptor.images.begin(), [this](ByteSpan image) { return get_extent(image); });
+  std::ranges::transform(view.partitions, descriptor.images.begin(),
+                         [this](ByteSpan image) { return get_extent(image); });
   header.descriptors[view.info.index % kMaxRetainedSlices] =
       store_bytes({reinterpret_cast<const std::uint8_t*>(&descriptor), sizeof(descriptor)});
   published_extents_.push_back(std::exchange(next_extents_, {}));
@@ -53,7 +57,8 @@ void RingWriter::release_oldest_slice() {
 }
 
 void RingWriter::add_catalog_entry(const SliceInfo& info) {
-  if (info.index == kMaxSliceCount) throw InputError("the tape has more than {} slices; raise cluster.slice_messages", kMaxSliceCount);
+  if (info.index == kMaxSliceCount)
+    throw InputError("the tape has more than {} slices; raise cluster.slice_messages", kMaxSliceCount);
   get_header().end_times[info.index] = info.is_last ? kNever : info.end_time;
   get_header().catalog_size = info.index + 1;
   get_header().catalog_signal.notify_all();

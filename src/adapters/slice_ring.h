@@ -50,7 +50,7 @@ struct WorkerPage {
   std::atomic<SliceIndex> venue_slice;
   std::atomic<bool> is_ready;
   std::atomic<bool> is_finished;
- CallMonitor monitor;
+  CallMonitor monitor;
   std::array<std::uint8_t, 2048> final_counters;  // An encoded vector of CounterValue.
 };
 

@@ -8,7 +8,7 @@ namespace lomond {
 
 // Maps the real clock to tape time when clock = "wall". Machines must keep CLOCK_REALTIME synchronized.
 struct TapeClock {
-  Timestamp origin = 0;      // Tape time at `epoch` and before it.
+  Timestamp origin = 0;    // Tape time at `epoch` and before it.
   std::int64_t epoch = 0;  // Nanoseconds of CLOCK_REALTIME; 0 until the clock starts.
   double speed = 1;
 

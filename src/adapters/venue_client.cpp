@@ -33,7 +33,8 @@ void VenueClient::handle_order(Timestamp send_time, const OrderMessage& message)
 void VenueClient::exchange_orders(Timestamp promise) {
   promise = std::max({promise, position_.promise, position_.last_arrival_time});
   const ExchangeReply* reply =
-      is_synchronized_ ? link_.exchange_orders({nullptr, std::span(orders_).subspan(answered_count_), promise}) : nullptr;
+      is_synchronized_ ? link_.exchange_orders({nullptr, std::span(orders_).subspan(answered_count_), promise})
+                       : nullptr;
   const bool is_resent = reply == nullptr;
   while (reply == nullptr) reply = link_.exchange_orders({&checkpoint_, orders_, promise});
   is_synchronized_ = true;

@@ -11,7 +11,8 @@ namespace lomond {
 class VenueExchange {
  public:
   // A session may trade only the symbols that it receives.
-  explicit VenueExchange(const SessionConfig& config) : limits_(config.limits), listing_filter_(config.strategy.symbols) {}
+  explicit VenueExchange(const SessionConfig& config)
+      : limits_(config.limits), listing_filter_(config.strategy.symbols) {}
 
   void begin_exchange(const ExchangeRequest& request);
   SessionVenue& get_venue() { return *venue_; }

@@ -17,7 +17,8 @@ const CommandRegistration kNode({
                 {"--data-directory", OptionKind::kRequired, "DIR", "Holds this machine's journal replicas and logs"}},
     .run =
         [](const Arguments& arguments) {
-          run_agent(load_cluster_file(arguments.get_text("--cluster")), arguments.get_text("--name"), arguments.get_text("--data-directory"));
+          run_agent(load_cluster_file(arguments.get_text("--cluster")), arguments.get_text("--name"),
+                    arguments.get_text("--data-directory"));
           return ExitStatus::kSuccess;
         },
 });
@@ -30,7 +31,8 @@ CommandRegistration register_process(const char* name, void (*run_process)()) {
                               }});
 }
 
-const std::array kProcesses{register_process("internal-node", run_node_process), register_process("internal-worker", run_worker_process),
+const std::array kProcesses{register_process("internal-node", run_node_process),
+                            register_process("internal-worker", run_worker_process),
                             register_process("internal-check", run_strategy_check_process),
                             register_process("internal-backtest", run_backtest_process)};
 

@@ -9,31 +9,42 @@
 namespace lomond {
 namespace {
 
+ExitStatus get_exit_status(const RunOutcome& outcome) {
+  if (outcome.has_divergence) return ExitStatus::kDivergence;
+  return outcome.has_incomplete ? ExitStatus::kIncomplete : ExitStatus::kSuccess;
+}
+
 ExitStatus run_parity_job(const Arguments& arguments) {
   const RunSpec spec = load_checked_spec(arguments);
   const Path cluster_file = arguments.has_option("--cluster") ? arguments.get_text("--cluster") : "";
   check_cluster(spec, RunKind::kParity, cluster_file);
-  const auto archive = RunArchive::create_or_resume(arguments.get_text("--output"), RunKind::kParity, spec, cluster_file);
+  const auto archive =
+      RunArchive::create_or_resume(arguments.get_text("--output"), RunKind::kParity, spec, cluster_file);
   // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
   if (cluster_file.empty()) enter_private_network();
   RunStatus status = run_cluster(archive);
   const RunOutcome outcome = judge_run(open_run(archive.get_directory()), status.counters);
   status.state = "finished";
   write_run_status(archive.get_directory(), status);
-  PRINT
+  print_verdict_table(outcome);
+  fmt::print("Report: {}\n", (Path(arguments.get_text("--output")) / "report.html").string());
+  return get_exit_status(outcome);
 }
 
 ExitStatus run_backtest_job(const Arguments& arguments) {
-  const auto archive = RunArchive::create_or_resume(arguments.get_text("--output"), RunKind::kBacktest, load_checked_spec(arguments));
+  const auto archive =
+      RunArchive::create_or_resume(arguments.get_text("--output"), RunKind::kBacktest, load_checked_spec(arguments));
   run_backtest(archive);
-  SUMMARY
+  write_run_status(archive.get_directory(), {.state = "finished", .progress = 1});
+  return get_exit_status(write_backtest_summary(archive));
 }
 
 const CommandRegistration kRun({
     .name = "run",
     .description = "Run each strategy on the sim, live and replay paths and compare them. Resumes an interrupted run",
     .example = "lomond run night.toml --output runs/monday",
-    .options = add_spec_options({{"--cluster", OptionKind::kOptional, "FILE", "Use these machines instead of a local cluster"}}),
+    .options = add_spec_options({{"--cluster", OptionKind::kOptional, "FILE",
+                                  "Use these machines instead of a local cluster"}}),
     .run = run_parity_job,
 });
 

@@ -8,12 +8,13 @@
 namespace lomond {
 
 inline std::vector<CommandOption> add_spec_options(std::vector<CommandOption> options) {
-  options.insert(options.begin(), {{"SPEC", OptionKind::kRequired, "FILE", "The run spec"},
-                                   {"--output", OptionKind::kRequired, "DIR", "Receives the journal and the results"},
-                                   {"--tape", OptionKind::kOptional, "FILE", "Replaces the spec's tape"},
-                                   {"--seed", OptionKind::kOptional, "N", "Replaces the spec's seed"},
-                                   {"--engines", OptionKind::kOptional, "N", "Replaces the spec's engine count"},
-                                   {"--strategy", OptionKind::kRepeated, "NAME", "Run only this strategy; may be repeated"}});
+  options.insert(options.begin(),
+                 {{"SPEC", OptionKind::kRequired, "FILE", "The run spec"},
+                  {"--output", OptionKind::kRequired, "DIR", "Receives the journal and the results"},
+                  {"--tape", OptionKind::kOptional, "FILE", "Replaces the spec's tape"},
+                  {"--seed", OptionKind::kOptional, "N", "Replaces the spec's seed"},
+                  {"--engines", OptionKind::kOptional, "N", "Replaces the spec's engine count"},
+                  {"--strategy", OptionKind::kRepeated, "NAME", "Run only this strategy; may be repeated"}});
   return options;
 }
 

@@ -28,7 +28,8 @@ ExitStatus list_runs(const Arguments& arguments) {
   std::multimap<std::filesystem::file_time_type, Path> runs;
   for (const auto& entry : std::filesystem::directory_iterator(parent)) {
     const Path record = entry.path() / kRunRecordFile;
-    if (!entry.is_symlink() && std::filesystem::is_regular_file(record)) runs.emplace(std::filesystem::last_write_time(record), entry.path());
+    if (!entry.is_symlink() && std::filesystem::is_regular_file(record))
+      runs.emplace(std::filesystem::last_write_time(record), entry.path());
   }
   fmt::print("{:<32}{:>10}{:>12}  {}\n", "RUN", "AGE (DAYS)", "LOCAL MB", "STATE");
   for (const auto& [start_time, directory] : runs) {
@@ -45,7 +46,8 @@ const CommandRegistration kStatus({
     .name = "status",
     .description = "Show a run's progress, rates, slowest strategy and nodes",
     .example = "lomond status runs/monday --json",
-    .options = {{"DIR", OptionKind::kRequired, "DIR", "The run's output directory"}, {"--json", OptionKind::kFlag, "", "Print JSON"}},
+    .options = {{"DIR", OptionKind::kRequired, "DIR", "The run's output directory"},
+                {"--json", OptionKind::kFlag, "", "Print JSON"}},
     .run = print_status,
 });
 
@@ -54,7 +56,8 @@ const CommandRegistration kRuns({
     .description = "List the runs in a directory, and delete old ones",
     .example = "lomond runs runs --delete-older-than 14",
     .options = {{"DIR", OptionKind::kRequired, "DIR", "The parent of the runs' output directories"},
-                {"--delete-older-than", OptionKind::kOptional, "DAYS", "Delete such runs, on all their machines, unless they are running"}},
+                {"--delete-older-than", OptionKind::kOptional, "DAYS",
+                 "Delete such runs, on all their machines, unless they are running"}},
     .run = list_runs,
 });
 

@@ -58,7 +58,8 @@ class Agent {
                               send_reply(id, NodesStopped{});
                             }},
                  decoder.read<AgentRequest>());
-      if (const auto run = runs_.find(id); run != runs_.end()) run->second.lease_timer->schedule_once(run->second.lease);
+      if (const auto run = runs_.find(id); run != runs_.end())
+        run->second.lease_timer->schedule_once(run->second.lease);
     } catch (const std::exception& error) {
       log_error("refused a request: {}", error.what());
       send_reply(id, error.what());
@@ -73,12 +74,14 @@ class Agent {
 
   void open_run(ChannelId id, const OpenRun& request) {
     const RunRecord& record = request.plan.record;
-    const auto previous = std::ranges::find(runs_, record.run_id, [](const auto& entry) { return entry.second.run_id; });
+    const auto previous =
+        std::ranges::find(runs_, record.run_id, [](const auto& entry) { return entry.second.run_id; });
     if (previous != runs_.end()) close_run(previous->first, "its launcher has reconnected");
     const Path directory = get_run_directory(record.run_id);
     std::filesystem::create_directories(directory / "builds");
     flush_directory(data_directory_);
-    for (const auto& [name, content] : request.builds) replace_file(directory / "builds" / Path(name).filename(), content);
+    for (const auto& [name, content] : request.builds)
+      replace_file(directory / "builds" / Path(name).filename(), content);
 
     log_info("opening run {:016x}", record.run_id);
     Run& run = runs_[id];

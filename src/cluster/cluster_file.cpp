@@ -26,9 +26,13 @@ std::vector<std::string> expand_names(const TomlValue& values) {
       throw value.make_error("'{}' must be an ascending range of at most {} machines", pattern, kMaxMachineCount);
     }
     for (unsigned number = first; number <= last; ++number) {
-      names.push_back(range_size == 0 ? pattern : fmt::format("{}{:0{}}{}", pattern.substr(0, open), number, first_end - 1, pattern.substr(open + range_size)));
+      names.push_back(range_size == 0 ? pattern
+                                      : fmt::format("{}{:0{}}{}", pattern.substr(0, open), number, first_end - 1,
+                                                    pattern.substr(open + range_size)));
     }
-    const auto is_valid = [](unsigned char character) { return std::isalnum(character) != 0 || character == '.' || character == '-' || character == '_'; };
+    const auto is_valid = [](unsigned char character) {
+      return std::isalnum(character) != 0 || character == '.' || character == '-' || character == '_';
+    };
     if (pattern.empty() || !std::ranges::all_of(names.back(), is_valid)) {
       throw value.make_error("'{}' is neither a host name nor a range such as \"engine[01-40]\"", pattern);
     }
@@ -51,7 +55,8 @@ void add_machines(const TomlValue& entry, std::vector<MachineSpec>& machines) {
   const std::vector<std::string> names = expand_names(entry.get_value("name"));
   const TomlValue* address = entry.find_value("address");
   const std::vector<std::string> hosts = address != nullptr ? expand_names(*address) : names;
-  if (hosts.size() != names.size()) throw entry.make_error("there are {} names but {} addresses", names.size(), hosts.size());
+  if (hosts.size() != names.size())
+    throw entry.make_error("there are {} names but {} addresses", names.size(), hosts.size());
   MachineSpec machine{.port = kDefaultPort, .roles = read_roles(entry.find_value("roles"))};
   entry.read_integer("port", machine.port, 1, 60'000);
   if (const TomlValue* spare = entry.find_value("spare")) {
@@ -59,7 +64,8 @@ void add_machines(const TomlValue& entry, std::vector<MachineSpec>& machines) {
     machine.is_spare = std::get<bool>(spare->get_scalar());
   }
   for (std::size_t index = 0; index < names.size(); ++index) {
-    if (std::ranges::count(machines, names[index], &MachineSpec::name) > 0) throw entry.make_error("machine '{}' appears twice", names[index]);
+    if (std::ranges::count(machines, names[index], &MachineSpec::name) > 0)
+      throw entry.make_error("machine '{}' appears twice", names[index]);
     if (machines.size() == kMaxMachineCount) throw entry.make_error("the limit is {} machines", kMaxMachineCount);
     machine.name = names[index];
     machine.host = hosts[index];
@@ -79,7 +85,8 @@ SecretKey read_secret(const TomlValue& value) {
 ClusterFile load_cluster_file(const Path& path) {
   const TomlValue root = TomlValue::load_file(path);
   ClusterFile cluster{read_secret(root.get_value("secret_file"))};
-  if (const TomlValue* feed = root.find_value("feed")) cluster.is_unicast = feed->get_choice({"multicast", "unicast"}) == 1;
+  if (const TomlValue* feed = root.find_value("feed"))
+    cluster.is_unicast = feed->get_choice({"multicast", "unicast"}) == 1;
   root.read_integer("multicast_ttl", cluster.multicast_ttl, 0, 255);
   for (const TomlValue& entry : root.get_value("machine").get_elements()) add_machines(entry, cluster.machines);
   root.check_unknown_keys();
@@ -90,7 +97,8 @@ Endpoint resolve_machine(const MachineSpec& machine) {
   const addrinfo hints{.ai_family = AF_INET};
   addrinfo* result = nullptr;
   if (const int status = getaddrinfo(machine.host.c_str(), nullptr, &hints, &result); status != 0) {
-    throw InputError("cannot resolve '{}', the address of machine {}: {}", machine.host, machine.name, gai_strerror(status));
+    throw InputError("cannot resolve '{}', the address of machine {}: {}", machine.host, machine.name,
+                     gai_strerror(status));
   }
   const Endpoint endpoint{to_endpoint(*reinterpret_cast<const sockaddr_in*>(result->ai_addr)).address, machine.port};
   freeaddrinfo(result);

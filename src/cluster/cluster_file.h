@@ -8,7 +8,7 @@ namespace lomond {
 
 struct MachineSpec {
   std::string name;
-  std::string host;  // A host name or an IPv4 address.
+  std::string host;        // A host name or an IPv4 address.
   std::uint16_t port = 0;  // Of `lomond node`. Metrics use the next port, and nodes the ones after that.
   std::vector<Role> roles;
   bool is_spare = false;  // Takes only the work of lost machines.
@@ -26,6 +26,8 @@ ClusterFile load_cluster_file(const Path& path);
 Endpoint resolve_machine(const MachineSpec& machine);
 
 // The key that the nodes of one run prove to each other.
-inline SecretKey derive_run_key(const SecretKey& secret, std::uint64_t run_id) { return derive_key(secret, encode_value(run_id)); }
+inline SecretKey derive_run_key(const SecretKey& secret, std::uint64_t run_id) {
+  return derive_key(secret, encode_value(run_id));
+}
 
 }  // namespace lomond

@@ -49,8 +49,8 @@ struct NodeStatus {
   Timestamp tape_time = 0;
   std::uint64_t message_count = 0;
   std::string slowest_strategy;
-  std::vector<CounterValue> counters;         // Since the process started.
-  std::vector<Annotation> annotations;        // Since the previous status.
+  std::vector<CounterValue> counters;          // Since the process started.
+  std::vector<Annotation> annotations;         // Since the previous status.
   std::vector<SessionTiming> session_timings;  // Likewise.
 };
 

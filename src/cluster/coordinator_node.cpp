@@ -4,7 +4,6 @@
 #include "cluster/flow_window.h"
 #include "cluster/node_context.h"
 
-
 namespace lomond {
 namespace {
 

@@ -13,7 +13,8 @@ ClusterFile make_local_cluster() { return {generate_key(), false, 0, {{"localhos
 
 // Each run has its own group in 239.255.0.0/16, the local scope.
 Endpoint choose_multicast_group(std::uint64_t run_id) {
-  return {0xEFFF0000 | static_cast<std::uint32_t>(run_id % 0xFF00), static_cast<std::uint16_t>(20'000 + (run_id >> 32) % 10'000)};
+  return {0xEFFF0000 | static_cast<std::uint32_t>(run_id % 0xFF00),
+          static_cast<std::uint16_t>(20'000 + (run_id >> 32) % 10'000)};
 }
 
 }  // namespace
@@ -26,7 +27,8 @@ Deployment::Deployment(EventLoop& loop, const RunArchive& archive, Scope scope, 
   const RunRecord& record = archive.get_record();
   const bool is_local = record.cluster_file.empty();
   cluster_ = is_local ? make_local_cluster() : load_cluster_file(record.cluster_file);
-  OpenRun& run = greeting_.emplace<OpenRun>(OpenRun{{record, choose_multicast_group(record.run_id), cluster_.multicast_ttl}});
+  OpenRun& run =
+      greeting_.emplace<OpenRun>(OpenRun{{record, choose_multicast_group(record.run_id), cluster_.multicast_ttl}});
   run.plan.record.spec.cluster.is_unicast |= cluster_.is_unicast;
   run.plan.record.spec.text.clear();
   if (scope == Scope::kJournalOnly) topology_.resize(get_node_index(record.spec.cluster, Role::kCoordinator, 0));
@@ -38,8 +40,9 @@ Deployment::Deployment(EventLoop& loop, const RunArchive& archive, Scope scope, 
   if (is_local) {
     placement_.resize(topology_.size());
     running_machines_.insert(0);
-    machines_.push_back(std::make_unique<Supervisor>(loop, NodeLaunch{run.plan, cluster_.secret, archive.get_directory()},
-                                                     Endpoint{}, [this](const auto& event) { handle_event(0, event); }));
+    machines_.push_back(
+        std::make_unique<Supervisor>(loop, NodeLaunch{run.plan, cluster_.secret, archive.get_directory()}, Endpoint{},
+                                     [this](const auto& event) { handle_event(0, event); }));
     loop.post_callback([this] { bind_nodes(0, all_nodes_); });
     return;
   }
@@ -56,7 +59,9 @@ void Deployment::check_health() const {
   if (!refusal_.empty()) throw InputError("{}", refusal_);
 }
 
-void Deployment::inject_fault(const InjectFault& fault) { machines_[placement_[fault.node_index]]->handle_command(fault); }
+void Deployment::inject_fault(const InjectFault& fault) {
+  machines_[placement_[fault.node_index]]->handle_command(fault);
+}
 
 void Deployment::stop_nodes() {
   is_stopping_ = true;
@@ -81,7 +86,8 @@ void Deployment::connect_machine(MachineIndex machine) {
       .on_loss = [this, machine] { handle_loss(machine); }};
   // A machine stops its nodes after one failure timeout without the launcher, so two never run the same node.
   const Duration loss_timeout = 2 * get_plan().record.spec.cluster.failure_timeout;
-  machines_.push_back(std::make_unique<RemoteMachine>(loop_, spec, cluster_.secret, greeting_, loss_timeout, std::move(handlers)));
+  machines_.push_back(
+      std::make_unique<RemoteMachine>(loop_, spec, cluster_.secret, greeting_, loss_timeout, std::move(handlers)));
 }
 
 void Deployment::handle_event(MachineIndex machine, const MachineEvent& event) {
@@ -111,7 +117,8 @@ void Deployment::handle_loss(MachineIndex machine) {
 
 void Deployment::bind_nodes(MachineIndex machine, std::span<const NodeIndex> candidates) {
   BindNodes command;
-  std::ranges::copy_if(candidates, std::back_inserter(command.nodes), [&](NodeIndex index) { return placement_[index] == machine; });
+  std::ranges::copy_if(candidates, std::back_inserter(command.nodes),
+                       [&](NodeIndex index) { return placement_[index] == machine; });
   unbound_nodes_.insert(command.nodes.begin(), command.nodes.end());
   if (!command.nodes.empty()) machines_[machine]->handle_command(command);
 }
@@ -129,7 +136,8 @@ std::vector<NodeIndex> Deployment::update_placement() {
   for (NodeIndex index = 0; index < topology_.size() && topology_[index].role == Role::kJournal; ++index) {
     names.push_back(get_machine_name(index));
   }
-  if (!placed_nodes.empty()) replace_file_durably(placement_path_, to_text(encode_value(kPlacementFormatVersion, names)));
+  if (!placed_nodes.empty())
+    replace_file_durably(placement_path_, to_text(encode_value(kPlacementFormatVersion, names)));
   return placed_nodes;
 }
 
@@ -137,7 +145,8 @@ void Deployment::load_placement() {
   if (!std::filesystem::exists(placement_path_)) return;
   const std::string content = read_file(placement_path_);
   Decoder decoder(to_bytes(content));
-  if (decoder.read<std::uint32_t>() != kPlacementFormatVersion) throw Error("{} has an unknown version", placement_path_.string());
+  if (decoder.read<std::uint32_t>() != kPlacementFormatVersion)
+    throw Error("{} has an unknown version", placement_path_.string());
   for (const std::string& name : decoder.read<std::vector<std::string>>()) {
     const auto machine = std::ranges::find(cluster_.machines, name, &MachineSpec::name);
     placement_.push_back(machine == cluster_.machines.end() ? kNoMachine : machine - cluster_.machines.begin());

@@ -32,7 +32,8 @@ class SlicePublisher {
     const auto copy_socket = [](int descriptor) { return FileDescriptor(check_system_call(dup(descriptor), "dup")); };
     FeedServerSockets sockets{copy_socket(get_service_descriptor(Service::kFeed)), copy_socket(kRequestDescriptor),
                               copy_socket(get_service_descriptor(Service::kPublic))};
-    FeedServerConfig config{make_feed_network(context_, clock_), context_.get_node().role_index, context_.get_launch().key};
+    FeedServerConfig config{make_feed_network(context_, clock_), context_.get_node().role_index,
+                            context_.get_launch().key};
     config.check_credentials = [this](const std::string& username, const std::string& password) {
       return can_fetch_snapshots(context_.get_launch(), username, password);
     };
@@ -117,9 +118,10 @@ class Engine {
   // Returns true at the end of the tape, and false if the window has moved so far that a checkpoint is quicker.
   bool load_from(JournalStore& store, SliceIndex first_slice) {
     const ClusterShape& shape = context_.get_spec().cluster;
-    feed_loop_.post_callback([this, catalog = std::make_shared<Catalog>(read_catalog(store, ReadMode::kFollow, first_slice))] {
-      publisher_.restart_feed(*catalog);
-    });
+    feed_loop_.post_callback(
+        [this, catalog = std::make_shared<Catalog>(read_catalog(store, ReadMode::kFollow, first_slice))] {
+          publisher_.restart_feed(*catalog);
+        });
     JournalChunkSource source(store, ReadMode::kFollow, first_slice);
     SliceBuilder builder(store, source,
                          {.partitions = get_engine_partitions(context_.get_node().role_index, shape.engines),
@@ -127,7 +129,8 @@ class Engine {
                           .first_slice = first_slice});
     for (SliceIndex index = first_slice; wait_for_demand(index) <= index + shape.checkpoint_slices; ++index) {
       const auto slice = std::make_shared<EngineSlice>();
-      auto built = builder.build_slice([&](PartitionId partition, std::size_t size) { return slice->images[partition].resize(size); });
+      auto built = builder.build_slice(
+          [&](PartitionId partition, std::size_t size) { return slice->images[partition].resize(size); });
       if (!built) return true;
       slice->built = std::move(*built);
       feed_loop_.post_callback([this, slice] { publisher_.add_slice(slice); });

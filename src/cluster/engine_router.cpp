@@ -11,8 +11,9 @@ EngineRouter::EngineRouter(EventLoop& loop, const ClusterDirectory& directory) {
     const auto resend_requests = [this, index] {
       for (const auto& [id, job] : jobs_) send_requests(id, job, engines_[index].get());
     };
-    engines_.push_back(std::make_unique<ChannelClient>(loop, directory.get_resolver(Role::kEngine, index), directory.get_key(),
-                                                       resend_requests, [this](ByteSpan frame) { handle_result(frame); }));
+    engines_.push_back(std::make_unique<ChannelClient>(loop, directory.get_resolver(Role::kEngine, index),
+                                                       directory.get_key(), resend_requests,
+                                                       [this](ByteSpan frame) { handle_result(frame); }));
   }
   start_thread([this, &loop, &directory] {
     const auto store = directory.open_journal();

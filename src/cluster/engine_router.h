@@ -26,7 +26,7 @@ class EngineRouter {
   struct Job {
     VenueExchange* exchange = nullptr;
     ReplyHandler on_reply;
-    std::vector<bool> is_pending;  // By request index.
+    std::vector<bool> is_pending;   // By request index.
     std::size_t pending_count = 0;  // 0 while the job waits for a manifest.
   };
 

@@ -6,9 +6,17 @@
 namespace lomond {
 namespace {
 
-constexpr std::array<std::string_view, 11> kDescriptions{
-    "kill",      "worker kill",   "pause",     "partition", "outbound partition", "inbound partition", "connection reset",
-    "disk wipe", "disk rollback", "slow disk", "power loss"};
+constexpr std::array<std::string_view, 11> kDescriptions{"kill",
+                                                         "worker kill",
+                                                         "pause",
+                                                         "partition",
+                                                         "outbound partition",
+                                                         "inbound partition",
+                                                         "connection reset",
+                                                         "disk wipe",
+                                                         "disk rollback",
+                                                         "slow disk",
+                                                         "power loss"};
 
 std::optional<Role> get_required_role(FaultAction action) {
   if (action == FaultAction::kKillWorker) return Role::kHost;
@@ -19,7 +27,8 @@ std::vector<FaultEvent> draw_events(std::uint32_t event_count, Random& random) {
   std::vector<FaultEvent> events;
   bool has_lost_disk = false;
   while (events.size() < event_count) {
-    const auto action = static_cast<FaultAction>(random.draw_boolean(0.3) ? 0 : random.draw_below(kDescriptions.size()));
+    const auto action =
+        static_cast<FaultAction>(random.draw_boolean(0.3) ? 0 : random.draw_below(kDescriptions.size()));
     // Losing two disks of a group before either has recovered is outside the journal's fault model.
     const bool loses_disk = action == FaultAction::kWipeDisk || action == FaultAction::kRollBackDisk;
     if (loses_disk && std::exchange(has_lost_disk, true)) continue;
@@ -41,10 +50,12 @@ NodeIndex select_node(const FaultEvent& event, const std::vector<NodeSpec>& topo
     names.push_back(topology[index].name);
   }
   if (candidates.empty()) {
-    throw InputError("[[faults.event]]: the cluster has no node or role '{}'{}", event.node, suggest_name(event.node, names));
+    throw InputError("[[faults.event]]: the cluster has no node or role '{}'{}", event.node,
+                     suggest_name(event.node, names));
   }
   if (const auto role = get_required_role(event.action); role && topology[candidates[0]].role != *role) {
-    throw InputError("[[faults.event]]: a {} applies to a {} node, not to '{}'", describe_fault(event.action), get_name(*role), event.node);
+    throw InputError("[[faults.event]]: a {} applies to a {} node, not to '{}'", describe_fault(event.action),
+                     get_name(*role), event.node);
   }
   return candidates[random.draw_below(candidates.size())];
 }

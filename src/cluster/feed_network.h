@@ -30,10 +30,12 @@ inline std::string get_run_tag(std::uint64_t run_id) { return fmt::format("{:07X
 inline FeedNetwork make_feed_network(const NodeContext& context, const SharedClock& clock) {
   const ClusterPlan& plan = context.get_launch().plan;
   const RunSpec& spec = context.get_spec();
-  const Endpoint own_endpoint = context.get_directory().get_resolver(context.get_node().role, context.get_node().role_index)();
+  const Endpoint own_endpoint =
+      context.get_directory().get_resolver(context.get_node().role, context.get_node().role_index)();
   FeedNetwork network{get_run_tag(plan.record.run_id), spec.cluster.engines, own_endpoint.address};
   if (!spec.cluster.is_unicast) network.multicast = {plan.multicast_group, plan.multicast_ttl};
-  if (spec.clock == ClockMode::kWall) network.pacing = {[&clock] { return clock.get_clock().get_time(); }, spec.wall.speed};
+  if (spec.clock == ClockMode::kWall)
+    network.pacing = {[&clock] { return clock.get_clock().get_time(); }, spec.wall.speed};
   return network;
 }
 

@@ -34,8 +34,8 @@ struct FlowWindow {
 // From a subscriber to the coordinator.
 struct WindowReport {
   NodeIndex node_index = 0;
-  SliceDemand demand;  // Until the wall clock starts, an engine reports the end of its loaded slices.
-  bool is_ready = false;  // The wall clock may start.
+  SliceDemand demand;             // Until the wall clock starts, an engine reports the end of its loaded slices.
+  bool is_ready = false;          // The wall clock may start.
   Timestamp first_tick_time = 0;  // Of the tape, from an engine.
 
   bool operator==(const WindowReport&) const = default;

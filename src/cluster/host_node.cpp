@@ -82,7 +82,8 @@ class Host {
     const bool is_done = demand.slices.low == kNoSlice;
     if (window_client_) {
       const SliceDemand tick_demand{std::min<SliceIndex>(demand.venue_slice, first_tick_slice_)};
-      window_client_->send_report({.demand = has_ticks_ && !is_done ? tick_demand : demand.slices, .is_ready = demand.is_ready});
+      window_client_->send_report(
+          {.demand = has_ticks_ && !is_done ? tick_demand : demand.slices, .is_ready = demand.is_ready});
     }
     const std::scoped_lock lock(mutex_);
     if (std::exchange(demand_, demand).slices != demand.slices) demand_changed_.notify_all();
@@ -111,7 +112,8 @@ class Host {
                           .thread_count = has_ticks_ ? 1 : get_bulk_thread_count(),
                           .first_slice = first_slice});
     for (SliceIndex index = has_ticks_ ? 0 : first_slice; wait_for_space(index); ++index) {
-      const auto slice = builder.build_slice([this](PartitionId, std::size_t size) { return ring_.allocate_memory(size); });
+      const auto slice =
+          builder.build_slice([this](PartitionId, std::size_t size) { return ring_.allocate_memory(size); });
       if (!slice) break;
       ring_.publish_slice(*slice);
       retained_.push_back({slice->view.info, slice->manifest.file_fraction, slice->manifest.message_count});
@@ -128,7 +130,8 @@ class Host {
     }
     // Workers release what their checkpoints cover before they ask for a slice.
     std::unique_lock lock(mutex_);
-    demand_changed_.wait(lock, [&] { return demand_.slices.end > demand_.slices.low || demand_.slices.low == kNoSlice; });
+    demand_changed_.wait(lock,
+                         [&] { return demand_.slices.end > demand_.slices.low || demand_.slices.low == kNoSlice; });
     return demand_.slices.low;
   }
 
@@ -139,15 +142,20 @@ class Host {
   }
 
   std::unique_ptr<ChunkSource> open_feed(JournalStore& store, SliceIndex first_slice) {
-    if (!is_live_) return std::make_unique<JournalChunkSource>(store, ReadMode::kFollow, first_slice, get_bulk_thread_count());
+    if (!is_live_)
+      return std::make_unique<JournalChunkSource>(store, ReadMode::kFollow, first_slice, get_bulk_thread_count());
     const PacketFaultRates& rates = spec_.faults.packets;
     FeedClientConfig config{make_feed_network(context_, clock_), context_.get_launch().key};
     config.resolve_engine = [this](std::uint32_t index) {
       return context_.get_directory().get_resolver(Role::kEngine, index, Service::kFeed)();
     };
     config.first_slice = std::max(first_slice, ring_.get_header().first_live_slice);
-    config.faults = {1 - (1 - rates.loss) * (1 - spec_.feed_loss), rates.burst_loss, rates.burst_length, rates.duplication,
-                     rates.reordering, draw_random(spec_.faults.seed, context_.get_launch().node_index)};
+    config.faults = {1 - (1 - rates.loss) * (1 - spec_.feed_loss),
+                     rates.burst_loss,
+                     rates.burst_length,
+                     rates.duplication,
+                     rates.reordering,
+                     draw_random(spec_.faults.seed, context_.get_launch().node_index)};
     config.on_gap = [this](const RecoveredGap& gap) { gaps_.push_back(gap); };
     return std::make_unique<ResumedFeed>(store, first_slice, config);
   }
@@ -169,7 +177,8 @@ class Host {
     const SliceIndex window_size = has_ticks_ ? kWindowTicks : spec_.cluster.window_slices;
     for (std::unique_lock lock(mutex_);; demand_changed_.wait(lock)) {
       const auto [low, end] = demand_.slices;
-      for (; !retained_.empty() && retained_.front().info.index < low; retained_.pop_front()) release_slice(retained_.front());
+      for (; !retained_.empty() && retained_.front().info.index < low; retained_.pop_front())
+        release_slice(retained_.front());
       if (low == kNoSlice) return false;
       if (index < std::max(low + window_size, end)) return true;
     }
@@ -190,9 +199,10 @@ class Host {
   void annotate_gaps(const SliceManifest& manifest) {
     if (gaps_.empty() || (has_ticks_ && manifest.info.index % 100 != 0)) return;
     const RecoveredGap slowest = std::ranges::max(gaps_, {}, &RecoveredGap::recovery_latency);
-    const Annotation annotation{manifest.info.end_time,
-                                fmt::format("{} had recovered {} packet gaps; the slowest took {}", context_.get_node().name,
-                                            gaps_.size(), format_duration(slowest.recovery_latency))};
+    const Annotation annotation{
+        manifest.info.end_time,
+        fmt::format("{} had recovered {} packet gaps; the slowest took {}", context_.get_node().name, gaps_.size(),
+                    format_duration(slowest.recovery_latency))};
     context_.update_status([&](NodeStatus& status) { status.annotations.push_back(annotation); });
     gaps_.clear();
   }

@@ -6,7 +6,8 @@ namespace lomond {
 namespace {
 
 bool can_lose_power(const FaultConfig& faults) {
-  return faults.random_events > 0 || std::ranges::count(faults.events, FaultAction::kPowerLoss, &FaultEvent::action) > 0;
+  return faults.random_events > 0 ||
+         std::ranges::count(faults.events, FaultAction::kPowerLoss, &FaultEvent::action) > 0;
 }
 
 }  // namespace

@@ -26,7 +26,8 @@ class Launcher {
   explicit Launcher(const RunArchive& archive)
       : archive_(archive),
         signals_(watch_signals(loop_, {SIGINT, SIGTERM}, [this] { is_interrupted_ = true; })),
-        deployment_(loop_, archive, Deployment::Scope::kAllNodes, [this](const MachineEvent& event) { handle_event(event); }),
+        deployment_(loop_, archive, Deployment::Scope::kAllNodes,
+                    [this](const MachineEvent& event) { handle_event(event); }),
         faults_(archive.get_spec().faults, deployment_.get_topology()),
         statuses_(deployment_.get_topology().size()) {
     status_.launcher_pid = getpid();
@@ -123,14 +124,16 @@ class Launcher {
       const bool has_sessions = node.role == Role::kHost || node.holds_window;
       if (has_sessions || node.role == Role::kSequencer) is_done_ = is_done_ && status.is_done;
       if (has_sessions && (slowest == nullptr || status.progress < slowest->progress)) slowest = &status;
-      if (node.holds_window && (slowest_live == nullptr || status.progress < slowest_live->progress)) slowest_live = &status;
+      if (node.holds_window && (slowest_live == nullptr || status.progress < slowest_live->progress))
+        slowest_live = &status;
     }
     slowest_ = *slowest;
     live_ = *slowest_live;
     if (!deployment_.is_bound() || is_done_) return;
     for (const InjectFault& fault : faults_.take_due_faults(live_.progress, live_.tape_time, get_monotonic_time())) {
       ++get_counter("faults_injected");
-      archive_.append_annotation({live_.tape_time, fmt::format("injected {} of {}", describe_fault(fault.action), status_.nodes[fault.node_index].name)});
+      archive_.append_annotation({live_.tape_time, fmt::format("injected {} of {}", describe_fault(fault.action),
+                                                               status_.nodes[fault.node_index].name)});
       deployment_.inject_fault(fault);
     }
   }

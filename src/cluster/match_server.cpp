@@ -2,9 +2,11 @@
 
 namespace lomond {
 
-MatchServer::MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key, std::function<void(SliceIndex)> request_slice)
+MatchServer::MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key,
+                         std::function<void(SliceIndex)> request_slice)
     : request_slice_(std::move(request_slice)),
-      server_(loop, std::move(socket), key, [this](auto channel_id, ByteSpan frame) { handle_request(channel_id, frame); }) {}
+      server_(loop, std::move(socket), key,
+              [this](auto channel_id, ByteSpan frame) { handle_request(channel_id, frame); }) {}
 
 void MatchServer::add_slice(std::shared_ptr<const SliceView> slice) {
   const SliceIndex index = slice->info.index;

@@ -9,7 +9,8 @@ namespace lomond {
 class MatchServer {
  public:
   // request_slice is called for a slice that has not been added yet.
-  MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key, std::function<void(SliceIndex)> request_slice);
+  MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key,
+              std::function<void(SliceIndex)> request_slice);
 
   void add_slice(std::shared_ptr<const SliceView> slice);
   void release_slices(SliceIndex index);

@@ -11,7 +11,8 @@ namespace lomond {
 class MetricsServer {
  public:
   MetricsServer(EventLoop& loop, FileDescriptor socket, std::function<std::string()> format_metrics)
-      : format_metrics_(std::move(format_metrics)), listener_(loop, std::move(socket), [this, &loop](FileDescriptor client) {
+      : format_metrics_(std::move(format_metrics)),
+        listener_(loop, std::move(socket), [this, &loop](FileDescriptor client) {
           if (connections_.size() == kMaxConnectionCount) connections_.pop_front();
           const auto position = connections_.emplace(connections_.end());
           position->emplace(
@@ -24,11 +25,13 @@ class MetricsServer {
   static constexpr std::size_t kMaxRequestSize = 8192;
 
   std::size_t answer_request(Connection& connection, ByteSpan input) const {
-    if (input.size() > kMaxRequestSize || connection.get_backlog_size() > 0) throw Error("oversized or pipelined request");
+    if (input.size() > kMaxRequestSize || connection.get_backlog_size() > 0)
+      throw Error("oversized or pipelined request");
     if (!to_text(input).ends_with("\r\n\r\n")) return 0;
     const std::string body = format_metrics_();
-    connection.send_bytes(to_bytes(fmt::format(
-        "HTTP/1.1 200 OK\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n\r\n{}", body.size(), body)));
+    connection.send_bytes(to_bytes(
+        fmt::format("HTTP/1.1 200 OK\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n\r\n{}",
+                    body.size(), body)));
     return input.size();
   }
 

@@ -30,8 +30,8 @@ constexpr Duration kChangeReportDelay = 10 * kMillisecond;
 void record_resource_usage(int who, const std::string& stage) {
   rusage usage{};
   getrusage(who, &usage);
-  get_counter("cpu_ms." + stage) = (usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1000 +
-                                   (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1000;
+  get_counter("cpu_ms." + stage) =
+      (usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1000 + (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1000;
   get_counter("peak_memory_kib." + stage) = usage.ru_maxrss;
 }
 

@@ -48,7 +48,8 @@ class RemoteJournal {
   void serve_deployment() {
     loop_.run_once();
     deployment_->check_health();
-    for (NodeIndex index = 0; index < endpoints_.size(); ++index) endpoints_[index] = deployment_->get_address(index)[0];
+    for (NodeIndex index = 0; index < endpoints_.size(); ++index)
+      endpoints_[index] = deployment_->get_address(index)[0];
   }
 
   SecretKey key_;
@@ -70,8 +71,8 @@ void delete_remote_data(const RunRecord& record) {
     pending_names.insert(spec.name);
     const auto fail = [&](const std::string& reason) { failure = fmt::format("machine {}: {}", spec.name, reason); };
     machines.emplace_back(loop, spec, cluster.secret, request, record.spec.cluster.failure_timeout,
-                          RemoteMachine::Handlers{[] {}, [&](const MachineEvent&) { pending_names.erase(spec.name); }, fail,
-                                                  [fail] { fail("it does not answer"); }});
+                          RemoteMachine::Handlers{[] {}, [&](const MachineEvent&) { pending_names.erase(spec.name); },
+                                                  fail, [fail] { fail("it does not answer"); }});
   }
   while (!pending_names.empty() && failure.empty()) loop.run_once();
   if (!failure.empty()) throw Error("cannot delete the run's journal on {}", failure);
@@ -88,12 +89,12 @@ RunArchive open_run(const Path& directory) {
 }
 
 bool delete_run(const Path& directory) {
- const FileDescriptor lock = lock_run_directory(directory);
- if (!lock.is_open()) return false;
+  const FileDescriptor lock = lock_run_directory(directory);
+  if (!lock.is_open()) return false;
   const RunArchive archive(directory);
   if (!archive.get_record().cluster_file.empty()) delete_remote_data(archive.get_record());
   std::filesystem::remove_all(directory);
- return true;
+  return true;
 }
 
 }  // namespace lomond

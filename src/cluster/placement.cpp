@@ -35,8 +35,8 @@ std::vector<NodeIndex> place_nodes(const std::vector<NodeSpec>& topology, const 
       if (!best || rank < *best) best = rank;
     }
     if (!best) {
-      throw Error("no reachable machine can run {}{}; check the roles, that `lomond node` runs, and the secret", node.name,
-                  node.role == Role::kJournal ? " (each replica of a group needs its own machine)" : "");
+      throw Error("no reachable machine can run {}{}; check the roles, that `lomond node` runs, and the secret",
+                  node.name, node.role == Role::kJournal ? " (each replica of a group needs its own machine)" : "");
     }
     placement[index] = std::get<2>(*best);
     loads[placement[index]] += estimate_load(node);

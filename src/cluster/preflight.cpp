@@ -36,8 +36,9 @@ void check_symbols(const RunSpec& spec) {
     for (const Symbol symbol : strategy.sim.strategy.symbols.symbols) {
       if (!missing.contains(symbol.get_bits())) continue;
       const std::string suggestion = suggest_name(symbol.get_text(), listed);
-      throw InputError("{}: strategy '{}': the tape does not list the symbol '{}'{}", strategy.location, strategy.sim.strategy.name,
-                       symbol.get_text(), suggestion.empty() ? "; `lomond tape info` shows its symbols" : suggestion);
+      throw InputError("{}: strategy '{}': the tape does not list the symbol '{}'{}", strategy.location,
+                       strategy.sim.strategy.name, symbol.get_text(),
+                       suggestion.empty() ? "; `lomond tape info` shows its symbols" : suggestion);
     }
   }
 }
@@ -47,7 +48,8 @@ void check_strategies(const RunSpec& spec) {
   EventLoop loop;
   const FileDescriptor message = create_memory_file(0);
   bool has_ended = false;
-  ChildProcess child(loop, {{"internal-check"}, encode_value(spec.strategies), {message.get()}}, [&](int) { has_ended = true; });
+  ChildProcess child(loop, {{"internal-check"}, encode_value(spec.strategies), {message.get()}},
+                     [&](int) { has_ended = true; });
   Timer timeout(loop, [&] { has_ended = true; });
   timeout.schedule_once(spec.cluster.callback_timeout);
   while (!has_ended) loop.run_once();

@@ -16,9 +16,10 @@ RemoteMachine::RemoteMachine(EventLoop& loop, const MachineSpec& spec, const Sec
           },
           [this](ByteSpan frame) {
             missed_heartbeat_count_ = 0;
-            std::visit(Overloaded{[&](const std::string& reason) { handlers_.on_refusal(reason); },
-                                  [&](const MachineEvent& event) { handlers_.on_event(event); }, [](const Heartbeat&) {}},
-                       decode_value<AgentReply>(frame));
+            std::visit(
+                Overloaded{[&](const std::string& reason) { handlers_.on_refusal(reason); },
+                           [&](const MachineEvent& event) { handlers_.on_event(event); }, [](const Heartbeat&) {}},
+                decode_value<AgentReply>(frame));
           }),
       heartbeat_timer_(loop, [this] {
         send_request(Heartbeat{});

@@ -65,9 +65,11 @@ void StrategyGateway::begin_exchange(OrderSession& session) {
     request.promise = std::max(request.promise, clock_.get_time());
     for (TimedOrder& order : request.orders) order.arrival_time = std::min(order.arrival_time, request.promise);
   }
-  session.exchange->begin_exchange({request.checkpoint ? &*request.checkpoint : nullptr, request.orders, request.promise});
+  session.exchange->begin_exchange(
+      {request.checkpoint ? &*request.checkpoint : nullptr, request.orders, request.promise});
   session.is_exchanging = true;
-  session.exchange_id = router_.run_exchange(*session.exchange, [this, &session](const ExchangeReply* reply) { send_reply(session, reply); });
+  session.exchange_id = router_.run_exchange(
+      *session.exchange, [this, &session](const ExchangeReply* reply) { send_reply(session, reply); });
 }
 
 void StrategyGateway::send_reply(OrderSession& session, const ExchangeReply* reply) {
@@ -76,7 +78,8 @@ void StrategyGateway::send_reply(OrderSession& session, const ExchangeReply* rep
   session.request.clear_request();
   const std::uint64_t digest = digest_reports(session.order_digest, reply->reports);
   ExchangeReply defective_reply;
-  if ((drops_report_ || duplicates_report_) && !reply->reports.empty() && session.reply_count++ == kDefectiveReplyIndex) {
+  if ((drops_report_ || duplicates_report_) && !reply->reports.empty() &&
+      session.reply_count++ == kDefectiveReplyIndex) {
     reply = &(defective_reply = *reply);
     defective_reply.reports.resize(reply->reports.size() + (drops_report_ ? -1 : 1), reply->reports.back());
   }

@@ -14,7 +14,8 @@ namespace lomond {
 class StrategyGateway {
  public:
   // `clock` is read for every exchange of a wall-clock run.
-  StrategyGateway(EventLoop& loop, FileDescriptor socket, const NodeLaunch& launch, EngineRouter& router, const TapeClock& clock);
+  StrategyGateway(EventLoop& loop, FileDescriptor socket, const NodeLaunch& launch, EngineRouter& router,
+                  const TapeClock& clock);
 
  private:
   struct OrderSession {

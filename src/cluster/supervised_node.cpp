@@ -38,11 +38,16 @@ void SupervisedNode::start_process() {
     silence_ = 0;
     machine_.on_event(NodeReport{index_, decode_value<NodeStatus>(frame)});
   };
-  channel_.emplace(machine_.loop, FileDescriptor(pair[0]), machine_.launch.key, true, handle_status, [](const auto&) {});
+  channel_.emplace(machine_.loop, FileDescriptor(pair[0]), machine_.launch.key, true, handle_status,
+                   [](const auto&) {});
 
   const FileDescriptor log = open_file(log_path_, O_WRONLY | O_CREAT | O_APPEND);
   machine_.launch.node_index = index_;
-  ChildOptions options{{"internal-node", name_}, encode_value(machine_.launch), {machine_.board_descriptor, node_end.get()}, log.get(), true};
+  ChildOptions options{{"internal-node", name_},
+                       encode_value(machine_.launch),
+                       {machine_.board_descriptor, node_end.get()},
+                       log.get(),
+                       true};
   for (const FileDescriptor& socket : sockets_) options.descriptors.push_back(socket.get());
   process_.emplace(machine_.loop, options, [this](int status) { handle_exit(status); });
   silence_ = 0;
@@ -88,7 +93,8 @@ void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
     case FaultAction::kWipeDisk:
       return replace_disk({});
     case FaultAction::kRollBackDisk:
-      const Path old_disk = Path(machine_.launch.directory) / "old-disks" / fmt::format("{}.{}", name_, fault_timers_.size());
+      const Path old_disk =
+          Path(machine_.launch.directory) / "old-disks" / fmt::format("{}.{}", name_, fault_timers_.size());
       std::filesystem::create_directories(old_disk);
       send_signal(SIGSTOP);
       std::error_code ignored;  // An incomplete copy is a valid damaged disk.
@@ -109,7 +115,8 @@ void SupervisedNode::handle_exit(int status) {
   channel_.reset();
   if (get_monotonic_time() - start_time_ > kStableUptime) failure_count_ = 0;
   // A node exits with status 0 only after SIGTERM.
-  const bool was_killed = status == 0 || (WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM));
+  const bool was_killed =
+      status == 0 || (WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM));
   NodeExited event{index_, describe_wait_status(status)};
   if (!was_killed) {
     event.is_input_error = WIFEXITED(status) && WEXITSTATUS(status) == kInputErrorStatus;

@@ -23,7 +23,9 @@ Supervisor::Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoi
 void Supervisor::handle_command(const MachineCommand& command) {
   std::visit(Overloaded{[&](const BindNodes& bind) { bind_nodes(bind); },
                         [&](const SetAddresses& addresses) { set_addresses(addresses); },
-                        [&](const InjectFault& fault) { nodes_.at(fault.node_index).inject_fault(fault.action, fault.duration); },
+                        [&](const InjectFault& fault) {
+                          nodes_.at(fault.node_index).inject_fault(fault.action, fault.duration);
+                        },
                         [&](const StopNodes& stop) { stop_nodes(stop); }},
              command);
 }

@@ -58,14 +58,17 @@ std::vector<NodeSpec> build_topology(const RunRecord& record) {
     for (std::uint32_t index = 0; index < counts[role]; ++index) nodes.push_back({"", static_cast<Role>(role), index});
   }
   if (record.kind == RunKind::kParity) {
-    for (const auto path : {SessionPath::kLive, SessionPath::kSim, SessionPath::kReplay}) add_hosts(record.spec, path, nodes);
+    for (const auto path : {SessionPath::kLive, SessionPath::kSim, SessionPath::kReplay})
+      add_hosts(record.spec, path, nodes);
   }
   if (nodes.size() > kMaxNodeCount) {
     throw InputError("[cluster] asks for {} nodes; the limit is {}", nodes.size(), kMaxNodeCount);
   }
   const Role session_role = record.kind == RunKind::kServe ? Role::kGateway : Role::kHost;
-for (NodeSpec& node : nodes) { node.name = fmt::format("{}-{}", get_name(node.role), node.role_index);
-node.holds_window = node.role == session_role && node.path == SessionPath::kLive; }
+  for (NodeSpec& node : nodes) {
+    node.name = fmt::format("{}-{}", get_name(node.role), node.role_index);
+    node.holds_window = node.role == session_role && node.path == SessionPath::kLive;
+  }
   return nodes;
 }
 

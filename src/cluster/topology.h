@@ -10,7 +10,8 @@ using NodeIndex = std::uint32_t;
 inline constexpr NodeIndex kMaxNodeCount = 4096;
 
 enum class Role : std::uint8_t { kJournal, kCoordinator, kSequencer, kEngine, kGateway, kHost };
-inline constexpr std::array<std::string_view, 6> kRoleNames{"journal", "coordinator", "sequencer", "engine", "gateway", "host"};
+inline constexpr std::array<std::string_view, 6> kRoleNames{"journal", "coordinator", "sequencer",
+                                                            "engine",  "gateway",     "host"};
 
 // kRecheck and kReconcile run on `sim` hosts.
 enum class SessionPath : std::uint8_t { kLive, kSim, kReplay, kRecheck, kReconcile };

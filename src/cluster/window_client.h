@@ -17,7 +17,7 @@ class WindowClient {
             [on_window](ByteSpan frame) { on_window(decode_value<FlowWindow>(frame)); }) {}
 
   void send_report(WindowReport report) {
- report.node_index = report_.node_index;
+    report.node_index = report_.node_index;
     if (std::exchange(report_, report) != report) channel_.send_message(report_);
   }
 

@@ -9,21 +9,13 @@
 #include "runtime/session_reader.h"
 
 namespace lomond {
-namespace {
-
-constexpr Duration kHangCheckInterval = 100 * kMillisecond;
-// Failures at different points, or kills from outside (such as for lack of memory) in one call.
-constexpr int kMaxFailureCount = 4;
-
-}  // namespace
 
 WorkerPool::Worker::Worker(WorkerLaunch worker_launch)
     : launch(std::move(worker_launch)),
       stream(get_session_stream(get_name(launch.assignment.path), launch.config.strategy.name)),
       page_file(create_memory_file(sizeof(WorkerPage))),
-      page(page_file.get(), true) {
-  std::construct_at(&get_page());
-}
+      page(page_file.get(), true),
+      failures(stream, std::construct_at(&get_page())->monitor, launch.shape.callback_timeout) {}
 
 WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change)
     : loop_(loop),
@@ -63,15 +55,14 @@ PoolDemand WorkerPool::get_demand() const {
 }
 
 void WorkerPool::kill_one_worker() {
-  const auto worker = std::ranges::find_if(workers_, [](const Worker& candidate) { return candidate.process.has_value(); });
+  const auto worker =
+      std::ranges::find_if(workers_, [](const Worker& candidate) { return candidate.process.has_value(); });
   if (worker == workers_.end()) return;
   worker->process->send_signal(SIGKILL);
   workers_.splice(workers_.end(), workers_, worker);
 }
 
 void WorkerPool::start_worker(Worker& worker) {
-  worker.get_page().monitor.current_call = CallMonitor::kNoCall;
-  worker.call_duration = 0;
   const ChildOptions options{{"internal-worker", worker.stream},
                              encode_value(worker.launch),
                              {kBoardDescriptor, read_only_ring_.get(), worker.page_file.get(), wakeup_.get()}};
@@ -79,25 +70,8 @@ void WorkerPool::start_worker(Worker& worker) {
 }
 
 void WorkerPool::handle_exit(Worker& worker, int status) {
-  CallMonitor& monitor = worker.get_page().monitor;
   if (worker.get_page().is_finished) return finish_worker(worker);
-  const std::uint64_t call = monitor.current_call;
-  const bool has_hung = worker.call_duration > context_.get_spec().cluster.callback_timeout;
-  const bool was_killed = !has_hung && WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM);
-  const std::string reason = has_hung ? "the strategy exceeded cluster.callback_timeout" : "the worker ended with " + describe_wait_status(status);
-  log_error("{}: {}", worker.stream, reason);
-  if (monitor.fatal_event_index == CallMonitor::kOtherCall && !was_killed) throw Error("{} cannot be sealed: {}", worker.stream, reason);
-
-  const bool is_same_call = call != CallMonitor::kNoCall && std::exchange(worker.failed_call, call) == call;
-  worker.kill_count = is_same_call ? worker.kill_count + 1 : 1;
-  worker.failure_count += was_killed ? 0 : 1;
-  const bool is_reproducible = is_same_call && (was_killed ? worker.kill_count >= kMaxFailureCount : worker.failure_count > 1);
-  if (is_reproducible || worker.failure_count >= kMaxFailureCount) {
-    // The next worker halts the session: just before that input if there is one, and otherwise at once.
-    monitor.fatal_event_index = worker.failure_count >= kMaxFailureCount ? CallMonitor::kOtherCall : call;
-    monitor.fatal_reason = {};
-    reason.copy(monitor.fatal_reason.data(), monitor.fatal_reason.size() - 1);
-  }
+  worker.failures.record_exit(status);
   ++get_counter("worker_restarts");
   start_worker(worker);
 }
@@ -110,14 +84,14 @@ void WorkerPool::finish_worker(Worker& worker) {
   on_demand_change_();
 }
 
-// Counts checks instead of reading a clock, so a pause of the whole host blames no strategy.
 void WorkerPool::detect_hangs() {
   for (Worker& worker : workers_) {
     if (!worker.process) continue;
-    const std::uint64_t call = worker.get_page().monitor.current_call;
-    const bool is_same_call = std::exchange(worker.observed_call, call) == call && call != CallMonitor::kNoCall;
-    worker.call_duration = is_same_call ? worker.call_duration + kHangCheckInterval : 0;
-    if (worker.call_duration > context_.get_spec().cluster.callback_timeout) worker.process->send_signal(SIGKILL);
+    // A worker that was stopped from outside would hold the window forever. It is replaced without blame.
+    worker.stop_duration = worker.process->is_stopped() ? worker.stop_duration + FailureTracker::kCheckInterval : 0;
+    const bool is_stuck = worker.stop_duration > 0 ? worker.stop_duration > context_.get_spec().cluster.failure_timeout
+                                                   : worker.failures.check_for_hang();
+    if (is_stuck) worker.process->send_signal(SIGKILL);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "adapters/slice_ring.h"
+#include "cluster/failure_tracker.h"
 #include "cluster/flow_window.h"
 #include "cluster/node_context.h"
 
@@ -50,11 +51,8 @@ class WorkerPool {
     FileDescriptor page_file;
     SharedMapping page;
     std::optional<ChildProcess> process;  // Absent once the session is sealed.
-    std::uint64_t observed_call = CallMonitor::kNoCall;
-    Duration call_duration = 0;
-    std::uint64_t failed_call = CallMonitor::kNoCall;
-    int failure_count = 0;
-    int kill_count = 0;  // In failed_call.
+    FailureTracker failures;
+    Duration stop_duration = 0;
   };
 
   void start_worker(Worker& worker);

@@ -30,7 +30,8 @@ class Worker {
         login_(make_strategy_login(launch_.key, launch_.assignment.strategy_index)),
         journal_slices_(*store_, ReadMode::kFollow, launch_.config.strategy.symbols,
                         path_ != SessionPath::kLive && path_ != SessionPath::kReplay),
-        slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, journal_slices_, make_ring_options()) {}
+        slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, journal_slices_,
+                make_ring_options()) {}
 
   void run_to_end() {
     const SessionConfig& config = launch_.config;
@@ -44,7 +45,8 @@ class Worker {
     if (path_ == SessionPath::kLive) {
       run_live_session(setup);
     } else if (path_ == SessionPath::kReplay) {
-      ReplayDriver driver(*store_, get_session_stream(get_name(SessionPath::kLive), config.strategy.name), ReadMode::kFollow);
+      ReplayDriver driver(*store_, get_session_stream(get_name(SessionPath::kLive), config.strategy.name),
+                          ReadMode::kFollow);
       run_session(setup, *store_, slices_, driver, get_page().monitor);
     } else {
       run_simulation(setup, *store_, slices_, get_page().monitor);
@@ -63,14 +65,17 @@ class Worker {
     RingSource::Options options{launch_.config.strategy.symbols, has_ticks()};
     if (path_ != SessionPath::kLive) return options;
     options.fetch_live_snapshot = [this](PartitionId partition, Timestamp time) {
-      return fetch_glimpse_snapshot(directory_.get_resolver(Role::kEngine, partition % launch_.shape.engines, Service::kPublic),
-                                    {login_.username, login_.password, get_run_tag(launch_.run_id), partition, time}).chunk;
+      return fetch_glimpse_snapshot(
+                 directory_.get_resolver(Role::kEngine, partition % launch_.shape.engines, Service::kPublic),
+                 {login_.username, login_.password, get_run_tag(launch_.run_id), partition, time})
+          .chunk;
     };
     return options;
   }
 
   void run_live_session(const SessionSetup& setup) {
-    RemoteVenue venue(directory_.get_resolver(Role::kGateway, launch_.assignment.strategy_index % launch_.shape.gateways), login_);
+    RemoteVenue venue(
+        directory_.get_resolver(Role::kGateway, launch_.assignment.strategy_index % launch_.shape.gateways), login_);
     if (has_ticks()) {
       // Recovery reads the journal's slices; the loop then switches to ticks.
       WallClockLoop loop(launch_.config, venue, slices_);

@@ -13,7 +13,9 @@
 namespace lomond {
 namespace {
 
-void write_setting(const Path& path, std::string_view value) { write_all(open_file(path, O_WRONLY).get(), to_bytes(value)); }
+void write_setting(const Path& path, std::string_view value) {
+  write_all(open_file(path, O_WRONLY).get(), to_bytes(value));
+}
 
 void create_namespace() {
   const uid_t user = geteuid();

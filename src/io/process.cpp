@@ -63,11 +63,9 @@ ChildProcess::ChildProcess(EventLoop& loop, const ChildOptions& options, std::fu
 
   pid_ = check_system_call(spawn_process(arguments.data(), descriptors, is_group_leader_), "cannot start a process");
   pid_descriptor_ = FileDescriptor(check_system_call(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)), "pidfd_open"));
-  loop_.watch_descriptor(pid_descriptor_.get(), EPOLLIN,
-                         [this, on_exit = std::move(on_exit)](std::uint32_t) {
- siginfo_t information{};
- waitid(P_PID, pid_, &information, WEXITED | WNOHANG | WNOWAIT);
- if (information.si_pid != 0) on_exit(reap_child()); });
+  loop_.watch_descriptor(pid_descriptor_.get(), EPOLLIN, [this, on_exit = std::move(on_exit)](std::uint32_t) {
+    if (has_state(WEXITED)) on_exit(reap_child());
+  });
 }
 
 ChildProcess::~ChildProcess() {
@@ -76,6 +74,12 @@ ChildProcess::~ChildProcess() {
 
 void ChildProcess::send_signal(int signal) const {
   if (pid_descriptor_.is_open()) kill(is_group_leader_ ? -pid_ : pid_, signal);
+}
+
+bool ChildProcess::has_state(int wait_flag) const {
+  siginfo_t information{};
+  waitid(P_PID, pid_, &information, wait_flag | WNOHANG | WNOWAIT);
+  return information.si_pid != 0;
 }
 
 int ChildProcess::reap_child() {
@@ -98,10 +102,11 @@ FileDescriptor watch_signals(EventLoop& loop, std::initializer_list<int> signals
   for (const int signal : signals) sigaddset(&mask, signal);
   pthread_sigmask(SIG_BLOCK, &mask, nullptr);
   FileDescriptor result(check_system_call(signalfd(-1, &mask, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
-  loop.watch_descriptor(result.get(), EPOLLIN, [descriptor = result.get(), on_signal = std::move(on_signal)](std::uint32_t) {
-    signalfd_siginfo information;
-    if (read(descriptor, &information, sizeof(information)) > 0) on_signal();
-  });
+  loop.watch_descriptor(result.get(), EPOLLIN,
+                        [descriptor = result.get(), on_signal = std::move(on_signal)](std::uint32_t) {
+                          signalfd_siginfo information;
+                          if (read(descriptor, &information, sizeof(information)) > 0) on_signal();
+                        });
   return result;
 }
 

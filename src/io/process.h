@@ -1,6 +1,8 @@
 // Child processes of this program, and memory shared with them.
 #pragma once
 
+#include <sys/wait.h>
+
 #include <vector>
 
 #include "io/event_loop.h"
@@ -50,8 +52,10 @@ class ChildProcess {
 
   pid_t get_pid() const { return pid_; }
   void send_signal(int signal) const;
+  bool is_stopped() const { return has_state(WSTOPPED); }
 
  private:
+  bool has_state(int wait_flag) const;
   int reap_child();
 
   EventLoop& loop_;

@@ -1,8 +1,6 @@
 // A strategy's feed: the events of its instruments in tape order, after a snapshot if it joins late.
 #pragma once
 
-
-
 #include "runtime/event_merger.h"
 #include "runtime/listing_filter.h"
 #include "runtime/session_config.h"

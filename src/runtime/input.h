@@ -24,7 +24,8 @@ constexpr bool is_end_of_day(const Report& report) { return report.type == Repor
 std::string describe_input(const Input& input);
 
 constexpr std::uint64_t fold_words(std::uint64_t digest, std::uint64_t first, std::uint64_t second) {
-  const __uint128_t product = static_cast<__uint128_t>(first ^ digest ^ 0xA0761D6478BD642F) * (second ^ 0xE7037ED1A0B428DB);
+  const __uint128_t product =
+      static_cast<__uint128_t>(first ^ digest ^ 0xA0761D6478BD642F) * (second ^ 0xE7037ED1A0B428DB);
   return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
 }
 

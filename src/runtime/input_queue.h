@@ -36,7 +36,9 @@ class InputQueue {
   Timestamp get_time() const { return position_.time; }
   bool is_drained() const { return position_.is_closed && reports_.empty() && feed_.get_next_time() == kNever; }
   // Ignores delivery stamps.
-  Timestamp get_timer_due_time() const { return timers_.empty() || position_.is_closed ? kNever : timers_.begin()->due_time; }
+  Timestamp get_timer_due_time() const {
+    return timers_.empty() || position_.is_closed ? kNever : timers_.begin()->due_time;
+  }
   QueuePosition get_position();
   const std::deque<ReportInput>& get_pending_reports() const { return reports_; }
   FeedCursor& get_feed() { return feed_; }

@@ -8,11 +8,12 @@ RecordedEnvironment read_recorded_environment(RecordSource& source) {
   RecordedEnvironment recorded;
   SessionReader reader(source);
   while (const SessionEntry* entry = reader.read_entry()) {
-    std::visit(Overloaded{[&](const DeliveryStamp& stamp) { recorded.stamps.push_back(stamp); },
-                          [&](const ArrivalStamp& stamp) { recorded.arrival_times.push_back(stamp.time); },
-                          [&](const ReportInput& input) { recorded.delivery_times.push_back(input.get_delivery_time()); },
-                          [](const auto&) {}},
-               *entry);
+    std::visit(
+        Overloaded{[&](const DeliveryStamp& stamp) { recorded.stamps.push_back(stamp); },
+                   [&](const ArrivalStamp& stamp) { recorded.arrival_times.push_back(stamp.time); },
+                   [&](const ReportInput& input) { recorded.delivery_times.push_back(input.get_delivery_time()); },
+                   [](const auto&) {}},
+        *entry);
   }
   return recorded;
 }

@@ -54,7 +54,8 @@ std::optional<OrderOutput> OrderTracker::reduce_order(ClientOrderId client_order
   const std::uint32_t shares = to_wire_value(quantity, "quantity");
   tracked->order.is_cancel_pending = quantity == 0;
   if (quantity > 0) tracked->order.quantity = std::min(tracked->order.quantity, quantity);
-  return OrderOutput{client_order_id, {.action = OrderAction::kCancel, .token = tracked->get_last_token(), .shares = shares}};
+  return OrderOutput{client_order_id,
+                     {.action = OrderAction::kCancel, .token = tracked->get_last_token(), .shares = shares}};
 }
 
 ReportInput OrderTracker::identify_report(const Report& report, Timestamp delivery_time) const {

@@ -177,8 +177,11 @@ void Session::write_checkpoint_if_due(const SessionEntry& driver_entry) {
   writer_.append_record(input_count_);
   sink_->wait_for_commit();
   const auto& reports = queue_->get_pending_reports();
-  const Checkpoint checkpoint{sink_->get_record_count(), make_mark(), {reports.begin(), reports.end()},
-                              encode_value(driver_entry), std::move(*runner_state)};
+  const Checkpoint checkpoint{sink_->get_record_count(),
+                              make_mark(),
+                              {reports.begin(), reports.end()},
+                              encode_value(driver_entry),
+                              std::move(*runner_state)};
   if (!checkpoint_sink_) checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
   checkpoint_sink_->append_record(encode_value(kSessionFormatVersion, checkpoint));
 }

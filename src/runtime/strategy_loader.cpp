@@ -107,8 +107,8 @@ Strategy* create_strategy(const StrategyConfig& config, const Path& builds_direc
     return load_factory<Strategy*(const Parameters&)>(path, RTLD_LOCAL, "lomond_create_strategy")(parameters);
   }
   // The program's run path finds the plugin. Python extension modules need its symbols to be global.
-  return load_factory<Strategy*(const char*, const Parameters&)>("liblomond_python.so", RTLD_GLOBAL,
-                                                                 "lomond_create_python_strategy")(path.c_str(), parameters);
+  return load_factory<Strategy*(const char*, const Parameters&)>(
+      "liblomond_python.so", RTLD_GLOBAL, "lomond_create_python_strategy")(path.c_str(), parameters);
 }
 
 }  // namespace

@@ -119,18 +119,23 @@ TimerId TradingContext::set_timer(Timestamp deadline, Duration period) {
   return state_.last_timer_id;
 }
 
-void TradingContext::cancel_timer(TimerId timer_id) { add_output(TimerOutput{.timer_id = timer_id, .is_cancel = true}); }
+void TradingContext::cancel_timer(TimerId timer_id) {
+  add_output(TimerOutput{.timer_id = timer_id, .is_cancel = true});
+}
 
 std::uint64_t TradingContext::draw_random() { return lomond::draw_random(random_key_, state_.random_count++); }
 
 void TradingContext::record_signal(std::string_view name, double value) {
   if (name.size() > kMaxSignalNameSize) {
-    throw std::invalid_argument(fmt::format("signal name has {} bytes; the limit is {}", name.size(), kMaxSignalNameSize));
+    throw std::invalid_argument(
+        fmt::format("signal name has {} bytes; the limit is {}", name.size(), kMaxSignalNameSize));
   }
   add_output(SignalOutput{std::string(name), std::bit_cast<std::uint64_t>(value)});
 }
 
-void TradingContext::write_log(std::string_view message) { log_info("{} {}", format_time_of_day(state_.time), message); }
+void TradingContext::write_log(std::string_view message) {
+  log_info("{} {}", format_time_of_day(state_.time), message);
+}
 
 InstrumentId TradingContext::intern_symbol(Symbol symbol) {
   if (const auto found = ids_by_symbol_.find(symbol.get_bits()); found != ids_by_symbol_.end()) return found->second;

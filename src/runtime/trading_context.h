@@ -35,7 +35,8 @@ class TradingContext final : public StrategyContext {
     if (event.type == MarketEventType::kListing) [[unlikely]] {
       apply_listing(event);
     }
-    event.instrument_id = event.instrument_id < state_.ids_by_locate.size() ? state_.ids_by_locate[event.instrument_id] : kNoInstrument;
+    event.instrument_id =
+        event.instrument_id < state_.ids_by_locate.size() ? state_.ids_by_locate[event.instrument_id] : kNoInstrument;
     if (event.instrument_id == kNoInstrument) [[unlikely]] {
       return market_wide_;
     }

@@ -24,10 +24,12 @@ std::uint64_t fingerprint_tape(const Path& path) {
   const FileDescriptor file = open_file(path, O_RDONLY);
   const std::uint64_t size = std::filesystem::file_size(path);
   const bool is_sampled = size > kSampleSize * kSampleCount;
-  std::uint64_t hash = is_sampled ? size ^ mix_bits(std::filesystem::last_write_time(path).time_since_epoch().count()) : 0;
+  std::uint64_t hash =
+      is_sampled ? size ^ mix_bits(std::filesystem::last_write_time(path).time_since_epoch().count()) : 0;
   Bytes sample(kSampleSize);
   for (std::uint64_t offset = 0; offset < size; offset += std::max(kSampleSize, size / kSampleCount)) {
-    const ssize_t count = check_system_call(pread(file.get(), sample.data(), sample.size(), static_cast<off_t>(offset)), "pread");
+    const ssize_t count =
+        check_system_call(pread(file.get(), sample.data(), sample.size(), static_cast<off_t>(offset)), "pread");
     hash = hash_bytes(ByteSpan(sample).first(count), hash);
   }
   return hash;
@@ -81,19 +83,21 @@ RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::abso
   open_store_ = [journal = get_journal_directory()] { return open_journal_directory(journal); };
 }
 
-RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec, const Path& cluster_file) {
+RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec,
+                                        const Path& cluster_file) {
   RunRecord record{kind, hash_bytes(generate_key()), fingerprint_tape(spec.tape_path),
                    cluster_file.empty() ? "" : std::filesystem::canonical(cluster_file).string(), spec};
   if (std::error_code error; !std::filesystem::create_directories(directory, error) && error) {
     throw InputError("cannot create the output directory {}: {}", directory.string(), error.message());
   }
   auto lock = std::make_shared<FileDescriptor>(lock_run_directory(directory));
- if (!lock->is_open()) throw InputError("another run is writing to {}", directory.string());
+  if (!lock->is_open()) throw InputError("another run is writing to {}", directory.string());
 
   if (std::filesystem::exists(directory / kRunRecordFile)) {
     const RunRecord stored = RunArchive(directory).record_;
     if (const std::string difference = find_difference(stored, record); !difference.empty()) {
-      throw InputError("{} holds a run with a different {}; choose another --output or delete it", directory.string(), difference);
+      throw InputError("{} holds a run with a different {}; choose another --output or delete it", directory.string(),
+                       difference);
     }
     // The stored streams depend on these values.
     record.run_id = stored.run_id;

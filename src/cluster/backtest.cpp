@@ -1,0 +1,146 @@
+#include "cluster/backtest.h"
+
+#include <unistd.h>
+
+#include <list>
+
+#include "adapters/simulation.h"
+#include "base/log.h"
+#include "base/parallel.h"
+#include "cluster/failure_tracker.h"
+#include "feed/journal_slice_source.h"
+#include "feed/sequencer.h"
+#include "io/process.h"
+#include "journal/directory_store.h"
+#include "runtime/strategy_loader.h"
+
+namespace lomond {
+namespace {
+
+// A larger tape is worth the time that compressing its journal takes; see journal/feed-compression.md.
+constexpr std::uintmax_t kMaxUncompressedTapeSize = std::uintmax_t{1} << 30;
+
+struct BacktestLaunch {
+  SessionConfig config;
+  std::string journal_directory;
+  std::string builds_directory;
+  std::size_t thread_count = 1;
+};
+
+struct BacktestPage {
+  CallMonitor monitor;
+  bool is_finished = false;
+  bool has_feed_error = false;
+};
+
+// Runs one strategy's process until its stream is sealed.
+class BacktestJob {
+ public:
+  BacktestJob(EventLoop& loop, const BacktestLaunch& launch, Duration callback_timeout)
+      : loop_(loop),
+        page_file_(create_memory_file(sizeof(BacktestPage))),
+        mapping_(page_file_.get(), true),
+        page_(*std::construct_at(mapping_.get_data<BacktestPage>())),
+        options_{{"internal-backtest", launch.config.strategy.name}, encode_value(launch), {page_file_.get()}},
+        failures_(launch.config.strategy.name, page_.monitor, callback_timeout),
+        hang_check_(loop, [this] {
+          if (failures_.check_for_hang()) process_->send_signal(SIGKILL);
+        }) {
+    hang_check_.schedule_periodic(FailureTracker::kCheckInterval);
+    start_process();
+  }
+
+  bool has_ended() const { return has_ended_; }
+  bool has_feed_error() const { return page_.has_feed_error; }
+
+ private:
+  void start_process() {
+    process_.emplace(loop_, options_, [this](int status) {
+      has_ended_ = page_.is_finished || page_.has_feed_error;
+      if (has_ended_) return;
+      failures_.record_exit(status);
+      start_process();
+    });
+  }
+
+  EventLoop& loop_;
+  FileDescriptor page_file_;
+  SharedMapping mapping_;
+  BacktestPage& page_;
+  ChildOptions options_;
+  FailureTracker failures_;
+  Timer hang_check_;
+  std::optional<ChildProcess> process_;
+  bool has_ended_ = false;
+};
+
+void write_feed(const RunArchive& archive, bool validate_orders) {
+  const RunSpec& spec = archive.get_spec();
+  std::filesystem::remove_all(archive.get_journal_directory());
+  const bool is_small = std::filesystem::file_size(spec.tape_path) <= kMaxUncompressedTapeSize;
+  run_sequencer(*create_local_journal(archive.get_journal_directory()),
+                {.tape_path = spec.tape_path,
+                 .slice_messages = spec.cluster.slice_messages,
+                 .checkpoint_slices = spec.cluster.checkpoint_slices,
+                 .thread_count = std::min<std::size_t>(get_core_count(), 8),
+                 .end_time = spec.clock == ClockMode::kWall ? spec.wall.end_time : kNever,
+                 .compression = is_small ? ChunkCompression::kNone : ChunkCompression::kColumnar,
+                 .validate_orders = validate_orders});
+}
+
+// Returns false if a strategy could not read the feed.
+bool run_strategies(const RunArchive& archive) {
+  const RunSpec& spec = archive.get_spec();
+  const std::size_t thread_count = std::clamp<std::size_t>(get_core_count() / spec.strategies.size(), 1, 8);
+  EventLoop loop;
+  std::list<BacktestJob> jobs;
+  for (auto strategy = spec.strategies.begin(); strategy != spec.strategies.end() || !jobs.empty();) {
+    for (; strategy != spec.strategies.end() && jobs.size() < get_core_count(); ++strategy) {
+      jobs.emplace_back(
+          loop,
+          BacktestLaunch{strategy->sim, archive.get_journal_directory(), archive.get_builds_directory(), thread_count},
+          spec.cluster.callback_timeout);
+    }
+    loop.run_once();
+    if (std::ranges::any_of(jobs, [](const BacktestJob& job) { return job.has_ended() && job.has_feed_error(); }))
+      return false;
+    jobs.remove_if([](const BacktestJob& job) { return job.has_ended(); });
+  }
+  return true;
+}
+
+}  // namespace
+
+void run_backtest(const RunArchive& archive) {
+  // Each strategy validates the orders of its own instruments as it builds their books.
+  write_feed(archive, false);
+  if (run_strategies(archive)) return;
+  // Only the sequencer knows the byte offset of an inconsistent order.
+  write_feed(archive, true);
+  throw Error("a strategy could not use the journal in {}", archive.get_directory().string());
+}
+
+void run_backtest_process() {
+  const auto launch = decode_value<BacktestLaunch>(to_bytes(read_all(STDIN_FILENO)));
+  const StrategyConfig& strategy = launch.config.strategy;
+  const SharedMapping mapping(kFirstInheritedDescriptor, true);
+  BacktestPage& page = *mapping.get_data<BacktestPage>();
+  const SessionSetup setup{.header = {launch.config},
+                           .stream = get_session_stream("sim", strategy.name),
+                           .create_strategy = [&] { return load_strategy(strategy, launch.builds_directory); },
+                           .wait_for_commits = false};
+  set_log_name(setup.stream);
+  try {
+    const auto store = create_local_journal(launch.journal_directory);
+    JournalSliceSource slices(*store, ReadMode::kCommitted, strategy.symbols, true, launch.thread_count);
+    run_simulation(setup, *store, slices, page.monitor);
+    page.is_finished = true;
+  } catch (const Error& error) {
+    log_error("{}", error.what());
+    page.has_feed_error = true;
+  }
+  std::fflush(nullptr);
+  _exit(0);
+}
+
+}  // namespace lomond
