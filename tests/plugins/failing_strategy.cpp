@@ -1,0 +1,39 @@
+// Fails in the way that `failure` names, at its 100th book update.
+#include <csignal>
+#include <stdexcept>
+#include <thread>
+
+#include "lomond/strategy.h"
+
+namespace {
+
+using lomond::StrategyContext;
+
+class FailingStrategy final : public lomond::Strategy {
+ public:
+  explicit FailingStrategy(const lomond::Parameters& parameters) : failure_(parameters.get_string("failure", "")) {
+    if (failure_ == "crash_in_constructor") std::raise(SIGSEGV);
+  }
+
+  void on_book_update(StrategyContext& context, const lomond::MarketEvent& event) override {
+    if (++update_count_ != 100) return;
+    const std::string unwound_object(100, ' ');
+    context.record_signal("fatal_input", static_cast<double>(unwound_object.size()));
+    if (failure_ == "crash") std::raise(SIGSEGV);
+    if (failure_ == "exit") std::exit(0);
+    if (failure_ == "throw") throw std::runtime_error("the model is not calibrated");
+    if (failure_ == "invalid_argument") context.get_position(999);
+    if (failure_ == "flood_timers") context.set_timer(0, 1);
+    if (failure_ == "hang") std::this_thread::sleep_for(std::chrono::hours(1));
+    if (failure_ != "flood_orders") return;
+    for (;;) context.submit_order({.instrument_id = event.instrument_id, .price = lomond::kDollar, .quantity = 1});
+  }
+
+ private:
+  std::string failure_;
+  int update_count_ = 0;
+};
+
+}  // namespace
+
+LOMOND_EXPORT_STRATEGY(FailingStrategy)
