@@ -37,7 +37,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
                                                     context.get_spec().cluster, launch.key, launch.plan.record.run_id,
                                                     Path(launch.directory) / "builds", launch.node_index}));
   }
-  hang_check_.schedule_periodic(kHangCheckInterval);
+  hang_check_.schedule_periodic(FailureTracker::kCheckInterval);
 }
 
 PoolDemand WorkerPool::get_demand() const {
