@@ -1,0 +1,233 @@
+// Sessions under seeded crashes and lost venue connections, against the same session without faults.
+#include <gtest/gtest.h>
+
+#include "adapters/local_venue.h"
+#include "adapters/order_loop.h"
+#include "adapters/promise_protocol.h"
+#include "adapters/replay_driver.h"
+#include "base/counters.h"
+#include "feed/journal_slice_source.h"
+#include "feed/sequencer.h"
+#include "io/process.h"
+#include "journal/memory_store.h"
+#include "tape/tape_generator.h"
+#include "tests/simulation/adapters/chaotic_strategy.h"
+#include "tests/support/seeds.h"
+
+namespace lomond {
+namespace {
+
+struct SimulatedCrash {};
+
+// Crashes before or after any write, and tracks which inputs of the stream "faulty" are committed.
+class CrashingStore final : public JournalStore {
+ public:
+  CrashingStore(JournalStore& store, Random& random) : store_(store), random_(random) {}
+
+  std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t index, ReadMode mode) override {
+    return store_.open_source(stream, index, mode);
+  }
+  std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) override {
+    return std::make_unique<Sink>(*this, store_.open_sink(stream, stream_class), stream == "faulty");
+  }
+
+  double crash_probability = 0;
+  std::uint64_t saved_report_count = 0;
+  TimerId saved_timer_id = 0;
+
+ private:
+  class Sink final : public RecordSink {
+   public:
+    Sink(CrashingStore& store, std::unique_ptr<RecordSink> sink, bool is_tracked)
+        : store_(store), sink_(std::move(sink)), is_tracked_(is_tracked) {}
+
+    void append_record(ByteSpan record) override {
+      if (is_tracked_ && get_record_count() > 0) append_bytes(uncommitted_, record);
+      sink_->append_record(record);
+      if (!store_.random_.draw_boolean(store_.crash_probability)) return;
+      // An unacknowledged record may or may not survive.
+      if (store_.random_.draw_boolean(0.5)) wait_for_commit();
+      throw SimulatedCrash{};
+    }
+
+    void wait_for_commit() override {
+      sink_->wait_for_commit();
+      SessionEntry entry;
+      for (Decoder decoder(uncommitted_); !decoder.is_at_end();) {
+        decode_session_entry(decoder, entry);
+        const auto* output = std::get_if<Output>(&entry);
+        const auto* timer = output != nullptr ? std::get_if<TimerOutput>(&output->command) : nullptr;
+        store_.saved_timer_id = std::max(store_.saved_timer_id, timer != nullptr ? timer->timer_id : 0);
+        store_.saved_report_count += std::holds_alternative<ReportInput>(entry) ? 1 : 0;
+      }
+      uncommitted_.clear();
+    }
+
+    void seal_stream() override { sink_->seal_stream(); }
+    std::uint64_t get_record_count() const override { return sink_->get_record_count(); }
+    bool is_sealed() const override { return sink_->is_sealed(); }
+
+   private:
+    CrashingStore& store_;
+    std::unique_ptr<RecordSink> sink_;
+    bool is_tracked_;
+    Bytes uncommitted_;
+  };
+
+  JournalStore& store_;
+  Random& random_;
+};
+
+// Passes exchanges through their wire form, and sometimes loses the reply.
+class UnreliableVenue final : public VenueLink {
+ public:
+  UnreliableVenue(const SessionConfig& config, SliceSource& slices, Random& random) : venue_(config, slices), random_(random) {}
+
+  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
+    RequestParser received;
+    append_request(wire_, request);
+    parse_wire(received);
+    const ExchangeReply& reply =
+        *venue_.exchange_orders({received.checkpoint ? &*received.checkpoint : nullptr, received.orders, received.promise});
+    if (random_.draw_boolean(0.02)) return nullptr;
+    reply_.clear_reply();
+    append_reply(wire_, reply, digest_reports(digest_orders(received.orders), reply.reports));
+    parse_wire(reply_);
+    EXPECT_TRUE(reply_.matches_request(request));
+    return &reply_.reply;
+  }
+
+ private:
+  void parse_wire(auto& parser) {
+    for (ByteSpan input = wire_; !parser.parse_packet(soupbintcp::take_packet(input).value());) {
+    }
+    wire_.clear();
+  }
+
+  LocalVenue venue_;
+  Random& random_;
+  Bytes wire_;
+  ReplyParser reply_;
+};
+
+SessionConfig draw_config(Random& random) {
+  const auto draw_delay = [&](Duration maximum) {
+    const auto limit = static_cast<Duration>(1 + random.draw_below(maximum));
+    return random.draw_boolean(0.3) ? DelayDistribution::make_constant(limit / kMillisecond * kMillisecond)
+                                    : DelayDistribution{DelayDistribution::Kind::kLogUniform, {1, limit}};
+  };
+  SessionConfig config{{.name = "chaos", .symbols = {.is_all = true}}, {.throttle_rate = 200, .throttle_burst = 10}};
+  config.environment = {draw_delay(5 * kMillisecond), draw_delay(30 * kMillisecond), draw_delay(kMillisecond), 0.01,
+                        draw_delay(20 * kMillisecond), draw_delay(2 * kMillisecond), 7};
+  config.environment_seed = random.draw_bits();
+  if (random.draw_boolean(0.3)) config.strategy.start_time = 34'200 * kSecond + static_cast<Duration>(random.draw_below(kSecond));
+  return config;
+}
+
+class Simulation {
+ public:
+  explicit Simulation(std::uint64_t seed) : random_(seed), config_(draw_config(random_)), faulty_store_(store_, random_) {
+    const FileDescriptor tape = create_memory_file(0);
+    generate_tape({2000, 3, seed, 2 * kSecond}, TapeCompression::kNone, 1, [&](ByteSpan bytes) { write_all(tape.get(), bytes); });
+    const Path path = fmt::format("/proc/self/fd/{}", tape.get());
+    run_sequencer(reference_store_, {.tape_path = path, .compression = ChunkCompression::kNone});
+    run_sequencer(store_, {.tape_path = path,
+                           .slice_messages = static_cast<std::uint32_t>(20 + random_.draw_below(300)),
+                           .checkpoint_slices = 4,
+                           .compression = ChunkCompression::kNone});
+  }
+
+  SessionEnd run_reference() {
+    JournalSliceSource slices(reference_store_, ReadMode::kCommitted, config_.strategy.symbols, true);
+    LocalVenue venue(config_, slices);
+    OrderLoop loop(config_, venue);
+    return run_session(make_setup("reference"), reference_store_, slices, loop, monitor_);
+  }
+
+  SessionEnd run_with_faults(bool wait_for_commits = true) {
+    SessionSetup setup = make_setup("faulty");
+    setup.wait_for_commits = wait_for_commits;
+    return retry_after_crashes(0.01, [&](SliceSource& slices) {
+      UnreliableVenue venue(config_, slices, random_);
+      OrderLoop loop(config_, venue);
+      return run_session(setup, faulty_store_, slices, loop, monitor_);
+    });
+  }
+
+  SessionEnd replay_with_faults() {
+    SessionSetup setup = make_setup("replay");
+    setup.header.is_replay = true;
+    setup.wait_for_commits = false;
+    return retry_after_crashes(0.2, [&](SliceSource& slices) {
+      ReplayDriver driver(store_, "faulty", ReadMode::kCommitted);
+      return run_session(setup, faulty_store_, slices, driver, monitor_);
+    });
+  }
+
+  int unsaved_input_count = 0;
+
+ private:
+  SessionSetup make_setup(const std::string& stream) {
+    const auto observe_input = [this, stream](std::uint64_t report_count, TimerId timer_id) {
+      const bool is_saved = report_count <= faulty_store_.saved_report_count && timer_id <= faulty_store_.saved_timer_id;
+      unsaved_input_count += stream == "faulty" && !is_saved ? 1 : 0;
+    };
+    return {.header = {config_},
+            .stream = stream,
+            .create_strategy = [observe_input] { return std::make_unique<ChaoticStrategy>(observe_input); },
+            .checkpoint_slices = static_cast<std::uint32_t>(random_.draw_below(4))};
+  }
+
+  SessionEnd retry_after_crashes(double crash_probability, const std::function<SessionEnd(SliceSource&)>& run_worker) {
+    for (faulty_store_.crash_probability = crash_probability;;) {
+      try {
+        JournalSliceSource slices(store_, ReadMode::kCommitted, config_.strategy.symbols, true);
+        return run_worker(slices);
+      } catch (const SimulatedCrash&) {
+        ++get_counter("simulated_crashes");
+      }
+    }
+  }
+
+  Random random_;
+  SessionConfig config_;
+  MemoryStore reference_store_;
+  MemoryStore store_;
+  CrashingStore faulty_store_;
+  CallMonitor monitor_;
+};
+
+std::string describe_result(const SessionEnd& end) {
+  return fmt::format("halt='{}' inputs={} digests={:x},{:x} fills={} profit={}", end.halt ? end.halt->reason : "",
+                     end.mark.position.input_count, end.mark.input_digest, end.mark.output_digest, end.totals.fills, end.profit);
+}
+
+// The replay merges all reports by key with no barrier, so its equality also shows that the order loop never
+// delivered an input before an earlier report.
+TEST(SessionSimulation, FaultsAndSliceBoundariesChangeNoInputOrOutput) {
+  std::uint64_t race_count = 0;
+  for (const std::uint64_t seed : get_test_seeds(300)) {
+    SCOPED_TRACE(fmt::format("reproduce with LOMOND_FIRST_SEED={} LOMOND_SEED_COUNT=1", seed));
+    Simulation simulation(seed);
+    const SessionEnd expected = simulation.run_reference();
+    ASSERT_FALSE(expected.halt) << describe_result(expected);
+    ASSERT_EQ(describe_result(simulation.run_with_faults()), describe_result(expected));
+    ASSERT_EQ(describe_result(simulation.replay_with_faults()), describe_result(expected));
+    ASSERT_EQ(simulation.unsaved_input_count, 0);
+    race_count += expected.totals.cancel_fill_races;
+  }
+  EXPECT_GT(race_count, 0U);
+  for (const char* branch : {"simulated_crashes", "sessions_recovered", "checkpoints_restored"}) {
+    fmt::print("{}: {}\n", branch, get_counter(branch).load());
+    EXPECT_GT(get_counter(branch), 0U);
+  }
+}
+
+TEST(SessionSimulation, DetectsDeliveryBeforeTheCommit) {
+  Simulation simulation(1);
+  simulation.run_with_faults(false);
+  EXPECT_GT(simulation.unsaved_input_count, 0);
+}
+
+}  // namespace
+}  // namespace lomond
