@@ -1,0 +1,111 @@
+#!/usr/bin/python3
+"""Runs the reference night, checks every verdict, and prints the measured totals and where the time went."""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+from night_spec import ENVIRONMENT, FULL_MESSAGE_COUNT, INSTRUMENT_COUNT, Strategy, draw_strategies, format_kills
+
+PROGRAM = Path(__file__).resolve().parents[1] / "build" / "lomond"
+TOTALS = ["feed_events", "order_messages", "busiest_strategy_order_messages", "fills", "cancel_fill_races",
+          "peak_orders_in_flight", "timer_events", "one_shot_timer_events", "packets_dropped", "gap_requests",
+          "snapshots_served", "node_restarts", "dependent_commits", "venue_exchanges", "startup_ms"]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--scale", type=float, default=0.01, help="1 is the full night of 800 M messages")
+    parser.add_argument("--seed", type=int, default=int(time.time()), help="by default, a new one")
+    parser.add_argument("--strategies", type=int, default=300)
+    parser.add_argument("--engines", type=int, default=40)
+    parser.add_argument("--no-kills", action="store_true")
+    parser.add_argument("--shape", choices=["fast_timers", "all_instruments", "all_reconciled"], help="vary the mix")
+    parser.add_argument("--tape-option", action="append", default=[], help="such as --tape-option=--top-share=0.5")
+    parser.add_argument("--setting", action="append", default=[], help='a line of the spec, such as "cluster.hosts=2"')
+    parser.add_argument("--cluster", type=Path, help="a cluster file")
+    parser.add_argument("--directory", type=Path, help="keep the tape, spec and output here; reuse the tape")
+    return parser.parse_args()
+
+
+def write_inputs(arguments: argparse.Namespace, directory: Path) -> list[Strategy]:
+    if not (directory / "day.itch").exists():
+        subprocess.run([PROGRAM, "tape", "generate", f"--messages={round(FULL_MESSAGE_COUNT * arguments.scale)}",
+                        f"--instruments={INSTRUMENT_COUNT}", f"--seed={arguments.seed}", *arguments.tape_option,
+                        "--output", directory / "day.itch"], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(["sync", directory / "day.itch"], check=True)
+    strategies = draw_strategies(arguments.seed, arguments.scale, arguments.strategies)
+    for strategy in strategies:
+        strategy.is_reconciled |= arguments.shape == "all_reconciled"
+    if arguments.shape == "fast_timers":
+        strategies += [Strategy(f"timer-{index}", "market_maker", ["S0050"], {"timer_period": "1ms"})
+                       for index in range(10)]
+    if arguments.shape == "all_instruments":
+        strategies.append(Strategy("everything", "momentum", "all", {}))
+    lines = ['tape = "day.itch"', f"seed = {arguments.seed}", f"cluster.engines = {arguments.engines}",
+             *arguments.setting, ENVIRONMENT, "" if arguments.no_kills else format_kills(arguments.scale),
+             *(strategy.format_entry() for strategy in strategies)]
+    (directory / "night.toml").write_text("\n".join(lines))
+    return strategies
+
+
+def format_counters(counters: dict[str, int], prefix: str, divisor: int) -> str:
+    return ", ".join(f"{name.removeprefix(prefix)} {value / divisor:.0f}"
+                     for name, value in counters.items() if name.startswith(prefix))
+
+
+def print_measurements(output_directory: Path, counters: dict[str, int]) -> None:
+    print("totals:", ", ".join(f"{name} {counters.get(name, 0):,}" for name in TOTALS))
+    print("CPU seconds:", format_counters(counters, "cpu_ms.", 1000))
+    print("peak MiB per process:", format_counters(counters, "peak_memory_kib.", 1024))
+    status = json.loads(subprocess.check_output([PROGRAM, "status", output_directory, "--json"]))
+    for path in ("live", "sim"):
+        stream, session = max(((stream, session) for stream, session in status["sessions"].items()
+                               if stream.startswith(path)), key=lambda item: item[1].get("commit_wait_ns", 0))
+        steps = [f"{session[count]:,} {count} x {session[wait] / session[count] / 1e3:.0f} us" for count, wait in
+                 (("dependent_commits", "commit_wait_ns"), ("venue_exchanges", "exchange_wait_ns")) if count in session]
+        print(f"slowest {stream}, since its last start: {', '.join(steps)},",
+              f"{session.get('feed_wait_ns', 0) / 1e9:.1f} s waiting for feed")
+    size = sum(path.stat().st_size for path in (output_directory / "journal").rglob("*"))
+    print(f"journal: {size / 3e9:.2f} GB per copy")
+
+
+def find_wrong_verdicts(summary: dict[str, Any], strategies: list[Strategy]) -> list[str]:
+    verdicts = {row["name"]: (row["sim_vs_live"]["verdict"], row["live_vs_replay"]["verdict"])
+                for row in summary["strategies"]}
+    return [f"{strategy.name}: {verdicts.get(strategy.name)}" for strategy in strategies
+            if verdicts.get(strategy.name) != strategy.get_expected_verdicts()]
+
+
+def run_night(arguments: argparse.Namespace, directory: Path) -> int:
+    directory.mkdir(parents=True, exist_ok=True)
+    strategies = write_inputs(arguments, directory)
+    output_directory = Path(tempfile.mkdtemp(prefix="run-", dir=directory))
+    start_time = time.monotonic()
+    result = subprocess.run([PROGRAM, "run", directory / "night.toml", "--output", output_directory,
+                             *(["--cluster", arguments.cluster] if arguments.cluster else [])], stdout=subprocess.DEVNULL)
+    seconds = time.monotonic() - start_time
+    if not (output_directory / "summary.json").exists():
+        return result.returncode
+    summary = json.loads((output_directory / "summary.json").read_text())
+    print_measurements(output_directory, summary["counters"])
+    wrong_verdicts = find_wrong_verdicts(summary, strategies)
+    print(f"scale {arguments.scale}, seed {arguments.seed}: {len(wrong_verdicts)} wrong verdicts", *wrong_verdicts[:5])
+    print(f"{seconds:.1f} s to the last verdict")
+    return 1 if wrong_verdicts else 0
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    # The default is not under /tmp, which may be in memory, where flushes cost nothing.
+    with tempfile.TemporaryDirectory(dir=PROGRAM.parent) as directory:
+        return run_night(arguments, arguments.directory or Path(directory))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

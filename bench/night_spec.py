@@ -1,0 +1,102 @@
+"""The reference night's run spec. docs/performance.md describes the workload."""
+
+import json
+import random
+from dataclasses import dataclass, field
+
+FULL_MESSAGE_COUNT = 800_000_000
+FULL_MARKET_SECONDS = 23_400
+MARKET_OPEN_SECONDS = 34_200
+INSTRUMENT_COUNT = 2_000
+# The generator lists its last symbols during the day.
+OPENING_INSTRUMENT_COUNT = 1_990
+
+ENVIRONMENT = """
+[environment]
+order_delay = { min = "25us", max = "1ms" }
+report_delay = { min = "25us", max = "29ms" }
+feed_delay = "20us"
+feed_loss = 0.001
+recovery_delay = { min = "200us", max = "2ms" }
+"""
+FIXED_SIM_ENVIRONMENT = 'environment.sim = { order_delay = "250us", report_delay = "4ms", feed_loss = 0 }'
+
+Parameters = dict[str, int | str | bool]
+
+
+@dataclass(frozen=True)
+class Family:
+    name: str
+    strategy_type: str
+    strategy_count: int
+    symbol_counts: tuple[int, int]
+    parameters: Parameters
+
+
+FAMILIES = [
+    Family("quoter", "market_maker", 84, (1, 8), {"requote_interval": "500ms", "timer_period": "100ms"}),
+    Family("canceller", "market_maker", 30, (1, 6),
+           {"requote_interval": "500ms", "use_replace": False, "use_one_shot_timers": True}),
+    Family("momentum", "momentum", 70, (5, 120), {"timer_period": "2s", "max_entries_per_period": 2}),
+    Family("pairs", "pairs", 50, (2, 12), {"timer_period": "200ms", "threshold_bps": 3}),
+    Family("twap", "twap", 40, (2, 30), {"timer_period": "4s"}),
+    Family("basket", "basket", 17, (50, 300), {"timer_period": "15s"}),
+    Family("index", "basket", 2, (500, 500), {"timer_period": "60s", "levels": 6}),
+    Family("defective", "clock_reader", 6, (1, 2), {"requote_interval": "2s"}),
+]
+BUSIEST_PARAMETERS: Parameters = {"requote_interval": "10ms"}
+
+
+@dataclass
+class Strategy:
+    name: str
+    strategy_type: str
+    symbols: list[str] | str
+    parameters: Parameters
+    is_reconciled: bool = False
+    settings: list[str] = field(default_factory=list)
+
+    def format_entry(self) -> str:
+        parameters = ", ".join(f"{name} = {json.dumps(value)}" for name, value in self.parameters.items())
+        return "\n".join(["\n[[strategy]]", f'name = "{self.name}"', f'type = "{self.strategy_type}"',
+                          f"symbols = {json.dumps(self.symbols)}", f"parameters = {{ {parameters} }}", *self.settings,
+                          *[FIXED_SIM_ENVIRONMENT] * self.is_reconciled])
+
+    def get_expected_verdicts(self) -> tuple[str, str]:
+        if self.strategy_type == "clock_reader":
+            return "strategy", "strategy"
+        return "environment" if self.is_reconciled else "identical", "identical"
+
+
+def format_burst_time(scale: float, market_fraction: float) -> str:
+    """Returns a time in the middle of the generator's burst at that fraction of market hours."""
+    seconds = MARKET_OPEN_SECONDS + market_fraction * min(FULL_MARKET_SECONDS * scale, FULL_MARKET_SECONDS) + scale / 2
+    return f'"{int(seconds // 3600):02}:{int(seconds // 60 % 60):02}:{seconds % 60:012.9f}"'
+
+
+def draw_symbols(generator: random.Random, count: int) -> list[str]:
+    """Draws distinct ranks log-uniformly, which concentrates strategies on the busy instruments."""
+    ranks: dict[int, None] = {}
+    while len(ranks) < count:
+        ranks[int(OPENING_INSTRUMENT_COUNT ** generator.random())] = None
+    return [f"S{rank:04}" for rank in ranks]
+
+
+def draw_strategies(seed: int, scale: float, strategy_count: int) -> list[Strategy]:
+    generator = random.Random(seed)
+    families = [family for family in FAMILIES for _ in range(family.strategy_count)]
+    generator.shuffle(families)
+    strategies = [Strategy("busiest", "market_maker", ["S0001"], BUSIEST_PARAMETERS)]
+    for index in range(1, strategy_count):
+        family = families[index % len(families)]
+        symbols = draw_symbols(generator, generator.randint(*family.symbol_counts))
+        strategy = Strategy(f"{family.name}-{index}", family.strategy_type, symbols, family.parameters, index % 3 == 1)
+        if index % 30 == 29:
+            strategy.settings.append(f"start_time = {format_burst_time(scale, 0.25)}")
+        strategies.append(strategy)
+    return strategies
+
+
+def format_kills(scale: float) -> str:
+    return "".join(f'\n[[faults.event]]\naction = "kill"\nnode = "{node}"\ntime = {format_burst_time(scale, fraction)}\n'
+                   for node, fraction in (("engine", 0.25), ("journal", 0.5), ("host-0", 0.75)))
