@@ -130,7 +130,7 @@ class Engine {
     for (SliceIndex index = first_slice; wait_for_demand(index) <= index + shape.checkpoint_slices; ++index) {
       const auto slice = std::make_shared<EngineSlice>();
       auto built = builder.build_slice(
-          [&](PartitionId partition, std::size_t size) { return slice->images[partition].resize(size); });
+          [&](PartitionId partition, std::size_t size) { return slice->images[partition].allocate_bytes(size); });
       if (!built) return true;
       slice->built = std::move(*built);
       feed_loop_.post_callback([this, slice] { publisher_.add_slice(slice); });
