@@ -26,6 +26,8 @@ class RecordedSession {
 
   // The event is valid until the next call. Throws DigestMismatchError at a mark, or Error for a damaged journal.
   Event read_event();
+  // After the last event of a halted session: returns the input that was next, or nullptr.
+  const Input* read_undelivered_input() { return queue_.take_input(kNever); }
 
   // The event index of the last input + 1.
   std::uint64_t get_input_count() const { return queue_.get_input_count(); }
