@@ -22,6 +22,8 @@ lomond_add_module(adapters lomond_runtime lomond_feed)
 lomond_add_module(spec lomond_runtime)
 lomond_add_module(parity lomond_adapters lomond_spec)
 lomond_add_module(cluster lomond_adapters lomond_spec)
+lomond_embed_files(src/parity/report/template.cpp src/parity/report/report.html src/parity/report/report.css
+                   src/parity/report/charts.js src/parity/report/report.js)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_library(lomond_cli OBJECT ${cli_sources})

@@ -1,0 +1,46 @@
+#include <unistd.h>
+
+#include "base/suggestion.h"
+#include "cli/run_argument.h"
+#include "parity/export.h"
+
+namespace lomond {
+namespace {
+
+// `names` lists the enumerators in order.
+template <typename Enum>
+Enum get_choice(const Arguments& arguments, const std::string& option, const std::vector<std::string>& names) {
+  const std::string& value = arguments.get_text(option);
+  const auto name = std::ranges::find(names, value);
+  if (name == names.end()) throw InputError("{} cannot be '{}'{}", option, value, suggest_or_list_names(value, names));
+  return static_cast<Enum>(name - names.begin());
+}
+
+ExitStatus run_export(const Arguments& arguments) {
+  const auto [run, path] = open_path_argument(arguments.get_text("RUN"));
+  const ExportRequest request{
+      path, arguments.has_option("--strategy") ? get_strategy_name(arguments, run->get_contents().strategy_names) : "",
+      get_choice<ExportStream>(arguments, "--stream", {"feed", "reports", "inputs", "outputs"}),
+      get_choice<ExportFormat>(arguments, "--format", {"raw", "jsonl", "csv"})};
+  if (request.format == ExportFormat::kRaw && isatty(STDOUT_FILENO) != 0) {
+    throw InputError("--format raw is binary; redirect it to a file or a pipe");
+  }
+  export_stream(*run, request, STDOUT_FILENO);
+  return ExitStatus::kSuccess;
+}
+
+const CommandRegistration kRegistration({
+    .name = "export",
+    .description = "Write a stream of a run to standard output",
+    .example = "lomond export out:live --stream reports --strategy aapl-quoter --format csv > reports.csv",
+    .options = {{"RUN", OptionKind::kRequired, "DIR:PATH", "An output directory or bundle, and sim, live or replay"},
+                {"--stream", OptionKind::kRequired, "STREAM", "feed, reports, inputs or outputs"},
+                {"--strategy", OptionKind::kOptional, "NAME",
+                 "Export only this strategy, or the feed of its instruments"},
+                {"--format", OptionKind::kRequired, "FORMAT",
+                 "jsonl, csv, or raw for ITCH and OUCH in BinaryFILE framing"}},
+    .run = run_export,
+});
+
+}  // namespace
+}  // namespace lomond

@@ -1,0 +1,37 @@
+#include "cli/run_argument.h"
+
+#include "base/suggestion.h"
+#include "cluster/open_run.h"
+#include "parity/bundle.h"
+
+namespace lomond {
+
+std::shared_ptr<const RunReader> open_run_or_bundle(const Path& location) {
+  if (std::filesystem::is_regular_file(location)) return open_bundle(location);
+  return std::make_shared<RunReader>(open_run(location));
+}
+
+PathArgument open_path_argument(const std::string& text, const std::shared_ptr<const RunReader>& known_run) {
+  const std::size_t separator = text.rfind(':');
+  if (separator == std::string::npos)
+    throw InputError("'{0}' names no path; write {0}:sim, {0}:live or {0}:replay", text);
+  const Path location = text.substr(0, separator);
+  std::error_code ignored;
+  const bool is_known = known_run && std::filesystem::equivalent(location, known_run->get_location().path, ignored);
+  PathArgument argument{is_known ? known_run : open_run_or_bundle(location), text.substr(separator + 1)};
+  const std::vector<std::string>& paths = argument.run->get_contents().paths;
+  if (std::ranges::count(paths, argument.path) == 0) {
+    throw InputError("{} has no path '{}'{}", location.string(), argument.path,
+                     suggest_or_list_names(argument.path, paths));
+  }
+  return argument;
+}
+
+const std::string& get_strategy_name(const Arguments& arguments, const std::vector<std::string>& names) {
+  const std::string& name = arguments.get_text("--strategy");
+  if (std::ranges::count(names, name) == 0)
+    throw InputError("there is no strategy '{}'{}", name, suggest_name(name, names));
+  return name;
+}
+
+}  // namespace lomond

@@ -1,0 +1,65 @@
+#include "cli/run_argument.h"
+#include "journal/directory_store.h"
+#include "parity/comparison_output.h"
+#include "parity/verification.h"
+
+namespace lomond {
+namespace {
+
+using enum VerificationMessage::Severity;
+
+std::vector<VerificationMessage> verify_replicas(const RunLocation& location) {
+  if (!std::filesystem::is_directory(location.path)) return {};
+  if (location.is_journal_remote)
+    return {{kNote, "The journal is on other machines, so its replicas were not compared."}};
+  const Path directory = RunArchive(location.path).get_journal_directory();
+  if (!std::filesystem::is_directory(directory))
+    return {{kViolation, fmt::format("{} is missing.", directory.string())}};
+  const JournalVerification journal = verify_journal(directory);
+  fmt::print("Checked {} records of {} streams on {} replicas.\n", journal.record_count, journal.stream_count,
+             journal.replica_count);
+  std::vector<VerificationMessage> messages;
+  for (const std::string& error : journal.errors) messages.push_back({kViolation, error});
+  for (const std::string& warning : journal.warnings) messages.push_back({kNote, warning});
+  return messages;
+}
+
+ExitStatus run_verify(const Arguments& arguments) {
+  struct Outcome {
+    const char* label;
+    const char* conclusion;
+    ExitStatus status;
+  };
+  // By severity.
+  constexpr std::array<Outcome, 3> kOutcomes{{
+      {"warning", "The run is sealed, every record has an intact copy, and no promise is violated.",
+       ExitStatus::kSuccess},
+      {"unfinished", "The run is unfinished. No promise is violated so far.", ExitStatus::kIncomplete},
+      {"violation", "The run is damaged or violates a promise.", ExitStatus::kDivergence},
+  }};
+  const auto run = open_run_or_bundle(arguments.get_text("DIR"));
+  std::vector<VerificationMessage> messages = verify_replicas(run->get_location());
+  const Verification verification = verify_run(*run);
+  fmt::print("Checked {} feed messages and {} sessions.\n", verification.feed_message_count,
+             verification.session_count);
+  std::ranges::copy(verification.messages, std::back_inserter(messages));
+  std::size_t max_severity = 0;
+  for (const VerificationMessage& message : messages) {
+    const auto severity = static_cast<std::size_t>(message.severity);
+    fmt::print("{}: {}\n", kOutcomes[severity].label, make_printable(message.text));
+    max_severity = std::max(max_severity, severity);
+  }
+  fmt::print("{}\n", kOutcomes[max_severity].conclusion);
+  return kOutcomes[max_severity].status;
+}
+
+const CommandRegistration kRegistration({
+    .name = "verify",
+    .description = "Check a run's checksums, the agreement of its replicas, and the promises",
+    .example = "lomond verify out",
+    .options = {{"DIR", OptionKind::kRequired, "DIR", "The output directory of a run, or a bundle"}},
+    .run = run_verify,
+});
+
+}  // namespace
+}  // namespace lomond

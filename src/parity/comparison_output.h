@@ -1,0 +1,21 @@
+// A comparison as JSON and as text.
+#pragma once
+
+#include "parity/comparison.h"
+#include "parity/json_writer.h"
+
+namespace lomond {
+
+// These write members of the current object.
+void write_event_members(JsonWriter& json, const SessionEvent& event);
+void write_halt_members(JsonWriter& json, const Halt& halt);
+void write_comparison_members(JsonWriter& json, const Comparison& comparison);
+
+// Returns lines for a terminal. Unless is_detailed, omits the events and the book.
+std::string format_comparison(std::string_view strategy_name, const Comparison& comparison, bool is_detailed);
+// Returns "3 strategies: 2 identical, 1 venue".
+std::string format_verdict_counts(std::span<const Verdict> verdicts);
+// Replaces control characters other than newlines, which strategies and tapes can supply.
+std::string make_printable(std::string text);
+
+}  // namespace lomond

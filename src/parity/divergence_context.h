@@ -1,0 +1,11 @@
+#pragma once
+
+#include "parity/comparison.h"
+
+namespace lomond {
+
+// Adds what a trader needs to understand comparison.divergence, as far as the journals can be read: the book, nearby
+// annotations, the first differing order and fill, and the race behind them.
+void add_divergence_context(const SessionPair& sessions, Comparison& comparison);
+
+}  // namespace lomond

@@ -1,0 +1,49 @@
+#include "parity/event_reader.h"
+
+namespace lomond {
+
+EventReader::EventReader(const SessionScan& session, const Mark& start)
+    : source_(session.open_entries()),
+      slices_(session.run->open_slices(session.get_config().strategy.symbols)),
+      session_(*session.header, *source_, *slices_, start),
+      report_count_(start.position.report_count) {}
+
+const SessionEvent* EventReader::read_event() {
+  const RecordedSession::Event event = session_.read_event();
+  if (std::holds_alternative<std::monostate>(event)) return nullptr;
+  if (const auto* input = std::get_if<const Input*>(&event)) {
+    set_input(**input);
+  } else {
+    set_output(*std::get<const Output*>(event));
+  }
+  return &event_;
+}
+
+const SessionEvent* EventReader::read_undelivered_input() {
+  const Input* input = session_.read_undelivered_input();
+  if (input == nullptr) return nullptr;
+  set_input(*input);
+  return &event_;
+}
+
+void EventReader::set_input(const Input& input) {
+  input_ = &input;
+  event_ = {TimerInput{input.timer_id}, input.delivery_time, get_input_count() - 1};
+  if (input.source == InputSource::kFeed) {
+    event_.content = *input.event;
+    event_.feed_symbol = session_.get_symbol(input.event->instrument_id);
+  } else if (input.source == InputSource::kReport) {
+    event_.content = *input.report;
+    event_.report_sequence = ++report_count_;
+  }
+}
+
+void EventReader::set_output(const Output& output) {
+  // An output records when its cause was really delivered, which exposes a lost or repeated input before the next mark.
+  if (output.input_count > 0 && output.time != event_.time) {
+    throw DigestMismatchError(get_event_index(output) / kMarkInterval * kMarkInterval, output.input_count);
+  }
+  event_ = {output, output.time, get_event_index(output)};
+}
+
+}  // namespace lomond

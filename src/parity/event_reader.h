@@ -1,0 +1,37 @@
+// Reads a session's canonical events, feed included: the outputs of on_start, then each input and its outputs.
+#pragma once
+
+#include "parity/session_event.h"
+#include "parity/session_scan.h"
+#include "runtime/recorded_session.h"
+
+namespace lomond {
+
+class EventReader {
+ public:
+  // Requires that `session` has a header.
+  explicit EventReader(const SessionScan& session, const Mark& start = {});
+
+  // Returns the next event, valid until the next call, or nullptr at the end. Throws DigestMismatchError if the
+  // strategy did not receive the inputs that the stream references, and Error for a damaged journal.
+  const SessionEvent* read_event();
+  // After the last event of a halted session: returns the input that was next, or nullptr.
+  const SessionEvent* read_undelivered_input();
+  // The last input, in the form that a StrategyRunner takes.
+  const Input& get_input() const { return *input_; }
+  std::uint64_t get_input_count() const { return session_.get_input_count(); }
+  std::uint64_t get_report_count() const { return report_count_; }
+
+ private:
+  void set_input(const Input& input);
+  void set_output(const Output& output);
+
+  std::unique_ptr<RecordSource> source_;
+  std::shared_ptr<SliceSource> slices_;
+  RecordedSession session_;
+  std::uint64_t report_count_;
+  const Input* input_ = nullptr;
+  SessionEvent event_;
+};
+
+}  // namespace lomond

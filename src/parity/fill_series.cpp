@@ -1,0 +1,44 @@
+#include "parity/fill_series.h"
+
+#include <utility>
+
+#include "venue/report_codes.h"
+
+namespace lomond {
+
+Quantity FillSeries::get_position(Symbol symbol) const {
+  const auto holding = holdings.find(symbol.get_bits());
+  return holding == holdings.end() ? 0 : holding->second.position;
+}
+
+FillSeriesBuilder::FillSeriesBuilder(const StrategyConfig& strategy, FillSeries& series)
+    : strategy_(strategy), series_(series) {
+  for (const StartingPosition& start : strategy.starting_positions) {
+    series_.holdings[start.symbol.get_bits()].position = start.quantity;
+    position_ += start.quantity;
+  }
+}
+
+void FillSeriesBuilder::add_fill(const ReportInput& fill) {
+  const Report& report = fill.report;
+  const Quantity shares = report.shares;
+  const Quantity change = fill.side == Side::kBuy ? shares : -shares;
+  Holding& holding = series_.holdings[fill.symbol.get_bits()];
+  if (holding.last_fill_price != 0) gross_profit_ += holding.position * (report.price - holding.last_fill_price);
+  holding = {holding.position + change, report.price};
+  position_ += change;
+  fees_ += shares * (report.code == liquidity_flag::kAdded ? strategy_.maker_fee : strategy_.taker_fee);
+  add_sample({report.timestamp, position_, gross_profit_ - fees_ / (1'000'000 / kDollar)});
+  while (series_.samples.size() > FillSeries::kMaxSampleCount) {
+    ++interval_bits_;
+    for (const FillSample& sample : std::exchange(series_.samples, {})) add_sample(sample);
+  }
+}
+
+void FillSeriesBuilder::add_sample(const FillSample& sample) {
+  std::vector<FillSample>& samples = series_.samples;
+  if (samples.size() > 1 && sample.time >> interval_bits_ <= samples.back().time >> interval_bits_) samples.pop_back();
+  samples.push_back(sample);
+}
+
+}  // namespace lomond

@@ -1,0 +1,48 @@
+// Position and P&L over the day, from a session's fills alone and in bounded memory.
+#pragma once
+
+#include <unordered_map>
+
+#include "runtime/session_entries.h"
+
+namespace lomond {
+
+struct FillSample {
+  Timestamp time = 0;
+  Quantity position = 0;  // Summed over symbols.
+  Money profit = 0;       // After fees, with each position valued at the session's last fill price in that symbol.
+};
+
+struct Holding {
+  Quantity position = 0;
+  Price last_fill_price = 0;
+};
+
+struct FillSeries {
+  static constexpr std::size_t kMaxSampleCount = 200;
+
+  std::vector<FillSample> samples;  // After the first fill, and after the last fill of each time interval.
+  std::unordered_map<std::uint64_t, Holding> holdings;  // By Symbol::get_bits.
+
+  Quantity get_position(Symbol symbol) const;
+};
+
+// Keeps `series` up to date after each fill.
+class FillSeriesBuilder {
+ public:
+  FillSeriesBuilder(const StrategyConfig& strategy, FillSeries& series);
+
+  void add_fill(const ReportInput& fill);
+
+ private:
+  void add_sample(const FillSample& sample);
+
+  const StrategyConfig& strategy_;
+  FillSeries& series_;
+  Quantity position_ = 0;
+  Money gross_profit_ = 0;
+  std::int64_t fees_ = 0;  // Millionths of a dollar.
+  int interval_bits_ = 0;  // An interval lasts 2^interval_bits_ ns.
+};
+
+}  // namespace lomond

@@ -1,0 +1,32 @@
+// Finds the first event at which two sessions differ.
+#pragma once
+
+#include "parity/session_event.h"
+#include "parity/session_scan.h"
+
+namespace lomond {
+
+struct Difference {
+  std::uint64_t event_index = 0;
+  // Set if only a digest shows the difference. It is then at an event from event_index to this one.
+  std::optional<std::uint64_t> last_event_index;
+  Timestamp time = 0;
+  Sides<std::string> labels;
+  Sides<std::optional<SessionEvent>> events;   // Empty for a session that has no such event.
+  std::vector<SessionEvent> preceding_events;  // Equal in both sessions.
+};
+
+struct Alignment {
+  std::uint64_t agreed_event_count = 0;  // The sessions have these inputs and their outputs in common.
+  std::optional<Difference> difference;
+  // The session whose strategy did not receive the inputs that its stream references.
+  std::optional<std::size_t> misdelivered_side;
+  // The number of reports among the equal inputs, if the search reached a difference or the end of a session.
+  std::optional<std::uint64_t> report_count;
+  std::string read_error;  // Why the search ended early.
+};
+
+// The end of a halted, unsealed or damaged session is not a difference. Reads the feed only near the last equal mark.
+Alignment align_sessions(const SessionPair& sessions);
+
+}  // namespace lomond

@@ -1,0 +1,38 @@
+// Follows a session's open orders and checks promise P3. It shares no code with the runtime's order tracker.
+#pragma once
+
+#include <unordered_map>
+
+#include "parity/session_event.h"
+
+namespace lomond {
+
+class OrderLedger {
+ public:
+  // Both return the order's terms before the event, or nullopt if it is not open.
+  std::optional<OrderTerms> apply_order(const OrderOutput& order);
+  std::optional<OrderTerms> apply_report(const ReportInput& input);
+
+  // Returns the first violation, or an empty string. In a finished session, an open order is one.
+  std::string find_violation(bool is_session_finished) const;
+
+ private:
+  struct OpenOrder {
+    OrderTerms terms;
+    Quantity max_quantity = 0;  // The greatest that was requested.
+    Quantity filled_quantity = 0;
+    Quantity leaves_quantity = 0;  // 0 until the order is accepted.
+  };
+
+  void check_order(bool condition, ClientOrderId id, std::string_view violation);
+
+  std::unordered_map<ClientOrderId, OpenOrder> orders_;
+  // The orders that ended at the last report's delivery time. An input with the same time can precede that report.
+  std::vector<std::pair<ClientOrderId, OrderTerms>> closed_orders_;
+  Timestamp last_delivery_time_ = 0;
+  Token last_token_ = 0;
+  std::uint64_t last_match_number_ = 0;
+  std::string violation_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,24 @@
+// Replays one recorded session through a strategy in this process.
+#pragma once
+
+#include "parity/session_scan.h"
+
+namespace lomond {
+
+struct ReplayOptions {
+  Path build_path;  // A shared library or Python file; empty for the archived build.
+  // Stops before this event. Under a debugger, raises SIGTRAP there instead and then continues.
+  std::optional<std::uint64_t> stop_index;
+};
+
+struct ReplayResult {
+  enum class Status : std::uint8_t { kMatched, kDiffered, kIncomplete };
+
+  Status status = Status::kMatched;
+  std::string message;
+};
+
+// Throws InputError if the strategy cannot be loaded or the session has no event stop_index.
+ReplayResult replay_session(const SessionScan& session, const ReplayOptions& options);
+
+}  // namespace lomond

@@ -1,0 +1,79 @@
+#include "parity/run_reader.h"
+
+#include "feed/journal_slice_source.h"
+#include "runtime/listing_filter.h"
+
+namespace lomond {
+namespace {
+
+RunContents describe_archive(const RunArchive& archive) {
+  RunContents contents{.paths = {kPathNames.begin(), kPathNames.end()},
+                       .annotations = archive.read_annotations(),
+                       .callback_timeout = archive.get_spec().cluster.callback_timeout};
+  if (archive.get_record().kind == RunKind::kBacktest) contents.paths = {"sim"};
+  if (archive.get_record().kind == RunKind::kServe) contents.paths = {"live"};
+  for (const StrategySpec& strategy : archive.get_spec().strategies)
+    contents.strategy_names.push_back(strategy.sim.strategy.name);
+  std::ranges::sort(contents.strategy_names);
+  return contents;
+}
+
+}  // namespace
+
+RunReader::RunReader(RunContents contents, RunLocation location, RunArchive::StoreOpener open_store)
+    : contents_(std::move(contents)), location_(std::move(location)), open_store_(std::move(open_store)) {}
+
+RunReader::RunReader(const RunArchive& archive)
+    : RunReader(describe_archive(archive),
+                {archive.get_directory(), archive.get_builds_directory(), !archive.get_record().cluster_file.empty()},
+                [archive] { return archive.open_store(); }) {}
+
+StoreLease RunReader::lease_store() const {
+  std::unique_ptr<JournalStore> store;
+  if (const std::lock_guard lock(mutex_); !idle_stores_.empty()) {
+    store = std::move(idle_stores_.back());
+    idle_stores_.pop_back();
+  }
+  if (!store) store = open_store_();
+  return {store.release(), [this](JournalStore* idle_store) {
+            const std::lock_guard lock(mutex_);
+            idle_stores_.emplace_back(idle_store);
+          }};
+}
+
+std::shared_ptr<SliceSource> RunReader::open_slices(const SymbolSelection& selection, bool has_book_index) const {
+  const StoreLease store = lease_store();
+  return {new JournalSliceSource(*store, ReadMode::kCommitted, selection, has_book_index),
+          [store](SliceSource* slices) { delete slices; }};
+}
+
+bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {
+  const auto is_partition_sealed = [&](const Listing& listing) {
+    const PartitionId partition = get_partition(listing.locate);
+    return check_feed_stream(partition_checks_[partition], get_chunk_stream(partition));
+  };
+  ListingFilter filter(selection);
+  return check_feed_stream(manifest_check_, kManifestStream) && is_partition_sealed(Listing()) &&
+         std::ranges::all_of(filter.select_listings(listings_), is_partition_sealed);
+}
+
+bool RunReader::check_feed_stream(FeedCheck& check, const std::string& stream) const {
+  std::call_once(check.once, [&] {
+    try {
+      const StoreLease store = lease_store();
+      const auto source = store->open_source(stream, 0, ReadMode::kCommitted);
+      // Reading a record verifies its checksum.
+      while (const auto record = source->read_record()) {
+        if (&check == &manifest_check_)
+          std::ranges::copy(decode_manifest(*record).new_listings, std::back_inserter(listings_));
+      }
+      check.is_sealed = source->is_sealed();
+    } catch (const Error& error) {
+      check.error = error.what();
+    }
+  });
+  if (!check.error.empty()) throw Error("{}", check.error);
+  return check.is_sealed;
+}
+
+}  // namespace lomond

@@ -1,0 +1,70 @@
+// Read access to a run, from its output directory or from a bundle.
+#pragma once
+
+#include <mutex>
+
+#include "spec/run_archive.h"
+
+namespace lomond {
+
+inline constexpr std::array kPathNames{"sim", "live", "replay"};
+// The two runs of a reconciliation: `sim` under the environment of `live`, and `sim` again.
+inline constexpr const char* kReconcilePath = "reconcile";
+inline constexpr const char* kRecheckPath = "recheck";
+
+// One thread at a time may use a store.
+using StoreLease = std::shared_ptr<JournalStore>;
+
+struct RunLocation {
+  Path path;  // Of the output directory or the bundle.
+  Path builds_directory;
+  bool is_journal_remote = false;
+};
+
+// Part of the bundle format.
+struct RunContents {
+  std::vector<std::string> paths;
+  std::vector<std::string> strategy_names;  // Sorted.
+  std::vector<Annotation> annotations;      // In time order.
+  Duration callback_timeout = 0;
+};
+
+// Any thread may call any member.
+class RunReader {
+ public:
+  RunReader(RunContents contents, RunLocation location, RunArchive::StoreOpener open_store);
+  explicit RunReader(const RunArchive& archive);
+
+  const RunContents& get_contents() const { return contents_; }
+  const RunLocation& get_location() const { return location_; }
+  bool has_strategy(const std::string& name) const {
+    return std::ranges::binary_search(contents_.strategy_names, name);
+  }
+
+  // Returns an idle store, or opens one. The reader must outlive it.
+  StoreLease lease_store() const;
+  // Throws Error if the feed is damaged. The reader must outlive the result.
+  std::shared_ptr<SliceSource> open_slices(const SymbolSelection& selection, bool has_book_index = false) const;
+  // Reads the feed of these symbols to its end, each stream only once. Throws Error if it is damaged.
+  bool is_feed_sealed(const SymbolSelection& selection) const;
+
+ private:
+  struct FeedCheck {
+    std::once_flag once;
+    bool is_sealed = false;
+    std::string error;
+  };
+
+  bool check_feed_stream(FeedCheck& check, const std::string& stream) const;
+
+  RunContents contents_;
+  RunLocation location_;
+  RunArchive::StoreOpener open_store_;
+  mutable std::mutex mutex_;
+  mutable std::vector<std::unique_ptr<JournalStore>> idle_stores_;
+  mutable FeedCheck manifest_check_;
+  mutable std::array<FeedCheck, kPartitionCount> partition_checks_;
+  mutable std::vector<Listing> listings_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,35 @@
+// The journalled ITCH messages of some instruments, slice by slice.
+#pragma once
+
+#include "feed/journal_chunk_source.h"
+#include "parity/run_reader.h"
+#include "runtime/listing_filter.h"
+
+namespace lomond {
+
+class SelectedFeed {
+ public:
+  SelectedFeed(const RunReader& run, const SymbolSelection& selection);
+
+  // Advances to the next slice, and returns false at the end. Throws Error for a damaged feed.
+  bool read_slice();
+  // Describes the selected chunks only, and has no checkpoint.
+  const SliceManifest& get_manifest() const { return manifest_; }
+  const ChunkArray& get_chunks() const { return chunks_; }
+
+ private:
+  void filter_chunk(PartitionId partition);
+
+  StoreLease store_;
+  JournalChunkSource source_;
+  ListingFilter filter_;
+  std::vector<Listing> listings_;
+  std::size_t selected_count_ = 0;
+  std::bitset<1 << 16> locates_{1};
+  PartitionSet partitions_{1};
+  std::array<FeedSequence, kPartitionCount> message_counts_{};
+  SliceManifest manifest_;
+  ChunkArray chunks_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdlib>
+
+#include "base/error.h"
+#include "io/file.h"
+
+namespace lomond {
+
+// A new private directory under $TMPDIR. Destroying the object deletes it.
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory() {
+    std::string pattern = std::filesystem::temp_directory_path() / "lomond-XXXXXX";
+    if (mkdtemp(pattern.data()) == nullptr) throw_system_error("cannot create " + pattern);
+    path_ = pattern;
+  }
+  TemporaryDirectory(const TemporaryDirectory&) = delete;
+  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
+  ~TemporaryDirectory() {
+    std::error_code ignored;
+    std::filesystem::remove_all(path_, ignored);
+  }
+
+  const Path& get_path() const { return path_; }
+
+ private:
+  Path path_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,42 @@
+// What a difference between two sessions means for trading: orders, fills, position and P&L.
+#pragma once
+
+#include "parity/session_event.h"
+#include "parity/session_scan.h"
+
+namespace lomond {
+
+// The first pair that differs when the two sessions' orders, or fills, are listed side by side.
+struct UnequalPair {
+  std::uint64_t index = 0;
+  Sides<std::optional<SessionEvent>> events;  // Empty for a session whose list has ended.
+};
+
+struct PositionDifference {
+  Symbol symbol;
+  Quantity quantity = 0;
+};
+
+// Differences are right - left.
+struct TradingDifference {
+  // At the end of the day, if both sessions finished. The position is that of the symbol in which they differ most.
+  std::optional<Money> profit;
+  std::optional<PositionDifference> position;
+
+  std::optional<UnequalPair> first_order;
+  std::optional<UnequalPair> first_fill;
+  std::string race;
+  Timestamp split_time = 0;                    // Of the race if there is one, and otherwise of the divergence.
+  Sides<std::vector<SessionEvent>> timelines;  // Orders and reports around split_time.
+};
+
+// Sets `profit` and `position`, without reading the journal.
+TradingDifference compare_results(const SessionPair& sessions);
+
+// These throw Error for a damaged stream. Orders are equal if their messages are, whenever they were sent. Fills are
+// equal if their symbols, sides, prices and quantities are.
+std::optional<UnequalPair> find_first_differing_order(const SessionPair& sessions);
+std::optional<UnequalPair> find_first_differing_fill(const SessionPair& sessions);
+std::vector<SessionEvent> read_timeline(const SessionScan& session, Timestamp time);
+
+}  // namespace lomond
