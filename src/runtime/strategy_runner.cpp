@@ -35,6 +35,7 @@ void StrategyRunner::deliver_input(const Input& input, std::uint64_t event_index
     if (event_index == monitor_.fatal_event_index) [[unlikely]] {
       throw HaltError(HaltCause::kStrategyFailure, "{}", monitor_.fatal_reason.data());
     }
+    context_.begin_input(input.delivery_time);
     if (input.source == InputSource::kFeed) [[likely]] {
       dispatch_market_event(*input.event);
     } else if (input.source == InputSource::kReport) {
