@@ -108,6 +108,12 @@ void TradingContext::cancel_all_orders(InstrumentId instrument_id) {
   for (const ClientOrderId id : orders_.get_open_ids(instrument_id)) cancel_order(id);
 }
 
+std::vector<Order> TradingContext::get_open_orders(InstrumentId instrument_id) const {
+  std::vector<Order> orders;
+  for (const ClientOrderId id : orders_.get_open_ids(instrument_id)) orders.push_back(*orders_.find_order(id));
+  return orders;
+}
+
 Quantity TradingContext::get_position(InstrumentId instrument_id) const {
   return state_.portfolio.get_position(check_instrument(instrument_id));
 }
