@@ -10,13 +10,15 @@ struct ReplicaConfig {
   int replica_index = 0;                     // 0, 1 or 2.
   std::array<EndpointResolver, 3> replicas;  // The whole group, by replica index.
   SecretKey key{};
-  // Keeps unflushed writes in process memory, so that SIGKILL equals a power loss. It costs a copy of each segment
-  // write, so only fault tests turn it on (journal/journal-storage.md).
+  // Changes stay in process memory until one system call writes and flushes them, so SIGKILL equals a power loss.
+  // This switch keeps them there during an injected flush delay too; otherwise that delay follows the write. It
+  // matters only to fault tests (journal/journal-storage.md).
   bool drop_unflushed_writes = false;
 };
 
 // A full disk or a failed flush is never acknowledged. EventLoop::run_once then throws an exception that names the
-// file, after which the server can only be destroyed. The server starts threads, which inherit the signal mask.
+// file, after which the server can only be destroyed. The same happens when it reads a damaged segment, which a restart
+// repairs, and when another process has replaced this replica.
 class ReplicaServer {
  public:
   ReplicaServer(EventLoop& loop, FileDescriptor listening_socket, ReplicaConfig config);

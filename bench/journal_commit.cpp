@@ -1,0 +1,105 @@
+// Measures one group of three replica processes, and reads back what it wrote.
+//
+// Usage: journal_commit DATA_DIRECTORY [WRITER_COUNT [COMMIT_COUNT]]
+#include <algorithm>
+#include <cstring>
+
+#include "base/parallel.h"
+#include "tests/unit/journal/replica_processes.h"
+
+namespace lomond {
+namespace {
+
+struct Workload {
+  std::string name;
+  std::size_t writer_count;
+  std::size_t streams_per_writer;
+  std::size_t commit_count;        // Per writer.
+  std::size_t records_per_commit;  // Per stream.
+  std::size_t record_size;
+  StreamClass stream_class = StreamClass::kDependent;
+
+  std::string get_stream(std::size_t writer_index, std::size_t stream_index) const {
+    return fmt::format("{}/{}/{}", name, writer_index, stream_index);
+  }
+};
+
+void write_streams(JournalStore& store, const Workload& workload, std::size_t writer_index,
+                   std::span<Duration> latencies) {
+  std::vector<std::unique_ptr<RecordSink>> sinks;
+  for (std::size_t index = 0; index < workload.streams_per_writer; ++index) {
+    sinks.push_back(store.open_sink(workload.get_stream(writer_index, index), workload.stream_class));
+  }
+  for (const auto& sink : sinks) sink->wait_for_commit();
+  Bytes record(workload.record_size);
+  for (Duration& latency : latencies) {
+    const Timestamp start_time = get_monotonic_time();
+    for (const auto& sink : sinks) {
+      for (std::size_t count = 0; count < workload.records_per_commit; ++count) {
+        const std::uint64_t index = sink->get_record_count();
+        std::memcpy(record.data(), &index, sizeof(index));
+        sink->append_record(record);
+      }
+    }
+    for (const auto& sink : sinks) sink->wait_for_commit();
+    latency = get_monotonic_time() - start_time;
+  }
+}
+
+void verify_streams(JournalStore& store, const Workload& workload, std::size_t writer_index) {
+  for (std::size_t stream_index = 0; stream_index < workload.streams_per_writer; ++stream_index) {
+    const std::string stream = workload.get_stream(writer_index, stream_index);
+    const auto source = store.open_source(stream, 0, ReadMode::kCommitted);
+    std::uint64_t index = 0;
+    for (; const auto record = source->read_record(); ++index) {
+      LOMOND_CHECK(record->size() == workload.record_size && std::memcmp(record->data(), &index, sizeof(index)) == 0,
+                   "record {} of stream {} differs", index, stream);
+    }
+    LOMOND_CHECK(index == workload.commit_count * workload.records_per_commit, "stream {} has {} records", stream,
+                 index);
+  }
+}
+
+void run_workload(const ReplicaProcesses& replicas, const Workload& workload) {
+  std::vector<Duration> latencies(workload.writer_count * workload.commit_count);
+  const Timestamp start_time = get_monotonic_time();
+  run_in_parallel(workload.writer_count, workload.writer_count, [&](std::size_t index) {
+    write_streams(*replicas.connect(), workload, index,
+                  std::span(latencies).subspan(index * workload.commit_count, workload.commit_count));
+  });
+  const double seconds = static_cast<double>(get_monotonic_time() - start_time) / kSecond;
+  const auto store = replicas.connect();
+  for (std::size_t index = 0; index < workload.writer_count; ++index) verify_streams(*store, workload, index);
+  std::ranges::sort(latencies);
+  const double rate =
+      static_cast<double>(latencies.size() * workload.streams_per_writer * workload.records_per_commit) / seconds;
+  fmt::print("{:<11} commit p50 {} us, p99 {} us, max {} us; {:.0f} records/s, {:.1f} MB/s\n", workload.name,
+             latencies[latencies.size() / 2] / kMicrosecond, latencies[latencies.size() * 99 / 100] / kMicrosecond,
+             latencies.back() / kMicrosecond, rate, rate * static_cast<double>(workload.record_size) / 1e6);
+}
+
+void run_benchmark(const Path& data_directory, std::size_t writer_count, std::size_t commit_count) {
+  const TemporaryDirectory directory(data_directory);
+  Timestamp start_time = get_monotonic_time();
+  ReplicaProcesses replicas(directory.get_path());
+  replicas.connect()->open_sink("first", StreamClass::kDependent)->wait_for_commit();
+  fmt::print("start-up    {} ms\n", (get_monotonic_time() - start_time) / kMillisecond);
+  run_workload(replicas, {"serial", 1, 1, commit_count, 1, 200});
+  run_workload(replicas, {"concurrent", writer_count, 1, commit_count / 5 + 1, 1, 200});
+  run_workload(replicas, {"pipelined", writer_count, 1, commit_count / 100 + 1, 64, 64});
+  run_workload(replicas, {"bulk", 1, 257, commit_count / 500 + 1, 1, 20'000, StreamClass::kBulk});
+  start_time = get_monotonic_time();
+  replicas.stop_all(SIGTERM);
+  fmt::print("shutdown    {} ms\n", (get_monotonic_time() - start_time) / kMillisecond);
+}
+
+}  // namespace
+}  // namespace lomond
+
+int main(int argc, char** argv) {
+  if (argc < 2) {
+    fmt::print(stderr, "usage: journal_commit DATA_DIRECTORY [WRITER_COUNT [COMMIT_COUNT]]\n");
+    return 2;
+  }
+  lomond::run_benchmark(argv[1], argc > 2 ? std::stoul(argv[2]) : 32, argc > 3 ? std::stoul(argv[3]) : 5000);
+}

@@ -1,0 +1,104 @@
+#include "journal/file_disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "io/event_loop.h"
+#include "io/injected_faults.h"
+
+namespace lomond::journal {
+
+void write_at_offset(const FileDescriptor& file, const Path& path, std::uint64_t offset, ByteSpan bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    if (size < 0) throw_system_error("cannot write " + path.string());
+    bytes = bytes.subspan(size);
+    offset += size;
+  }
+}
+
+FileDisk::FileDisk(const Path& directory) : directory_(directory) {
+  for (const FileId file : kAllFiles) {
+    paths_[file] = directory / kFileNames[file];
+    open_for_reading(file);
+  }
+}
+
+void FileDisk::open_for_reading(FileId file) {
+  const int descriptor = open(paths_[file].c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0 && errno != ENOENT) throw_system_error("cannot open " + get_path(file));
+  read_descriptors_[file] = FileDescriptor(descriptor);
+}
+
+void FileDisk::open_for_writing(bool drop_unflushed_writes) {
+  drop_unflushed_writes_ = drop_unflushed_writes;
+  flush_segments();
+  std::filesystem::create_directories(directory_);
+  for (const FileId file : {kSegmentFile, kEvenLogFile, kOddLogFile}) {
+    write_descriptors_[file] = open_file(paths_[file], O_WRONLY | O_CREAT | O_DSYNC);
+    // A file system that refuses O_DIRECT is slower, and equally durable.
+    if (file != kSegmentFile) fcntl(write_descriptors_[file].get(), F_SETFL, O_DIRECT);
+    open_for_reading(file);
+  }
+  flush_directory(directory_);
+  flush_directory(directory_ / "..");
+}
+
+void FileDisk::flush_segments() const {
+  const FileDescriptor& file = read_descriptors_[kSegmentFile];
+  if (file.is_open() && fdatasync(file.get()) < 0 && errno != EROFS && errno != EINVAL) {
+    throw_system_error("cannot flush " + get_path(kSegmentFile));
+  }
+}
+
+std::uint64_t FileDisk::get_size(FileId file) const {
+  struct stat status{};
+  if (read_descriptors_[file].is_open() && fstat(read_descriptors_[file].get(), &status) < 0) {
+    throw_system_error("cannot stat " + get_path(file));
+  }
+  return status.st_size;
+}
+
+Bytes FileDisk::read_bytes(FileId file, std::uint64_t offset, std::size_t size) const {
+  if (!read_descriptors_[file].is_open()) return {};
+  Bytes bytes(size);
+  const ssize_t read_size =
+      TEMP_FAILURE_RETRY(pread(read_descriptors_[file].get(), bytes.data(), size, static_cast<off_t>(offset)));
+  if (read_size < 0 && errno != EIO) throw_system_error("cannot read " + get_path(file));
+  bytes.resize(std::max<ssize_t>(read_size, 0));
+  return bytes;
+}
+
+void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
+  if (file != kSegmentFile) {
+    direct_buffer_.resize(std::max(direct_buffer_.size(), bytes.size() + kLogAlignment));
+    const auto address = reinterpret_cast<std::uintptr_t>(direct_buffer_.data());
+    std::uint8_t* aligned_data = &direct_buffer_[align_log_size(address) - address];
+    std::copy(bytes.begin(), bytes.end(), aligned_data);
+    bytes = {aligned_data, bytes.size()};
+  }
+  const Duration flush_delay = get_injected_faults().flush_delay_ns;
+  if (drop_unflushed_writes_) sleep_for(flush_delay);
+  write_at_offset(write_descriptors_[file], paths_[file], offset, bytes);
+  if (!drop_unflushed_writes_) sleep_for(flush_delay);
+}
+
+void FileDisk::truncate_file(FileId file, std::uint64_t size) {
+  const int descriptor = write_descriptors_[file].get();
+  if (ftruncate(descriptor, static_cast<off_t>(size)) < 0 || fdatasync(descriptor) < 0) {
+    throw_system_error("cannot truncate " + get_path(file));
+  }
+}
+
+void FileDisk::replace_manifest(ByteSpan content) {
+  replace_file_durably(paths_[kManifestFile], to_text(content));
+  open_for_reading(kManifestFile);
+}
+
+void FileDisk::remove_file(FileId file) {
+  if (unlink(paths_[file].c_str()) < 0) throw_system_error("cannot remove " + get_path(file));
+}
+
+}  // namespace lomond::journal

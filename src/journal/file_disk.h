@@ -1,0 +1,41 @@
+// A replica's directory on a real file system.
+#pragma once
+
+#include "io/file.h"
+#include "journal/disk.h"
+
+namespace lomond::journal {
+
+// Writes all of `bytes`, or throws an Error that names `path`.
+void write_at_offset(const FileDescriptor& file, const Path& path, std::uint64_t offset, ByteSpan bytes);
+
+class FileDisk final : public Disk {
+ public:
+  // Opens the files that exist, for reading.
+  explicit FileDisk(const Path& directory);
+
+  // Creates the directory and the files. See ReplicaConfig for drop_unflushed_writes.
+  void open_for_writing(bool drop_unflushed_writes);
+  // Flushes what another process has written to the segment file, so that a power loss cannot undo what was read.
+  void flush_segments() const;
+
+  std::string get_path(FileId file) const override { return paths_[file]; }
+  std::uint64_t get_size(FileId file) const override;
+  Bytes read_bytes(FileId file, std::uint64_t offset, std::size_t size) const override;
+  void write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) override;
+  void truncate_file(FileId file, std::uint64_t size) override;
+  void replace_manifest(ByteSpan content) override;
+  void remove_file(FileId file) override;
+
+ private:
+  void open_for_reading(FileId file);
+
+  Path directory_;
+  std::array<Path, kFileNames.size()> paths_;
+  std::array<FileDescriptor, kFileNames.size()> read_descriptors_;
+  std::array<FileDescriptor, kFileNames.size()> write_descriptors_;
+  Bytes direct_buffer_;
+  bool drop_unflushed_writes_ = false;
+};
+
+}  // namespace lomond::journal

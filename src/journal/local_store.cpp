@@ -1,0 +1,175 @@
+// The single-copy store: a segment file to which any number of processes append under a file lock.
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/log.h"
+#include "journal/directory_store.h"
+#include "journal/file_disk.h"
+#include "journal/journal_directory.h"
+
+namespace lomond {
+namespace {
+
+using namespace journal;
+
+class FileLock {
+ public:
+  explicit FileLock(const FileDescriptor& file) : descriptor_(file.get()) {
+    check_system_call(TEMP_FAILURE_RETRY(flock(descriptor_, LOCK_EX)), "flock");
+  }
+  FileLock(const FileLock&) = delete;
+  FileLock& operator=(const FileLock&) = delete;
+  ~FileLock() { flock(descriptor_, LOCK_UN); }
+
+ private:
+  int descriptor_;
+};
+
+class LocalStore final : public JournalStore {
+ public:
+  explicit LocalStore(const Path& journal_directory)
+      : path_(journal_directory / kLocalDirectoryName / kFileNames[kSegmentFile]),
+        file_(open_file(path_, O_WRONLY | O_CREAT)),
+        disk_(path_.parent_path()),
+        reader_(open_journal_directory(journal_directory)) {}
+
+  std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
+                                            ReadMode mode) override;
+  std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) override;
+
+ private:
+  class Sink;
+
+  // Both require the lock.
+  void scan_to_end() {
+    scanner_.scan_files(disk_);
+    const std::uint64_t size = scanner_.get_segment_file_size();
+    if (disk_.get_size(kSegmentFile) == size) return;
+    if (const auto damage = scanner_.find_damage(disk_)) throw Error("{}", *damage);
+    std::filesystem::resize_file(path_, size);  // A writer was killed during its write.
+  }
+
+  void append_frame(ByteSpan frame) { write_at_offset(file_, path_, scanner_.get_segment_file_size(), frame); }
+
+  void flush_file() {
+    disk_.flush_segments();
+    if (std::exchange(is_directory_flushed_, true)) return;
+    flush_directory(path_.parent_path());
+    flush_directory(path_.parent_path() / "..");
+  }
+
+  Path path_;
+  FileDescriptor file_;
+  FileDisk disk_;
+  DiskScanner scanner_{PayloadCheck::kNone};
+  std::unique_ptr<JournalStore> reader_;
+  std::set<Sink*> unsealed_sinks_;
+  bool is_directory_flushed_ = false;
+};
+
+class LocalStore::Sink final : public RecordSink {
+ public:
+  Sink(LocalStore& store, const std::string& stream, bool is_bulk) : store_(store), stream_(stream) {
+    const FileLock lock(store_.file_);
+    store_.scan_to_end();
+    state_ = store_.scanner_.get_segment_state(stream);
+    if (!state_.is_created()) state_.is_bulk = is_bulk;
+    state_.promised_epoch = {state_.promised_epoch.number + 1, 1};
+    state_.history.push_back({state_.promised_epoch, state_.get_length()});
+    records_ = RecordBuffer(state_.record_count, state_.digest);
+    store_.append_frame(cut_frame());
+    if (!state_.is_sealed) store_.unsealed_sinks_.insert(this);
+  }
+
+  ~Sink() override {
+    try {
+      finish_writing();
+    } catch (const std::exception& error) {
+      log_error("the last records of stream {} are not saved: {}", stream_, error.what());
+      store_.unsealed_sinks_.erase(this);
+    }
+  }
+
+  void append_record(ByteSpan record) override {
+    if (state_.is_sealed) throw Error("cannot append to stream {}: it is sealed", stream_);
+    records_.append_record(record);
+    if (records_.get_size() >= kDefaultBlockSize) write_segment();
+  }
+
+  void wait_for_commit() override {}
+  void seal_stream() override {
+    state_.is_sealed = true;
+    finish_writing();
+  }
+  std::uint64_t get_record_count() const override { return records_.get_batch().end_index; }
+  bool is_sealed() const override { return state_.is_sealed; }
+
+  void publish_records(const std::string& stream) {
+    if (stream == stream_ && records_.get_size() > 0) write_segment();
+  }
+
+ private:
+  Bytes cut_frame() {
+    const RecordBatch batch = records_.get_batch();
+    state_.record_count = batch.end_index;
+    state_.digest = batch.end_digest;
+    state_.commit_length = state_.get_length();
+    Bytes frame;
+    append_segment_frame(frame, {{stream_, 0, batch.first_index, batch.first_digest, state_},
+                                 std::exchange(records_, {batch.end_index, batch.end_digest})});
+    return frame;
+  }
+
+  void write_segment() {
+    const std::uint64_t first_index = state_.record_count;
+    const Bytes frame = cut_frame();
+    const FileLock lock(store_.file_);
+    store_.scan_to_end();
+    const StreamState stored = store_.scanner_.get_segment_state(stream_);
+    if (stored.promised_epoch > state_.promised_epoch) {
+      throw FencedError("stream {} has a writer with a higher epoch", stream_);
+    }
+    if (stored.record_count != first_index) {
+      throw Error("{} has {} records of stream {}; expected {}", store_.path_.string(), stored.record_count, stream_,
+                  first_index);
+    }
+    store_.append_frame(frame);
+  }
+
+  // Streams that are sealed one after the other share a flush.
+  void finish_writing() {
+    if (!store_.unsealed_sinks_.contains(this)) return;
+    if (records_.get_size() > 0 || state_.is_sealed) write_segment();
+    store_.unsealed_sinks_.erase(this);
+    if (store_.unsealed_sinks_.empty()) store_.flush_file();
+  }
+
+  LocalStore& store_;
+  std::string stream_;
+  StreamState state_;
+  RecordBuffer records_;
+};
+
+std::unique_ptr<RecordSource> LocalStore::open_source(const std::string& stream, std::uint64_t first_index,
+                                                      ReadMode mode) {
+  for (Sink* sink : unsealed_sinks_) sink->publish_records(stream);
+  return reader_->open_source(stream, first_index, mode);
+}
+
+std::unique_ptr<RecordSink> LocalStore::open_sink(const std::string& stream, StreamClass stream_class) {
+  validate_stream_name(stream);
+  return std::make_unique<Sink>(*this, stream, stream_class == StreamClass::kBulk);
+}
+
+}  // namespace
+
+std::unique_ptr<JournalStore> create_local_journal(const Path& journal_directory) {
+  std::filesystem::create_directories(journal_directory / kLocalDirectoryName);
+  return std::make_unique<LocalStore>(journal_directory);
+}
+
+}  // namespace lomond

@@ -1,0 +1,20 @@
+// Carries the journal's messages over channels.
+#pragma once
+
+#include "io/channel.h"
+#include "journal/messages.h"
+
+namespace lomond::journal {
+
+// Both drop the message if `channel` is nullptr.
+void send_message(Channel* channel, const Request& request);
+void send_message(Channel* channel, const Reply& reply);
+
+// The records in the result point into `frame`.
+Request decode_request(ByteSpan frame);
+Reply decode_reply(ByteSpan frame);
+
+// Nanoseconds since 1970. Epochs and incarnations start from it, which saves retries; safety does not depend on it.
+std::uint64_t get_wall_clock_time();
+
+}  // namespace lomond::journal

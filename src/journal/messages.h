@@ -1,0 +1,139 @@
+// The journal's wire protocol. A connection is ordered and reliable until it closes.
+#pragma once
+
+#include <array>
+#include <variant>
+
+#include "journal/record_batch.h"
+#include "journal/stream_state.h"
+
+namespace lomond::journal {
+
+// Identifies a writer or a reader within its client.
+using SessionId = std::uint64_t;
+// The latest incarnation of each replica that the sender knows. Each start of a replica is a new incarnation.
+using Incarnations = std::array<std::uint64_t, kReplicaCount>;
+
+inline constexpr std::uint32_t kProtocolVersion = 1;
+
+// A client's first request. It sends no other before the ViewReply.
+struct HelloRequest {
+  std::uint32_t version = kProtocolVersion;
+};
+
+// Answered by a StateReply once the promise is flushed, and by another when a higher epoch replaces it.
+struct FenceRequest {
+  SessionId session_id;
+  std::string stream;
+  bool is_bulk;
+  Epoch epoch;
+};
+
+// `log` is the greatest log of a fenced quorum, with the writer's epoch added to its history.
+struct AdoptRequest {
+  SessionId session_id;
+  StreamState log;
+};
+
+struct AppendRequest {
+  SessionId session_id;
+  std::uint64_t commit_length;
+  RecordBatch batch;  // One record, or none for the seal.
+};
+
+// Answered by a StateReply.
+struct QueryRequest {
+  SessionId session_id;
+  std::string stream;
+};
+
+// Answered once the record first_index or the seal is committed. Replaces the session's waiting ReadRequest.
+struct ReadRequest {
+  SessionId session_id;
+  std::string stream;
+  std::uint64_t first_index;
+  std::uint64_t max_size;  // A RecordsReply may exceed it by one block. 0 requests an AvailabilityReply.
+  bool is_batched;         // The reader has caught up, so the replica may collect commits until its next tick.
+};
+
+struct CloseRequest {
+  SessionId session_id;
+};
+
+// From a peer. Answered by a complete GossipReply, and then by incremental ones.
+struct SubscribeRequest {
+  std::uint8_t replica_index;
+  std::uint64_t incarnation;
+};
+
+// From a peer whose log is behind. Answered by a TransferReply that starts at the end of the common prefix.
+struct TransferRequest {
+  std::string stream;
+  StreamState log;
+};
+
+using Request = std::variant<HelloRequest, FenceRequest, AdoptRequest, AppendRequest, QueryRequest, ReadRequest,
+                             CloseRequest, SubscribeRequest, TransferRequest>;
+
+// Sent once the replica serves, and whenever it learns of a new incarnation.
+struct ViewReply {
+  Incarnations incarnations;
+};
+
+struct StateReply {
+  SessionId session_id;
+  Epoch requested_epoch;
+  StreamState state;
+  bool is_lost;  // The record state.record_count was committed, and no replica has it.
+};
+
+// The replica has flushed the writer's log up to `length`.
+struct FlushReply {
+  SessionId session_id;
+  std::uint64_t epoch_number;
+  std::uint64_t length;
+};
+
+// The replica dropped appends, and can now continue from `length`.
+struct ResendReply {
+  SessionId session_id;
+  std::uint64_t length;
+};
+
+struct RecordsReply {
+  enum class Successor : std::uint8_t { kCommitted, kUncommitted, kSeal, kLost };
+
+  SessionId session_id;
+  RecordBatch batch;
+  Successor successor;  // What follows the batch.
+};
+
+// The replica can answer a ReadRequest for first_index.
+struct AvailabilityReply {
+  SessionId session_id;
+  std::uint64_t first_index;
+};
+
+struct StreamReport {
+  std::string stream;
+  StreamState state;
+  LogPosition vote;  // The last position that the sender flushed before it promised a higher epoch.
+};
+
+struct GossipReply {
+  Incarnations incarnations;
+  std::uint64_t subscriber_incarnation;
+  bool is_complete;
+  std::vector<StreamReport> reports;
+};
+
+struct TransferReply {
+  std::string stream;
+  StreamState log;
+  RecordBatch batch;
+};
+
+using Reply = std::variant<ViewReply, StateReply, FlushReply, ResendReply, RecordsReply, AvailabilityReply, GossipReply,
+                           TransferReply>;
+
+}  // namespace lomond::journal

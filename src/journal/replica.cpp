@@ -1,0 +1,263 @@
+#include "journal/replica.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace lomond::journal {
+
+Replica::Replica(int replica_index, std::uint64_t incarnation, Storage& storage, ReplicaNetwork& network)
+    : replica_index_(replica_index),
+      peer_indices_{(replica_index + 1) % kReplicaCount, (replica_index + 2) % kReplicaCount},
+      storage_(storage),
+      network_(network) {
+  incarnations_.at(replica_index) = incarnation;
+  for (StoredStream& stored : storage.get_streams()) register_stream(stored);
+  storage.set_flush_handler([this](StoredStream& stored) { acknowledge_flush(streams_[stored.index]); });
+}
+
+Replica::Stream& Replica::register_stream(StoredStream& stored) {
+  streams_.push_back({stored, stored.log.state});
+  return *(streams_by_name_[stored.log.name] = &streams_.back());
+}
+
+Replica::Stream& Replica::get_stream(const std::string& name) {
+  const auto position = streams_by_name_.find(name);
+  return position != streams_by_name_.end() ? *position->second : register_stream(storage_.add_stream(StreamLog(name)));
+}
+
+// Returns nullptr if the session has been fenced.
+Replica::Stream* Replica::find_written_stream(SessionKey key) {
+  const auto position = sessions_.find(key);
+  if (position == sessions_.end()) return nullptr;
+  Stream* stream = position->second;
+  return stream->writer && stream->writer->key == key ? stream : nullptr;
+}
+
+void Replica::handle_request(ConnectionId connection_id, const Request& request) {
+  if (!is_serving_ && !std::holds_alternative<HelloRequest>(request) &&
+      !subscriber_incarnations_.contains(connection_id) && !std::holds_alternative<SubscribeRequest>(request)) {
+    throw Error("request type {} arrived before the end of recovery", request.index());
+  }
+  std::visit([&](const auto& message) { handle_message(connection_id, message); }, request);
+}
+
+void Replica::handle_disconnect(ConnectionId connection_id) {
+  clients_.erase(connection_id);
+  subscriber_incarnations_.erase(connection_id);
+  boost::unordered::erase_if(sessions_, [&](const auto& session) {
+    if (session.first.first != connection_id) return false;
+    close_session(*session.second, session.first);
+    return true;
+  });
+}
+
+void Replica::finish_batch() {
+  if (!has_early_acknowledgement_bug_) storage_.flush_changes();
+  if (!is_serving_) finish_recovery();
+  if (std::exchange(are_transfers_due_, false)) request_transfers();
+  request_resends();
+  publish_changes(urgent_streams_);
+}
+
+void Replica::handle_tick() {
+  ++tick_;
+  storage_.flush_changes();
+  for (const std::size_t index : changed_streams_) streams_[index].is_changed = false;
+  publish_changes(changed_streams_);
+  are_transfers_due_ = true;
+  finish_batch();
+}
+
+bool Replica::is_tick_needed() const { return !changed_streams_.empty() || !lagging_streams_.empty(); }
+
+void Replica::mark_changed(Stream& stream, bool is_urgent) {
+  if (is_urgent || stream.state.is_bulk || stream.state.is_sealed) {
+    urgent_streams_.push_back(stream.stored.index);
+  } else if (!std::exchange(stream.is_changed, true)) {
+    changed_streams_.push_back(stream.stored.index);
+  }
+}
+
+// Informs the peers and the waiting readers of these streams, and clears the list.
+void Replica::publish_changes(std::vector<std::size_t>& stream_indices) {
+  if (stream_indices.empty()) return;
+  std::ranges::sort(stream_indices);
+  stream_indices.erase(std::ranges::unique(stream_indices).begin(), stream_indices.end());
+  send_gossip(stream_indices);
+  for (const std::size_t index : stream_indices) {
+    Stream& stream = streams_[index];
+    std::erase_if(stream.waiting_reads, [&](const WaitingRead& read) { return answer_read(stream, read); });
+  }
+  stream_indices.clear();
+}
+
+void Replica::handle_message(ConnectionId connection_id, const HelloRequest& request) {
+  if (request.version != kProtocolVersion) {
+    throw Error("the client has protocol version {}; expected {}", request.version, kProtocolVersion);
+  }
+  clients_.insert(connection_id);
+  if (is_serving_) network_.send_reply(connection_id, ViewReply{incarnations_});
+}
+
+void Replica::handle_message(ConnectionId connection_id, const FenceRequest& request) {
+  const SessionKey key{connection_id, request.session_id};
+  Stream& stream = get_stream(request.stream);
+  if (request.epoch < stream.state.promised_epoch) return send_state(stream, key, request.epoch);
+  raise_promise(stream, request.epoch, request.is_bulk);
+  sessions_[key] = &stream;
+  stream.writer = WriterSession{key, request.epoch};
+  acknowledge_flush(stream);
+}
+
+void Replica::handle_message(ConnectionId connection_id, const AdoptRequest& request) {
+  Stream* stream = find_written_stream({connection_id, request.session_id});
+  if (stream == nullptr || stream->state.get_position().epoch == stream->writer->epoch) return;
+  const StreamState& log = request.log;
+  // A replica that lacks some of the records copies the log, with the new epoch, from a peer that has them.
+  if (get_common_length(stream->state, log) < log.get_length()) return drop_append(*stream, log.get_length());
+  copy_log(*stream, log, {log.record_count, log.record_count, log.digest, log.digest});
+  mark_changed(*stream, true);
+}
+
+void Replica::handle_message(ConnectionId connection_id, const AppendRequest& request) {
+  Stream* stream = find_written_stream({connection_id, request.session_id});
+  if (stream == nullptr) return;
+  StreamState& state = stream->state;
+  const RecordBatch& batch = request.batch;
+  const LogPosition position{stream->writer->epoch, batch.first_index};
+  if (position < state.get_position()) return;
+  if (position > state.get_position() || storage_.is_backlog_full()) return drop_append(*stream, batch.first_index);
+  verify_batch(batch);
+  Storage::write_batch(stream->stored, batch);
+  state.is_sealed = batch.records.empty();
+  state.commit_length = std::max(state.commit_length, std::min(request.commit_length, batch.first_index));
+  stream->transfer_due_tick = tick_ + kTransferDelayTicks;
+  save_stream(*stream);
+}
+
+void Replica::drop_append(Stream& stream, std::uint64_t index) {
+  stream.writer->first_dropped_index = std::min(index, stream.writer->first_dropped_index.value_or(index));
+  are_transfers_due_ |= interrupted_streams_.insert(stream.stored.index).second;
+}
+
+void Replica::request_resends() {
+  if (storage_.is_backlog_full()) return;
+  std::erase_if(interrupted_streams_, [this](std::size_t index) {
+    std::optional<WriterSession>& writer = streams_[index].writer;
+    if (!writer || !writer->first_dropped_index) return true;
+    const LogPosition position = streams_[index].state.get_position();
+    if (position < LogPosition{writer->epoch, *writer->first_dropped_index}) return false;
+    ++get_counter("journal_resend_requests");
+    network_.send_reply(writer->key.first, ResendReply{writer->key.second, position.length});
+    writer->first_dropped_index.reset();
+    return true;
+  });
+}
+
+void Replica::handle_message(ConnectionId connection_id, const QueryRequest& request) {
+  Stream& stream = get_stream(request.stream);
+  send_state(stream, {connection_id, request.session_id}, {});
+  if (stream.state.commit_length < stream.state.get_length()) mark_changed(stream, true);
+}
+
+void Replica::handle_message(ConnectionId connection_id, const ReadRequest& request) {
+  const WaitingRead read{
+      {connection_id, request.session_id}, request.first_index, request.max_size, request.is_batched};
+  Stream& stream = get_stream(request.stream);
+  sessions_[read.key] = &stream;
+  close_session(stream, read.key);
+  const bool is_deferred = request.is_batched && stream.is_changed && !stream.state.is_sealed;
+  if (is_deferred || !answer_read(stream, read)) stream.waiting_reads.push_back(read);
+}
+
+// Returns false if the read has to wait.
+bool Replica::answer_read(const Stream& stream, const WaitingRead& read) {
+  using enum RecordsReply::Successor;
+  const StreamState& state = stream.state;
+  const std::uint64_t end_index = state.get_committed_record_count();
+  const auto successor = state.is_seal_committed() ? kSeal : is_lost(stream) ? kLost : kUncommitted;
+  if (read.first_index >= end_index && successor == kUncommitted) return false;
+  const auto send_records = [this, key = read.key, end_index, successor](const RecordBatch& batch) {
+    network_.send_reply(key.first,
+                        RecordsReply{key.second, batch, batch.end_index < end_index ? kCommitted : successor});
+  };
+  if (read.max_size == 0) {
+    network_.send_reply(read.key.first, AvailabilityReply{read.key.second, read.first_index});
+  } else if (read.first_index >= end_index) {
+    send_records({end_index, end_index});
+  } else {
+    storage_.read_records(stream.stored, read.first_index, end_index, read.max_size, send_records);
+  }
+  return true;
+}
+
+void Replica::handle_message(ConnectionId connection_id, const CloseRequest& request) {
+  const auto position = sessions_.find({connection_id, request.session_id});
+  if (position == sessions_.end()) return;
+  close_session(*position->second, position->first);
+  sessions_.erase(position);
+}
+
+void Replica::close_session(Stream& stream, SessionKey key) {
+  if (stream.writer && stream.writer->key == key) stream.writer.reset();
+  std::erase_if(stream.waiting_reads, [&](const WaitingRead& read) { return read.key == key; });
+}
+
+void Replica::send_state(const Stream& stream, SessionKey key, Epoch requested_epoch) {
+  network_.send_reply(key.first, StateReply{key.second, requested_epoch, stream.state, is_lost(stream)});
+}
+
+// Recovery has copied everything that the peers had, so what is still missing has no copy.
+bool Replica::is_lost(const Stream& stream) { return stream.state.expected_length > stream.state.get_length(); }
+
+void Replica::raise_promise(Stream& stream, Epoch epoch, bool is_bulk) {
+  if (epoch <= stream.state.promised_epoch) return;
+  if (!stream.state.is_created()) stream.state.is_bulk = is_bulk;
+  stream.state.promised_epoch = epoch;
+  if (const auto writer = std::exchange(stream.writer, {})) send_state(stream, writer->key, writer->epoch);
+  save_stream(stream);
+}
+
+// Makes the log the prefix of `source` that ends with `batch`. The two logs are equal below batch.first_index.
+void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBatch& batch) {
+  StreamState& state = stream.state;
+  const std::uint64_t common_length = get_common_length(state, source);
+  if (common_length < state.commit_length) {
+    throw std::logic_error(fmt::format("stream {}: truncation to length={} is below commit_length={}",
+                                       stream.stored.log.name, common_length, state.commit_length));
+  }
+  if (common_length < state.get_length()) ++get_counter("journal_tail_truncations");
+  Storage::write_batch(stream.stored, batch);
+  state.is_sealed = source.is_sealed && batch.end_index == source.record_count;
+  state.history = source.history;
+  std::erase_if(state.history, [&](const EpochStart& start) { return start.length > state.get_length(); });
+  merge_commit_length(state, source);
+  save_stream(stream);
+}
+
+void Replica::save_stream(Stream& stream) {
+  storage_.save_stream(stream.stored);
+  if (has_early_acknowledgement_bug_) {
+    stream.stored.flushed_promise = stream.state.promised_epoch;
+    stream.stored.flushed_position = stream.state.get_position();
+    changed_streams_.push_back(stream.stored.index);
+    acknowledge_flush(stream);
+  }
+}
+
+void Replica::acknowledge_flush(Stream& stream) {
+  const StoredStream& stored = stream.stored;
+  // Records that were copied after a higher promise get no vote: the new writer may have chosen a log without them.
+  if (is_serving_ && stored.flushed_position.epoch == stored.flushed_promise) stream.vote = stored.flushed_position;
+  if (auto& writer = stream.writer; writer && writer->epoch == stored.flushed_promise) {
+    if (!std::exchange(writer->is_promise_sent, true)) send_state(stream, writer->key, writer->epoch);
+    if (stream.vote.epoch == writer->epoch) {
+      network_.send_reply(writer->key.first, FlushReply{writer->key.second, writer->epoch.number, stream.vote.length});
+    }
+  }
+  update_commit_length(stream);
+  mark_changed(stream, false);
+}
+
+}  // namespace lomond::journal

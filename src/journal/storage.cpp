@@ -1,0 +1,204 @@
+#include "journal/storage.h"
+
+#include <utility>
+
+#include "base/codec.h"
+#include "journal/disk_scanner.h"
+
+namespace lomond::journal {
+namespace {
+constexpr std::size_t kMaxLogGrowth = 1 << 20;
+// Bulk streams never fill the log, so this many log files' worth of segments also cause a checkpoint.
+constexpr std::size_t kCheckpointSizeFactor = 4;
+}  // namespace
+
+Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits) : disk_(disk), tasks_(tasks), limits_(limits) {
+  DiskScanner scanner(PayloadCheck::kAll);
+  scanner.scan_files(disk);
+  damage_ = scanner.find_damage(disk);
+  for (const std::string& name : scanner.list_streams()) add_stream(scanner.load_stream(disk, name));
+  segment_file_size_ = scanner.get_segment_file_size();
+  if (damage_) ++get_counter("journal_damaged_disks");
+  if (disk.get_size(kSegmentFile) > segment_file_size_) {
+    ++get_counter("journal_segment_file_truncations");
+    disk.truncate_file(kSegmentFile, segment_file_size_);
+  }
+  if (!streams_.empty()) write_checkpoint(false);
+  // Updates that follow a damaged frame must not reappear when their sequence numbers are used again.
+  for (const FileId file : kLogFiles) {
+    if (disk.get_size(file) > 0) disk.truncate_file(file, 0);
+  }
+}
+
+StoredStream& Storage::add_stream(StreamLog log) {
+  const StreamState state = log.state;
+  streams_.push_back({std::move(log), streams_.size(), state.promised_epoch, state.get_position(), state.record_count});
+  return streams_.back();
+}
+
+void Storage::write_batch(StoredStream& stream, const RecordBatch& batch) {
+  stream.log.write_batch(batch);
+  stream.logged_record_count = std::min(stream.logged_record_count, batch.first_index);
+}
+
+void Storage::save_stream(StoredStream& stream) {
+  const bool was_dirty = std::exchange(stream.is_dirty, true);
+  if (!was_dirty) dirty_streams_.push_back(&stream);
+  // A dependent stream has one sequence number per log frame, so that a missing frame is detected.
+  if (!was_dirty || stream.log.state.is_bulk) ++stream.log.sequence;
+  if (stream.log.state.is_bulk && stream.log.get_tail_size() >= limits_.block_size) queue_segment(stream);
+}
+
+void Storage::flush_changes() {
+  write_log_frame();
+  for (StoredStream* stream : dirty_streams_) {
+    stream->is_dirty = false;
+    if (!stream->log.state.is_bulk) report_flush(*stream, stream->log.state);
+    if (stream->log.state.is_bulk || stream->log.get_tail_size() >= limits_.block_size) queue_segment(*stream);
+  }
+  dirty_streams_.clear();
+  const bool is_checkpoint_due =
+      log_offset_ >= limits_.log_file_size || size_since_checkpoint_ >= kCheckpointSizeFactor * limits_.log_file_size;
+  // The manifest must describe the end of its write, and the other log file is in use until that write completes.
+  if (is_writing_segments_) return;
+  if (is_checkpoint_due) {
+    ++get_counter("journal_log_rotations");
+    ++log_generation_;
+    log_offset_ = 0;
+    next_write_.manifest = queue_checkpoint();
+  }
+  if (is_checkpoint_due || next_write_.has_bulk_segment || backlog_size_ >= limits_.segment_write_size) {
+    start_segment_write();
+  }
+}
+
+void Storage::write_log_frame() {
+  log_metadata_.clear();
+  Encoder encoder(log_metadata_);
+  for (StoredStream* stream : dirty_streams_) {
+    const StreamLog& log = stream->log;
+    if (log.state.is_bulk) continue;
+    if (log_metadata_.empty()) encoder.write(log_generation_);
+    const RecordBatch batch = log.read_tail(stream->logged_record_count, log.state.record_count);
+    // A StreamUpdate and its records, without copying the fields.
+    encoder.write(log.name, log.sequence, batch.first_index, batch.first_digest, log.state, batch.records);
+    stream->logged_record_count = batch.end_index;
+  }
+  if (log_metadata_.empty()) return;
+  log_frame_.clear();
+  append_frame(log_frame_, log_metadata_, {});
+  log_frame_.resize(align_log_size(log_frame_.size()));
+  const FileId file = kLogFiles[log_generation_ % kLogFiles.size()];
+  const std::uint64_t end_offset = log_offset_ + log_frame_.size();
+  if (end_offset > log_file_sizes_[file]) {
+    // Extending a file also flushes file system metadata. Writing zeros ahead spares the next writes that cost.
+    log_file_sizes_[file] = end_offset + std::min(end_offset, kMaxLogGrowth);
+    log_frame_.resize(log_file_sizes_[file] - log_offset_);
+  }
+  disk_.write_bytes(file, std::exchange(log_offset_, end_offset), log_frame_);
+  ++log_write_count_;
+}
+
+void Storage::report_flush(StoredStream& stream, const StreamState& state) {
+  stream.flushed_promise = state.promised_epoch;
+  stream.flushed_position = state.get_position();
+  if (on_flush_) on_flush_(stream);
+}
+
+void Storage::queue_segment(StoredStream& stream) {
+  if (std::exchange(stream.segment_sequence, stream.log.sequence) == stream.log.sequence) return;
+  backlog_size_ += stream.log.get_tail_size();
+  size_since_checkpoint_ += stream.log.get_tail_size();
+  next_write_.segments.push_back({&stream, stream.log.cut_segment()});
+  next_write_.has_bulk_segment |= stream.log.state.is_bulk;
+}
+
+Manifest Storage::queue_checkpoint() {
+  Manifest manifest;
+  for (StoredStream& stream : streams_) {
+    if (!stream.log.state.is_created()) continue;
+    queue_segment(stream);
+    manifest.entries.push_back({stream.log.name, stream.log.sequence, stream.log.state});
+  }
+  size_since_checkpoint_ = 0;
+  return manifest;
+}
+
+void Storage::start_segment_write() {
+  is_writing_segments_ = true;
+  tasks_.start_task(kWriteQueue, [this, write = std::make_shared<SegmentWrite>(std::exchange(next_write_, {}))] {
+    write_segments(*write);
+    return [this, write] {
+      is_writing_segments_ = false;
+      complete_segments(*write);
+    };
+  });
+}
+
+void Storage::write_segments(SegmentWrite& write) {
+  Bytes frames;
+  for (QueuedSegment& queued : write.segments) {
+    queued.offset = segment_file_size_ + frames.size();
+    append_segment_frame(frames, *queued.segment);
+    // A write to the log waits in the device's queue behind this one, which is therefore kept short.
+    if (frames.size() >= limits_.segment_write_size || &queued == &write.segments.back()) {
+      disk_.write_bytes(kSegmentFile, segment_file_size_, frames);
+      segment_file_size_ += frames.size();
+      frames.clear();
+    }
+  }
+  if (write.manifest) write_manifest(*write.manifest, {});
+}
+
+void Storage::write_manifest(Manifest& manifest, ByteSpan index) {
+  manifest.segment_file_size = segment_file_size_;
+  Bytes content;
+  append_frame(content, encode_value(manifest), {});
+  append_bytes(content, index);
+  disk_.replace_manifest(content);
+}
+
+void Storage::complete_segments(const SegmentWrite& write) {
+  for (const auto& [stream, segment, offset] : write.segments) {
+    stream->log.complete_segment(*segment, offset);
+    backlog_size_ -= segment->records.get_size();
+    if (segment->update.state.is_bulk) report_flush(*stream, segment->update.state);
+  }
+}
+
+void Storage::write_checkpoint(bool has_index) {
+  Manifest manifest = queue_checkpoint();
+  SegmentWrite write = std::exchange(next_write_, {});
+  write_segments(write);
+  complete_segments(write);
+  manifest.has_index = has_index;
+  Bytes index;
+  auto entry = manifest.entries.begin();
+  for (const StoredStream& stream : streams_) {
+    if (!has_index || !stream.log.state.is_created()) continue;
+    (entry++)->index_offset = index.size();
+    append_frame(index, encode_value(stream.log.get_blocks()), {});
+  }
+  write_manifest(manifest, index);
+}
+
+void Storage::read_records(const StoredStream& stream, std::uint64_t first_index, std::uint64_t end_index,
+                           std::size_t max_size, ReadHandler handler) {
+  const StreamLog& log = stream.log;
+  if (first_index >= log.get_tail_index()) return handler(log.read_tail(first_index, end_index));
+  tasks_.start_task(kReadQueue, [this, name = log.name, range = log.find_blocks(first_index, end_index, max_size),
+                                 first_index, handler = std::move(handler)] {
+    return [handler, records = read_blocks(disk_, name, range.blocks, first_index, range.end_index)] {
+      handler(records.get_batch());
+    };
+  });
+}
+
+void Storage::shut_down() {
+  on_flush_ = {};
+  tasks_.finish_tasks();
+  write_checkpoint(true);
+  for (const FileId file : kLogFiles) disk_.remove_file(file);
+}
+
+}  // namespace lomond::journal

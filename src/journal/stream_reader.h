@@ -1,0 +1,68 @@
+// The state machine of a stream's reader. It prefetches from one replica, and changes replica when another one has
+// records that the first does not deliver.
+#pragma once
+
+#include <memory>
+
+#include "journal/store.h"
+#include "journal/stream_writer.h"
+
+namespace lomond::journal {
+
+class StreamReader final : public ClientSession {
+ public:
+  enum class Ending : std::uint8_t { kNone, kUnsealed, kSealed, kLost };
+
+  StreamReader(GroupClient& group, std::string stream, std::uint64_t first_index, ReadMode mode);
+  ~StreamReader() override { --group_.reader_count; }
+
+  bool has_batch() const { return !batches_.empty(); }
+  // Returns at least one record. Requires has_batch.
+  RecordBuffer take_batch();
+  // What follows the batches that have been received.
+  Ending get_ending() const { return ending_; }
+  // With Ending::kLost, the committed record that has no intact copy.
+  std::uint64_t get_lost_index() const { return next_index_; }
+  const std::string& get_stream() const { return stream_; }
+
+ private:
+  struct ReplicaProgress {
+    bool is_query_pending = false;
+    std::optional<StreamState> state;
+    std::optional<std::uint64_t> requested_index;  // Of the last ReadRequest.
+    bool are_records_requested = false;            // Otherwise it asked only for availability.
+    std::optional<std::uint64_t> available_index;
+  };
+
+  void reset_replica(int replica_index) override;
+  void handle_reply(int replica_index, const Reply& reply) override;
+  void advance_state() override;
+  void handle_records(const RecordsReply& reply);
+  void find_end();
+  void settle_takeover();
+  void request_records();
+  void send_read(int replica_index, std::size_t max_size);
+
+  std::string stream_;
+  ReadMode mode_;
+  std::array<ReplicaProgress, kReplicaCount> replicas_;
+  std::deque<RecordBuffer> batches_;
+  std::size_t buffered_size_ = 0;
+  std::uint64_t next_index_;
+  std::optional<std::uint64_t> digest_;
+  Ending ending_ = Ending::kNone;
+  bool is_caught_up_ = false;
+  Timestamp probe_deadline_ = kNever;
+  Timestamp failover_deadline_ = kNever;
+
+  // For ReadMode::kCommitted.
+  std::uint64_t end_length_ = UINT64_MAX;  // No commit that preceded the constructor is beyond it.
+  bool is_seal_expected_ = false;
+
+  Timestamp query_deadline_ = 0;
+  Epoch observed_promise_;
+  int stalled_query_count_ = 0;
+  std::unique_ptr<StreamWriter> takeover_;
+};
+
+}  // namespace lomond::journal

@@ -1,0 +1,42 @@
+#include "journal/stream_state.h"
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/text.h"
+
+namespace lomond::journal {
+namespace {
+
+std::uint64_t get_epoch_end(const StreamState& state, std::size_t history_index) {
+  return history_index + 1 < state.history.size() ? state.history[history_index + 1].length : state.get_length();
+}
+
+}  // namespace
+
+// An epoch has one writer, so two logs that contain it are equal for as long as both stay in it.
+std::uint64_t get_common_length(const StreamState& left, const StreamState& right) {
+  for (std::size_t index = std::min(left.history.size(), right.history.size()); index-- > 0;) {
+    if (left.history[index].epoch == right.history[index].epoch) {
+      return std::min(get_epoch_end(left, index), get_epoch_end(right, index));
+    }
+  }
+  return 0;
+}
+
+void merge_commit_length(StreamState& state, const StreamState& other) {
+  if (other.commit_length <= state.commit_length) return;
+  state.commit_length = std::max(state.commit_length, std::min(other.commit_length, get_common_length(state, other)));
+}
+
+void validate_stream_name(const std::string& stream) {
+  constexpr std::string_view kAlphabet = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_.-/";
+  if (stream.empty() || stream.find_first_not_of(kAlphabet) != std::string::npos) {
+    throw Error("stream name {} does not match [A-Za-z0-9_.-/]+", quote_text(stream));
+  }
+}
+
+std::size_t get_group_index(const std::string& stream, std::size_t group_count) {
+  return hash_bytes(to_bytes(stream)) % group_count;
+}
+
+}  // namespace lomond::journal

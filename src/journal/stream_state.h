@@ -1,0 +1,61 @@
+// What a replica knows about a stream, apart from the records.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace lomond::journal {
+
+inline constexpr int kReplicaCount = 3;
+
+struct Epoch {
+  std::uint64_t number = 0;
+  std::uint64_t owner_id = 0;  // Random, so that no two writers share an epoch. Odd for writers, even for readers.
+
+  auto operator<=>(const Epoch&) const = default;
+};
+
+// The owner of `epoch` adopted a log of this length, and wrote what follows.
+struct EpochStart {
+  Epoch epoch;
+  std::uint64_t length = 0;
+};
+
+// The end of a log. In any quorum, the log with the greatest position contains every commit.
+struct LogPosition {
+  Epoch epoch;
+  std::uint64_t length = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+// A length counts the records and the seal.
+struct StreamState {
+  bool is_bulk = false;
+  Epoch promised_epoch;  // Lower epochs are fenced.
+  std::vector<EpochStart> history;
+  std::uint64_t record_count = 0;
+  std::uint64_t digest = 0;
+  bool is_sealed = false;
+  std::uint64_t commit_length = 0;    // This prefix of this log is known to be committed.
+  std::uint64_t expected_length = 0;  // Was committed before the last restart. Exceeds a log that lost records.
+
+  std::uint64_t get_length() const { return record_count + (is_sealed ? 1 : 0); }
+  LogPosition get_position() const { return {history.empty() ? Epoch{} : history.back().epoch, get_length()}; }
+  std::uint64_t get_committed_record_count() const { return std::min(commit_length, record_count); }
+  bool is_seal_committed() const { return commit_length > record_count; }
+  bool is_created() const { return promised_epoch != Epoch{}; }
+};
+
+// Returns the length of the common prefix of two logs.
+std::uint64_t get_common_length(const StreamState& left, const StreamState& right);
+// Raises state.commit_length to cover the committed prefix that it shares with `other`.
+void merge_commit_length(StreamState& state, const StreamState& other);
+
+// Throws Error unless `stream` is a valid name.
+void validate_stream_name(const std::string& stream);
+std::size_t get_group_index(const std::string& stream, std::size_t group_count);
+
+}  // namespace lomond::journal

@@ -1,0 +1,154 @@
+#include "journal/stream_writer.h"
+
+#include <utility>
+
+#include "base/counters.h"
+#include "base/error.h"
+
+namespace lomond::journal {
+namespace {
+
+constexpr Duration kCongestionRetryDelay = 5 * kMillisecond;
+
+bool is_writer_epoch(Epoch epoch) { return epoch.owner_id % 2 == 1; }
+
+std::size_t get_memory_size(const RecordBuffer& entry) { return sizeof(entry) + entry.get_size(); }
+
+}  // namespace
+
+StreamWriter::StreamWriter(GroupClient& group, std::string stream, bool is_bulk, std::uint64_t epoch_number,
+                           Owner owner)
+    : ClientSession(group),
+      stream_(std::move(stream)),
+      is_bulk_(is_bulk),
+      epoch_{epoch_number, group.random.draw_bits() << 1 | (owner == Owner::kWriter ? 1 : 0)} {
+  advance_state();
+}
+
+void StreamWriter::append_record(ByteSpan record) {
+  RecordBuffer entry(log_.record_count, log_.digest);
+  entry.append_record(record);
+  append_entry(std::move(entry));
+}
+
+void StreamWriter::append_seal() {
+  LOMOND_CHECK(is_committed(), "stream {} has {} uncommitted records at its seal", stream_, uncommitted_.size());
+  append_entry({log_.record_count, log_.digest});
+}
+
+void StreamWriter::append_entry(RecordBuffer entry) {
+  LOMOND_CHECK(phase_ == Phase::kWriting && !log_.is_sealed, "cannot append to stream {}: phase={} is_sealed={}",
+               stream_, static_cast<int>(phase_), log_.is_sealed);
+  const RecordBatch batch = entry.get_batch();
+  log_.record_count = batch.end_index;
+  log_.digest = batch.end_digest;
+  log_.is_sealed = batch.records.empty();
+  uncommitted_size_ += get_memory_size(entry);
+  group_.uncommitted_size += get_memory_size(entry);
+  uncommitted_.push_back(std::move(entry));
+  advance_state();
+}
+
+void StreamWriter::handle_reply(int replica_index, const Reply& reply) {
+  if (phase_ > Phase::kWriting) return;
+  ReplicaProgress& replica = replicas_[replica_index];
+  if (const auto* flush = std::get_if<FlushReply>(&reply)) {
+    if (flush->epoch_number != epoch_.number) return;
+    replica.flushed_length = flush->length;
+    if (has_single_acknowledgement_bug_) commit_prefix(flush->length);
+  } else if (const auto* resend = std::get_if<ResendReply>(&reply)) {
+    replica.sent_length = std::min(replica.sent_length, resend->length);
+  } else if (const auto* state = std::get_if<StateReply>(&reply); state && state->requested_epoch == epoch_) {
+    handle_state(replica_index, *state);
+  }
+}
+
+void StreamWriter::handle_state(int replica_index, const StateReply& reply) {
+  const Epoch promised_epoch = reply.state.promised_epoch;
+  const bool can_retry = phase_ == Phase::kFencing || (phase_ == Phase::kAdopting && !is_writer_epoch(promised_epoch));
+  if (reply.is_lost) {
+    log_ = reply.state;
+    stop_writing(Phase::kLost);
+  } else if (promised_epoch == epoch_) {
+    replicas_[replica_index].fenced_log = reply.state;
+  } else if (can_retry && is_writer_epoch(epoch_)) {
+    ++get_counter("journal_epoch_retries");
+    restart_takeover(promised_epoch.number + 1);
+  } else {
+    ++get_counter("journal_fenced_writers");
+    stop_writing(Phase::kFenced);
+  }
+}
+
+void StreamWriter::stop_writing(Phase phase) {
+  phase_ = phase;
+  group_.uncommitted_size -= std::exchange(uncommitted_size_, 0);
+}
+
+void StreamWriter::restart_takeover(std::uint64_t epoch_number) {
+  epoch_.number = epoch_number;
+  phase_ = Phase::kFencing;
+  replicas_ = {};
+}
+
+void StreamWriter::advance_state() {
+  if (phase_ > Phase::kWriting) return;
+  group_.visit_quorums([this](int first_index, int second_index) {
+    if (phase_ == Phase::kFencing) adopt_log(first_index, second_index);
+    const auto length = std::min(replicas_[first_index].flushed_length, replicas_[second_index].flushed_length);
+    if (length) commit_prefix(*length);
+  });
+  if (phase_ == Phase::kAdopting && group_.poll_deadline(adoption_deadline_)) {
+    ++get_counter("journal_adoption_timeouts");
+    adoption_timeout_ *= 2;
+    restart_takeover(epoch_.number + 1);
+  }
+  for (int index = 0; index < kReplicaCount; ++index) {
+    if (group_.is_available(index)) send_requests(index);
+  }
+}
+
+void StreamWriter::adopt_log(int first_index, int second_index) {
+  const std::optional<StreamState>& first = replicas_[first_index].fenced_log;
+  const std::optional<StreamState>& second = replicas_[second_index].fenced_log;
+  if (!first || !second) return;
+  adopted_log_ = first->get_position() > second->get_position() ? *first : *second;
+  adopted_log_.history.push_back({epoch_, adopted_log_.get_length()});
+  log_ = adopted_log_;
+  log_.commit_length = log_.get_length();
+  phase_ = Phase::kAdopting;
+  // The only replica that has the end of this log may fail, and another quorum must then choose again.
+  adoption_deadline_ = log_.get_length() == 0 ? kNever : group_.environment.get_time() + adoption_timeout_;
+}
+
+void StreamWriter::commit_prefix(std::uint64_t length) {
+  phase_ = Phase::kWriting;
+  for (; log_.commit_length < length; ++log_.commit_length) {
+    uncommitted_size_ -= get_memory_size(uncommitted_.front());
+    group_.uncommitted_size -= get_memory_size(uncommitted_.front());
+    uncommitted_.pop_front();
+  }
+}
+
+void StreamWriter::send_requests(int replica_index) {
+  ClientEnvironment& environment = group_.environment;
+  ReplicaProgress& replica = replicas_[replica_index];
+  if (!std::exchange(replica.is_fence_sent, true)) {
+    environment.send_request(replica_index, FenceRequest{session_id_, stream_, is_bulk_, epoch_});
+  }
+  if (phase_ == Phase::kFencing) return;
+  if (!std::exchange(replica.is_adoption_sent, true)) {
+    environment.send_request(replica_index, AdoptRequest{session_id_, adopted_log_});
+  }
+  // A replica that has missed committed records copies them from its peers.
+  replica.sent_length = std::max(replica.sent_length, log_.commit_length);
+  for (; replica.sent_length < log_.get_length(); ++replica.sent_length) {
+    if (environment.is_congested(replica_index)) {
+      return group_.request_wakeup(environment.get_time() + kCongestionRetryDelay);
+    }
+    const RecordBatch batch = uncommitted_[replica.sent_length - log_.commit_length].get_batch();
+    environment.send_request(replica_index, AppendRequest{session_id_, log_.commit_length, batch});
+  }
+}
+
+}  // namespace lomond::journal

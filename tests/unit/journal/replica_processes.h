@@ -1,0 +1,113 @@
+// Replica processes on loopback, for tests and benchmarks.
+#pragma once
+
+#include <sys/epoll.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "journal/replica_server.h"
+#include "journal/replicated_store.h"
+
+namespace lomond {
+
+class TemporaryDirectory {
+ public:
+  explicit TemporaryDirectory(const Path& parent = std::filesystem::temp_directory_path()) {
+    std::string pattern = parent / "lomond-journal-XXXXXX";
+    if (mkdtemp(pattern.data()) == nullptr) throw_system_error("cannot create " + pattern);
+    path_ = pattern;
+  }
+  TemporaryDirectory(const TemporaryDirectory&) = delete;
+  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
+  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
+
+  const Path& get_path() const { return path_; }
+
+ private:
+  Path path_;
+};
+
+// One group. A replica that fails writes its exception's message to the file `error` in the journal directory.
+class ReplicaProcesses {
+ public:
+  explicit ReplicaProcesses(Path journal_directory) : journal_directory_(std::move(journal_directory)) {
+    for (int index = 0; index < 3; ++index) {
+      sockets_[index] = listen_tcp({});
+      resolvers_[index] = [endpoint = get_local_endpoint(sockets_[index].get())] { return endpoint; };
+    }
+    start_all();
+  }
+  ~ReplicaProcesses() { stop_all(SIGKILL); }
+
+  std::unique_ptr<JournalStore> connect() const { return connect_journal({resolvers_}, key_); }
+  Path get_directory(int index) const { return journal_directory_ / fmt::format("journal-{}", index); }
+
+  void start_replica(int index, rlim_t max_file_size = RLIM_INFINITY) {
+    process_ids_[index] = check_system_call(fork(), "fork");
+    if (process_ids_[index] != 0) return;
+    try {
+      run_replica(index, max_file_size);
+    } catch (const std::exception& error) {
+      replace_file(journal_directory_ / "error", error.what());
+    }
+    _exit(0);
+  }
+
+  void send_signal(int index, int signal_number) const {
+    if (process_ids_[index] != 0) kill(process_ids_[index], signal_number);
+  }
+
+  void wait_for_exit(int index) {
+    if (process_ids_[index] != 0) waitpid(std::exchange(process_ids_[index], 0), nullptr, 0);
+  }
+
+  void stop_replica(int index, int signal_number) {
+    send_signal(index, signal_number);
+    wait_for_exit(index);
+  }
+
+  void start_all() {
+    for (int index = 0; index < 3; ++index) start_replica(index);
+  }
+
+  void stop_all(int signal_number) {
+    for (int index = 0; index < 3; ++index) send_signal(index, signal_number);
+    for (int index = 0; index < 3; ++index) wait_for_exit(index);
+  }
+
+ private:
+  void run_replica(int index, rlim_t max_file_size) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    // An inherited descriptor would keep a connection of the parent open.
+    constexpr int kSocketDescriptor = STDERR_FILENO + 1;
+    dup2(sockets_[index].get(), kSocketDescriptor);
+    closefrom(kSocketDescriptor + 1);
+    const rlimit limit{max_file_size, max_file_size};
+    setrlimit(RLIMIT_FSIZE, &limit);
+    signal(SIGXFSZ, SIG_IGN);
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGTERM);
+    sigprocmask(SIG_BLOCK, &signals, nullptr);
+
+    EventLoop loop;
+    bool is_terminated = false;
+    loop.watch_descriptor(signalfd(-1, &signals, 0), EPOLLIN, [&](std::uint32_t) { is_terminated = true; });
+    ReplicaServer server(loop, FileDescriptor(kSocketDescriptor), {get_directory(index), index, resolvers_, key_});
+    while (!is_terminated) loop.run_once();
+    server.shut_down();
+  }
+
+  Path journal_directory_;
+  SecretKey key_ = generate_key();
+  std::array<FileDescriptor, 3> sockets_;
+  std::array<EndpointResolver, 3> resolvers_;
+  std::array<pid_t, 3> process_ids_{};
+};
+
+}  // namespace lomond
