@@ -56,6 +56,7 @@ const Input* InputQueue::select_input(Timestamp barrier) {
   const Timestamp report_time = reports_.empty() ? kNever : reports_.front().get_delivery_time();
   const Timestamp timer_time = get_timer_time();
   feed_run_end_ = std::min({report_time, timer_time, kNever - 1});
+  next_command_input_count_ = timer_commands_.empty() ? UINT64_MAX : timer_commands_.front().input_count;
   for (Timestamp time = get_feed_time(); time <= std::min(barrier, feed_run_end_); time = get_feed_time()) {
     if (feed_.has_event()) return take_feed_event(time);
     feed_.load_next_slice();

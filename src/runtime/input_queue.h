@@ -23,7 +23,7 @@ class InputQueue {
 
   // Returns the next input, or nullptr if a new report with the delivery time `barrier` would precede it.
   const Input* take_input(Timestamp barrier) {
-    if (feed_.has_event()) [[likely]] {
+    if (feed_.has_event() && position_.input_count < next_command_input_count_) [[likely]] {
       const Timestamp time = get_feed_time();
       if (time <= std::min(barrier, feed_run_end_)) [[likely]] {
         return take_feed_event(time);
@@ -80,6 +80,7 @@ class InputQueue {
   FeedCursor feed_;
   // No report or timer precedes a feed event that is delivered at or before this time.
   Timestamp feed_run_end_ = -1;
+  std::uint64_t next_command_input_count_ = 0;
   Input input_;
   ReportInput current_report_;
   std::deque<ReportInput> reports_;
