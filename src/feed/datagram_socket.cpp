@@ -14,6 +14,7 @@ constexpr std::size_t kMaxDatagramSize = moldudp64::kHeaderSize + kMaxBlocksSize
 constexpr int kSocketBufferSize = 2 << 20;
 // The kernel charges about 2,300 bytes for a full packet. The rest is for retransmissions and heartbeats.
 constexpr int kBufferBytesPerPacket = 4096;
+constexpr int kMaxReceivedBatches = 64;
 constexpr int kSendTimeoutMs = 10;
 
 // The arguments of sendmmsg and recvmmsg.
@@ -80,18 +81,20 @@ void DatagramSocket::flush_packets() {
   queued_bytes_.clear();
 }
 
-bool DatagramSocket::receive_batch(const Handler& handler) {
+void DatagramSocket::receive_packets(const Handler& handler) {
   Batch batch;
   std::array<sockaddr_in, kBatchSize> sources;
   std::array<std::array<std::uint8_t, kMaxDatagramSize>, kBatchSize> datagrams;
   for (std::size_t index = 0; index < kBatchSize; ++index) {
     batch.set_entry(index, sources[index], datagrams[index].data(), kMaxDatagramSize);
   }
-  const int count = recvmmsg(socket_.get(), batch.headers.data(), kBatchSize, MSG_DONTWAIT, nullptr);
-  for (int index = 0; index < count && !get_injected_faults().is_receive_blocked; ++index) {
-    handler(to_endpoint(sources[index]), {datagrams[index].data(), batch.headers[index].msg_len});
+  int count = kBatchSize;
+  for (int batch_count = 0; count == kBatchSize && batch_count < kMaxReceivedBatches; ++batch_count) {
+    count = recvmmsg(socket_.get(), batch.headers.data(), kBatchSize, MSG_DONTWAIT, nullptr);
+    for (int index = 0; index < count && !get_injected_faults().is_receive_blocked; ++index) {
+      handler(to_endpoint(sources[index]), {datagrams[index].data(), batch.headers[index].msg_len});
+    }
   }
-  return count == kBatchSize;
 }
 
 }  // namespace lomond

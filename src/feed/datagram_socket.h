@@ -21,8 +21,8 @@ class DatagramSocket {
   void queue_packet(Endpoint destination, const moldudp64::Header& header, ByteSpan blocks);
   // Sends the queued packets. Those that the kernel rejects are lost.
   void flush_packets();
-  // Passes one batch to `handler`. Returns whether more datagrams may be waiting.
-  bool receive_batch(const Handler& handler);
+  // Passes the waiting datagrams to `handler`. Under a flood it stops after several times the packet capacity.
+  void receive_packets(const Handler& handler);
 
  private:
   struct QueuedPacket {

@@ -19,11 +19,14 @@ class FeedClient::EngineLink final : ReceiverOutput {
         config_(config),
         sockets_(open_sockets(config.network, engine_index)),
         fault_injector_(config.faults, engine_index),
-        receiver_({.run_tag = config.network.run_tag,
-                   .endpoint = get_local_endpoint(sockets_.front().get_descriptor()),
-                   .credit = std::max(4U, sockets_.front().get_packet_capacity()),
-                   .max_buffer_size = config.max_buffer_size / config.network.engine_count},
-                  *this),
+        receiver_(
+            {.run_tag = config.network.run_tag,
+             .endpoint = get_local_endpoint(sockets_.front().get_descriptor()),
+             .credit = std::max(4U, sockets_.front().get_packet_capacity()),
+             .max_buffer_size = config.max_buffer_size / config.network.engine_count,
+             // In virtual time the window hides the latency, and a busy machine makes short timeouts fire needlessly.
+             .rerequest_timeout = (config.network.pacing ? 4 : 16) * kMillisecond},
+            *this),
         retry_timer_(loop, [this] { update_receiver(); }) {
     loop_.post_callback([this, engine_index] { connect(engine_index); });
   }
@@ -85,9 +88,7 @@ class FeedClient::EngineLink final : ReceiverOutput {
       ++packets_received_;
       fault_injector_.pass_packet(datagram, [this](ByteSpan packet) { receiver_.handle_packet(packet); });
     };
-    for (DatagramSocket& socket : sockets_) {
-      for (int batch = 0; batch < kMaxBatchesPerUpdate && socket.receive_batch(handle_datagram);) ++batch;
-    }
+    for (DatagramSocket& socket : sockets_) socket.receive_packets(handle_datagram);
     if (handle_event) handle_event();
 
     const Timestamp now = get_monotonic_time();
@@ -101,9 +102,6 @@ class FeedClient::EngineLink final : ReceiverOutput {
   }
 
   void send_message(const FeedHostMessage& message) override { channel_->send_message(message); }
-
-  // More than the credit allows, so only a sender that ignores credit reaches it.
-  static constexpr int kMaxBatchesPerUpdate = 64;
 
   EventLoop& loop_;
   const FeedClientConfig& config_;

@@ -11,13 +11,12 @@ bool FeedPublisher::Destination::advance_sequence(PartitionId partition, FeedSeq
   return true;
 }
 
-FeedPublisher::FeedPublisher(const PacketLog& log, std::string run_tag, std::optional<Endpoint> multicast_group,
-                             PublisherOutput& output)
-    : log_(log), run_tag_(std::move(run_tag)), output_(output) {
-  if (multicast_group) group_ = Destination{.endpoint = *multicast_group};
+FeedPublisher::FeedPublisher(const PacketLog& log, PublisherConfig config, PublisherOutput& output)
+    : log_(log), config_(std::move(config)), output_(output) {
+  if (config_.multicast_group) group_ = Destination{.endpoint = *config_.multicast_group};
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
     if (!log_.has_partition(partition)) continue;
-    session_fields_[partition] = make_session_field(run_tag_, partition);
+    session_fields_[partition] = make_session_field(config_.run_tag, partition);
     if (group_) group_->next_sequences[partition] = log_.get_first_held_sequence(partition);
   }
 }
@@ -61,7 +60,7 @@ FeedReplayReply FeedPublisher::read_range(const FeedReplayRequest& request, std:
 void FeedPublisher::handle_rerequest(Endpoint source, ByteSpan datagram, Timestamp now) {
   if (datagram.size() != moldudp64::kHeaderSize) return;
   const moldudp64::Header request = *moldudp64::parse_header(datagram);
-  const std::optional<PartitionId> partition = parse_session_field(run_tag_, request.session);
+  const std::optional<PartitionId> partition = parse_session_field(config_.run_tag, request.session);
   if (!partition || !log_.has_partition(*partition)) return;
 
   if (now >= rate_period_end_) {
@@ -105,9 +104,7 @@ void FeedPublisher::skip_released_packets(Destination& destination) const {
 
 void FeedPublisher::send_unicast(Subscriber& subscriber, Timestamp now) {
   const std::uint64_t end_index = group_ ? group_->cursor : log_.get_due_end_index();
-  // Catching up leaves half of the credit to multicast.
-  const std::uint32_t credit = group_ ? subscriber.credit / 2 : subscriber.credit;
-  while (subscriber.cursor < end_index && subscriber.get_unacknowledged_count() < credit) {
+  while (subscriber.cursor < end_index && subscriber.has_credit()) {
     const LoggedPacket& packet = log_.get_packet(subscriber.cursor++);
     if (!subscriber.advance_sequence(packet.partition, packet.get_end_sequence())) continue;
     send_logged_packet(subscriber.endpoint, packet);
@@ -120,7 +117,7 @@ void FeedPublisher::send_unicast(Subscriber& subscriber, Timestamp now) {
 Timestamp FeedPublisher::send_multicast(Timestamp now) {
   for (; group_->cursor < log_.get_due_end_index(); ++group_->cursor) {
     for (const auto& [subscriber_id, subscriber] : subscribers_) {
-      const Timestamp deadline = subscriber.last_send_time + kCreditTimeout;
+      const Timestamp deadline = subscriber.last_send_time + config_.credit_timeout;
       if (!subscriber.has_credit() && now < deadline) return deadline;
     }
     const LoggedPacket& packet = log_.get_packet(group_->cursor);

@@ -16,19 +16,22 @@ class PublisherOutput {
   virtual void send_message(SubscriberId subscriber_id, const FeedEngineMessage& message) = 0;
 };
 
+struct PublisherConfig {
+  std::string run_tag;
+  std::optional<Endpoint> multicast_group;
+  Duration credit_timeout = 0;  // How long multicast waits for a subscriber that has no credit.
+};
+
 // Every subscriber has its own cursor in the log. A multicast packet advances the cursors that are level with it, and
-// the others catch up by unicast, so a late or stalled subscriber neither loses packets nor holds up the rest.
+// the others catch up by unicast, so a late or stalled subscriber loses no packets.
 class FeedPublisher {
  public:
-  // How long multicast waits for a subscriber that has no credit.
-  static constexpr Duration kCreditTimeout = 20 * kMillisecond;
   static constexpr Duration kHeartbeatPeriod = kSecond;
   static constexpr Duration kRateLimitPeriod = 10 * kMillisecond;
   static constexpr std::uint32_t kMaxRerequestsPerPeriod = 500;  // Per source.
   static constexpr std::size_t kMaxReplaySize = 256 << 10;
 
-  FeedPublisher(const PacketLog& log, std::string run_tag, std::optional<Endpoint> multicast_group,
-                PublisherOutput& output);
+  FeedPublisher(const PacketLog& log, PublisherConfig config, PublisherOutput& output);
 
   // Throws Error if the message names a partition of another engine.
   void handle_message(SubscriberId subscriber_id, const FeedHostMessage& message);
@@ -59,8 +62,7 @@ class FeedPublisher {
     std::uint64_t acknowledged_count = 0;
     Timestamp last_send_time = 0;
 
-    std::uint64_t get_unacknowledged_count() const { return sent_count - acknowledged_count; }
-    bool has_credit() const { return get_unacknowledged_count() < credit; }
+    bool has_credit() const { return sent_count - acknowledged_count < credit; }
   };
 
   void handle_subscription(Subscriber& subscriber, const FeedSubscription& subscription);
@@ -74,7 +76,7 @@ class FeedPublisher {
   void send_progress(SubscriberId subscriber_id, Subscriber& subscriber);
 
   const PacketLog& log_;
-  std::string run_tag_;
+  PublisherConfig config_;
   PublisherOutput& output_;
   std::array<moldudp64::Session, kPartitionCount> session_fields_{};
   std::optional<Destination> group_;

@@ -154,7 +154,7 @@ void FeedReceiver::request_range(Gap& gap, SequenceRange missing, Timestamp now)
   ++gap_requests_;
   if (gap.attempt_count < kMaxRerequestAttempts && count <= kMaxRerequestedMessages &&
       missing.first >= session.replay_end) {
-    gap.retry_time = now + (kRerequestTimeout << gap.attempt_count++);
+    gap.retry_time = now + (config_.rerequest_timeout << gap.attempt_count++);
     output_.send_rerequest({make_session_field(config_.run_tag, gap.partition), missing.first, count});
   } else {
     gap.retry_time = kNever;

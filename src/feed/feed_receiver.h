@@ -23,6 +23,7 @@ struct ReceiverConfig {
   Endpoint endpoint;                // For unicast packets.
   std::uint32_t credit = 0;         // Packets that fit the socket buffer; at least 4.
   std::size_t max_buffer_size = 0;  // Above it, only expected messages are stored or requested.
+  Duration rerequest_timeout = 4 * kMillisecond;
 };
 
 class FeedReceiver {
@@ -30,7 +31,6 @@ class FeedReceiver {
   static constexpr std::size_t kMaxOutstandingRequests = 32;
   // Unanswered re-requests before TCP replay. The timeout doubles with each.
   static constexpr int kMaxRerequestAttempts = 3;
-  static constexpr Duration kRerequestTimeout = 4 * kMillisecond;
   // A re-request yields one packet per round trip, so longer gaps use TCP replay at once.
   static constexpr std::uint64_t kMaxRerequestedMessages = 256;
   // After an engine answered that it has not published a range yet.

@@ -14,9 +14,11 @@ constexpr std::size_t kMaxBacklogSize = 64 << 20;
 
 bool is_loopback(std::uint32_t address) { return address >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET; }
 
-std::optional<Endpoint> find_group(const FeedServerConfig& config) {
-  if (!config.network.multicast) return std::nullopt;
-  return get_engine_group(*config.network.multicast, config.engine_index);
+PublisherConfig make_publisher_config(const FeedNetwork& network, std::uint32_t engine_index) {
+  // In virtual time the window waits for the slowest host anyway. On the wall clock no host may delay another.
+  PublisherConfig config{.run_tag = network.run_tag, .credit_timeout = network.pacing ? 0 : 200 * kMillisecond};
+  if (network.multicast) config.multicast_group = get_engine_group(*network.multicast, engine_index);
+  return config;
 }
 
 }  // namespace
@@ -28,7 +30,7 @@ class FeedServer::Implementation final : PublisherOutput {
         config_(std::move(config)),
         partitions_(get_engine_partitions(config_.engine_index, config_.network.engine_count)),
         log_(partitions_, catalog),
-        publisher_(log_, config_.network.run_tag, find_group(config_), *this),
+        publisher_(log_, make_publisher_config(config_.network, config_.engine_index), *this),
         socket_(std::move(sockets.rerequest)),
         send_timer_(loop, [this] { send_packets(); }),
         channels_(loop, std::move(sockets.control), config_.key, std::bind_front(&Implementation::handle_frame, this),
@@ -83,7 +85,7 @@ class FeedServer::Implementation final : PublisherOutput {
   // A source address can be forged, so replies go only to addresses that have proved themselves over TCP.
   void answer_rerequests() {
     const Timestamp now = get_monotonic_time();
-    socket_.receive_batch([&](Endpoint source, ByteSpan datagram) {
+    socket_.receive_packets([&](Endpoint source, ByteSpan datagram) {
       if (is_loopback(source.address) || publisher_.has_subscriber_at(source.address) ||
           glimpse_.has_login_from(source.address)) {
         publisher_.handle_rerequest(source, datagram, now);

@@ -208,8 +208,9 @@ class FeedSimulation final : PublisherOutput {
   void start_engine() {
     published_count_ = get_window_base();
     log_.emplace(PartitionSet().set(), make_catalog(slices_, published_count_));
-    publisher_.emplace(*log_, kRunTag, scenario_.is_multicast ? std::optional(kGroup) : std::nullopt,
-                       static_cast<PublisherOutput&>(*this));
+    const PublisherConfig config{kRunTag, scenario_.is_multicast ? std::optional(kGroup) : std::nullopt,
+                                 scenario_.tick_duration > 0 ? 0 : 200 * kMillisecond};
+    publisher_.emplace(*log_, config, static_cast<PublisherOutput&>(*this));
     // A restarted engine accepts connections before it has rebuilt its slices.
     rebuild_end_time_ = now_ + draw_duration(100 * kMillisecond);
     events_.emplace(rebuild_end_time_, [this] { update_engine(); });
