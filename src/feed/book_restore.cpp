@@ -7,15 +7,15 @@ namespace lomond {
 
 void restore_books(JournalStore& store, const Catalog& catalog, SliceIndex slice, const PartitionSet& partitions,
                    std::size_t thread_count, const ChunkHandler& apply_chunk) {
-  const auto apply_chunks = [&](const ChunkArray& chunks) {
-    run_chunk_tasks(chunks, {}, thread_count,
-                    [&](PartitionId partition) { apply_chunk(partition, chunks[partition]); });
-  };
   const std::optional<SliceIndex> checkpoint = catalog.find_checkpoint(slice);
   JournalChunkSource source(store, ReadMode::kCommitted, checkpoint.value_or(0), thread_count);
   for (SliceIndex index = checkpoint.value_or(0); index < slice; ++index) {
-    source.require_manifest();
-    apply_chunks(index == checkpoint ? source.read_checkpoint(partitions) : source.read_chunks(partitions).chunks);
+    const SliceManifest& manifest = source.require_manifest();
+    const ChunkArray chunks =
+        index == checkpoint ? source.read_checkpoint(partitions) : source.read_chunks(partitions).chunks;
+    // An empty snapshot is passed too, because it shows that the partition has had a message.
+    run_chunk_tasks(chunks, get_partitions(manifest.checkpoint) & partitions, thread_count,
+                    [&](PartitionId partition) { apply_chunk(partition, chunks[partition]); });
   }
 }
 

@@ -7,6 +7,12 @@
 
 namespace lomond {
 
+PartitionSet get_partitions(const auto& infos) {
+  PartitionSet partitions;
+  for (const auto& info : infos) partitions.set(info.partition);
+  return partitions;
+}
+
 // Calls `task` for each partition whose chunk is not empty or that is in required_partitions. Starts the largest chunks
 // first, so that they do not finish last, and starts no threads for small slices.
 void run_chunk_tasks(const ChunkArray& chunks, const PartitionSet& required_partitions, std::size_t thread_count,

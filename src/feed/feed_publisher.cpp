@@ -76,11 +76,14 @@ void FeedPublisher::handle_rerequest(Endpoint source, ByteSpan datagram, Timesta
 
 Timestamp FeedPublisher::send_packets(Timestamp now) {
   if (group_) skip_released_packets(*group_);
+  bool has_more_unicast = false;
   for (auto& [subscriber_id, subscriber] : subscribers_) {
     skip_released_packets(subscriber);
-    send_unicast(subscriber, now);
+    has_more_unicast |= send_unicast(subscriber, now);
   }
-  const Timestamp credit_deadline = group_ ? send_multicast(now) : kNever;
+  Timestamp deadline = has_more_unicast ? now : kNever;
+  // If multicast may wait, it lets subscribers catch up, which receive everything twice until then.
+  if (group_ && !(has_more_unicast && config_.credit_timeout > 0)) deadline = std::min(deadline, send_multicast(now));
 
   const bool is_heartbeat_due = now >= heartbeat_time_;
   if (is_heartbeat_due) heartbeat_time_ = now + kHeartbeatPeriod;
@@ -89,7 +92,7 @@ Timestamp FeedPublisher::send_packets(Timestamp now) {
     if (!group_ && subscriber.has_credit()) send_heartbeats(subscriber, is_heartbeat_due);
     send_progress(subscriber_id, subscriber);
   }
-  return std::min(credit_deadline, heartbeat_time_);
+  return std::min(deadline, heartbeat_time_);
 }
 
 // A subscriber sees the skipped messages as a gap, requests them, and is refused.
@@ -102,20 +105,26 @@ void FeedPublisher::skip_released_packets(Destination& destination) const {
   }
 }
 
-void FeedPublisher::send_unicast(Subscriber& subscriber, Timestamp now) {
+// Returns whether it stopped at the burst limit.
+bool FeedPublisher::send_unicast(Subscriber& subscriber, Timestamp now) {
   const std::uint64_t end_index = group_ ? group_->cursor : log_.get_due_end_index();
+  const std::uint64_t burst_end = subscriber.sent_count + kMaxBurstSize;
   while (subscriber.cursor < end_index && subscriber.has_credit()) {
+    if (subscriber.sent_count == burst_end) return true;
     const LoggedPacket& packet = log_.get_packet(subscriber.cursor++);
     if (!subscriber.advance_sequence(packet.partition, packet.get_end_sequence())) continue;
     send_logged_packet(subscriber.endpoint, packet);
     ++subscriber.sent_count;
     subscriber.last_send_time = now;
   }
+  return false;
 }
 
-// Returns the time at which it stops waiting for credit, or kNever.
+// Returns the time at which it can continue without new credit, or kNever if nothing is left.
 Timestamp FeedPublisher::send_multicast(Timestamp now) {
+  const std::uint64_t burst_end = group_->cursor + kMaxBurstSize;
   for (; group_->cursor < log_.get_due_end_index(); ++group_->cursor) {
+    if (group_->cursor == burst_end) return now;
     for (const auto& [subscriber_id, subscriber] : subscribers_) {
       const Timestamp deadline = subscriber.last_send_time + config_.credit_timeout;
       if (!subscriber.has_credit() && now < deadline) return deadline;

@@ -26,6 +26,8 @@ struct PublisherConfig {
 // the others catch up by unicast, so a late or stalled subscriber loses no packets.
 class FeedPublisher {
  public:
+  // Packets per destination and call. Re-requests wait for the end of a burst.
+  static constexpr std::uint64_t kMaxBurstSize = 128;
   static constexpr Duration kHeartbeatPeriod = kSecond;
   static constexpr Duration kRateLimitPeriod = 10 * kMillisecond;
   static constexpr std::uint32_t kMaxRerequestsPerPeriod = 500;  // Per source.
@@ -69,7 +71,7 @@ class FeedPublisher {
   FeedReplayReply read_range(const FeedReplayRequest& request, std::size_t max_size) const;
   void check_partition(PartitionId partition) const;
   void skip_released_packets(Destination& destination) const;
-  void send_unicast(Subscriber& subscriber, Timestamp now);
+  bool send_unicast(Subscriber& subscriber, Timestamp now);
   Timestamp send_multicast(Timestamp now);
   void send_logged_packet(Endpoint endpoint, const LoggedPacket& packet);
   void send_heartbeats(Destination& destination, bool is_due);

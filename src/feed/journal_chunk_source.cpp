@@ -7,12 +7,6 @@
 namespace lomond {
 namespace {
 
-PartitionSet get_partitions(const auto& infos) {
-  PartitionSet partitions;
-  for (const auto& info : infos) partitions.set(info.partition);
-  return partitions;
-}
-
 // Replaces a record with its verified chunk.
 void decode_record(Bytes& record, std::uint64_t hash, std::string_view stream, std::uint64_t record_index) {
   try {
