@@ -84,7 +84,8 @@ struct StateReply {
   SessionId session_id;
   Epoch requested_epoch;
   StreamState state;
-  bool is_lost;  // The record state.record_count was committed, and no replica has it.
+  bool is_lost;       // The record state.record_count was committed, and no replica has it.
+  bool is_preempted;  // The replica accepted requested_epoch before the higher one.
 };
 
 // The replica has flushed the writer's log up to `length`.

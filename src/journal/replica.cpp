@@ -204,8 +204,8 @@ void Replica::close_session(Stream& stream, SessionKey key) {
   std::erase_if(stream.waiting_reads, [&](const WaitingRead& read) { return read.key == key; });
 }
 
-void Replica::send_state(const Stream& stream, SessionKey key, Epoch requested_epoch) {
-  network_.send_reply(key.first, StateReply{key.second, requested_epoch, stream.state, is_lost(stream)});
+void Replica::send_state(const Stream& stream, SessionKey key, Epoch requested_epoch, bool is_preempted) {
+  network_.send_reply(key.first, StateReply{key.second, requested_epoch, stream.state, is_lost(stream), is_preempted});
 }
 
 // Recovery has copied everything that the peers had, so what is still missing has no copy.
@@ -215,7 +215,7 @@ void Replica::raise_promise(Stream& stream, Epoch epoch, bool is_bulk) {
   if (epoch <= stream.state.promised_epoch) return;
   if (!stream.state.is_created()) stream.state.is_bulk = is_bulk;
   stream.state.promised_epoch = epoch;
-  if (const auto writer = std::exchange(stream.writer, {})) send_state(stream, writer->key, writer->epoch);
+  if (const auto writer = std::exchange(stream.writer, {})) send_state(stream, writer->key, writer->epoch, true);
   save_stream(stream);
 }
 

@@ -109,7 +109,7 @@ class Replica {
   void handle_message(ConnectionId connection_id, const ReadRequest& request);
   void handle_message(ConnectionId connection_id, const CloseRequest& request);
   static void close_session(Stream& stream, SessionKey key);
-  void send_state(const Stream& stream, SessionKey key, Epoch requested_epoch);
+  void send_state(const Stream& stream, SessionKey key, Epoch requested_epoch, bool is_preempted = false);
   void raise_promise(Stream& stream, Epoch epoch, bool is_bulk);
   void copy_log(Stream& stream, const StreamState& source, const RecordBatch& batch);
   void save_stream(Stream& stream);

@@ -65,7 +65,9 @@ void StreamWriter::handle_reply(int replica_index, const Reply& reply) {
 
 void StreamWriter::handle_state(int replica_index, const StateReply& reply) {
   const Epoch promised_epoch = reply.state.promised_epoch;
-  const bool can_retry = phase_ == Phase::kFencing || (phase_ == Phase::kAdopting && !is_writer_epoch(promised_epoch));
+  // A writer outbids readers and earlier writers. If it also outbid later writers, two could compete forever.
+  const bool can_retry =
+      is_writer_epoch(promised_epoch) ? phase_ == Phase::kFencing && !reply.is_preempted : phase_ != Phase::kWriting;
   if (reply.is_lost) {
     log_ = reply.state;
     stop_writing(Phase::kLost);
