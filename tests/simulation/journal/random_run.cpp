@@ -1,0 +1,224 @@
+#include "tests/simulation/journal/random_run.h"
+
+#include <list>
+
+#include "tests/simulation/journal/checked_clients.h"
+
+namespace lomond::journal {
+namespace {
+
+constexpr Duration kFaultPhaseDuration = 1500 * kMillisecond;
+constexpr Duration kMaxFaultDuration = 400 * kMillisecond;
+constexpr Duration kProgressTimeout = 60 * kSecond;
+
+class RandomRun {
+ public:
+  explicit RandomRun(std::uint64_t seed) : cluster_(seed) {
+    simulator_.max_network_delay = kMillisecond + simulator_.draw_delay(20 * kMillisecond);
+    for (const Action fault :
+         {&RandomRun::crash_replica, &RandomRun::crash_all_replicas, &RandomRun::interrupt_disk_change,
+          &RandomRun::shut_down_replica, &RandomRun::damage_disk, &RandomRun::damage_disk, &RandomRun::pause_node,
+          &RandomRun::block_direction, &RandomRun::block_direction, &RandomRun::isolate_node,
+          &RandomRun::reset_connection, &RandomRun::change_disk_speed}) {
+      if (random_.draw_boolean(0.6)) faults_.push_back(fault);
+    }
+  }
+
+  std::uint64_t run_phases() {
+    run_fault_phase();
+    run_recovery_phase();
+    return hash_bytes(encode_value(simulator_.get_time(), random_.draw_bits(), oracles_[0].record_count));
+  }
+
+ private:
+  using Action = void (RandomRun::*)();
+
+  template <typename Container>
+  typename Container::reference draw_element(Container& container) {
+    return *std::next(container.begin(), static_cast<int>(random_.draw_below(container.size())));
+  }
+
+  Duration draw_fault_duration() { return static_cast<Duration>(random_.draw_below(kMaxFaultDuration)); }
+
+  void run_fault_phase() {
+    const double fault_probability = 0.01 + 0.1 * random_.draw_fraction();
+    const double takeover_probability = 0.06 * random_.draw_fraction();
+    const Timestamp end_time = simulator_.get_time() + kFaultPhaseDuration;
+    while (simulator_.get_time() < end_time) {
+      simulator_.run_for(simulator_.draw_delay(30 * kMillisecond));
+      check_clients();
+      if (damaged_replica_ != nullptr && damaged_replica_->is_serving()) damaged_replica_ = nullptr;
+      if (!faults_.empty() && random_.draw_boolean(fault_probability)) (this->*draw_element(faults_))();
+      if (random_.draw_boolean(writers_.size() < 2 ? 0.5 : takeover_probability)) open_writer();
+      if (random_.draw_boolean(0.05)) open_reader();
+      if (random_.draw_boolean(0.01)) disk_reader_.check_copies(draw_element(oracles_));
+      if (random_.draw_boolean(0.01)) save_disk_image();
+      if (!writers_.empty()) append_records(draw_element(writers_));
+      if (ReplicaNode& replica = draw_element(cluster_.replicas); !replica.is_running()) replica.start();
+    }
+  }
+
+  void run_recovery_phase() {
+    wait_until("the writers commit", [this] { return std::ranges::all_of(writers_, &CheckedWriter::check_progress); });
+    abandon_takeover();
+    for (StreamOracle& oracle : oracles_) {
+      CheckedReader reader(cluster_.clients[0], oracle, 0, ReadMode::kCommitted);
+      wait_until("a reader ends without a writer", [&] { return reader.check_progress(); });
+    }
+    readers_.clear();
+    simulator_.run_for(kMaxFaultDuration);
+    for (StreamOracle& oracle : oracles_) {
+      CheckedWriter writer(cluster_.clients[1], oracle, std::uint64_t{1} << 60);
+      wait_until("the last writer takes over", [&] { return writer.check_progress(); });
+      if (!writer.writer.is_sealed()) writer.writer.append_seal();
+      wait_until("the seal commits", [&] { return writer.check_progress(); });
+    }
+    wait_until("the followers end", [this] { return followers_.empty(); });
+    for (StreamOracle& oracle : oracles_) {
+      wait_until("every replica has every record", [&] { return disk_reader_.check_copies(oracle) == kReplicaCount; });
+    }
+    for (ReplicaNode& replica : cluster_.replicas) replica.shut_down();
+    for (StreamOracle& oracle : oracles_) {
+      if (disk_reader_.check_copies(oracle) != kReplicaCount)
+        throw SafetyViolation("stream {}: the shutdown lost records", oracle.name);
+    }
+  }
+
+  // Every writer stops, some in the middle of a takeover, and the replicas then forget their votes.
+  void abandon_takeover() {
+    for (CheckedWriter& writer : writers_) append_records(writer);
+    open_writer();
+    simulator_.run_for(simulator_.draw_delay(4 * simulator_.max_network_delay));
+    check_clients();
+    writers_.clear();
+    simulator_.run_for(simulator_.draw_delay(Replica::kTickPeriod));
+    if (random_.draw_boolean(0.3)) crash_all_replicas();
+  }
+
+  void wait_until(std::string_view condition, const std::function<bool()>& is_done) {
+    const Timestamp deadline = simulator_.get_time() + kProgressTimeout;
+    for (check_clients(); !is_done(); check_clients()) {
+      if (simulator_.get_time() > deadline) throw Error("timeout while waiting until {}", condition);
+      for (ReplicaNode& replica : cluster_.replicas) {
+        if (!replica.is_running()) replica.start();
+      }
+      simulator_.run_for(10 * kMillisecond);
+    }
+  }
+
+  void check_clients() {
+    for (CheckedWriter& writer : writers_) writer.check_progress();
+    writers_.remove_if(
+        [](const CheckedWriter& writer) { return writer.writer.get_phase() == StreamWriter::Phase::kFenced; });
+    for (auto* readers : {&readers_, &followers_})
+      readers->remove_if([](CheckedReader& reader) { return reader.check_progress(); });
+  }
+
+  void open_writer() {
+    if (writers_.size() > 4)
+      writers_.erase(std::next(writers_.begin(), static_cast<int>(random_.draw_below(writers_.size()))));
+    const std::uint64_t wall_clock_time = random_.draw_boolean(0.5) ? simulator_.get_time() : 1;
+    ClientNode& client = draw_element(cluster_.clients);
+    writers_.emplace_back(client, draw_element(oracles_), wall_clock_time);
+  }
+
+  void open_reader() {
+    const bool is_follower = random_.draw_boolean(0.3);
+    std::list<CheckedReader>& readers = is_follower ? followers_ : readers_;
+    if (readers.size() > 3) readers.pop_front();
+    StreamOracle& oracle = draw_element(oracles_);
+    const std::uint64_t first_index = random_.draw_below(oracle.record_count + 1);
+    readers.emplace_back(draw_element(cluster_.clients), oracle, first_index,
+                         is_follower ? ReadMode::kFollow : ReadMode::kCommitted);
+  }
+
+  void append_records(CheckedWriter& writer) {
+    if (!writer.is_writing() || writer.writer.is_sealed() || writer.client.paused_until > simulator_.get_time()) return;
+    if (writer.writer.is_committed() && random_.draw_boolean(0.003)) return writer.writer.append_seal();
+    if (writer.writer.get_uncommitted_size() > 6000) return;
+    for (auto count = random_.draw_boolean(0.05) ? 40 : 1 + random_.draw_below(3); count > 0; --count)
+      writer.append_random_record();
+  }
+
+  void crash_replica() { draw_element(cluster_.replicas).crash(); }
+  void crash_all_replicas() {
+    for (ReplicaNode& replica : cluster_.replicas) replica.crash();
+  }
+  void shut_down_replica() { draw_element(cluster_.replicas).shut_down(); }
+  void interrupt_disk_change() {
+    draw_element(cluster_.replicas).disk->changes_until_power_loss = random_.draw_below(6);
+  }
+  void change_disk_speed() {
+    draw_element(cluster_.replicas).max_disk_delay = simulator_.draw_delay(100 * kMillisecond);
+  }
+  void pause_node() { draw_element(simulator_.nodes)->paused_until = simulator_.get_time() + draw_fault_duration(); }
+  void reset_connection() { draw_element(simulator_.nodes)->reset_connection(); }
+
+  void block_messages(std::size_t sender_index, std::size_t receiver_index, Duration duration) {
+    bool& is_blocked = simulator_.is_blocked[sender_index][receiver_index];
+    is_blocked = true;
+    simulator_.schedule_event(duration, [&is_blocked] { is_blocked = false; });
+  }
+
+  void block_direction() {
+    std::array indices = {random_.draw_below(kReplicaCount), random_.draw_below(kNodeCount)};
+    if (random_.draw_boolean(0.5)) std::swap(indices[0], indices[1]);
+    block_messages(indices[0], indices[1], draw_fault_duration());
+  }
+
+  // Each direction heals at its own time.
+  void isolate_node() {
+    const std::size_t index = random_.draw_below(kNodeCount);
+    for (std::size_t other_index = 0; other_index < kNodeCount; ++other_index) {
+      block_messages(index, other_index, draw_fault_duration());
+      block_messages(other_index, index, draw_fault_duration());
+    }
+  }
+
+  void save_disk_image() {
+    const std::size_t index = random_.draw_below(kReplicaCount);
+    disk_images_[index] = cluster_.replicas[index].disk->files;
+  }
+
+  // The fault model allows one replica at a time to have lost flushed data.
+  void damage_disk() {
+    const std::size_t index = random_.draw_below(kReplicaCount);
+    ReplicaNode& replica = cluster_.replicas[index];
+    if (damaged_replica_ != nullptr && damaged_replica_ != &replica) return;
+    damaged_replica_ = &replica;
+    replica.crash();
+    Bytes& file = draw_element(replica.disk->files);
+    switch (random_.draw_below(4)) {
+      case 0:
+        replica.disk->files = {};
+        break;
+      case 1:
+        replica.disk->files = disk_images_[index];
+        break;
+      case 2:
+        file.resize(random_.draw_below(file.size()));
+        break;
+      default:
+        if (!file.empty()) draw_element(file) ^= 1 << random_.draw_below(8);
+    }
+    if (random_.draw_boolean(0.2)) crash_all_replicas();
+  }
+
+  SimulatedCluster cluster_;
+  Simulator& simulator_ = cluster_.simulator;
+  Random& random_ = simulator_.random;
+  std::vector<Action> faults_;
+  std::array<StreamOracle, 3> oracles_{{{"first"}, {"second"}, {"bulk", true}}};
+  std::list<CheckedWriter> writers_;
+  std::list<CheckedReader> readers_;
+  std::list<CheckedReader> followers_;
+  CheckedDiskReader disk_reader_{cluster_};
+  std::array<SimulatedDisk::Files, kReplicaCount> disk_images_;
+  ReplicaNode* damaged_replica_ = nullptr;
+};
+
+}  // namespace
+
+std::uint64_t simulate_random_run(std::uint64_t seed) { return RandomRun(seed).run_phases(); }
+
+}  // namespace lomond::journal

@@ -1,0 +1,165 @@
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "tests/simulation/journal/checked_clients.h"
+#include "tests/simulation/journal/random_run.h"
+
+namespace lomond::journal {
+namespace {
+
+constexpr std::uint64_t kDefaultSeedCount = 300;
+
+std::string reproduction_hint;
+
+std::uint64_t read_environment_number(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+TEST(RandomRunTest, KeepsCommitsAndMakesProgress) {
+  const std::uint64_t first_seed = read_environment_number("LOMOND_FIRST_SEED", 0);
+  const std::uint64_t seed_count = read_environment_number("LOMOND_SEED_COUNT", kDefaultSeedCount);
+  for (const CounterValue& counter : read_counters()) get_counter(counter.name) = 0;
+  signal(SIGABRT, [](int) { std::ignore = write(STDERR_FILENO, reproduction_hint.data(), reproduction_hint.size()); });
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    reproduction_hint = fmt::format("reproduce with LOMOND_FIRST_SEED={} LOMOND_SEED_COUNT=1\n", seed);
+    EXPECT_NO_THROW(simulate_random_run(seed)) << reproduction_hint;
+  }
+  signal(SIGABRT, SIG_DFL);
+  for (const CounterValue& counter : read_counters()) fmt::print("{}={}\n", counter.name, counter.value);
+  if (seed_count < kDefaultSeedCount) return;
+  for (const char* name :
+       {"journal_adoption_timeouts", "journal_damaged_disks", "journal_epoch_retries", "journal_fenced_writers",
+        "journal_incarnation_retries", "journal_log_rotations", "journal_read_failovers", "journal_reader_takeovers",
+        "journal_recoveries", "journal_resend_requests", "journal_segment_file_truncations", "journal_tail_truncations",
+        "journal_transferred_records", "simulated_interrupted_changes"}) {
+    EXPECT_GT(get_counter(name), 0) << "no seed reached " << name;
+  }
+}
+
+TEST(RandomRunTest, IsDeterministic) {
+  EXPECT_EQ(simulate_random_run(1), simulate_random_run(1));
+  EXPECT_NE(simulate_random_run(1), simulate_random_run(2));
+}
+
+// Only a wrong answer to a client counts, and not one of the product's own checks.
+std::optional<std::uint64_t> find_unsafe_seed() {
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    try {
+      simulate_random_run(seed);
+    } catch (const SafetyViolation& violation) {
+      fmt::print("seed {}: {}\n", seed, violation.what());
+      return seed;
+    } catch (const std::exception&) {
+      continue;
+    }
+  }
+  return std::nullopt;
+}
+
+TEST(RandomRunTest, CatchesPlantedBugs) {
+  for (const char* bug : {"acknowledge_before_flush", "commit_on_one_acknowledgement", "vote_before_recovery"}) {
+    setenv("LOMOND_PLANTED_BUG", bug, 1);
+    EXPECT_TRUE(find_unsafe_seed()) << bug;
+  }
+  unsetenv("LOMOND_PLANTED_BUG");
+}
+
+// A writer that has taken over an empty stream on all three replicas.
+struct Scenario : SimulatedCluster {
+  static constexpr int kWriterNode = kReplicaCount;
+
+  explicit Scenario(std::uint64_t seed = 0, bool is_bulk = false) : SimulatedCluster(seed), oracle{"a", is_bulk} {
+    simulator.run_for(200 * kMillisecond);
+  }
+
+  void block_messages_to(int receiver_index) {
+    for (auto& is_blocked : simulator.is_blocked) is_blocked[receiver_index] = true;
+  }
+
+  bool wait_for_commit() {
+    return simulator.run_until([this] { return writer.check_progress(); }, kSecond);
+  }
+
+  StreamOracle oracle;
+  CheckedWriter writer{clients[0], oracle, 1};
+};
+
+TEST(ScenarioTest, DeliversNothingBeforeSecondFlush) {
+  Scenario scenario;
+  CheckedReader reader(scenario.clients[1], scenario.oracle, 0, ReadMode::kFollow);
+  scenario.block_messages_to(1);
+  scenario.block_messages_to(2);
+  const SimulatedDisk::Files previous_files = scenario.replicas[0].disk->files;
+  scenario.writer.append_random_record();
+  EXPECT_FALSE(scenario.wait_for_commit());
+  EXPECT_TRUE(scenario.replicas[0].disk->files != previous_files);
+  scenario.replicas[0].crash();
+  EXPECT_FALSE(scenario.wait_for_commit());
+  reader.check_progress();
+  CheckedDiskReader(scenario).check_copies(scenario.oracle);
+  EXPECT_EQ(scenario.oracle.record_count, 0);
+
+  scenario.simulator.is_blocked = {};
+  scenario.simulator.run_for(kSecond);
+  reader.check_progress();
+  EXPECT_EQ(reader.get_next_index(), 1);
+}
+
+TEST(ScenarioTest, DiscardsAcknowledgementOfReplicaThatLostItsDisk) {
+  Scenario scenario;
+  auto& is_blocked = scenario.simulator.is_blocked;
+  scenario.block_messages_to(1);
+  scenario.block_messages_to(2);
+  scenario.writer.append_random_record();
+  EXPECT_FALSE(scenario.wait_for_commit());
+
+  // The writer does not notice that replica 0 restarts and recovers from peers that lack the record.
+  is_blocked = {};
+  is_blocked[0][Scenario::kWriterNode] = is_blocked[Scenario::kWriterNode][1] = is_blocked[Scenario::kWriterNode][2] =
+      true;
+  scenario.replicas[0].crash();
+  scenario.replicas[0].disk->files = {};
+  scenario.replicas[0].start();
+  ASSERT_TRUE(scenario.simulator.run_until([&] { return scenario.replicas[0].is_serving(); }, kSecond));
+  scenario.block_messages_to(0);
+  scenario.block_messages_to(2);
+  is_blocked[Scenario::kWriterNode][1] = false;
+  EXPECT_FALSE(scenario.wait_for_commit());
+
+  is_blocked = {};
+  EXPECT_TRUE(scenario.wait_for_commit());
+}
+
+TEST(ScenarioTest, KeepsCommitsWhenPowerFailsInEachFileOperation) {
+  const std::uint64_t initial_rotation_count = get_counter("journal_log_rotations");
+  for (std::uint64_t variant = 0; variant < 4; ++variant) {
+    for (std::uint64_t change_index = 0; change_index < 50; ++change_index) {
+      Scenario scenario(variant, variant == 0);
+      ReplicaNode& replica = scenario.replicas[0];
+      scenario.block_messages_to(2);  // So every commit includes replica 0.
+      replica.disk->changes_until_power_loss = change_index;
+      for (int count = 0; count < 32 && replica.is_running(); ++count) {
+        scenario.writer.append_random_record();
+        scenario.wait_for_commit();
+      }
+      replica.shut_down();
+      replica.disk->changes_until_power_loss = variant;
+      replica.start();
+      replica.crash();
+
+      DiskScanner scanner(PayloadCheck::kAll);
+      scanner.scan_files(*replica.disk);
+      SCOPED_TRACE(fmt::format("variant={} change_index={}", variant, change_index));
+      EXPECT_EQ(scanner.find_damage(*replica.disk), std::nullopt);
+      EXPECT_GE(scanner.load_stream(*replica.disk, "a").state.record_count, scenario.oracle.record_count);
+      EXPECT_GE(CheckedDiskReader(scenario).check_copies(scenario.oracle), 2);
+    }
+  }
+  EXPECT_GT(get_counter("journal_log_rotations"), initial_rotation_count);
+}
+
+}  // namespace
+}  // namespace lomond::journal

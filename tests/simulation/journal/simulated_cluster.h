@@ -1,0 +1,158 @@
+// One group of production replicas and its clients, on a simulated clock, network and disks.
+#pragma once
+
+#include "journal/group_client.h"
+#include "journal/replica.h"
+#include "tests/simulation/journal/simulated_disk.h"
+
+namespace lomond::journal {
+
+// Nodes 0 to 2 are the replicas, and the rest are clients.
+inline constexpr int kNodeCount = 7;
+
+class Node;
+
+class Simulator {
+ public:
+  explicit Simulator(std::uint64_t seed) : random(seed) {}
+
+  Timestamp get_time() const { return time_; }
+  // Most results are far below `limit`.
+  Duration draw_delay(Duration limit) {
+    return 1 + static_cast<Duration>(random.draw_below(limit >> random.draw_below(8)));
+  }
+  void schedule_event(Duration delay, std::function<void()> event) { events_.emplace(time_ + delay, std::move(event)); }
+  // Returns false if is_done is still false after `timeout`.
+  bool run_until(const std::function<bool()>& is_done, Duration timeout);
+  void run_for(Duration duration) {
+    run_until([] { return false; }, duration);
+  }
+
+  Random random;
+  Duration max_network_delay = kMillisecond;
+  std::array<Node*, kNodeCount> nodes{};
+  // Messages from the first index to the second wait while it is set.
+  std::array<std::array<bool, kNodeCount>, kNodeCount> is_blocked{};
+
+ private:
+  Timestamp time_ = kSecond;
+  std::multimap<Timestamp, std::function<void()>> events_;
+};
+
+// A process, which keeps a connection to each other replica while it runs.
+class Node {
+ public:
+  Node(Simulator& simulator, int index) : simulator_(simulator), index_(index) { simulator.nodes[index] = this; }
+  virtual ~Node() = default;
+
+  bool is_running() const { return is_running_; }
+  // `event` waits while the node is paused, and is dropped if the node crashes first.
+  void schedule_event(Duration delay, std::function<void()> event);
+  // Closes a random connection.
+  void reset_connection();
+  // Messages in flight may still arrive.
+  void crash();
+
+  Timestamp paused_until = 0;
+
+ protected:
+  void start_connections();
+  void send_to_replica(int replica_index, const Request& request);
+  void send_to_client(ConnectionId connection_id, const Reply& reply);
+  std::size_t get_queued_request_count(int replica_index) const;
+
+  virtual void handle_connect(int replica_index) = 0;
+  virtual void handle_reply(int replica_index, const Reply& reply) = 0;
+  virtual void handle_disconnect(int replica_index) = 0;
+  virtual void handle_request(ConnectionId, const Request&) {}
+  virtual void handle_client_disconnect(ConnectionId) {}
+  virtual void discard_memory() {}
+
+  Simulator& simulator_;
+  const int index_;
+
+ private:
+  // One direction of a connection. An empty message closes it.
+  struct Pipe {
+    int sender_index;
+    Node* receiver;
+    std::function<void(ByteSpan)> deliver;
+    std::deque<Bytes> messages;
+    bool is_closed = false;
+    bool is_delivery_scheduled = false;
+  };
+
+  void connect(int replica_index);
+  void send_message(const std::shared_ptr<Pipe>& pipe, Bytes message);
+  void close_pipe(const std::shared_ptr<Pipe>& pipe);
+  void deliver_messages(const std::shared_ptr<Pipe>& pipe);
+
+  bool is_running_ = false;
+  std::uint64_t crash_count_ = 0;
+  std::array<std::shared_ptr<Pipe>, kReplicaCount> request_pipes_;
+  std::map<ConnectionId, std::shared_ptr<Pipe>> reply_pipes_;
+  ConnectionId next_connection_id_ = 0;
+};
+
+class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
+ public:
+  ReplicaNode(Simulator& simulator, int index)
+      : Node(simulator, index), disk(std::make_shared<SimulatedDisk>(simulator.random.draw_bits())) {}
+
+  void start();
+  void shut_down();
+  bool is_serving() const { return replica_ && replica_->is_serving(); }
+
+  std::shared_ptr<SimulatedDisk> disk;
+  StorageLimits limits{
+      .block_size = 200, .log_file_size = 8 * kLogAlignment, .segment_write_size = 600, .max_backlog_size = 2000};
+  Duration max_disk_delay = kMillisecond;
+
+ private:
+  void handle_connect(int replica_index) override;
+  void handle_reply(int replica_index, const Reply& reply) override;
+  void handle_disconnect(int replica_index) override;
+  void handle_request(ConnectionId connection_id, const Request& request) override;
+  void handle_client_disconnect(ConnectionId connection_id) override;
+  void discard_memory() override;
+  void send_reply(ConnectionId connection_id, const Reply& reply) override { send_to_client(connection_id, reply); }
+  void send_to_peer(int peer_index, const Request& request) override { send_to_replica(peer_index, request); }
+  void start_task(TaskQueue queue, Task task) override;
+  void finish_tasks() override;
+
+  void run_guarded(const std::function<void()>& step);
+  void deliver_event(const std::function<void()>& step);
+  void run_task_step(TaskQueue queue);
+
+  std::optional<Storage> storage_;
+  std::optional<Replica> replica_;
+  std::array<std::deque<std::function<void()>>, 2> task_steps_;
+  bool is_batch_scheduled_ = false;
+  bool is_tick_scheduled_ = false;
+};
+
+class ClientNode final : public Node, ClientEnvironment {
+ public:
+  ClientNode(Simulator& simulator, int index);
+
+  GroupClient group;
+
+ private:
+  void handle_connect(int replica_index) override { group.handle_connect(replica_index); }
+  void handle_reply(int replica_index, const Reply& reply) override { group.handle_reply(replica_index, reply); }
+  void handle_disconnect(int replica_index) override { group.handle_disconnect(replica_index); }
+  void send_request(int replica_index, const Request& request) override { send_to_replica(replica_index, request); }
+  bool is_congested(int replica_index) const override { return get_queued_request_count(replica_index) > 12; }
+  Timestamp get_time() const override { return simulator_.get_time(); }
+  void poll_wakeup_time();
+};
+
+struct SimulatedCluster {
+  explicit SimulatedCluster(std::uint64_t seed);
+
+  Simulator simulator;
+  std::deque<ReplicaNode> replicas;
+  std::deque<ClientNode> clients;
+};
+
+}  // namespace lomond::journal
