@@ -22,7 +22,11 @@ struct TapeClock {
 
   Timestamp get_time() const {
     const Duration elapsed = is_started() ? std::max<Duration>(0, get_real_time() - epoch) : 0;
-    return origin + static_cast<Duration>(std::min(static_cast<double>(elapsed) * speed, 0x1p59));
+    return origin + to_tape_duration(elapsed);
+  }
+
+  Duration to_tape_duration(Duration real_duration) const {
+    return static_cast<Duration>(std::min(static_cast<double>(real_duration) * speed, 0x1p59));
   }
 
   // Returns the real time until tape time `time`, at most an hour.

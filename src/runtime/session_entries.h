@@ -76,6 +76,13 @@ struct ArrivalStamp {
   Timestamp time = 0;
 };
 
+// Precedes an outside client's Enter or Replace: the fields of its message that OrderMessage lacks.
+struct ClientToken {
+  std::array<char, 14> text{};
+  std::array<char, 4> firm{};
+  char capacity = ' ';
+};
+
 // The venue's state after all orders and reports that precede this entry.
 struct VenueCheckpoint {
   SliceIndex slice_index = 0;
@@ -156,6 +163,6 @@ struct SessionEnd {
 };
 
 using SessionEntry = std::variant<Frontier, Output, ReportInput, InheritedTimer, DeliveryStamp, ArrivalStamp, Mark,
-                                  VenueCheckpoint, ReplayPosition, SessionEnd>;
+                                  VenueCheckpoint, ReplayPosition, SessionEnd, ClientToken>;
 
 }  // namespace lomond
