@@ -20,6 +20,7 @@ struct ClusterPlan {
   RunRecord record;
   Endpoint multicast_group;
   int multicast_ttl = 0;
+  std::vector<SecretKey> login_digests;  // Of the spec's outside sessions.
 };
 
 // The standard input of a node process.

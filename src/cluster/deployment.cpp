@@ -1,6 +1,7 @@
 #include "cluster/deployment.h"
 
 #include "base/log.h"
+#include "cluster/credentials.h"
 #include "cluster/remote_machine.h"
 #include "cluster/supervisor.h"
 
@@ -31,6 +32,10 @@ Deployment::Deployment(EventLoop& loop, const RunArchive& archive, Scope scope, 
       greeting_.emplace<OpenRun>(OpenRun{{record, choose_multicast_group(record.run_id), cluster_.multicast_ttl}});
   run.plan.record.spec.cluster.is_unicast |= cluster_.is_unicast;
   run.plan.record.spec.text.clear();
+  if (record.kind == RunKind::kServe && scope == Scope::kAllNodes) {
+    const SecretKey run_key = is_local ? cluster_.secret : derive_run_key(cluster_.secret, record.run_id);
+    run.plan.login_digests = prepare_client_logins(archive, run_key);
+  }
   if (scope == Scope::kJournalOnly) topology_.resize(get_node_index(record.spec.cluster, Role::kCoordinator, 0));
   for (NodeIndex index = 0; index < topology_.size(); ++index) all_nodes_.push_back(index);
   unbound_nodes_.insert(all_nodes_.begin(), all_nodes_.end());

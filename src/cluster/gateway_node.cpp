@@ -1,4 +1,5 @@
-// A gateway.
+// A gateway: order entry for outside clients or for the live path's strategies.
+#include "cluster/client_gateway.h"
 #include "cluster/strategy_gateway.h"
 #include "cluster/window_client.h"
 
@@ -9,6 +10,10 @@ void run_gateway_node(NodeContext& context) {
   TapeClock clock;
   WindowClient window_client(loop, context, [&](const FlowWindow& window) { clock = window.clock; });
   EngineRouter router(loop, context.get_directory());
+  if (context.get_record().kind == RunKind::kServe) {
+    ClientGateway gateway(loop, context, router, clock, window_client);
+    loop.run_forever();
+  }
   context.set_ready();
   while (context.get_spec().clock == ClockMode::kWall && !clock.is_started()) loop.run_once();
   StrategyGateway gateway(loop, NodeContext::take_socket(Service::kInternal), context.get_launch(), router, clock);

@@ -49,16 +49,17 @@ class Launcher {
       deployment_.check_health();
       if (unready_nodes_.empty() && !std::exchange(has_started, true)) {
         get_counter("startup_ms") = (get_monotonic_time() - start_time_) / kMillisecond;
-        if (on_ready) on_ready(deployment_);
       }
+      if (has_started && std::exchange(has_new_address_, false) && on_ready) on_ready(deployment_);
     }
     poll_timer.cancel();
-    if (is_done_) deployment_.stop_nodes();
+    const bool is_clean_stop = is_done_ || (archive_.get_record().kind == RunKind::kServe && !failure_);
+    if (is_clean_stop) deployment_.stop_nodes();
     status_.state = is_done_ ? "judging" : "interrupted";
     publish_status();
     if (is_terminal_) fmt::print(stderr, "\r\33[K");
     if (failure_) std::rethrow_exception(failure_);
-    if (!is_done_) throw Error("interrupted; the same command resumes the run");
+    if (!is_clean_stop) throw Error("interrupted; the same command resumes the run");
     return status_;
   }
 
@@ -78,7 +79,8 @@ class Launcher {
       archive_.append_annotation({live_.tape_time, node.name + " restarted"});
     }
     node.machine = deployment_.get_machine_name(event.node_index);
-    node.endpoint = deployment_.get_address(event.node_index)[0];
+    const Endpoint endpoint = deployment_.get_address(event.node_index)[0];
+    has_new_address_ |= std::exchange(node.endpoint, endpoint) != endpoint;
     add_counters(ended_counters_, std::exchange(statuses_[event.node_index].counters, {}));
   }
 
@@ -178,6 +180,7 @@ class Launcher {
   CounterTotals ended_counters_{{"packets_dropped", 0}, {"gap_requests", 0}, {"node_restarts", 0}};
   Timestamp last_logged_time_ = start_time_;
   std::exception_ptr failure_;
+  bool has_new_address_ = false;
   bool is_interrupted_ = false;
   bool is_done_ = false;
 };

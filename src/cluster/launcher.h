@@ -7,7 +7,8 @@
 namespace lomond {
 
 // Returns after every stream is sealed and the nodes have stopped. Throws Error if the run is interrupted or a node
-// keeps failing; the same call then resumes it. on_ready is called once, when every node has been ready.
+// keeps failing; the same call then resumes it. An interrupt is the normal end of `lomond serve`, so it returns then
+// too. on_ready is called when every node has been ready, and again whenever a node has moved.
 RunStatus run_cluster(const RunArchive& archive, const std::function<void(const Deployment&)>& on_ready = {});
 
 }  // namespace lomond

@@ -45,6 +45,8 @@ std::string find_difference(const RunRecord& stored, const RunRecord& requested)
   if (stored.spec.seed != requested.spec.seed) return "seed";
   if (stored.cluster_file != requested.cluster_file) return "cluster file";
   const bool is_same_spec = std::ranges::equal(stored.spec.strategies, requested.spec.strategies, is_same_strategy) &&
+                            std::ranges::equal(stored.spec.sessions, requested.spec.sessions, {},
+                                               &OutsideSession::username, &OutsideSession::username) &&
                             stored.spec.venue == requested.spec.venue &&
                             encode_value(stored.spec.wall) == encode_value(requested.spec.wall);
   return is_same_spec ? "" : "spec or strategy build";
