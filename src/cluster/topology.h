@@ -15,10 +15,10 @@ inline constexpr std::array<std::string_view, 6> kRoleNames{"journal", "coordina
 
 // kRecheck and kReconcile run on `sim` hosts.
 enum class SessionPath : std::uint8_t { kLive, kSim, kReplay, kRecheck, kReconcile };
-inline constexpr std::array<std::string_view, 5> kPathNames{"live", "sim", "replay", "recheck", "reconcile"};
+inline constexpr std::array<std::string_view, 5> kSessionPathNames{"live", "sim", "replay", "recheck", "reconcile"};
 
 constexpr std::string_view get_name(Role role) { return kRoleNames[static_cast<std::size_t>(role)]; }
-constexpr std::string_view get_name(SessionPath path) { return kPathNames[static_cast<std::size_t>(path)]; }
+constexpr std::string_view get_name(SessionPath path) { return kSessionPathNames[static_cast<std::size_t>(path)]; }
 
 struct SessionAssignment {
   SessionPath path = SessionPath::kLive;
