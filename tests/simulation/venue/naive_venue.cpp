@@ -1,0 +1,301 @@
+#include "tests/simulation/venue/naive_venue.h"
+
+#include <map>
+#include <optional>
+
+#include "protocol/itch.h"
+
+namespace lomond {
+namespace {
+
+using Locate = itch::StockLocate;
+// Sorts best first on either side: the price, negated for a buy, then a sequence number shared by tape and session.
+using QueuePosition = std::pair<std::int64_t, std::int64_t>;
+
+struct TapeOrder {
+  bool is_buy;
+  std::int64_t price, shares, consumed_shares;
+  QueuePosition position;
+};
+
+struct Stock {
+  Symbol symbol;
+  char trading_state = 'T';
+  std::int64_t position = 0;
+  std::map<std::uint64_t, TapeOrder> orders;
+  std::map<QueuePosition, TapeOrder*> queues[2];  // Indexed by is_buy.
+
+  bool is_crossed() const {
+    return !queues[0].empty() && !queues[1].empty() &&
+           queues[1].begin()->second->price >= queues[0].begin()->second->price;
+  }
+};
+
+struct SessionOrder {
+  OrderMessage message;
+  Locate locate;
+  bool is_buy;
+  std::int64_t open_shares, filled_shares;
+  Timestamp arrival_time;
+  QueuePosition position;
+
+  bool accepts_price(std::int64_t price) const { return is_buy ? price <= message.price : price >= message.price; }
+};
+
+class NaiveVenue {
+ public:
+  NaiveVenue(const VenueLimits& limits, Timestamp start_time) : limits_(limits), start_time_(start_time) {
+    reports_.push_back({.timestamp = start_time, .code = 'S'});
+  }
+
+  std::vector<Report> run_day(ByteSpan tape, const std::vector<TimedOrder>& inbound) {
+    const itch::MessageRange messages(tape);
+    Timestamp end_time = 0;
+    for (const itch::MessageView message : messages) end_time = message.get_timestamp() + 1;
+    auto message = messages.begin();
+    auto order = inbound.begin();
+    while (!has_ended_ || order != inbound.end()) {
+      now_ = message != messages.end() ? (*message).get_timestamp() : has_ended_ ? kNever : end_time;
+      if (order != inbound.end()) now_ = std::min(now_, order->arrival_time);
+      for (const SessionOrder& open_order : orders_) now_ = std::min(now_, get_expiry_time(open_order));
+      for (; message != messages.end() && (*message).get_timestamp() == now_; ++message) apply_tape_message(*message);
+      expire_orders(now_ == end_time);
+      for (; order != inbound.end() && order->arrival_time == now_; ++order) apply_inbound_message(order->message);
+    }
+    return reports_;
+  }
+
+ private:
+  QueuePosition assign_position(bool is_buy, std::int64_t price) { return {is_buy ? -price : price, ++sequence_}; }
+
+  void remove_closed_orders() {
+    std::erase_if(orders_, [](const SessionOrder& order) { return order.open_shares == 0; });
+  }
+
+  void report_fill(SessionOrder& order, std::int64_t shares, std::int64_t price, char flag) {
+    order.open_shares -= shares;
+    order.filled_shares += shares;
+    stocks_[order.locate].position += order.is_buy ? shares : -shares;
+    reports_.push_back({.type = ReportType::kFilled,
+                        .timestamp = now_,
+                        .token = order.message.token,
+                        .shares = static_cast<std::uint32_t>(shares),
+                        .price = static_cast<std::uint32_t>(price),
+                        .code = flag,
+                        .reference = ++fill_count_});
+  }
+
+  void report_cancel(SessionOrder& order, std::int64_t shares, char reason) {
+    order.open_shares -= shares;
+    reports_.push_back({.type = ReportType::kCanceled,
+                        .timestamp = now_,
+                        .token = order.message.token,
+                        .shares = static_cast<std::uint32_t>(shares),
+                        .code = reason});
+  }
+
+  // Divides `shares` among the orders at the front of one side, and returns the number filled.
+  std::int64_t fill_front(Locate locate, bool is_buy, std::int64_t shares, std::optional<std::int64_t> price) {
+    if (!can_fill_) return 0;
+    const auto& queue = stocks_[locate].queues[is_buy];
+    std::map<QueuePosition, SessionOrder*> candidates;
+    for (SessionOrder& order : orders_) {
+      if (order.locate != locate || order.is_buy != is_buy || (price && !order.accepts_price(*price))) continue;
+      if (queue.empty() || order.position < queue.begin()->first) candidates[order.position] = &order;
+    }
+    std::int64_t total = 0;
+    for (const auto& [position, order] : candidates) {
+      const std::int64_t fill_shares = std::min(shares - total, order->open_shares);
+      if (fill_shares <= 0) break;
+      report_fill(*order, fill_shares, order->message.price, 'A');
+      total += fill_shares;
+    }
+    remove_closed_orders();
+    return total;
+  }
+
+  void add_tape_order(itch::MessageView message, std::uint64_t reference, bool is_buy, std::int64_t consumed_shares) {
+    const std::int64_t price = message.get_price(), shares = message.get_shares();
+    consumed_shares += fill_front(message.get_stock_locate(), !is_buy, shares - consumed_shares, price);
+    Stock& stock = stocks_[message.get_stock_locate()];
+    TapeOrder& order =
+        stock.orders[reference] = {is_buy, price, shares, consumed_shares, assign_position(is_buy, price)};
+    stock.queues[is_buy][order.position] = &order;
+  }
+
+  void update_tape_order(itch::MessageView message, Stock& stock) {
+    const char type = message.get_type();
+    const Locate locate = message.get_stock_locate();
+    TapeOrder& order = stock.orders.at(message.get_order_reference());
+    if (type == 'E') fill_front(locate, order.is_buy, message.get_shares(), std::nullopt);
+    if (type == 'C' && message.is_printable())
+      fill_front(locate, order.is_buy, message.get_shares(), message.get_price());
+    order.shares -= type == 'D' || type == 'U' ? order.shares : message.get_shares();
+    if (order.shares > 0) return;
+    const TapeOrder old_order = order;
+    stock.queues[order.is_buy].erase(order.position);
+    stock.orders.erase(message.get_order_reference());
+    if (type == 'U')
+      add_tape_order(message, message.get_new_order_reference(), old_order.is_buy, old_order.consumed_shares);
+  }
+
+  void apply_tape_message(itch::MessageView message) {
+    const char type = message.get_type();
+    const Locate locate = message.get_stock_locate();
+    Stock& stock = stocks_[locate];
+    can_fill_ = stock.trading_state == 'T' && !stock.is_crossed() && system_close_time_ == kNever;
+    if (type == 'S') {
+      if (message.get_event_code() == 'M') market_close_time_ = std::min(market_close_time_, now_);
+      if (message.get_event_code() == 'E') system_close_time_ = std::min(system_close_time_, now_);
+    } else if (type == 'R') {
+      stock.symbol = message.get_symbol();
+      locates_.emplace(stock.symbol.get_bits(), locate);
+    } else if (type == 'H') {
+      stock.trading_state = message.get_trading_state();
+    } else if (type == 'P') {
+      for (const bool is_buy : {false, true}) fill_front(locate, is_buy, message.get_shares(), message.get_price());
+    } else if (type == 'A' || type == 'F') {
+      add_tape_order(message, message.get_order_reference(), message.get_side_code() == 'B', 0);
+    } else if (type == 'E' || type == 'C' || type == 'X' || type == 'D' || type == 'U') {
+      update_tape_order(message, stock);
+    }
+  }
+
+  Timestamp get_expiry_time(const SessionOrder& order) const {
+    const TimeInForce seconds = order.message.time_in_force;
+    return seconds == 99'998  ? market_close_time_
+           : seconds > 99'998 ? system_close_time_
+                              : order.arrival_time + seconds * kSecond;
+  }
+
+  void expire_orders(bool is_end_of_tape) {
+    std::map<std::pair<Locate, Token>, SessionOrder*> expired;
+    for (SessionOrder& order : orders_) {
+      if (is_end_of_tape || get_expiry_time(order) == now_) expired[{order.locate, order.message.token}] = &order;
+    }
+    for (const auto& [key, order] : expired)
+      report_cancel(*order, order->open_shares, get_expiry_time(*order) == now_ ? 'T' : 'E');
+    remove_closed_orders();
+    if (is_end_of_tape) reports_.push_back({.timestamp = std::max(now_, start_time_), .code = 'E'});
+    has_ended_ |= is_end_of_tape;
+  }
+
+  // Returns the reject reason, or 0.
+  char check_message(const OrderMessage& message) {
+    credit_ = std::min(limits_.throttle_burst * kSecond, credit_ + (now_ - credit_time_) * limits_.throttle_rate);
+    credit_time_ = now_;
+    const bool is_throttled = credit_ < kSecond;
+    if (!is_throttled) credit_ -= kSecond;
+    if (has_ended_ || now_ >= system_close_time_ || (message.time_in_force == 99'998 && now_ >= market_close_time_))
+      return 'C';
+    if (is_throttled) return 't';
+    if ((message.display & 0x80) != 0) return static_cast<char>(message.display & 0x7F);
+    if (std::string_view("YAPL").find(message.display) == std::string_view::npos) return 'D';
+    if (message.shares < 1 || message.shares > limits_.max_order_quantity) return 'Z';
+    if (message.price < 1 || message.price > 1'999'999'900) return 'X';
+    if (message.action == OrderAction::kReplace) return 0;
+    if (std::string_view("BSTE").find(message.side) == std::string_view::npos) return 'O';
+    return locates_.contains(message.symbol.get_bits()) ? 0 : 'S';
+  }
+
+  char check_market(const SessionOrder& order) {
+    const Stock& stock = stocks_[order.locate];
+    if (stock.trading_state != 'T') return 'H';
+    if (stock.is_crossed()) return 'q';
+    std::int64_t order_count = 1, exposure = order.open_shares + (order.is_buy ? stock.position : -stock.position);
+    for (const SessionOrder& other : orders_) {
+      if (other.locate == order.locate) ++order_count;
+      if (other.locate == order.locate && other.is_buy == order.is_buy) exposure += other.open_shares;
+    }
+    if (order_count > limits_.max_open_orders) return 'n';
+    return limits_.max_position != 0 && exposure > limits_.max_position ? 'm' : 0;
+  }
+
+  void apply_inbound_message(const OrderMessage& message) {
+    const Token old_token = message.action == OrderAction::kCancel ? message.token : message.existing_token;
+    const auto old_order =
+        std::ranges::find_if(orders_, [&](const SessionOrder& order) { return order.message.token == old_token; });
+    if (message.action == OrderAction::kCancel) {
+      if (old_order == orders_.end()) return;
+      const std::int64_t excess = old_order->open_shares + old_order->filled_shares - message.shares;
+      if (excess > 0) report_cancel(*old_order, std::min(excess, old_order->open_shares), 'U');
+      return remove_closed_orders();
+    }
+    if (message.token <= highest_token_) return;
+    highest_token_ = message.token;
+    const char reason = check_message(message);
+    if (message.action == OrderAction::kEnter) return enter_order(message, reason);
+    if (old_order == orders_.end()) return;
+    const SessionOrder replaced_order = *old_order;
+    orders_.erase(old_order);
+    replace_order(replaced_order, message, reason);
+  }
+
+  void enter_order(const OrderMessage& message, char reason) {
+    if (reason == 0) {
+      const SessionOrder order{message, locates_.at(message.symbol.get_bits()), message.side == 'B', message.shares, 0};
+      reason = check_market(order);
+      if (reason == 0) return match_order(order, ReportType::kAccepted);
+    }
+    reports_.push_back({.type = ReportType::kRejected, .timestamp = now_, .token = message.token, .code = reason});
+  }
+
+  void replace_order(SessionOrder old_order, const OrderMessage& message, char reason) {
+    SessionOrder order = old_order;
+    order.message = message;
+    order.message.side = old_order.message.side;
+    order.open_shares = std::max<std::int64_t>(0, message.shares - order.filled_shares);
+    if (reason == 0) reason = check_market(order);
+    if (reason == 0) return match_order(order, ReportType::kReplaced);
+    const std::map<char, char> reasons{{'C', 'E'}, {'t', 't'}, {'H', 'H'}, {'q', 'H'}, {'m', 'S'}};
+    report_cancel(old_order, old_order.open_shares, reasons.contains(reason) ? reasons.at(reason) : 'Z');
+  }
+
+  void match_order(SessionOrder order, ReportType type) {
+    const OrderMessage& message = order.message;
+    Stock& stock = stocks_[order.locate];
+    reports_.push_back({type, now_, message.token, message.existing_token, stock.symbol, message.side,
+                        static_cast<std::uint32_t>(order.open_shares), message.price,
+                        std::min(message.time_in_force, 99'999U), message.display, order.open_shares > 0 ? 'L' : 'D',
+                        ++order_count_});
+    if (order.open_shares == 0) return;
+    for (const SessionOrder& other : orders_) {
+      if (other.locate == order.locate && other.is_buy != order.is_buy && order.accepts_price(other.message.price)) {
+        return report_cancel(order, order.open_shares, 'Q');
+      }
+    }
+    for (const auto& [position, tape_order] : stock.queues[!order.is_buy]) {
+      if (!order.accepts_price(tape_order->price)) break;
+      const std::int64_t shares = std::min(order.open_shares, tape_order->shares - tape_order->consumed_shares);
+      if (shares <= 0) continue;
+      if (message.display == 'P' || message.display == 'L') return report_cancel(order, order.open_shares, 'G');
+      tape_order->consumed_shares += shares;
+      report_fill(order, shares, tape_order->price, 'R');
+    }
+    if (order.open_shares == 0) return;
+    if (message.time_in_force == 0) return report_cancel(order, order.open_shares, 'I');
+    order.arrival_time = now_;
+    order.position = assign_position(order.is_buy, message.price);
+    orders_.push_back(order);
+  }
+
+  VenueLimits limits_;
+  Timestamp start_time_;
+  Timestamp now_ = 0, market_close_time_ = kNever, system_close_time_ = kNever, credit_time_ = 0;
+  bool has_ended_ = false, can_fill_ = false;
+  std::int64_t sequence_ = 0, credit_ = limits_.throttle_burst * kSecond;
+  std::uint64_t highest_token_ = 0, order_count_ = 0, fill_count_ = 0;
+  std::map<Locate, Stock> stocks_;
+  std::map<std::uint64_t, Locate> locates_;
+  std::vector<SessionOrder> orders_;
+  std::vector<Report> reports_;
+};
+
+}  // namespace
+
+std::vector<Report> run_naive_venue(ByteSpan tape, const std::vector<TimedOrder>& orders, const VenueLimits& limits,
+                                    Timestamp start_time) {
+  return NaiveVenue(limits, start_time).run_day(tape, orders);
+}
+
+}  // namespace lomond

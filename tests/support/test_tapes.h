@@ -1,0 +1,142 @@
+// Tapes in memory: files, generated days, and small random ones that are dense in edge cases.
+#pragma once
+
+#include <cstdlib>
+#include <utility>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "protocol/itch.h"
+#include "tape/tape_generator.h"
+#include "tape/tape_reader.h"
+
+namespace lomond {
+
+inline Bytes read_whole_tape(const Path& path) {
+  Bytes tape;
+  TapeReader reader(path);
+  while (const std::optional<TapeBlock> block = reader.read_block()) append_bytes(tape, block->bytes);
+  return tape;
+}
+
+// Returns the tapes in the directory LOMOND_REAL_TAPES; none if it is not set.
+inline std::vector<Bytes> read_real_tapes() {
+  const char* directory = std::getenv("LOMOND_REAL_TAPES");
+  if (directory == nullptr) return {};
+  std::vector<Bytes> tapes;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().extension() == ".gz") tapes.push_back(read_whole_tape(entry.path()));
+  }
+  std::ranges::sort(tapes, {}, &Bytes::size);
+  return tapes;
+}
+
+inline Bytes generate_whole_tape(const TapeOptions& options) {
+  Bytes tape;
+  generate_tape(options, TapeCompression::kNone, 1, [&tape](ByteSpan bytes) { append_bytes(tape, bytes); });
+  return tape;
+}
+
+// Writes a consistent tape with a narrow price range, many equal timestamps, halts, crossed books, late listings and
+// both closes. Timestamps are multiples of time_step. Two of its three instruments share a partition.
+class DenseTapeWriter {
+ public:
+  DenseTapeWriter(Random& random, Duration time_step) : random_(random), time_step_(time_step) {}
+
+  Bytes write_tape(std::uint32_t message_count) {
+    const std::uint32_t market_close_index = message_count * 3 / 4 + draw_below(message_count / 4);
+    const std::uint32_t system_close_index = market_close_index + 1 + draw_below(message_count / 4);
+    for (std::uint32_t index = 0; index < message_count; ++index) {
+      if (draw_below(3) == 0) key_ += static_cast<TapeKey>(time_step_ * (1 + draw_below(2))) << 16;
+      if (index == market_close_index || index == system_close_index) {
+        itch::append_system_event(tape_, key_, index == market_close_index ? 'M' : 'E');
+      } else {
+        write_message(instruments_[draw_below(index < message_count / 8 ? 2 : 3)]);
+      }
+    }
+    return std::move(tape_);
+  }
+
+ private:
+  struct Order {
+    std::uint64_t reference;
+    Side side;
+    std::uint32_t shares;
+  };
+
+  struct Instrument {
+    itch::StockLocate locate;
+    Symbol symbol;
+    bool is_listed = false;
+    bool is_halted = false;
+    std::vector<Order> orders;
+  };
+
+  std::uint32_t draw_below(std::size_t bound) { return static_cast<std::uint32_t>(random_.draw_below(bound)); }
+
+  std::uint32_t draw_price(Side side) {
+    const std::uint32_t depth = draw_below(25) == 0 ? draw_below(2) : 2 + draw_below(3);
+    return 100 * (side == Side::kBuy ? 101 - depth : 99 + depth);
+  }
+
+  void write_message(Instrument& instrument) {
+    const itch::StockLocate locate = instrument.locate;
+    const Symbol symbol = instrument.symbol;
+    const std::uint32_t choice = draw_below(100);
+    const Order order{random_.draw_bits(), static_cast<Side>(draw_below(2)), 1 + draw_below(8)};
+    const std::uint32_t price = draw_price(order.side);
+    if (!std::exchange(instrument.is_listed, true) || choice == 0) {
+      itch::append_stock_directory(tape_, key_, locate, symbol);
+    } else if (choice < (instrument.is_halted ? 25U : 2U)) {
+      instrument.is_halted = !instrument.is_halted;
+      itch::append_trading_action(tape_, key_, locate, symbol, instrument.is_halted ? "HPQ"[draw_below(3)] : 'T');
+    } else if (choice < 4) {
+      itch::append_cross_trade(tape_, key_, locate, order.shares - 1, symbol, price, 1, 'O');
+    } else if (choice < 6) {
+      itch::append_message(tape_, 'z', key_, locate);
+    } else if (choice < 14) {
+      itch::append_trade(tape_, key_, locate, order.shares - 1, symbol, price + 50 * draw_below(2), 1);
+    } else if (draw_below(20) >= instrument.orders.size()) {
+      instrument.orders.push_back(order);
+      itch::append_add_order(tape_, key_, locate, order.reference, order.side, order.shares, symbol, price);
+    } else {
+      write_order_update(instrument);
+    }
+  }
+
+  void write_order_update(Instrument& instrument) {
+    const itch::StockLocate locate = instrument.locate;
+    Order& order = instrument.orders[draw_below(instrument.orders.size())];
+    const std::uint64_t reference = order.reference;
+    const std::uint32_t price = draw_price(order.side);
+    const std::uint32_t shares = draw_below(order.shares + 1);
+    order.shares -= shares;
+    switch (draw_below(6)) {
+      case 0:
+        itch::append_order_cancel(tape_, key_, locate, reference, shares);
+        break;
+      case 1:
+        itch::append_order_executed(tape_, key_, locate, reference, shares, 1);
+        break;
+      case 2:
+        itch::append_order_executed_with_price(tape_, key_, locate, reference, shares, 1, draw_below(2) == 0, price);
+        break;
+      case 3:
+        order = {random_.draw_bits(), order.side, 1 + draw_below(8)};
+        itch::append_order_replace(tape_, key_, locate, reference, order.reference, order.shares, price);
+        break;
+      default:
+        order.shares = 0;
+        itch::append_order_delete(tape_, key_, locate, reference);
+    }
+    std::erase_if(instrument.orders, [](const Order& other) { return other.shares == 0; });
+  }
+
+  Random& random_;
+  Duration time_step_;
+  TapeKey key_ = 0;
+  std::array<Instrument, 3> instruments_{{{256, Symbol("AAA")}, {2, Symbol("BBB")}, {1, Symbol("CCC")}}};
+  Bytes tape_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,273 @@
+// Scenarios with their complete lists of reports.
+#include "venue/session_venue.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/support/memory_slice_source.h"
+#include "tests/support/report_text.h"
+
+namespace lomond {
+namespace {
+
+using Lines = std::vector<std::string>;
+
+constexpr TapeKey get_key(Timestamp time) { return static_cast<TapeKey>(time) << 16; }
+Symbol get_symbol(Locate locate) { return Symbol(fmt::format("S{}", locate)); }
+
+class SessionVenueTest : public testing::Test {
+ protected:
+  SessionVenueTest() {
+    for (const Locate locate : {1, 2}) itch::append_stock_directory(tape_, 0, locate, get_symbol(locate));
+  }
+
+  void add_tape_order(Timestamp time, std::uint64_t reference, Side side, std::uint32_t shares, std::uint32_t price) {
+    itch::append_add_order(tape_, get_key(time), 1, reference, side, shares, get_symbol(1), price);
+  }
+  void add_trade(Timestamp time, std::uint32_t shares, std::uint32_t price, Locate locate = 1) {
+    itch::append_trade(tape_, get_key(time), locate, shares, get_symbol(locate), price, 1);
+  }
+
+  OrderMessage& enter_order(Timestamp time, Token token, char side, std::uint32_t shares, std::uint32_t price,
+                            Locate locate = 1) {
+    orders_.push_back({time, {OrderAction::kEnter, token, 0, get_symbol(locate), side, shares, price, kDay, 'Y'}});
+    return orders_.back().message;
+  }
+  void replace_order(Timestamp time, Token existing_token, Token token, std::uint32_t shares, std::uint32_t price) {
+    orders_.push_back({time, {OrderAction::kReplace, token, existing_token, Symbol(), ' ', shares, price, kDay, 'Y'}});
+  }
+  void cancel_order(Timestamp time, Token token, std::uint32_t intended_size = 0) {
+    orders_.push_back({time, {.action = OrderAction::kCancel, .token = token, .shares = intended_size}});
+  }
+
+  MemorySliceSource create_slices(std::size_t slice_size) const {
+    Bytes tape = tape_;
+    itch::append_system_event(tape, get_key(end_time_ - 1), itch::kEndOfMessages);
+    return {tape, slice_size};
+  }
+
+  static void append_lines(Lines& lines, const SessionVenue& venue) {
+    for (const Report& report : venue.get_reports()) lines.push_back(format_report_text(report));
+  }
+
+  // `expected` omits the two system events. Runs the day as one exchange on one slice, then as one exchange per order
+  // on one slice per message, with a restore after each exchange.
+  void expect_reports(Lines expected) {
+    expected.insert(expected.begin(), "0 system S");
+    expected.push_back(fmt::format("{} system E", end_time_));
+    for (const bool is_batched : {true, false}) {
+      MemorySliceSource slices = create_slices(is_batched ? 1000 : 1);
+      SessionVenue venue(limits_, 0, 0);
+      Lines actual;
+      std::span<const TimedOrder> orders = orders_;
+      for (; !is_batched && !orders.empty(); orders = orders.subspan(1)) {
+        venue.run_exchange(orders.first(1), orders.front().arrival_time, slices);
+        append_lines(actual, venue);
+        venue = SessionVenue::restore_state(venue.save_state());
+      }
+      venue.run_exchange(orders, end_time_, slices);
+      append_lines(actual, venue);
+      EXPECT_EQ(actual, expected) << "is_batched=" << is_batched;
+    }
+  }
+
+  Bytes tape_;
+  std::vector<TimedOrder> orders_;
+  VenueLimits limits_;
+  Timestamp end_time_ = 1000;
+};
+
+TEST_F(SessionVenueTest, CancelWinsOnlyIfItArrivesBeforeTheTrade) {
+  enter_order(10, 1, 'B', 100, 500);
+  add_trade(20, 100, 500);
+  cancel_order(19, 1);
+  expect_reports({"10 accepted #1 100@500 L", "19 canceled #1 100 U"});
+  for (const Timestamp time : {20, 21}) {
+    orders_.back().arrival_time = time;
+    expect_reports({"10 accepted #1 100@500 L", "20 filled #1 100@500 A"});
+  }
+}
+
+TEST_F(SessionVenueTest, PartlyFilledOrderStaysCanceledWhenMessagesAreResent) {
+  enter_order(10, 1, 'B', 20, 500);
+  add_trade(20, 1, 500);
+  enter_order(25, 1, 'B', 20, 500);
+  cancel_order(30, 1);
+  enter_order(35, 1, 'B', 20, 500);
+  cancel_order(35, 1);
+  add_trade(40, 100, 500);
+  expect_reports({"10 accepted #1 20@500 L", "20 filled #1 1@500 A", "30 canceled #1 19 U"});
+}
+
+TEST_F(SessionVenueTest, FillsOnceUnderRepeatedCrossingAdds) {
+  enter_order(10, 1, 'B', 100, 500);
+  for (int index = 0; index <= 100; ++index) add_tape_order(20 + index, index, Side::kSell, 100, 400);
+  expect_reports({"10 accepted #1 100@500 L", "20 filled #1 100@500 A"});
+}
+
+TEST_F(SessionVenueTest, PartialFillsAddUpToTheQuantity) {
+  enter_order(10, 1, 'S', 10, 500);
+  add_trade(20, 3, 500);
+  add_trade(30, 3, 600);
+  add_trade(40, 9, 500);
+  add_trade(50, 9, 500);
+  expect_reports({"10 accepted #1 10@500 L", "20 filled #1 3@500 A", "30 filled #1 3@500 A", "40 filled #1 4@500 A"});
+}
+
+TEST_F(SessionVenueTest, TakesOfferedSharesOnceEvenAcrossTapeReplace) {
+  add_tape_order(5, 1, Side::kSell, 100, 500);
+  enter_order(10, 1, 'B', 100, 500);
+  enter_order(11, 2, 'B', 100, 500);
+  itch::append_order_replace(tape_, get_key(20), 1, 1, 2, 130, 400);
+  expect_reports({"10 accepted #1 100@500 L", "10 filled #1 100@500 R", "11 accepted #2 100@500 L",
+                  "20 filled #2 30@500 A", "1000 canceled #2 70 E"});
+}
+
+TEST_F(SessionVenueTest, WaitsForTheTapeOrdersAheadInTheQueue) {
+  add_tape_order(1, 'A', Side::kBuy, 100, 500);
+  add_tape_order(10, 'B', Side::kBuy, 100, 500);
+  enter_order(10, 1, 'B', 100, 500);
+  add_tape_order(11, 'C', Side::kBuy, 100, 500);
+  add_tape_order(12, 'D', Side::kBuy, 100, 500);
+  itch::append_order_delete(tape_, get_key(20), 1, 'A');
+  itch::append_order_delete(tape_, get_key(21), 1, 'C');
+  itch::append_order_executed(tape_, get_key(22), 1, 'B', 100, 1);
+  itch::append_order_executed(tape_, get_key(23), 1, 'D', 1, 2);
+  expect_reports({"10 accepted #1 100@500 L", "23 filled #1 1@500 A", "1000 canceled #1 99 E"});
+}
+
+TEST_F(SessionVenueTest, OrdersFillsOfOneTimestampByTapePositionThenPriority) {
+  Lines expected;
+  for (std::uint32_t token = 1; token <= 6; ++token) {
+    enter_order(10, token, 'B', 1, 500 + token / 5, 2 - token % 2);
+    expected.push_back(fmt::format("10 accepted #{} 1@{} L", token, 500 + token / 5));
+  }
+  add_trade(20, 3, 500, 2);
+  add_trade(20, 3, 500, 1);
+  for (const int token : {6, 2, 4, 5, 1, 3})
+    expected.push_back(fmt::format("20 filled #{} 1@{} A", token, 500 + token / 5));
+  expect_reports(expected);
+}
+
+TEST_F(SessionVenueTest, CancelsHundredOrdersInInboundOrder) {
+  Lines expected;
+  for (Token token = 1; token <= 100; ++token) {
+    enter_order(10, token, 'B', 1, 500, 1 + token % 2);
+    expected.push_back(fmt::format("10 accepted #{} 1@500 L", token));
+  }
+  for (Token token = 100; token >= 1; --token) {
+    cancel_order(20, token);
+    expected.push_back(fmt::format("20 canceled #{} 1 U", token));
+  }
+  expect_reports(expected);
+}
+
+TEST_F(SessionVenueTest, ReplaceAndCancelQuantitiesIncludeEarlierFills) {
+  enter_order(10, 1, 'B', 500, 500);
+  add_trade(20, 100, 500);
+  replace_order(30, 1, 2, 500, 400);
+  replace_order(31, 1, 3, 500, 400);
+  cancel_order(32, 3);
+  cancel_order(40, 2, 300);
+  cancel_order(41, 2, 300);
+  replace_order(50, 2, 4, 100, 400);
+  expect_reports({"10 accepted #1 500@500 L", "20 filled #1 100@500 A", "30 replaced #2 400@400 L",
+                  "40 canceled #2 200 U", "50 replaced #4 0@400 D"});
+}
+
+TEST_F(SessionVenueTest, CancelsPostOnlyImmediateAndSelfMatchingOrders) {
+  add_tape_order(5, 1, Side::kSell, 10, 500);
+  enter_order(10, 1, 'B', 30, 500).display = 'P';
+  enter_order(11, 2, 'S', 30, 700);
+  enter_order(12, 3, 'B', 30, 700);
+  enter_order(13, 4, 'B', 30, 600).time_in_force = kImmediateOrCancel;
+  expect_reports({"10 accepted #1 30@500 L", "10 canceled #1 30 G", "11 accepted #2 30@700 L",
+                  "12 accepted #3 30@700 L", "12 canceled #3 30 Q", "13 accepted #4 30@600 L", "13 filled #4 10@500 R",
+                  "13 canceled #4 20 I", "1000 canceled #2 30 E"});
+}
+
+TEST_F(SessionVenueTest, ThrottleRejectsEntersTurnsReplacesIntoCancelsAndPassesCancels) {
+  limits_ = {.throttle_rate = 10'000'000, .throttle_burst = 2};
+  for (const Token token : {1, 2, 3}) enter_order(10, token, 'B', 1, 500);
+  replace_order(109, 1, 4, 1, 400);
+  cancel_order(109, 2);
+  enter_order(110, 5, 'B', 1, 500);
+  expect_reports({"10 accepted #1 1@500 L", "10 accepted #2 1@500 L", "10 rejected #3 t", "109 canceled #1 1 t",
+                  "109 canceled #2 1 U", "110 accepted #5 1@500 L", "1000 canceled #5 1 E"});
+}
+
+TEST_F(SessionVenueTest, ExpiresOrdersAfterTheTapeMessagesOfTheirLastTimestamp) {
+  end_time_ = 2 * kSecond;
+  enter_order(10, 1, 'B', 5, 500);
+  enter_order(10, 2, 'B', 5, 400).time_in_force = 1;
+  enter_order(10, 3, 'B', 5, 400).time_in_force = kSystemHours;
+  itch::append_system_event(tape_, get_key(20), itch::kEndOfMarketHours);
+  add_trade(20, 1, 500);
+  enter_order(20, 4, 'B', 5, 500);
+  itch::append_system_event(tape_, get_key(30), itch::kEndOfSystemHours);
+  add_trade(30, 1, 400);
+  expect_reports({"10 accepted #1 5@500 L", "10 accepted #2 5@400 L", "10 accepted #3 5@400 L", "20 filled #1 1@500 A",
+                  "20 canceled #1 4 T", "20 rejected #4 C", "30 canceled #3 5 T", "1000000010 canceled #2 5 T"});
+}
+
+TEST_F(SessionVenueTest, RequestsOnlyInstrumentsWithCommandsOrDueReports) {
+  enter_order(10, 1, 'B', 1, 500, 1);
+  enter_order(10, 2, 'B', 1, 500, 2);
+  add_trade(20, 1, 600, 1);
+  add_trade(30, 1, 500, 2);
+  MemorySliceSource slices = create_slices(1000);
+  SessionVenue venue(limits_, 0, 0);
+  venue.run_exchange(orders_, 10, slices);
+  EXPECT_EQ(venue.get_next_report_time(), 30);
+  venue.begin_exchange({}, 29);
+  ASSERT_EQ(venue.advance_exchange(), SessionVenue::Step::kDone);
+  venue.begin_exchange({}, 30);
+  ASSERT_EQ(venue.advance_exchange(), SessionVenue::Step::kNeedResults);
+  ASSERT_EQ(venue.get_requests().size(), 1U);
+  EXPECT_EQ(venue.get_requests()[0].locate, 2);
+  EXPECT_THROW(match_orders({}, venue.get_requests()[0], venue.get_results()[0]), Error);
+}
+
+TEST_F(SessionVenueTest, DropsTheConsumedCountOfADeadTapeOrder) {
+  add_tape_order(5, 1, Side::kSell, 100, 500);
+  enter_order(10, 1, 'B', 10, 500);
+  itch::append_order_executed(tape_, get_key(20), 1, 1, 99, 1);
+  itch::append_order_cancel(tape_, get_key(30), 1, 1, 1);
+  MemorySliceSource slices = create_slices(1000);
+  for (const Timestamp time : {29, 30}) {
+    MatchRequest request{.locate = 1, .target_time = time, .end_time = end_time_, .max_open_orders = 1};
+    request.commands.push_back({orders_[0]});
+    MatchResult result;
+    match_orders(slices.get_slice(0).partitions[1], request, result);
+    EXPECT_EQ(result.overlay.is_empty(), time == 30);
+  }
+}
+
+TEST_F(SessionVenueTest, SessionThatStartsAfterTheTapeIsClosed) {
+  enter_order(2000, 1, 'B', 1, 500);
+  MemorySliceSource slices = create_slices(1000);
+  SessionVenue venue(limits_, 2000, 0);
+  venue.run_exchange(orders_, 2000, slices);
+  Lines actual;
+  append_lines(actual, venue);
+  EXPECT_EQ(actual, Lines({"2000 system S", "2000 system E", "2000 rejected #1 C"}));
+  EXPECT_EQ(venue.get_next_report_time(), kNever);
+}
+
+TEST_F(SessionVenueTest, RefusesBrokenPromisesAndDamagedCheckpoints) {
+  enter_order(10, 1, 'B', 1, 500);
+  MemorySliceSource slices = create_slices(1000);
+  EXPECT_THROW(SessionVenue(limits_, 11, 0).begin_exchange(orders_, 20), Error);
+  SessionVenue venue(limits_, 0, 0);
+  EXPECT_THROW(venue.begin_exchange(orders_, 9), Error);
+  venue.run_exchange({}, 11, slices);
+  Bytes state = venue.save_state();
+  EXPECT_THROW(venue.begin_exchange(orders_, 20), Error);
+  EXPECT_THROW(venue.begin_exchange({}, 10), Error);
+  EXPECT_EQ(venue.save_state(), state);
+  EXPECT_THROW(SessionVenue::restore_state(ByteSpan(state).first(state.size() - 1)), Error);
+  ++state[0];
+  EXPECT_THROW(SessionVenue::restore_state(state), Error);
+}
+
+}  // namespace
+}  // namespace lomond
