@@ -60,22 +60,41 @@ void verify_streams(JournalStore& store, const Workload& workload, std::size_t w
   }
 }
 
+Duration get_cpu_time(std::span<const pid_t> process_ids) {
+  Duration cpu_time = 0;
+  for (const pid_t process_id : process_ids) {
+    clockid_t clock_id{};
+    timespec time{};
+    clock_getcpuclockid(process_id, &clock_id);
+    check_system_call(clock_gettime(clock_id, &time), "clock_gettime");
+    cpu_time += time.tv_sec * kSecond + time.tv_nsec;
+  }
+  return cpu_time;
+}
+
 void run_workload(const ReplicaProcesses& replicas, const Workload& workload) {
   std::vector<Duration> latencies(workload.writer_count * workload.commit_count);
+  Duration client_time = -get_cpu_time(std::array{getpid()});
+  Duration replica_time = -get_cpu_time(replicas.get_process_ids());
   const Timestamp start_time = get_monotonic_time();
   run_in_parallel(workload.writer_count, workload.writer_count, [&](std::size_t index) {
     write_streams(*replicas.connect(), workload, index,
                   std::span(latencies).subspan(index * workload.commit_count, workload.commit_count));
   });
   const double seconds = static_cast<double>(get_monotonic_time() - start_time) / kSecond;
+  client_time += get_cpu_time(std::array{getpid()});
+  replica_time += get_cpu_time(replicas.get_process_ids());
   const auto store = replicas.connect();
   for (std::size_t index = 0; index < workload.writer_count; ++index) verify_streams(*store, workload, index);
   std::ranges::sort(latencies);
-  const double rate =
-      static_cast<double>(latencies.size() * workload.streams_per_writer * workload.records_per_commit) / seconds;
-  fmt::print("{:<11} commit p50 {} us, p99 {} us, max {} us; {:.0f} records/s, {:.1f} MB/s\n", workload.name,
-             latencies[latencies.size() / 2] / kMicrosecond, latencies[latencies.size() * 99 / 100] / kMicrosecond,
-             latencies.back() / kMicrosecond, rate, rate * static_cast<double>(workload.record_size) / 1e6);
+  const auto record_count =
+      static_cast<double>(latencies.size() * workload.streams_per_writer * workload.records_per_commit);
+  fmt::print(
+      "{:<11} commit p50 {} us, p99 {} us, max {} us; {:.0f} records/s, CPU us/record: client {:.1f}, replica {:.1f}\n",
+      workload.name, latencies[latencies.size() / 2] / kMicrosecond,
+      latencies[latencies.size() * 99 / 100] / kMicrosecond, latencies.back() / kMicrosecond, record_count / seconds,
+      static_cast<double>(client_time) / kMicrosecond / record_count,
+      static_cast<double>(replica_time) / kMicrosecond / record_count / 3);
 }
 
 void run_benchmark(const Path& data_directory, std::size_t writer_count, std::size_t commit_count) {

@@ -24,6 +24,7 @@ void GroupClient::handle_disconnect(int replica_index) { change_view(replica_ind
 
 void GroupClient::handle_reply(int replica_index, const Reply& reply) {
   if (const auto* view = std::get_if<ViewReply>(&reply)) return change_view(replica_index, view->incarnations);
+  if (std::holds_alternative<RecordsReply>(reply)) last_records_times_[replica_index] = environment.get_time();
   const auto get_session_id = [&](const auto& message) -> SessionId {
     if constexpr (requires { message.session_id; }) return message.session_id;
     throw Error("replica {} sent the unexpected reply type {}", replica_index, reply.index());

@@ -56,7 +56,11 @@ class GroupClient {
   Timestamp get_wakeup_time() const { return wakeup_time_; }
 
   bool is_available(int replica_index) const { return views_[replica_index].has_value(); }
-  void request_wakeup(Timestamp time) { wakeup_time_ = std::min(wakeup_time_, time); }
+  Timestamp get_last_records_time(int replica_index) const { return last_records_times_[replica_index]; }
+  // Rounds `time` up, so that hundreds of sessions share a wake-up.
+  void request_wakeup(Timestamp time) {
+    wakeup_time_ = std::min(wakeup_time_, (time / kMillisecond + 1) * kMillisecond);
+  }
   // Returns true if `deadline` has passed, and otherwise requests a wake-up for it.
   bool poll_deadline(Timestamp deadline);
 
@@ -85,6 +89,7 @@ class GroupClient {
   void change_view(int replica_index, std::optional<Incarnations> view);
 
   std::array<std::optional<Incarnations>, kReplicaCount> views_;
+  std::array<Timestamp, kReplicaCount> last_records_times_{};
   std::map<SessionId, ClientSession*> sessions_;
   SessionId next_session_id_ = 0;
   Timestamp wakeup_time_ = kNever;

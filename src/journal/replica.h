@@ -53,6 +53,8 @@ class Replica {
   bool is_tick_needed() const;
 
   bool is_serving() const { return is_serving_; }
+  // Whether each connected peer has reported the same logs as this replica has.
+  bool is_synchronized() const;
 
  private:
   using SessionKey = std::pair<ConnectionId, SessionId>;

@@ -138,6 +138,15 @@ bool Replica::has_both_reports() const {
   return std::ranges::all_of(peer_indices_, [this](int index) { return peers_[index].incarnation != 0; });
 }
 
+bool Replica::is_synchronized() const {
+  return std::ranges::all_of(peer_indices_, [this](int index) {
+    const auto is_equal = [index](const Stream& stream) {
+      return stream.peers[index].state.get_position() == stream.state.get_position();
+    };
+    return peers_[index].incarnation == 0 || std::ranges::all_of(streams_, is_equal);
+  });
+}
+
 void Replica::request_transfers() {
   // Records that were stored before a forgotten promise is restored would look like a vote to a reader of the disk.
   if (storage_.is_backlog_full() || (!is_serving_ && !has_both_reports())) return;

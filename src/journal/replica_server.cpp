@@ -30,6 +30,8 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
 
   bool is_serving() const { return replica_ && replica_->is_serving() && !is_shut_down_; }
 
+  bool is_synchronized() const { return is_serving() && replica_->is_synchronized(); }
+
   void shut_down() {
     if (std::exchange(is_shut_down_, true)) return;
     tasks_.finish_tasks();
@@ -125,6 +127,8 @@ ReplicaServer::ReplicaServer(EventLoop& loop, FileDescriptor listening_socket, R
 ReplicaServer::~ReplicaServer() = default;
 
 bool ReplicaServer::is_serving() const { return implementation_->is_serving(); }
+
+bool ReplicaServer::is_synchronized() const { return implementation_->is_synchronized(); }
 
 void ReplicaServer::shut_down() { implementation_->shut_down(); }
 

@@ -26,6 +26,9 @@ class ReplicaServer {
 
   // False until the replica has recovered records and epochs from its peers.
   bool is_serving() const;
+  // False while this replica or a connected peer lacks records that the other has. Waiting for it before shut_down
+  // leaves three complete copies.
+  bool is_synchronized() const;
   // Moves every record to the segments and deletes the write-ahead log. Later requests are ignored.
   void shut_down();
 

@@ -37,7 +37,12 @@ StoredStream& Storage::add_stream(StreamLog log) {
 }
 
 void Storage::write_batch(StoredStream& stream, const RecordBatch& batch) {
-  stream.log.write_batch(batch);
+  try {
+    stream.log.write_batch(batch);
+  } catch (const Error& error) {
+    // Equal positions imply equal records, so this is a broken invariant and not an invalid message.
+    throw std::logic_error(fmt::format("stream {}: {}", stream.log.name, error.what()));
+  }
   stream.logged_record_count = std::min(stream.logged_record_count, batch.first_index);
 }
 

@@ -11,6 +11,7 @@ constexpr std::size_t kGroupPrefetchSize = 16 << 20;
 constexpr std::size_t kMinPrefetchSize = 16 << 10;
 constexpr std::size_t kMaxPrefetchSize = 512 << 10;
 constexpr Duration kProbeDelay = 40 * kMillisecond;
+constexpr Duration kMaxQueueingDelay = 500 * kMillisecond;
 constexpr Duration kFailoverDelay = 10 * kMillisecond;
 constexpr Duration kQueryPeriod = 20 * kMillisecond;
 constexpr Duration kTakeoverDelay = 2 * kSecond;
@@ -42,7 +43,7 @@ void StreamReader::handle_reply(int replica_index, const Reply& reply) {
   } else if (const auto* availability = std::get_if<AvailabilityReply>(&reply)) {
     if (availability->first_index != next_index_) return;
     replica.available_index = next_index_;
-    failover_deadline_ = std::min(failover_deadline_, group_.environment.get_time() + kFailoverDelay);
+    availability_time_ = std::min(availability_time_, group_.environment.get_time());
   } else if (const auto* state = std::get_if<StateReply>(&reply)) {
     replica.is_query_pending = false;
     replica.state = state->state;
@@ -60,7 +61,7 @@ void StreamReader::handle_records(const RecordsReply& reply) {
     next_index_ = batch.end_index;
     digest_ = batch.end_digest;
     is_caught_up_ = reply.successor == RecordsReply::Successor::kUncommitted;
-    probe_deadline_ = failover_deadline_ = kNever;
+    availability_time_ = kNever;
     stalled_query_count_ = 0;
   }
   if (reply.successor == RecordsReply::Successor::kSeal) ending_ = Ending::kSealed;
@@ -136,12 +137,12 @@ void StreamReader::request_records() {
   for (int index = 0; index < kReplicaCount; ++index) {
     const ReplicaProgress& replica = replicas_[index];
     if (!group_.is_available(index) || is_reading(replica)) continue;
-    if (replica.available_index == next_index_ && group_.poll_deadline(failover_deadline_)) {
+    if (replica.available_index == next_index_ &&
+        group_.poll_deadline(std::max(availability_time_, get_probe_deadline()) + kFailoverDelay)) {
       ++get_counter("journal_read_failovers");
       send_read(index, max_size);
-      failover_deadline_ = probe_deadline_;
-      group_.request_wakeup(failover_deadline_);
-    } else if (replica.requested_index != next_index_ && group_.poll_deadline(probe_deadline_)) {
+      group_.request_wakeup(get_probe_deadline());
+    } else if (replica.requested_index != next_index_ && group_.poll_deadline(get_probe_deadline())) {
       if (group_.environment.is_congested(index)) {
         group_.request_wakeup(group_.environment.get_time() + kProbeDelay);
       } else {
@@ -151,12 +152,18 @@ void StreamReader::request_records() {
   }
 }
 
+// While the source delivers to the client's other readers, the reply is probably just queued behind theirs.
+Timestamp StreamReader::get_probe_deadline() const {
+  return std::clamp(group_.get_last_records_time(source_index_), request_time_, request_time_ + kMaxQueueingDelay) +
+         kProbeDelay;
+}
+
 void StreamReader::send_read(int replica_index, std::size_t max_size) {
   replicas_[replica_index].requested_index = next_index_;
   replicas_[replica_index].are_records_requested = max_size > 0;
   if (max_size > 0) {
-    group_.read_replica_index = replica_index;
-    probe_deadline_ = group_.environment.get_time() + kProbeDelay;
+    source_index_ = group_.read_replica_index = replica_index;
+    request_time_ = group_.environment.get_time();
   }
   const bool is_batched = is_caught_up_ && mode_ == ReadMode::kFollow;
   group_.environment.send_request(replica_index, ReadRequest{session_id_, stream_, next_index_, max_size, is_batched});

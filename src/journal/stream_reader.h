@@ -41,6 +41,7 @@ class StreamReader final : public ClientSession {
   void find_end();
   void settle_takeover();
   void request_records();
+  Timestamp get_probe_deadline() const;
   void send_read(int replica_index, std::size_t max_size);
 
   std::string stream_;
@@ -52,8 +53,9 @@ class StreamReader final : public ClientSession {
   std::optional<std::uint64_t> digest_;
   Ending ending_ = Ending::kNone;
   bool is_caught_up_ = false;
-  Timestamp probe_deadline_ = kNever;
-  Timestamp failover_deadline_ = kNever;
+  int source_index_ = 0;  // The replica that was last asked for records, at request_time_.
+  Timestamp request_time_ = 0;
+  Timestamp availability_time_ = kNever;
 
   // For ReadMode::kCommitted.
   std::uint64_t end_length_ = UINT64_MAX;  // No commit that preceded the constructor is beyond it.

@@ -96,6 +96,7 @@ TEST(ScenarioTest, DeliversNothingBeforeSecondFlush) {
   scenario.writer.append_random_record();
   EXPECT_FALSE(scenario.wait_for_commit());
   EXPECT_TRUE(scenario.replicas[0].disk->files != previous_files);
+  EXPECT_FALSE(scenario.replicas[0].is_synchronized());
   scenario.replicas[0].crash();
   EXPECT_FALSE(scenario.wait_for_commit());
   reader.check_progress();
@@ -106,6 +107,7 @@ TEST(ScenarioTest, DeliversNothingBeforeSecondFlush) {
   scenario.simulator.run_for(kSecond);
   reader.check_progress();
   EXPECT_EQ(reader.get_next_index(), 1);
+  EXPECT_TRUE(scenario.replicas[1].is_synchronized());
 }
 
 TEST(ScenarioTest, DiscardsAcknowledgementOfReplicaThatLostItsDisk) {

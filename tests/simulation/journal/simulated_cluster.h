@@ -102,6 +102,7 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
   void start();
   void shut_down();
   bool is_serving() const { return replica_ && replica_->is_serving(); }
+  bool is_synchronized() const { return is_serving() && replica_->is_synchronized(); }
 
   std::shared_ptr<SimulatedDisk> disk;
   StorageLimits limits{

@@ -47,6 +47,8 @@ class ReplicaProcesses {
   std::unique_ptr<JournalStore> connect() const { return connect_journal({resolvers_}, key_); }
   Path get_directory(int index) const { return journal_directory_ / fmt::format("journal-{}", index); }
 
+  const std::array<pid_t, 3>& get_process_ids() const { return process_ids_; }
+
   void start_replica(int index, rlim_t max_file_size = RLIM_INFINITY) {
     process_ids_[index] = check_system_call(fork(), "fork");
     if (process_ids_[index] != 0) return;

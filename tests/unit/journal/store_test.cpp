@@ -187,6 +187,14 @@ class ReplicatedJournalTest : public testing::Test {
 
 TEST_F(ReplicatedJournalTest, MeetsContract) { expect_store_contract(*store_); }
 
+TEST_F(ReplicatedJournalTest, LaterOfTwoPendingSinksWins) {
+  const auto first_sink = store_->open_sink("a", kDependent);
+  const auto second_sink = store_->open_sink("a", kDependent);
+  EXPECT_THROW(first_sink->seal_stream(), FencedError);
+  commit_records(*second_sink, records_);
+  expect_stream(*store_, "a", records_, false);
+}
+
 TEST_F(ReplicatedJournalTest, InterleavesManyStreams) {
   std::vector<std::unique_ptr<RecordSink>> sinks;
   std::vector<std::unique_ptr<RecordSource>> sources;
