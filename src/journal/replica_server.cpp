@@ -86,8 +86,9 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
 
   void send_reply(ConnectionId connection_id, const Reply& reply) override {
     Channel* channel = server_->find_channel(connection_id);
-    if (channel != nullptr && std::holds_alternative<GossipReply>(reply))
+    if (channel != nullptr && std::holds_alternative<GossipReply>(reply)) {
       return send_gossip(connection_id, *channel, reply);
+    }
     send_message(channel, reply);
   }
 

@@ -187,8 +187,9 @@ class ReplicatedStore::Sink final : public RecordSink {
   void wait_until(Predicate is_done) const {
     store_.wait_until([&] {
       const Phase phase = writer_.get_phase();
-      if (phase == Phase::kFenced)
+      if (phase == Phase::kFenced) {
         throw FencedError("stream {} has a writer with a higher epoch", writer_.get_stream());
+      }
       if (phase == Phase::kLost) throw make_lost_record_error(writer_.get_stream(), writer_.get_record_count());
       return phase == Phase::kWriting && is_done();
     });

@@ -51,8 +51,9 @@ void compare_copies(const StreamCopies& copies, const std::string& stream, Strea
                    remainder.records.subspan(batch.records.size())};
     }
     if (!agreed) throw make_lost_record_error(stream, index);
-    for (Decoder decoder(agreed->records); !decoder.is_at_end();)
+    for (Decoder decoder(agreed->records); !decoder.is_at_end();) {
       result.record_bytes += decoder.read<ByteSpan>().size();
+    }
     index = end_index;
     digest = agreed->end_digest;
   }

@@ -39,15 +39,17 @@ struct StreamOracle {
 
   void observe_batch(const RecordBatch& batch) {
     Decoder decoder(batch.records);
-    for (std::uint64_t index = batch.first_index; index < batch.end_index; ++index)
+    for (std::uint64_t index = batch.first_index; index < batch.end_index; ++index) {
       observe_record(index, decoder.read<ByteSpan>());
+    }
   }
 
   std::uint64_t get_length() const { return record_count + (is_sealed ? 1 : 0); }
 
   void require_length(std::string_view observer, std::uint64_t length, std::uint64_t expected) const {
-    if (length < expected)
+    if (length < expected) {
       throw SafetyViolation("stream {}: {} found length={}; {} was committed", name, observer, length, expected);
+    }
   }
 };
 
@@ -70,8 +72,9 @@ class CheckedWriter {
 
   // Returns true if the writer has taken over and everything is committed.
   bool check_progress() {
-    if (writer.get_phase() == StreamWriter::Phase::kLost)
+    if (writer.get_phase() == StreamWriter::Phase::kLost) {
       throw SafetyViolation("stream {}: a writer reports a loss", oracle_.name);
+    }
     if (is_writing() && !std::exchange(is_adoption_checked_, true)) {
       oracle_.require_length("a writer", writer.get_commit_length(), initial_length_);
     }
@@ -135,8 +138,9 @@ class CheckedReader {
 class CheckedDiskReader {
  public:
   explicit CheckedDiskReader(const SimulatedCluster& cluster) {
-    for (const ReplicaNode& replica : cluster.replicas)
+    for (const ReplicaNode& replica : cluster.replicas) {
       group_.push_back({{}, DiskScanner(PayloadCheck::kAfterManifest), replica.disk});
+    }
   }
 
   // Returns the number of copies that hold every committed record, and the seal if it is committed.

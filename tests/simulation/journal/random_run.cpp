@@ -79,8 +79,9 @@ class RandomRun {
     }
     for (ReplicaNode& replica : cluster_.replicas) replica.shut_down();
     for (StreamOracle& oracle : oracles_) {
-      if (disk_reader_.check_copies(oracle) != kReplicaCount)
+      if (disk_reader_.check_copies(oracle) != kReplicaCount) {
         throw SafetyViolation("stream {}: the shutdown lost records", oracle.name);
+      }
     }
   }
 
@@ -110,13 +111,15 @@ class RandomRun {
     for (CheckedWriter& writer : writers_) writer.check_progress();
     writers_.remove_if(
         [](const CheckedWriter& writer) { return writer.writer.get_phase() == StreamWriter::Phase::kFenced; });
-    for (auto* readers : {&readers_, &followers_})
+    for (auto* readers : {&readers_, &followers_}) {
       readers->remove_if([](CheckedReader& reader) { return reader.check_progress(); });
+    }
   }
 
   void open_writer() {
-    if (writers_.size() > 4)
+    if (writers_.size() > 4) {
       writers_.erase(std::next(writers_.begin(), static_cast<int>(random_.draw_below(writers_.size()))));
+    }
     const std::uint64_t wall_clock_time = random_.draw_boolean(0.5) ? simulator_.get_time() : 1;
     ClientNode& client = draw_element(cluster_.clients);
     writers_.emplace_back(client, draw_element(oracles_), wall_clock_time);
@@ -136,8 +139,9 @@ class RandomRun {
     if (!writer.is_writing() || writer.writer.is_sealed() || writer.client.paused_until > simulator_.get_time()) return;
     if (writer.writer.is_committed() && random_.draw_boolean(0.003)) return writer.writer.append_seal();
     if (writer.writer.get_uncommitted_size() > 6000) return;
-    for (auto count = random_.draw_boolean(0.05) ? 40 : 1 + random_.draw_below(3); count > 0; --count)
+    for (auto count = random_.draw_boolean(0.05) ? 40 : 1 + random_.draw_below(3); count > 0; --count) {
       writer.append_random_record();
+    }
   }
 
   void crash_replica() { draw_element(cluster_.replicas).crash(); }

@@ -35,7 +35,10 @@ class TemporaryDirectory {
 // One group. A replica that fails writes its exception's message to the file `error` in the journal directory.
 class ReplicaProcesses {
  public:
-  explicit ReplicaProcesses(Path journal_directory) : journal_directory_(std::move(journal_directory)) {
+  static inline const SecretKey kKey = generate_key();
+
+  explicit ReplicaProcesses(Path journal_directory, int group_index = 0)
+      : journal_directory_(std::move(journal_directory)), group_index_(group_index) {
     for (int index = 0; index < 3; ++index) {
       sockets_[index] = listen_tcp({});
       resolvers_[index] = [endpoint = get_local_endpoint(sockets_[index].get())] { return endpoint; };
@@ -44,8 +47,11 @@ class ReplicaProcesses {
   }
   ~ReplicaProcesses() { stop_all(SIGKILL); }
 
-  std::unique_ptr<JournalStore> connect() const { return connect_journal({resolvers_}, key_); }
-  Path get_directory(int index) const { return journal_directory_ / fmt::format("journal-{}", index); }
+  std::unique_ptr<JournalStore> connect() const { return connect_journal({resolvers_}, kKey); }
+  Path get_directory(int index) const {
+    return journal_directory_ / fmt::format("journal-{}", 3 * group_index_ + index);
+  }
+  const std::array<EndpointResolver, 3>& get_resolvers() const { return resolvers_; }
 
   const std::array<pid_t, 3>& get_process_ids() const { return process_ids_; }
 
@@ -100,13 +106,13 @@ class ReplicaProcesses {
     EventLoop loop;
     bool is_terminated = false;
     loop.watch_descriptor(signalfd(-1, &signals, 0), EPOLLIN, [&](std::uint32_t) { is_terminated = true; });
-    ReplicaServer server(loop, FileDescriptor(kSocketDescriptor), {get_directory(index), index, resolvers_, key_});
+    ReplicaServer server(loop, FileDescriptor(kSocketDescriptor), {get_directory(index), index, resolvers_, kKey});
     while (!is_terminated) loop.run_once();
     server.shut_down();
   }
 
   Path journal_directory_;
-  SecretKey key_ = generate_key();
+  int group_index_;
   std::array<FileDescriptor, 3> sockets_;
   std::array<EndpointResolver, 3> resolvers_;
   std::array<pid_t, 3> process_ids_{};

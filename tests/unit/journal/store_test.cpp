@@ -52,8 +52,9 @@ void expect_lost_record(JournalStore& store, const std::string& stream, const Re
   const auto source = store.open_source(stream, 0, kCommitted);
   std::size_t index = 0;
   try {
-    for (; const auto record = source->read_record(); ++index)
+    for (; const auto record = source->read_record(); ++index) {
       ASSERT_TRUE(to_text(*record) == to_text(expected.at(index)));
+    }
     ADD_FAILURE() << "the stream ended without an error at index=" << index;
   } catch (const Error& error) {
     EXPECT_TRUE(std::string(error.what())
@@ -89,8 +90,9 @@ void expect_store_contract(JournalStore& store) {
     EXPECT_THROW(second_sink->append_record({}), Error);
 
     EXPECT_TRUE(store.open_sink(stream, stream_class)->is_sealed());
-    for (const std::size_t first_index : {0, 1, 555, 1000, 2000})
+    for (const std::size_t first_index : {0, 1, 555, 1000, 2000}) {
       expect_stream(store, stream, records, true, first_index);
+    }
   }
   write_sealed_stream(store, "empty", kDependent, {});
   expect_stream(store, "empty", {}, true);
@@ -107,8 +109,9 @@ TEST(FileFormatTest, MatchesDocumentedExample) {
   const TemporaryDirectory directory;
   write_sealed_stream(*create_local_journal(directory.get_path()), "s", kBulk, {{'h', 'i'}});
   std::string hexadecimal;
-  for (const std::uint8_t byte : read_file(directory.get_path() / "local/segments"))
+  for (const std::uint8_t byte : read_file(directory.get_path() / "local/segments")) {
     hexadecimal += fmt::format("{:02x}", byte);
+  }
   EXPECT_TRUE(
       hexadecimal.ends_with("2cdc9ff829898d7f4c4d4a4c010000001a000000030000009b86e99e86995f74"
                             "017300000001010101010100019adda9bfbd97c0912a01020003026869"))
@@ -193,6 +196,24 @@ TEST_F(ReplicatedJournalTest, LaterOfTwoPendingSinksWins) {
   EXPECT_THROW(first_sink->seal_stream(), FencedError);
   commit_records(*second_sink, records_);
   expect_stream(*store_, "a", records_, false);
+}
+
+TEST_F(ReplicatedJournalTest, SpreadsStreamsOverGroups) {
+  ReplicaProcesses second_group(path_, 1);
+  const auto store = connect_journal({replicas_.get_resolvers(), second_group.get_resolvers()}, ReplicaProcesses::kKey);
+  for (int seed = 0; seed < 10; ++seed) {
+    write_sealed_stream(*store, std::to_string(seed), kDependent, make_records(5, 50, seed));
+  }
+  const auto files = open_journal_directory(path_);
+  for (int seed = 0; seed < 10; ++seed) expect_stream(*files, std::to_string(seed), make_records(5, 50, seed), true);
+  EXPECT_EQ(verify_journal(path_).sealed_stream_count, 10);
+
+  replicas_.stop_all(SIGKILL);
+  for (int index = 0; index < 3; ++index) std::filesystem::remove_all(replicas_.get_directory(index));
+  const JournalVerification verification = verify_journal(path_);
+  EXPECT_EQ(verification.errors.size(), 1);
+  EXPECT_GT(verification.stream_count, 0);
+  EXPECT_LT(verification.stream_count, 10);
 }
 
 TEST_F(ReplicatedJournalTest, InterleavesManyStreams) {
