@@ -46,7 +46,7 @@ ExitStatus run_diff(const Arguments& arguments) {
   std::vector<Verdict> verdicts(names.size());
   run_in_parallel(names.size(), get_core_count(), [&](std::size_t index) {
     Sides<SessionScan> sessions;
-    run_in_parallel(2, 2, [&](std::size_t side) {
+    run_in_parallel(sessions.size(), get_core_count() / names.size(), [&](std::size_t side) {
       const PathArgument& argument = side == 0 ? left : right;
       sessions[side] = scan_session(*argument.run, argument.path, names[index]);
       if (left.run != right.run) sessions[side].label = texts[side];

@@ -233,8 +233,7 @@ void write_bundle(const RunReader& run, const StrategyConfig& strategy, std::spa
   const Path partial_path = bundle_path.string() + ".partial";
   BundleWriter writer(partial_path);
   try {
-    for (const std::string& path : paths)
-      copy_stream(*run.lease_store(), get_session_stream(path, strategy.name), writer);
+    for (const std::string& path : paths) copy_stream(run.get_store(), get_session_stream(path, strategy.name), writer);
     copy_feed(run, strategy.symbols, writer);
     writer.finish_bundle(std::move(index));
     std::filesystem::rename(partial_path, bundle_path);

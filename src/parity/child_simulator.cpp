@@ -44,8 +44,8 @@ std::string run_child(const ChildOptions& options, const CallMonitor& monitor, D
 
 }  // namespace
 
-StoreLease simulate_in_child_process(const RunReader& run, const SessionConfig& config,
-                                     const std::optional<RecordedEnvironment>& stamps) {
+std::shared_ptr<JournalStore> simulate_in_child_process(const RunReader& run, const SessionConfig& config,
+                                                        const std::optional<RecordedEnvironment>& stamps) {
   const auto directory = std::make_shared<TemporaryDirectory>();
   SimulationRequest request{run.get_location().path, directory->get_path() / "journal", config, stamps};
   if (run.get_location().is_journal_remote) {

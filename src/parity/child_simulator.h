@@ -10,8 +10,8 @@ namespace lomond {
 inline constexpr const char* kSimulationCommand = "reconcile";
 
 // A Simulator. A strategy that crashes or hangs is halted before that callback.
-StoreLease simulate_in_child_process(const RunReader& run, const SessionConfig& config,
-                                     const std::optional<RecordedEnvironment>& stamps);
+std::shared_ptr<JournalStore> simulate_in_child_process(const RunReader& run, const SessionConfig& config,
+                                                        const std::optional<RecordedEnvironment>& stamps);
 
 void serve_simulation_request();
 

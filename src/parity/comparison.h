@@ -10,8 +10,8 @@ namespace lomond {
 
 // Runs `config` in virtual time on the feed and with the builds of `run`, and returns a store with that session under
 // kReconcilePath. `stamps` is present if config.clock is kWall. Throws Error if it cannot.
-using Simulator = std::function<StoreLease(const RunReader& run, const SessionConfig& config,
-                                           const std::optional<RecordedEnvironment>& stamps)>;
+using Simulator = std::function<std::shared_ptr<JournalStore>(const RunReader& run, const SessionConfig& config,
+                                                              const std::optional<RecordedEnvironment>& stamps)>;
 
 // The tape's best levels at the time of a divergence.
 struct BookSnapshot {

@@ -3,7 +3,7 @@
 namespace lomond {
 
 EventReader::EventReader(const SessionScan& session, const Mark& start)
-    : source_(session.open_entries()),
+    : source_(session.open_records()),
       slices_(session.run->open_slices(session.get_config().strategy.symbols)),
       session_(*session.header, *source_, *slices_, start),
       report_count_(start.position.report_count) {}

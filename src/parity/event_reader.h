@@ -27,7 +27,7 @@ class EventReader {
   void set_output(const Output& output);
 
   std::unique_ptr<RecordSource> source_;
-  std::shared_ptr<SliceSource> slices_;
+  std::unique_ptr<SliceSource> slices_;
   RecordedSession session_;
   std::uint64_t report_count_;
   const Input* input_ = nullptr;

@@ -67,7 +67,7 @@ class WireFeed {
 
   Timestamp start_time_;
   SelectedFeed feed_;
-  std::shared_ptr<SliceSource> slices_;
+  std::unique_ptr<SliceSource> slices_;
   Cursor slice_;
   std::array<Cursor, kPartitionCount> snapshots_;
 };

@@ -21,7 +21,7 @@ struct ReportWindow {
 
 ReportWindow read_window(const SessionScan& session, std::uint64_t report_count) {
   ReportWindow window;
-  const auto source = session.open_entries();
+  const auto source = session.open_records();
   SessionReader reader(*source);
   const std::uint64_t end_count = std::min(session.report_count, report_count + kSearchDistance);
   for (std::uint64_t count = 0; count < end_count;) {

@@ -1,6 +1,7 @@
 #include "parity/run_reader.h"
 
 #include "feed/journal_slice_source.h"
+#include "io/process.h"
 #include "runtime/listing_filter.h"
 
 namespace lomond {
@@ -21,30 +22,24 @@ RunContents describe_archive(const RunArchive& archive) {
 }  // namespace
 
 RunReader::RunReader(RunContents contents, RunLocation location, RunArchive::StoreOpener open_store)
-    : contents_(std::move(contents)), location_(std::move(location)), open_store_(std::move(open_store)) {}
+    : contents_(std::move(contents)), location_(std::move(location)), open_store_(std::move(open_store)) {
+  raise_descriptor_limit();
+}
 
 RunReader::RunReader(const RunArchive& archive)
     : RunReader(describe_archive(archive),
                 {archive.get_directory(), archive.get_builds_directory(), !archive.get_record().cluster_file.empty()},
                 [archive] { return archive.open_store(); }) {}
 
-StoreLease RunReader::lease_store() const {
-  std::unique_ptr<JournalStore> store;
-  if (const std::lock_guard lock(mutex_); !idle_stores_.empty()) {
-    store = std::move(idle_stores_.back());
-    idle_stores_.pop_back();
-  }
+JournalStore& RunReader::get_store() const {
+  const std::lock_guard lock(mutex_);
+  std::unique_ptr<JournalStore>& store = stores_[std::this_thread::get_id()];
   if (!store) store = open_store_();
-  return {store.release(), [this](JournalStore* idle_store) {
-            const std::lock_guard lock(mutex_);
-            idle_stores_.emplace_back(idle_store);
-          }};
+  return *store;
 }
 
-std::shared_ptr<SliceSource> RunReader::open_slices(const SymbolSelection& selection, bool has_book_index) const {
-  const StoreLease store = lease_store();
-  return {new JournalSliceSource(*store, ReadMode::kCommitted, selection, has_book_index),
-          [store](SliceSource* slices) { delete slices; }};
+std::unique_ptr<SliceSource> RunReader::open_slices(const SymbolSelection& selection, bool has_book_index) const {
+  return std::make_unique<JournalSliceSource>(get_store(), ReadMode::kCommitted, selection, has_book_index);
 }
 
 bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {
@@ -60,8 +55,7 @@ bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {
 bool RunReader::check_feed_stream(FeedCheck& check, const std::string& stream) const {
   std::call_once(check.once, [&] {
     try {
-      const StoreLease store = lease_store();
-      const auto source = store->open_source(stream, 0, ReadMode::kCommitted);
+      const auto source = get_store().open_source(stream, 0, ReadMode::kCommitted);
       // Reading a record verifies its checksum.
       while (const auto record = source->read_record()) {
         if (&check == &manifest_check_)

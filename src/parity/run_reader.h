@@ -1,7 +1,9 @@
 // Read access to a run, from its output directory or from a bundle.
 #pragma once
 
+#include <map>
 #include <mutex>
+#include <thread>
 
 #include "spec/run_archive.h"
 
@@ -11,9 +13,6 @@ inline constexpr std::array kPathNames{"sim", "live", "replay"};
 // The two runs of a reconciliation: `sim` under the environment of `live`, and `sim` again.
 inline constexpr const char* kReconcilePath = "reconcile";
 inline constexpr const char* kRecheckPath = "recheck";
-
-// One thread at a time may use a store.
-using StoreLease = std::shared_ptr<JournalStore>;
 
 struct RunLocation {
   Path path;  // Of the output directory or the bundle.
@@ -41,10 +40,10 @@ class RunReader {
     return std::ranges::binary_search(contents_.strategy_names, name);
   }
 
-  // Returns an idle store, or opens one. The reader must outlive it.
-  StoreLease lease_store() const;
-  // Throws Error if the feed is damaged. The reader must outlive the result.
-  std::shared_ptr<SliceSource> open_slices(const SymbolSelection& selection, bool has_book_index = false) const;
+  // The calling thread's store. Each store has its own index and descriptors, so a thread opens only one.
+  JournalStore& get_store() const;
+  // The result belongs to the calling thread.
+  std::unique_ptr<SliceSource> open_slices(const SymbolSelection& selection, bool has_book_index = false) const;
   // Reads the feed of these symbols to its end, each stream only once. Throws Error if it is damaged.
   bool is_feed_sealed(const SymbolSelection& selection) const;
 
@@ -61,7 +60,7 @@ class RunReader {
   RunLocation location_;
   RunArchive::StoreOpener open_store_;
   mutable std::mutex mutex_;
-  mutable std::vector<std::unique_ptr<JournalStore>> idle_stores_;
+  mutable std::map<std::thread::id, std::unique_ptr<JournalStore>> stores_;
   mutable FeedCheck manifest_check_;
   mutable std::array<FeedCheck, kPartitionCount> partition_checks_;
   mutable std::vector<Listing> listings_;

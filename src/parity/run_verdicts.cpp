@@ -81,11 +81,10 @@ bool exceeds_limits(const Comparison& comparison, const DivergenceLimits& limits
           std::abs(*comparison.trading.profit) > limits.max_pnl_difference.value_or(INT64_MAX));
 }
 
-StrategyVerdicts judge_strategy(const RunReader& run, const StrategySpec& strategy) {
+StrategyVerdicts judge_strategy(const RunReader& run, const StrategySpec& strategy, std::size_t thread_count) {
   const std::string& name = strategy.sim.strategy.name;
   StrategyVerdicts result;
-  // The busiest strategy can have most of a run's orders.
-  run_in_parallel(kPathNames.size(), kPathNames.size(),
+  run_in_parallel(kPathNames.size(), thread_count,
                   [&](std::size_t index) { result.sessions[index] = scan_session(run, kPathNames[index], name); });
   const auto& [sim, live, replay] = result.sessions;
   const Comparison& first = result.sim_vs_live = compare_sessions({&sim, &live}, simulate_in_child_process);
@@ -134,7 +133,7 @@ RunOutcome judge_run(const RunArchive& archive, std::span<const CounterValue> ph
   std::vector<std::string> summaries(strategies.size());
   std::vector<std::string> report_sections(strategies.size());
   run_in_parallel(strategies.size(), get_core_count(), [&](std::size_t index) {
-    const StrategyVerdicts result = judge_strategy(run, strategies[index]);
+    const StrategyVerdicts result = judge_strategy(run, strategies[index], get_core_count() / strategies.size());
     counters.add_session(result.sessions[1]);
     outcome.strategies[index] = result.outcome;
     summaries[index] = format_summary_entry(result);

@@ -6,7 +6,7 @@
 namespace lomond {
 
 SelectedFeed::SelectedFeed(const RunReader& run, const SymbolSelection& selection)
-    : store_(run.lease_store()), source_(*store_, ReadMode::kCommitted), filter_(selection) {
+    : source_(run.get_store(), ReadMode::kCommitted), filter_(selection) {
   if (!selection.is_all) return;
   locates_.set();
   partitions_.set();

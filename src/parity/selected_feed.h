@@ -20,7 +20,6 @@ class SelectedFeed {
  private:
   void filter_chunk(PartitionId partition);
 
-  StoreLease store_;
   JournalChunkSource source_;
   ListingFilter filter_;
   std::vector<Listing> listings_;

@@ -80,16 +80,16 @@ std::string SessionScan::explain_incompleteness() const {
   return fmt::format("The journal of {} is not sealed; it has {} events.", label, input_count);
 }
 
-std::unique_ptr<RecordSource> SessionScan::open_entries() const {
-  return store->open_source(get_session_stream(path, strategy_name), 1, ReadMode::kCommitted);
+std::unique_ptr<RecordSource> SessionScan::open_records(std::uint64_t first_index) const {
+  JournalStore& store = private_store ? *private_store : run->get_store();
+  return store.open_source(get_session_stream(path, strategy_name), first_index, ReadMode::kCommitted);
 }
 
 SessionScan scan_session(const RunReader& run, const std::string& path, const std::string& strategy_name,
-                         StoreLease store) {
-  SessionScan scan{&run, std::move(store), path, strategy_name, path};
+                         std::shared_ptr<JournalStore> private_store) {
+  SessionScan scan{&run, std::move(private_store), path, strategy_name, path};
   try {
-    if (!scan.store) scan.store = run.lease_store();
-    const auto source = scan.store->open_source(get_session_stream(path, strategy_name), 0, ReadMode::kCommitted);
+    const auto source = scan.open_records(0);
     scan.header = read_session_header(*source);
     if (!scan.header) return scan;
     SessionScanner scanner(scan);
@@ -104,7 +104,7 @@ SessionScan scan_session(const RunReader& run, const std::string& path, const st
 
 SessionConfig read_config(const RunReader& run, const std::string& path, const std::string& strategy_name) {
   const std::string stream = get_session_stream(path, strategy_name);
-  const auto header = read_session_header(*run.lease_store()->open_source(stream, 0, ReadMode::kCommitted));
+  const auto header = read_session_header(*run.get_store().open_source(stream, 0, ReadMode::kCommitted));
   if (!header) throw Error("session {} has not started", stream);
   return header->config;
 }
@@ -118,7 +118,7 @@ std::optional<RecordedEnvironment> read_stamps(const SessionScan& session) {
   // A replay sends no orders, so only the session that it follows has arrival stamps.
   const std::string stream =
       get_session_stream(session.header->is_replay ? "live" : session.path, session.strategy_name);
-  return read_recorded_environment(*session.store->open_source(stream, 1, ReadMode::kCommitted));
+  return read_recorded_environment(*session.run->get_store().open_source(stream, 1, ReadMode::kCommitted));
 }
 
 }  // namespace lomond

@@ -14,10 +14,9 @@ struct ScannedMark {
   bool operator==(const ScannedMark& other) const;
 };
 
-// One thread at a time may use it.
 struct SessionScan {
-  const RunReader* run = nullptr;  // Supplies the feed and the strategy's build.
-  StoreLease store;
+  const RunReader* run = nullptr;               // Supplies the feed and the strategy's build.
+  std::shared_ptr<JournalStore> private_store;  // Holds the stream, if the run's journal does not.
   std::string path;
   std::string strategy_name;
   std::string label;  // Names the session in explanations.
@@ -39,13 +38,13 @@ struct SessionScan {
   std::optional<Money> get_profit() const { return is_finished() ? std::optional(end->profit) : std::nullopt; }
   // Returns one sentence that says why the session is not complete.
   std::string explain_incompleteness() const;
-  // Returns the records after the header.
-  std::unique_ptr<RecordSource> open_entries() const;
+  // The result belongs to the calling thread. Record 0 is the header.
+  std::unique_ptr<RecordSource> open_records(std::uint64_t first_index = 1) const;
 };
 
-// Reads the stream from `store` if it is given, and otherwise from the run's journal. Damage throws nothing.
+// Reads the stream from private_store if it is given, and otherwise from the run's journal. Damage throws nothing.
 SessionScan scan_session(const RunReader& run, const std::string& path, const std::string& strategy_name,
-                         StoreLease store = nullptr);
+                         std::shared_ptr<JournalStore> private_store = nullptr);
 
 // Throws Error if the session has not started.
 SessionConfig read_config(const RunReader& run, const std::string& path, const std::string& strategy_name);

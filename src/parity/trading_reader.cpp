@@ -5,7 +5,7 @@ namespace lomond {
 TradingReader::TradingReader(const SessionScan& session)
     : stamps_(read_stamps(session)),
       timing_(session.get_config(), stamps_ ? &*stamps_ : nullptr),
-      source_(session.open_entries()),
+      source_(session.open_records()),
       reader_(*source_) {}
 
 const SessionEvent* TradingReader::read_event() {

@@ -15,8 +15,7 @@ void verify_feed(const RunReader& run, std::size_t task_index, std::size_t task_
   PartitionSet partitions;
   for (std::size_t partition = task_index; partition < kPartitionCount; partition += task_count)
     partitions.set(partition);
-  const StoreLease store = run.lease_store();
-  JournalChunkSource source(*store, ReadMode::kCommitted);
+  JournalChunkSource source(run.get_store(), ReadMode::kCommitted);
   while (const SliceManifest* manifest = source.read_manifest()) {
     for (const ChunkInfo& chunk : manifest->chunks)
       result.feed_message_count += partitions[chunk.partition] ? chunk.message_count : 0;
