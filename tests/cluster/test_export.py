@@ -1,0 +1,89 @@
+"""lomond export."""
+
+import io
+import struct
+
+import pandas
+import pytest
+from harness import NOISY_ENVIRONMENT, export_rows, export_stream, generate_tape, get_plugin_path, run_spec
+
+FORMULA = '=SUM("a",1)'
+SPEC = NOISY_ENVIRONMENT + f"""
+[[strategy]]
+name = "recorder"
+library = "{get_plugin_path("signal_recorder")}"
+symbols = ["S0003"]
+parameters = {{ name = '{FORMULA}' }}
+[[strategy]]
+name = "quoter"
+type = "market_maker"
+symbols = ["S0001", "S0002"]
+start_time = "09:30:02"
+"""
+
+
+@pytest.fixture(scope="module")
+def tape(tmp_path_factory):
+    return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 20_000, 5)
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory, tape):
+    return run_spec(tmp_path_factory.mktemp("export"), tape, SPEC)
+
+
+def split_frames(content):
+    stream = io.BytesIO(content)
+    return [stream.read(int.from_bytes(prefix, "big")) for prefix in iter(lambda: stream.read(2), b"")]
+
+
+@pytest.mark.parametrize("stream", ["feed", "reports", "inputs", "outputs"])
+def test_both_table_formats_load_in_pandas_with_equal_values(run, stream):
+    from_csv = pandas.read_csv(io.BytesIO(export_stream(run, "live", stream, "quoter", "csv")))
+    from_json = pandas.read_json(io.BytesIO(export_stream(run, "live", stream, "quoter", "jsonl")), lines=True)
+    assert len(from_csv) > 100 and from_csv["price"].dtype == float
+    pandas.testing.assert_frame_equal(from_csv, from_json, check_dtype=False)
+
+
+def test_raw_feed_is_the_tape_apart_from_tracking_numbers(run, tape):
+    def remove_tracking_numbers(content):
+        return [message[:3] + message[5:] for message in split_frames(content)]
+
+    assert remove_tracking_numbers(export_stream(run, "live", "feed")) == remove_tracking_numbers(tape.read_bytes())
+
+
+def test_feed_of_a_strategy_has_only_its_instruments(run):
+    rows = export_rows(run, "live", "feed", "quoter")
+    assert rows == [row for row in export_rows(run, "live", "feed") if row["symbol"] in (None, "S0001", "S0002")]
+    assert len(split_frames(export_stream(run, "live", "feed", "quoter"))) == len(rows)
+
+
+def test_raw_reports_are_the_ouch_form_of_the_rows(run):
+    rows = export_rows(run, "live", "reports", "quoter")
+    messages = split_frames(export_stream(run, "live", "reports", "quoter"))
+    assert [row["sequence"] for row in rows] == list(range(1, len(messages) + 1))
+    fills = [(row["exchange_timestamp"], row["quantity"], round(row["price"] * 10_000))
+             for row in rows if row["type"] == "filled"]
+    assert fills and fills == [struct.unpack_from(">xQ14xII", message) for message in messages if message[:1] == b"E"]
+
+
+def test_raw_inputs_of_a_late_joiner_follow_the_rows(run):
+    rows = export_rows(run, "live", "inputs", "quoter")
+    assert [row["event_index"] for row in rows] == list(range(len(rows)))
+    messages = split_frames(export_stream(run, "live", "inputs", "quoter"))
+    for row, message in zip([row for row in rows if row["source"] != "timer"], messages, strict=True):
+        timestamp = message[5:11] if row["source"] == "feed" else message[1:9]
+        assert int.from_bytes(timestamp, "big") == row["exchange_timestamp"]
+
+
+def test_orders_arrive_when_the_venue_accepts_them(run):
+    arrival_times = [row["arrival_timestamp"] for row in export_rows(run, "live", "outputs") if row["type"] == "submit"]
+    reports = export_rows(run, "live", "reports")
+    assert arrival_times == [row["exchange_timestamp"] for row in reports if row["type"] in ("accepted", "rejected")]
+
+
+def test_all_strategies_come_in_name_order_and_no_cell_is_a_formula(run):
+    table = pandas.read_csv(io.BytesIO(export_stream(run, "live", "outputs", None, "csv")))
+    assert list(table["strategy"].unique()) == ["quoter", "recorder"]
+    assert set(table[table["strategy"] == "recorder"]["name"]) == {"'" + FORMULA}
+    assert export_rows(run, "live", "outputs", "recorder")[0]["name"] == FORMULA

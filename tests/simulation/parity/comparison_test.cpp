@@ -1,0 +1,171 @@
+#include <gtest/gtest.h>
+
+#include "parity/bundle.h"
+#include "parity/temporary_directory.h"
+#include "parity/verification.h"
+#include "test_run.h"
+
+namespace lomond::test {
+namespace {
+
+class ComparisonTest : public testing::Test {
+ protected:
+  static const TestTape& get_tape() {
+    static const TestTape tape(1, 6'000, 700);
+    return tape;
+  }
+
+  static SessionConfig make_noisy_config() {
+    SessionConfig config = kConfig;
+    config.environment.order_delay = {DelayDistribution::Kind::kLogUniform, {kMillisecond, 40 * kMillisecond}};
+    return config;
+  }
+
+  Comparison compare_paths(const std::string& left_path, const std::string& right_path,
+                           const Simulator& simulate = make_simulator()) {
+    const SessionScan left = run_.scan_path(left_path);
+    const SessionScan right = run_.scan_path(right_path);
+    return compare_sessions({&left, &right}, simulate);
+  }
+
+  static std::string find_violation(Plant plant) {
+    TestRun run(get_tape());
+    run.run_path("live", kConfig, plant);
+    run.damage_journal(plant);
+    for (const VerificationMessage& message : verify_run(run.get_reader()).messages) {
+      if (message.severity == VerificationMessage::Severity::kViolation) return message.text;
+    }
+    return {};
+  }
+
+  static inline const SessionConfig kConfig{
+      .strategy = {.name = kStrategyName, .symbols = {.symbols = {Symbol("S0001"), Symbol("S0002")}}}};
+  static inline const Simulator kFailingSimulator = [](const auto&...) -> std::shared_ptr<JournalStore> {
+    throw Error("the build is missing");
+  };
+  TestRun run_{get_tape()};
+};
+
+#define EXPECT_CONTAINS(text, part) EXPECT_PRED_FORMAT2(testing::IsSubstring, part, text)
+
+TEST_F(ComparisonTest, CertifiesRunsWithDifferentSliceSizes) {
+  const TestTape resliced_tape(1, 6'000, 37);
+  TestRun other_run(resliced_tape);
+  run_.run_path("sim", make_noisy_config());
+  other_run.run_path("live", make_noisy_config());
+  const SessionScan left = run_.scan_path("sim");
+  const SessionScan right = other_run.scan_path("live");
+  EXPECT_EQ(compare_sessions({&left, &right}, kFailingSimulator).verdict, Verdict::kIdentical);
+}
+
+TEST_F(ComparisonTest, LeavesTheCauseUnprovenIfReconciliationCannotRun) {
+  run_.run_path("sim", kConfig);
+  run_.run_path("live", make_noisy_config());
+  const Comparison comparison = compare_paths("sim", "live", kFailingSimulator);
+  EXPECT_EQ(comparison.verdict, Verdict::kIncomplete);
+  EXPECT_EQ(comparison.divergence.value().event_index, compare_paths("sim", "live").divergence.value().event_index);
+  EXPECT_CONTAINS(comparison.explanation, "the build is missing");
+}
+
+TEST_F(ComparisonTest, UsesStoredReconciliationRunsInBothDirections) {
+  for (const char* path : {"sim", kRecheckPath}) run_.run_path(path, kConfig);
+  for (const char* path : {"live", kReconcilePath}) run_.run_path(path, make_noisy_config());
+  EXPECT_EQ(compare_paths("sim", "live", kFailingSimulator).verdict, Verdict::kEnvironment);
+  EXPECT_EQ(compare_paths("live", "sim", kFailingSimulator).verdict, Verdict::kEnvironment);
+}
+
+TEST_F(ComparisonTest, FindsADefectOfTheLeftRunAfterNoise) {
+  run_.run_path("sim", kConfig, {Defect::kFillPrice, 100});
+  run_.run_path("live", make_noisy_config());
+  EXPECT_EQ(compare_paths("sim", "live").verdict, Verdict::kVenue);
+}
+
+TEST_F(ComparisonTest, NamesAFillPriceThatLeavesPositionsEqual) {
+  run_.run_path("sim", kConfig);
+  run_.run_path("live", kConfig, {Defect::kFillPrice, 100});
+  const Comparison comparison = compare_paths("sim", "live");
+  const auto& [left, right] = comparison.divergence.value().events;
+  EXPECT_EQ(right.value().get_report()->report.price - left.value().get_report()->report.price, kCent);
+  EXPECT_EQ(comparison.trading.position.value().quantity, 0);
+  EXPECT_EQ(std::abs(comparison.trading.profit.value()), left->get_report()->report.shares * kCent);
+  EXPECT_EQ(comparison.trading.first_fill.value().events[1], right);
+  EXPECT_EQ(comparison.book.value().symbol, left->get_symbol());
+}
+
+TEST_F(ComparisonTest, BlamesAChangedSubscriptionOnTheStrategyAndChangedLimitsOnTheVenue) {
+  SessionConfig resubscribed = kConfig;
+  resubscribed.strategy.symbols.symbols.pop_back();
+  SessionConfig limited = kConfig;
+  limited.limits.max_order_quantity = 100;
+  run_.run_path("sim", kConfig);
+  run_.run_path("resubscribed", resubscribed);
+  run_.run_path("limited", limited);
+  EXPECT_EQ(compare_paths("sim", "resubscribed").verdict, Verdict::kStrategy);
+  EXPECT_EQ(compare_paths("sim", "limited").verdict, Verdict::kVenue);
+}
+
+TEST_F(ComparisonTest, ComparesAReplayOnBothClocks) {
+  for (const ClockMode clock : {ClockMode::kVirtual, ClockMode::kWall}) {
+    for (const Defect defect : {Defect::kNone, Defect::kUnseededRandom}) {
+      SessionConfig config = make_noisy_config();
+      config.clock = clock;
+      TestRun run(get_tape());
+      const auto logged_index = run.run_path("live", config, {defect, 20}).logged_event_index;
+      run.run_replay(config, {defect, 20});
+      const SessionScan live = run.scan_path("live");
+      const SessionScan replay = run.scan_path("replay");
+      const Comparison comparison = compare_sessions({&live, &replay}, kFailingSimulator);
+      EXPECT_EQ(comparison.verdict, logged_index ? Verdict::kStrategy : Verdict::kIdentical);
+      EXPECT_EQ(comparison.agreed_event_count, logged_index.value_or(live.input_count));
+    }
+  }
+}
+
+TEST_F(ComparisonTest, ReportsAHaltUnlessARealDivergencePrecedesIt) {
+  const Halt halt = run_.run_path("sim", kConfig, {Defect::kException, 40}).end.halt.value();
+  run_.run_path("live", kConfig, {Defect::kException, 40});
+  run_.run_path("changed", kConfig, {Defect::kLastOrderShare, 10});
+  const Comparison comparison = compare_paths("sim", "live");
+  EXPECT_EQ(comparison.verdict, Verdict::kIncomplete);
+  EXPECT_EQ(comparison.agreed_event_count, halt.event_index);
+  EXPECT_CONTAINS(comparison.explanation, "planted exception");
+  EXPECT_EQ(compare_paths("sim", "changed").verdict, Verdict::kStrategy);
+}
+
+TEST_F(ComparisonTest, DoesNotCertifyMissingSessions) {
+  EXPECT_EQ(compare_paths("sim", "live").verdict, Verdict::kIncomplete);
+}
+
+TEST_F(ComparisonTest, VerificationFindsPlantedViolations) {
+  EXPECT_EQ(find_violation({}), "");
+  EXPECT_EQ(find_violation({Defect::kTruncatedJournal, 50}), "");
+  EXPECT_CONTAINS(find_violation({Defect::kMissingFill, 100}), "has no final state");
+  EXPECT_CONTAINS(find_violation({Defect::kDuplicatedReport, 100}), "order ");
+  EXPECT_CONTAINS(find_violation({Defect::kLateReport, 100}), "that the environment gives");
+  EXPECT_CONTAINS(find_violation({Defect::kDroppedFeedEvent, 3'000}), "differ from those that the journal references");
+  EXPECT_CONTAINS(find_violation({Defect::kCorruptedJournal, 50}), "no intact copy");
+  EXPECT_CONTAINS(find_violation({Defect::kCorruptedFeed, 2}), "no intact copy");
+}
+
+TEST_F(ComparisonTest, BundleHasOnlyTheStrategysFeedAndReconciles) {
+  Sides<SessionConfig> configs{kConfig, make_noisy_config()};
+  for (SessionConfig& config : configs) {
+    config.strategy.symbols.symbols = {Symbol("S0002")};
+    config.strategy.start_time = get_tape().events[3'000].get_exchange_timestamp();
+  }
+  run_.run_path("sim", configs[0]);
+  run_.run_path("live", configs[1]);
+  const TemporaryDirectory directory;
+  write_bundle(run_.get_reader(), configs[0].strategy, std::vector<std::string>{"sim", "live"},
+               directory.get_path() / "bundle");
+  const auto bundle = open_bundle(directory.get_path() / "bundle");
+  const SessionScan sim = scan_session(*bundle, "sim", kStrategyName);
+  const SessionScan live = scan_session(*bundle, "live", kStrategyName);
+  EXPECT_EQ(compare_sessions({&sim, &live}, make_simulator()).verdict, Verdict::kEnvironment);
+  const Verification verification = verify_run(*bundle);
+  EXPECT_TRUE(verification.messages.empty());
+  EXPECT_LT(verification.feed_message_count, get_tape().events.size() * 2 / 3);
+}
+
+}  // namespace
+}  // namespace lomond::test

@@ -1,0 +1,201 @@
+// Seeded pairs of runs with planted causes. Expected event indices come from a defect's own log or from a comparison of
+// exported rows, never from the code under test.
+#include <gtest/gtest.h>
+
+#include "base/hash.h"
+#include "test_run.h"
+#include "tests/support/seeds.h"
+
+namespace lomond::test {
+namespace {
+
+using enum Defect;
+using enum Verdict;
+
+struct PlantedCause {
+  Defect defect;
+  const char* name;
+  Verdict verdict;
+};
+
+constexpr auto kCauses = std::to_array<PlantedCause>({
+    {kNone, "None", kIdentical},
+    {kSystemClock, "System clock", kStrategy},
+    {kUnseededRandom, "Unseeded random numbers", kStrategy},
+    {kAddressOrder, "Iteration by address", kStrategy},
+    {kThreadRace, "Thread race", kStrategy},
+    {kFileState, "State in a file", kStrategy},
+    {kChangedParameter, "Changed parameter", kStrategy},
+    {kLastOrderShare, "One share on the last order", kStrategy},
+    {kFillPrice, "Wrong fill price", kVenue},
+    {kMissingFill, "Missing fill", kVenue},
+    {kDuplicatedFill, "Fill applied twice", kVenue},
+    {kOtherTape, "One changed tape message", kVenue},
+    {kDroppedReport, "Dropped acknowledgement", kAdapter},
+    {kDuplicatedReport, "Duplicated acknowledgement", kAdapter},
+    {kReorderedReports, "Reordered reports", kAdapter},
+    {kLateReport, "Report 50 ms late", kAdapter},
+    {kDroppedFeedEvent, "Dropped feed event", kAdapter},
+    {kDuplicatedFeedEvent, "Duplicated feed event", kAdapter},
+    {kReorderedFeedEvents, "Reordered feed events", kAdapter},
+    {kLateSnapshot, "Snapshot applied out of order", kAdapter},
+    {kEarlyArrivalStamp, "Order stamped before it was sent", kAdapter},
+    {kEarlyFeedStamp, "Feed stamped before its timestamp", kAdapter},
+    {kException, "Exception in the strategy", kIncomplete},
+    {kTruncatedJournal, "Truncated journal", kIncomplete},
+    {kUnsealedJournal, "Unsealed journal", kIncomplete},
+    {kCorruptedJournal, "Corrupted session record", kIncomplete},
+    {kCorruptedFeed, "Corrupted feed record", kIncomplete},
+});
+
+enum Noise : std::uint8_t {
+  kNoNoise,
+  kOrderDelay,
+  kReportDelay,
+  kFeedDelay,
+  kFeedLoss,
+  kTimerDelay,
+  kClockOffset,
+  kAllNoise,
+  kWallClock,
+  kNoiseCount
+};
+
+// One tape in 29 spans several marks.
+const TestTape& get_tape(std::uint64_t seed, std::uint32_t variant) {
+  static std::map<std::pair<std::uint64_t, std::uint32_t>, TestTape> tapes;
+  const std::uint64_t tape_seed = seed % 29;
+  const std::uint32_t message_count = tape_seed == 0 ? 220'000 : 6'000;
+  return tapes.try_emplace({tape_seed, variant}, tape_seed, message_count, message_count / (8 + variant), variant)
+      .first->second;
+}
+
+SessionConfig add_noise(SessionConfig config, Noise noise) {
+  const DelayDistribution jitter{DelayDistribution::Kind::kLogUniform, {30 * kMicrosecond, 30 * kMillisecond}};
+  const auto has_noise = [&](Noise kind) { return noise == kind || noise >= kAllNoise; };
+  if (has_noise(kOrderDelay)) config.environment.order_delay = jitter;
+  if (has_noise(kReportDelay)) config.environment.report_delay = jitter;
+  if (has_noise(kFeedDelay)) config.environment.feed_delay = jitter;
+  if (has_noise(kFeedLoss)) config.environment.feed_loss = 0.02;
+  if (has_noise(kTimerDelay)) config.environment.timer_delay = jitter;
+  if (has_noise(kClockOffset)) config.environment.clock_offset = 17 * kMillisecond;
+  if (noise == kWallClock) config.clock = ClockMode::kWall;
+  return config;
+}
+
+Plant draw_plant(Defect defect, const TestRun& clean_run, const SessionEnd& clean_end, Random& random) {
+  const std::vector<std::string> outputs = clean_run.export_rows("live", ExportStream::kOutputs);
+  const std::uint64_t submission_count =
+      std::ranges::count_if(outputs, [](const std::string& row) { return row.find(",submit,") != row.npos; });
+  if (defect == kLastOrderShare) return {defect, submission_count - 1};
+  if (defect == kCorruptedFeed) return {defect, random.draw_below(8)};
+  std::uint64_t count = submission_count;
+  if (defect >= kFillPrice && defect <= kLateReport) count = clean_end.mark.position.report_count;
+  if ((defect >= kDroppedFeedEvent && defect <= kLateSnapshot) || defect == kEarlyFeedStamp)
+    count = clean_end.mark.position.feed_count;
+  return {defect, count / 5 + random.draw_below(count * 3 / 5)};
+}
+
+// Returns the least event index at which the exported inputs or outputs differ.
+std::optional<std::uint64_t> compare_exports(const TestRun& left, const std::string& left_path, const TestRun& right) {
+  std::optional<std::uint64_t> index;
+  for (const ExportStream stream : {ExportStream::kInputs, ExportStream::kOutputs}) {
+    Sides<std::vector<std::string>> rows{left.export_rows(left_path, stream), right.export_rows("live", stream)};
+    // Column 8 of an output is its arrival time, which the strategy does not see.
+    const auto select_canonical_columns = [&](std::string row) {
+      std::size_t start = 0;
+      for (int column = 0; column < 8; ++column) start = row.find(',', start) + 1;
+      return stream == ExportStream::kOutputs ? row.erase(start, row.find(',', start) - start) : row;
+    };
+    const auto [left_row, right_row] =
+        std::ranges::mismatch(rows[0], rows[1], {}, select_canonical_columns, select_canonical_columns);
+    if (left_row != rows[0].end()) index = std::min(index.value_or(UINT64_MAX), std::stoul(*left_row));
+    if (right_row != rows[1].end()) index = std::min(index.value_or(UINT64_MAX), std::stoul(*right_row));
+  }
+  return index;
+}
+
+// Returns the index of the first input of `live` whose row contains `text`, or the number of inputs.
+std::uint64_t find_input_index(const TestRun& run, const std::string& text) {
+  const std::vector<std::string> rows = run.export_rows("live", ExportStream::kInputs);
+  return std::ranges::find_if(rows, [&](const std::string& row) { return row.find(text) != row.npos; }) - rows.begin();
+}
+
+Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
+  const Defect defect = cause.defect;
+  Random random(seed);
+  const TestTape& tape = get_tape(seed, 0);
+  SessionConfig sim_config{.strategy = {.name = kStrategyName, .symbols = {.is_all = true}}, .environment_seed = seed};
+  if (defect == kLateSnapshot || random.draw_boolean(0.2)) {
+    sim_config.strategy.start_time = tape.events[tape.events.size() / 10].get_exchange_timestamp();
+  }
+  SessionConfig live_config = add_noise(sim_config, noise);
+  TestRun clean_run(tape);
+  const SessionEnd clean_end = clean_run.run_path("live", live_config).end;
+  const Plant plant = draw_plant(defect, clean_run, clean_end, random);
+  const Plant sim_plant = is_nondeterministic(defect) || defect == kException ? plant : Plant();
+  if (defect == kChangedParameter) live_config.strategy.parameters = {{"quantity", std::int64_t{101}}};
+
+  TestRun run(tape);
+  std::optional<TestRun> other_run;
+  TestRun& live_run = defect == kOtherTape ? other_run.emplace(get_tape(seed, 1)) : run;
+  const SessionResult sim_result = run.run_path("sim", sim_config, sim_plant);
+  const SessionResult live_result = live_run.run_path("live", live_config, plant);
+  const auto noise_index = is_real_divergence(cause.verdict) ? std::nullopt : compare_exports(run, "sim", clean_run);
+  live_run.damage_journal(plant);
+  const SessionScan sim = run.scan_path("sim");
+  const SessionScan live = live_run.scan_path("live");
+  const Comparison comparison = compare_sessions({&sim, &live}, make_simulator(sim_plant));
+  SCOPED_TRACE(comparison.explanation);
+  // A recorded environment allows any delay that keeps causality and FIFO order.
+  const bool is_only_noise = (defect == kNone && noise != kNoNoise) || (defect == kLateReport && noise == kWallClock);
+  EXPECT_EQ(get_verdict_name(comparison.verdict), get_verdict_name(is_only_noise ? kEnvironment : cause.verdict));
+
+  const auto event_index = comparison.divergence ? std::optional(comparison.divergence->event_index) : std::nullopt;
+  if (defect == kNone || is_only_noise) {
+    EXPECT_EQ(event_index, noise_index);
+  } else if (cause.verdict == kIncomplete) {
+    // The noise is named if both sessions can be read beyond it.
+    const bool is_readable =
+        defect != kCorruptedFeed && noise_index && *noise_index < std::min(sim.input_count, live.input_count);
+    EXPECT_EQ(event_index, event_index || is_readable ? noise_index : std::nullopt);
+    EXPECT_LE(comparison.agreed_event_count, std::min(live.input_count, noise_index.value_or(UINT64_MAX)));
+  } else if (live_result.logged_event_index) {
+    EXPECT_EQ(event_index,
+              std::min(*live_result.logged_event_index, sim_result.logged_event_index.value_or(UINT64_MAX)));
+  } else if (defect >= kDroppedFeedEvent && defect <= kLateSnapshot) {
+    // The journal has only a digest of the delivered feed, so the verdict names a range.
+    const std::string timestamp = fmt::format(",{},", tape.events[plant.ordinal].get_exchange_timestamp());
+    const std::uint64_t expected_index = defect == kLateSnapshot ? 0 : find_input_index(clean_run, timestamp);
+    EXPECT_EQ(event_index, expected_index / kMarkInterval * kMarkInterval);
+    EXPECT_GE(comparison.divergence.value_or(Difference()).last_event_index, expected_index);
+  } else if (live_result.logged_report_sequence && noise == kWallClock) {
+    // From that report on, the clean run has other stamps, so it is not a run under the same environment.
+    EXPECT_EQ(event_index, find_input_index(live_run, fmt::format(",report,{},", *live_result.logged_report_sequence)));
+  } else {
+    EXPECT_EQ(event_index, compare_exports(clean_run, "live", live_run));
+  }
+  return comparison.verdict;
+}
+
+TEST(Corpus, ReportsEachPlantedCauseAtItsEvent) {
+  std::array<std::array<int, kVerdictNames.size()>, kCauses.size()> counts{};
+  for (const std::uint64_t seed : get_test_seeds(kCauses.size() * kNoiseCount)) {
+    const PlantedCause& cause = kCauses[seed % kCauses.size()];
+    const bool needs_stamps = cause.defect == kEarlyArrivalStamp || cause.defect == kEarlyFeedStamp;
+    const auto noise = needs_stamps ? kWallClock : static_cast<Noise>(seed / kCauses.size() % kNoiseCount);
+    SCOPED_TRACE(fmt::format("LOMOND_FIRST_SEED={} LOMOND_SEED_COUNT=1: {}, noise={}", seed, cause.name,
+                             static_cast<int>(noise)));
+    ++counts[seed % kCauses.size()][static_cast<std::size_t>(check_pair(seed, cause, noise))];
+  }
+  fmt::print("| Planted cause |");
+  for (const std::string_view name : kVerdictNames) fmt::print(" `{}` |", name);
+  for (std::size_t index = 0; index < kCauses.size(); ++index) {
+    fmt::print("\n| {} |", kCauses[index].name);
+    for (const int count : counts[index]) fmt::print("{} |", count == 0 ? "" : fmt::format(" {}", count));
+  }
+  fmt::print("\n");
+}
+
+}  // namespace
+}  // namespace lomond::test

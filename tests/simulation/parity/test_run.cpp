@@ -1,0 +1,288 @@
+#include "test_run.h"
+
+#include <unistd.h>
+
+#include <sstream>
+
+#include "adapters/local_venue.h"
+#include "adapters/order_loop.h"
+#include "adapters/replay_driver.h"
+#include "adapters/simulation.h"
+#include "defective_strategy.h"
+#include "feed/journal_slice_source.h"
+#include "feed/sequencer.h"
+#include "io/process.h"
+#include "protocol/itch.h"
+#include "tape/tape_generator.h"
+
+namespace lomond::test {
+namespace {
+
+using enum Defect;
+
+class DamagedSource final : public RecordSource {
+ public:
+  DamagedSource(std::unique_ptr<RecordSource> source, std::uint64_t first_index, Plant damage)
+      : source_(std::move(source)), next_index_(first_index), damage_(damage) {}
+
+  std::optional<ByteSpan> read_record() override {
+    if (damage_.defect == kUnsealedJournal || next_index_++ < damage_.ordinal) return source_->read_record();
+    if (damage_.defect == kTruncatedJournal) return std::nullopt;
+    throw Error("record {} has no intact copy", damage_.ordinal);
+  }
+
+  bool is_sealed() const override { return false; }
+
+ private:
+  std::unique_ptr<RecordSource> source_;
+  std::uint64_t next_index_;
+  Plant damage_;
+};
+
+// Joins a shared feed with one run's sessions.
+class RunStore final : public JournalStore {
+ public:
+  RunStore(JournalStore& feed, JournalStore& sessions, Plant damage)
+      : feed_(feed), sessions_(sessions), damage_(damage) {}
+
+  std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
+                                            ReadMode mode) override {
+    auto source = (stream.starts_with("feed/") ? feed_ : sessions_).open_source(stream, first_index, mode);
+    const std::string damaged_stream =
+        damage_.defect == kCorruptedFeed ? get_chunk_stream(1) : get_session_stream("live", kStrategyName);
+    if (damage_.defect < kTruncatedJournal || stream != damaged_stream) return source;
+    return std::make_unique<DamagedSource>(std::move(source), first_index, damage_);
+  }
+
+  std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) override {
+    return sessions_.open_sink(stream, stream_class);
+  }
+
+ private:
+  JournalStore& feed_;
+  JournalStore& sessions_;
+  Plant damage_;
+};
+
+class DefectiveVenue final : public VenueLink {
+ public:
+  DefectiveVenue(VenueLink& venue, Plant plant) : venue_(venue), plant_(plant) {}
+
+  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
+    reply_ = *venue_.exchange_orders(request);
+    for (auto report = reply_.reports.begin(); report != reply_.reports.end(); ++report) {
+      if (report_count_++ < plant_.ordinal || !plant_defect(report)) continue;
+      const bool is_duplicate = plant_.defect == kDuplicatedFill || plant_.defect == kDuplicatedReport;
+      changed_sequence_ = report_count_ + (is_duplicate ? 1 : 0);
+      plant_.defect = kNone;
+      break;
+    }
+    return &reply_;
+  }
+
+  std::optional<std::uint64_t> get_changed_sequence() const { return changed_sequence_; }
+
+ private:
+  bool plant_defect(std::vector<Report>::iterator report) {
+    const bool is_fill = report->type == ReportType::kFilled;
+    const bool is_acceptance = report->type == ReportType::kAccepted;
+    if (plant_.defect == kFillPrice && is_fill) {
+      report->price += kCent;
+    } else if ((plant_.defect == kMissingFill && is_fill) || (plant_.defect == kDroppedReport && is_acceptance)) {
+      reply_.reports.erase(report);
+    } else if ((plant_.defect == kDuplicatedFill && is_fill) || (plant_.defect == kDuplicatedReport && is_acceptance)) {
+      reply_.reports.insert(report, *report);
+    } else if (plant_.defect == kReorderedReports && report + 1 != reply_.reports.end()) {
+      std::iter_swap(report, report + 1);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  VenueLink& venue_;
+  Plant plant_;
+  std::uint64_t report_count_ = 0;
+  std::optional<std::uint64_t> changed_sequence_;
+  ExchangeReply reply_;
+};
+
+// Changes the feed after its hashes were verified.
+class DefectiveSlices final : public SliceSource {
+ public:
+  DefectiveSlices(SliceSource& slices, Defect defect, const MarketEvent& target)
+      : slices_(slices), defect_(defect), target_(target) {}
+
+  const SliceView& get_slice(SliceIndex index) override {
+    view_ = slices_.get_slice(index);
+    if (defect_ < kDroppedFeedEvent || defect_ > kReorderedFeedEvents) return view_;
+    ByteSpan& image = view_.partitions[get_partition(target_.instrument_id)];
+    image_copy_.resize(image.size() / sizeof(CacheLine) + 1);
+    auto* bytes = reinterpret_cast<std::uint8_t*>(image_copy_.data());
+    image = {bytes, std::ranges::copy(image, bytes).out};
+    const auto constant_events = get_instrument_events(image, target_.instrument_id);
+    const std::span events(const_cast<MarketEvent*>(constant_events.data()), constant_events.size());
+    const auto event = std::ranges::lower_bound(events, target_.key, {}, &MarketEvent::key);
+    if (events.end() - event < 2) return view_;
+    if (defect_ == kDuplicatedFeedEvent) event[1] = event[0];
+    if (defect_ == kReorderedFeedEvents) std::swap(event[0], event[1]);
+    if (defect_ == kDroppedFeedEvent) std::shift_left(event, events.end(), 1)->key = kMaxTapeKey;
+    defect_ = kNone;
+    return view_;
+  }
+
+  void release_slices(SliceIndex index) override { slices_.release_slices(index); }
+  SliceIndex find_slice(Timestamp time) override { return slices_.find_slice(time); }
+  Bytes fetch_snapshot(PartitionId partition, Timestamp time) override {
+    return slices_.fetch_snapshot(partition, defect_ == kLateSnapshot ? target_.get_exchange_timestamp() : time);
+  }
+
+ private:
+  struct alignas(64) CacheLine {};
+
+  SliceSource& slices_;
+  Defect defect_;
+  MarketEvent target_;
+  SliceView view_;
+  std::vector<CacheLine> image_copy_;
+};
+
+// Journals arrival times as the gateway's stamps on the wall clock.
+class StampingDriver final : public SessionDriver {
+ public:
+  StampingDriver(SessionDriver& driver, const SessionConfig& config, Plant plant,
+                 std::function<void(std::uint64_t)> log_defect)
+      : driver_(driver), timing_(config), plant_(plant), log_defect_(std::move(log_defect)) {}
+
+  void attach_session(Session& session) override { driver_.attach_session(*(session_ = &session)); }
+  void recover_entry(const SessionEntry& entry) override { driver_.recover_entry(entry); }
+  void drive_session() override { driver_.drive_session(); }
+
+  void handle_order(Timestamp send_time, const OrderMessage& message) override {
+    const bool is_defective = plant_.defect == kEarlyArrivalStamp && order_count_ == plant_.ordinal;
+    if (is_defective) log_defect_(session_->get_queue().get_input_count() - 1);
+    arrival_time_ = timing_.get_arrival_time(order_count_++, send_time, arrival_time_);
+    session_->add_entry(ArrivalStamp{is_defective ? send_time - 1 : arrival_time_});
+    driver_.handle_order(send_time, message);
+  }
+
+ private:
+  SessionDriver& driver_;
+  Session* session_ = nullptr;
+  OrderTiming timing_;
+  Plant plant_;
+  std::function<void(std::uint64_t)> log_defect_;
+  std::uint64_t order_count_ = 0;
+  Timestamp arrival_time_ = 0;
+};
+
+// Models a host that wakes up to 2 ms after a message, and then has all messages up to that time.
+RecordedEnvironment draw_delivery_stamps(const TestTape& tape, const SessionConfig& config, Plant plant) {
+  Random random(config.environment_seed);
+  RecordedEnvironment recorded;
+  Timestamp feed_end_time = 0;
+  for (std::size_t index = 0; index < tape.events.size(); ++index) {
+    const Timestamp exchange_time = std::max(tape.events[index].get_exchange_timestamp(), config.strategy.start_time);
+    if (exchange_time < feed_end_time) continue;
+    const Timestamp time = exchange_time + 1 + static_cast<Duration>(random.draw_below(2 * kMillisecond));
+    const bool is_defective = plant.defect == kEarlyFeedStamp && index >= plant.ordinal;
+    if (is_defective) plant.defect = kNone;
+    recorded.stamps.push_back({is_defective ? exchange_time - 1 : time, feed_end_time = time});
+  }
+  recorded.stamps.back().feed_end_time = kNever;
+  return recorded;
+}
+
+SessionSetup make_setup(const std::string& path, const SessionHeader& header, Plant plant,
+                        const std::function<void()>& log_defect) {
+  return {header, get_session_stream(path, kStrategyName),
+          [=] { return std::make_unique<DefectiveStrategy>(header.config.strategy, plant, log_defect); },
+          path == "live"};
+}
+
+}  // namespace
+
+TestTape::TestTape(std::uint64_t seed, std::uint64_t message_count, std::uint32_t slice_messages,
+                   std::uint32_t variant) {
+  Bytes tape;
+  generate_tape({message_count, 2, seed}, TapeCompression::kNone, 1,
+                [&](ByteSpan bytes) { append_bytes(tape, bytes); });
+  for (const itch::MessageView message : itch::MessageRange(tape)) {
+    constexpr std::size_t kSharesOffset = 20;
+    const std::size_t offset = message.get_bytes().data() - tape.data();
+    if (message.get_type() != itch::kTrade || offset < tape.size() / 2) continue;
+    wire::store_fields(&tape[offset + kSharesOffset], message.get_shares() + std::exchange(variant, 0));
+  }
+  LOMOND_CHECK(variant == 0, "the second half of the tape with seed={} has no hidden trade", seed);
+  const TemporaryDirectory directory;
+  replace_file(directory.get_path() / "tape", to_text(tape));
+  run_sequencer(feed,
+                {.tape_path = directory.get_path() / "tape", .slice_messages = slice_messages, .checkpoint_slices = 3});
+  const StrategyConfig observer{.symbols = {.is_all = true}};
+  JournalSliceSource slices(feed, ReadMode::kCommitted, observer.symbols, false);
+  for (FeedCursor cursor(observer, slices, 0); cursor.get_next_time() != kNever;) {
+    for (cursor.load_next_slice(); cursor.has_event();) events.push_back(*cursor.take_event());
+  }
+}
+
+TestRun::TestRun(const TestTape& tape) : tape_(tape) { damage_journal({}); }
+
+void TestRun::damage_journal(Plant plant) {
+  reader_.emplace(RunContents{{"live"}, {kStrategyName}}, RunLocation(),
+                  [this, plant] { return std::make_unique<RunStore>(tape_.feed, sessions_, plant); });
+}
+
+SessionResult TestRun::run_path(const std::string& path, const SessionConfig& config, Plant plant) {
+  SessionResult result;
+  CallMonitor monitor;
+  const SessionSetup setup =
+      make_setup(path, {config}, plant, [&] { result.logged_event_index = monitor.current_call; });
+  const auto slices = reader_->open_slices(config.strategy.symbols, true);
+  DefectiveSlices strategy_slices(*slices, plant.defect, tape_.events[plant.ordinal % tape_.events.size()]);
+  LocalVenue local_venue(config, *slices);
+  DefectiveVenue venue(local_venue, plant);
+
+  const bool is_wall_clock = config.clock == ClockMode::kWall;
+  SessionConfig timing_config = config;
+  if (is_wall_clock) timing_config.environment_seed = mix_bits(config.environment_seed + 1);
+  const RecordedEnvironment stamps =
+      is_wall_clock ? draw_delivery_stamps(tape_, timing_config, plant) : RecordedEnvironment();
+  OrderLoop loop(timing_config, venue, is_wall_clock ? &stamps : nullptr);
+  if (plant.defect == kLateReport) loop.plant_late_report(plant.ordinal);
+  StampingDriver stamping_loop(loop, timing_config, plant,
+                               [&](std::uint64_t index) { result.logged_event_index = index; });
+  result.end = run_session(setup, sessions_, strategy_slices,
+                           is_wall_clock ? static_cast<SessionDriver&>(stamping_loop) : loop, monitor);
+  result.logged_report_sequence = venue.get_changed_sequence();
+  return result;
+}
+
+void TestRun::run_replay(const SessionConfig& config, Plant plant) {
+  CallMonitor monitor;
+  ReplayDriver driver(sessions_, get_session_stream("live", kStrategyName), ReadMode::kCommitted);
+  run_session(make_setup("replay", {config, true}, plant, [] {}), sessions_,
+              *reader_->open_slices(config.strategy.symbols), driver, monitor);
+}
+
+std::vector<std::string> TestRun::export_rows(const std::string& path, ExportStream stream) const {
+  const FileDescriptor file = create_memory_file(0);
+  export_stream(*reader_, {path, kStrategyName, stream, ExportFormat::kCsv}, file.get());
+  lseek(file.get(), 0, SEEK_SET);
+  std::istringstream text(read_all(file.get()));
+  std::vector<std::string> rows;
+  for (std::string row; std::getline(text, row);) rows.push_back(row);
+  rows.erase(rows.begin());
+  return rows;
+}
+
+Simulator make_simulator(Plant plant) {
+  return [=](const RunReader& run, const SessionConfig& config, const std::optional<RecordedEnvironment>& stamps) {
+    const auto store = std::make_shared<MemoryStore>();
+    CallMonitor monitor;
+    run_simulation(make_setup(kReconcilePath, {config}, plant, [] {}), *store,
+                   *run.open_slices(config.strategy.symbols, true), monitor, stamps ? &*stamps : nullptr);
+    return store;
+  };
+}
+
+}  // namespace lomond::test

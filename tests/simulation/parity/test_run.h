@@ -1,0 +1,91 @@
+// Runs in memory, with planted defects.
+#pragma once
+
+#include "journal/memory_store.h"
+#include "parity/comparison.h"
+#include "parity/export.h"
+
+namespace lomond::test {
+
+inline constexpr const char* kStrategyName = "quoter";
+
+enum class Defect : std::uint8_t {
+  kNone,
+  kSystemClock,
+  kUnseededRandom,
+  kAddressOrder,
+  kThreadRace,
+  kFileState,
+  kChangedParameter,
+  kLastOrderShare,
+  kFillPrice,
+  kMissingFill,
+  kDuplicatedFill,
+  kOtherTape,
+  kDroppedReport,
+  kDuplicatedReport,
+  kReorderedReports,
+  kLateReport,
+  kDroppedFeedEvent,
+  kDuplicatedFeedEvent,
+  kReorderedFeedEvents,
+  kLateSnapshot,
+  kEarlyArrivalStamp,
+  kEarlyFeedStamp,
+  kException,
+  kTruncatedJournal,
+  kUnsealedJournal,
+  kCorruptedJournal,
+  kCorruptedFeed,
+};
+
+constexpr bool is_nondeterministic(Defect defect) {
+  return defect >= Defect::kSystemClock && defect <= Defect::kFileState;
+}
+
+struct Plant {
+  Defect defect = Defect::kNone;
+  // The defect takes effect at the first opportunity from this order, report, feed event or record on.
+  std::uint64_t ordinal = 0;
+};
+
+// A generated tape after sequencing.
+struct TestTape {
+  // If `variant` is not 0, one hidden trade has that many more shares.
+  TestTape(std::uint64_t seed, std::uint64_t message_count, std::uint32_t slice_messages, std::uint32_t variant = 0);
+
+  mutable MemoryStore feed;
+  std::vector<MarketEvent> events;
+};
+
+struct SessionResult {
+  SessionEnd end;
+  std::optional<std::uint64_t> logged_event_index;      // Where a defect of the strategy or of a stamp took effect.
+  std::optional<std::uint64_t> logged_report_sequence;  // The first that a defect changed.
+};
+
+class TestRun {
+ public:
+  explicit TestRun(const TestTape& tape);
+
+  // On the wall clock, `config` does not reveal the seed from which the stamps are drawn.
+  SessionResult run_path(const std::string& path, const SessionConfig& config, Plant plant = {});
+  void run_replay(const SessionConfig& config, Plant plant = {});
+  // Opens a new reader, for which the `live` stream or the feed fails or ends early if `plant` says so.
+  void damage_journal(Plant plant);
+
+  const RunReader& get_reader() const { return *reader_; }
+  SessionScan scan_path(const std::string& path) const { return scan_session(*reader_, path, kStrategyName); }
+  // Returns the CSV rows without the header.
+  std::vector<std::string> export_rows(const std::string& path, ExportStream stream) const;
+
+ private:
+  const TestTape& tape_;
+  MemoryStore sessions_;
+  std::optional<RunReader> reader_;
+};
+
+// Runs the test strategy, with this defect, in the calling process.
+Simulator make_simulator(Plant plant = {});
+
+}  // namespace lomond::test
