@@ -45,7 +45,7 @@ std::unique_ptr<SliceSource> RunReader::open_slices(const SymbolSelection& selec
 bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {
   const auto is_partition_sealed = [&](const Listing& listing) {
     const PartitionId partition = get_partition(listing.locate);
-    return check_feed_stream(partition_checks_[partition], get_chunk_stream(partition));
+    return !used_partitions_[partition] || check_feed_stream(partition_checks_[partition], get_chunk_stream(partition));
   };
   ListingFilter filter(selection);
   return check_feed_stream(manifest_check_, kManifestStream) && is_partition_sealed(Listing()) &&
@@ -58,8 +58,10 @@ bool RunReader::check_feed_stream(FeedCheck& check, const std::string& stream) c
       const auto source = get_store().open_source(stream, 0, ReadMode::kCommitted);
       // Reading a record verifies its checksum.
       while (const auto record = source->read_record()) {
-        if (&check == &manifest_check_)
-          std::ranges::copy(decode_manifest(*record).new_listings, std::back_inserter(listings_));
+        if (&check != &manifest_check_) continue;
+        const SliceManifest manifest = decode_manifest(*record);
+        std::ranges::copy(manifest.new_listings, std::back_inserter(listings_));
+        for (const ChunkInfo& chunk : manifest.chunks) used_partitions_.set(chunk.partition);
       }
       check.is_sealed = source->is_sealed();
     } catch (const Error& error) {

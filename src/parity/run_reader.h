@@ -1,6 +1,7 @@
 // Read access to a run, from its output directory or from a bundle.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -64,6 +65,7 @@ class RunReader {
   mutable FeedCheck manifest_check_;
   mutable std::array<FeedCheck, kPartitionCount> partition_checks_;
   mutable std::vector<Listing> listings_;
+  mutable std::bitset<kPartitionCount> used_partitions_;  // The others have no stream.
 };
 
 }  // namespace lomond
