@@ -52,6 +52,7 @@ std::optional<OrderOutput> OrderTracker::reduce_order(ClientOrderId client_order
   TrackedOrder* tracked = find_changeable_order(client_order_id);
   if (tracked == nullptr) return std::nullopt;
   const std::uint32_t shares = to_wire_value(quantity, "quantity");
+  ++totals_.order_messages;
   tracked->order.is_cancel_pending = quantity == 0;
   if (quantity > 0) tracked->order.quantity = std::min(tracked->order.quantity, quantity);
   return OrderOutput{client_order_id,
@@ -165,6 +166,7 @@ void OrderTracker::erase_order(const TrackedOrder& tracked) {
 }
 
 Token OrderTracker::assign_token(TrackedOrder& tracked) {
+  ++totals_.order_messages;
   tracked.pending_tokens.push_back(++last_token_);
   tracked.order.is_pending = true;
   ids_by_token_[last_token_] = tracked.order.client_order_id;
