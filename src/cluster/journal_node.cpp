@@ -21,12 +21,15 @@ void run_journal_node(NodeContext& context) {
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,
                         .drop_unflushed_writes = can_lose_power(context.get_spec().faults)});
-  context.set_termination_handler([&] {
-    loop.post_callback([&] {
-      server.shut_down();
-      context.exit_process();
-    });
+  // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
+  int remaining_poll_count = 200;
+  Timer shutdown_poll(loop, [&] {
+    if (!server.is_synchronized() && --remaining_poll_count > 0) return;
+    server.shut_down();
+    context.exit_process();
   });
+  context.set_termination_handler(
+      [&] { loop.post_callback([&] { shutdown_poll.schedule_periodic(5 * kMillisecond); }); });
   while (!server.is_serving()) loop.run_once();
   context.set_ready();
   loop.run_forever();
