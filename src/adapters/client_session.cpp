@@ -26,12 +26,8 @@ ClientSession::ClientSession(const SessionConfig& config, const Path& spill_dire
       time_(config.strategy.start_time) {}
 
 void ClientSession::recover_entry(const SessionEntry& entry) {
-  std::visit(Overloaded{[&](const ClientToken& token) { recovered_token_ = token; },
-                        [&](const Output& output) {
-                          const OrderMessage& order = get_message(output);
-                          if (order.action != OrderAction::kCancel) tokens_.add_token(order, recovered_token_);
-                          orders_.push_back({0, order});
-                        },
+  tokens_.recover_entry(entry);
+  std::visit(Overloaded{[&](const Output& output) { orders_.push_back({0, get_message(output)}); },
                         [&](const ArrivalStamp& stamp) { time_ = orders_.back().arrival_time = stamp.time; },
                         [&](const ReportInput& input) { time_ = std::max(time_, input.report.timestamp); },
                         [&](const VenueCheckpoint& checkpoint) {

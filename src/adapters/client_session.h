@@ -66,7 +66,6 @@ class ClientSession {
   VenueCheckpoint checkpoint_;
   std::uint64_t checkpoint_report_digest_ = 0;  // Of the reports since the checkpoint.
   std::set<Token> unanswered_replacements_;     // Of the current record.
-  ClientToken recovered_token_;
   Timestamp time_;
   Timestamp next_report_time_ = 0;
   Timestamp last_delivery_time_ = 0;

@@ -45,6 +45,15 @@ void ClientTokens::add_token(const OrderMessage& order, const ClientToken& token
   if (order.token <= kMaxIndexedToken) shards_[slot.hash % kShardCount].insert(slot);
 }
 
+void ClientTokens::recover_entry(const SessionEntry& entry) {
+  if (const auto* token = std::get_if<ClientToken>(&entry)) {
+    recovered_token_ = *token;
+  } else if (const auto* output = std::get_if<Output>(&entry)) {
+    const OrderMessage& order = std::get<OrderOutput>(output->command).message;
+    if (order.action != OrderAction::kCancel) add_token(order, recovered_token_);
+  }
+}
+
 void ClientTokens::release_token(Token token) {
   const Slot slot{hash_token(encode_token(token)), static_cast<std::uint32_t>(token)};
   if (token <= kMaxIndexedToken) shards_[slot.hash % kShardCount].erase(slot);

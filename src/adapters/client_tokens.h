@@ -9,6 +9,11 @@
 
 namespace lomond {
 
+// StrategyConfig::build of an outside client's session. Its stream records neither the client's code nor its feed.
+inline constexpr const char* kOutsideClientBuild = "outside client";
+
+inline bool is_outside_client(const SessionConfig& config) { return config.strategy.build == kOutsideClientBuild; }
+
 class ClientTokens final : public ouch::TokenMap {
  public:
   // The number of a new token that is already used, and of an existing token that is unknown.
@@ -34,6 +39,8 @@ class ClientTokens final : public ouch::TokenMap {
   ClientToken describe_token(const OrderMessage& order, ByteSpan message) const;
   // Consumes the token of an Enter or a Replace.
   void add_token(const OrderMessage& order, const ClientToken& token);
+  // Adds the tokens of a stream's entries, which must come in order.
+  void recover_entry(const SessionEntry& entry);
   // Lets the client use the token's text again, under a new number.
   void release_token(Token token);
   Record get_record(Token token) const { return records_.read_element(token - 1); }
@@ -67,6 +74,7 @@ class ClientTokens final : public ouch::TokenMap {
   SpillLog<Record> records_;
   std::array<boost::unordered_flat_set<Slot, SlotHash, SlotEqual>, kShardCount> shards_;
   ouch::WireToken last_new_text_{};
+  ClientToken recovered_token_;
 };
 
 }  // namespace lomond

@@ -14,7 +14,10 @@ constexpr Duration kMaxIdleTime = 500 * kMillisecond;
 constexpr Duration kMaxStep = 2 * kSecond;
 
 SessionConfig make_session_config(const RunSpec& spec, const std::string& username) {
-  return {.strategy = {.name = username, .symbols = {.is_all = true}, .start_time = spec.wall.start_time},
+  return {.strategy = {.name = username,
+                       .build = kOutsideClientBuild,
+                       .symbols = {.is_all = true},
+                       .start_time = spec.wall.start_time},
           .limits = spec.venue,
           .clock = ClockMode::kWall};
 }

@@ -1,5 +1,6 @@
 #include "parity/comparison.h"
 
+#include "adapters/client_tokens.h"
 #include "parity/divergence_context.h"
 
 namespace lomond {
@@ -23,6 +24,8 @@ class SessionJudge {
   Comparison judge_sessions() {
     const bool is_same_environment = left_.header && right_.header && have_same_environment(left_, right_);
     const Alignment alignment = check_pair({&left_, &right_}, is_same_environment);
+    // An outside client has inputs that its stream lacks, so different outputs prove nothing about it.
+    if (finding_ && finding_->verdict == Verdict::kStrategy && has_outside_client()) finding_.reset();
     const bool is_explained =
         finding_ && alignment.difference && finding_->difference.event_index <= alignment.difference->event_index;
     if (!is_same_environment && alignment.difference && !is_explained) reconcile_sessions();
@@ -49,6 +52,11 @@ class SessionJudge {
   }
 
  private:
+  bool has_outside_client() const {
+    return (left_.header && is_outside_client(left_.get_config())) ||
+           (right_.header && is_outside_client(right_.get_config()));
+  }
+
   // Unless the sessions are identical, sets finding_ or obstacle_. Both verdicts that pass a run rest on this.
   Alignment check_pair(const SessionPair& sessions, bool is_same_environment) {
     const Alignment alignment = align_sessions(sessions);
@@ -65,6 +73,7 @@ class SessionJudge {
   }
 
   void reconcile_sessions() {
+    if (has_outside_client()) return add_obstacle("An outside client's code and market data are not recorded.");
     run_step([&] { audit_stamps(0); });
     run_step([&] { audit_stamps(1); });
     run_step([&] {

@@ -1,5 +1,6 @@
 #include "parity/export.h"
 
+#include "adapters/client_tokens.h"
 #include "feed/sequenced_tape_reader.h"
 #include "parity/event_reader.h"
 #include "parity/selected_feed.h"
@@ -12,7 +13,7 @@ namespace {
 
 constexpr std::size_t kOutputBufferSize = 256 << 10;
 
-std::vector<Column> select_columns(const ExportRequest& request) {
+std::vector<Column> select_columns(const RunReader& run, const ExportRequest& request) {
   std::vector<Column> columns;
   const auto add_columns = [&](Column first, Column last, std::initializer_list<ExportStream> streams) {
     if (std::ranges::count(streams, request.stream) == 0) return;
@@ -35,6 +36,8 @@ std::vector<Column> select_columns(const ExportRequest& request) {
   add_columns(kOrdinalColumn, kAskQuantityColumn, {kFeed, kInputs});
   add_columns(kTimerIdColumn, kTimerIdColumn, {kInputs, kOutputs});
   add_columns(kDeadlineColumn, kValueColumn, {kOutputs});
+  const bool is_served_run = run.get_contents().paths == std::vector<std::string>{"live"};
+  if (is_served_run) add_columns(kClientTokenColumn, kClientTokenColumn, {kReports, kInputs, kOutputs});
   return columns;
 }
 
@@ -75,7 +78,7 @@ class WireFeed {
 class Exporter {
  public:
   Exporter(const RunReader& run, const ExportRequest& request, int descriptor)
-      : run_(run), request_(request), descriptor_(descriptor), columns_(select_columns(request)) {
+      : run_(run), request_(request), descriptor_(descriptor), columns_(select_columns(run, request)) {
     if (request.format != ExportFormat::kCsv) return;
     for (const Column column : columns_) row_[column] = get_column_name(column);
     write_row();
@@ -93,7 +96,9 @@ class Exporter {
          has_strategy ? std::vector{request_.strategy_name} : run_.get_contents().strategy_names) {
       const SessionScan session = scan_session(run_, request_.path, name);
       if (session.header) export_session(session);
-      if (!session.is_sealed) problem = fmt::format("strategy '{}': {}", name, session.explain_incompleteness());
+      // `lomond serve` usually stops before the tape ends, and its journal holds all that a client has received.
+      const bool is_complete = session.is_sealed || (client_tokens_ && session.header && session.damage.empty());
+      if (!is_complete) problem = fmt::format("strategy '{}': {}", name, session.explain_incompleteness());
     }
     if (!problem.empty()) throw Error("the export is incomplete: {}", problem);
   }
@@ -120,7 +125,15 @@ class Exporter {
     }
   }
 
+  void read_client_tokens(const SessionScan& session) {
+    client_tokens_.emplace(std::filesystem::temp_directory_path());
+    const auto source = session.open_entries();
+    SessionReader reader(*source);
+    while (const SessionEntry* entry = reader.read_entry()) client_tokens_->recover_entry(*entry);
+  }
+
   void export_session(const SessionScan& session) {
+    if (is_outside_client(session.get_config())) read_client_tokens(session);
     if (request_.stream == ExportStream::kInputs) {
       if (request_.format == ExportFormat::kRaw) wire_feed_.emplace(run_, session.get_config().strategy);
       EventReader reader(session);
@@ -140,6 +153,12 @@ class Exporter {
     if (request_.format == ExportFormat::kRaw) return write_wire_message(event);
     fill_event_row(event, row_);
     row_[kStrategyColumn] = strategy_name;
+    ouch::WireToken text;
+    if (const auto* token = std::get_if<Token>(&row_[kTokenColumn]);
+        client_tokens_ && token != nullptr && *token != 0) {
+      text = client_tokens_->encode_token(*token);
+      row_[kClientTokenColumn] = wire::trim_padding({text.data(), text.size()});
+    }
     write_row();
   }
 
@@ -147,8 +166,9 @@ class Exporter {
   void write_wire_message(const SessionEvent& event) {
     if (event.get_market_event() != nullptr) return write_bytes(wire_feed_->find_frame(*event.get_market_event()));
     frame_.resize(wire::kLengthPrefixSize);
-    if (event.get_report() != nullptr) ouch::append_report(frame_, event.get_report()->report);
-    if (event.get_order() != nullptr) ouch::append_order(frame_, event.get_order()->message);
+    const ouch::TokenMap& tokens = client_tokens_ ? *client_tokens_ : ouch::get_decimal_token_map();
+    if (event.get_report() != nullptr) ouch::append_report(frame_, event.get_report()->report, tokens);
+    if (event.get_order() != nullptr) ouch::append_order(frame_, event.get_order()->message, tokens);
     const auto length = static_cast<std::uint16_t>(frame_.size() - wire::kLengthPrefixSize);
     wire::store_fields(frame_.data(), length);
     if (length > 0) write_bytes(frame_);
@@ -179,6 +199,7 @@ class Exporter {
   int descriptor_;
   std::vector<Column> columns_;
   std::optional<WireFeed> wire_feed_;
+  std::optional<ClientTokens> client_tokens_;
   EventRow row_;
   Bytes frame_;
   std::string output_;

@@ -12,9 +12,13 @@ RunContents describe_archive(const RunArchive& archive) {
                        .annotations = archive.read_annotations(),
                        .callback_timeout = archive.get_spec().cluster.callback_timeout};
   if (archive.get_record().kind == RunKind::kBacktest) contents.paths = {"sim"};
-  if (archive.get_record().kind == RunKind::kServe) contents.paths = {"live"};
   for (const StrategySpec& strategy : archive.get_spec().strategies)
     contents.strategy_names.push_back(strategy.sim.strategy.name);
+  if (archive.get_record().kind == RunKind::kServe) {
+    contents.paths = {"live"};
+    for (const OutsideSession& session : archive.get_spec().sessions)
+      contents.strategy_names.push_back(session.username);
+  }
   std::ranges::sort(contents.strategy_names);
   return contents;
 }

@@ -16,7 +16,9 @@ constexpr auto kColumnNames = std::to_array<std::string_view>(
      "ordinal", "stock_locate", "order_timestamp", "order_ordinal", "order_price", "removed_quantity", "level_quantity",
      "bid_price", "bid_quantity", "ask_price", "ask_quantity",
      // Timers and signals.
-     "timer_id", "deadline", "period", "name", "value"});
+     "timer_id", "deadline", "period", "name", "value",
+     // Outside clients.
+     "client_token"});
 static_assert(kColumnNames.size() == kColumnCount);
 
 constexpr auto kMarketEventNames = std::to_array<std::string_view>(

@@ -84,6 +84,7 @@ enum Column : std::uint8_t {
   kPeriodColumn,
   kNameColumn,
   kValueColumn,
+  kClientTokenColumn,
   kColumnCount,
 };
 
