@@ -1,5 +1,7 @@
 #include "cluster/client_endpoints.h"
 
+#include <nlohmann/json.hpp>
+
 #include "base/log.h"
 #include "cluster/credentials.h"
 #include "cluster/feed_network.h"
@@ -10,15 +12,6 @@ namespace {
 
 constexpr std::uint32_t kEndpointsFormatVersion = 1;
 constexpr std::size_t kMaxPrintedSymbolCount = 20;
-
-std::string quote_json(std::string_view text) {
-  std::string json = "\"";
-  for (const char character : text) {
-    const bool needs_escape = character == '"' || character == '\\' || static_cast<unsigned char>(character) < ' ';
-    json += needs_escape ? fmt::format("\\u{:04x}", static_cast<int>(character)) : std::string(1, character);
-  }
-  return json + '"';
-}
 
 }  // namespace
 
@@ -37,15 +30,21 @@ void EndpointPublisher::publish_endpoints(const Deployment& deployment) {
         deployment.get_address(get_node_index(spec.cluster, role, index))[static_cast<std::size_t>(service)]);
   };
   const std::scoped_lock lock(mutex_);
-  order_entry_endpoints_.clear();
-  for (std::size_t index = 0; index < spec.sessions.size(); ++index) {
-    order_entry_endpoints_.push_back(format_service(Role::kGateway, get_client_gateway(spec, index), Service::kPublic));
+  const std::string run_tag = get_run_tag(plan.record.run_id);
+  users_.clear();
+  for (const OutsideSession& session : spec.sessions) {
+    users_.push_back({session.username, run_tag,
+                      format_service(Role::kGateway, get_client_gateway(spec, users_.size()), Service::kPublic),
+                      get_password_path(archive_, session)});
   }
-  engines_.clear();
-  for (std::uint32_t index = 0; index < spec.cluster.engines; ++index) {
-    engines_.push_back({spec.cluster.is_unicast ? "" : format_endpoint(get_engine_group({plan.multicast_group}, index)),
-                        format_service(Role::kEngine, index, Service::kFeed),
-                        format_service(Role::kEngine, index, Service::kPublic)});
+  feeds_.clear();
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    const std::uint32_t engine = partition % spec.cluster.engines;
+    const Endpoint group = get_engine_group({plan.multicast_group}, engine);
+    feeds_.push_back({get_session_name(run_tag, partition),
+                      spec.cluster.is_unicast ? std::nullopt : std::optional(format_endpoint(group)),
+                      format_service(Role::kEngine, engine, Service::kFeed),
+                      format_service(Role::kEngine, engine, Service::kPublic)});
   }
   write_file();
   print_summary();
@@ -72,51 +71,39 @@ bool EndpointPublisher::read_listings() {
       listings_.push_back({message.get_key(), message.get_symbol(), message.get_stock_locate()});
     }
   }
-  if (listings_.size() > previous_count && !engines_.empty()) write_file();
+  if (listings_.size() > previous_count && !feeds_.empty()) write_file();
   return true;
 }
 
-std::string EndpointPublisher::get_feed_session(Locate locate) const {
-  return get_session_name(get_run_tag(archive_.get_record().run_id), get_partition(locate));
-}
-
-std::string EndpointPublisher::format_feed_json(Locate locate) const {
-  const EngineEndpoints& engine = get_engine(locate);
-  return fmt::format(R"({{"locate": {}, "session": "{}", "multicast": {}, "rerequest": "{}", "glimpse": "{}"}})",
-                     locate, get_feed_session(locate), engine.multicast.empty() ? "null" : quote_json(engine.multicast),
-                     engine.rerequest, engine.glimpse);
-}
-
 void EndpointPublisher::write_file() const {
-  const std::vector<OutsideSession>& sessions = archive_.get_spec().sessions;
-  std::string json = fmt::format("{{\"version\": {},\n \"order_entry\": {{", kEndpointsFormatVersion);
-  for (std::size_t index = 0; index < sessions.size(); ++index) {
-    json += index == 0 ? "\n  " : ",\n  ";
-    json += fmt::format(R"("{}": {{"endpoint": "{}", "session": "{}", "password_file": {}}})", sessions[index].username,
-                        order_entry_endpoints_[index], get_run_tag(archive_.get_record().run_id),
-                        quote_json(get_password_path(archive_, sessions[index]).string()));
+  using Json = nlohmann::json;
+  const auto describe_feed = [&](Locate locate) {
+    const auto& [session, multicast, rerequest, glimpse] = feeds_[get_partition(locate)];
+    return Json{{"locate", locate},
+                {"session", session},
+                {"multicast", multicast ? Json(*multicast) : Json()},
+                {"rerequest", rerequest},
+                {"glimpse", glimpse}};
+  };
+  Json json{{"version", kEndpointsFormatVersion}, {"market_wide", describe_feed(0)}, {"symbols", Json::object()}};
+  for (const auto& [username, session, endpoint, password_file] : users_) {
+    json["order_entry"][username] = {{"endpoint", endpoint}, {"session", session}, {"password_file", password_file}};
   }
-  json += fmt::format("}},\n \"market_wide\": {},\n \"symbols\": {{", format_feed_json(0));
-  for (const Listing& listing : listings_) {
-    json += &listing == listings_.data() ? "\n  " : ",\n  ";
-    json += fmt::format("{}: {}", quote_json(listing.symbol.get_text()), format_feed_json(listing.locate));
-  }
-  replace_file(path_, json + "}}\n");
+  for (const Listing& listing : listings_)
+    json["symbols"].emplace(std::string(listing.symbol.get_text()), describe_feed(listing.locate));
+  replace_file(path_, json.dump(1, ' ', false, Json::error_handler_t::replace) + '\n');
 }
 
 void EndpointPublisher::print_summary() const {
   constexpr std::string_view kUserRow = "  {:<10}{:<12}{:<23}{}\n";
   constexpr std::string_view kFeedRow = "  {:<10}{:<12}{:<23}{:<23}{}\n";
-  const std::vector<OutsideSession>& sessions = archive_.get_spec().sessions;
   fmt::print("Order entry: OUCH 4.2 over SoupBinTCP\n");
   fmt::print(kUserRow, "USER", "SESSION", "ENDPOINT", "PASSWORD FILE");
-  for (std::size_t index = 0; index < sessions.size(); ++index) {
-    fmt::print(kUserRow, sessions[index].username, get_run_tag(archive_.get_record().run_id),
-               order_entry_endpoints_[index], get_password_path(archive_, sessions[index]).string());
-  }
+  for (const auto& [username, session, endpoint, password_file] : users_)
+    fmt::print(kUserRow, username, session, endpoint, password_file);
   const auto print_feed = [&](std::string_view name, Locate locate) {
-    const auto& [multicast, rerequest, glimpse] = get_engine(locate);
-    fmt::print(kFeedRow, name, get_feed_session(locate), multicast.empty() ? "none" : multicast, rerequest, glimpse);
+    const auto& [session, multicast, rerequest, glimpse] = feeds_[get_partition(locate)];
+    fmt::print(kFeedRow, name, session, multicast.value_or("none"), rerequest, glimpse);
   };
   fmt::print("Feed: ITCH 5.0 over MoldUDP64\n");
   fmt::print(kFeedRow, "SYMBOL", "SESSION", "MULTICAST", "RE-REQUEST", "GLIMPSE");

@@ -18,17 +18,22 @@ class EndpointPublisher {
   void publish_endpoints(const Deployment& deployment);
 
  private:
-  struct EngineEndpoints {
-    std::string multicast;  // Empty on a unicast network.
+  struct UserEndpoint {
+    std::string username;
+    std::string session;
+    std::string endpoint;
+    std::string password_file;
+  };
+
+  struct FeedEndpoints {
+    std::string session;
+    std::optional<std::string> multicast;
     std::string rerequest;
     std::string glimpse;
   };
 
   // Returns false at the end of the tape.
   bool read_listings();
-  std::string get_feed_session(Locate locate) const;
-  const EngineEndpoints& get_engine(Locate locate) const { return engines_[get_partition(locate) % engines_.size()]; }
-  std::string format_feed_json(Locate locate) const;
   void write_file() const;
   void print_summary() const;
 
@@ -39,8 +44,8 @@ class EndpointPublisher {
   bool has_seen_order_ = false;
   std::mutex mutex_;  // Guards the following three members and the file.
   std::vector<Listing> listings_;
-  std::vector<std::string> order_entry_endpoints_;  // By index in the spec's sessions.
-  std::vector<EngineEndpoints> engines_;
+  std::vector<UserEndpoint> users_;
+  std::vector<FeedEndpoints> feeds_;  // By partition.
   std::jthread thread_;
 };
 

@@ -1,0 +1,43 @@
+// `lomond serve`.
+#include "cli/spec_arguments.h"
+#include "cluster/client_endpoints.h"
+#include "cluster/credentials.h"
+#include "cluster/launcher.h"
+
+namespace lomond {
+namespace {
+
+constexpr const char* kDefaultUsername = "TRADER";
+
+ExitStatus serve_venue(const Arguments& arguments) {
+  RunSpec spec = load_checked_spec(arguments, false);
+  spec.clock = ClockMode::kWall;
+  spec.strategies.clear();
+  if (spec.sessions.empty()) spec.sessions.push_back({kDefaultUsername});
+  for (const OutsideSession& session : spec.sessions) {
+    if (!session.password_file.empty()) read_password(session.password_file);
+  }
+  const Path cluster_file = arguments.has_option("--cluster") ? arguments.get_text("--cluster") : "";
+  check_cluster(spec, RunKind::kServe, cluster_file);
+  const auto archive =
+      RunArchive::create_or_resume(arguments.get_text("--output"), RunKind::kServe, spec, cluster_file);
+  EndpointPublisher publisher(archive);
+  RunStatus status = run_cluster(archive, std::bind_front(&EndpointPublisher::publish_endpoints, &publisher));
+  const bool is_interrupted = status.state == "interrupted";
+  if (!is_interrupted) status.state = "finished";
+  write_run_status(archive.get_directory(), status);
+  fmt::print("{}\n", is_interrupted ? "Stopped. The same command resumes the sessions." : "The tape has ended.");
+  return ExitStatus::kSuccess;
+}
+
+const CommandRegistration kServe({
+    .name = "serve",
+    .description = "Run the venue on the wall clock for outside clients, until the tape ends or SIGINT or SIGTERM",
+    .example = "lomond serve venue.toml --output runs/venue",
+    .options = add_spec_options({{"--cluster", OptionKind::kOptional, "FILE",
+                                  "Use these machines instead of a local cluster"}}),
+    .run = serve_venue,
+});
+
+}  // namespace
+}  // namespace lomond
