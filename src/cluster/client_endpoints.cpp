@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "cluster/credentials.h"
 #include "cluster/feed_network.h"
+#include "feed/feed_server.h"
 #include "protocol/itch.h"
 
 namespace lomond {
@@ -40,7 +41,7 @@ void EndpointPublisher::publish_endpoints(const Deployment& deployment) {
   feeds_.clear();
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
     const std::uint32_t engine = partition % spec.cluster.engines;
-    const Endpoint group = get_engine_group({plan.multicast_group}, engine);
+    const Endpoint group = get_session_group(get_engine_group({plan.multicast_group}, engine), partition);
     feeds_.push_back({get_session_name(run_tag, partition),
                       spec.cluster.is_unicast ? std::nullopt : std::optional(format_endpoint(group)),
                       format_service(Role::kEngine, engine, Service::kFeed),

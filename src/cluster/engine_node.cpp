@@ -34,6 +34,7 @@ class SlicePublisher {
                               copy_socket(get_service_descriptor(Service::kPublic))};
     FeedServerConfig config{make_feed_network(context_, clock_), context_.get_node().role_index,
                             context_.get_launch().key};
+    config.has_port_per_session = context_.get_record().kind == RunKind::kServe;
     config.check_credentials = [this](const std::string& username, const std::string& password) {
       return can_fetch_snapshots(context_.get_launch(), username, password);
     };

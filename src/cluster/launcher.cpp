@@ -50,7 +50,10 @@ class Launcher {
       if (unready_nodes_.empty() && !std::exchange(has_started, true)) {
         get_counter("startup_ms") = (get_monotonic_time() - start_time_) / kMillisecond;
       }
-      if (has_started && std::exchange(has_new_address_, false) && on_ready) on_ready(deployment_);
+      if (has_started && std::exchange(has_new_address_, false) && on_ready) {
+        publish_status();
+        on_ready(deployment_);
+      }
     }
     poll_timer.cancel();
     const bool is_clean_stop = is_done_ || (archive_.get_record().kind == RunKind::kServe && !failure_);

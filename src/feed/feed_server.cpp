@@ -55,6 +55,10 @@ class FeedServer::Implementation final : PublisherOutput {
 
  private:
   void send_packet(Endpoint destination, const moldudp64::Header& header, ByteSpan blocks) override {
+    if (config_.has_port_per_session && IN_MULTICAST(destination.address)) {
+      destination =
+          get_session_group(destination, parse_session_field(config_.network.run_tag, header.session).value());
+    }
     socket_.queue_packet(destination, header, blocks);
     ++packets_sent_;
   }

@@ -20,7 +20,14 @@ struct FeedServerConfig {
   // Returns the snapshot chunk of `partition` after all messages with a timestamp <= `time`. `slice` is the slice to
   // which `time` belongs, and is published and not released. The partition has had a message by then.
   std::function<Bytes(PartitionId partition, SliceIndex slice, Timestamp time)> write_snapshot;
+  // Standard MoldUDP64 clients expect one session per port. Hosts read all of an engine's sessions from one.
+  bool has_port_per_session = false;
 };
+
+// Returns a session's multicast destination if FeedServerConfig::has_port_per_session is set.
+inline Endpoint get_session_group(Endpoint engine_group, PartitionId partition) {
+  return {engine_group.address, static_cast<std::uint16_t>(engine_group.port + partition)};
+}
 
 // Every member and callback runs on the loop's thread; other threads use EventLoop::post_callback.
 class FeedServer {
