@@ -127,7 +127,7 @@ class Exporter {
 
   void read_client_tokens(const SessionScan& session) {
     client_tokens_.emplace(std::filesystem::temp_directory_path());
-    const auto source = session.open_entries();
+    const auto source = session.open_records();
     SessionReader reader(*source);
     while (const SessionEntry* entry = reader.read_entry()) client_tokens_->recover_entry(*entry);
   }
