@@ -35,7 +35,7 @@ void EndpointPublisher::publish_endpoints(const Deployment& deployment) {
   users_.clear();
   for (const OutsideSession& session : spec.sessions) {
     users_.push_back({session.username, run_tag,
-                      format_service(Role::kGateway, get_client_gateway(spec, users_.size()), Service::kPublic),
+                      format_service(Role::kGateway, get_client_gateway(spec, users_.size()), Service::kInternal),
                       get_password_path(archive_, session)});
   }
   feeds_.clear();

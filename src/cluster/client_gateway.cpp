@@ -60,7 +60,7 @@ void ClientGateway::poll_sessions() {
   if (!first_slice) return;
   if (services_.clock.is_started() && !listener_) {
     for (auto& [index, account] : accounts_) account.start_session(*first_slice);
-    listener_.emplace(services_.loop, NodeContext::take_socket(Service::kPublic),
+    listener_.emplace(services_.loop, NodeContext::take_socket(Service::kInternal),
                       std::bind_front(&ClientGateway::accept_connection, this));
     context_.set_ready();
   }

@@ -11,7 +11,7 @@ namespace lomond {
 enum class Service : std::uint8_t {
   kInternal,  // The role's main service.
   kFeed,      // Engines: TCP control and replay, and UDP re-requests.
-  kPublic,    // Engines: GLIMPSE. Gateways: order entry of outside clients.
+  kPublic,    // Engines: GLIMPSE.
 };
 inline constexpr std::size_t kServiceCount = 3;
 using NodeAddress = std::array<Endpoint, kServiceCount>;

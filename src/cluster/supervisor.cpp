@@ -34,7 +34,7 @@ void Supervisor::bind_nodes(const BindNodes& command) {
   NodesBound event;
   for (const NodeIndex index : command.nodes) {
     const NodeSpec& spec = topology_.at(index);
-    const std::size_t service_count = spec.role == Role::kEngine || spec.role == Role::kGateway ? kServiceCount : 1;
+    const std::size_t service_count = spec.role == Role::kEngine ? kServiceCount : 1;
     NodeBinding& binding = event.bindings.emplace_back(NodeBinding{index});
     std::vector<FileDescriptor> sockets;
     FileDescriptor request_socket;
