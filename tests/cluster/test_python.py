@@ -1,0 +1,145 @@
+"""Python strategies."""
+
+import subprocess
+import sys
+
+import pytest
+from harness import (NOISY_ENVIRONMENT, ROOT, export_rows, generate_tape, read_verdicts, run_program, run_spec,
+                     write_spec)
+
+ENTRY = '[[strategy]]\npython = "subject.py"\nsymbols = ["S0001"]\n'
+IDENTICAL = ("identical", "identical")
+
+# Its assertions halt it if a binding returns the wrong value.
+TRADER = """
+import dataclasses
+import pathlib
+import pickle
+from lomond import *
+
+@dataclasses.dataclass
+class State:
+    timer_id: int = 0
+    position: int = 0
+
+class Trader(Strategy):
+    def __init__(self, parameters):
+        self.load_marker = pathlib.Path(parameters.get_string("load_marker", ""))
+        self.period = parameters.get_duration("period", 50 * MILLISECOND)
+        self.state = State()
+
+    def on_start(self, context):
+        context.subscribe_depth()
+
+    def on_market_status(self, context, event):
+        assert event.type != MarketEventType.LISTING or event.get_symbol() == context.get_symbol(0) == "S0001"
+
+    def on_trade(self, context, event):
+        self.state.timer_id = self.state.timer_id or context.set_timer(context.get_time(), period=self.period)
+
+    def on_timer(self, context, timer_id):
+        assert timer_id == self.state.timer_id
+        context.cancel_all_orders()
+        for level in context.get_book(0, Side.SELL, 1):
+            assert level.price == context.get_best_ask(0).price
+            order_id = context.submit_order(0, Side.BUY, level.price, 1 + (context.draw_random() ^ hash("a")) % 100)
+            assert context.get_order(order_id).is_pending and context.get_order(order_id + 1) is None
+
+    def on_order_filled(self, context, event):
+        assert (event.type, event.side) == (ReportType.FILLED, Side.BUY)
+        self.state.position += event.quantity
+        assert self.state.position == context.get_position(0)
+
+    def on_save(self):
+        return pickle.dumps(self.state)
+
+    def on_load(self, state):
+        self.state = pickle.loads(state)
+        self.load_marker.touch()
+"""
+
+STUB_CHECKER = """
+import ast
+import lomond
+
+def list_declared_names(node):
+    for child in node.body:
+        if isinstance(child, (ast.ClassDef, ast.FunctionDef)):
+            yield child.name
+        elif isinstance(child, (ast.Assign, ast.AnnAssign)):
+            yield next(ast.iter_child_nodes(child)).id
+
+class Checker(lomond.Strategy):
+    def __init__(self, parameters):
+        stubs = ast.parse(parameters.get_file_content("stubs_file"))
+        assert set(list_declared_names(stubs)) == {name for name in dir(lomond) if name[0].isupper()}
+        for node in stubs.body:
+            if isinstance(node, ast.ClassDef):
+                differing_names = set(list_declared_names(node)) ^ set(dir(getattr(lomond, node.name)))
+                assert all(name.startswith("_") for name in differing_names), differing_names
+"""
+
+
+@pytest.fixture(scope="module")
+def tape(tmp_path_factory):
+    return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 50_000, 4)
+
+
+def write_strategy(directory, body):
+    (directory / "subject.py").write_text(f"import lomond\nclass Subject(lomond.Strategy):\n    {body}\n")
+
+
+def test_strategy_agrees_on_all_paths_and_resumes_from_a_checkpoint(tmp_path, tape):
+    (tmp_path / "subject.py").write_text(TRADER)
+    settings = f"""parameters.load_marker = "{tmp_path}/loaded"
+[cluster]
+slice_messages = 500
+window_slices = 4
+checkpoint_slices = 5
+[[faults.event]]
+action = "kill_worker"
+node = "host-live-0"
+progress = 0.3
+"""
+    output_directory = run_spec(tmp_path, tape, NOISY_ENVIRONMENT + ENTRY + settings)
+    assert read_verdicts(output_directory) == {"subject": IDENTICAL}
+    assert sum(row["type"] == "filled" for row in export_rows(output_directory, "live", "reports")) > 50
+    assert (tmp_path / "loaded").exists()
+
+
+@pytest.mark.parametrize("statement, expected", [
+    ("1 / 0", "ZeroDivisionError: division by zero"),
+    ("context.get_position(9)", "instrument_id=9"),
+    ("raise SystemExit(0)", "SystemExit"),
+])
+def test_exception_gives_the_traceback_in_the_verdict(tmp_path, tape, statement, expected):
+    write_strategy(tmp_path, f"def on_trade(self, context, event): {statement}")
+    output_directory = run_spec(tmp_path, tape, ENTRY + '[[strategy]]\ntype = "twap"\n', expected_status=3)
+    assert read_verdicts(output_directory) == {"subject": ("incomplete", "incomplete"), "twap": IDENTICAL}
+    summary = (output_directory / "summary.json").read_text()
+    assert "Traceback" in summary and "line 3, in on_trade" in summary and expected in summary
+
+
+@pytest.mark.parametrize("body, expected", [
+    ("def on_trade(self, context, event) pass", "SyntaxError"),
+    ("def on_book_updated(self, context, event): pass", "did you mean 'on_book_update'?"),
+    ("def on_save(self): return b''", "must override on_load"),
+    ("pass\nclass Other(lomond.Strategy): pass", "it defines Other, Subject"),
+])
+def test_invalid_script_is_refused(tmp_path, tape, body, expected):
+    write_strategy(tmp_path, body)
+    spec, output_directory = write_spec(tmp_path, tape, ENTRY)
+    assert expected in run_program("run", spec, "--output", output_directory, expected_status=2).stderr
+
+
+@pytest.mark.parametrize("declared_name, expected_status", [("get_cash", 0), ("get_balance", 2)])
+def test_type_stubs_declare_the_names_of_the_module(tmp_path, tape, declared_name, expected_status):
+    (tmp_path / "subject.py").write_text(STUB_CHECKER)
+    (tmp_path / "stubs.pyi").write_text((ROOT / "python/lomond.pyi").read_text().replace("get_cash", declared_name))
+    text = ENTRY + 'parameters.stubs_file = "stubs.pyi"'
+    run_spec(tmp_path, tape, text, command="backtest", expected_status=expected_status)
+
+
+def test_starter_strategy_passes_the_type_checker(tmp_path):
+    command = [sys.executable, "-m", "mypy", "--cache-dir", tmp_path, "examples/starter/quoter.py"]
+    subprocess.run(command, cwd=ROOT, check=True)
