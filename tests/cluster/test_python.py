@@ -98,7 +98,7 @@ window_slices = 4
 checkpoint_slices = 5
 [[faults.event]]
 action = "kill_worker"
-node = "host-live-0"
+node = "host-0"
 progress = 0.3
 """
     output_directory = run_spec(tmp_path, tape, NOISY_ENVIRONMENT + ENTRY + settings)
