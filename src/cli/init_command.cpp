@@ -15,7 +15,7 @@ namespace {
 
 constexpr std::string_view kTapeName = "day.itch";
 constexpr TapeOptions kTapeOptions{
-    .message_count = 100'000, .instrument_count = 4, .seed = 1, .market_duration = 60 * kSecond};
+    .message_count = 20'000, .instrument_count = 4, .seed = 1, .market_duration = 30 * kSecond};
 
 // Points the build file at this program's CMake package, which is in its installation prefix or its build directory.
 std::string render_build_file() {
