@@ -4,6 +4,12 @@ namespace lomond {
 namespace {
 constexpr Duration kSilenceCheckInterval = 250 * kMillisecond;
 constexpr int kMaxBindAttempts = 1000;
+
+std::size_t count_services(Role role) {
+  if (role == Role::kSequencer || role == Role::kHost) return 0;
+  return role == Role::kEngine ? kServiceCount : 1;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoint, EventHandler on_event)
@@ -34,11 +40,11 @@ void Supervisor::bind_nodes(const BindNodes& command) {
   NodesBound event;
   for (const NodeIndex index : command.nodes) {
     const NodeSpec& spec = topology_.at(index);
-    const std::size_t service_count = spec.role == Role::kEngine ? kServiceCount : 1;
     NodeBinding& binding = event.bindings.emplace_back(NodeBinding{index});
+    binding.address.fill({next_endpoint_.address, 0});
     std::vector<FileDescriptor> sockets;
     FileDescriptor request_socket;
-    for (std::size_t service = 0; service < service_count; ++service) {
+    for (std::size_t service = 0; service < count_services(spec.role); ++service) {
       sockets.push_back(bind_next_port(static_cast<Service>(service) == Service::kFeed ? &request_socket : nullptr));
       binding.address[service] = get_local_endpoint(sockets.back().get());
     }
