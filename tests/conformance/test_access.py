@@ -1,0 +1,132 @@
+"""Credentials, secrets and bad input on every port."""
+
+import random
+import socket
+from contextlib import suppress
+from pathlib import Path
+
+from harness import generate_tape, run_program, write_spec
+from nasdaq_client import MoldClient, SoupClient, add_length_prefix, encode_enter
+from served_venue import ASK, ServedVenue
+
+
+def find_bound_endpoints(pids, protocol):
+    """Returns the listening TCP sockets or the UDP sockets of these processes."""
+    links = set()
+    for pid in pids:
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                links.add(str(descriptor.readlink()))
+    endpoints = []
+    for line in Path(f"/proc/{pids[0]}/net/{protocol}").read_text().splitlines()[1:]:
+        fields = line.split()
+        if f"socket:[{fields[9]}]" in links and (protocol == "udp" or fields[3] == "0A"):
+            address, port = fields[1].split(":")
+            endpoints.append((socket.inet_ntoa(bytes.fromhex(address)[::-1]), int(port, 16)))
+    return endpoints
+
+
+def check_trading(client):
+    client.send_messages(encode_enter(f"check {len(client.messages)}", ASK))
+    assert [report.type for report in client.read_reports(2)] == ["A", "E"]
+
+
+def test_rejects_wrong_credentials_and_sessions_of_other_runs(venue):
+    password = venue.read_password("User0")
+    logins = [
+        (b"JA", "User0", "wrong"),
+        (b"JA", "User0", ""),
+        (b"JA", "User0", password[:-1]),
+        (b"JA", "User1", password),
+        (b"JA", "Nobody", password),
+        (b"JA", "", ""),
+        (b"JS", "User0", password, "OTHER00002"),
+    ]
+    for endpoint in (
+        venue.endpoints["order_entry"]["User0"]["endpoint"],
+        venue.endpoints["symbols"]["BUSY"]["glimpse"],
+    ):
+        for expected, *login in logins:
+            connection = SoupClient(endpoint)
+            connection.send_login(*login)
+            assert connection.read_until_closed() == [expected]
+
+
+def test_refuses_orders_before_the_login(venue):
+    connection = venue.open_connection("User0")
+    connection.send_messages(encode_enter("early", ASK))
+    assert connection.read_until_closed() == [b"+unexpected SoupBinTCP packet of type 'U' before the login"]
+
+
+def test_ignores_rerequests_of_another_run(venue):
+    receiver = MoldClient(venue.endpoints["symbols"]["BUSY"])
+    while (sequence := receiver.read_packet()[0]) < 3:
+        pass
+    receiver.send_request(b"OTHER00" + receiver.session[7:], sequence - 2, 1)
+    receiver.send_request(receiver.session, sequence - 1, 1)
+    receiver.request_socket.settimeout(60)
+    assert receiver.decode_packet(receiver.request_socket.recv(2048))[:2] == (sequence - 1, 1)
+
+
+def test_random_bytes_on_any_port_close_only_that_connection(venue, client, unused_usernames):
+    generator = random.Random(1)
+    pids = venue.find_pids()
+    tcp_endpoints, udp_endpoints = find_bound_endpoints(pids, "tcp"), find_bound_endpoints(pids, "udp")
+    assert len(tcp_endpoints) > len(pids) and udp_endpoints
+    assert {address for address, _ in tcp_endpoints + udp_endpoints} == {"127.0.0.1"}
+    for endpoint in tcp_endpoints * 20:
+        with socket.create_connection(endpoint, 20) as connection, suppress(ConnectionError):
+            connection.sendall(generator.randbytes(200_000))
+            while connection.recv(4096):
+                pass
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        session = venue.endpoints["symbols"]["BUSY"]["session"].encode()
+        for endpoint in udp_endpoints * 200:
+            sender.sendto(generator.randbytes(generator.choice([0, 19, 20, 21, 1400])), endpoint)
+            sender.sendto(session + generator.randbytes(10), endpoint)
+    username = next(unused_usernames)
+    for _ in range(20):
+        authenticated = venue.log_in(username)
+        authenticated.send_messages(
+            *(
+                message_type + generator.randbytes(size)
+                for message_type, size in [(b"O", 48), (b"U", 46), (b"X", 18)] * 10
+            )
+        )
+        authenticated.socket.sendall(add_length_prefix(b"UO" + generator.randbytes(generator.randrange(40))))
+        assert authenticated.read_until_closed()[-1].startswith(b"+OUCH message of type O has")
+    check_trading(client)
+    assert venue.find_pids() == pids
+
+
+def test_passwords_appear_only_in_their_files(tmp_path):
+    (tmp_path / "password.txt").write_text("Sesame#42\r\n")
+    sessions = '[[session]]\nusername = "OWN"\npassword_file = "password.txt"\n[[session]]\nusername = "TRADER"\n'
+    with ServedVenue(tmp_path, sessions, duration_seconds=120) as venue:
+        check_trading(venue.start_session("OWN"))
+        check_trading(venue.start_session("TRADER"))
+        contents = [
+            Path(f"/proc/{pid}/{name}").read_bytes()
+            for pid in [venue.process.pid, *venue.find_pids()]
+            for name in ("cmdline", "environ")
+        ]
+        result = venue.interrupt_venue()
+    password_path = venue.output_directory / "TRADER.password"
+    assert password_path.stat().st_mode & 0o777 == 0o600
+    contents += [venue.banner.encode(), result.stdout, result.stderr.encode()]
+    contents += [path.read_bytes() for path in venue.output_directory.rglob("*") if path.is_file()]
+    for username, expected_count in [("OWN", 0), ("TRADER", 1)]:
+        password = venue.read_password(username).upper().encode()
+        assert sum(password in content.upper() for content in contents) == expected_count
+
+
+def test_invalid_password_file_is_refused_without_quoting_it(tmp_path):
+    (tmp_path / "password.txt").write_text("longer-than-ten")
+    spec, output_directory = write_spec(
+        tmp_path,
+        generate_tape(tmp_path / "tape.itch", 1000, 2),
+        '[[session]]\nusername = "OWN"\npassword_file = "password.txt"\n',
+    )
+    errors = run_program("serve", spec, "--output", output_directory, expected_status=2).stderr
+    assert "password.txt must hold a password of 1 to 10" in errors and "longer-than-ten" not in errors
+    assert not output_directory.exists()
