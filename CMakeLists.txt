@@ -34,7 +34,7 @@ lomond_embed_files(src/cli/init_command.cpp examples/starter/CMakeLists.txt exam
 add_executable(lomond)
 target_link_libraries(lomond PRIVATE lomond_cli)
 # Plugins must use the program's exception runtime, because exceptions cross the strategy API in both directions.
-target_link_options(lomond_cli INTERFACE LINKER:--dynamic-list=${PROJECT_SOURCE_DIR}/cmake/exported_symbols.txt)
+target_link_options(lomond_cli INTERFACE -static-libgcc LINKER:--dynamic-list=${PROJECT_SOURCE_DIR}/cmake/exported_symbols.txt)
 
 add_subdirectory(python)
 include(cmake/Install.cmake)

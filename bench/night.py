@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--tape-option", action="append", default=[], help="such as --tape-option=--top-share=0.5")
     parser.add_argument("--setting", action="append", default=[], help='a line of the spec, such as "cluster.hosts=2"')
     parser.add_argument("--cluster", type=Path, help="a cluster file")
+    parser.add_argument("--program", type=Path, default=PROGRAM, help="another build of lomond, to compare with")
     parser.add_argument("--directory", type=Path, help="keep the tape, spec and output here; reuse the tape")
     return parser.parse_args()
 
@@ -87,7 +88,7 @@ def run_night(arguments: argparse.Namespace, directory: Path) -> int:
     strategies = write_inputs(arguments, directory)
     output_directory = Path(tempfile.mkdtemp(prefix="run-", dir=directory))
     start_time = time.monotonic()
-    result = subprocess.run([PROGRAM, "run", directory / "night.toml", "--output", output_directory,
+    result = subprocess.run([arguments.program, "run", directory / "night.toml", "--output", output_directory,
                              *(["--cluster", arguments.cluster] if arguments.cluster else [])], stdout=subprocess.DEVNULL)
     seconds = time.monotonic() - start_time
     if not (output_directory / "summary.json").exists():

@@ -34,17 +34,17 @@ class Family:
 
 
 FAMILIES = [
-    Family("quoter", "market_maker", 84, (1, 8), {"requote_interval": "500ms", "timer_period": "100ms"}),
-    Family("canceller", "market_maker", 30, (1, 6),
-           {"requote_interval": "500ms", "use_replace": False, "use_one_shot_timers": True}),
-    Family("momentum", "momentum", 70, (5, 120), {"timer_period": "2s", "max_entries_per_period": 2}),
-    Family("pairs", "pairs", 50, (2, 12), {"timer_period": "200ms", "threshold_bps": 3}),
-    Family("twap", "twap", 40, (2, 30), {"timer_period": "4s"}),
-    Family("basket", "basket", 17, (50, 300), {"timer_period": "15s"}),
-    Family("index", "basket", 2, (500, 500), {"timer_period": "60s", "levels": 6}),
+    Family("quoter", "market_maker", 60, (1, 8), {"requote_interval": "2s", "improvement_ticks": 0}),
+    Family("canceller", "market_maker", 59, (1, 8),
+           {"requote_interval": "2s", "improvement_ticks": 0, "use_replace": False, "use_one_shot_timers": True}),
+    Family("momentum", "momentum", 70, (1, 10), {"timer_period": "10s", "max_entries_per_period": 1}),
+    Family("pairs", "pairs", 50, (2, 8), {"threshold_bps": 6}),
+    Family("twap", "twap", 40, (1, 10), {"timer_period": "10s"}),
+    Family("basket", "basket", 12, (50, 200), {"timer_period": "5s", "order_lifetime": "50ms"}),
+    Family("index", "basket", 2, (500, 500), {"timer_period": "60s", "order_lifetime": "200ms", "levels": 6}),
     Family("defective", "clock_reader", 6, (1, 2), {"requote_interval": "2s"}),
 ]
-BUSIEST_PARAMETERS: Parameters = {"requote_interval": "10ms"}
+BUSIEST_PARAMETERS: Parameters = {"requote_interval": "50ms", "improvement_ticks": 0, "use_replace": False}
 
 
 @dataclass

@@ -9,7 +9,6 @@ set(LOMOND_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
 # g++ 12 reports -Wrestrict falsely for std::string concatenation.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
-# libgcc stays shared (libc6 depends on it): a second copy of the unwinder aborts when a strategy library throws.
 add_link_options(-static-libstdc++)
 if(LOMOND_SANITIZERS)
   add_compile_options(-fsanitize=${LOMOND_SANITIZERS} -fno-sanitize-recover=all)

@@ -19,10 +19,14 @@ std::array<EndpointResolver, 3> ClusterDirectory::get_replica_resolvers(std::uin
           get_resolver(Role::kJournal, 3 * group + 2)};
 }
 
-std::unique_ptr<JournalStore> ClusterDirectory::open_journal() const {
+std::vector<std::array<EndpointResolver, 3>> ClusterDirectory::get_journal_groups() const {
   std::vector<std::array<EndpointResolver, 3>> groups;
   for (std::uint32_t group = 0; group < shape_.journal_groups; ++group) groups.push_back(get_replica_resolvers(group));
-  return connect_journal(std::move(groups), key_);
+  return groups;
+}
+
+std::unique_ptr<JournalStore> ClusterDirectory::open_journal() const {
+  return connect_journal(get_journal_groups(), key_);
 }
 
 }  // namespace lomond

@@ -45,7 +45,7 @@ void apply_default_shape(RunSpec& spec) {
   set_default(shape.engines, get_core_count() / 4, 2, 8);
   set_default(shape.gateways, parallelism / 4, 1, 16);
   set_default(shape.hosts, spec.strategies.size() / 400 + 1, 1, 16);
-  set_default(shape.journal_groups, parallelism / 16, 1, 4);
+  set_default(shape.journal_groups, 1, 1, 1);
   set_default(shape.slice_messages, std::bit_floor(tape_size / kBytesPerMessage / kTargetSliceCount), 1 << 14, 1 << 19);
   set_default(shape.window_slices, 6, 6, 6);
   set_default(shape.checkpoint_slices, 32, 32, 32);

@@ -5,7 +5,7 @@
 #include <sys/eventfd.h>
 #include <sys/wait.h>
 
-#include "base/log.h"
+#include "base/parallel.h"
 #include "runtime/session_reader.h"
 
 namespace lomond {
@@ -29,6 +29,13 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
     eventfd_read(wakeup_.get(), &count);
     on_demand_change_();
   });
+  while (relays_.size() < std::clamp<std::size_t>(get_core_count() / 12, 1, 4)) {
+    relays_.push_back(
+        std::make_unique<CommitRelay>(context.get_directory().get_journal_groups(), context.get_launch().key));
+    start_thread([&relay = *relays_.back()] {
+      for (;;) relay.run_once();
+    });
+  }
   const NodeLaunch& launch = context.get_launch();
   for (const SessionAssignment assignment : context.get_node().sessions) {
     const StrategySpec& strategy = context.get_spec().strategies[assignment.strategy_index];
@@ -63,9 +70,12 @@ void WorkerPool::kill_one_worker() {
 }
 
 void WorkerPool::start_worker(Worker& worker) {
-  const ChildOptions options{{"internal-worker", worker.stream},
-                             encode_value(worker.launch),
-                             {kBoardDescriptor, read_only_ring_.get(), worker.page_file.get(), wakeup_.get()}};
+  const FileDescriptor relay_socket =
+      relays_[worker.launch.assignment.strategy_index % relays_.size()]->connect_stream(worker.stream);
+  const ChildOptions options{
+      {"internal-worker", worker.stream},
+      encode_value(worker.launch),
+      {kBoardDescriptor, read_only_ring_.get(), worker.page_file.get(), wakeup_.get(), relay_socket.get()}};
   worker.process.emplace(loop_, options, [this, &worker](int status) { handle_exit(worker, status); });
 }
 

@@ -7,6 +7,7 @@
 #include "cluster/failure_tracker.h"
 #include "cluster/flow_window.h"
 #include "cluster/node_context.h"
+#include "journal/commit_relay.h"
 
 namespace lomond {
 
@@ -25,6 +26,7 @@ struct WorkerLaunch {
 inline constexpr int kRingDescriptor = kBoardDescriptor + 1;
 inline constexpr int kPageDescriptor = kBoardDescriptor + 2;
 inline constexpr int kHostWakeupDescriptor = kBoardDescriptor + 3;
+inline constexpr int kRelayDescriptor = kBoardDescriptor + 4;
 
 // The needs of all unfinished workers.
 struct PoolDemand {
@@ -65,6 +67,7 @@ class WorkerPool {
   FileDescriptor read_only_ring_;
   FileDescriptor wakeup_;
   EventLoop::Callback on_demand_change_;
+  std::vector<std::unique_ptr<CommitRelay>> relays_;
   std::list<Worker> workers_;
   Timer hang_check_;
 };

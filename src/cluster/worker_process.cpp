@@ -26,9 +26,11 @@ class Worker {
         directory_(launch_.shape, launch_.key, launch_.host_index),
         ring_(kRingDescriptor, false),
         page_(kPageDescriptor, true),
-        store_(directory_.open_journal()),
+        stream_(get_session_stream(get_name(path_), launch_.config.strategy.name)),
+        journal_(directory_.open_journal()),
+        store_(*journal_, stream_, FileDescriptor(kRelayDescriptor)),
         login_(make_strategy_login(launch_.key, launch_.assignment.strategy_index)),
-        journal_slices_(*store_, ReadMode::kFollow, launch_.config.strategy.symbols,
+        journal_slices_(store_, ReadMode::kFollow, launch_.config.strategy.symbols,
                         path_ != SessionPath::kLive && path_ != SessionPath::kReplay),
         slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, journal_slices_,
                 make_ring_options()) {}
@@ -36,7 +38,7 @@ class Worker {
   void run_to_end() {
     const SessionConfig& config = launch_.config;
     SessionSetup setup{.header = {config, path_ == SessionPath::kReplay},
-                       .stream = get_session_stream(get_name(path_), config.strategy.name),
+                       .stream = stream_,
                        .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory); },
                        .wait_for_commits = path_ == SessionPath::kLive || path_ == SessionPath::kSim,
                        .checkpoint_slices = has_ticks() ? 0 : launch_.shape.checkpoint_slices};
@@ -45,11 +47,11 @@ class Worker {
     if (path_ == SessionPath::kLive) {
       run_live_session(setup);
     } else if (path_ == SessionPath::kReplay) {
-      ReplayDriver driver(*store_, get_session_stream(get_name(SessionPath::kLive), config.strategy.name),
+      ReplayDriver driver(store_, get_session_stream(get_name(SessionPath::kLive), config.strategy.name),
                           ReadMode::kFollow);
-      run_session(setup, *store_, slices_, driver, get_page().monitor);
+      run_session(setup, store_, slices_, driver, get_page().monitor);
     } else {
-      run_simulation(setup, *store_, slices_, get_page().monitor);
+      run_simulation(setup, store_, slices_, get_page().monitor);
     }
     const Bytes counters = encode_value(read_counters());
     LOMOND_CHECK(counters.size() <= get_page().final_counters.size(), "counters need {} bytes", counters.size());
@@ -79,11 +81,11 @@ class Worker {
     if (has_ticks()) {
       // Recovery reads the journal's slices; the loop then switches to ticks.
       WallClockLoop loop(launch_.config, venue, slices_);
-      run_session(setup, *store_, journal_slices_, loop, get_page().monitor);
+      run_session(setup, store_, journal_slices_, loop, get_page().monitor);
     } else {
       OrderLoop loop(launch_.config, venue);
       if (is_bug_planted("late_report")) loop.plant_late_report(5);
-      run_session(setup, *store_, slices_, loop, get_page().monitor);
+      run_session(setup, store_, slices_, loop, get_page().monitor);
     }
   }
 
@@ -92,7 +94,9 @@ class Worker {
   ClusterDirectory directory_;
   SharedMapping ring_;
   SharedMapping page_;
-  std::unique_ptr<JournalStore> store_;
+  std::string stream_;
+  std::unique_ptr<JournalStore> journal_;
+  RelayedStore store_;
   soupbintcp::LoginRequest login_;
   JournalSliceSource journal_slices_;
   RingSource slices_;

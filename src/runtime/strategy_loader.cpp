@@ -1,6 +1,7 @@
 #include "runtime/strategy_loader.h"
 
 #include <dlfcn.h>
+#include <unwind.h>
 
 #include "base/error.h"
 #include "base/suggestion.h"
@@ -87,11 +88,21 @@ Function* find_function(void* library, const Path& path, const char* name) {
   return reinterpret_cast<Function*>(function);
 }
 
+// The program and a plugin each have a copy of the unwinder. A copy builds its register table in its first own
+// unwind, and aborts if an exception from the other side reaches it before that.
+void initialize_unwinders(void* library) {
+  const auto plugin_backtrace = reinterpret_cast<decltype(&_Unwind_Backtrace)>(dlsym(library, "_Unwind_Backtrace"));
+  for (const auto backtrace : {&_Unwind_Backtrace, plugin_backtrace}) {
+    if (backtrace != nullptr) backtrace([](_Unwind_Context*, void*) { return _URC_END_OF_STACK; }, nullptr);
+  }
+}
+
 // The library stays loaded until the process ends.
 template <typename Function>
 Function* load_factory(const Path& path, int flags, const char* name) {
   void* library = dlopen(path.c_str(), RTLD_NOW | flags);
   if (library == nullptr) throw InputError("cannot load a library: {}", dlerror());
+  initialize_unwinders(library);
   const std::uint32_t version = find_function<std::uint32_t()>(library, path, "lomond_get_api_version")();
   if (version != kStrategyApiVersion) {
     throw InputError("{} was built for strategy API version {}; rebuild it with the headers of version {}",
