@@ -1,0 +1,1 @@
+"""The independent promise check; see docs/guarantees.md."""

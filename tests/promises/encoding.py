@@ -1,0 +1,59 @@
+"""The binary encoding of docs/formats.md, XXH3 and zstd."""
+
+import ctypes
+
+XXHASH = ctypes.CDLL("libxxhash.so.0")
+XXHASH.XXH3_64bits_withSeed.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
+XXHASH.XXH3_64bits_withSeed.restype = ctypes.c_uint64
+ZSTD = ctypes.CDLL("libzstd.so.1")
+ZSTD.ZSTD_decompress.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_char_p, ctypes.c_size_t]
+ZSTD.ZSTD_decompress.restype = ctypes.c_size_t
+
+
+def hash_bytes(content: bytes, seed: int = 0) -> int:
+    return int(XXHASH.XXH3_64bits_withSeed(content, len(content), seed))
+
+
+def decompress_bytes(content: bytes, size: int) -> bytes:
+    output = ctypes.create_string_buffer(size)
+    if ZSTD.ZSTD_decompress(output, size, content, len(content)) != size:
+        raise ValueError(f"the zstd frame does not decompress to size={size}")
+    return output.raw
+
+
+class Decoder:
+    def __init__(self, content: bytes) -> None:
+        self._content = content
+        self._offset = 0
+
+    def is_at_end(self) -> bool:
+        return self._offset >= len(self._content)
+
+    def read_unsigned(self) -> int:
+        value = shift = 0
+        while True:
+            byte = self._content[self._offset]
+            self._offset += 1
+            value |= (byte & 0x7F) << shift
+            if byte < 0x80:
+                return value
+            shift += 7
+
+    def read_string(self) -> bytes:
+        return self._read_bytes(self.read_unsigned())
+
+    def read_fields(self, layout: str) -> list[int]:
+        """In `layout`, u is an unsigned integer, s a signed one, and a digit that many little-endian bytes."""
+        return [self.read_unsigned() if code == "u" else self._read_signed() if code == "s" else
+                int.from_bytes(self._read_bytes(int(code)), "little") for code in layout]
+
+    def read_vector(self, layout: str) -> list[list[int]]:
+        return [self.read_fields(layout) for _ in range(self.read_unsigned())]
+
+    def _read_signed(self) -> int:
+        value = self.read_unsigned()
+        return value >> 1 ^ -(value & 1)
+
+    def _read_bytes(self, size: int) -> bytes:
+        self._offset += size
+        return self._content[self._offset - size:self._offset]

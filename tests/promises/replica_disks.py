@@ -1,0 +1,108 @@
+"""Reads the files of journal replicas, as docs/journal.md specifies them."""
+
+import struct
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+from itertools import combinations, takewhile
+from pathlib import Path
+
+from promises.encoding import Decoder, decompress_bytes, hash_bytes
+
+FRAME_HEADER = struct.Struct("<Q4sIIIQ")
+LOG_ALIGNMENT = 4096
+
+
+@dataclass
+class Update:
+    """Its records replace those of the stream from first_index on."""
+    sequence: int
+    first_index: int
+    first_digest: int
+    end_digest: int
+    is_bulk: bool
+    records: bytes = b""
+
+
+def read_frames(path: Path, alignment: int) -> Iterator[tuple[Decoder, bytes]]:
+    """Yields the metadata and payload of each frame before the first damaged one."""
+    content = path.read_bytes() if path.exists() else b""
+    offset = 0
+    while offset + FRAME_HEADER.size <= len(content):
+        checksum, magic, version, metadata_size, payload_size, payload_checksum = FRAME_HEADER.unpack_from(
+            content, offset)
+        payload_offset = offset + FRAME_HEADER.size + metadata_size
+        payload = content[payload_offset:payload_offset + payload_size]
+        if (magic, version, checksum, payload_checksum) != (
+                b"LMJL", 1, hash_bytes(content[offset + 8:payload_offset]), hash_bytes(payload)):
+            return
+        yield Decoder(content[offset + FRAME_HEADER.size:payload_offset]), payload
+        offset = (payload_offset + payload_size + alignment - 1) // alignment * alignment
+
+
+def read_update(decoder: Decoder) -> Update:
+    sequence, first_index, first_digest, is_bulk, *_promised_epoch = decoder.read_fields("uuu1uu")
+    decoder.read_vector("uuu")  # The history of epochs.
+    _record_count, end_digest, *_seal_and_lengths = decoder.read_fields("uu1uu")
+    return Update(sequence, first_index, first_digest, end_digest, bool(is_bulk))
+
+
+def read_segments(path: Path, streams: Collection[str]) -> Iterator[tuple[str, Update]]:
+    for metadata, payload in read_frames(path, 1):
+        if (stream := metadata.read_string().decode()) in streams:
+            update = read_update(metadata)
+            is_compressed = payload and not update.is_bulk
+            update.records = decompress_bytes(payload, metadata.read_unsigned()) if is_compressed else payload
+            yield stream, update
+
+
+def read_log(path: Path) -> Iterator[tuple[str, Update]]:
+    generations = set()
+    for metadata, _ in read_frames(path, LOG_ALIGNMENT):
+        generations.add(metadata.read_unsigned())
+        if len(generations) > 1:
+            return
+        while not metadata.is_at_end():
+            stream = metadata.read_string().decode()
+            update = read_update(metadata)
+            update.records = metadata.read_string()
+            yield stream, update
+
+
+def apply_updates(updates: list[Update]) -> list[bytes]:
+    """Returns the stream's records, up to the first update that does not continue the hash chain."""
+    records: list[bytes] = []
+    digests = [0]
+    for update in updates:
+        if digests[update.first_index:update.first_index + 1] != [update.first_digest]:
+            break
+        del records[update.first_index:], digests[update.first_index + 1:]
+        decoder = Decoder(update.records)
+        while not decoder.is_at_end():
+            records.append(decoder.read_string())
+            digests.append(hash_bytes(records[-1], digests[-1]))
+        if digests[-1] != update.end_digest:
+            raise ValueError(f"the records from first_index={update.first_index} do not match their digest")
+    return records
+
+
+def read_replica(directory: Path, streams: Collection[str]) -> dict[str, list[bytes]]:
+    updates = defaultdict(list)
+    for stream, update in read_segments(directory / "segments", streams):
+        updates[stream].append(update)
+    logged_updates = [*read_log(directory / "wal-0"), *read_log(directory / "wal-1")]
+    for stream, update in sorted(logged_updates, key=lambda entry: entry[1].sequence):
+        if not updates[stream] or update.sequence > updates[stream][-1].sequence:
+            updates[stream].append(update)
+    return {stream: apply_updates(updates[stream]) for stream in streams}
+
+
+def find_common_prefix(copies: tuple[list[bytes], ...]) -> list[bytes]:
+    return [records[0] for records in takewhile(lambda records: len(set(records)) == 1, zip(*copies))]
+
+
+def read_saved_records(journal_directory: Path, streams: Collection[str], copy_count: int) -> dict[str, list[bytes]]:
+    """Returns the longest prefix of each stream that is intact and equal on copy_count disks."""
+    replicas = [read_replica(directory, streams) for directory in journal_directory.iterdir()]
+    return {stream: max(map(find_common_prefix, combinations([replica[stream] for replica in replicas], copy_count)),
+                        key=len) for stream in streams}

@@ -1,0 +1,94 @@
+"""Decodes session streams (docs/formats.md) and feed manifests (docs/feed.md)."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from promises.encoding import Decoder
+
+(FRONTIER, OUTPUT, REPORT_INPUT, INHERITED_TIMER, DELIVERY_STAMP, ARRIVAL_STAMP, MARK, VENUE_CHECKPOINT,
+ REPLAY_POSITION, SESSION_END) = range(10)
+ORDER_COMMAND, TIMER_COMMAND, SIGNAL_COMMAND = range(3)
+CHUNK_INFO_LAYOUT = "uuuuu"
+
+
+class SavedReport(NamedTuple):
+    """The first five fields are those of a Report row."""
+    time: int
+    exchange_time: int
+    report_type: int
+    order_id: int
+    code: int
+    price: int  # 0 if the OUCH message has none, like `shares`.
+    shares: int
+    reference: int
+
+
+@dataclass
+class SavedSession:
+    reports: list[SavedReport] = field(default_factory=list)
+    timers: dict[int, tuple[int, int]] = field(default_factory=dict)  # Deadline and period by timer id.
+    delivery_stamps: dict[int, int] = field(default_factory=dict)  # The end of the feed by delivery time.
+
+
+class SliceManifest(NamedTuple):
+    chunk_hashes: dict[int, int]  # By partition.
+    end_index: int  # In the tape's messages.
+
+
+def read_output(decoder: Decoder, session: SavedSession) -> None:
+    _input_count, _time, command = decoder.read_fields("usu")
+    if command == ORDER_COMMAND:
+        decoder.read_fields("u1uu81uuu1")
+    elif command == SIGNAL_COMMAND:
+        decoder.read_string()
+        decoder.read_unsigned()
+    else:
+        timer_id, deadline, period, is_cancel = decoder.read_fields("uss1")
+        if not is_cancel:
+            session.timers[timer_id] = deadline, period
+
+
+def read_report(decoder: Decoder) -> SavedReport:
+    report_type, time, *_, shares, price, _time_in_force, _display, code, reference = decoder.read_fields(
+        "1suu81uuu11u")
+    delay, order_id, _symbol, _side = decoder.read_fields("su81")
+    return SavedReport(time + delay, time, report_type, order_id, code, price, shares, reference)
+
+
+def decode_session(records: list[bytes]) -> SavedSession:
+    """Decodes a `live` or `sim` stream."""
+    session = SavedSession()
+    for decoder in map(Decoder, records[1:]):
+        while not decoder.is_at_end() and (entry := decoder.read_unsigned()) != SESSION_END:
+            if entry == OUTPUT:
+                read_output(decoder, session)
+            elif entry == REPORT_INPUT:
+                session.reports.append(read_report(decoder))
+            elif entry == DELIVERY_STAMP:
+                time, feed_end_time = decoder.read_fields("ss")
+                session.delivery_stamps[time] = feed_end_time
+            elif entry == MARK:
+                decoder.read_fields("uuuussu1")
+                decoder.read_vector("sussu")
+                decoder.read_fields("uu")
+            elif entry == VENUE_CHECKPOINT:
+                decoder.read_fields("usssuu")
+                decoder.read_string()
+            elif entry in (FRONTIER, ARRIVAL_STAMP):
+                decoder.read_unsigned()
+            else:
+                raise ValueError(f"unexpected session entry index={entry}")
+    return session
+
+
+def decode_manifest(record: bytes) -> SliceManifest:
+    decoder = Decoder(record)
+    decoder.read_fields("1usuu1s")  # Version, SliceInfo and start time.
+    decoder.read_vector("u8u")  # Listings.
+    decoder.read_vector("u")  # Unlisted locates.
+    chunks = decoder.read_vector(CHUNK_INFO_LAYOUT)
+    for _tick_index in range(decoder.read_unsigned()):
+        decoder.read_fields("ss")
+        decoder.read_vector(CHUNK_INFO_LAYOUT)
+    decoder.read_vector("uuu")  # Snapshots.
+    return SliceManifest({chunk[0]: chunk[-1] for chunk in chunks}, decoder.read_unsigned())

@@ -1,0 +1,60 @@
+"""The workload exercises what the checker checks, and each check fails on a planted fault."""
+
+import pytest
+
+from promises.checker import Checker
+from promises.cluster_run import ClusterRun
+from promises.order_checks import ADDED_LIQUIDITY_CODE, THROTTLE_CODE
+from promises.recording import ACCEPTED, CANCELED, FILLED, REJECTED, ROW_TYPES, Feed, Report, Signal, Timer
+from promises.scenario import PACKET_FAULTS, Scenario
+
+
+def match_report(report_type, code=None):
+    return lambda row: isinstance(row, Report) and row.report_type == report_type and code in (None, row.code)
+
+
+def test_run_without_faults_keeps_every_promise(reference_run):
+    checker = Checker(reference_run)
+    assert checker.check_finished_run() == []
+    rows = [row for stream, rows in checker.sessions.items() if stream.startswith("live") for row in rows]
+    assert set(map(type, rows)) == set(ROW_TYPES)
+    assert {row.report_type for row in rows if isinstance(row, Report)} == set(range(6))
+    assert sum(map(match_report(FILLED, ADDED_LIQUIDITY_CODE), rows)) > 20
+    assert sum(map(match_report(REJECTED, THROTTLE_CODE), rows)) > 20
+
+
+@pytest.mark.parametrize("is_selected, edit_row, expected", [
+    (lambda row: isinstance(row, Feed), lambda row: [], "differs from the tape"),
+    (lambda row: isinstance(row, Timer), lambda row: [row, row], "is a duplicate"),
+    (match_report(FILLED, ADDED_LIQUIDITY_CODE), lambda row: [row._replace(exchange_time=1)], "the tape has 0"),
+    (match_report(FILLED), lambda row: [row._replace(price=1)], "expected cash"),
+    (match_report(FILLED), lambda row: [row._replace(price=1)], "is not saved"),
+    (match_report(CANCELED), lambda row: [], "no final state"),
+    (match_report(CANCELED), lambda row: [row, row], "is final"),
+    (match_report(ACCEPTED), lambda row: [], "P5"),
+    (match_report(REJECTED, THROTTLE_CODE), lambda row: [row._replace(code=0)], "the bucket held"),
+], ids=lambda value: value.replace(" ", "_") if isinstance(value, str) else "")
+def test_edited_recording_is_a_violation(reference_run, is_selected, edit_row, expected):
+    checker = Checker(reference_run)
+    checker.sessions["live/throttled"] = [edited_row for row in checker.sessions["live/throttled"]
+                                          for edited_row in (edit_row(row) if is_selected(row) else [row])]
+    violations = "\n".join(checker.check_sessions())
+    assert expected in violations and "P1: throttled differs" in violations
+
+
+def test_wrong_event_index_is_a_violation(reference_run):
+    checker = Checker(reference_run)
+    rows = checker.sessions["live/late_joiner"]
+    index = list(map(type, rows)).index(Signal)
+    rows[index - 1], rows[index] = rows[index], rows[index - 1]
+    assert [violation[:2] for violation in checker.check_finished_run()] == ["P4", "P4"]
+
+
+@pytest.mark.parametrize("planted_bug, expected", [
+    ("skip_gap", "P3: the feed of live/"),  # The host's hash check halts the sessions before the gap.
+    ("fill_twice", "P3: two fills have the same match number"),
+])
+def test_planted_bug_is_a_violation(tmp_path, tape, planted_bug, expected):
+    with ClusterRun(tmp_path, tape, Scenario(faults=PACKET_FAULTS), planted_bug) as run:
+        run.finish_run()
+    assert expected in "\n".join(Checker(run).check_sessions())
