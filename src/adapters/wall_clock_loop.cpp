@@ -18,6 +18,9 @@ void WallClockLoop::recover_entry(const SessionEntry& entry) {
 
 void WallClockLoop::drive_session() {
   InputQueue& queue = session_->get_queue();
+  // A predecessor may have delivered every stamped input, and released its ticks, without committing a frontier.
+  while (session_->deliver_inputs(kNever)) {
+  }
   queue.get_feed().switch_source(ticks_);
   // A late joiner's first tick can come before its start time.
   while (clock_.get_time() < last_stamp_.time) ticks_.poll_feed_end_time(clock_.get_wait(last_stamp_.time));
