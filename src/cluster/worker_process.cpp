@@ -41,7 +41,8 @@ class Worker {
                        .stream = stream_,
                        .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory); },
                        .wait_for_commits = path_ == SessionPath::kLive || path_ == SessionPath::kSim,
-                       .checkpoint_slices = has_ticks() ? 0 : launch_.shape.checkpoint_slices};
+                       // A checkpoint does not hold the pending delivery stamps of the wall clock.
+                       .checkpoint_slices = config.clock == ClockMode::kWall ? 0 : launch_.shape.checkpoint_slices};
     set_log_name(setup.stream);
     if (!setup.wait_for_commits) lower_thread_priority();
     if (path_ == SessionPath::kLive) {
