@@ -60,6 +60,7 @@ class Host {
     SliceInfo info;
     double progress = 0;
     std::uint64_t message_count = 0;
+    SliceDemand journal_slices;  // Of a tick: from its start through the next later tick.
   };
 
   void handle_window(const FlowWindow& window) {
@@ -80,18 +81,26 @@ class Host {
   void update_demand() {
     const PoolDemand demand = pool_->get_demand();
     const bool is_done = demand.slices.low == kNoSlice;
-    if (window_client_) {
-      const SliceDemand tick_demand{std::min<SliceIndex>(demand.venue_slice, first_tick_slice_)};
-      window_client_->send_report(
-          {.demand = has_ticks_ && !is_done ? tick_demand : demand.slices, .is_ready = demand.is_ready});
-    }
     const std::scoped_lock lock(mutex_);
+    if (window_client_) {
+      window_client_->send_report({.demand = has_ticks_ && !is_done ? convert_tick_demand(demand) : demand.slices,
+                                   .is_ready = demand.is_ready});
+    }
     if (std::exchange(demand_, demand).slices != demand.slices) demand_changed_.notify_all();
     if (!is_done) return;
     context_.update_status([](NodeStatus& status) {
       status.is_done = true;
       status.progress = 1;
     });
+  }
+
+  // Returns the journal slices that the workers' ticks and venues need. It cannot be left to the thread that builds
+  // ticks, which may be waiting for the window to move.
+  SliceDemand convert_tick_demand(const PoolDemand& demand) {
+    const auto next_tick = std::ranges::upper_bound(retained_, demand.slices.low, {},
+                                                    [](const RetainedSlice& tick) { return tick.info.index; });
+    if (next_tick != retained_.begin()) tick_demand_ = std::prev(next_tick)->journal_slices;
+    return {std::min(demand.venue_slice, tick_demand_.low), tick_demand_.end};
   }
 
   void follow_catalog() {
@@ -104,6 +113,12 @@ class Host {
     if (!has_ticks_) lower_thread_priority();
     const SliceIndex first_slice = find_first_slice();
     if (first_slice == kNoSlice) return;
+    if (has_ticks_) {
+      loop_.post_callback([this, first_slice] {
+        tick_demand_ = {first_slice, first_slice + 1};
+        update_demand();
+      });
+    }
     const auto store = context_.get_directory().open_journal();
     const auto source = open_feed(*store, first_slice);
     SliceBuilder builder(*store, *source,
@@ -115,8 +130,8 @@ class Host {
       const auto slice =
           builder.build_slice([this](PartitionId, std::size_t size) { return ring_.allocate_memory(size); });
       if (!slice) break;
+      retain_slice(slice->manifest);
       ring_.publish_slice(*slice);
-      retained_.push_back({slice->view.info, slice->manifest.file_fraction, slice->manifest.message_count});
       annotate_gaps(slice->manifest);
     }
     wait_for_space(kNoSlice - 1);
@@ -125,8 +140,7 @@ class Host {
   SliceIndex find_first_slice() {
     if (has_ticks_) {
       const RingHeader& header = ring_.get_header();
-      set_first_tick_slice(std::max(header.first_live_slice, find_journal_slice(header, spec_.wall.start_time - 1)));
-      return first_tick_slice_;
+      return std::max(header.first_live_slice, find_journal_slice(header, spec_.wall.start_time - 1));
     }
     // Workers release what their checkpoints cover before they ask for a slice.
     std::unique_lock lock(mutex_);
@@ -135,10 +149,16 @@ class Host {
     return demand_.slices.low;
   }
 
-  void set_first_tick_slice(SliceIndex index) {
-    if (index <= first_tick_slice_) return;
-    first_tick_slice_ = index;
-    loop_.post_callback([this] { update_demand(); });
+  void retain_slice(const SliceManifest& manifest) {
+    RetainedSlice slice{manifest.info, manifest.file_fraction, manifest.message_count};
+    if (has_ticks_) {
+      slice.journal_slices = {find_journal_slice(ring_.get_header(), manifest.start_time - 1),
+                              find_journal_slice(ring_.get_header(), manifest.info.end_time) + 1};
+    }
+    const std::scoped_lock lock(mutex_);
+    retained_.push_back(slice);
+    // No worker reports a new demand for the tick at which it already waits.
+    if (has_ticks_ && slice.info.index <= demand_.slices.low) loop_.post_callback([this] { update_demand(); });
   }
 
   std::unique_ptr<ChunkSource> open_feed(JournalStore& store, SliceIndex first_slice) {
@@ -186,7 +206,6 @@ class Host {
 
   void release_slice(const RetainedSlice& slice) {
     ring_.release_oldest_slice();
-    if (has_ticks_) set_first_tick_slice(find_journal_slice(ring_.get_header(), slice.info.end_time - 1));
     context_.update_status([&](NodeStatus& status) {
       status.progress = std::max(status.progress, slice.progress);
       status.tape_time = slice.info.end_time;
@@ -221,11 +240,10 @@ class Host {
   std::mutex mutex_;
   std::condition_variable demand_changed_;
   PoolDemand demand_{.slices = {}};
-  std::atomic<SliceIndex> first_tick_slice_ = 0;  // The journal slice of the oldest retained tick.
-
-  // Owned by the thread that builds slices.
   std::deque<RetainedSlice> retained_;
-  std::vector<RecoveredGap> gaps_;
+
+  SliceDemand tick_demand_;         // Owned by the loop's thread.
+  std::vector<RecoveredGap> gaps_;  // Owned by the thread that builds slices.
 };
 
 }  // namespace
