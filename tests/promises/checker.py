@@ -34,7 +34,7 @@ def remove_signals(rows: Iterable[Row]) -> list[Row]:
 
 def compute_event_index(rows: list[Row], tape: Tape, strategy: Strategy) -> int:
     """Returns the index of the last input in `rows`. Feed events without a callback count too."""
-    last_key = max(row.key for row in rows if isinstance(row, Feed))
+    last_key = max((row.key for row in rows if isinstance(row, Feed)), default=-1)
     feed_count = sum(event.key <= last_key for event in tape.select_inputs(strategy.symbols, strategy.start_time))
     return feed_count + sum(isinstance(row, (Report, Timer)) for row in rows) - 1
 

@@ -105,4 +105,4 @@ def read_saved_records(journal_directory: Path, streams: Collection[str], copy_c
     """Returns the longest prefix of each stream that is intact and equal on copy_count disks."""
     replicas = [read_replica(directory, streams) for directory in journal_directory.iterdir()]
     return {stream: max(map(find_common_prefix, combinations([replica[stream] for replica in replicas], copy_count)),
-                        key=len) for stream in streams}
+                        key=len, default=[]) for stream in streams}
