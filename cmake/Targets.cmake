@@ -10,6 +10,11 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=
 # g++ 12 reports -Wrestrict falsely for std::string concatenation.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 add_link_options(-static-libstdc++)
+option(LOMOND_FUZZ "Instrument for libFuzzer and define parser_fuzzer; needs clang" OFF)
+if(LOMOND_FUZZ)
+  set(LOMOND_SANITIZERS address,undefined)
+  add_compile_options(-O1 -gline-tables-only -fsanitize=fuzzer-no-link -D_GLIBCXX_ASSERTIONS)
+endif()
 if(LOMOND_SANITIZERS)
   add_compile_options(-fsanitize=${LOMOND_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${LOMOND_SANITIZERS})

@@ -45,3 +45,5 @@ cancels in 10 s, in two runs:
 - **A wrong guess about precedence.** The first flood test expected `a` and got only `t`: the venue checks the throttle first.
 - **The verdict `strategy`.** Two clients that send different orders have equal recorded inputs, which the diff would call
   nondeterminism. Their market data is not recorded, so the verdict is `incomplete`.
+- **Fuzzing.** About 12 s per parser found one defect: toml++ 3.3 has undefined behaviour on an accented letter outside a string,
+  such as `é = 1`. `toml_file.cpp` works around it.

@@ -25,3 +25,8 @@ foreach(source ${plugin_sources})
   add_library(${name} MODULE ${source})
   add_dependencies(test_programs ${name})
 endforeach()
+
+if(LOMOND_FUZZ)
+  add_executable(parser_fuzzer fuzz/parser_fuzzer.cpp)
+  target_link_libraries(parser_fuzzer PRIVATE lomond_adapters lomond_spec -fsanitize=fuzzer)
+endif()
