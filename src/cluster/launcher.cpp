@@ -109,6 +109,7 @@ class Launcher {
     } else if (node.role == Role::kJournal && count_failed_replicas(node) == 1) {
       log_error("{} has failed, and its group continues with two replicas: {}", node.name, event.reason);
       unready_nodes_.erase(event.node_index);
+      replica_failure_ = fmt::format("{} has failed: {}", node.name, event.reason);
     } else {
       failure_ = std::make_exception_ptr(Error("{} keeps failing: {}", node.name, event.reason));
     }
@@ -119,10 +120,25 @@ class Launcher {
     return std::ranges::count(group, "failed", &NodeSummary::state);
   }
 
+  // Returns whether a replica is recovering. That needs both peers, so it fails the run if one of them has failed.
+  bool check_replica_recovery() {
+    const auto is_recovering = [](const NodeSummary& node) {
+      return node.role == Role::kJournal && node.state != "running" && node.state != "failed";
+    };
+    const auto blocked = std::ranges::find_if(
+        status_.nodes, [&](const NodeSummary& node) { return is_recovering(node) && count_failed_replicas(node) > 0; });
+    blocked_duration_ = blocked != status_.nodes.end() ? blocked_duration_ + kPollInterval : 0;
+    if (blocked_duration_ > archive_.get_spec().cluster.failure_timeout && !failure_) {
+      failure_ = std::make_exception_ptr(Error("{} cannot recover, because {}", blocked->name, replica_failure_));
+    }
+    return std::ranges::any_of(status_.nodes, is_recovering);
+  }
+
   void poll_progress() {
     const NodeStatus* slowest = nullptr;
     const NodeStatus* slowest_live = nullptr;
-    is_done_ = true;
+    // Until a replica that lost its disk has recovered, the last records can have a single copy.
+    is_done_ = !check_replica_recovery();
     for (NodeIndex index = 0; index < statuses_.size(); ++index) {
       const NodeSpec& node = deployment_.get_topology()[index];
       const NodeStatus& status = statuses_[index];
@@ -183,6 +199,8 @@ class Launcher {
   CounterTotals ended_counters_{{"packets_dropped", 0}, {"gap_requests", 0}, {"node_restarts", 0}};
   Timestamp last_logged_time_ = start_time_;
   std::exception_ptr failure_;
+  std::string replica_failure_;
+  Duration blocked_duration_ = 0;
   bool has_new_address_ = false;
   bool is_interrupted_ = false;
   bool is_done_ = false;

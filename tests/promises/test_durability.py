@@ -122,6 +122,18 @@ def test_empty_and_stale_replicas_do_not_form_a_quorum(tmp_path, tape, finish_an
             finish_and_check(run)
 
 
+def test_restart_while_a_peer_has_failed_ends_the_run_with_an_error(tmp_path, tape):
+    with ClusterRun(tmp_path, tape, Scenario(cluster={"failure_timeout": "3s"})) as run:
+        run.advance_to(0)
+        find_replicas(run)
+        run.kill_cluster()
+        shutil.rmtree(run.journal_directory / "journal-0")
+        (run.journal_directory / "journal-0").touch()
+        run.start_cluster()
+        assert run.finish_run() == 3
+    assert "cannot recover, because journal-0 has failed" in run.log_path.read_text()
+
+
 def tear_files(directory):
     for path in directory.iterdir():
         os.truncate(path, len(path.read_bytes().rstrip(b"\0")) // 2 | 1)
