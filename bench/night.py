@@ -65,8 +65,9 @@ def print_measurements(output_directory: Path, counters: dict[str, int]) -> None
     print("CPU seconds:", format_counters(counters, "cpu_ms.", 1000))
     print("peak MiB per process:", format_counters(counters, "peak_memory_kib.", 1024))
     status = json.loads(subprocess.check_output([PROGRAM, "status", output_directory, "--json"]))
+    sessions: dict[str, dict[str, int]] = status["sessions"]
     for path in ("live", "sim"):
-        stream, session = max(((stream, session) for stream, session in status["sessions"].items()
+        stream, session = max(((stream, session) for stream, session in sessions.items()
                                if stream.startswith(path)), key=lambda item: item[1].get("commit_wait_ns", 0))
         steps = [f"{session[count]:,} {count} x {session[wait] / session[count] / 1e3:.0f} us" for count, wait in
                  (("dependent_commits", "commit_wait_ns"), ("venue_exchanges", "exchange_wait_ns")) if count in session]
@@ -89,7 +90,8 @@ def run_night(arguments: argparse.Namespace, directory: Path) -> int:
     output_directory = Path(tempfile.mkdtemp(prefix="run-", dir=directory))
     start_time = time.monotonic()
     result = subprocess.run([arguments.program, "run", directory / "night.toml", "--output", output_directory,
-                             *(["--cluster", arguments.cluster] if arguments.cluster else [])], stdout=subprocess.DEVNULL)
+                             *(["--cluster", arguments.cluster] if arguments.cluster else [])],
+                            stdout=subprocess.DEVNULL)
     seconds = time.monotonic() - start_time
     if not (output_directory / "summary.json").exists():
         return result.returncode

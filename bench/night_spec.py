@@ -98,5 +98,6 @@ def draw_strategies(seed: int, scale: float, strategy_count: int) -> list[Strate
 
 
 def format_kills(scale: float) -> str:
-    return "".join(f'\n[[faults.event]]\naction = "kill"\nnode = "{node}"\ntime = {format_burst_time(scale, fraction)}\n'
+    return "".join(f'\n[[faults.event]]\naction = "kill"\nnode = "{node}"\n'
+                   f'time = {format_burst_time(scale, fraction)}\n'
                    for node, fraction in (("engine", 0.25), ("journal", 0.5), ("host-0", 0.75)))

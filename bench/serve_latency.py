@@ -13,13 +13,14 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 TAPE_MESSAGES_PER_SECOND = 30_000
 TAPE_MARGIN_SECONDS = 60
 SYMBOLS = [f"S{rank:04}" for rank in range(1, 51)]
 
 
-def parse_arguments():
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build-directory", type=Path, default=Path(__file__).resolve().parents[1] / "build")
     parser.add_argument("--clients", type=int, default=1)
@@ -35,7 +36,7 @@ def parse_arguments():
     return parser.parse_args()
 
 
-def write_spec(program, directory, options):
+def write_spec(program: Path, directory: Path, options: argparse.Namespace) -> Path:
     tape_seconds = options.seconds + TAPE_MARGIN_SECONDS
     subprocess.run(
         [
@@ -59,11 +60,11 @@ def write_spec(program, directory, options):
     return spec
 
 
-def read_status(program, output_directory):
+def read_status(program: Path, output_directory: Path) -> Any:
     return json.loads(subprocess.check_output([program, "status", output_directory, "--json"]))
 
 
-def run_clients(program, output_directory, options):
+def run_clients(program: Path, output_directory: Path, options: argparse.Namespace) -> list[int]:
     # Progress stays 0 until the sequencer has journalled the whole tape.
     while not options.cold and read_status(program, output_directory)["progress"] == 0:
         time.sleep(0.1)
@@ -90,13 +91,14 @@ def run_clients(program, output_directory, options):
     return [client.wait() for client in clients]
 
 
-def main():
+def main() -> None:
     options = parse_arguments()
     program = options.build_directory / "lomond"
     with tempfile.TemporaryDirectory() as directory:
         output_directory = Path(directory, "run")
         spec = write_spec(program, Path(directory), options)
         with subprocess.Popen([program, "serve", spec, "--output", output_directory], stdout=subprocess.PIPE) as venue:
+            assert venue.stdout is not None
             try:
                 if not any(b"endpoints.json" in line for line in venue.stdout):
                     sys.exit("the venue did not start")

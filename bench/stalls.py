@@ -75,7 +75,8 @@ def select_targets(cluster: Cluster, role: str, engine: str) -> list[str]:
     """Returns processes on which the probe depends. As the first strategy, it uses gateway-0 and host-0."""
     if role == "journal":
         return [name for name in cluster.read_node_states() if name.startswith(role)][::3]  # One of each group.
-    return {"none": [], "engine": [engine], "worker": ["live/probe"]}.get(role, [f"{role}-0"])
+    targets: dict[str, list[str]] = {"none": [], "engine": [engine], "worker": ["live/probe"]}
+    return targets.get(role, [f"{role}-0"])
 
 
 def kill_each_role(cluster: Cluster, scale: float, engine: str) -> list[int]:

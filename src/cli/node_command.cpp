@@ -32,9 +32,9 @@ CommandRegistration register_process(const char* name, void (*run_process)()) {
 }
 
 [[maybe_unused]] const std::array kProcesses{register_process("internal-node", run_node_process),
-                            register_process("internal-worker", run_worker_process),
-                            register_process("internal-check", run_strategy_check_process),
-                            register_process("internal-backtest", run_backtest_process)};
+                                             register_process("internal-worker", run_worker_process),
+                                             register_process("internal-check", run_strategy_check_process),
+                                             register_process("internal-backtest", run_backtest_process)};
 
 }  // namespace
 }  // namespace lomond

@@ -67,7 +67,7 @@ class Network:
         return ["nsenter", "-t", str(self.holders[number].pid), "-n"]
 
     def run_shell(self, number, script):
-        return subprocess.run([*self.get_prefix(number), "sh", "-ec", script], check=True, stdout=subprocess.PIPE).stdout
+        return subprocess.check_output([*self.get_prefix(number), "sh", "-ec", script])
 
     def start_agents(self, feed):
         self.cluster_file.write_text(f'feed = "{feed}"\n{MACHINES}')
@@ -109,7 +109,8 @@ def start_run(network, tape):
 def test_kernel_loss_and_a_partition_change_no_byte(network, tape, expected_digests, feed):
     network.start_agents(feed)
     for number in (4, 5):
-        network.run_shell(number, "nft 'add table ip loss; add chain ip loss input { type filter hook input priority 0; };"
+        network.run_shell(number, "nft 'add table ip loss;"
+                                  " add chain ip loss input { type filter hook input priority 0; };"
                                   "add rule ip loss input meta l4proto udp numgen random mod 100 < 5 drop'")
     launcher, output_directory = start_run(network, tape)
     wait_for_progress(output_directory, 0.2)
@@ -147,8 +148,8 @@ def test_another_build_or_secret_is_refused(network, tape):
     other_program = shutil.copy(PROGRAM, network.directory)
     with open(other_program, "ab") as file:
         file.write(b"another build")
-    result = subprocess.run([*network.get_prefix(), other_program, "run", spec, "--output", output_directory, "--cluster",
-                             network.cluster_file], capture_output=True, text=True)
+    result = subprocess.run([*network.get_prefix(), other_program, "run", spec, "--output", output_directory,
+                             "--cluster", network.cluster_file], capture_output=True, text=True)
     assert (result.returncode, "different build" in result.stderr) == (2, True)
 
     (network.directory / "secret").write_text(secrets.token_hex())

@@ -68,7 +68,9 @@ def test_bundled_strategies_trade_and_agree_on_all_paths(reference_run):
 
 def test_real_tapes_give_verdicts(tmp_path, real_tape):
     types = ["market_maker", "momentum", "pairs", "twap", "observer", "clock_reader"]
-    text = NOISY_ENVIRONMENT + "".join(f'[[strategy]]\ntype = "{name}"\n' for name in types)
+    # The tapes span hours, in which the default periods would give millions of timer events.
+    text = NOISY_ENVIRONMENT + "".join(f'[[strategy]]\ntype = "{name}"\nparameters.timer_period = "20s"\n'
+                                       for name in types)
     verdicts = read_verdicts(run_spec(tmp_path, real_tape, text, expected_status=1))
     assert verdicts.pop("clock_reader") == ("strategy", "strategy")
     assert set(verdicts.values()) == {IDENTICAL}

@@ -32,8 +32,8 @@ def read_summary(path, **options):
 def split_messages(content):
     offset = 0
     while offset < len(content):
-        end = offset + 2 + int.from_bytes(content[offset : offset + 2], "big")
-        yield content[offset + 2 : end]
+        end = offset + 2 + int.from_bytes(content[offset:offset + 2], "big")
+        yield content[offset + 2:end]
         offset = end
 
 

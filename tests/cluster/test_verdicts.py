@@ -32,7 +32,8 @@ def compare_exports(left, right):
     """Returns the first event index at which two (directory, path) pairs differ."""
     return min(min(left_row["event_index"], right_row["event_index"])
                for stream in ("inputs", "outputs")
-               for left_row, right_row in zip(export_rows(*left, stream, "quoter"), export_rows(*right, stream, "quoter"))
+               for left_row, right_row in zip(export_rows(*left, stream, "quoter"),
+                                              export_rows(*right, stream, "quoter"))
                if {**left_row, "arrival_timestamp": 0} != {**right_row, "arrival_timestamp": 0})
 
 
@@ -171,7 +172,8 @@ def test_replay_stops_under_gdb(noisy_run):
     replay = ("replay", f"{noisy_run}:live", "--strategy", "recorder", "--until", index)
     assert f"Stopped before event {index}," in run_program(*replay).stdout.decode()
     commands = ("run", "break SignalRecorder::on_trade", "continue", "continue")
-    debugger = ("gdb", "-nx", "-batch", "-iex=set debuginfod enabled off", *(f"-ex={text}" for text in commands), "--args")
+    debugger = ("gdb", "-nx", "-batch", "-iex=set debuginfod enabled off",
+                *(f"-ex={text}" for text in commands), "--args")
     output = run_program(*replay, prefix=debugger).stdout.decode()
     assert "SIGTRAP" in output and output.count("Breakpoint 1, ") == 1 and "All outputs match" in output
 

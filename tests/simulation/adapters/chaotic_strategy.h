@@ -39,7 +39,9 @@ class ChaoticStrategy final : public Strategy {
     react_to_input(context, timer_id);
   }
 
-  std::optional<std::string> on_save() const override { return std::string(to_text(encode_value(hash_, report_count_))); }
+  std::optional<std::string> on_save() const override {
+    return std::string(to_text(encode_value(hash_, report_count_)));
+  }
   void on_load(std::string_view state) override { Decoder(to_bytes(state)).read_into(hash_, report_count_); }
 
  private:

@@ -81,14 +81,15 @@ class CrashingStore final : public JournalStore {
 // Passes exchanges through their wire form, and sometimes loses the reply.
 class UnreliableVenue final : public VenueLink {
  public:
-  UnreliableVenue(const SessionConfig& config, SliceSource& slices, Random& random) : venue_(config, slices), random_(random) {}
+  UnreliableVenue(const SessionConfig& config, SliceSource& slices, Random& random)
+      : venue_(config, slices), random_(random) {}
 
   const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
     RequestParser received;
     append_request(wire_, request);
     parse_wire(received);
-    const ExchangeReply& reply =
-        *venue_.exchange_orders({received.checkpoint ? &*received.checkpoint : nullptr, received.orders, received.promise});
+    const ExchangeReply& reply = *venue_.exchange_orders(
+        {received.checkpoint ? &*received.checkpoint : nullptr, received.orders, received.promise});
     if (random_.draw_boolean(0.02)) return nullptr;
     reply_.clear_reply();
     append_reply(wire_, reply, digest_reports(digest_orders(received.orders), reply.reports));
@@ -117,18 +118,26 @@ SessionConfig draw_config(Random& random) {
                                     : DelayDistribution{DelayDistribution::Kind::kLogUniform, {1, limit}};
   };
   SessionConfig config{{.name = "chaos", .symbols = {.is_all = true}}, {.throttle_rate = 200, .throttle_burst = 10}};
-  config.environment = {draw_delay(5 * kMillisecond), draw_delay(30 * kMillisecond), draw_delay(kMillisecond), 0.01,
-                        draw_delay(20 * kMillisecond), draw_delay(2 * kMillisecond), 7};
+  config.environment = {draw_delay(5 * kMillisecond),
+                        draw_delay(30 * kMillisecond),
+                        draw_delay(kMillisecond),
+                        0.01,
+                        draw_delay(20 * kMillisecond),
+                        draw_delay(2 * kMillisecond),
+                        7};
   config.environment_seed = random.draw_bits();
-  if (random.draw_boolean(0.3)) config.strategy.start_time = 34'200 * kSecond + static_cast<Duration>(random.draw_below(kSecond));
+  if (random.draw_boolean(0.3))
+    config.strategy.start_time = 34'200 * kSecond + static_cast<Duration>(random.draw_below(kSecond));
   return config;
 }
 
 class Simulation {
  public:
-  explicit Simulation(std::uint64_t seed) : random_(seed), config_(draw_config(random_)), faulty_store_(store_, random_) {
+  explicit Simulation(std::uint64_t seed)
+      : random_(seed), config_(draw_config(random_)), faulty_store_(store_, random_) {
     const FileDescriptor tape = create_memory_file(0);
-    generate_tape({2000, 3, seed, 2 * kSecond}, TapeCompression::kNone, 1, [&](ByteSpan bytes) { write_all(tape.get(), bytes); });
+    generate_tape({2000, 3, seed, 2 * kSecond}, TapeCompression::kNone, 1,
+                  [&](ByteSpan bytes) { write_all(tape.get(), bytes); });
     const Path path = fmt::format("/proc/self/fd/{}", tape.get());
     run_sequencer(reference_store_, {.tape_path = path, .compression = ChunkCompression::kNone});
     run_sequencer(store_, {.tape_path = path,
@@ -169,7 +178,8 @@ class Simulation {
  private:
   SessionSetup make_setup(const std::string& stream) {
     const auto observe_input = [this, stream](std::uint64_t report_count, TimerId timer_id) {
-      const bool is_saved = report_count <= faulty_store_.saved_report_count && timer_id <= faulty_store_.saved_timer_id;
+      const bool is_saved =
+          report_count <= faulty_store_.saved_report_count && timer_id <= faulty_store_.saved_timer_id;
       unsaved_input_count += stream == "faulty" && !is_saved ? 1 : 0;
     };
     return {.header = {config_},
@@ -199,7 +209,8 @@ class Simulation {
 
 std::string describe_result(const SessionEnd& end) {
   return fmt::format("halt='{}' inputs={} digests={:x},{:x} fills={} profit={}", end.halt ? end.halt->reason : "",
-                     end.mark.position.input_count, end.mark.input_digest, end.mark.output_digest, end.totals.fills, end.profit);
+                     end.mark.position.input_count, end.mark.input_digest, end.mark.output_digest, end.totals.fills,
+                     end.profit);
 }
 
 // The replay merges all reports by key with no barrier, so its equality also shows that the order loop never

@@ -20,14 +20,16 @@ class PlacementTest : public testing::Test {
   }
 
   std::vector<NodeSpec> topology;
-  std::vector<MachineSpec> machines{5, {.roles = {Role::kJournal, Role::kCoordinator, Role::kSequencer, Role::kEngine, Role::kGateway}}};
+  std::vector<MachineSpec> machines{
+      5, {.roles = {Role::kJournal, Role::kCoordinator, Role::kSequencer, Role::kEngine, Role::kGateway}}};
   std::vector<bool> is_lost = std::vector<bool>(5);
   std::vector<MachineIndex> placement;
 };
 
 TEST_F(PlacementTest, BalancesNodesAndSeparatesReplicas) {
   for (MachineIndex machine = 0; machine < 4; ++machine) EXPECT_EQ(std::ranges::count(placement, machine), 4);
-  for (auto group = placement.begin(); group != placement.begin() + 9; group += 3) EXPECT_EQ(std::set(group, group + 3).size(), 3U);
+  for (auto group = placement.begin(); group != placement.begin() + 9; group += 3)
+    EXPECT_EQ(std::set(group, group + 3).size(), 3U);
 }
 
 TEST_F(PlacementTest, MovesOnlyTheNodesOfALostMachineToTheSpare) {

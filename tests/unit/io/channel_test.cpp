@@ -12,7 +12,8 @@ class ChannelTest : public testing::Test {
     std::optional<std::string> echo;
     bool is_closed = false;
     Channel client(
-        loop, connect_tcp(endpoint), client_key, false, [&](ByteSpan frame) { echo = decode_value<std::string>(frame); },
+        loop, connect_tcp(endpoint), client_key, false,
+        [&](ByteSpan frame) { echo = decode_value<std::string>(frame); },
         [&](const std::string&) { is_closed = true; });
     client.send_message(text);
     while (!echo && !is_closed) loop.run_once();
