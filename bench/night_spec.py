@@ -38,13 +38,14 @@ FAMILIES = [
     Family("canceller", "market_maker", 59, (1, 8),
            {"requote_interval": "2s", "improvement_ticks": 0, "use_replace": False, "use_one_shot_timers": True}),
     Family("momentum", "momentum", 70, (1, 22), {"timer_period": "10s", "max_entries_per_period": 1}),
-    Family("pairs", "pairs", 50, (2, 8), {"threshold_bps": 6}),
+    Family("pairs", "pairs", 50, (2, 8), {"threshold_bps": 12}),
     Family("twap", "twap", 40, (1, 10), {"timer_period": "10s"}),
-    Family("basket", "basket", 12, (140, 180), {"timer_period": "5s", "order_lifetime": "50ms"}),
+    Family("basket", "basket", 12, (140, 180), {"timer_period": "4s", "order_lifetime": "50ms"}),
     Family("index", "basket", 2, (500, 500), {"timer_period": "60s", "order_lifetime": "200ms", "levels": 6}),
     Family("defective", "clock_reader", 6, (1, 2), {"requote_interval": "2s"}),
 ]
-BUSIEST_PARAMETERS: Parameters = {"requote_interval": "20ms", "max_position": 300, "use_replace": False}
+BUSIEST_PARAMETERS: Parameters = {"timer_period": "85ms", "requote_interval": "85ms", "refresh_quotes": True,
+                                  "use_replace": False}
 
 
 @dataclass
@@ -86,7 +87,7 @@ def draw_strategies(seed: int, scale: float, strategy_count: int) -> list[Strate
     generator = random.Random(seed)
     families = [family for family in FAMILIES for _ in range(family.strategy_count)]
     generator.shuffle(families)
-    strategies = [Strategy("busiest", "market_maker", [f"S{rank:04}" for rank in range(1, 7)], BUSIEST_PARAMETERS)]
+    strategies = [Strategy("busiest", "market_maker", ["S0001"], BUSIEST_PARAMETERS)]
     for index in range(1, strategy_count):
         family = families[index % len(families)]
         symbols = draw_symbols(generator, generator.randint(*family.symbol_counts))

@@ -17,7 +17,7 @@ class MarketMaker : public MarketStrategy {
         skew_ticks_(read_integer_parameter(parameters, "skew_ticks", 3, 0, 1'000)),
         requote_interval_(read_duration_parameter(parameters, "requote_interval", 10 * kMillisecond, 0)),
         use_replace_(parameters.get_boolean("use_replace", default_use_replace)),
-        use_one_shot_timers_(parameters.get_boolean("use_one_shot_timers", false)) {}
+        use_one_shot_timers_(parameters.get_boolean("use_one_shot_timers", false)), refresh_quotes_(parameters.get_boolean("refresh_quotes", false)) {}
 
  private:
   struct Quotes {
@@ -25,6 +25,7 @@ class MarketMaker : public MarketStrategy {
     ClientOrderId ask_order_id = 0;
     Timestamp next_requote_time = -kNever;
     bool is_deferred = false;  // A timer will update the quotes.
+ bool is_stale = false; // The next update renews both quotes, even at unchanged prices.
 
     ClientOrderId& get_order_id(Side side) { return side == Side::kBuy ? bid_order_id : ask_order_id; }
   };
@@ -47,6 +48,10 @@ class MarketMaker : public MarketStrategy {
   }
 
   void on_periodic_timer(StrategyContext& context) override {
+ for (InstrumentId instrument_id = 0; refresh_quotes_ && instrument_id < context.get_instrument_count(); ++instrument_id) {
+   quotes_[instrument_id].is_stale = true;
+   update_quotes(context, instrument_id);
+ }
     for (const InstrumentId instrument_id : std::exchange(deferred_instruments_, {})) {
       on_one_shot_timer(context, instrument_id);
     }
@@ -71,7 +76,7 @@ class MarketMaker : public MarketStrategy {
     const Quantity position = context.get_position(instrument_id);
     const Target bid = compute_target(get_prices(instrument_id), position, Side::kBuy);
     const Target ask = compute_target(get_prices(instrument_id), position, Side::kSell);
-    if (matches_target(bid_order, bid) && matches_target(ask_order, ask)) return;
+    if (!quotes.is_stale && matches_target(bid_order, bid) && matches_target(ask_order, ask)) return;
     if (is_rate_limited) return defer_update(context, instrument_id);
 
     // The side that moves away goes first, so that the other cannot cross it.
@@ -79,6 +84,7 @@ class MarketMaker : public MarketStrategy {
     update_quote(context, instrument_id, is_ask_first ? ask : bid);
     update_quote(context, instrument_id, is_ask_first ? bid : ask);
     quotes.next_requote_time = context.get_time() + requote_interval_;
+ quotes.is_stale = false;
   }
 
   void defer_update(StrategyContext& context, InstrumentId instrument_id) {
@@ -109,7 +115,7 @@ class MarketMaker : public MarketStrategy {
   void update_quote(StrategyContext& context, InstrumentId instrument_id, Target target) {
     ClientOrderId& order_id = quotes_[instrument_id].get_order_id(target.side);
     const Order* order = context.get_order(order_id);
-    if (matches_target(order, target)) return;
+    if (!quotes_[instrument_id].is_stale && matches_target(order, target)) return;
     if (order != nullptr && use_replace_ && target.capacity > 0) {
       context.modify_order(order_id, target.price, order->quantity);
       return;
@@ -130,6 +136,7 @@ class MarketMaker : public MarketStrategy {
   const Duration requote_interval_;
   const bool use_replace_;
   const bool use_one_shot_timers_;
+ const bool refresh_quotes_;
   GrowingArray<Quotes> quotes_;
   std::vector<InstrumentId> deferred_instruments_;
   std::int64_t order_count_ = 0;

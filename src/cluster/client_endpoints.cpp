@@ -51,7 +51,7 @@ void EndpointPublisher::publish_endpoints(const Deployment& deployment) {
   print_summary();
   if (thread_.joinable()) return;
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    lower_thread_priority();
+    set_thread_class(ThreadClass::kBulk);
     try {
       while (!stop_token.stop_requested() && read_listings()) {
       }

@@ -83,7 +83,9 @@ class Engine {
         window_client_(match_loop_, context, [this](const FlowWindow& window) { handle_window(window); }) {}
 
   [[noreturn]] void run_threads() {
-    start_thread([this] { feed_loop_.run_forever(); });
+    start_thread([this] {
+ if (context_.get_spec().clock == ClockMode::kVirtual) set_thread_class(ThreadClass::kNormal);
+ feed_loop_.run_forever(); });
     match_loop_.run_forever();
   }
 
@@ -110,7 +112,7 @@ class Engine {
   }
 
   void load_slices() {
-    lower_thread_priority();
+    set_thread_class(ThreadClass::kBulk);
     const auto store = context_.get_directory().open_journal();
     while (!load_from(*store, wait_for_demand(0))) {
     }

@@ -79,7 +79,7 @@ class Host {
   }
 
   void update_demand() {
-    const PoolDemand demand = pool_->get_demand();
+    const PoolDemand demand = pool_->update_demand();
     const bool is_done = demand.slices.low == kNoSlice;
     const std::scoped_lock lock(mutex_);
     if (window_client_) {
@@ -110,7 +110,7 @@ class Host {
   }
 
   void build_slices() {
-    if (!has_ticks_) lower_thread_priority();
+    if (!has_ticks_) set_thread_class(ThreadClass::kBulk);
     const SliceIndex first_slice = find_first_slice();
     if (first_slice == kNoSlice) return;
     if (has_ticks_) {

@@ -40,7 +40,7 @@ void record_resource_usage(int who, const std::string& stage) {
 
 void start_thread(std::function<void()> body) { std::thread(std::move(body)).detach(); }
 
-void lower_thread_priority() { std::ignore = nice(5); }
+
 
 std::size_t get_bulk_thread_count() { return std::clamp<std::size_t>(get_core_count() / 4, 1, 8); }
 
@@ -113,6 +113,7 @@ void run_node_process() {
   // The role runs on a thread without a handler for its exceptions, so they terminate without unwinding.
   static NodeContext context(decode_value<NodeLaunch>(to_bytes(read_all(STDIN_FILENO))));
   log_info("started with pid {}", getpid());
+ set_thread_class(ThreadClass::kUrgent);
   constexpr std::array kRoles{run_journal_node, run_coordinator_node, run_sequencer_node,
                               run_engine_node,  run_gateway_node,     run_host_node};
   std::thread(kRoles[static_cast<std::size_t>(context.get_node().role)], std::ref(context)).join();

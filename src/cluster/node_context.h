@@ -2,13 +2,12 @@
 #pragma once
 
 #include "cluster/supervised_node.h"
+#include "io/scheduling.h"
 
 namespace lomond {
 
 // Runs `body` on a detached thread. An exception ends the process, as it would on the main thread.
 void start_thread(std::function<void()> body);
-// Lowers the calling thread's priority, so that bulk work yields to dependent steps.
-void lower_thread_priority();
 // Threads for one node's compression or normalization.
 std::size_t get_bulk_thread_count();
 

@@ -39,7 +39,7 @@ void run_sequencer_node(NodeContext& context) {
     window_changed.notify_all();
   });
   start_thread([&] {
-    lower_thread_priority();
+    set_thread_class(ThreadClass::kBulk);
     SequencerConfig config = make_sequencer_config(context.get_spec());
     if (context.get_spec().clock == ClockMode::kVirtual) {
       config.wait_for_window = [&](SliceIndex index) {

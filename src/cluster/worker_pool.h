@@ -40,7 +40,8 @@ class WorkerPool {
  public:
   WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change);
 
-  PoolDemand get_demand() const;
+  // Also marks the slowest workers as urgent.
+ PoolDemand update_demand();
   void kill_one_worker();
 
  private:

@@ -40,11 +40,11 @@ class Worker {
     SessionSetup setup{.header = {config, path_ == SessionPath::kReplay},
                        .stream = stream_,
                        .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory); },
-                       .wait_for_commits = path_ == SessionPath::kLive || path_ == SessionPath::kSim,
+                       .wait_for_commits = has_dependent_steps(),
                        // A checkpoint does not hold the pending delivery stamps of the wall clock.
                        .checkpoint_slices = config.clock == ClockMode::kWall ? 0 : launch_.shape.checkpoint_slices};
     set_log_name(setup.stream);
-    if (!setup.wait_for_commits) lower_thread_priority();
+    if (!setup.wait_for_commits) set_thread_class(ThreadClass::kBulk);
     if (path_ == SessionPath::kLive) {
       run_live_session(setup);
     } else if (path_ == SessionPath::kReplay) {
@@ -62,10 +62,11 @@ class Worker {
 
  private:
   WorkerPage& get_page() const { return *page_.get_data<WorkerPage>(); }
-  bool has_ticks() const { return path_ == SessionPath::kLive && launch_.config.clock == ClockMode::kWall; }
+  bool has_dependent_steps() const { return path_ == SessionPath::kLive || path_ == SessionPath::kSim; }
+ bool has_ticks() const { return path_ == SessionPath::kLive && launch_.config.clock == ClockMode::kWall; }
 
   RingSource::Options make_ring_options() const {
-    RingSource::Options options{launch_.config.strategy.symbols, has_ticks()};
+    RingSource::Options options{launch_.config.strategy.symbols, has_ticks(), has_dependent_steps()};
     if (path_ != SessionPath::kLive) return options;
     options.fetch_live_snapshot = [this](PartitionId partition, Timestamp time) {
       return fetch_glimpse_snapshot(

@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "io/injected_faults.h"
 
 namespace lomond {
 namespace {
@@ -14,6 +13,15 @@ constexpr std::size_t kInitialInputSize = 4096;
 // Above this size, the input buffer grows only for a frame that does not fit.
 constexpr std::size_t kBulkInputSize = 256 << 10;
 constexpr Duration kRetryDelay = 10 * kMillisecond;
+// Network faults do not affect a node's links to its own supervisor and workers.
+const InjectedFaults& find_faults(int socket) {
+  static const InjectedFaults kNone{};
+  int domain = 0;
+  socklen_t size = sizeof(domain);
+  getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size);
+  return domain == AF_UNIX ? kNone : get_injected_faults();
+}
+
 }  // namespace
 
 Connection::Connection(EventLoop& loop, FileDescriptor socket, InputHandler on_input, CloseHandler on_close)
@@ -25,7 +33,7 @@ Connection::Connection(EventLoop& loop, FileDescriptor socket, InputHandler on_i
       fault_retry_(loop, [this] { handle_readiness(EPOLLIN | EPOLLOUT); }),
       input_(kInitialInputSize),
       events_(EPOLLIN),
-      reset_count_(get_injected_faults().reset_count) {
+      faults_(find_faults(socket_.get())), reset_count_(faults_.reset_count) {
   loop_.watch_descriptor(socket_.get(), events_, [this](std::uint32_t events) { handle_readiness(events); });
 }
 
@@ -36,15 +44,14 @@ Connection::~Connection() {
 Bytes& Connection::get_output() {
   if (!is_open()) {
     output_.clear();
-  } else if (!deferred_work_.is_scheduled()) {
-    deferred_work_.schedule_once(0);
+  } else if (!deferred_work_.is_scheduled()) { deferred_work_.schedule_once(output_delay_);
   }
   return output_;
 }
 
 void Connection::flush_output() {
   if (!is_open()) return;
-  if (get_backlog_size() > 0 && get_injected_faults().is_send_blocked) {
+  if (get_backlog_size() > 0 && faults_.is_send_blocked) {
     if (!fault_retry_.is_scheduled()) fault_retry_.schedule_once(kRetryDelay);
   } else if (get_backlog_size() > 0) {
     const ssize_t size = send(socket_.get(), &output_[sent_size_], get_backlog_size(), MSG_NOSIGNAL | MSG_DONTWAIT);
@@ -77,15 +84,14 @@ void Connection::close(std::string reason) {
 }
 
 void Connection::handle_readiness(std::uint32_t events) {
-  const InjectedFaults& faults = get_injected_faults();
-  if (faults.reset_count != reset_count_) {
+  if (faults_.reset_count != reset_count_) {
     output_.resize(sent_size_);
     return close("injected reset");
   }
-  const bool can_read = !is_input_paused_ && !faults.is_receive_blocked;
+  const bool can_read = !is_input_paused_ && !faults_.is_receive_blocked;
   // epoll reports these two conditions even when no event is requested.
   if ((events & (EPOLLERR | EPOLLHUP)) != 0 && !can_read) return close("connection lost");
-  if (faults.is_receive_blocked) fault_retry_.schedule_once(kRetryDelay);
+  if (faults_.is_receive_blocked) fault_retry_.schedule_once(kRetryDelay);
   if ((events & ~EPOLLOUT) != 0 && can_read) read_input();
   if ((events & EPOLLOUT) != 0) flush_output();
   update_events();

@@ -17,6 +17,7 @@ using journal::StreamWriter;
 // The first byte of a packet to the relay. The relay answers all but kRecordPart, once the stream is committed.
 enum class RelayRequest : std::uint8_t { kOpen, kRecordPart, kRecordEnd, kSeal };
 constexpr std::size_t kMaxPartSize = 60 << 10;
+constexpr int kMaxRepliesPerPass = 8;
 
 struct RelayReply {
   StreamWriter::Phase phase = StreamWriter::Phase::kFencing;
@@ -88,8 +89,8 @@ class CommitRelay::Implementation {
   Implementation(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key)
       : connections_(std::move(groups), key) {}
 
-  void add_client(const std::string& stream, FileDescriptor socket) {
-    connections_.get_loop().post_callback([this, stream, client = std::make_shared<Client>(stream, std::move(socket))] {
+  void add_client(const std::string& stream, FileDescriptor socket, std::function<bool()> is_urgent) {
+    connections_.get_loop().post_callback([this, stream, client = std::make_shared<Client>(stream, std::move(socket), std::move(is_urgent))] {
       remove_client(stream);
       clients_[stream] = client;
       connections_.get_loop().watch_descriptor(client->socket.get(), EPOLLIN,
@@ -98,22 +99,31 @@ class CommitRelay::Implementation {
   }
 
   void run_once(Duration timeout) {
-    connections_.run_loop(get_monotonic_time() + timeout);
-    std::erase_if(waiting_clients_, [this](const Client* client) { return send_reply_if_due(*client); });
+    connections_.run_loop(get_monotonic_time() + (reply_allowance_ == 0 ? 0 : timeout));
+    std::erase_if(urgent_clients_, [this](const Client* client) { return send_reply_if_due(*client); });
+    // Each reply wakes a process, so a long series of them would delay the next urgent request.
+    reply_allowance_ = kMaxRepliesPerPass;
+    std::erase_if(waiting_clients_, [this](const Client* client) {
+      const bool is_answered = reply_allowance_ > 0 && send_reply_if_due(*client);
+      reply_allowance_ -= is_answered ? 1 : 0;
+      return is_answered;
+    });
   }
 
  private:
   struct Client {
     std::string stream;
     FileDescriptor socket;
-    std::optional<StreamWriter> writer{};
+    std::function<bool()> is_urgent;
+ std::optional<StreamWriter> writer{};
     Bytes record{};
   };
 
   void remove_client(const std::string& stream) {
     const auto client = clients_.find(stream);
     if (client == clients_.end()) return;
-    std::erase(waiting_clients_, client->second.get());
+    std::erase(urgent_clients_, client->second.get());
+ std::erase(waiting_clients_, client->second.get());
     connections_.get_loop().unwatch_descriptor(client->second->socket.get());
     clients_.erase(client);
   }
@@ -135,10 +145,12 @@ class CommitRelay::Implementation {
     } else {
       append_bytes(client.record, ByteSpan(packet_).subspan(1, size - 1));
       if (request == RelayRequest::kRecordPart) return;
-      writer->append_record(client.record);
+      static const bool kThrifty = getenv("X_THRIFTY") != nullptr; // EXPERIMENT
+ if (kThrifty) connections_.get_group(client.stream).delay_slowest_replica(5 * kMillisecond); // EXPERIMENT
+ writer->append_record(client.record);
       client.record.clear();
     }
-    waiting_clients_.push_back(&client);
+    (client.is_urgent() ? urgent_clients_ : waiting_clients_).push_back(&client);
   }
 
   bool send_reply_if_due(const Client& client) {
@@ -154,7 +166,9 @@ class CommitRelay::Implementation {
 
   journal::JournalConnections connections_;
   std::map<std::string, std::shared_ptr<Client>> clients_;
-  std::vector<const Client*> waiting_clients_;
+  std::vector<const Client*> urgent_clients_;
+ std::vector<const Client*> waiting_clients_;
+ int reply_allowance_ = 0;
   Bytes packet_ = Bytes(1 + kMaxPartSize);
   Bytes reply_;
 };
@@ -164,10 +178,10 @@ CommitRelay::CommitRelay(std::vector<std::array<EndpointResolver, 3>> groups, co
 
 CommitRelay::~CommitRelay() = default;
 
-FileDescriptor CommitRelay::connect_stream(const std::string& stream) {
+FileDescriptor CommitRelay::connect_stream(const std::string& stream, std::function<bool()> is_urgent) {
   std::array<int, 2> pair{};
   check_system_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, pair.data()), "socketpair");
-  implementation_->add_client(stream, FileDescriptor(pair[0]));
+  implementation_->add_client(stream, FileDescriptor(pair[0]), std::move(is_urgent));
   return FileDescriptor(pair[1]);
 }
 

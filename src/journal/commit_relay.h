@@ -13,8 +13,8 @@ class CommitRelay {
   ~CommitRelay();
 
   // Returns the socket through which one process writes `stream`, and disconnects the stream's previous process. Any
-  // thread may call it.
-  FileDescriptor connect_stream(const std::string& stream);
+  // thread may call it. A commit is answered before the others if is_urgent returns true.
+  FileDescriptor connect_stream(const std::string& stream, std::function<bool()> is_urgent);
   // Relays what is pending, after waiting up to `timeout` for it.
   void run_once(Duration timeout = kNever);
 

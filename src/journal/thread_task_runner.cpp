@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include "io/scheduling.h"
+
 namespace lomond::journal {
 
 ThreadTaskRunner::ThreadTaskRunner(EventLoop& loop, EventLoop::Callback on_completion)
@@ -43,6 +45,7 @@ void ThreadTaskRunner::finish_tasks() {
 }
 
 void ThreadTaskRunner::run_tasks(Worker& worker) {
+ set_thread_class(ThreadClass::kNormal);
   std::unique_lock lock(mutex_);
   for (;;) {
     worker.task_condition.wait(lock, [&] { return is_stopping_ || !worker.tasks.empty(); });

@@ -14,7 +14,8 @@ class EventMerger {
 
   void reset_streams(std::vector<std::span<const MarketEvent>> streams) {
     streams_ = std::move(streams);
-    if (streams_.empty()) streams_.emplace_back();
+    // With all leaves at one depth, the loop of take_event has a predictable length.
+ streams_.resize(std::bit_ceil(streams_.size()));
     losers_.resize(streams_.size());
     winner_ = build_subtree(1);
   }
