@@ -17,7 +17,8 @@ class MarketMaker : public MarketStrategy {
         skew_ticks_(read_integer_parameter(parameters, "skew_ticks", 3, 0, 1'000)),
         requote_interval_(read_duration_parameter(parameters, "requote_interval", 10 * kMillisecond, 0)),
         use_replace_(parameters.get_boolean("use_replace", default_use_replace)),
-        use_one_shot_timers_(parameters.get_boolean("use_one_shot_timers", false)), refresh_quotes_(parameters.get_boolean("refresh_quotes", false)) {}
+        use_one_shot_timers_(parameters.get_boolean("use_one_shot_timers", false)),
+        refresh_quotes_(parameters.get_boolean("refresh_quotes", false)) {}
 
  private:
   struct Quotes {
@@ -25,7 +26,7 @@ class MarketMaker : public MarketStrategy {
     ClientOrderId ask_order_id = 0;
     Timestamp next_requote_time = -kNever;
     bool is_deferred = false;  // A timer will update the quotes.
- bool is_stale = false; // The next update renews both quotes, even at unchanged prices.
+    bool is_stale = false;     // The next update renews both quotes, even at unchanged prices.
 
     ClientOrderId& get_order_id(Side side) { return side == Side::kBuy ? bid_order_id : ask_order_id; }
   };
@@ -48,10 +49,11 @@ class MarketMaker : public MarketStrategy {
   }
 
   void on_periodic_timer(StrategyContext& context) override {
- for (InstrumentId instrument_id = 0; refresh_quotes_ && instrument_id < context.get_instrument_count(); ++instrument_id) {
-   quotes_[instrument_id].is_stale = true;
-   update_quotes(context, instrument_id);
- }
+    for (InstrumentId instrument_id = 0; refresh_quotes_ && instrument_id < context.get_instrument_count();
+         ++instrument_id) {
+      quotes_[instrument_id].is_stale = true;
+      update_quotes(context, instrument_id);
+    }
     for (const InstrumentId instrument_id : std::exchange(deferred_instruments_, {})) {
       on_one_shot_timer(context, instrument_id);
     }
@@ -84,7 +86,7 @@ class MarketMaker : public MarketStrategy {
     update_quote(context, instrument_id, is_ask_first ? ask : bid);
     update_quote(context, instrument_id, is_ask_first ? bid : ask);
     quotes.next_requote_time = context.get_time() + requote_interval_;
- quotes.is_stale = false;
+    quotes.is_stale = false;
   }
 
   void defer_update(StrategyContext& context, InstrumentId instrument_id) {
@@ -136,7 +138,7 @@ class MarketMaker : public MarketStrategy {
   const Duration requote_interval_;
   const bool use_replace_;
   const bool use_one_shot_timers_;
- const bool refresh_quotes_;
+  const bool refresh_quotes_;
   GrowingArray<Quotes> quotes_;
   std::vector<InstrumentId> deferred_instruments_;
   std::int64_t order_count_ = 0;

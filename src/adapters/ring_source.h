@@ -18,9 +18,9 @@ class RingSource final : public SliceSource {
  public:
   struct Options {
     SymbolSelection selection;
-    bool has_ticks = false;  // The ring holds the wall clock's ticks instead of the journal's slices.
+    bool has_ticks = false;            // The ring holds the wall clock's ticks instead of the journal's slices.
     bool has_dependent_steps = false;  // The worker's scheduling class then follows WorkerPage::is_urgent.
- std::function<Bytes(PartitionId, Timestamp)> fetch_live_snapshot;  // Live path only.
+    std::function<Bytes(PartitionId, Timestamp)> fetch_live_snapshot;  // Live path only.
   };
 
   // A write to host_wakeup makes the host read `page`. A recovering worker reads the slices that its predecessor

@@ -49,7 +49,7 @@ struct WorkerPage {
   // On the wall clock the ring holds ticks, and this is the journal slice that the session's venue needs.
   std::atomic<SliceIndex> venue_slice;
   std::atomic<bool> is_urgent;  // Set by the host: the other workers are ahead, and will have to wait for this one.
- std::atomic<bool> is_ready;
+  std::atomic<bool> is_ready;
   std::atomic<bool> is_finished;
   CallMonitor monitor;
   std::array<std::uint8_t, 2048> final_counters;  // An encoded vector of CounterValue.

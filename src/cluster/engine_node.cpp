@@ -84,8 +84,9 @@ class Engine {
 
   [[noreturn]] void run_threads() {
     start_thread([this] {
- if (context_.get_spec().clock == ClockMode::kVirtual) set_thread_class(ThreadClass::kNormal);
- feed_loop_.run_forever(); });
+      if (context_.get_spec().clock == ClockMode::kVirtual) set_thread_class(ThreadClass::kNormal);
+      feed_loop_.run_forever();
+    });
     match_loop_.run_forever();
   }
 

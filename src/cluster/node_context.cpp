@@ -40,8 +40,6 @@ void record_resource_usage(int who, const std::string& stage) {
 
 void start_thread(std::function<void()> body) { std::thread(std::move(body)).detach(); }
 
-
-
 std::size_t get_bulk_thread_count() { return std::clamp<std::size_t>(get_core_count() / 4, 1, 8); }
 
 NodeContext::NodeContext(NodeLaunch launch)
@@ -57,7 +55,7 @@ NodeContext::NodeContext(NodeLaunch launch)
       on_fault_([](FaultAction) {}),
       on_termination_([this] { exit_process(); }) {
   set_log_name(get_node().name);
-  prctl(PR_SET_NAME, "lomond");
+  prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(get_node().role)).c_str());
   heartbeat_timer_.schedule_periodic(std::min(kHeartbeatInterval, get_spec().cluster.failure_timeout / 4));
   start_thread([this] { loop_.run_forever(); });
 }
@@ -113,7 +111,7 @@ void run_node_process() {
   // The role runs on a thread without a handler for its exceptions, so they terminate without unwinding.
   static NodeContext context(decode_value<NodeLaunch>(to_bytes(read_all(STDIN_FILENO))));
   log_info("started with pid {}", getpid());
- set_thread_class(ThreadClass::kUrgent);
+  set_thread_class(ThreadClass::kUrgent);
   constexpr std::array kRoles{run_journal_node, run_coordinator_node, run_sequencer_node,
                               run_engine_node,  run_gateway_node,     run_host_node};
   std::thread(kRoles[static_cast<std::size_t>(context.get_node().role)], std::ref(context)).join();

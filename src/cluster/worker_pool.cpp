@@ -29,7 +29,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
     eventfd_read(wakeup_.get(), &count);
     on_demand_change_();
   });
-  while (relays_.size() < std::clamp<std::size_t>(get_core_count() / (getenv("X_RELAY") ? atoi(getenv("X_RELAY")) : 12), 1, 4)) {
+  while (relays_.size() < std::clamp<std::size_t>(get_core_count() / 24, 1, 4)) {
     relays_.push_back(
         std::make_unique<CommitRelay>(context.get_directory().get_journal_groups(), context.get_launch().key));
     start_thread([&relay = *relays_.back()] {
@@ -59,10 +59,11 @@ PoolDemand WorkerPool::update_demand() {
     demand.is_ready = demand.is_ready && page.is_ready;
   }
   for (const Worker& worker : workers_) {
- WorkerPage& page = worker.get_page();
- if (const bool is_urgent = page.low - demand.slices.low < 2; is_urgent != page.is_urgent) page.is_urgent = is_urgent;
-}
- return demand;
+    WorkerPage& page = worker.get_page();
+    if (const bool is_urgent = page.low - demand.slices.low < 2; is_urgent != page.is_urgent)
+      page.is_urgent = is_urgent;
+  }
+  return demand;
 }
 
 void WorkerPool::kill_one_worker() {
@@ -74,8 +75,8 @@ void WorkerPool::kill_one_worker() {
 }
 
 void WorkerPool::start_worker(Worker& worker) {
-  const FileDescriptor relay_socket =
-      relays_[worker.launch.assignment.strategy_index % relays_.size()]->connect_stream(worker.stream, [&worker] { return worker.get_page().is_urgent.load(); });
+  const FileDescriptor relay_socket = relays_[worker.launch.assignment.strategy_index % relays_.size()]->connect_stream(
+      worker.stream, [&worker] { return worker.get_page().is_urgent.load(); });
   const ChildOptions options{
       {"internal-worker", worker.stream},
       encode_value(worker.launch),

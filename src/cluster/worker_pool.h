@@ -41,7 +41,7 @@ class WorkerPool {
   WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change);
 
   // Also marks the slowest workers as urgent.
- PoolDemand update_demand();
+  PoolDemand update_demand();
   void kill_one_worker();
 
  private:

@@ -44,6 +44,7 @@ class Worker {
                        // A checkpoint does not hold the pending delivery stamps of the wall clock.
                        .checkpoint_slices = config.clock == ClockMode::kWall ? 0 : launch_.shape.checkpoint_slices};
     set_log_name(setup.stream);
+    prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());
     if (!setup.wait_for_commits) set_thread_class(ThreadClass::kBulk);
     if (path_ == SessionPath::kLive) {
       run_live_session(setup);
@@ -63,7 +64,7 @@ class Worker {
  private:
   WorkerPage& get_page() const { return *page_.get_data<WorkerPage>(); }
   bool has_dependent_steps() const { return path_ == SessionPath::kLive || path_ == SessionPath::kSim; }
- bool has_ticks() const { return path_ == SessionPath::kLive && launch_.config.clock == ClockMode::kWall; }
+  bool has_ticks() const { return path_ == SessionPath::kLive && launch_.config.clock == ClockMode::kWall; }
 
   RingSource::Options make_ring_options() const {
     RingSource::Options options{launch_.config.strategy.symbols, has_ticks(), has_dependent_steps()};
@@ -107,7 +108,6 @@ class Worker {
 }  // namespace
 
 void run_worker_process() {
-  prctl(PR_SET_NAME, "lomond");
   // A core dump would include the whole ring and stall the host's other strategies. `lomond replay` reproduces a crash.
   const rlimit no_core_dump{};
   setrlimit(RLIMIT_CORE, &no_core_dump);

@@ -33,7 +33,8 @@ Connection::Connection(EventLoop& loop, FileDescriptor socket, InputHandler on_i
       fault_retry_(loop, [this] { handle_readiness(EPOLLIN | EPOLLOUT); }),
       input_(kInitialInputSize),
       events_(EPOLLIN),
-      faults_(find_faults(socket_.get())), reset_count_(faults_.reset_count) {
+      faults_(find_faults(socket_.get())),
+      reset_count_(faults_.reset_count) {
   loop_.watch_descriptor(socket_.get(), events_, [this](std::uint32_t events) { handle_readiness(events); });
 }
 
@@ -44,7 +45,8 @@ Connection::~Connection() {
 Bytes& Connection::get_output() {
   if (!is_open()) {
     output_.clear();
-  } else if (!deferred_work_.is_scheduled()) { deferred_work_.schedule_once(output_delay_);
+  } else if (!deferred_work_.is_scheduled()) {
+    deferred_work_.schedule_once(0);
   }
   return output_;
 }

@@ -26,9 +26,7 @@ class Connection {
   void send_bytes(ByteSpan bytes) { append_bytes(get_output(), bytes); }
   // Sends queued output now, as far as the socket accepts it.
   void flush_output();
-  // Lets output accumulate for this long before it is sent.
- void set_output_delay(Duration delay) { output_delay_ = delay; }
- // Bytes that the socket has not accepted yet.
+  // Bytes that the socket has not accepted yet.
   std::size_t get_backlog_size() const { return output_.size() - sent_size_; }
   // Stops or resumes reading, for back pressure. Resuming offers unconsumed input again, from the loop.
   void pause_input(bool is_paused);
@@ -53,11 +51,10 @@ class Connection {
   std::size_t input_size_ = 0;
   Bytes output_;
   std::size_t sent_size_ = 0;
- Duration output_delay_ = 0;
   std::string close_reason_;
   std::uint32_t events_;
   const InjectedFaults& faults_;
- std::uint32_t reset_count_;
+  std::uint32_t reset_count_;
   bool is_input_paused_ = false;
   bool is_input_resumed_ = false;
 };

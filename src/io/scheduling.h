@@ -32,7 +32,6 @@ inline void set_thread_class(ThreadClass thread_class) {
                .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : SCHED_BATCH),
                .niceness = thread_class == ThreadClass::kBulk ? std::max(niceness, kBulkNiceness) : niceness,
                .runtime_ns = is_urgent ? 100'000U : 0U};
-  if (getenv("X_NO_SCHED") != nullptr) { if (thread_class == ThreadClass::kBulk) setpriority(PRIO_PROCESS, 0, 5); return; } // EXPERIMENT
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

@@ -90,12 +90,13 @@ class CommitRelay::Implementation {
       : connections_(std::move(groups), key) {}
 
   void add_client(const std::string& stream, FileDescriptor socket, std::function<bool()> is_urgent) {
-    connections_.get_loop().post_callback([this, stream, client = std::make_shared<Client>(stream, std::move(socket), std::move(is_urgent))] {
-      remove_client(stream);
-      clients_[stream] = client;
-      connections_.get_loop().watch_descriptor(client->socket.get(), EPOLLIN,
-                                               [this, &state = *client](std::uint32_t) { read_request(state); });
-    });
+    connections_.get_loop().post_callback(
+        [this, stream, client = std::make_shared<Client>(stream, std::move(socket), std::move(is_urgent))] {
+          remove_client(stream);
+          clients_[stream] = client;
+          connections_.get_loop().watch_descriptor(client->socket.get(), EPOLLIN,
+                                                   [this, &state = *client](std::uint32_t) { read_request(state); });
+        });
   }
 
   void run_once(Duration timeout) {
@@ -115,7 +116,7 @@ class CommitRelay::Implementation {
     std::string stream;
     FileDescriptor socket;
     std::function<bool()> is_urgent;
- std::optional<StreamWriter> writer{};
+    std::optional<StreamWriter> writer{};
     Bytes record{};
   };
 
@@ -123,7 +124,7 @@ class CommitRelay::Implementation {
     const auto client = clients_.find(stream);
     if (client == clients_.end()) return;
     std::erase(urgent_clients_, client->second.get());
- std::erase(waiting_clients_, client->second.get());
+    std::erase(waiting_clients_, client->second.get());
     connections_.get_loop().unwatch_descriptor(client->second->socket.get());
     clients_.erase(client);
   }
@@ -145,9 +146,7 @@ class CommitRelay::Implementation {
     } else {
       append_bytes(client.record, ByteSpan(packet_).subspan(1, size - 1));
       if (request == RelayRequest::kRecordPart) return;
-      static const bool kThrifty = getenv("X_THRIFTY") != nullptr; // EXPERIMENT
- if (kThrifty) connections_.get_group(client.stream).delay_slowest_replica(5 * kMillisecond); // EXPERIMENT
- writer->append_record(client.record);
+      writer->append_record(client.record);
       client.record.clear();
     }
     (client.is_urgent() ? urgent_clients_ : waiting_clients_).push_back(&client);
@@ -167,8 +166,8 @@ class CommitRelay::Implementation {
   journal::JournalConnections connections_;
   std::map<std::string, std::shared_ptr<Client>> clients_;
   std::vector<const Client*> urgent_clients_;
- std::vector<const Client*> waiting_clients_;
- int reply_allowance_ = 0;
+  std::vector<const Client*> waiting_clients_;
+  int reply_allowance_ = 0;
   Bytes packet_ = Bytes(1 + kMaxPartSize);
   Bytes reply_;
 };

@@ -13,8 +13,7 @@ class GroupConnection final : public ClientEnvironment {
     for (int index = 0; index < kReplicaCount; ++index) {
       channels_[index].emplace(
           loop, replicas[index], key, [this, index] { client.handle_connect(index); },
-          [this, index](ByteSpan frame) { reply_times_[index] = ++reply_count_;
- client.handle_reply(index, decode_reply(frame)); },
+          [this, index](ByteSpan frame) { client.handle_reply(index, decode_reply(frame)); },
           [this, index] { client.handle_disconnect(index); });
     }
   }
@@ -36,20 +35,7 @@ class GroupConnection final : public ClientEnvironment {
     return sent_count >= 2;
   }
 
-  // Sends to the replica that has been silent longest only every `delay`. A commit needs just the other two, and the
-// third then flushes a few large batches instead of competing with them.
-void delay_slowest_replica(Duration delay) {
-  const auto slowest = std::ranges::min_element(reply_times_) - reply_times_.begin();
-  if (reply_times_[delayed_index_] != delayed_reply_time_) {
-    if (reply_times_[slowest] + 1000 < previous_delayed_reply_time_) delayed_index_ = static_cast<int>(slowest);
-    previous_delayed_reply_time_ = std::exchange(delayed_reply_time_, reply_times_[delayed_index_]);
-  }
-  for (int index = 0; index < kReplicaCount; ++index) {
-    if (Channel* channel = channels_[index]->get_channel()) channel->set_output_delay(index == delayed_index_ ? delay : 0);
-  }
-}
-
-GroupClient client;
+  GroupClient client;
 
  private:
   static constexpr std::size_t kMaxBacklogSize = 4 << 20;
@@ -60,8 +46,6 @@ GroupClient client;
   }
 
   std::array<std::optional<ChannelClient>, kReplicaCount> channels_;
- std::array<std::uint64_t, kReplicaCount> reply_times_{};
- std::uint64_t reply_count_ = 0, delayed_reply_time_ = 0, previous_delayed_reply_time_ = 0; int delayed_index_ = 2;
 };
 
 class JournalConnections {

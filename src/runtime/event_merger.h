@@ -15,7 +15,7 @@ class EventMerger {
   void reset_streams(std::vector<std::span<const MarketEvent>> streams) {
     streams_ = std::move(streams);
     // With all leaves at one depth, the loop of take_event has a predictable length.
- streams_.resize(std::bit_ceil(streams_.size()));
+    streams_.resize(std::bit_ceil(streams_.size()));
     losers_.resize(streams_.size());
     winner_ = build_subtree(1);
   }
