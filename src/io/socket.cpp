@@ -10,8 +10,11 @@ namespace {
 
 FileDescriptor create_socket(int type) {
   FileDescriptor result(check_system_call(socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
-  // Accepted sockets inherit the option.
-  if (type == SOCK_STREAM) set_socket_option(result.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  if (type != SOCK_STREAM) return result;
+  // Accepted sockets inherit both options. BBR, a common default, paces small messages; Reno is always available.
+  constexpr std::string_view kCongestionControl = "reno";
+  setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+  set_socket_option(result.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   return result;
 }
 
