@@ -1,12 +1,28 @@
 #include "base/planted_bug.h"
 
 #include <cstdlib>
+#include <fstream>
+#include <string>
 
 namespace lomond {
+namespace {
+
+// Returns whether this process runs strategies, and so calls the venue only for the `sim` path or a reconciliation.
+bool is_strategy_process() {
+  std::ifstream command_line("/proc/self/cmdline");
+  std::string subcommand;
+  for (int index = 0; index < 2; ++index) std::getline(command_line, subcommand, '\0');
+  return subcommand == "internal-worker" || subcommand == "internal-backtest" || subcommand == "reconcile";
+}
+
+}  // namespace
 
 bool is_bug_planted(std::string_view name) {
   const char* planted_name = std::getenv("LOMOND_PLANTED_BUG");
-  return planted_name != nullptr && name == planted_name;
+  if (planted_name == nullptr || name != planted_name) return false;
+  // A venue bug on both paths would be no divergence.
+  const bool is_venue_bug = name == "wrong_fill_price" || name == "missing_fill" || name == "fill_twice";
+  return !is_venue_bug || !is_strategy_process();
 }
 
 }  // namespace lomond
