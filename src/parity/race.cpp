@@ -93,6 +93,9 @@ std::optional<Race> find_fill_race(const SessionPair& sessions, const UnequalPai
   if (!other.placement) return std::nullopt;
 
   const ClientOrderId id = fill.client_order_id;
+  // An order with another identifier is a counterpart only if it was withdrawn after the filled order arrived.
+  const bool is_concurrent = other.withdrawal && other.withdrawal->arrival_time >= order.placement->arrival_time;
+  if (get_order_id(*other.placement) != id && !is_concurrent) return std::nullopt;
   const std::string& label = sessions[side]->label;
   std::string other_label = sessions[1 - side]->label;
   if (get_order_id(*other.placement) != id)

@@ -8,7 +8,9 @@ const getElement = (id) => document.getElementById(id);
 const readData = (id) => JSON.parse(getElement(id).textContent);
 const run = readData("run");
 
-const hasVerdict = (strategy, verdicts) => COMPARISON_KEYS.some((key) => verdicts.includes(strategy[key]));
+const getSeverestVerdict = (strategy) =>
+  VERDICTS.find((verdict) => COMPARISON_KEYS.some((key) => strategy[key] === verdict));
+const hasVerdict = (strategy, verdicts) => verdicts.includes(getSeverestVerdict(strategy));
 const countStrategies = (verdicts) => run.strategies.filter((strategy) => hasVerdict(strategy, verdicts)).length;
 const getEventTime = (event) => event.delivery_timestamp ?? event.send_timestamp;
 const quoteForShell = (text) => (/^[\w./:+-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
@@ -79,7 +81,9 @@ function createEventPair(title, pair, labels) {
 
 function createDivergentEvent(divergence) {
   const events = [divergence.left, divergence.right];
-  const names = new Set(events.flatMap(Object.keys).filter((name) => !["description", "event_index"].includes(name)));
+  const isListed = (name) => !["description", "event_index"].includes(name) &&
+    (divergence.fields.includes(name) || events.some((event) => event[name]));
+  const names = new Set(events.flatMap(Object.keys).filter(isListed));
   const formatField = (name, value) => {
     if (value === undefined) return "";
     if (name.endsWith("timestamp") || name === "deadline") return formatTime(value);
@@ -154,8 +158,7 @@ function showSelectedStrategy() {
   if (!strategy) return;
   document.querySelector("[aria-current]")?.removeAttribute("aria-current");
   strategyRows[index].setAttribute("aria-current", "true");
-  const [first, second] = COMPARISON_KEYS.map((key) => VERDICTS.indexOf(strategy[key]));
-  showComparison(strategy.name, COMPARISON_KEYS[second < first ? 1 : 0]);
+  showComparison(strategy.name, COMPARISON_KEYS.find((key) => strategy[key] === getSeverestVerdict(strategy)));
 }
 
 function applyFilters() {

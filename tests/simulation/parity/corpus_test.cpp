@@ -141,14 +141,15 @@ Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
   TestRun& live_run = defect == kOtherTape ? other_run.emplace(get_tape(seed, 1)) : run;
   const SessionResult sim_result = run.run_path("sim", sim_config, sim_plant);
   const SessionResult live_result = live_run.run_path("live", live_config, plant);
-  const auto noise_index = is_real_divergence(cause.verdict) ? std::nullopt : compare_exports(run, "sim", clean_run);
+  // A recorded environment allows any delay that keeps causality and FIFO order.
+  const bool is_only_noise = (defect == kNone && noise != kNoNoise) || (defect == kLateReport && noise == kWallClock);
+  const auto noise_index =
+      is_real_divergence(cause.verdict) && !is_only_noise ? std::nullopt : compare_exports(run, "sim", clean_run);
   live_run.damage_journal(plant);
   const SessionScan sim = run.scan_path("sim");
   const SessionScan live = live_run.scan_path("live");
   const Comparison comparison = compare_sessions({&sim, &live}, make_simulator(sim_plant));
   SCOPED_TRACE(comparison.explanation);
-  // A recorded environment allows any delay that keeps causality and FIFO order.
-  const bool is_only_noise = (defect == kNone && noise != kNoNoise) || (defect == kLateReport && noise == kWallClock);
   EXPECT_EQ(get_verdict_name(comparison.verdict), get_verdict_name(is_only_noise ? kEnvironment : cause.verdict));
 
   const auto event_index = comparison.divergence ? std::optional(comparison.divergence->event_index) : std::nullopt;
