@@ -13,7 +13,7 @@ from typing import Any
 from night_spec import ENVIRONMENT, FULL_MESSAGE_COUNT, INSTRUMENT_COUNT, Strategy, draw_strategies, format_kills
 
 PROGRAM = Path(__file__).resolve().parents[1] / "build" / "lomond"
-TOTALS = ["feed_events", "order_messages", "busiest_strategy_order_messages", "fills", "cancel_fill_races",
+TOTALS = ["feed_events", "order_messages", "fills", "cancel_fill_races",
           "peak_orders_in_flight", "timer_events", "one_shot_timer_events", "packets_dropped", "gap_requests",
           "snapshots_served", "node_restarts", "dependent_commits", "venue_exchanges", "startup_ms"]
 
@@ -74,7 +74,7 @@ def print_measurements(output_directory: Path, counters: dict[str, int]) -> None
         print(f"slowest {stream}, since its last start: {', '.join(steps)},",
               f"{session.get('feed_wait_ns', 0) / 1e9:.1f} s waiting for feed")
     size = sum(path.stat().st_size for path in (output_directory / "journal").rglob("*"))
-    print(f"journal: {size / 3e9:.2f} GB per copy")
+    print(f"journal: {size / 3e9:.2f} GB per copy, sealed after {status['elapsed_seconds']:.1f} s")
 
 
 def find_wrong_verdicts(summary: dict[str, Any], strategies: list[Strategy]) -> list[str]:
@@ -97,6 +97,8 @@ def run_night(arguments: argparse.Namespace, directory: Path) -> int:
         return result.returncode
     summary = json.loads((output_directory / "summary.json").read_text())
     print_measurements(output_directory, summary["counters"])
+    quoter = next(row for row in summary["strategies"] if row["name"] == "busiest")
+    print(f"busiest quoter: {quoter['live']['order_messages']:,} order messages")
     wrong_verdicts = find_wrong_verdicts(summary, strategies)
     print(f"scale {arguments.scale}, seed {arguments.seed}: {len(wrong_verdicts)} wrong verdicts", *wrong_verdicts[:5])
     print(f"{seconds:.1f} s to the last verdict")

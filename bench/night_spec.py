@@ -34,9 +34,9 @@ class Family:
 
 
 FAMILIES = [
-    Family("quoter", "market_maker", 60, (1, 8), {"requote_interval": "2s", "improvement_ticks": 0}),
+    Family("quoter", "market_maker", 60, (1, 8), {"requote_interval": "4s", "improvement_ticks": 0}),
     Family("canceller", "market_maker", 59, (1, 8),
-           {"requote_interval": "2s", "improvement_ticks": 0, "use_replace": False, "use_one_shot_timers": True}),
+           {"requote_interval": "3s", "improvement_ticks": 0, "use_replace": False, "use_one_shot_timers": True}),
     Family("momentum", "momentum", 70, (1, 22), {"timer_period": "10s", "max_entries_per_period": 1}),
     Family("pairs", "pairs", 50, (2, 8), {"threshold_bps": 12}),
     Family("twap", "twap", 40, (1, 10), {"timer_period": "10s"}),
