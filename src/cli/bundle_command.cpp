@@ -21,7 +21,7 @@ ExitStatus run_bundle(const Arguments& arguments) {
   return ExitStatus::kSuccess;
 }
 
-const CommandRegistration kRegistration({
+const CommandRegistration kBundleCommand({
     .name = "bundle",
     .description = "Write one strategy's runs, build and feed to a file that replay, diff and export read",
     .example = "lomond bundle out --strategy aapl-quoter --output quoter.bundle",

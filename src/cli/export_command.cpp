@@ -29,7 +29,7 @@ ExitStatus run_export(const Arguments& arguments) {
   return ExitStatus::kSuccess;
 }
 
-const CommandRegistration kRegistration({
+const CommandRegistration kExportCommand({
     .name = "export",
     .description = "Write a stream of a run to standard output",
     .example = "lomond export out:live --stream reports --strategy aapl-quoter --format csv > reports.csv",

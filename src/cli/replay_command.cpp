@@ -16,7 +16,7 @@ ExitStatus run_replay(const Arguments& arguments) {
   return result.status == ReplayResult::Status::kDiffered ? ExitStatus::kDivergence : ExitStatus::kIncomplete;
 }
 
-const CommandRegistration kRegistration({
+const CommandRegistration kReplayCommand({
     .name = "replay",
     .description = "Replay one strategy in this process and compare its outputs with the journal",
     .example = "gdb --args lomond replay out:live --strategy aapl-quoter --until 812",

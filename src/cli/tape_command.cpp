@@ -43,7 +43,7 @@ ExitStatus run_generate(const Arguments& arguments) {
   return ExitStatus::kSuccess;
 }
 
-void print_json(const TapeSummary& summary) {
+void print_summary_json(const TapeSummary& summary) {
   using Json = nlohmann::ordered_json;
   const auto convert_codes = [](const auto& values_by_code) {
     Json object = Json::object();
@@ -69,7 +69,7 @@ void print_json(const TapeSummary& summary) {
   fmt::print("{}\n", document.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace));
 }
 
-void print_text(const TapeSummary& summary) {
+void print_summary_text(const TapeSummary& summary) {
   const auto print_count = [&](auto label, std::uint64_t count) {
     fmt::print("{:<8} {:>12} {:>7.2f}%\n", label, count,
                100 * static_cast<double>(count) / static_cast<double>(summary.message_count));
@@ -96,7 +96,7 @@ void print_text(const TapeSummary& summary) {
 
 ExitStatus run_info(const Arguments& arguments) {
   const TapeSummary summary = summarize_tape(arguments.get_text("FILE"));
-  (arguments.has_option("--json") ? print_json : print_text)(summary);
+  (arguments.has_option("--json") ? print_summary_json : print_summary_text)(summary);
   return ExitStatus::kSuccess;
 }
 

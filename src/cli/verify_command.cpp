@@ -53,7 +53,7 @@ ExitStatus run_verify(const Arguments& arguments) {
   return kOutcomes[max_severity].status;
 }
 
-const CommandRegistration kRegistration({
+const CommandRegistration kVerifyCommand({
     .name = "verify",
     .description = "Check a run's checksums, the agreement of its replicas, and the promises",
     .example = "lomond verify out",

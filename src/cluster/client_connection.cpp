@@ -7,7 +7,7 @@ namespace {
 
 using soupbintcp::PacketType;
 
-constexpr Duration kLoginTimeout = 30 * kSecond;
+constexpr Duration kClientLoginTimeout = 30 * kSecond;
 constexpr Duration kDefaultInputTimeout = 15 * kSecond;
 constexpr Duration kHeartbeatInterval = kSecond;
 constexpr Duration kLivenessCheckInterval = 100 * kMillisecond;
@@ -26,7 +26,7 @@ ClientConnection::ClientConnection(EventLoop& loop, FileDescriptor socket, std::
                   std::bind_front(&ClientConnection::handle_close, this)),
       send_timer_(loop, [this] { send_messages(); }),
       liveness_timer_(loop, [this] { check_liveness(); }),
-      input_timeout_(kLoginTimeout) {
+      input_timeout_(kClientLoginTimeout) {
   liveness_timer_.schedule_periodic(kLivenessCheckInterval);
 }
 

@@ -11,7 +11,7 @@
 namespace lomond {
 namespace {
 
-constexpr Duration kPollInterval = 10 * kMillisecond;
+constexpr Duration kLauncherPollInterval = 10 * kMillisecond;
 constexpr Duration kStatusInterval = 100 * kMillisecond;
 constexpr Duration kLoggedProgressInterval = 10 * kSecond;
 
@@ -40,7 +40,7 @@ class Launcher {
   RunStatus run_to_end(const std::function<void(const Deployment&)>& on_ready) {
     Timer poll_timer(loop_, [this] { poll_progress(); });
     Timer status_timer(loop_, [this] { publish_status(); });
-    poll_timer.schedule_periodic(kPollInterval);
+    poll_timer.schedule_periodic(kLauncherPollInterval);
     status_timer.schedule_periodic(kStatusInterval);
     publish_status();
     bool has_started = false;

@@ -14,7 +14,7 @@
 namespace lomond {
 namespace {
 
-constexpr Duration kHeartbeatInterval = 500 * kMillisecond;
+constexpr Duration kNodeHeartbeatInterval = 500 * kMillisecond;
 constexpr Duration kChangeReportDelay = 10 * kMillisecond;
 
 // Other threads use objects on this thread's stack, so the process ends before any unwinding.
@@ -56,7 +56,7 @@ NodeContext::NodeContext(NodeLaunch launch)
       on_termination_([this] { exit_process(); }) {
   set_log_name(get_node().name);
   prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(get_node().role)).c_str());
-  heartbeat_timer_.schedule_periodic(std::min(kHeartbeatInterval, get_spec().cluster.failure_timeout / 4));
+  heartbeat_timer_.schedule_periodic(std::min(kNodeHeartbeatInterval, get_spec().cluster.failure_timeout / 4));
   start_thread([this] { loop_.run_forever(); });
 }
 

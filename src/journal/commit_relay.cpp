@@ -16,7 +16,7 @@ using journal::StreamWriter;
 
 // The first byte of a packet to the relay. The relay answers all but kRecordPart, once the stream is committed.
 enum class RelayRequest : std::uint8_t { kOpen, kRecordPart, kRecordEnd, kSeal };
-constexpr std::size_t kMaxPartSize = 60 << 10;
+constexpr std::size_t kMaxRelayPartSize = 60 << 10;
 constexpr int kMaxRepliesPerPass = 8;
 
 struct RelayReply {
@@ -35,8 +35,8 @@ class RelayedSink final : public RecordSink {
   void append_record(ByteSpan record) override {
     if (is_sealed()) throw Error("cannot append to stream {}: it is sealed", stream_);
     if (record.size() > kMaxRecordSize) throw Error("record size={} exceeds {}", record.size(), kMaxRecordSize);
-    for (; record.size() > kMaxPartSize; record = record.subspan(kMaxPartSize)) {
-      send_request(RelayRequest::kRecordPart, record.first(kMaxPartSize));
+    for (; record.size() > kMaxRelayPartSize; record = record.subspan(kMaxRelayPartSize)) {
+      send_request(RelayRequest::kRecordPart, record.first(kMaxRelayPartSize));
     }
     send_request(RelayRequest::kRecordEnd, record);
   }
@@ -168,7 +168,7 @@ class CommitRelay::Implementation {
   std::vector<const Client*> urgent_clients_;
   std::vector<const Client*> waiting_clients_;
   int reply_allowance_ = 0;
-  Bytes packet_ = Bytes(1 + kMaxPartSize);
+  Bytes packet_ = Bytes(1 + kMaxRelayPartSize);
   Bytes reply_;
 };
 

@@ -8,8 +8,8 @@
 #include "base/compression.h"
 #include "base/hash.h"
 #include "feed/chunk_codec.h"
+#include "io/temporary_directory.h"
 #include "parity/selected_feed.h"
-#include "parity/temporary_directory.h"
 #include "protocol/wire.h"
 #include "runtime/session_reader.h"
 

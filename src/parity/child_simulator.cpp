@@ -7,9 +7,9 @@
 #include "base/text.h"
 #include "base/units.h"
 #include "io/process.h"
+#include "io/temporary_directory.h"
 #include "journal/directory_store.h"
 #include "parity/bundle.h"
-#include "parity/temporary_directory.h"
 #include "runtime/strategy_loader.h"
 
 namespace lomond {

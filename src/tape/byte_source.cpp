@@ -14,7 +14,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::size_t kBufferSize = 128 << 10;
+constexpr std::size_t kSourceBufferSize = 128 << 10;
 
 class FileSource final : public ByteSource {
  public:
@@ -81,7 +81,7 @@ class DecompressingSource : public ByteSource {
  private:
   FileSource file_;
   std::string_view format_name_;
-  Bytes input_buffer_ = Bytes(kBufferSize);
+  Bytes input_buffer_ = Bytes(kSourceBufferSize);
   ByteSpan input_;
   bool is_end_of_frame_ = false;
 };
@@ -132,7 +132,7 @@ class ZstdSource final : public DecompressingSource {
 };
 
 void discard_bytes(ByteSource& source, std::uint64_t byte_count) {
-  Bytes buffer(kBufferSize);
+  Bytes buffer(kSourceBufferSize);
   for (std::uint64_t offset = 0; offset < byte_count;) {
     const std::size_t size = source.read_bytes({buffer.data(), std::min(buffer.size(), byte_count - offset)});
     if (size == 0) throw Error("the content has only {} bytes", offset);

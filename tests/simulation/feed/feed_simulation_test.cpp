@@ -2,17 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/support/seeds.h"
+
 namespace lomond {
 namespace {
 
 const Bytes& get_tape() {
   static const Bytes tape = generate_test_tape(6000, 5);
   return tape;
-}
-
-std::uint64_t read_environment_number(const char* name, std::uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoull(text);
 }
 
 FeedScenario draw_scenario(std::uint64_t seed) {
@@ -52,17 +49,16 @@ std::vector<HostOutcome> run_and_check(const FeedScenario& scenario, BranchCount
 }
 
 TEST(FeedSimulationTest, DeliversTheExactFeedUnderRandomFaults) {
-  const std::uint64_t first_seed = read_environment_number("LOMOND_FIRST_SEED", 0);
-  const std::uint64_t seed_count = read_environment_number("LOMOND_SEED_COUNT", 300);
+  const std::vector<std::uint64_t> seeds = get_test_seeds(300, 0);
   BranchCounts branches;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (const std::uint64_t seed : seeds) {
     ASSERT_NO_THROW(run_and_check(draw_scenario(seed), branches))
         << "reproduce with LOMOND_FIRST_SEED=" << seed << " LOMOND_SEED_COUNT=1";
   }
   for (const char* name : {"rerequest", "replay", "replay not yet published", "hash mismatch", "recovered gap",
                            "heartbeat", "end of session", "reset", "stall", "host restart", "engine restart"}) {
     fmt::print("{}: {}\n", name, branches[name]);
-    EXPECT_TRUE(branches[name] > 0 || seed_count < 300) << name;
+    EXPECT_TRUE(branches[name] > 0 || seeds.size() < 300) << name;
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "tests/simulation/journal/checked_clients.h"
 #include "tests/simulation/journal/random_run.h"
+#include "tests/support/seeds.h"
 
 namespace lomond::journal {
 namespace {
@@ -13,23 +14,17 @@ constexpr std::uint64_t kDefaultSeedCount = 300;
 
 std::string reproduction_hint;
 
-std::uint64_t read_environment_number(const char* name, std::uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoull(text);
-}
-
 TEST(RandomRunTest, KeepsCommitsAndMakesProgress) {
-  const std::uint64_t first_seed = read_environment_number("LOMOND_FIRST_SEED", 0);
-  const std::uint64_t seed_count = read_environment_number("LOMOND_SEED_COUNT", kDefaultSeedCount);
+  const std::vector<std::uint64_t> seeds = get_test_seeds(kDefaultSeedCount, 0);
   for (const CounterValue& counter : read_counters()) get_counter(counter.name) = 0;
   signal(SIGABRT, [](int) { std::ignore = write(STDERR_FILENO, reproduction_hint.data(), reproduction_hint.size()); });
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (const std::uint64_t seed : seeds) {
     reproduction_hint = fmt::format("reproduce with LOMOND_FIRST_SEED={} LOMOND_SEED_COUNT=1\n", seed);
     EXPECT_NO_THROW(simulate_random_run(seed)) << reproduction_hint;
   }
   signal(SIGABRT, SIG_DFL);
   for (const CounterValue& counter : read_counters()) fmt::print("{}={}\n", counter.name, counter.value);
-  if (seed_count < kDefaultSeedCount) return;
+  if (seeds.size() < kDefaultSeedCount) return;
   for (const char* name :
        {"journal_adoption_timeouts", "journal_damaged_disks", "journal_epoch_retries", "journal_fenced_writers",
         "journal_incarnation_retries", "journal_log_rotations", "journal_read_failovers", "journal_reader_takeovers",

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "io/temporary_directory.h"
 #include "parity/bundle.h"
-#include "parity/temporary_directory.h"
 #include "parity/verification.h"
 #include "test_run.h"
 

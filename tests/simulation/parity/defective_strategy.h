@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/hash.h"
-#include "parity/temporary_directory.h"
+#include "io/temporary_directory.h"
 #include "test_run.h"
 
 namespace lomond::test {

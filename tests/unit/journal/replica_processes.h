@@ -10,27 +10,11 @@
 
 #include <csignal>
 
+#include "io/temporary_directory.h"
 #include "journal/replica_server.h"
 #include "journal/replicated_store.h"
 
 namespace lomond {
-
-class TemporaryDirectory {
- public:
-  explicit TemporaryDirectory(const Path& parent = std::filesystem::temp_directory_path()) {
-    std::string pattern = parent / "lomond-journal-XXXXXX";
-    if (mkdtemp(pattern.data()) == nullptr) throw_system_error("cannot create " + pattern);
-    path_ = pattern;
-  }
-  TemporaryDirectory(const TemporaryDirectory&) = delete;
-  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
-  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
-
-  const Path& get_path() const { return path_; }
-
- private:
-  Path path_;
-};
 
 // One group. A replica that fails writes its exception's message to the file `error` in the journal directory.
 class ReplicaProcesses {

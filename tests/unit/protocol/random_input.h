@@ -3,22 +3,17 @@
 
 #include <gtest/gtest.h>
 
-#include <cstdlib>
 #include <functional>
 
 #include "base/hash.h"
+#include "tests/support/seeds.h"
 
 namespace lomond {
 
 // LOMOND_FIRST_SEED and LOMOND_SEED_COUNT override the range. Stops at the first failure.
 inline void run_for_each_seed(std::uint64_t default_seed_count, const std::function<void(Random&)>& test) {
-  const auto read_variable = [](const char* name, std::uint64_t default_value) -> std::uint64_t {
-    const char* text = std::getenv(name);
-    return text != nullptr ? std::stoull(text) : default_value;
-  };
-  const std::uint64_t first_seed = read_variable("LOMOND_FIRST_SEED", 0);
-  const std::uint64_t end_seed = first_seed + read_variable("LOMOND_SEED_COUNT", default_seed_count);
-  for (std::uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
+  for (const std::uint64_t seed : get_test_seeds(default_seed_count, 0)) {
+    if (testing::Test::HasFailure()) return;
     SCOPED_TRACE("LOMOND_FIRST_SEED=" + std::to_string(seed) + " LOMOND_SEED_COUNT=1");
     Random random(seed);
     EXPECT_NO_THROW(test(random));

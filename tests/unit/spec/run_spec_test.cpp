@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "io/temporary_directory.h"
 
 namespace lomond {
 namespace {
@@ -41,11 +42,9 @@ environment = { report_delay = "2ms", live = { clock_offset = "-3us" } }
 class RunSpecTest : public testing::Test {
  protected:
   RunSpecTest() {
-    std::filesystem::create_directories(directory_);
     replace_file(directory_ / "day.itch", "");
     replace_file(directory_ / "my quoter.py", "pass");
   }
-  ~RunSpecTest() override { std::filesystem::remove_all(directory_); }
 
   RunSpec load_spec(const std::string& text, const SpecOverrides& overrides = {}) {
     replace_file(directory_ / "run.toml", text);
@@ -67,7 +66,8 @@ class RunSpecTest : public testing::Test {
     return spec.strategies.at(0).live.environment.order_delay.values;
   }
 
-  const Path directory_ = Path(testing::TempDir()) / fmt::format("run_spec_test_{}", getpid());
+  const TemporaryDirectory temporary_directory_;
+  const Path directory_ = temporary_directory_.get_path();
 };
 
 TEST_F(RunSpecTest, AppliesDefaults) {

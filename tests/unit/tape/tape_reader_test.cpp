@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "io/temporary_directory.h"
 #include "protocol/itch.h"
 #include "tape/generator/segment_compression.h"
 #include "tests/unit/protocol/random_input.h"
@@ -39,8 +40,6 @@ class TapeReaderTest : public testing::TestWithParam<TapeCompression> {
     std::string error;
   };
 
-  void TearDown() override { std::filesystem::remove(path_); }
-
   Result read_file_content(ByteSpan content, TapePosition position = {}) {
     replace_file(path_, to_text(content));
     Result result;
@@ -70,7 +69,8 @@ class TapeReaderTest : public testing::TestWithParam<TapeCompression> {
                        message_index, description);
   }
 
-  const Path path_ = Path(testing::TempDir()) / fmt::format("tape_reader_test.{}", getpid());
+  const TemporaryDirectory directory_;
+  const Path path_ = directory_.get_path() / "tape";
 };
 
 TEST_P(TapeReaderTest, ReadsFromAnyMessageBoundary) {

@@ -7,11 +7,11 @@
 
 namespace lomond {
 
-// A new private directory under $TMPDIR. Destroying the object deletes it.
+// A new private directory in `parent`. Destroying the object deletes it.
 class TemporaryDirectory {
  public:
-  TemporaryDirectory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "lomond-XXXXXX";
+  explicit TemporaryDirectory(const Path& parent = std::filesystem::temp_directory_path()) {
+    std::string pattern = parent / "lomond-XXXXXX";
     if (mkdtemp(pattern.data()) == nullptr) throw_system_error("cannot create " + pattern);
     path_ = pattern;
   }
