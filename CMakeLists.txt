@@ -22,6 +22,8 @@ lomond_add_module(adapters lomond_runtime lomond_feed)
 lomond_add_module(spec lomond_runtime)
 lomond_add_module(parity lomond_adapters lomond_spec)
 lomond_add_module(cluster lomond_adapters lomond_spec)
+# These configure or instantiate a library, which must precede any other use of its headers.
+set_source_files_properties(src/base/fmt_library.cpp src/spec/toml_file.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 lomond_embed_files(src/parity/report/template.cpp src/parity/report/report.html src/parity/report/report.css
                    src/parity/report/charts.js src/parity/report/report.js)
 

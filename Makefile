@@ -1,18 +1,33 @@
 PREFIX ?= /usr/local
+# ON compiles each target as one translation unit, for a faster full build. OFF makes incremental builds faster.
+UNITY ?= ON
+
 PYTHON := /usr/bin/python3
+CORE_COUNT := $(shell nproc)
+RESULT_DIRECTORY := $(CURDIR)/build/test-results
+SOURCE_DIRECTORIES := bench examples include python scripts src strategies tests
 BUILD_PACKAGES := g++ cmake ninja-build libboost1.81-dev libcli11-dev libfmt-dev libsodium-dev libtomlplusplus-dev \
   libxxhash-dev libzstd-dev nlohmann-json3-dev zlib1g-dev pybind11-dev python3-dev
-TEST_PACKAGES := libgtest-dev clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 mypy python3-pandas \
-  python3-pytest python3-pytest-xdist chromium dpkg-dev file gdb git iproute2 nftables spin tshark zstd
+# Debian's npm conflicts with other distributions of Node.js, which include their own.
+TEST_PACKAGES := libgtest-dev clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19 flake8 mypy \
+  python3-pandas python3-pytest python3-pytest-xdist chromium dpkg-dev file gdb git iproute2 nftables spin tshark zstd \
+  $(if $(shell command -v npm),,npm)
 
-.PHONY: all configure demo install package test lint sanitize
+# $(call run_ctest,BUILD_DIRECTORY)
+run_ctest = GTEST_OUTPUT="xml:$(RESULT_DIRECTORY)/$(1)/" \
+  ctest --test-dir $(1) --output-on-failure --no-tests=error --parallel $(CORE_COUNT)
+CONFIGURE := cmake -S . -G Ninja -DCMAKE_UNITY_BUILD=$(UNITY)
+CONFIGURE_WITH_CLANG := $(CONFIGURE) -DCMAKE_CXX_COMPILER=clang++-19
+
+.PHONY: all configure install package demo test test-dependencies test-programs test-cpp test-python lint \
+  sanitizer-programs sanitize
 
 all: configure
 	cmake --build build
 
 configure:
 	@scripts/install_packages.sh $(BUILD_PACKAGES)
-	@test -f build/build.ninja || cmake -S . -B build -G Ninja -DCMAKE_BUILD_TYPE=Release
+	$(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release
 
 install: all
 	cmake --install build --prefix "$(PREFIX)"
@@ -26,8 +41,38 @@ demo: all
 	build/lomond tape generate --messages 2000000 --instruments 200 --seed 1 --output build/demo.itch
 	build/lomond run examples/demo.toml --output demo-output; test $$? -eq 1
 
-test: configure
+# The Python tests mostly wait, so the other stages run concurrently with them and compile at a low priority.
+test:
+	rm -rf "$(RESULT_DIRECTORY)"
+	$(MAKE) --no-print-directory --jobs=2 --output-sync=line --keep-going test-programs test-python test-cpp lint sanitize; \
+	  $(PYTHON) scripts/summarize_tests.py "$(RESULT_DIRECTORY)" --exit-status $$?
+
+test-dependencies: configure
 	@scripts/install_packages.sh $(TEST_PACKAGES)
+	cd tests/conformance && npm install --prefer-offline
+
+test-programs: test-dependencies
 	cmake --build build --target all test_programs
-	ctest --test-dir build --output-on-failure --parallel $$(nproc)
-	$(PYTHON) -m pytest -q -n auto --dist loadfile
+
+test-cpp: test-programs
+	$(call run_ctest,build)
+
+test-python: test-programs
+	$(PYTHON) -m pytest -q -n $(CORE_COUNT) --dist loadfile --durations 15 --junitxml "$(RESULT_DIRECTORY)/pytest.xml"
+
+lint: test-dependencies
+	find $(SOURCE_DIRECTORIES) -name '*.cpp' -o -name '*.h' | xargs clang-format-19 --dry-run --Werror
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy
+	nice -n 19 run-clang-tidy-19 -p build -quiet -j $(CORE_COUNT) -extra-arg=-Wno-unknown-warning-option
+
+sanitizer-programs: test-dependencies
+	$(CONFIGURE_WITH_CLANG) -B build-asan -DLOMOND_SANITIZERS=address,undefined
+	nice -n 19 cmake --build build-asan --parallel $(CORE_COUNT) --target cpp_tests
+	$(CONFIGURE_WITH_CLANG) -B build-tsan -DLOMOND_SANITIZERS=thread
+	nice -n 19 cmake --build build-tsan --parallel $(CORE_COUNT) --target threaded_tests
+
+sanitize: export LOMOND_SEED_COUNT ?= 20
+sanitize: sanitizer-programs
+	$(call run_ctest,build-asan)
+	$(call run_ctest,build-tsan) --label-regex threaded

@@ -9,28 +9,33 @@ set(LOMOND_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
 # g++ 12 reports -Wrestrict falsely for std::string concatenation.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
-add_link_options(-static-libstdc++)
+# clang 19 reports a deprecated call inside std::stable_sort of libstdc++ 12.
+add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
+if(CMAKE_UNITY_BUILD)
+  # One translation unit per target, so that a name conflict does not depend on batch boundaries.
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+  # g++ treats an included .cpp file as a header, in which an unnamed namespace would be an error.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
+endif()
 option(LOMOND_FUZZ "Instrument for libFuzzer and define parser_fuzzer; needs clang" OFF)
 if(LOMOND_FUZZ)
   set(LOMOND_SANITIZERS address,undefined)
-  add_compile_options(-O1 -gline-tables-only -fsanitize=fuzzer-no-link -D_GLIBCXX_ASSERTIONS)
+  add_compile_options(-O1 -fsanitize=fuzzer-no-link)
 endif()
 if(LOMOND_SANITIZERS)
-  add_compile_options(-fsanitize=${LOMOND_SANITIZERS} -fno-sanitize-recover=all)
+  add_compile_options(-fsanitize=${LOMOND_SANITIZERS} -fno-sanitize-recover=all -g1 -D_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${LOMOND_SANITIZERS})
+else()
+  # Sanitizers intercept only the shared libstdc++.
+  add_link_options(-static-libstdc++)
 endif()
 include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
 
 # Defines lomond_<name> from the sources under `directory`; further arguments are its dependencies.
 function(lomond_add_library name directory)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
-  if(sources)
-    add_library(lomond_${name} STATIC ${sources})
-    target_link_libraries(lomond_${name} PUBLIC ${ARGN})
-  else()
-    add_library(lomond_${name} INTERFACE)
-    target_link_libraries(lomond_${name} INTERFACE ${ARGN})
-  endif()
+  add_library(lomond_${name} STATIC ${sources})
+  target_link_libraries(lomond_${name} PUBLIC ${ARGN})
 endfunction()
 
 function(lomond_add_module name)

@@ -1,7 +1,9 @@
 add_library(planted_bugs OBJECT support/planted_bug.cpp)
 add_executable(lomond_with_bugs)
 target_link_libraries(lomond_with_bugs PRIVATE lomond_cli planted_bugs)
-add_custom_target(test_programs DEPENDS lomond_with_bugs)
+add_custom_target(cpp_tests)
+add_custom_target(test_programs)
+add_dependencies(test_programs cpp_tests lomond_with_bugs)
 
 # tests/<suite>/<module>/ builds <module>_<suite>_test against lomond_<module>.
 foreach(suite unit simulation)
@@ -14,9 +16,15 @@ foreach(suite unit simulation)
     # Optimizing GoogleTest's macros triples the compile time of a unit test.
     target_compile_options(${name} PRIVATE $<IF:$<STREQUAL:${suite},unit>,-O0,-O1>)
     add_test(NAME ${name} COMMAND ${name})
-    add_dependencies(test_programs ${name})
+    add_dependencies(cpp_tests ${name})
   endforeach()
 endforeach()
+
+# The tests that start threads, which also run under ThreadSanitizer.
+set(threaded_test_names base_unit_test feed_unit_test journal_unit_test tape_unit_test)
+add_custom_target(threaded_tests)
+add_dependencies(threaded_tests ${threaded_test_names})
+set_tests_properties(${threaded_test_names} PROPERTIES LABELS threaded)
 
 # Strategy plugins that the cluster tests load.
 file(GLOB plugin_sources CONFIGURE_DEPENDS plugins/*.cpp)
@@ -25,6 +33,9 @@ foreach(source ${plugin_sources})
   add_library(${name} MODULE ${source})
   add_dependencies(test_programs ${name})
 endforeach()
+
+# Gives clang-tidy compile commands for the sources that the default configuration does not build.
+add_library(lint_only_sources OBJECT fuzz/parser_fuzzer.cpp ../examples/starter/quoter.cpp)
 
 if(LOMOND_FUZZ)
   add_executable(parser_fuzzer fuzz/parser_fuzzer.cpp)
