@@ -22,7 +22,8 @@ class Basket final : public MarketStrategy {
 
   void on_periodic_timer(StrategyContext& context) override {
     if (!context.get_open_orders().empty()) return;  // The previous burst can still fill.
-    for (InstrumentId instrument_id = 0; instrument_id < context.get_instrument_count(); ++instrument_id) {
+    const auto instrument_count = static_cast<InstrumentId>(context.get_instrument_count());
+    for (InstrumentId instrument_id = 0; instrument_id < instrument_count; ++instrument_id) {
       if (is_tradable(context, instrument_id)) submit_orders(context, instrument_id);
     }
     set_one_shot_timer(context, context.get_time() + order_lifetime_);

@@ -29,7 +29,8 @@ class Twap final : public MarketStrategy {
   };
 
   void on_periodic_timer(StrategyContext& context) override {
-    for (InstrumentId instrument_id = 0; instrument_id < context.get_instrument_count(); ++instrument_id) {
+    const auto instrument_count = static_cast<InstrumentId>(context.get_instrument_count());
+    for (InstrumentId instrument_id = 0; instrument_id < instrument_count; ++instrument_id) {
       if (is_tradable(context, instrument_id)) advance_schedule(context, instrument_id);
     }
   }
