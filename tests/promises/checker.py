@@ -95,7 +95,7 @@ class Checker:
             checks = [order_checks.check_order_states(rows), order_checks.check_fills(rows, tape),
                       order_checks.check_timers(rows), order_checks.check_answer_order(rows)]
             if strategy.parameters.get("use_replace") is False:
-                checks.append(order_checks.check_throttle(rows, strategy))
+                checks.append(order_checks.check_throttle(rows, strategy, tape))
             yield from (f"{violation} ({stream})" for check in checks for violation in check)
 
     def _check_commands(self) -> Iterator[str]:

@@ -106,6 +106,8 @@ class Tape:
             self.events.append(Event(key, event_type, book.symbol, price, quantity, *book.get_quotes()))
             self.frames.append(frame[:5] + (key & 0xFFFF).to_bytes(2, "big") + frame[7:])
             self._track_state(frame, book)
+        self.market_close_time = next(
+            event.key >> 16 for event, frame in zip(self.events, self.frames) if frame[2:3] + frame[13:] == b"SM")
 
     def _track_state(self, frame: bytes, book: Book) -> None:
         key, event_type, *_ = self.events[-1]

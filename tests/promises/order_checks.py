@@ -103,7 +103,7 @@ def check_answer_order(rows: list[Row]) -> Iterator[str]:
         yield f"P5: {unanswered_orders[0]} was neither accepted nor rejected"
 
 
-def check_throttle(rows: list[Row], strategy: Strategy) -> Iterator[str]:
+def check_throttle(rows: list[Row], strategy: Strategy, tape: Tape) -> Iterator[str]:
     """Compares each answer with a token bucket. Requires a session without replaces, which may go unanswered."""
     credit = capacity = strategy.throttle_burst * SECOND  # A token is SECOND units.
     arrival_time = 0
@@ -112,6 +112,9 @@ def check_throttle(rows: list[Row], strategy: Strategy) -> Iterator[str]:
             credit = min(capacity, credit + (row.exchange_time - arrival_time) * strategy.throttle_rate)
             arrival_time = row.exchange_time
             is_throttled = (row.report_type, row.code) == (REJECTED, THROTTLE_CODE)
-            if is_throttled != (credit < SECOND) and row.code != CLOSED_CODE:
+            if (row.report_type, row.code) == (REJECTED, CLOSED_CODE):
+                if arrival_time < tape.market_close_time:
+                    yield f"P5: {row} has reason C before market_close_time={tape.market_close_time}"
+            elif is_throttled != (credit < SECOND):
                 yield f"P5: {row} arrived when the bucket held {credit / SECOND} tokens"
             credit -= SECOND if credit >= SECOND else 0

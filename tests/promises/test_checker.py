@@ -4,7 +4,7 @@ import pytest
 
 from promises.checker import Checker
 from promises.cluster_run import ClusterRun
-from promises.order_checks import ADDED_LIQUIDITY_CODE, THROTTLE_CODE
+from promises.order_checks import ADDED_LIQUIDITY_CODE, CLOSED_CODE, THROTTLE_CODE
 from promises.recording import ACCEPTED, CANCELED, FILLED, REJECTED, ROW_TYPES, Feed, Report, Signal, Timer
 from promises.scenario import PACKET_FAULTS, Scenario
 
@@ -33,6 +33,7 @@ def test_run_without_faults_keeps_every_promise(reference_run):
     (match_report(CANCELED), lambda row: [row, row], "is final"),
     (match_report(ACCEPTED), lambda row: [], "P5"),
     (match_report(REJECTED, THROTTLE_CODE), lambda row: [row._replace(code=0)], "the bucket held"),
+    (match_report(REJECTED, THROTTLE_CODE), lambda row: [row._replace(code=CLOSED_CODE)], "reason C before"),
 ], ids=lambda value: value.replace(" ", "_") if isinstance(value, str) else "")
 def test_edited_recording_is_a_violation(reference_run, is_selected, edit_row, expected):
     checker = Checker(reference_run)

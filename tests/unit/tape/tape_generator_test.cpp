@@ -122,7 +122,9 @@ TEST(TapeGeneratorTest, StatisticsResembleRealDays) {
   std::vector<Duration>& lifetimes = statistics.order_lifetimes;
   std::ranges::sort(lifetimes);
   // The shortest lifetimes scale with the gap between messages, which is 17 times the default here.
-  EXPECT_LT(lifetimes[lifetimes.size() / 10], 17 * kMillisecond);
+  constexpr Duration kScaledRealP10 = 17 * (450 * kMicrosecond);
+  EXPECT_GT(lifetimes[lifetimes.size() / 10], kScaledRealP10 / 2);
+  EXPECT_LT(lifetimes[lifetimes.size() / 10], kScaledRealP10);
   EXPECT_GT(lifetimes[lifetimes.size() / 2], 200 * kMillisecond);
   EXPECT_LT(lifetimes[lifetimes.size() / 2], 2 * kSecond);
   EXPECT_GT(get_percent(statistics.counts_by_spread[kCent] + statistics.counts_by_spread[2 * kCent]), 80);
