@@ -30,10 +30,6 @@ struct Packet {
   ByteSpan blocks;  // Points into the datagram.
 };
 
-inline void store_header(std::uint8_t* destination, const Header& header) {
-  wire::store_fields(destination, header.session, header.sequence, header.count);
-}
-
 inline void append_header(Bytes& output, const Header& header) {
   wire::append_fields(output, header.session, header.sequence, header.count);
 }
