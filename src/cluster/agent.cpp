@@ -2,7 +2,6 @@
 
 #include <csignal>
 
-#include "base/hash.h"
 #include "base/log.h"
 #include "base/suggestion.h"
 #include "cluster/metrics_server.h"
@@ -125,11 +124,6 @@ class Agent {
 };
 
 }  // namespace
-
-std::uint64_t get_program_hash() {
-  static const std::uint64_t hash = hash_bytes(to_bytes(read_file("/proc/self/exe")));
-  return hash;
-}
 
 void run_agent(const ClusterFile& cluster, const std::string& machine_name, const Path& data_directory) {
   const auto machine = std::ranges::find(cluster.machines, machine_name, &MachineSpec::name);

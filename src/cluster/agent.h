@@ -30,9 +30,6 @@ using AgentRequest = std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun>
 // A string is the reason for a refusal.
 using AgentReply = std::variant<std::string, Heartbeat, MachineEvent>;
 
-// Identifies this build.
-std::uint64_t get_program_hash();
-
 // Returns after SIGINT or SIGTERM.
 void run_agent(const ClusterFile& cluster, const std::string& machine_name, const Path& data_directory);
 

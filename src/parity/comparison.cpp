@@ -16,6 +16,19 @@ bool have_same_environment(const SessionScan& left, const SessionScan& right) {
          left_config.environment_seed == right_config.environment_seed;
 }
 
+// Returns whether a change of lomond itself could have produced a finding that names another cause.
+bool may_be_caused_by_program(const SessionPair& sessions, const Alignment& alignment, const Finding& finding) {
+  for (const std::size_t side : {0, 1}) {
+    // This build simulated the session, or normalized the feed that its digests were compared with.
+    const bool is_recomputed = sessions[side]->private_store || alignment.misdelivered_side == side;
+    if (is_recomputed && !sessions[side]->run->is_from_this_build()) return true;
+  }
+  if (finding.verdict != Verdict::kStrategy || !alignment.difference || have_same_program(sessions)) return false;
+  // A plugin also reads the context, which is part of the program.
+  const StrategyConfig& strategy = sessions[0]->get_config().strategy;
+  return strategy.kind != StrategyKind::kBundled && strategy == sessions[1]->get_config().strategy;
+}
+
 class SessionJudge {
  public:
   SessionJudge(const SessionPair& sessions, const Simulator& simulate)
@@ -60,7 +73,13 @@ class SessionJudge {
   // Unless the sessions are identical, sets finding_ or obstacle_. Both verdicts that pass a run rest on this.
   Alignment check_pair(const SessionPair& sessions, bool is_same_environment) {
     const Alignment alignment = align_sessions(sessions);
-    keep_earliest(finding_, find_real_divergence(sessions, alignment, is_same_environment));
+    std::optional<Finding> finding = find_real_divergence(sessions, alignment, is_same_environment);
+    if (finding && may_be_caused_by_program(sessions, alignment, *finding)) {
+      add_obstacle(fmt::format("{} and {} differ at event {}, but they were computed by different builds of lomond.",
+                               sessions[0]->label, sessions[1]->label, finding->difference.event_index));
+    } else {
+      keep_earliest(finding_, std::move(finding));
+    }
     for (const SessionScan* session : sessions) {
       if (!session->is_complete()) add_obstacle(session->explain_incompleteness());
     }

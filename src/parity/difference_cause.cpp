@@ -7,12 +7,15 @@ namespace lomond {
 namespace {
 
 // Returns the settings that differ, such as "build, parameter 'quantity'".
-std::string list_changed_settings(const StrategyConfig& left, const StrategyConfig& right) {
+std::string list_changed_settings(const SessionPair& sessions) {
+  const StrategyConfig& left = sessions[0]->get_config().strategy;
+  const StrategyConfig& right = sessions[1]->get_config().strategy;
   std::string names;
   const auto add_name = [&](bool is_changed, std::string_view name) {
     if (is_changed) names += fmt::format("{}{}", names.empty() ? "" : ", ", name);
   };
   add_name(left.build != right.build, "build");
+  add_name(!have_same_program(sessions), "build of lomond");
   for (const Parameter& parameter : left.parameters) {
     add_name(std::ranges::count(right.parameters, parameter) == 0, "parameter '" + parameter.name + "'");
   }
@@ -29,8 +32,7 @@ std::string list_changed_settings(const StrategyConfig& left, const StrategyConf
 }
 
 Finding explain_outputs(const SessionPair& sessions) {
-  const std::string names =
-      list_changed_settings(sessions[0]->get_config().strategy, sessions[1]->get_config().strategy);
+  const std::string names = list_changed_settings(sessions);
   return {Verdict::kStrategy,
           names.empty() ? "Equal inputs produced different outputs with the same build and parameters, so the strategy "
                           "is nondeterministic."
@@ -101,9 +103,9 @@ std::optional<Finding> find_real_divergence(const SessionPair& sessions, const A
   for (const SessionScan* session : sessions) {
     const Halt* halt = session->get_halt();
     if (halt == nullptr) continue;
-    if (halt->cause == HaltCause::kNondeterminism) {
-      keep_earliest(finding,
-                    Finding{Verdict::kStrategy, session->explain_incompleteness(), locate_halt(sessions, *halt)});
+    if (halt->cause == HaltCause::kNondeterminism || halt->cause == HaltCause::kFeedOrder) {
+      const Verdict verdict = halt->cause == HaltCause::kFeedOrder ? Verdict::kAdapter : Verdict::kStrategy;
+      keep_earliest(finding, Finding{verdict, session->explain_incompleteness(), locate_halt(sessions, *halt)});
     } else if (!finding && is_same_environment && alignment.report_count &&
                halt->event_index == alignment.agreed_event_count) {
       // The report on which a session halts is saved, but it is not one of the delivered events.

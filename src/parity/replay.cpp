@@ -119,7 +119,11 @@ ReplayResult replay_session(const SessionScan& session, const ReplayOptions& opt
   if (session.is_finished() && options.stop_index >= session.input_count) {
     throw InputError("--until {} is past the end: the session has {} events", *options.stop_index, session.input_count);
   }
-  return Replayer(session, options).replay_session();
+  ReplayResult result = Replayer(session, options).replay_session();
+  if (result.status == kDiffered && !session.run->is_from_this_build()) {
+    result.message += "\nA different build of lomond wrote this run.";
+  }
+  return result;
 }
 
 }  // namespace lomond

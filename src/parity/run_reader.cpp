@@ -10,7 +10,8 @@ namespace {
 RunContents describe_archive(const RunArchive& archive) {
   RunContents contents{.paths = {kPathNames.begin(), kPathNames.end()},
                        .annotations = archive.read_annotations(),
-                       .callback_timeout = archive.get_spec().cluster.callback_timeout};
+                       .callback_timeout = archive.get_spec().cluster.callback_timeout,
+                       .program_hash = archive.get_record().program_hash};
   if (archive.get_record().kind == RunKind::kBacktest) contents.paths = {"sim"};
   for (const StrategySpec& strategy : archive.get_spec().strategies)
     contents.strategy_names.push_back(strategy.sim.strategy.name);

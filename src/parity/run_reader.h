@@ -27,6 +27,7 @@ struct RunContents {
   std::vector<std::string> strategy_names;  // Sorted.
   std::vector<Annotation> annotations;      // In time order.
   Duration callback_timeout = 0;
+  std::uint64_t program_hash = 0;  // Of the build that wrote the run.
 };
 
 // Any thread may call any member.
@@ -37,6 +38,7 @@ class RunReader {
 
   const RunContents& get_contents() const { return contents_; }
   const RunLocation& get_location() const { return location_; }
+  bool is_from_this_build() const { return contents_.program_hash == get_program_hash(); }
   bool has_strategy(const std::string& name) const {
     return std::ranges::binary_search(contents_.strategy_names, name);
   }

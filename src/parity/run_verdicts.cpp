@@ -24,7 +24,7 @@ class RunCounters {
 
   void add_session(const SessionScan& session) {
     const SessionEnd end = session.end.value_or(SessionEnd());
-    const QueuePosition& position = end.mark.position;
+    const QueuePosition position = end.halt ? QueuePosition() : end.mark.position;
     const std::lock_guard lock(mutex_);
     values_["order_messages"] += end.totals.order_messages;
     values_["fills"] += end.totals.fills;

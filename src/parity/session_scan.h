@@ -58,4 +58,8 @@ template <typename Type>
 using Sides = std::array<Type, 2>;
 using SessionPair = Sides<const SessionScan*>;
 
+inline bool have_same_program(const SessionPair& sessions) {
+  return sessions[0]->run->get_contents().program_hash == sessions[1]->run->get_contents().program_hash;
+}
+
 }  // namespace lomond

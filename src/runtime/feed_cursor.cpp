@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "book/partition_normalizer.h"
+#include "runtime/halt_error.h"
 
 namespace lomond {
 
@@ -37,6 +38,11 @@ void FeedCursor::load_next_slice() {
   }
   merge_streams(std::move(streams));
   next_slice_time_ = slice.info.is_last ? kNever : slice.info.end_time;
+}
+
+void FeedCursor::throw_key_order_error() const {
+  throw HaltError(HaltCause::kFeedOrder, "the feed is repeated or reordered: key={} follows key={}",
+                  merger_.get_next_key(), next_key_ - 1);
 }
 
 void FeedCursor::load_snapshot() {

@@ -16,8 +16,11 @@ class FeedCursor {
   // The timestamp of the next event if the loaded slice has one; otherwise a lower bound, or kNever at the end.
   Timestamp get_next_time() const { return has_event() ? get_key_time(merger_.get_next_key()) : next_slice_time_; }
 
-  // Requires has_event. The event is valid until load_next_slice.
+  // Requires has_event. The event is valid until load_next_slice. Throws HaltError unless keys strictly increase.
   const MarketEvent* take_event() {
+    if (merger_.get_next_key() < next_key_) [[unlikely]] {
+      throw_key_order_error();
+    }
     next_key_ = merger_.get_next_key() + 1;
     return merger_.take_event();
   }
@@ -34,6 +37,7 @@ class FeedCursor {
   Symbol get_symbol(Locate locate) const;
 
  private:
+  [[noreturn]] void throw_key_order_error() const;
   void load_snapshot();
   void select_listings(std::span<const Listing> listings);
   void merge_streams(std::vector<std::span<const MarketEvent>> streams);

@@ -40,8 +40,7 @@ bool RecordedSession::read_to_frontier() {
       frontier_ = frontier->input_count;
       return true;
     } else if (const auto* end = std::get_if<SessionEnd>(entry)) {
-      end_ = *end;
-      if (!end->halt) marks_.push_back(end->mark);
+      marks_.push_back(end->mark);
       return true;
     }
   }

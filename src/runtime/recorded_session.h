@@ -32,8 +32,6 @@ class RecordedSession {
   // The event index of the last input + 1.
   std::uint64_t get_input_count() const { return queue_.get_input_count(); }
   Symbol get_symbol(Locate locate) { return queue_.get_feed().get_symbol(locate); }
-  // After the last event: the end entry, unless the stream is unfinished.
-  const std::optional<SessionEnd>& get_end() const { return end_; }
 
  private:
   bool read_to_frontier();
@@ -50,7 +48,6 @@ class RecordedSession {
   std::deque<Output> outputs_;
   std::deque<Mark> marks_;
   Output current_output_;
-  std::optional<SessionEnd> end_;
 };
 
 }  // namespace lomond

@@ -235,8 +235,12 @@ SessionEnd Session::finish_session() {
 }
 
 SessionEnd Session::halt_session(HaltCause cause, const std::string& reason) {
-  const SessionEnd end{Halt{cause, input_count_, reason}, {}, runner_ ? get_orders().get_totals() : TradingTotals{}};
-  if (!is_recovering_) writer_.write_entry(Frontier{input_count_});
+  SessionEnd end{Halt{cause, input_count_, reason}, {}, runner_ ? get_orders().get_totals() : TradingTotals{}};
+  if (!is_recovering_) {
+    // Without the digest, an input that was lost after the last mark would be attributed to the strategy.
+    end.mark = {{.input_count = input_count_}, input_digest_};
+    writer_.write_entry(Frontier{input_count_});
+  }
   writer_.seal_session(end);
   return end;
 }

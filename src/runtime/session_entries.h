@@ -146,6 +146,7 @@ enum class HaltCause : std::uint8_t {
   kNondeterminism,   // A recovery produced other outputs from the same inputs.
   kVenue,            // Reports contradict the session's orders or earlier reports.
   kAdapter,          // The feed has an unrecoverable gap, or the two ends of a connection disagree.
+  kFeedOrder,        // The next feed event would repeat or precede one that was delivered.
 };
 
 struct Halt {
@@ -154,7 +155,7 @@ struct Halt {
   std::string reason;
 };
 
-// The last entry. After a halt, `mark` is zero.
+// The last entry. After a halt, `mark` has only input_count and input_digest, or is zero if the halt was in recovery.
 struct SessionEnd {
   std::optional<Halt> halt;
   Mark mark;

@@ -41,6 +41,7 @@ std::string find_difference(const RunRecord& stored, const RunRecord& requested)
     return left.sim == right.sim && left.live == right.live;
   };
   if (stored.kind != requested.kind) return "command";
+  if (stored.program_hash != requested.program_hash) return "build of lomond";
   if (stored.tape_fingerprint != requested.tape_fingerprint) return "tape";
   if (stored.spec.seed != requested.spec.seed) return "seed";
   if (stored.cluster_file != requested.cluster_file) return "cluster file";
@@ -63,6 +64,11 @@ void archive_builds(const Path& directory, const RunSpec& spec) {
 }
 
 }  // namespace
+
+std::uint64_t get_program_hash() {
+  static const std::uint64_t hash = hash_bytes(to_bytes(read_file("/proc/self/exe")));
+  return hash;
+}
 
 FileDescriptor lock_run_directory(const Path& directory) {
   FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
@@ -87,8 +93,12 @@ RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::abso
 
 RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec,
                                         const Path& cluster_file) {
-  RunRecord record{kind, hash_bytes(generate_key()), fingerprint_tape(spec.tape_path),
-                   cluster_file.empty() ? "" : std::filesystem::canonical(cluster_file).string(), spec};
+  RunRecord record{kind,
+                   hash_bytes(generate_key()),
+                   get_program_hash(),
+                   fingerprint_tape(spec.tape_path),
+                   cluster_file.empty() ? "" : std::filesystem::canonical(cluster_file).string(),
+                   spec};
   if (std::error_code error; !std::filesystem::create_directories(directory, error) && error) {
     throw InputError("cannot create the output directory {}: {}", directory.string(), error.message());
   }
@@ -116,6 +126,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   Bytes content = encode_value(kRunFormatVersion, hash_bytes(body));
   append_bytes(content, body);
   replace_file_durably(directory / kRunRecordFile, to_text(content));
+  flush_directory(directory / "..");
   replace_file(directory / "spec.toml", spec.text);
   RunArchive archive(directory);
   archive_builds(archive.get_builds_directory(), spec);

@@ -131,6 +131,8 @@ def test_interrupted_run_leaves_no_process_and_resumes(tmp_path, tape, reference
 def test_directory_of_another_run_is_refused(tmp_path, tape, reference_run):
     spec, _ = write_spec(tmp_path, tape, SPEC)
     assert "seed" in run_program("run", spec, "--seed", 9, "--output", reference_run, expected_status=2).stderr
+    other_build = run_program("run", spec, "--output", reference_run, planted_bug="skip_gap", expected_status=2)
+    assert "different build of lomond" in other_build.stderr
     assert "not empty" in run_program("run", spec, "--output", tmp_path, expected_status=2).stderr
 
 

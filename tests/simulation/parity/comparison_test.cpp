@@ -28,6 +28,12 @@ class ComparisonTest : public testing::Test {
     return compare_sessions({&left, &right}, simulate);
   }
 
+  static Comparison compare_runs(const TestRun& left_run, const TestRun& right_run) {
+    const SessionScan left = left_run.scan_path("live");
+    const SessionScan right = right_run.scan_path("live");
+    return compare_sessions({&left, &right}, make_simulator());
+  }
+
   static std::string find_violation(Plant plant) {
     TestRun run(get_tape());
     run.run_path("live", kConfig, plant);
@@ -78,6 +84,48 @@ TEST_F(ComparisonTest, FindsADefectOfTheLeftRunAfterNoise) {
   run_.run_path("sim", kConfig, {Defect::kFillPrice, 100});
   run_.run_path("live", make_noisy_config());
   EXPECT_EQ(compare_paths("sim", "live").verdict, Verdict::kVenue);
+}
+
+TEST_F(ComparisonTest, LeavesTheCauseUnprovenIfThisBuildDoesNotReproduceTheLeftBuild) {
+  TestRun other_build_run(get_tape(), get_program_hash() + 1);
+  other_build_run.run_path("live", kConfig, {Defect::kFillPrice, 100});
+  run_.run_path("live", make_noisy_config());
+  const Comparison comparison = compare_runs(other_build_run, run_);
+  EXPECT_EQ(comparison.verdict, Verdict::kIncomplete);
+  EXPECT_EQ(comparison.divergence.value().event_index, comparison.agreed_event_count);
+  EXPECT_CONTAINS(comparison.explanation, "different builds of lomond");
+  EXPECT_EQ(compare_runs(run_, other_build_run).verdict, Verdict::kVenue);
+}
+
+TEST_F(ComparisonTest, ReconcilesAnotherBuildThatThisBuildReproduces) {
+  TestRun other_build_run(get_tape(), get_program_hash() + 1);
+  other_build_run.run_path("live", kConfig);
+  run_.run_path("live", make_noisy_config());
+  EXPECT_EQ(compare_runs(other_build_run, run_).verdict, Verdict::kEnvironment);
+}
+
+TEST_F(ComparisonTest, DoesNotReportNondeterminismBetweenBuilds) {
+  for (const StrategyKind kind : {StrategyKind::kBundled, StrategyKind::kLibrary}) {
+    SessionConfig config = kConfig;
+    config.strategy.kind = kind;
+    TestRun run(get_tape());
+    TestRun other_build_run(get_tape(), get_program_hash() + 1);
+    run.run_path("live", config);
+    other_build_run.run_path("live", config, {Defect::kLastOrderShare, 10});
+    const Comparison comparison = compare_runs(run, other_build_run);
+    EXPECT_EQ(comparison.verdict, kind == StrategyKind::kBundled ? Verdict::kStrategy : Verdict::kIncomplete);
+    EXPECT_CONTAINS(comparison.explanation, " of lomond.");
+  }
+}
+
+TEST_F(ComparisonTest, ChecksTheInputsBetweenTheLastMarkAndAHalt) {
+  run_.run_path("sim", kConfig);
+  const Halt halt = run_.run_path("live", kConfig, {Defect::kReorderedFeedEvents, 3'000}).end.halt.value();
+  EXPECT_EQ(halt.cause, HaltCause::kFeedOrder);
+  const Comparison comparison = compare_paths("sim", "live");
+  EXPECT_EQ(comparison.verdict, Verdict::kAdapter);
+  EXPECT_EQ(comparison.divergence.value().event_index, 0U);
+  EXPECT_LE(comparison.divergence->last_event_index.value(), halt.event_index);
 }
 
 TEST_F(ComparisonTest, NamesAFillPriceThatLeavesPositionsEqual) {

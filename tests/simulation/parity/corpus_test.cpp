@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
+#include "parity/event_reader.h"
 #include "test_run.h"
 #include "tests/support/seeds.h"
 
@@ -121,6 +122,15 @@ std::uint64_t find_input_index(const TestRun& run, const std::string& text) {
   return std::ranges::find_if(rows, [&](const std::string& row) { return row.find(text) != row.npos; }) - rows.begin();
 }
 
+TapeKey read_last_feed_key(const SessionScan& session) {
+  TapeKey key = 0;
+  EventReader reader(session);
+  while (const SessionEvent* event = reader.read_event()) {
+    if (const MarketEvent* market_event = event->get_market_event()) key = market_event->key;
+  }
+  return key;
+}
+
 Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
   const Defect defect = cause.defect;
   Random random(seed);
@@ -155,6 +165,11 @@ Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
   const auto event_index = comparison.divergence ? std::optional(comparison.divergence->event_index) : std::nullopt;
   if (defect == kNone || is_only_noise) {
     EXPECT_EQ(event_index, noise_index);
+    if (noise == kWallClock) {
+      // These buckets cover 34 to 134 ms, which only the late report and those behind it reach.
+      const DelayHistogram& delays = comparison.delays[1].value().report;
+      EXPECT_EQ(delays[26] + delays[27] > 0, defect == kLateReport);
+    }
   } else if (cause.verdict == kIncomplete) {
     // The noise is named if both sessions can be read beyond it.
     const bool is_readable =
@@ -164,6 +179,11 @@ Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
   } else if (live_result.logged_event_index) {
     EXPECT_EQ(event_index,
               std::min(*live_result.logged_event_index, sim_result.logged_event_index.value_or(UINT64_MAX)));
+  } else if (defect == kDuplicatedFeedEvent) {
+    // The session halts after the original event and before its copy.
+    EXPECT_EQ(read_last_feed_key(live), live_result.logged_feed_key);
+    EXPECT_EQ(event_index, live.input_count);
+    EXPECT_EQ(comparison.divergence.value_or(Difference()).last_event_index, std::nullopt);
   } else if (defect >= kDroppedFeedEvent && defect <= kLateSnapshot) {
     // The journal has only a digest of the delivered feed, so the verdict names a range.
     const std::string timestamp = fmt::format(",{},", tape.events[plant.ordinal].get_exchange_timestamp());

@@ -124,6 +124,7 @@ class DefectiveSlices final : public SliceSource {
     const std::span events(const_cast<MarketEvent*>(constant_events.data()), constant_events.size());
     const auto event = std::ranges::lower_bound(events, target_.key, {}, &MarketEvent::key);
     if (events.end() - event < 2) return view_;
+    changed_key_ = event->key;
     if (defect_ == kDuplicatedFeedEvent) event[1] = event[0];
     if (defect_ == kReorderedFeedEvents) std::swap(event[0], event[1]);
     if (defect_ == kDroppedFeedEvent) std::shift_left(event, events.end(), 1)->key = kMaxTapeKey;
@@ -131,6 +132,7 @@ class DefectiveSlices final : public SliceSource {
     return view_;
   }
 
+  TapeKey get_changed_key() const { return changed_key_; }
   void release_slices(SliceIndex index) override { slices_.release_slices(index); }
   SliceIndex find_slice(Timestamp time) override { return slices_.find_slice(time); }
   Bytes fetch_snapshot(PartitionId partition, Timestamp time) override {
@@ -143,6 +145,7 @@ class DefectiveSlices final : public SliceSource {
   SliceSource& slices_;
   Defect defect_;
   MarketEvent target_;
+  TapeKey changed_key_ = 0;
   SliceView view_;
   std::vector<CacheLine> image_copy_;
 };
@@ -225,11 +228,13 @@ TestTape::TestTape(std::uint64_t seed, std::uint64_t message_count, std::uint32_
   }
 }
 
-TestRun::TestRun(const TestTape& tape) : tape_(tape) { damage_journal({}); }
+TestRun::TestRun(const TestTape& tape, std::uint64_t program_hash) : tape_(tape), program_hash_(program_hash) {
+  damage_journal({});
+}
 
 void TestRun::damage_journal(Plant plant) {
-  reader_.emplace(RunContents{{"live"}, {kStrategyName}}, RunLocation(),
-                  [this, plant] { return std::make_unique<RunStore>(tape_.feed, sessions_, plant); });
+  reader_.emplace(RunContents{.paths = {"live"}, .strategy_names = {kStrategyName}, .program_hash = program_hash_},
+                  RunLocation(), [this, plant] { return std::make_unique<RunStore>(tape_.feed, sessions_, plant); });
 }
 
 SessionResult TestRun::run_path(const std::string& path, const SessionConfig& config, Plant plant) {
@@ -253,6 +258,7 @@ SessionResult TestRun::run_path(const std::string& path, const SessionConfig& co
                                [&](std::uint64_t index) { result.logged_event_index = index; });
   result.end = run_session(setup, sessions_, strategy_slices,
                            is_wall_clock ? static_cast<SessionDriver&>(stamping_loop) : loop, monitor);
+  result.logged_feed_key = strategy_slices.get_changed_key();
   result.logged_report_sequence = venue.get_changed_sequence();
   return result;
 }

@@ -62,11 +62,12 @@ struct SessionResult {
   SessionEnd end;
   std::optional<std::uint64_t> logged_event_index;      // Where a defect of the strategy or of a stamp took effect.
   std::optional<std::uint64_t> logged_report_sequence;  // The first that a defect changed.
+  TapeKey logged_feed_key = 0;                          // Of the event that a defect dropped, repeated or reordered.
 };
 
 class TestRun {
  public:
-  explicit TestRun(const TestTape& tape);
+  explicit TestRun(const TestTape& tape, std::uint64_t program_hash = get_program_hash());
 
   // On the wall clock, `config` does not reveal the seed from which the stamps are drawn.
   SessionResult run_path(const std::string& path, const SessionConfig& config, Plant plant = {});
@@ -81,6 +82,7 @@ class TestRun {
 
  private:
   const TestTape& tape_;
+  std::uint64_t program_hash_;
   MemoryStore sessions_;
   std::optional<RunReader> reader_;
 };
