@@ -75,13 +75,8 @@ void WorkerPool::kill_one_worker() {
 }
 
 void WorkerPool::start_worker(Worker& worker) {
-  const auto get_priority = [&worker] {
-    if (!worker.get_page().is_urgent) return CommitPriority::kNormal;
-    // A live step also waits for the venue, so `sim` keeps up by sharing its flushes.
-    return worker.launch.assignment.path == SessionPath::kLive ? CommitPriority::kCritical : CommitPriority::kHigh;
-  };
-  const FileDescriptor relay_socket =
-      relays_[worker.launch.assignment.strategy_index % relays_.size()]->connect_stream(worker.stream, get_priority);
+  const FileDescriptor relay_socket = relays_[worker.launch.assignment.strategy_index % relays_.size()]->connect_stream(
+      worker.stream, [&worker] { return worker.get_page().is_urgent.load(); });
   const ChildOptions options{
       {"internal-worker", worker.stream},
       encode_value(worker.launch),

@@ -89,9 +89,9 @@ class CommitRelay::Implementation {
   Implementation(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key)
       : connections_(std::move(groups), key) {}
 
-  void add_client(const std::string& stream, FileDescriptor socket, std::function<CommitPriority()> get_priority) {
+  void add_client(const std::string& stream, FileDescriptor socket, std::function<bool()> is_urgent) {
     connections_.get_loop().post_callback(
-        [this, stream, client = std::make_shared<Client>(stream, std::move(socket), std::move(get_priority))] {
+        [this, stream, client = std::make_shared<Client>(stream, std::move(socket), std::move(is_urgent))] {
           remove_client(stream);
           clients_[stream] = client;
           connections_.get_loop().watch_descriptor(client->socket.get(), EPOLLIN,
@@ -115,7 +115,7 @@ class CommitRelay::Implementation {
   struct Client {
     std::string stream;
     FileDescriptor socket;
-    std::function<CommitPriority()> get_priority;
+    std::function<bool()> is_urgent;
     std::optional<StreamWriter> writer{};
     Bytes record{};
   };
@@ -149,9 +149,7 @@ class CommitRelay::Implementation {
       writer->append_record(client.record);
       client.record.clear();
     }
-    const CommitPriority priority = client.get_priority();
-    if (priority == CommitPriority::kCritical) connections_.get_group(client.stream).expedite_flush();
-    (priority == CommitPriority::kNormal ? waiting_clients_ : urgent_clients_).push_back(&client);
+    (client.is_urgent() ? urgent_clients_ : waiting_clients_).push_back(&client);
   }
 
   bool send_reply_if_due(const Client& client) {
@@ -179,10 +177,10 @@ CommitRelay::CommitRelay(std::vector<std::array<EndpointResolver, 3>> groups, co
 
 CommitRelay::~CommitRelay() = default;
 
-FileDescriptor CommitRelay::connect_stream(const std::string& stream, std::function<CommitPriority()> get_priority) {
+FileDescriptor CommitRelay::connect_stream(const std::string& stream, std::function<bool()> is_urgent) {
   std::array<int, 2> pair{};
   check_system_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, pair.data()), "socketpair");
-  implementation_->add_client(stream, FileDescriptor(pair[0]), std::move(get_priority));
+  implementation_->add_client(stream, FileDescriptor(pair[0]), std::move(is_urgent));
   return FileDescriptor(pair[1]);
 }
 

@@ -7,20 +7,14 @@
 
 namespace lomond {
 
-enum class CommitPriority : std::uint8_t {
-  kNormal,
-  kHigh,      // Answered before the others.
-  kCritical,  // The replicas also time their flushes by it.
-};
-
 class CommitRelay {
  public:
   CommitRelay(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key);
   ~CommitRelay();
 
   // Returns the socket through which one process writes `stream`, and disconnects the stream's previous process. Any
-  // thread may call it. get_priority is called for each commit.
-  FileDescriptor connect_stream(const std::string& stream, std::function<CommitPriority()> get_priority);
+  // thread may call it. A commit is answered before the others if is_urgent returns true.
+  FileDescriptor connect_stream(const std::string& stream, std::function<bool()> is_urgent);
   // Relays what is pending, after waiting up to `timeout` for it.
   void run_once(Duration timeout = kNever);
 

@@ -35,11 +35,6 @@ class GroupConnection final : public ClientEnvironment {
     return sent_count >= 2;
   }
 
-  // Asks the replicas to flush at once, and to expect another such request soon.
-  void expedite_flush() {
-    for (auto& channel : channels_) channel->send_message();
-  }
-
   GroupClient client;
 
  private:

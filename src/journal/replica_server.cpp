@@ -17,7 +17,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
         listening_socket_(std::move(listening_socket)),
         config_(std::move(config)),
         disk_(config_.directory),
-        batch_timer_(loop, [this] { finish_batch(); }),
+        batch_timer_(loop, [this] { run_step(&Replica::finish_batch); }),
         tick_timer_(loop, [this] { run_step(&Replica::handle_tick); }),
         tasks_(loop, [this] { schedule_batch(); }) {
     // Verifying a large disk takes seconds, during which the loop's other users must keep running.
@@ -40,7 +40,6 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
 
  private:
   static constexpr std::size_t kMaxStalledGossipSize = 32 << 20;
-  static constexpr Duration kAnticipationTime = kMillisecond;
 
   struct GossipBacklog {
     std::size_t channel_size = 0;
@@ -52,10 +51,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     replica_.emplace(config_.replica_index, get_wall_clock_time(), *storage_, static_cast<ReplicaNetwork&>(*this));
     server_.emplace(
         loop_, std::move(listening_socket_), config_.key,
-        [this](ConnectionId id, ByteSpan frame) {
-          if (frame.empty()) return expedite_batch();
-          deliver_event(&Replica::handle_request, id, decode_request(frame));
-        },
+        [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },
         [this](ConnectionId id) {
           gossip_backlogs_.erase(id);
           deliver_event(&Replica::handle_disconnect, id);
@@ -78,19 +74,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   }
 
   void schedule_batch() {
-    if (!batch_timer_.is_scheduled()) batch_timer_.schedule_once(anticipation_end_time_ - get_monotonic_time());
-  }
-
-  // An empty frame says that the run's slowest session waits for the preceding append.
-  void expedite_batch() {
-    is_batch_urgent_ = true;
-    batch_timer_.schedule_once(0);
-  }
-
-  // After an urgent flush the disk stays free for that session's next append, and other appends share its flush.
-  void finish_batch() {
-    run_step(&Replica::finish_batch);
-    if (std::exchange(is_batch_urgent_, false)) anticipation_end_time_ = get_monotonic_time() + kAnticipationTime;
+    if (!batch_timer_.is_scheduled()) batch_timer_.schedule_once(0);
   }
 
   // Only timers call this, so no channel can swallow the Error of a failed write.
@@ -134,8 +118,6 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   std::map<ConnectionId, GossipBacklog> gossip_backlogs_;
   Timer batch_timer_;
   Timer tick_timer_;
-  Timestamp anticipation_end_time_ = 0;
-  bool is_batch_urgent_ = false;
   bool is_shut_down_ = false;
   ThreadTaskRunner tasks_;  // Last, because its threads use the other members.
 };
