@@ -1,0 +1,71 @@
+# The speed of the reference night
+
+All figures are from a virtual machine with 32 AMD EPYC cores and one virtio disk (0.17 ms per synchronous 4 KiB write), and
+are single runs unless stated. Another tenant's load changed the same run from 25 s to 37 s, so only rows of one table compare.
+
+## The baseline
+
+The tag `baseline` is 71d1ed6. With the first strategy mix, 1% of the night took 26.8 s and 2% took 44.4 s, which extrapolates
+to 2,200 s. Replicas and dependent steps dominated (`commit-relay.md`).
+
+That mix was far above the required totals: 23 G feed events instead of 12 G, 3.7 M order messages from the busiest strategy,
+and 0.6 fills per order message. It needed 38 M dependent steps per path. The mix was then sized to just above each required total,
+which leaves 11 M steps. **That change is most of the difference from 2,200 s, and it is no gain of the system.** A night
+whose strategies get more passive fills takes longer in proportion.
+
+## Rooflines
+
+| Limit | Arithmetic | Seconds |
+|---|---|---|
+| Dependent commits | 331,000 steps of the busiest quoter x 0.35 ms for an idle quorum commit | 116 |
+| The same at the latency under load | 331,000 x (1.16 ms commit + 0.49 ms exchange) | 546 |
+| CPU, as used | 10,000 core-seconds / 32 | 310 |
+| Disk | 3 x 13 GB of segments at 1.5 GB/s | 26 |
+| Packets | 18 M per live host | small: the hosts' own profiles show wake-ups, not reception |
+
+Memory bandwidth was not measured. Workers read 47 G events of 64 bytes, which is 5 GB/s over 600 s.
+
+## Attempts, at 4% of the night
+
+| Change | Seconds | Kept |
+|---|---|---|
+| The relay, with urgent sessions answered first | 28.8 | Yes |
+| + short time slices for dependent threads, `SCHED_BATCH` for bulk work | 27.8 | Yes |
+| + sending to the third replica only every 5 ms (30bf1b8) | 27.1 | No: within the noise, and it slows failover |
+| + one relay thread instead of two | 26.6 | Yes |
+| Row 2 with a window of 16 slices | 25.5 | No: at full size the slices would not fit in a 4 GB machine |
+| Row 2 with the journal in memory, as a bound | 20.2 | No |
+
+With slower requotes in the mix, pausing replays, Reno instead of BBR and a scalar merge:
+
+| Change | Seconds | Kept |
+|---|---|---|
+| None, first and last run | 25.9, 24.3 | |
+| 3 journal groups | 28.1 | No: their flushes queue on one device |
+| A spinning idle-priority process on every core, so that none halts | 35.1 | No |
+| 3 gateways instead of 8 | 24.3, with 5-10% less CPU | 4 is the default |
+| A window of 24 slices | 24.2 | No |
+
+Timing the replicas' flushes by the slowest session (fe42e87) gave 20.4, 20.3 and 19.6 s against 20.6, 19.7 and 19.8 s,
+alternating, at 3% of the night. It was removed. The pausing replays, Reno and the scalar merge were measured only together, on a
+disturbed machine; between the two tables, replay workers fell from 54 to 42 s of CPU.
+
+## Wrong guesses
+
+- **The disk binds.** With no disk at all, the slowest commits still took 1.1 ms. When a slice is published, 300 sessions wake
+  together, and the relay, replica and gateway threads each spend 10-20 us per commit.
+- **A wake-up costs 2 us.** The kernel functions that wake and switch to a halted virtual CPU were about a fifth of all CPU time
+  and 40% of a gateway's. A live step has eight wake-ups.
+- **One strategy is critical.** Several others have half to two thirds of its steps. Favouring it makes them the slowest.
+
+## What limits it, and what to try next
+
+The night runs at 1.1 times the loaded-latency roofline and twice the CPU roofline. Reaching 400 s needs fewer wake-ups per step or
+fewer steps:
+
+1. Conditional reports, which remove the steps of fills without a reaction (`order-loop.md`).
+2. Gateways that match from shared-memory images when they share a machine with the engines, which removes two of four TCP hops.
+3. One append message per relay batch, and a replica thread for bulk streams. A replica spends 12 us per commit.
+4. A bucket merge for wide strategies. Delivery costs about 60 ns per event, a quarter of all CPU time.
+
+Not built: io_uring, and placement by measured load. The busiest engine thread used 11% of one core, so placement cannot matter here.
