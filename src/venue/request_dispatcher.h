@@ -55,7 +55,7 @@ class RequestDispatcher {
   Timestamp find_next_due_time();
 
  private:
-  using InstrumentIndex = std::uint16_t;
+  using InstrumentIndex = std::uint32_t;
 
   struct Instrument : SessionInstrument {
     std::optional<std::uint16_t> request_index;  // In the current round.
