@@ -42,7 +42,7 @@ strategy can crash, hang or keep static state.
 | Each open stream can have its own store | A store indexes all replicas and holds 12 descriptors per group | One store per thread |
 | A report that is 50 ms late is always `adapter` | On the wall clock the late stamp is the recorded environment | The corpus expects `environment` there, and the report shows the distribution |
 | The order at the same price that arrived nearest in time is the same order | The race sentence named an earlier order that had already filled | An order with another identifier counts only if it was withdrawn after the filled one arrived |
-| A twin run without the defect gives the expected index | On the wall clock, 2 of 1,215 pairs disagreed by 2 and 18 events: the twin has stamps that the defective run never recorded | Those pairs take the index from the defect's own log |
+| A twin run without the defect gives the expected index | On the wall clock, 2 of 1,215 pairs disagreed by 2 and 18 events: the twin has stamps that the defective run never recorded | All wall-clock pairs with a report defect take the index from the defect's own log |
 
 ## Measurements
 
