@@ -33,6 +33,13 @@ to be as referenced. A lost event that changed an order and then crashed the str
 of a halt now has the digest. Unsealed and restarted sessions keep that gap, as `docs/guarantees.md` states; closing it
 needs 8 bytes in every frontier.
 
+## Halts on the wall clock
+
+With the new halt, corpus seed 476 named event 3429 instead of 3430, for an acknowledgement that was "missing". It was in
+flight when the session halted, so it had no stamp, and the reconciliation gave it a seeded delay that was shorter. By the
+same mechanism a crash could give `adapter` or `venue` instead of `incomplete`, though none of about 95 planted
+exceptions did. An order or report without a stamp now follows the last recorded input.
+
 ## Expectations that were changed after a failure
 
 | Expectation | Finding | Change |

@@ -15,6 +15,8 @@ RecordedEnvironment read_recorded_environment(RecordSource& source) {
                    [](const auto&) {}},
         *entry);
   }
+  recorded.end_time = 1 + std::max(recorded.stamps.empty() ? 0 : recorded.stamps.back().time,
+                                   recorded.delivery_times.empty() ? 0 : recorded.delivery_times.back());
   return recorded;
 }
 

@@ -12,6 +12,9 @@ struct RecordedEnvironment {
   std::vector<DeliveryStamp> stamps;
   std::vector<Timestamp> arrival_times;   // By order sequence.
   std::vector<Timestamp> delivery_times;  // By report sequence.
+  // After every input, and the earliest time of an order or report that has no stamp. A halted session had those in
+  // flight; with an earlier time it would appear to have lost them.
+  Timestamp end_time = 0;
 };
 
 // `source` is positioned after the header.
@@ -27,17 +30,19 @@ class OrderTiming {
     if (recorded_ != nullptr && sequence < recorded_->arrival_times.size()) {
       return std::max({previous_arrival_time, send_time + 1, recorded_->arrival_times[sequence]});
     }
-    return std::max(previous_arrival_time, send_time + environment_.draw_order_delay(sequence));
+    return std::max({previous_arrival_time, send_time + environment_.draw_order_delay(sequence), get_end_time()});
   }
 
   Timestamp get_delivery_time(std::uint64_t sequence, Timestamp venue_time, Timestamp previous_delivery_time) const {
     if (recorded_ != nullptr && sequence < recorded_->delivery_times.size()) {
       return std::max({previous_delivery_time, venue_time + 1, recorded_->delivery_times[sequence]});
     }
-    return std::max(previous_delivery_time, venue_time + environment_.draw_report_delay(sequence));
+    return std::max({previous_delivery_time, venue_time + environment_.draw_report_delay(sequence), get_end_time()});
   }
 
  private:
+  Timestamp get_end_time() const { return recorded_ != nullptr ? recorded_->end_time : 0; }
+
   Environment environment_;
   const RecordedEnvironment* recorded_;
 };

@@ -199,6 +199,10 @@ Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
   return comparison.verdict;
 }
 
+TEST(Corpus, DoesNotReportAnAcknowledgementInFlightAtAWallClockHaltAsMissing) {
+  EXPECT_EQ(check_pair(476, {kDuplicatedFeedEvent, "", kAdapter}, kWallClock), kAdapter);
+}
+
 TEST(Corpus, ReportsEachPlantedCauseAtItsEvent) {
   std::array<std::array<int, kVerdictNames.size()>, kCauses.size()> counts{};
   for (const std::uint64_t seed : get_test_seeds(kCauses.size() * kNoiseCount)) {
