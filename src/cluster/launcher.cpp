@@ -127,7 +127,7 @@ class Launcher {
     };
     const auto blocked = std::ranges::find_if(
         status_.nodes, [&](const NodeSummary& node) { return is_recovering(node) && count_failed_replicas(node) > 0; });
-    blocked_duration_ = blocked != status_.nodes.end() ? blocked_duration_ + kPollInterval : 0;
+    blocked_duration_ = blocked != status_.nodes.end() ? blocked_duration_ + kLauncherPollInterval : 0;
     if (blocked_duration_ > archive_.get_spec().cluster.failure_timeout && !failure_) {
       failure_ = std::make_exception_ptr(Error("{} cannot recover, because {}", blocked->name, replica_failure_));
     }
