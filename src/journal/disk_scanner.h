@@ -28,6 +28,7 @@ class DiskScanner {
   StreamState get_segment_state(const std::string& stream) const;
   // Returns the offset at which the scan of the segment file ended.
   std::uint64_t get_segment_file_size() const { return segment_cursor_.offset; }
+  std::uint64_t get_last_segment_checksum() const { return segment_cursor_.last_frame_checksum; }
   // Describes damage that an interrupted write cannot explain, or returns nullopt.
   std::optional<std::string> find_damage(const Disk& disk) const;
 

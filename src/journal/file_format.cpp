@@ -43,7 +43,7 @@ RecordBatch read_block(const Disk& disk, const std::string& stream, const Block&
 
 }  // namespace
 
-void append_frame(Bytes& output, ByteSpan metadata, ByteSpan payload) {
+std::uint64_t append_frame(Bytes& output, ByteSpan metadata, ByteSpan payload) {
   LOMOND_CHECK(std::max(metadata.size(), payload.size()) <= kMaxPartSize,
                "metadata size={} or payload size={} exceeds {}", metadata.size(), payload.size(), kMaxPartSize);
   const FrameHeader header{.magic = kMagic,
@@ -57,6 +57,7 @@ void append_frame(Bytes& output, ByteSpan metadata, ByteSpan payload) {
   const std::uint64_t checksum = compute_checksum(ByteSpan(output).subspan(offset));
   std::memcpy(&output[offset], &checksum, sizeof(checksum));
   append_bytes(output, payload);
+  return checksum;
 }
 
 std::optional<Frame> read_frame(const Disk& disk, FileId file, std::uint64_t offset) {
@@ -93,13 +94,15 @@ std::optional<Bytes> read_segment_payload(const Disk& disk, const Frame& frame) 
   return payload;
 }
 
-void append_segment_frame(Bytes& output, const Segment& segment) {
+std::uint64_t append_segment_frame(Bytes& output, const Segment& segment,
+                                   std::optional<std::uint64_t> previous_checksum) {
   const ByteSpan records = segment.records.get_batch().records;
-  const Bytes metadata = encode_value(segment.update, records.size());
+  Bytes metadata = encode_value(segment.update, records.size());
+  if (previous_checksum) Encoder(metadata).write(*previous_checksum);
   if (segment.update.state.is_bulk || records.empty()) return append_frame(output, metadata, records);
   Bytes compressed_records;
   compress_bytes(records, kCompressionLevel, compressed_records);
-  append_frame(output, metadata, compressed_records);
+  return append_frame(output, metadata, compressed_records);
 }
 
 RecordBuffer read_blocks(const Disk& disk, const std::string& stream, std::span<const Block> blocks,

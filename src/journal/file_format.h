@@ -32,7 +32,8 @@ struct Frame {
   std::uint64_t get_end_offset() const { return payload_offset + header.payload_size; }
 };
 
-void append_frame(Bytes& output, ByteSpan metadata, ByteSpan payload);
+// Returns the frame's checksum.
+std::uint64_t append_frame(Bytes& output, ByteSpan metadata, ByteSpan payload);
 // Returns nullopt if the header or metadata is damaged or missing. Throws InputError for another format version.
 std::optional<Frame> read_frame(const Disk& disk, FileId file, std::uint64_t offset);
 // Whether the segment file ends before the metadata of the frame at `offset` does, as after an interrupted append.
@@ -59,7 +60,10 @@ struct Segment {
   RecordBuffer records;
 };
 
-void append_segment_frame(Bytes& output, const Segment& segment);
+// Returns the frame's checksum. Passing it as the next frame's previous_checksum chains the frames, so that the last
+// one identifies the whole file. The single local copy is never rewritten and has no chain.
+std::uint64_t append_segment_frame(Bytes& output, const Segment& segment,
+                                   std::optional<std::uint64_t> previous_checksum = std::nullopt);
 
 // Locates the records of one segment. Those from the next block's first_index on have been replaced.
 struct Block {

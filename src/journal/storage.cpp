@@ -18,6 +18,7 @@ Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits) : disk_(di
   damage_ = scanner.find_damage(disk);
   for (const std::string& name : scanner.list_streams()) add_stream(scanner.load_stream(disk, name));
   segment_file_size_ = scanner.get_segment_file_size();
+  last_segment_checksum_ = scanner.get_last_segment_checksum();
   if (damage_) ++get_counter("journal_damaged_disks");
   if (disk.get_size(kSegmentFile) > segment_file_size_) {
     ++get_counter("journal_segment_file_truncations");
@@ -144,7 +145,7 @@ void Storage::write_segments(SegmentWrite& write) {
   Bytes frames;
   for (QueuedSegment& queued : write.segments) {
     queued.offset = segment_file_size_ + frames.size();
-    append_segment_frame(frames, *queued.segment);
+    last_segment_checksum_ = append_segment_frame(frames, *queued.segment, last_segment_checksum_);
     // A write to the log waits in the device's queue behind this one, which is therefore kept short.
     if (frames.size() >= limits_.segment_write_size || &queued == &write.segments.back()) {
       disk_.write_bytes(kSegmentFile, segment_file_size_, frames);

@@ -99,7 +99,8 @@ class Storage {
   Counter& log_write_count_ = get_counter("journal_log_writes");
 
   SegmentWrite next_write_;
-  std::uint64_t segment_file_size_ = 0;  // Belongs to the write task while one runs.
+  std::uint64_t segment_file_size_ = 0;  // Belongs to the write task while one runs, as does last_segment_checksum_.
+  std::uint64_t last_segment_checksum_ = 0;
   std::size_t backlog_size_ = 0;
   std::uint64_t size_since_checkpoint_ = 0;
   bool is_writing_segments_ = false;

@@ -158,5 +158,21 @@ TEST(ScenarioTest, KeepsCommitsWhenPowerFailsInEachFileOperation) {
   EXPECT_GT(get_counter("journal_log_rotations"), initial_rotation_count);
 }
 
+// A replica that has lost its disk copies the same records again, in any order of streams.
+TEST(DiskScannerTest, DetectsARewrittenFileThatEndsWithTheSameUpdate) {
+  DiskScanner scanner(PayloadCheck::kAfterManifest);
+  for (const auto& names : {std::array{"a", "b", "c"}, std::array{"b", "a", "c"}}) {
+    SimulatedDisk disk(0);
+    std::uint64_t checksum = 0;
+    for (const char* name : names) {
+      Segment segment{{.stream = name, .state = {.is_bulk = true, .record_count = 1}}};
+      segment.records.append_record(to_bytes("record"));
+      checksum = append_segment_frame(disk.files[kSegmentFile], segment, checksum);
+    }
+    scanner.scan_files(disk);
+    EXPECT_EQ(scanner.load_stream(disk, names[0]).get_blocks().at(0).offset, 0U);
+  }
+}
+
 }  // namespace
 }  // namespace lomond::journal
