@@ -69,12 +69,13 @@ int main(int argument_count, char** arguments) {
     measure_tape(arguments[1], read_whole_tape(arguments[1]));
     return 0;
   }
-  for (const std::uint16_t instrument_count : {50, 2000}) {
-    measure_tape(fmt::format("{} uniform instruments with 200 live orders each", instrument_count),
-                 generate_whole_tape({.message_count = 5'000'000,
+  constexpr std::pair<std::uint16_t, std::uint64_t> kWorkloads[] = {{50, 200}, {2000, 200}, {2000, 1000}};
+  for (const auto& [instrument_count, book_size] : kWorkloads) {
+    measure_tape(fmt::format("{} uniform instruments with {} live orders each", instrument_count, book_size),
+                 generate_whole_tape({.message_count = 10'000'000,
                                       .instrument_count = instrument_count,
                                       .seed = 1,
                                       .top_share = 1.0 / instrument_count,
-                                      .live_order_count = 200 * instrument_count}));
+                                      .live_order_count = book_size * instrument_count}));
   }
 }

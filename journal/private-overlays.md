@@ -26,6 +26,32 @@ The price is no market impact, which the README states.
 - **A strategy may trade only the symbols that it receives.** A `sim` host builds only subscribed books. Without this rule an
   order for another symbol would meet a real book on `live` and none on `sim`.
 
+## Cost
+
+`bench/venue_exchange.cpp` runs a two-sided quoter with one message per exchange. CPU time of three runs, on 2 heavily
+loaded AMD EPYC cores:
+
+| Instruments | ns per exchange | Checkpoint at midday |
+|---|---|---|
+| 1 | 431, 440, 430 | 93 bytes |
+| 500 | 1,753, 1,766, 1,567 | 29,984 bytes |
+
+No step of an exchange visits all instruments, except at the end of a slice. The second row has 19 times as many fills
+and moves between 500 books; the profile of both rows together is dominated by reads of the image.
+
+The price is that a request is linear in the session's open orders in that instrument. Thousands of open orders in one
+instrument would justify caching overlays in engines. That case is not measured.
+
+## Wrong guesses
+
+- **Send a request for every non-empty overlay when a slice begins.** A consumed count must follow its tape order through
+  replaces, and the new slice's image cannot show a replace in the old one. So overlays with consumed counts get a
+  request when a slice *ends*, and only those with resting orders get one when a slice begins.
+- **Identify a consumed order by its slot in the book.** Slots differ after an engine restores a snapshot. The tape key
+  of the add does not.
+- **Use the target time as the overlay's position in the tape.** A slice boundary can split one timestamp, so the time
+  does not say which of its messages were applied. The position is an event count within the slice.
+
 ## Evidence
 
 `tests/simulation/venue` compares the venue with a naive matcher that shares no code, on dense tapes with many ties, on

@@ -70,14 +70,25 @@ void OrderBook::begin_chunk() {
   retired_slots_.clear();
 }
 
-inline BookOrder& OrderBook::modify_order(OrderSlot slot) {
+bool OrderBook::prefetch_book(std::size_t message_count) const {
+  constexpr std::size_t kMaxSlotsPerMessage = 2;
+  constexpr std::size_t kCacheLineSize = 64;
+  if (orders_.size() > message_count * kMaxSlotsPerMessage) return false;
+  for (const auto memory : {references_.get_memory(), std::as_bytes(std::span(orders_)),
+                            std::as_bytes(std::span(levels_by_slot_)), std::as_bytes(std::span(levels_))}) {
+    for (std::size_t offset = 0; offset < memory.size(); offset += kCacheLineSize) __builtin_prefetch(&memory[offset]);
+  }
+  return true;
+}
+
+BookOrder& OrderBook::modify_order(OrderSlot slot) {
   BookOrder& order = orders_[slot];
   if (is_versioned_) undo_log_.push_back({slot, {event_index_, order.shares, order.next}});
   return order;
 }
 
 // A new level starts with the last slot of the next better level, which is the predecessor of its first order.
-inline LevelIndex OrderBook::find_or_add_level(Side side, std::uint32_t price) {
+LevelIndex OrderBook::find_or_add_level(Side side, std::uint32_t price) {
   const LevelIndex new_level = find_free_index(levels_, free_levels_);
   const auto [level, is_new] = ladders_[get_side_index(side)].insert_level(get_price_rank(side, price), new_level);
   if (!is_new) return level;
@@ -92,19 +103,22 @@ void OrderBook::add_order(std::uint64_t reference, std::uint32_t price, std::uin
     throw_inconsistency(event, "order reference {} has price={} and shares={}; both must be positive", reference, price,
                         shares);
   }
-  ReferenceTable::Entry* entry = references_.insert_entry(reference);
-  if (entry == nullptr) throw_inconsistency(event, "duplicate order reference {}", reference);
+  if (references_.find_order(reference, orders_.data()).slot != ReferenceTable::kNoSlot) {
+    throw_inconsistency(event, "duplicate order reference {}", reference);
+  }
   const OrderSlot slot = find_free_index(orders_, free_slots_);
   free_slots_.pop_back();
-  *entry = {reference, slot, find_or_add_level(event.side, price)};
+  if (slot == levels_by_slot_.size()) levels_by_slot_.emplace_back();
+  levels_by_slot_[slot] = find_or_add_level(event.side, price);
 
-  Level& level = levels_[entry->level];
+  Level& level = levels_[levels_by_slot_[slot]];
   BookOrder& predecessor = modify_order(level.last_slot);
   orders_[slot] = {event.key, reference, price, shares, predecessor.next, level.last_slot};
   orders_[predecessor.next].previous = slot;
   predecessor.next = slot;
   level.last_slot = slot;
   level.quantity += shares;
+  references_.insert_order(slot, orders_.data());
 
   event.order_reference = reference;
   event.price = price;
@@ -115,15 +129,16 @@ void OrderBook::add_order(std::uint64_t reference, std::uint32_t price, std::uin
 template <bool kIsDelete>
 void OrderBook::remove_shares(itch::MessageView message, MarketEvent& event) {
   const std::uint64_t reference = message.get_order_reference();
-  ReferenceTable::Entry& entry = references_.find_entry(reference);
-  if (entry.is_empty()) throw_inconsistency(event, "unknown order reference {}", reference);
-  const BookOrder order = orders_[entry.slot];
+  const ReferenceTable::Position position = references_.find_order(reference, orders_.data());
+  const OrderSlot slot = position.slot;
+  if (slot == ReferenceTable::kNoSlot) throw_inconsistency(event, "unknown order reference {}", reference);
+  const BookOrder& order = orders_[slot];
   const std::uint32_t shares = kIsDelete ? order.shares : message.get_shares();
   if (shares > order.shares) {
     throw_inconsistency(event, "{} shares exceed the {} that remain of order reference {}", shares, order.shares,
                         reference);
   }
-  Level& level = levels_[entry.level];
+  Level& level = levels_[levels_by_slot_[slot]];
   level.quantity -= shares;
 
   event.side = static_cast<Side>(level.side_index);
@@ -134,21 +149,21 @@ void OrderBook::remove_shares(itch::MessageView message, MarketEvent& event) {
   event.level_quantity = saturate_quantity(level.quantity);
 
   if (shares < order.shares) {
-    modify_order(entry.slot).shares -= shares;
+    modify_order(slot).shares -= shares;
     return;
   }
   modify_order(order.previous).next = order.next;
   orders_[order.next].previous = order.previous;
-  level.last_slot = level.last_slot == entry.slot ? order.previous : OrderSlot{level.last_slot};
+  level.last_slot = level.last_slot == slot ? order.previous : OrderSlot{level.last_slot};
   if (level.quantity == 0) {
     ladders_[level.side_index].erase_level(get_price_rank(event.side, order.price));
-    free_levels_.push_back(entry.level);
+    free_levels_.push_back(levels_by_slot_[slot]);
   }
-  (is_versioned_ ? retired_slots_ : free_slots_).push_back(entry.slot);
-  references_.erase_entry(entry);
+  (is_versioned_ ? retired_slots_ : free_slots_).push_back(slot);
+  references_.erase_order(reference, position);
 }
 
-void OrderBook::apply_message(itch::MessageView message, MarketEvent& event) {
+[[gnu::flatten]] void OrderBook::apply_message(itch::MessageView message, MarketEvent& event) {
   event = {.key = message.get_key(), .instrument_id = message.get_stock_locate()};
   switch (message.get_type()) {
     case itch::kAddOrder:

@@ -3,30 +3,11 @@
 
 #include <span>
 
+#include "book/price_ladder.h"
 #include "book/reference_table.h"
 #include "protocol/itch.h"
 
 namespace lomond {
-
-// Each side is one circular list in price-time priority, whose sentinel is in slot get_side_index(side).
-inline constexpr OrderSlot kFirstOrderSlot = 2;
-
-struct BookOrder {
-  TapeKey key = 0;  // Of the add or replace.
-  std::uint64_t reference = 0;
-  std::uint32_t price = 0;
-  // A removed order keeps the values that these two had before the message that removed it.
-  std::uint32_t shares = 0;
-  OrderSlot next = 0;
-  OrderSlot previous = 0;
-};
-
-// The values that an order had before an event changed one of them.
-struct OrderChange {
-  std::uint32_t event_index = 0;
-  std::uint32_t shares = 0;
-  OrderSlot next = 0;
-};
 
 class OrderBook {
  public:
@@ -40,7 +21,16 @@ class OrderBook {
 
   // Restarts event indices at 0, clears the undo log and lets the slots of removed orders be reused.
   void begin_chunk();
-  void prefetch_order(std::uint64_t reference) const { references_.prefetch_entry(reference); }
+  // Prefetches the whole book if message_count messages would touch much of it anyway, and returns whether it did.
+  bool prefetch_book(std::size_t message_count) const;
+  // The two stages of prefetching for one message; the second reads what the first fetched.
+  // Unless they are inlined early, g++ finds them free of side effects and removes the calls.
+  [[gnu::always_inline]] void prefetch_bucket(std::uint64_t reference) const { references_.prefetch_bucket(reference); }
+  [[gnu::always_inline]] void prefetch_order(std::uint64_t reference) const {
+    const OrderSlot slot = references_.guess_slot(reference);
+    __builtin_prefetch(&orders_[slot]);
+    __builtin_prefetch(&levels_by_slot_[slot]);
+  }
   // Applies any message of the instrument and overwrites `event`. Throws InconsistentMessageError.
   void apply_message(itch::MessageView message, MarketEvent& event);
 
@@ -69,6 +59,7 @@ class OrderBook {
 
   ReferenceTable references_;
   std::vector<BookOrder> orders_{{.next = 0, .previous = 0}, {.next = 1, .previous = 1}};
+  std::vector<LevelIndex> levels_by_slot_{0, 1};
   std::vector<OrderSlot> free_slots_;
   // The first two are the ladders' sentinels: empty, with price 0, and ending in the lists' sentinels.
   std::vector<Level> levels_{{.last_slot = 0}, {.last_slot = 1}};

@@ -8,7 +8,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::size_t kPrefetchDistance = 8;  // Messages.
+constexpr std::size_t kPrefetchDistance = 6;  // Messages.
 
 // What one message adds to the book index. Only order messages have changes.
 struct IndexGrowth {
@@ -257,11 +257,20 @@ class PartitionNormalizer::Implementation {
 
   template <typename EventAllocator>
   void apply_messages(EventAllocator allocate_event) {
+    bool is_prefetched = true;
+    for (const Instrument* instrument : selected_instruments_) {
+      const std::uint32_t message_count = instrument->counts.event_count;
+      if (message_count != 0) is_prefetched &= instrument->book.prefetch_book(message_count);
+    }
     const std::span<const SelectedMessage> messages = messages_;
     for (std::size_t index = 0; index < messages.size(); ++index) {
-      const SelectedMessage& later = messages[std::min(index + kPrefetchDistance, messages.size() - 1)];
-      if (is_order_message(*later.position)) {
-        later.instrument->book.prefetch_order((*later.position).get_order_reference());
+      if (!is_prefetched && index + 2 * kPrefetchDistance < messages.size()) {
+        if (const auto [position, instrument] = messages[index + 2 * kPrefetchDistance]; is_order_message(*position)) {
+          instrument->book.prefetch_bucket((*position).get_order_reference());
+        }
+        if (const auto [position, instrument] = messages[index + kPrefetchDistance]; is_order_message(*position)) {
+          instrument->book.prefetch_order((*position).get_order_reference());
+        }
       }
       Instrument& instrument = *messages[index].instrument;
       instrument.book.apply_message(*messages[index].position, allocate_event(instrument));

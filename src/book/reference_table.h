@@ -1,81 +1,128 @@
-// A hash table from order references to the locations of live orders.
+// A hash table from order references to the slots of live orders.
 #pragma once
 
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <span>
 #include <utility>
 #include <vector>
 
-#include "book/price_ladder.h"
+#include "book/book_order.h"
 
 namespace lomond {
 
-using OrderSlot = std::uint32_t;
-
-// Linear probing with backward-shift deletion. A lookup usually touches one cache line, which can be prefetched.
+// Buckets hold one-byte tags that are compared all at once, so that a lookup has no unpredictable branch. The table
+// stores no references: it reads them from `orders`, the book's orders by slot.
 class ReferenceTable {
  public:
-  struct Entry {
-    std::uint64_t reference = 0;
-    OrderSlot slot = 0;  // No order has slot 0.
-    LevelIndex level = 0;
+  static constexpr OrderSlot kNoSlot = 0;
 
-    bool is_empty() const { return slot == 0; }
+  struct Position {
+    OrderSlot slot = kNoSlot;
+    int lane = 0;
+    std::size_t bucket_index = 0;
   };
 
-  void prefetch_entry(std::uint64_t reference) const { __builtin_prefetch(&entries_[get_home_index(reference)]); }
-
-  // Returns the entry of `reference`, or an empty one. It is valid until the next insertion or erasure.
-  Entry& find_entry(std::uint64_t reference) {
-    for (std::size_t index = get_home_index(reference);; index = (index + 1) & get_mask()) {
-      Entry& entry = entries_[index];
-      if (entry.is_empty() || entry.reference == reference) return entry;
-    }
+  [[gnu::always_inline]] void prefetch_bucket(std::uint64_t reference) const {
+    __builtin_prefetch(&buckets_[get_home_index(hash_reference(reference))]);
+  }
+  std::span<const std::byte> get_memory() const { return std::as_bytes(std::span(buckets_)); }
+  // Returns the probable slot of `reference`, or some other valid slot, without reading an order.
+  OrderSlot guess_slot(std::uint64_t reference) const {
+    const std::uint64_t hash = hash_reference(reference);
+    const Bucket& bucket = buckets_[get_home_index(hash)];
+    return bucket.slots[get_first_lane(bucket.match_tag(get_tag(hash)) | std::bit_floor(kLaneMask))];
   }
 
-  // Returns an entry for the caller to fill, or nullptr if `reference` is present.
-  Entry* insert_entry(std::uint64_t reference) {
-    if (size_ * kMinEntriesPerOrder >= entries_.size()) [[unlikely]] {
-      double_capacity();
-    }
-    Entry& entry = find_entry(reference);
-    if (!entry.is_empty()) return nullptr;
-    ++size_;
-    return &entry;
-  }
-
-  void erase_entry(Entry& entry) {
-    const std::size_t mask = get_mask();
-    auto hole = static_cast<std::size_t>(&entry - entries_.data());
-    for (std::size_t index = (hole + 1) & mask; !entries_[index].is_empty(); index = (index + 1) & mask) {
-      if (((index - get_home_index(entries_[index].reference)) & mask) >= ((index - hole) & mask)) {
-        entries_[hole] = entries_[index];
-        hole = index;
+  // The result is valid until the next insertion.
+  Position find_order(std::uint64_t reference, const BookOrder* orders) const {
+    const std::uint64_t hash = hash_reference(reference);
+    const std::size_t home_index = get_home_index(hash);
+    for (std::size_t index = home_index;;) {
+      const Bucket& bucket = buckets_[index];
+      for (std::uint64_t lanes = bucket.match_tag(get_tag(hash)); lanes != 0; lanes &= lanes - 1) {
+        const int lane = get_first_lane(lanes);
+        if (orders[bucket.slots[lane]].reference == reference) return {bucket.slots[lane], lane, index};
       }
+      index = get_next_index(index);
+      if (bucket.control < kOverflowUnit || index == home_index) return {};
     }
-    entries_[hole].slot = 0;
+  }
+
+  // Requires that the reference of orders[slot] is absent.
+  void insert_order(OrderSlot slot, const BookOrder* orders) {
+    if (++size_ > buckets_.size() * kMaxMeanBucketSize) [[unlikely]] {
+      double_capacity(orders);
+    }
+    store_slot(slot, hash_reference(orders[slot].reference));
+  }
+
+  void erase_order(std::uint64_t reference, Position position) {
+    buckets_[position.bucket_index].control &= ~(std::uint64_t{0xFF} << 8 * position.lane);
+    for (std::size_t index = get_home_index(hash_reference(reference)); index != position.bucket_index;
+         index = get_next_index(index)) {
+      buckets_[index].add_to_overflow_count(-1);
+    }
     --size_;
   }
 
  private:
-  static constexpr std::size_t kMinEntriesPerOrder = 3;
-  static constexpr int kInitialIndexBits = 4;
+  static constexpr int kLaneCount = 6;
+  static constexpr std::size_t kMaxMeanBucketSize = 3;
+  static constexpr std::uint64_t kLaneMask = 0x8080'8080'8080;  // A set of lanes is a subset of these bits.
+  static constexpr std::uint64_t kOverflowUnit = std::uint64_t{1} << 8 * kLaneCount;
 
-  std::size_t get_mask() const { return ~std::size_t{0} >> shift_; }
-  // Takes the high bits of the product, because the low bits of real references are constant within an instrument.
-  std::size_t get_home_index(std::uint64_t reference) const {
-    return (reference ^ reference >> 32) * 0x9E3779B97F4A7C15 >> shift_;
+  struct alignas(32) Bucket {
+    // Byte n is the tag of lane n, with its high bit set, or 0 if the lane is free. The two top bytes count the orders
+    // that found this bucket full and are in a later one.
+    std::uint64_t control;
+    std::array<OrderSlot, kLaneCount> slots;
+
+    // May include other occupied lanes.
+    std::uint64_t match_tag(std::uint64_t tag) const {
+      constexpr std::uint64_t kOnes = kLaneMask >> 7;
+      const std::uint64_t difference = control ^ tag * kOnes;
+      return (difference - kOnes) & ~difference & kLaneMask;
+    }
+    // A count that reaches its maximum stays there.
+    void add_to_overflow_count(std::int64_t increment) {
+      if (control < -kOverflowUnit) control += increment * kOverflowUnit;
+    }
+  };
+
+  // Only the high bits are used, because the low bits of real references are constant within an instrument.
+  static std::uint64_t hash_reference(std::uint64_t reference) {
+    return (reference ^ reference >> 32) * 0x9E3779B97F4A7C15;
+  }
+  static int get_first_lane(std::uint64_t lanes) { return std::countr_zero(lanes) / 8; }
+  std::size_t get_home_index(std::uint64_t hash) const { return hash >> shift_; }
+  std::size_t get_next_index(std::size_t index) const { return (index + 1) & (buckets_.size() - 1); }
+  std::uint64_t get_tag(std::uint64_t hash) const { return (hash >> (shift_ - 7) & 0x7F) | 0x80; }
+
+  void store_slot(OrderSlot slot, std::uint64_t hash) {
+    std::size_t index = get_home_index(hash);
+    for (; (~buckets_[index].control & kLaneMask) == 0; index = get_next_index(index))
+      buckets_[index].add_to_overflow_count(1);
+    Bucket& bucket = buckets_[index];
+    const int lane = get_first_lane(~bucket.control & kLaneMask);
+    bucket.control |= get_tag(hash) << 8 * lane;
+    bucket.slots[lane] = slot;
   }
 
-  [[gnu::noinline]] void double_capacity() {
-    const std::vector<Entry> old_entries = std::exchange(entries_, std::vector<Entry>(2 * entries_.size()));
+  [[gnu::noinline]] void double_capacity(const BookOrder* orders) {
     --shift_;
-    for (const Entry& entry : old_entries) {
-      if (!entry.is_empty()) find_entry(entry.reference) = entry;
+    for (const Bucket& bucket : std::exchange(buckets_, std::vector<Bucket>(2 * buckets_.size()))) {
+      for (std::uint64_t lanes = bucket.control & kLaneMask; lanes != 0; lanes &= lanes - 1) {
+        const OrderSlot slot = bucket.slots[get_first_lane(lanes)];
+        store_slot(slot, hash_reference(orders[slot].reference));
+      }
     }
   }
 
-  std::vector<Entry> entries_ = std::vector<Entry>(1 << kInitialIndexBits);
+  std::vector<Bucket> buckets_ = std::vector<Bucket>(2);
   std::uint32_t size_ = 0;
-  int shift_ = 64 - kInitialIndexBits;
+  int shift_ = 63;
 };
 
 }  // namespace lomond
