@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Times the commands that read a run or a tape, on a night that `night.py --directory` kept. Otherwise times backtest."""
+"""Times the commands that read a run or a tape, on a night that `night.py --directory` kept.
+
+Otherwise times backtest.
+"""
 
 import argparse
 import json

@@ -80,7 +80,8 @@ def measure_run(spec: Path, output_directory: Path, strategies: list[Strategy]) 
 def digest_export(output_directory: Path, export: tuple[str, str, str]) -> str:
     path, stream, file_format = export
     digest = hashlib.sha256()
-    with subprocess.Popen([PROGRAM, "export", f"{output_directory}:{path}", "--stream", stream, "--format", file_format],
+    with subprocess.Popen([PROGRAM, "export", f"{output_directory}:{path}", "--stream", stream,
+                           "--format", file_format],
                           stdout=subprocess.PIPE) as process:
         assert process.stdout is not None
         while block := process.stdout.read(1 << 20):

@@ -42,7 +42,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def export_probe_rows(output_directory: Path, stream: str) -> Iterator[dict[str, str]]:
     return csv.DictReader(subprocess.check_output([PROGRAM, "export", f"{output_directory}:live", "--stream", stream,
-                                                   "--strategy", PROBE.name, "--format", "csv"], text=True).splitlines())
+                                                   "--strategy", PROBE.name, "--format", "csv"],
+                                                  text=True).splitlines())
 
 
 def format_percentiles(latencies: list[int]) -> str:
