@@ -20,7 +20,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
 from promises.checker import Checker  # noqa: E402
 from promises.cluster import BUILD_DIRECTORY  # noqa: E402
-from promises.cluster_run import ClusterRun, generate_tape  # noqa: E402
+from promises.recorded_run import RecordedRun, generate_tape  # noqa: E402
 from promises.scenario import Scenario, draw_scenario  # noqa: E402
 
 COUNTERS = ["faults_injected", "node_restarts", "worker_restarts"]
@@ -38,11 +38,11 @@ def parse_arguments() -> argparse.Namespace:
 def check_schedule(directory: Path, seed: int, totals: Counter[str]) -> list[str]:
     """Returns the violations. A third of the seeds use the wall clock, and half also lose power once."""
     tape = generate_tape(directory / "day.itch", seed)
-    with ClusterRun(directory / "reference", tape, Scenario(seed, cluster={"slice_messages": 5000})) as reference_run:
+    with RecordedRun(directory / "reference", tape, Scenario(seed, cluster={"slice_messages": 5000})) as reference_run:
         reference_run.finish_run()
     scenario = replace(draw_scenario(seed, "wall" if seed % 3 == 0 else "virtual"), seed=seed)
     totals[f"{scenario.clock}_clock_runs"] += 1
-    with ClusterRun(directory / "faults", tape, scenario) as run:
+    with RecordedRun(directory / "faults", tape, scenario) as run:
         if seed % 2 == 0:
             run.advance_to(0.1 + seed % 7 / 10, margin=0.2)
             run.kill_cluster()

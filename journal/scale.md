@@ -65,7 +65,7 @@ The target of 4 M messages/s is missed by a wide margin with 1 ms ticks. Runs of
 - Short runs mislead. The third row looks sustained, but over 30 s the same rate lags by 1 to 1.9 s. That lag is greatest when the rate
   is lowest, and is about the 1.5 M messages of the flow-control window. An untested explanation: once the host is a window behind,
   engines send whole slices in batches, which is cheap enough to hold that distance.
-- The tick stays at 1 ms, because 8 ms adds about 4 ms to every delivery at low rates. It should become a key of `[wall]`.
+- The default stays at 1 ms, because 8 ms adds about 4 ms to every delivery at low rates. The constant that was changed is now `wall.tick`.
 - Judging is slow after such a run, because each strategy is reconciled in a process that normalizes its own feed. The 68 s run had
   not been judged 80 s later, when it was stopped.
 - The 4 s runs with 300 strategies reported "wrong" verdicts for `clock_reader`. In the run that was examined they were right: those

@@ -11,7 +11,6 @@ namespace {
 // never stops, because a long order delay can make a gateway wait for any later slice.
 constexpr SliceIndex kLeadSlices = 48;
 constexpr std::chrono::milliseconds kSlowSliceInterval(200);
-constexpr Duration kTickWallTime = kMillisecond;
 
 SequencerConfig make_sequencer_config(const RunSpec& spec) {
   SequencerConfig config{.tape_path = spec.tape_path,
@@ -20,7 +19,8 @@ SequencerConfig make_sequencer_config(const RunSpec& spec) {
                          .thread_count = get_bulk_thread_count()};
   if (spec.clock == ClockMode::kWall) {
     config.end_time = spec.wall.end_time;
-    config.tick_duration = std::max<Duration>(1, static_cast<Duration>(kTickWallTime * spec.wall.speed));
+    config.tick_duration =
+        std::max<Duration>(1, static_cast<Duration>(static_cast<double>(spec.wall.tick) * spec.wall.speed));
     config.tick_start_time = spec.wall.start_time;
   }
   return config;

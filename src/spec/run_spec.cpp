@@ -45,6 +45,7 @@ ClusterShape parse_cluster(const TomlValue& table) {
 WallClockConfig parse_wall_clock(const TomlValue& table) {
   WallClockConfig wall;
   table.read_number("speed", wall.speed, 0.001, 1'000'000);
+  table.read_duration("tick", wall.tick, 100 * kMicrosecond, kSecond);
   table.read_time_of_day("start_time", wall.start_time);
   table.read_time_of_day("end_time", wall.end_time);
   if (wall.end_time > wall.start_time) return wall;

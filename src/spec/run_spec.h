@@ -63,8 +63,9 @@ struct FaultConfig {
 // [wall]
 struct WallClockConfig {
   double speed = 1;
-  Timestamp start_time = 0;     // Strategies join at this tape time.
-  Timestamp end_time = kNever;  // The tape ends before this time.
+  Timestamp start_time = 0;      // Strategies join at this tape time.
+  Timestamp end_time = kNever;   // The tape ends before this time.
+  Duration tick = kMillisecond;  // Real time between an engine's publications.
 };
 
 // [[session]]: an outside client of `lomond serve`.

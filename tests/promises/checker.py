@@ -6,7 +6,7 @@ from functools import cache
 from itertools import zip_longest
 
 from promises import order_checks
-from promises.cluster_run import ClusterRun
+from promises.recorded_run import RecordedRun
 from promises.durability_checks import check_saved_inputs
 from promises.itch_tape import Tape
 from promises.recording import (ROW_FORMAT, Feed, Report, Row, Signal, Stop, Timer, merge_incarnations, parse_rows,
@@ -42,7 +42,7 @@ def compute_event_index(rows: list[Row], tape: Tape, strategy: Strategy) -> int:
 class Checker:
     """Reads the recording when it is constructed. Each check returns descriptions of violations."""
 
-    def __init__(self, run: ClusterRun) -> None:
+    def __init__(self, run: RecordedRun) -> None:
         self._run = run
         self.incarnations = read_incarnations(run.recording_directory)
         self._contents = {stream: merge_incarnations(files) for stream, files in self.incarnations.items()}

@@ -1,7 +1,7 @@
 import pytest
 
 from promises.checker import Checker
-from promises.cluster_run import ClusterRun, generate_tape
+from promises.recorded_run import RecordedRun, generate_tape
 from promises.scenario import Scenario
 
 
@@ -12,7 +12,7 @@ def tape(tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def reference_run(tmp_path_factory, tape):
-    with ClusterRun(tmp_path_factory.mktemp("reference"), tape, Scenario(cluster={"slice_messages": 5000})) as run:
+    with RecordedRun(tmp_path_factory.mktemp("reference"), tape, Scenario(cluster={"slice_messages": 5000})) as run:
         run.finish_run()
     return run
 

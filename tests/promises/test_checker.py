@@ -3,7 +3,7 @@
 import pytest
 
 from promises.checker import Checker
-from promises.cluster_run import ClusterRun
+from promises.recorded_run import RecordedRun
 from promises.order_checks import ADDED_LIQUIDITY_CODE, CLOSED_CODE, THROTTLE_CODE
 from promises.recording import ACCEPTED, CANCELED, FILLED, REJECTED, ROW_TYPES, Feed, Report, Signal, Timer
 from promises.scenario import PACKET_FAULTS, Scenario
@@ -56,6 +56,6 @@ def test_wrong_event_index_is_a_violation(reference_run):
     ("fill_twice", "P3: two fills have the same match number"),
 ])
 def test_planted_bug_is_a_violation(tmp_path, tape, planted_bug, expected):
-    with ClusterRun(tmp_path, tape, Scenario(faults=PACKET_FAULTS), planted_bug) as run:
+    with RecordedRun(tmp_path, tape, Scenario(faults=PACKET_FAULTS), planted_bug) as run:
         run.finish_run()
     assert expected in "\n".join(Checker(run).check_sessions())

@@ -10,7 +10,7 @@ import pytest
 
 from promises.checker import Checker
 from promises.cluster import pause_processes, send_signal
-from promises.cluster_run import ClusterRun
+from promises.recorded_run import RecordedRun
 from promises.scenario import Scenario
 
 REPLICAS = ["journal-0", "journal-1", "journal-2"]
@@ -37,7 +37,7 @@ def make_small_disk_prefix(directory, free_size):
 @pytest.mark.parametrize("clock", ["virtual", "wall"])
 def test_power_loss_of_the_whole_cluster_loses_no_delivered_input(tmp_path, tape, finish_and_check, clock):
     generator = random.Random(2)
-    with ClusterRun(tmp_path, tape, Scenario(clock=clock)) as run:
+    with RecordedRun(tmp_path, tape, Scenario(clock=clock)) as run:
         for first_progress in (0.05, 0.3, 0.55):
             run.advance_to(first_progress + generator.uniform(0, 0.1), margin=0.15)
             run.kill_cluster()
@@ -50,7 +50,7 @@ def test_power_loss_of_the_whole_cluster_loses_no_delivered_input(tmp_path, tape
 def test_delivered_inputs_are_on_two_disks_at_every_moment(tmp_path, tape, planted_bug):
     """The files of paused replicas are what a power loss at that moment leaves."""
     violations = []
-    with ClusterRun(tmp_path, tape, Scenario(), planted_bug) as run:
+    with RecordedRun(tmp_path, tape, Scenario(), planted_bug) as run:
         run.advance_to(0)
         replicas = find_replicas(run)
         for step in range(1, 48 if planted_bug else 8):
@@ -64,7 +64,7 @@ def test_delivered_inputs_are_on_two_disks_at_every_moment(tmp_path, tape, plant
 
 @pytest.mark.parametrize("planted_bug", ["", "commit_on_one_acknowledgement"])
 def test_no_new_input_is_delivered_while_two_replicas_are_down(tmp_path, tape, finish_and_check, planted_bug):
-    with ClusterRun(tmp_path, tape, Scenario(cluster={"failure_timeout": "20min"}), planted_bug) as run:
+    with RecordedRun(tmp_path, tape, Scenario(cluster={"failure_timeout": "20min"}), planted_bug) as run:
         run.advance_to(0.1)
         replicas = find_replicas(run)[1:]
         pause_processes(replicas)
@@ -90,7 +90,7 @@ def test_empty_and_stale_replicas_do_not_form_a_quorum(tmp_path, tape, finish_an
         run.wait_until(lambda: any(row.time > tape.get_time(progress)
                                    for row in Checker(run).sessions.get("sim/no_checkpoints", [])[-1:]))
 
-    with ClusterRun(tmp_path, tape, Scenario(cluster={"failure_timeout": "20min"}), planted_bug) as run:
+    with RecordedRun(tmp_path, tape, Scenario(cluster={"failure_timeout": "20min"}), planted_bug) as run:
         current_disk, wiped_disk, _stale_disk = (run.journal_directory / name for name in REPLICAS)
         advance_sim_path(0.1)
         pause_processes(find_replicas(run)[2:])
@@ -123,7 +123,7 @@ def test_empty_and_stale_replicas_do_not_form_a_quorum(tmp_path, tape, finish_an
 
 
 def test_restart_while_a_peer_has_failed_ends_the_run_with_an_error(tmp_path, tape):
-    with ClusterRun(tmp_path, tape, Scenario(cluster={"failure_timeout": "3s"})) as run:
+    with RecordedRun(tmp_path, tape, Scenario(cluster={"failure_timeout": "3s"})) as run:
         run.advance_to(0)
         find_replicas(run)
         run.kill_cluster()
@@ -148,7 +148,7 @@ def corrupt_files(directory):
 
 
 def test_torn_corrupted_and_deleted_files_are_repaired(tmp_path, tape, finish_and_check):
-    with ClusterRun(tmp_path, tape, Scenario()) as run:
+    with RecordedRun(tmp_path, tape, Scenario()) as run:
         for index, damage_disk in enumerate([tear_files, corrupt_files, shutil.rmtree]):
             run.advance_to(0.15 * (index + 1), margin=0.1)
             run.kill_cluster()
@@ -164,7 +164,7 @@ def test_torn_corrupted_and_deleted_files_are_repaired(tmp_path, tape, finish_an
 
 
 def test_full_disk_is_never_acknowledged(tmp_path, tape, finish_and_check):
-    with ClusterRun(tmp_path, tape, Scenario()) as run:
+    with RecordedRun(tmp_path, tape, Scenario()) as run:
         run.advance_to(0)
         run.kill_cluster()
         run.start_cluster(make_small_disk_prefix(run.journal_directory, 512 << 10))

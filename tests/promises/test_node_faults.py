@@ -7,7 +7,7 @@ import time
 import pytest
 
 from promises.cluster import send_signal
-from promises.cluster_run import ClusterRun
+from promises.recorded_run import RecordedRun
 from promises.scenario import (MARKET_OPEN, MARKET_SECONDS, PACKET_FAULTS, SECOND, Scenario, draw_scenario,
                                format_time_of_day)
 
@@ -37,7 +37,7 @@ def test_every_role_fails_in_a_burst_and_again_during_recovery(tmp_path, tape, f
               for fraction, *actions in failures for index, node in enumerate(NODES)
               for action, delay_ms in zip(actions, (0, 40))]
     events += [make_event("kill_worker", host, progress=step / 10) for step in range(1, 10) for host in HOSTS]
-    with ClusterRun(tmp_path, tape, Scenario(clock=clock, faults=PACKET_FAULTS, events=events)) as run:
+    with RecordedRun(tmp_path, tape, Scenario(clock=clock, faults=PACKET_FAULTS, events=events)) as run:
         checker = finish_and_check(run)
     assert all(read_restart_counts(run)[node] > 0 for node in NODES)
     assert run.read_counters()["gap_requests"] > 0
@@ -48,7 +48,7 @@ def test_every_role_fails_in_a_burst_and_again_during_recovery(tmp_path, tape, f
 @on_both_clocks
 def test_every_role_is_paused_and_killed_from_outside(tmp_path, tape, finish_and_check, clock):
     generator = random.Random(1)
-    with ClusterRun(tmp_path, tape, Scenario(clock=clock, faults=PACKET_FAULTS)) as run:
+    with RecordedRun(tmp_path, tape, Scenario(clock=clock, faults=PACKET_FAULTS)) as run:
         for index, name in enumerate(NODES + WORKERS):
             run.advance_to(0.05 + 0.07 * index, margin=0.06)
             pid = run.find_running_node(name) if name in NODES else run.find_process(name)
@@ -76,7 +76,7 @@ def test_partitions_resets_and_disk_faults(tmp_path, tape, finish_and_check, clo
                make_event("wipe_disk", "journal-2", progress=0.35),
                make_event("roll_back_disk", "journal-2", progress=0.5),
                *(make_event("power_loss", f"journal-{index}", progress=0.85) for index in range(3))]
-    with ClusterRun(tmp_path, tape, Scenario(clock=clock, faults=PACKET_FAULTS, events=events)) as run:
+    with RecordedRun(tmp_path, tape, Scenario(clock=clock, faults=PACKET_FAULTS, events=events)) as run:
         run.advance_to(0.99)
         run.wait_until(lambda: read_restart_counts(run)["journal-2"] >= 2)
         finish_and_check(run)
@@ -86,7 +86,7 @@ def test_partitions_resets_and_disk_faults(tmp_path, tape, finish_and_check, clo
 
 
 def test_process_that_is_paused_beyond_the_failure_timeout_is_replaced(tmp_path, tape, finish_and_check):
-    with ClusterRun(tmp_path, tape, Scenario(cluster={"failure_timeout": "3s"})) as run:
+    with RecordedRun(tmp_path, tape, Scenario(cluster={"failure_timeout": "3s"})) as run:
         for progress, names in ((0.3, NODES[:5]), (0.5, WORKERS), (0.7, HOSTS)):
             run.advance_to(progress, margin=0.1)
             pids = [run.find_process(name) for name in names]
@@ -97,6 +97,6 @@ def test_process_that_is_paused_beyond_the_failure_timeout_is_replaced(tmp_path,
 
 @pytest.mark.parametrize("seed, clock", [(1, "virtual"), (2, "virtual"), (3, "wall")])
 def test_random_schedule(tmp_path, tape, finish_and_check, seed, clock):
-    with ClusterRun(tmp_path, tape, draw_scenario(seed, clock)) as run:
+    with RecordedRun(tmp_path, tape, draw_scenario(seed, clock)) as run:
         finish_and_check(run)
     assert run.read_counters()["node_restarts"] > 0

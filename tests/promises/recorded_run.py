@@ -15,7 +15,7 @@ def generate_tape(path: Path, seed: int) -> Tape:
     return Tape(path)
 
 
-class ClusterRun(Cluster):
+class RecordedRun(Cluster):
     """Strategies block at their first book update until advance_to or finish_run is called."""
 
     def __init__(self, directory: Path, tape: Tape, scenario: Scenario, planted_bug: str = "") -> None:
