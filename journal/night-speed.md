@@ -13,11 +13,15 @@ and 0.6 fills per order message. It needed 38 M dependent steps per path. The mi
 which leaves 11 M steps. **That change is most of the difference from 2,200 s, and it is no gain of the system.** A night
 whose strategies get more passive fills takes longer in proportion.
 
+On one spec, alternately, 56cc7ec took 19.1, 14.0 and 13.5 s at 2% of the night, and `baseline` 25.9, 17.2 and 16.4 s: a gain of
+1.2 to 1.35 times. The three full nights (621, 552 and 541 s) and the 1% night on 2 cores (98 s) ran at 56cc7ec. At `baseline` itself, 1% of
+the first mix on 2 busy cores had reached 63% when it was stopped after 292 s.
+
 ## Rooflines
 
 | Limit | Arithmetic | Seconds |
 |---|---|---|
-| Dependent commits | 331,000 steps of the busiest quoter x 0.35 ms for an idle quorum commit | 116 |
+| Dependent commits | 331,000 steps of the busiest quoter x 0.43 ms for an idle quorum commit | 142 |
 | The same at the latency under load | 331,000 x (1.16 ms commit + 0.49 ms exchange) | 546 |
 | CPU, as used | 10,000 core-seconds / 32 | 310 |
 | Disk | 3 x 13 GB of segments at 1.5 GB/s | 26 |
@@ -60,7 +64,7 @@ disturbed machine; between the two tables, replay workers fell from 54 to 42 s o
 
 ## What limits it, and what to try next
 
-The night runs at 1.1 times the loaded-latency roofline and twice the CPU roofline. Reaching 400 s needs fewer wake-ups per step or
+The night runs at the loaded-latency roofline, and at 1.7 times the CPU roofline. Reaching 400 s needs fewer wake-ups per step or
 fewer steps:
 
 1. Conditional reports, which remove the steps of fills without a reaction (`order-loop.md`).
