@@ -152,6 +152,7 @@ def test_another_build_or_secret_is_refused(network, tape):
                              "--cluster", network.cluster_file], capture_output=True, text=True)
     assert (result.returncode, "different build" in result.stderr) == (2, True)
 
+    shutil.rmtree(output_directory)
     (network.directory / "secret").write_text(secrets.token_hex())
     assert "secret" in finish_program(start_run(network, tape)[0], expected_status=3).stderr
     assert not list(network.directory.glob("data*/run-*"))
