@@ -5,6 +5,7 @@
 #include <list>
 
 #include "adapters/simulation.h"
+#include "base/allocator.h"
 #include "base/log.h"
 #include "base/parallel.h"
 #include "cluster/failure_tracker.h"
@@ -112,6 +113,7 @@ bool run_strategies(const RunArchive& archive) {
 }  // namespace
 
 void run_backtest(const RunArchive& archive) {
+  retain_freed_memory();
   // Each strategy validates the orders of its own instruments as it builds their books.
   write_feed(archive, false);
   if (run_strategies(archive)) return;
@@ -121,6 +123,7 @@ void run_backtest(const RunArchive& archive) {
 }
 
 void run_backtest_process() {
+  retain_freed_memory();
   const auto launch = decode_value<BacktestLaunch>(to_bytes(read_all(STDIN_FILENO)));
   const StrategyConfig& strategy = launch.config.strategy;
   const SharedMapping mapping(kFirstInheritedDescriptor, true);

@@ -1,6 +1,5 @@
 #include "cluster/node_context.h"
 
-#include <malloc.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -8,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/allocator.h"
 #include "base/log.h"
 #include "base/parallel.h"
 
@@ -105,9 +105,7 @@ void NodeContext::send_status() {
 
 void run_node_process() {
   std::set_terminate(exit_on_uncaught_exception);
-  // Slices allocate and free megabytes. Keeping that memory avoids a page fault for every 4 KiB of it.
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  retain_freed_memory();
   // The role runs on a thread without a handler for its exceptions, so they terminate without unwinding.
   static NodeContext context(decode_value<NodeLaunch>(to_bytes(read_all(STDIN_FILENO))));
   log_info("started with pid {}", getpid());
