@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "book/order_book.h"
 #include "tests/support/memory_slice_source.h"
 #include "tests/support/test_tapes.h"
 
@@ -35,25 +36,25 @@ void compare_order_walks(const BookHistory& history, ByteSpan chunk) {
     for (BookVersion version = kEventsPerQuery; version <= history.get_last_version(); version += kEventsPerQuery) {
       int order_count = 0;
       history.visit_orders(Side::kSell, version, [&](const BookOrder& order) {
-        checksum += order.key ^ order.shares;
+        checksum += order_count == 0 ? order.price : 0;
         return ++order_count < kOrdersPerQuery;
       });
     }
     return checksum;
   });
-  const std::uint64_t expected = measure_queries("best 3 offers, private book", query_count, [&] {
+  std::vector<std::uint32_t> frame_offsets;
+  for (const itch::MessageView message : itch::MessageRange(chunk)) {
+    frame_offsets.push_back(static_cast<std::uint32_t>(message.get_frame().data() - chunk.data()));
+  }
+  // A lower bound, because this book links no queues.
+  const std::uint64_t expected = measure_queries("best offer price, private book", query_count, [&] {
     std::uint64_t checksum = 0;
-    OrderBook book(false);
-    MarketEvent event;
-    BookVersion version = 0;
-    for (const itch::MessageView message : itch::MessageRange(chunk)) {
-      book.apply_message(message, event);
-      if (++version % kEventsPerQuery != 0) continue;
-      const std::span<const BookOrder> orders = book.get_orders();
-      OrderSlot slot = orders[get_side_index(Side::kSell)].next;
-      for (int count = 0; count < kOrdersPerQuery && slot >= kFirstOrderSlot; ++count, slot = orders[slot].next) {
-        checksum += orders[slot].key ^ orders[slot].shares;
-      }
+    OrderBook book;
+    std::array<MarketEvent, kEventsPerQuery> events;
+    for (std::size_t query = 0; query < query_count; ++query) {
+      book.apply_messages({chunk.data(), std::span(frame_offsets).subspan(query * kEventsPerQuery, kEventsPerQuery)},
+                          events.data());
+      checksum += events.back().ask_price;
     }
     return checksum;
   });

@@ -21,6 +21,14 @@ Side get_filled_side(const MarketEvent& event) {
   return static_cast<Side>(get_side_index(event.side) ^ static_cast<std::uint32_t>(is_order_added(event)));
 }
 
+bool is_halt(const StatusMessage& status) {
+  const itch::MessageView message = status.get_view();
+  return message.get_type() == itch::kTradingAction && message.get_trading_state() != itch::kTrading;
+}
+
+// A price of 0 stands for an empty side, and wraps around.
+bool are_locked_or_crossed(std::uint32_t bid_price, std::uint32_t ask_price) { return bid_price > ask_price - 1; }
+
 }  // namespace
 
 BookHistory::BookHistory(ByteSpan image, Locate locate)
@@ -34,19 +42,17 @@ std::span<const StatusMessage> BookHistory::get_statuses(TapeKey last_key) const
 
 bool BookHistory::is_halted(TapeKey last_key) const {
   const std::span<const StatusMessage> statuses = get_statuses(last_key);
-  if (statuses.empty()) return false;
-  const itch::MessageView status = statuses.back().get_view();
-  return status.get_type() == itch::kTradingAction && status.get_trading_state() != itch::kTrading;
+  return !statuses.empty() && is_halt(statuses.back());
 }
 
-BookOrder BookHistory::get_order(OrderSlot slot, BookVersion version) const {
-  BookOrder order = sections_.orders.get_elements(image_)[slot];
+BookOrder BookHistory::get_order(OrderIndex index, BookVersion version) const {
+  BookOrder order = sections_.orders.get_elements(image_)[index];
   const std::span<const std::uint32_t> offsets = sections_.change_offsets.get_elements(image_);
-  const auto changes = sections_.changes.get_elements(image_).first(offsets[slot + 1]).subspan(offsets[slot]);
-  const auto change = std::ranges::lower_bound(changes, version, {}, &OrderChange::event_index);
-  if (change != changes.end()) {
-    order.shares = change->shares;
-    order.next = change->next;
+  const auto changes = sections_.changes.get_elements(image_).first(offsets[index + 1]).subspan(offsets[index]);
+  const auto later_change = std::ranges::lower_bound(changes, version, {}, &OrderChange::event_index);
+  if (later_change != changes.begin()) {
+    order.shares = std::prev(later_change)->shares;
+    order.next = std::prev(later_change)->next;
   }
   return order;
 }
@@ -56,8 +62,7 @@ const BookOrder& BookHistory::get_first_order(Side side, BookVersion version) co
 }
 
 bool BookHistory::is_locked_or_crossed(BookVersion version) const {
-  const std::uint32_t ask_price = get_best_price(Side::kSell, version);
-  return ask_price != 0 && get_best_price(Side::kBuy, version) >= ask_price;
+  return are_locked_or_crossed(get_best_price(Side::kBuy, version), get_best_price(Side::kSell, version));
 }
 
 BookVersion BookHistory::find_version(TapeKey last_key, BookVersion min_version) const {
@@ -92,17 +97,45 @@ std::size_t BookHistory::get_threshold_tree_size(std::size_t event_count) {
   return event_count == 0 ? 0 : 2 * std::bit_ceil((event_count + kEventsPerBlock - 1) / kEventsPerBlock);
 }
 
+// Half of all events are passive adds, which neither find nor leave the book locked, crossed or halted. Their threshold
+// is their price, so a loop without branches takes their minimum and leaves few events for the general rule.
+SideThresholds BookHistory::compute_block_thresholds(std::uint32_t first_index, bool has_halt) const {
+  std::uint32_t max_bid_price = 0;
+  std::uint32_t max_negated_ask_price = 0;
+  std::uint32_t remaining_events = 0;  // Bit n stands for event first_index + n.
+  bool was_open = !has_halt && !is_locked_or_crossed(first_index);
+  const std::uint32_t event_count = std::min(kEventsPerBlock, get_last_version() - first_index);
+  for (std::uint32_t offset = 0; offset < event_count; ++offset) {
+    const MarketEvent& event = events_[first_index + offset];
+    const bool is_open = !has_halt & !are_locked_or_crossed(event.bid_price, event.ask_price);
+    const bool is_passive = is_order_added(event) & std::exchange(was_open, is_open) & is_open;
+    const std::uint32_t price = event.price & -static_cast<std::uint32_t>(is_passive);
+    const std::uint32_t ask_price = price & -get_side_index(event.side);
+    max_bid_price = std::max(max_bid_price, price - ask_price);
+    max_negated_ask_price = std::max(max_negated_ask_price, -ask_price);
+    remaining_events |= static_cast<std::uint32_t>(!is_passive & (event.type != MarketEventType::kCancel)) << offset;
+  }
+
+  const auto get_price_threshold = [](Side side, std::uint32_t price) {
+    return price == 0 ? kUnreachablePriority : get_priority(side, price, kNever);
+  };
+  SideThresholds thresholds{get_price_threshold(Side::kBuy, -max_negated_ask_price),
+                            get_price_threshold(Side::kSell, max_bid_price)};
+  for (; remaining_events != 0; remaining_events &= remaining_events - 1) {
+    for (const Side side : {Side::kBuy, Side::kSell}) {
+      Priority& minimum = thresholds[get_side_index(side)];
+      minimum = get_fill_threshold(side, first_index + std::countr_zero(remaining_events), minimum);
+    }
+  }
+  return thresholds;
+}
+
 void BookHistory::write_threshold_tree(std::span<SideThresholds> tree) const {
   std::ranges::fill(tree, SideThresholds{kUnreachablePriority, kUnreachablePriority});
   const std::size_t first_leaf = tree.size() / 2;
-  for (std::uint32_t index = 0; index < events_.size(); ++index) {
-    const auto lower_threshold = [&](Side side) {
-      Priority& minimum = tree[first_leaf + index / kEventsPerBlock][get_side_index(side)];
-      minimum = get_fill_threshold(side, index, minimum);
-    };
-    const Side side = get_filled_side(events_[index]);
-    lower_threshold(side);
-    if (events_[index].type == MarketEventType::kHiddenTrade) lower_threshold(get_opposite_side(side));
+  const bool has_halt = std::ranges::any_of(sections_.statuses.get_elements(image_), is_halt);
+  for (std::uint32_t index = 0; index < events_.size(); index += kEventsPerBlock) {
+    tree[first_leaf + index / kEventsPerBlock] = compute_block_thresholds(index, has_halt);
   }
   for (std::size_t node = first_leaf; node-- > 1;) {
     for (const std::size_t side : {0, 1}) tree[node][side] = std::min(tree[2 * node][side], tree[2 * node + 1][side]);

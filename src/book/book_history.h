@@ -1,6 +1,8 @@
 // The multi-version book: one instrument's book as of any point in one slice.
 #pragma once
 
+#include <utility>
+
 #include "book/image_format.h"
 
 namespace lomond {
@@ -64,11 +66,11 @@ class BookHistory {
   void write_threshold_tree(std::span<SideThresholds> tree) const;
 
  private:
-  // `previous` is not versioned.
-  BookOrder get_order(OrderSlot slot, BookVersion version) const;
+  BookOrder get_order(OrderIndex index, BookVersion version) const;
   // Only key, reference and price are as of `version`. They are 0 if the side is empty.
   const BookOrder& get_first_order(Side side, BookVersion version) const;
   Priority get_fill_threshold(Side side, std::uint32_t event_index, Priority limit) const;
+  SideThresholds compute_block_thresholds(std::uint32_t first_index, bool has_halt) const;
 
   ByteSpan image_;
   const InstrumentSections& sections_;

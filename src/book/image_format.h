@@ -3,12 +3,13 @@
 
 #include <compare>
 
-#include "book/order_book.h"
+#include "book/price_ladder.h"
 #include "book/slice.h"
+#include "protocol/itch.h"
 
 namespace lomond {
 
-inline constexpr std::uint32_t kImageVersion = 1;
+inline constexpr std::uint32_t kImageVersion = 2;
 
 // An array at a byte offset from the start of the image.
 template <typename Element>
@@ -48,9 +49,9 @@ struct InstrumentSections {
   Section<MarketEvent> events;
   // In key order. Locate 0: every S. Others: the first R, the last H before the slice, and every H in it.
   Section<StatusMessage> statuses;
-  Section<BookOrder> orders;              // By slot, as of the end of the slice.
-  Section<std::uint32_t> change_offsets;  // The changes of a slot are [change_offsets[slot], change_offsets[slot + 1]).
-  Section<OrderChange> changes;           // By slot, then event index.
+  Section<BookOrder> orders;               // By OrderIndex, as of the start of the slice or as added.
+  Section<std::uint32_t> change_offsets;   // The changes of order n are [change_offsets[n], change_offsets[n + 1]).
+  Section<OrderChange> changes;            // By order, then event index.
   Section<SideThresholds> threshold_tree;  // See BookHistory.
 };
 

@@ -1,34 +1,56 @@
 #include "book/order_book.h"
 
+#include "book/history_writer.h"
 #include "book/partition_normalizer.h"
 
 namespace lomond {
 namespace {
 
+constexpr std::size_t kPrefetchDistance = 12;  // Messages.
+
+struct NoHistory {
+  void end_event() {}
+  void add_level(LevelIndex, LevelIndex) {}
+  void add_order(OrderSlot, const BookOrder&) {}
+  void reduce_order(OrderSlot, const BookOrder&) {}
+  void remove_order(OrderSlot, LevelIndex) {}
+};
+
 template <typename... Arguments>
-[[noreturn, gnu::cold, gnu::noinline]] void throw_inconsistency(const MarketEvent& event,
+[[noreturn, gnu::cold, gnu::noinline]] void throw_inconsistency(TapeKey key, Locate locate,
                                                                 fmt::format_string<Arguments&...> format,
                                                                 Arguments... arguments) {
-  throw InconsistentMessageError(
-      event.key, fmt::format("{} (stock locate {})", fmt::format(format, arguments...), event.instrument_id));
+  throw InconsistentMessageError(key, fmt::format("{} (stock locate {})", fmt::format(format, arguments...), locate));
 }
 
 std::uint32_t saturate_quantity(std::uint64_t quantity) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(quantity, std::numeric_limits<std::uint32_t>::max()));
 }
 
-// Returns the index that the next allocation from `pool` will take from the back of free_indices.
-template <typename Element>
-std::uint32_t find_free_index(std::vector<Element>& pool, std::vector<std::uint32_t>& free_indices) {
-  if (free_indices.empty()) {
-    free_indices.push_back(static_cast<std::uint32_t>(pool.size()));
-    pool.emplace_back();
+// Loads `memory` into the cache if message_count messages would touch much of it, and returns whether it did.
+// It uses loads, because a burst of prefetch instructions has little effect; see journal/book-building.md.
+bool preload_memory(std::span<const std::byte> memory, std::size_t message_count) {
+  constexpr std::size_t kCacheLineSize = 64;
+  constexpr std::size_t kMaxSize = 128 << 10;
+  if (memory.size() > std::min(2 * kCacheLineSize * message_count, kMaxSize)) return false;
+  const volatile std::byte* bytes = memory.data();
+  for (std::size_t offset = 0; offset < memory.size(); offset += kCacheLineSize) {
+    [[maybe_unused]] const std::byte byte = bytes[offset];
   }
-  return free_indices.back();
+  return true;
 }
 
+// Returns the order reference if the message has one, and otherwise any number.
+std::uint64_t guess_reference(itch::MessageView message) {
+  return message.get_bytes().size() < itch::get_expected_length(itch::kOrderDelete) ? 0 : message.get_order_reference();
+}
+
+// The factor is 2^64 times 0.61618, which is near the golden ratio both as it is and, modulo 1, times 100. Thus
+// neighbouring prices do not collide at either tick size.
+std::uint8_t hash_price(std::uint32_t price) { return price * 0x9DBDFEA84145DD5C >> 56; }
+
 // Describes a message that leaves the book unchanged.
-void describe_message(itch::MessageView message, MarketEvent& event) {
+[[gnu::always_inline]] inline void describe_message(itch::MessageView message, MarketEvent& event) {
   const char type = message.get_type();
   const auto set_code = [&event](MarketEventType event_type, char code) {
     event.type = event_type;
@@ -63,152 +85,193 @@ void describe_message(itch::MessageView message, MarketEvent& event) {
 
 }  // namespace
 
-void OrderBook::begin_chunk() {
-  event_index_ = 0;
-  undo_log_.clear();
-  free_slots_.insert(free_slots_.end(), retired_slots_.rbegin(), retired_slots_.rend());
-  retired_slots_.clear();
-}
-
-bool OrderBook::prefetch_book(std::size_t message_count) const {
-  constexpr std::size_t kMaxSlotsPerMessage = 2;
-  constexpr std::size_t kCacheLineSize = 64;
-  if (orders_.size() > message_count * kMaxSlotsPerMessage) return false;
-  for (const auto memory : {references_.get_memory(), std::as_bytes(std::span(orders_)),
-                            std::as_bytes(std::span(levels_by_slot_)), std::as_bytes(std::span(levels_))}) {
-    for (std::size_t offset = 0; offset < memory.size(); offset += kCacheLineSize) __builtin_prefetch(&memory[offset]);
+// Returns whether the orders are among the loaded arrays.
+bool OrderBook::preload_arrays(std::size_t message_count) const {
+  for (const auto memory :
+       {references_.get_memory(), std::as_bytes(std::span(free_slots_)), std::as_bytes(std::span(levels_)),
+        std::as_bytes(std::span<const std::uint16_t>(level_cache_)), std::as_bytes(std::span(free_levels_)),
+        ladders_[0].get_memory(), ladders_[1].get_memory()}) {
+    preload_memory(memory, message_count);
   }
-  return true;
+  return preload_memory(std::as_bytes(std::span(orders_)), message_count);
 }
 
-BookOrder& OrderBook::modify_order(OrderSlot slot) {
-  BookOrder& order = orders_[slot];
-  if (is_versioned_) undo_log_.push_back({slot, {event_index_, order.shares, order.next}});
-  return order;
-}
-
-// A new level starts with the last slot of the next better level, which is the predecessor of its first order.
-LevelIndex OrderBook::find_or_add_level(Side side, std::uint32_t price) {
-  const LevelIndex new_level = find_free_index(levels_, free_levels_);
-  const auto [level, is_new] = ladders_[get_side_index(side)].insert_level(get_price_rank(side, price), new_level);
+template <typename History>
+[[gnu::noinline]] LevelIndex OrderBook::find_or_add_level(Level empty_level, History& history) {
+  if (free_levels_.empty()) {
+    free_levels_.push_back(static_cast<LevelIndex>(levels_.size()));
+    levels_.emplace_back();
+  }
+  const LevelIndex new_level = free_levels_.back();
+  const Side side = empty_level.get_side();
+  const auto [level, is_new] =
+      ladders_[get_side_index(side)].insert_level(get_price_rank(side, empty_level.get_price()), new_level);
   if (!is_new) return level;
   free_levels_.pop_back();
-  levels_[new_level] = {.price = price, .last_slot = levels_[level].last_slot, .side_index = get_side_index(side)};
+  levels_[new_level] = empty_level;
+  history.add_level(new_level, level);
   return new_level;
 }
 
+[[gnu::noinline]] void OrderBook::remove_level(LevelIndex level) {
+  const Level removed = std::exchange(levels_[level], {});
+  ladders_[get_side_index(removed.get_side())].erase_level(get_price_rank(removed.get_side(), removed.get_price()));
+  free_levels_.push_back(level);
+}
+
+[[gnu::noinline]] void OrderBook::add_free_slot() {
+  free_slots_.push_back(static_cast<OrderSlot>(orders_.size()));
+  orders_.emplace_back();
+  references_.reserve_slots(orders_);
+}
+
 // Adds an order on event.side.
-void OrderBook::add_order(std::uint64_t reference, std::uint32_t price, std::uint32_t shares, MarketEvent& event) {
+template <typename History>
+[[gnu::always_inline]] inline void OrderBook::add_order(std::uint64_t reference, std::uint32_t price,
+                                                        std::uint32_t shares, MarketEvent& event, History& history) {
   if (price == 0 || shares == 0) {
-    throw_inconsistency(event, "order reference {} has price={} and shares={}; both must be positive", reference, price,
+    throw_inconsistency(event.key, event.instrument_id,
+                        "order reference {} has price={} and shares={}; both must be positive", reference, price,
                         shares);
   }
-  if (references_.find_order(reference, orders_.data()).slot != ReferenceTable::kNoSlot) {
-    throw_inconsistency(event, "duplicate order reference {}", reference);
+  if (free_slots_.empty()) [[unlikely]] {
+    add_free_slot();
   }
-  const OrderSlot slot = find_free_index(orders_, free_slots_);
+  const OrderSlot slot = free_slots_.back();
   free_slots_.pop_back();
-  if (slot == levels_by_slot_.size()) levels_by_slot_.emplace_back();
-  levels_by_slot_[slot] = find_or_add_level(event.side, price);
+  if (!references_.insert_order(reference, slot, orders_.data())) {
+    throw_inconsistency(event.key, event.instrument_id, "duplicate order reference {}", reference);
+  }
 
-  Level& level = levels_[levels_by_slot_[slot]];
-  BookOrder& predecessor = modify_order(level.last_slot);
-  orders_[slot] = {event.key, reference, price, shares, predecessor.next, level.last_slot};
-  orders_[predecessor.next].previous = slot;
-  predecessor.next = slot;
-  level.last_slot = slot;
-  level.quantity += shares;
-  references_.insert_order(slot, orders_.data());
+  const std::uint64_t side_and_price = std::uint64_t{get_side_index(event.side)} << 32 | price;
+  std::uint16_t& cached_level = level_cache_[hash_price(price)];
+  LevelIndex level = cached_level;
+  if (levels_[level].side_and_price != side_and_price) [[unlikely]] {
+    level = find_or_add_level({.side_and_price = side_and_price}, history);
+    cached_level = static_cast<std::uint16_t>(level);
+  }
+  const TapeKey key = event.key;
+  orders_[slot] = {key, reference, price, shares, level};
+  history.add_order(slot, {key, reference, price, shares, level});
 
   event.order_reference = reference;
   event.price = price;
   event.quantity = shares;
-  event.level_quantity = saturate_quantity(level.quantity);
+  event.level_quantity = saturate_quantity(levels_[level].quantity += shares);
 }
 
-template <bool kIsDelete>
-void OrderBook::remove_shares(itch::MessageView message, MarketEvent& event) {
+template <bool kIsDelete, typename History>
+[[gnu::always_inline]] inline void OrderBook::remove_shares(itch::MessageView message, MarketEvent& event,
+                                                            History& history) {
   const std::uint64_t reference = message.get_order_reference();
   const ReferenceTable::Position position = references_.find_order(reference, orders_.data());
-  const OrderSlot slot = position.slot;
-  if (slot == ReferenceTable::kNoSlot) throw_inconsistency(event, "unknown order reference {}", reference);
-  const BookOrder& order = orders_[slot];
+  if (position.slot == ReferenceTable::kNoSlot)
+    throw_inconsistency(event.key, event.instrument_id, "unknown order reference {}", reference);
+  BookOrder& order = orders_[position.slot];
   const std::uint32_t shares = kIsDelete ? order.shares : message.get_shares();
   if (shares > order.shares) {
-    throw_inconsistency(event, "{} shares exceed the {} that remain of order reference {}", shares, order.shares,
-                        reference);
+    throw_inconsistency(event.key, event.instrument_id, "{} shares exceed the {} that remain of order reference {}",
+                        shares, order.shares, reference);
   }
-  Level& level = levels_[levels_by_slot_[slot]];
-  level.quantity -= shares;
+  const bool is_removed = (order.shares -= shares) == 0;
+  const LevelIndex level = order.level;
+  const std::uint64_t level_quantity = levels_[level].quantity -= shares;
 
-  event.side = static_cast<Side>(level.side_index);
+  event.side = levels_[level].get_side();
   event.order_key = order.key;
   event.order_reference = reference;
   event.price = event.order_price = order.price;
   event.quantity = event.removed_quantity = shares;
-  event.level_quantity = saturate_quantity(level.quantity);
+  event.level_quantity = saturate_quantity(level_quantity);
 
-  if (shares < order.shares) {
-    modify_order(slot).shares -= shares;
-    return;
-  }
-  modify_order(order.previous).next = order.next;
-  orders_[order.next].previous = order.previous;
-  level.last_slot = level.last_slot == slot ? order.previous : OrderSlot{level.last_slot};
-  if (level.quantity == 0) {
-    ladders_[level.side_index].erase_level(get_price_rank(event.side, order.price));
-    free_levels_.push_back(levels_by_slot_[slot]);
-  }
-  (is_versioned_ ? retired_slots_ : free_slots_).push_back(slot);
+  if (!is_removed) return history.reduce_order(position.slot, order);
   references_.erase_order(reference, position);
+  history.remove_order(position.slot, level);
+  free_slots_.push_back(OrderSlot{position.slot});
+  if (level_quantity == 0) remove_level(level);
 }
 
-[[gnu::flatten]] void OrderBook::apply_message(itch::MessageView message, MarketEvent& event) {
+template <typename History>
+[[gnu::always_inline]] inline void OrderBook::apply_message(itch::MessageView message, MarketEvent& event,
+                                                            History& history) {
   event = {.key = message.get_key(), .instrument_id = message.get_stock_locate()};
-  switch (message.get_type()) {
-    case itch::kAddOrder:
-    case itch::kAttributedAddOrder:
-      event.type = MarketEventType::kAdd;
-      event.side = message.get_side();
-      // A table lookup, because a branch on the side is unpredictable.
-      if (message.get_side_code() != "BS"[get_side_index(event.side)]) {
-        throw_inconsistency(event, "order reference {} has side byte {:#04x}; expected B or S",
-                            message.get_order_reference(), static_cast<std::uint8_t>(message.get_side_code()));
-      }
-      add_order(message.get_order_reference(), message.get_price(), message.get_shares(), event);
-      break;
-    case itch::kOrderDelete:
-      event.type = MarketEventType::kCancel;
-      remove_shares<true>(message, event);
-      break;
-    case itch::kOrderCancel:
-      event.type = MarketEventType::kCancel;
-      remove_shares<false>(message, event);
-      break;
-    case itch::kOrderReplace:
-      event.type = MarketEventType::kReplace;
-      remove_shares<true>(message, event);
-      add_order(message.get_new_order_reference(), message.get_price(), message.get_shares(), event);
-      break;
-    case itch::kOrderExecuted:
-      event.type = MarketEventType::kExecution;
-      remove_shares<false>(message, event);
-      break;
-    case itch::kOrderExecutedWithPrice:
-      event.type = message.is_printable() ? MarketEventType::kPricedExecution : MarketEventType::kAuctionExecution;
-      remove_shares<false>(message, event);
-      event.price = message.get_price();
-      break;
-    default:
-      describe_message(message, event);
+  // The most frequent types come first.
+  const char type = message.get_type();
+  if (type == itch::kOrderDelete) {
+    event.type = MarketEventType::kCancel;
+    remove_shares<true>(message, event, history);
+  } else if (type == itch::kAddOrder || type == itch::kAttributedAddOrder) {
+    event.type = MarketEventType::kAdd;
+    event.side = message.get_side();
+    // A table lookup, because a branch on the side is unpredictable.
+    if (message.get_side_code() != "BS"[get_side_index(event.side)]) {
+      throw_inconsistency(event.key, event.instrument_id, "order reference {} has side byte {:#04x}; expected B or S",
+                          message.get_order_reference(), static_cast<std::uint8_t>(message.get_side_code()));
+    }
+    add_order(message.get_order_reference(), message.get_price(), message.get_shares(), event, history);
+  } else if (type == itch::kOrderReplace) {
+    event.type = MarketEventType::kReplace;
+    const std::uint32_t price = message.get_price();
+    const std::uint32_t shares = message.get_shares();
+    remove_shares<true>(message, event, history);
+    add_order(message.get_new_order_reference(), price, shares, event, history);
+  } else if (type == itch::kOrderCancel || type == itch::kOrderExecuted) {
+    event.type = type == itch::kOrderCancel ? MarketEventType::kCancel : MarketEventType::kExecution;
+    remove_shares<false>(message, event, history);
+  } else if (type == itch::kOrderExecutedWithPrice) {
+    event.type = message.is_printable() ? MarketEventType::kPricedExecution : MarketEventType::kAuctionExecution;
+    remove_shares<false>(message, event, history);
+    event.price = message.get_price();
+  } else {
+    describe_message(message, event);
   }
+  history.end_event();
+}
+
+[[gnu::always_inline]] inline void OrderBook::describe_best_levels(MarketEvent& event) const {
   const Level& bid = levels_[ladders_[get_side_index(Side::kBuy)].get_best_level()];
   const Level& ask = levels_[ladders_[get_side_index(Side::kSell)].get_best_level()];
-  event.bid_price = bid.price;
-  event.ask_price = ask.price;
+  event.bid_price = bid.get_price();
+  event.ask_price = ask.get_price();
   event.bid_quantity = saturate_quantity(bid.quantity);
   event.ask_quantity = saturate_quantity(ask.quantity);
-  ++event_index_;
+}
+
+template <bool kWritesEvents, typename History>
+void OrderBook::apply_batch(MessageBatch messages, MarketEvent* __restrict events, History& history) {
+  const std::size_t prefetch_end = preload_arrays(messages.size()) ? 0 : messages.size();
+  for (std::size_t index = 0; index < std::min(prefetch_end, 2 * kPrefetchDistance); ++index) {
+    references_.prefetch_bucket(guess_reference(messages[index]));
+  }
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    if (index + 2 * kPrefetchDistance < prefetch_end) {
+      references_.prefetch_bucket(guess_reference(messages[index + 2 * kPrefetchDistance]));
+    }
+    if (index + kPrefetchDistance < prefetch_end) {
+      __builtin_prefetch(&orders_[references_.guess_slot(guess_reference(messages[index + kPrefetchDistance]))]);
+    }
+    if constexpr (kWritesEvents) {
+      apply_message(messages[index], events[index], history);
+      describe_best_levels(events[index]);
+    } else {
+      MarketEvent unused_event;
+      apply_message(messages[index], unused_event, history);
+    }
+  }
+}
+
+void OrderBook::apply_messages(MessageBatch messages) {
+  NoHistory history;
+  apply_batch<false>(messages, nullptr, history);
+}
+
+void OrderBook::apply_messages(MessageBatch messages, MarketEvent* events) {
+  NoHistory history;
+  apply_batch<true>(messages, events, history);
+}
+
+void OrderBook::apply_messages(MessageBatch messages, MarketEvent* events, HistoryWriter& history) {
+  apply_batch<true>(messages, events, history);
 }
 
 }  // namespace lomond

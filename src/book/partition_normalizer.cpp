@@ -1,19 +1,20 @@
 #include "book/partition_normalizer.h"
 
-#include <numeric>
+#include <optional>
 
 #include "book/book_history.h"
+#include "book/history_writer.h"
 #include "book/snapshot_writer.h"
 
 namespace lomond {
 namespace {
 
-constexpr std::size_t kPrefetchDistance = 6;  // Messages.
+constexpr std::size_t kScanPrefetchDistance = 2048;  // Bytes.
 
-// What one message adds to the book index. Only order messages have changes.
+// What messages add to the book index. Only order messages have changes.
 struct IndexGrowth {
-  std::uint8_t add_count = 0;
-  std::uint8_t change_count = 0;
+  std::uint32_t add_count = 0;
+  std::uint32_t change_count = 0;
 };
 
 constexpr std::array<IndexGrowth, 256> kIndexGrowthByType = [] {
@@ -28,18 +29,13 @@ constexpr std::array<IndexGrowth, 256> kIndexGrowthByType = [] {
 IndexGrowth get_index_growth(itch::MessageView message) { return kIndexGrowthByType[message.get_bytes()[0]]; }
 bool is_order_message(itch::MessageView message) { return get_index_growth(message).change_count != 0; }
 
-struct ChunkCounts {
-  std::uint32_t event_count = 0;
-  std::uint32_t add_count = 0;
-  std::uint32_t change_count = 0;
-};
-
 struct Instrument {
-  OrderBook book;
-  MarketEvent* next_event = nullptr;
-  ChunkCounts counts;
+  std::vector<std::uint32_t> frame_offsets;  // Of its messages in the current chunk.
+  IndexGrowth growth;                        // Of those messages.
   Locate locate = 0;
   std::vector<StatusMessage> statuses;
+  OrderBook book;
+  HistoryWriter history;
   InstrumentSections sections;
 };
 
@@ -72,34 +68,18 @@ class ImageLayout {
   std::vector<std::size_t> padding_offsets_;
 };
 
-// Requires that the image already holds its header and the instrument's events.
-void write_book_index(const Instrument& instrument, std::span<std::uint8_t> image) {
+// Requires that the image already holds its header.
+void write_indexed_sections(Instrument& instrument, MessageBatch messages, std::span<std::uint8_t> image) {
   const InstrumentSections& sections = instrument.sections;
-  const auto orders = instrument.book.get_orders();
-  const auto undo_log = instrument.book.get_undo_log();
-  LOMOND_CHECK(orders.size() == sections.orders.count && undo_log.size() == sections.changes.count,
-               "locate={} has {} slots and {} changes; expected {} and {}", instrument.locate, orders.size(),
-               undo_log.size(), sections.orders.count, sections.changes.count);
-  std::copy(instrument.statuses.begin(), instrument.statuses.end(), sections.statuses.get_elements(image).begin());
-  std::copy(orders.begin(), orders.end(), sections.orders.get_elements(image).begin());
-
-  // A stable counting sort by slot.
-  const std::span<std::uint32_t> offsets = sections.change_offsets.get_elements(image);
-  const std::span<OrderChange> changes = sections.changes.get_elements(image);
-  std::ranges::fill(offsets, 0);
-  for (const OrderBook::LoggedChange& entry : undo_log) ++offsets[entry.slot];
-  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  for (auto entry = undo_log.rbegin(); entry != undo_log.rend(); ++entry) {
-    changes[--offsets[entry->slot]] = entry->change;
-  }
-
+  std::ranges::copy(instrument.statuses, sections.statuses.get_elements(image).begin());
+  instrument.history.write_history(instrument.book, messages, sections, image);
   BookHistory(image, instrument.locate).write_threshold_tree(sections.threshold_tree.get_elements(image));
 }
 
 }  // namespace
 
-// A chunk takes two passes. The first selects and counts its messages, which gives the exact size of the image, so
-// that the second can write each event at its final address.
+// A chunk takes two passes. The first groups its messages by instrument, which gives the exact size of the image. The
+// second takes one instrument at a time, so that its book stays in the cache, and writes events at their final address.
 class PartitionNormalizer::Implementation {
  public:
   Implementation(const SymbolSelection& selection, bool build_book_index)
@@ -110,91 +90,81 @@ class PartitionNormalizer::Implementation {
   void normalize_chunk(ByteSpan chunk, const ImageAllocator& allocate_image) {
     scan_chunk(chunk);
     const std::span<std::uint8_t> image = create_image(allocate_image);
-    apply_messages([](Instrument& instrument) -> MarketEvent& { return *instrument.next_event++; });
-    if (!build_book_index_) return;
-    for (const Instrument* instrument : selected_instruments_) write_book_index(*instrument, image);
+    apply_batches(chunk, [&](Instrument& instrument, MessageBatch messages) {
+      if (build_book_index_) return write_indexed_sections(instrument, messages, image);
+      instrument.book.apply_messages(messages, instrument.sections.events.get_elements(image).data());
+    });
   }
 
   void apply_chunk(ByteSpan chunk) {
     scan_chunk(chunk);
-    apply_messages_without_image();
+    apply_batches_without_image(chunk);
   }
 
   Bytes write_snapshot() const {
     SnapshotWriter writer;
     for (const Instrument* instrument : selected_instruments_) {
       writer.add_statuses(instrument->statuses);
-      const std::span<const BookOrder> orders = instrument->book.get_orders();
-      for (const Side side : {Side::kBuy, Side::kSell}) {
-        for (OrderSlot slot = orders[get_side_index(side)].next; slot >= kFirstOrderSlot; slot = orders[slot].next) {
-          writer.add_order(side, orders[slot]);
-        }
+      for (const BookOrder& order : instrument->book.get_orders()) {
+        if (order.shares != 0) writer.add_order(instrument->book.get_side(order), order);
       }
     }
     return writer.write_chunk();
   }
 
  private:
-  struct SelectedMessage {
-    itch::MessageRange::Iterator position;
-    Instrument* instrument;
-  };
-
   Instrument& add_instrument(Locate locate) {
-    instruments_.push_back(
-        std::make_unique<Instrument>(Instrument{.book = OrderBook(build_book_index_), .locate = locate}));
+    instruments_.push_back(std::make_unique<Instrument>(Instrument{.locate = locate}));
     const auto position = std::ranges::lower_bound(selected_instruments_, locate, {}, &Instrument::locate);
     return **selected_instruments_.insert(position, instruments_.back().get());
   }
 
   void begin_chunk() {
-    messages_.clear();
     for (Instrument* instrument : selected_instruments_) {
-      if (instrument->counts.event_count == 0) continue;
-      instrument->counts = {};
-      instrument->book.begin_chunk();
+      if (instrument->frame_offsets.empty()) continue;
+      instrument->frame_offsets.clear();
+      instrument->growth = {};
       std::vector<StatusMessage>& statuses = instrument->statuses;
       if (instrument->locate != 0 && statuses.size() > 2) statuses.erase(statuses.begin() + 1, statuses.end() - 1);
     }
   }
 
   void scan_chunk(ByteSpan chunk) {
+    LOMOND_CHECK(std::in_range<std::uint32_t>(chunk.size()), "chunk size={} exceeds 32 bits", chunk.size());
     begin_chunk();
-    for (ByteSpan remainder = chunk; !remainder.empty();) {
-      const itch::MessageRange::Iterator position{remainder.data()};
-      const std::size_t frame_size = wire::get_frame_size(remainder);
+    for (std::size_t offset = 0; offset < chunk.size();) {
+      const itch::MessageRange::Iterator position{&chunk[offset]};
+      const std::size_t frame_size = wire::get_frame_size(chunk.subspan(offset));
       if (frame_size <= wire::kLengthPrefixSize ||
           !itch::is_valid_length((*position).get_type(), frame_size - wire::kLengthPrefixSize)) {
-        throw Error("invalid ITCH frame at byte {} of a chunk of {} bytes", chunk.size() - remainder.size(),
-                    chunk.size());
+        throw Error("invalid ITCH frame at byte {} of a chunk of {} bytes", std::size_t{offset}, chunk.size());
       }
-      remainder = remainder.subspan(frame_size);
-
-      Instrument* instrument = route_message(*position);
-      if (instrument == nullptr) continue;
-      const IndexGrowth growth = get_index_growth(*position);
-      ++instrument->counts.event_count;
-      instrument->counts.add_count += growth.add_count;
-      instrument->counts.change_count += growth.change_count;
-      messages_.emplace_back() = {position, instrument};
+      __builtin_prefetch(&chunk[std::min(offset + kScanPrefetchDistance, chunk.size() - 1)]);
+      if (Instrument* instrument = route_message(chunk, *position)) {
+        const IndexGrowth growth = get_index_growth(*position);
+        instrument->growth.add_count += growth.add_count;
+        instrument->growth.change_count += growth.change_count;
+        instrument->frame_offsets.push_back(static_cast<std::uint32_t>(offset));
+      }
+      offset += frame_size;
     }
   }
 
   // Returns the message's instrument if it is selected. Records listings and statuses.
-  Instrument* route_message(itch::MessageView message) {
+  Instrument* route_message(ByteSpan chunk, itch::MessageView message) {
     const Locate locate = message.get_stock_locate();
     if (locate >= directory_.size() || directory_[locate] == 0) [[unlikely]] {
-      return route_unlisted_message(message);
+      return route_unlisted_message(chunk, message);
     }
     Instrument* instrument = instruments_[directory_[locate]].get();
     if (instrument != nullptr && message.get_type() == itch::kTradingAction) store_status(*instrument, message);
     return instrument;
   }
 
-  [[gnu::noinline]] Instrument* route_unlisted_message(itch::MessageView message) {
+  [[gnu::noinline]] Instrument* route_unlisted_message(ByteSpan chunk, itch::MessageView message) {
     const Locate locate = message.get_stock_locate();
     if (is_order_message(message)) {
-      apply_messages_without_image();  // An earlier inconsistency takes precedence.
+      apply_batches_without_image(chunk);  // An earlier inconsistency takes precedence.
       throw InconsistentMessageError(
           message.get_key(),
           fmt::format("order reference {} has stock locate {}, which no stock directory message lists",
@@ -219,7 +189,7 @@ class PartitionNormalizer::Implementation {
     std::ranges::copy(message.get_frame(), instrument.statuses.emplace_back().frame.begin());
   }
 
-  // Allocates the image of the scanned chunk, writes its header and points each instrument at its events.
+  // Allocates the image of the scanned chunk and writes its header.
   std::span<std::uint8_t> create_image(const ImageAllocator& allocate_image) {
     ImageLayout layout;
     const ImageHeader header{.has_book_index = build_book_index_,
@@ -234,52 +204,45 @@ class PartitionNormalizer::Implementation {
     layout.clear_padding(image);
     *reinterpret_cast<ImageHeader*>(image.data()) = header;
     for (std::size_t index = 0; index < selected_instruments_.size(); ++index) {
-      Instrument& instrument = *selected_instruments_[index];
+      const Instrument& instrument = *selected_instruments_[index];
       header.locates.get_elements(image)[index] = instrument.locate;
       header.instruments.get_elements(image)[index] = instrument.sections;
-      instrument.next_event = instrument.sections.events.get_elements(image).data();
     }
     return image;
   }
 
   void add_sections(Instrument& instrument, ImageLayout& layout) const {
-    const ChunkCounts& counts = instrument.counts;
+    const std::size_t event_count = instrument.frame_offsets.size();
     InstrumentSections& sections = instrument.sections;
-    sections.events = layout.add_section<MarketEvent>(counts.event_count);
+    sections.events = layout.add_section<MarketEvent>(event_count);
     if (!build_book_index_) return;
     sections.statuses = layout.add_section<StatusMessage>(instrument.statuses.size());
-    sections.orders = layout.add_section<BookOrder>(instrument.book.predict_slot_count(counts.add_count));
+    sections.orders = layout.add_section<BookOrder>(instrument.book.get_orders().size() + instrument.growth.add_count);
     sections.change_offsets = layout.add_section<std::uint32_t>(sections.orders.count + 1);
-    sections.changes = layout.add_section<OrderChange>(counts.change_count);
-    sections.threshold_tree =
-        layout.add_section<SideThresholds>(BookHistory::get_threshold_tree_size(counts.event_count));
+    sections.changes = layout.add_section<OrderChange>(instrument.growth.change_count);
+    sections.threshold_tree = layout.add_section<SideThresholds>(BookHistory::get_threshold_tree_size(event_count));
   }
 
-  template <typename EventAllocator>
-  void apply_messages(EventAllocator allocate_event) {
-    bool is_prefetched = true;
-    for (const Instrument* instrument : selected_instruments_) {
-      const std::uint32_t message_count = instrument->counts.event_count;
-      if (message_count != 0) is_prefetched &= instrument->book.prefetch_book(message_count);
-    }
-    const std::span<const SelectedMessage> messages = messages_;
-    for (std::size_t index = 0; index < messages.size(); ++index) {
-      if (!is_prefetched && index + 2 * kPrefetchDistance < messages.size()) {
-        if (const auto [position, instrument] = messages[index + 2 * kPrefetchDistance]; is_order_message(*position)) {
-          instrument->book.prefetch_bucket((*position).get_order_reference());
-        }
-        if (const auto [position, instrument] = messages[index + kPrefetchDistance]; is_order_message(*position)) {
-          instrument->book.prefetch_order((*position).get_order_reference());
-        }
+  // Calls apply_batch for each instrument. Of their inconsistencies, throws the one with the least key.
+  template <typename BatchHandler>
+  void apply_batches(ByteSpan chunk, BatchHandler apply_batch) {
+    std::optional<InconsistentMessageError> first_error;
+    for (Instrument* instrument : selected_instruments_) {
+      if (instrument->frame_offsets.empty() && !build_book_index_) continue;
+      try {
+        apply_batch(*instrument, {chunk.data(), instrument->frame_offsets});
+      } catch (const InconsistentMessageError& error) {
+        if (!first_error || error.get_key() < first_error->get_key()) first_error = error;
       }
-      Instrument& instrument = *messages[index].instrument;
-      instrument.book.apply_message(*messages[index].position, allocate_event(instrument));
     }
+    if (first_error) throw InconsistentMessageError(*first_error);
   }
 
-  void apply_messages_without_image() {
-    MarketEvent event;
-    apply_messages([&event](Instrument&) -> MarketEvent& { return event; });
+  void apply_batches_without_image(ByteSpan chunk) {
+    apply_batches(chunk, [](Instrument& instrument, MessageBatch messages) {
+      instrument.book.apply_messages(messages);
+      if (messages.size() != 0) instrument.history.discard_queues();
+    });
   }
 
   SymbolSelection selection_;
@@ -287,7 +250,6 @@ class PartitionNormalizer::Implementation {
   std::vector<std::unique_ptr<Instrument>> instruments_;  // Locate 0, then in listing order; null if unselected.
   std::vector<std::uint16_t> directory_;                  // By locate: the index in instruments_, or 0 if unlisted.
   std::vector<Instrument*> selected_instruments_;         // In locate order.
-  std::vector<SelectedMessage> messages_;                 // Of the current chunk.
 };
 
 PartitionNormalizer::PartitionNormalizer(const SymbolSelection& selection, bool build_book_index)

@@ -2,13 +2,13 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <vector>
 
-#include "lomond/types.h"
+#include "book/book_order.h"
 
 namespace lomond {
 
-using LevelIndex = std::uint32_t;
 // Orders the prices of one side: a greater rank is a better price.
 using PriceRank = std::uint32_t;
 
@@ -25,9 +25,10 @@ class PriceLadder {
   };
 
   // `sentinel` stands for a level that does not exist.
-  explicit PriceLadder(LevelIndex sentinel) : sentinel_(sentinel) {}
+  explicit PriceLadder(LevelIndex sentinel) : sentinel_(sentinel), best_level_(sentinel) {}
 
-  LevelIndex get_best_level() const { return near_.empty() ? sentinel_ : near_.back().level; }
+  LevelIndex get_best_level() const { return best_level_; }
+  std::span<const std::byte> get_memory() const { return std::as_bytes(std::span(near_)); }
 
   // Inserts new_level unless `rank` is occupied.
   Insertion insert_level(PriceRank rank, LevelIndex new_level) {
@@ -39,6 +40,7 @@ class PriceLadder {
     if (next.rank == rank) return {next.level, false};
     near_.insert(position, {rank, new_level});
     if (near_.size() > kMaxNearLevelCount) spill_levels();
+    best_level_ = near_.back().level;
     return {next.level, true};
   }
 
@@ -50,6 +52,7 @@ class PriceLadder {
     }
     near_.erase(find_lower_bound(rank));
     if (near_.empty()) refill_levels();
+    best_level_ = near_.empty() ? sentinel_ : near_.back().level;
   }
 
  private:
@@ -63,12 +66,20 @@ class PriceLadder {
 
   bool is_far(PriceRank rank) const { return !far_.empty() && rank < near_.front().rank; }
 
-  // Unlike std::lower_bound, this has no branch that depends on the ranks.
   std::vector<Entry>::iterator find_lower_bound(PriceRank rank) {
-    auto first = near_.begin();
-    if (near_.empty()) return first;
-    for (std::ptrdiff_t count = std::ssize(near_); count > 1; count -= count / 2) {
-      first += first[count / 2].rank < rank ? count / 2 : 0;
+    constexpr std::ptrdiff_t kTopLevelCount = 8;
+    if (std::ssize(near_) > kTopLevelCount && near_.end()[-kTopLevelCount].rank < rank) {
+      return find_lower_bound(near_.end() - kTopLevelCount, kTopLevelCount, rank);
+    }
+    return near_.empty() ? near_.end() : find_lower_bound(near_.begin(), std::ssize(near_), rank);
+  }
+
+  // Unlike std::lower_bound, this has no branch that depends on the ranks. Requires count > 0.
+  static std::vector<Entry>::iterator find_lower_bound(std::vector<Entry>::iterator first, std::size_t count,
+                                                       PriceRank rank) {
+    for (; count > 1; count -= count / 2) {
+      const auto middle = first + static_cast<std::ptrdiff_t>(count / 2);
+      first = middle->rank < rank ? middle : first;
     }
     return first + (first->rank < rank);
   }
@@ -80,6 +91,7 @@ class PriceLadder {
   std::vector<Entry> near_;              // Best last. Empty only if far_ is.
   std::map<PriceRank, LevelIndex> far_;  // All worse than those in near_.
   LevelIndex sentinel_;
+  LevelIndex best_level_;
 };
 
 }  // namespace lomond

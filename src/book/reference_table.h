@@ -36,35 +36,40 @@ class ReferenceTable {
   }
 
   // The result is valid until the next insertion.
-  Position find_order(std::uint64_t reference, const BookOrder* orders) const {
+  [[gnu::always_inline]] Position find_order(std::uint64_t reference, const BookOrder* orders) const {
     const std::uint64_t hash = hash_reference(reference);
     const std::size_t home_index = get_home_index(hash);
     for (std::size_t index = home_index;;) {
       const Bucket& bucket = buckets_[index];
       for (std::uint64_t lanes = bucket.match_tag(get_tag(hash)); lanes != 0; lanes &= lanes - 1) {
         const int lane = get_first_lane(lanes);
-        if (orders[bucket.slots[lane]].reference == reference) return {bucket.slots[lane], lane, index};
+        if (orders[bucket.slots[lane]].reference == reference) [[likely]] {
+          return {bucket.slots[lane], lane, index};
+        }
       }
       index = get_next_index(index);
       if (bucket.control < kOverflowUnit || index == home_index) return {};
     }
   }
 
-  // Requires that the reference of orders[slot] is absent.
-  void insert_order(OrderSlot slot, const BookOrder* orders) {
-    if (++size_ > buckets_.size() * kMaxMeanBucketSize) [[unlikely]] {
-      double_capacity(orders);
-    }
-    store_slot(slot, hash_reference(orders[slot].reference));
+  // Makes room for an order in every slot. Required whenever `orders` has grown by one.
+  void reserve_slots(std::span<const BookOrder> orders) {
+    if (orders.size() > buckets_.size() * kMaxMeanBucketSize) double_capacity(orders.data());
   }
 
-  void erase_order(std::uint64_t reference, Position position) {
+  // Returns false if `reference` is present.
+  [[gnu::always_inline]] bool insert_order(std::uint64_t reference, OrderSlot slot, const BookOrder* orders) {
+    if (find_order(reference, orders).slot != kNoSlot) return false;
+    store_slot(slot, hash_reference(reference));
+    return true;
+  }
+
+  [[gnu::always_inline]] void erase_order(std::uint64_t reference, Position position) {
     buckets_[position.bucket_index].control &= ~(std::uint64_t{0xFF} << 8 * position.lane);
     for (std::size_t index = get_home_index(hash_reference(reference)); index != position.bucket_index;
          index = get_next_index(index)) {
       buckets_[index].add_to_overflow_count(-1);
     }
-    --size_;
   }
 
  private:
@@ -100,7 +105,7 @@ class ReferenceTable {
   std::size_t get_next_index(std::size_t index) const { return (index + 1) & (buckets_.size() - 1); }
   std::uint64_t get_tag(std::uint64_t hash) const { return (hash >> (shift_ - 7) & 0x7F) | 0x80; }
 
-  void store_slot(OrderSlot slot, std::uint64_t hash) {
+  [[gnu::always_inline]] void store_slot(OrderSlot slot, std::uint64_t hash) {
     std::size_t index = get_home_index(hash);
     for (; (~buckets_[index].control & kLaneMask) == 0; index = get_next_index(index))
       buckets_[index].add_to_overflow_count(1);
@@ -121,7 +126,6 @@ class ReferenceTable {
   }
 
   std::vector<Bucket> buckets_ = std::vector<Bucket>(2);
-  std::uint32_t size_ = 0;
   int shift_ = 63;
 };
 

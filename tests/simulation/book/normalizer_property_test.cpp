@@ -1,6 +1,7 @@
 // Compares events and snapshots with those of a naive book.
 #include <map>
 
+#include "book/book_history.h"
 #include "tests/support/memory_slice_source.h"
 #include "tests/support/test_tapes.h"
 #include "tests/unit/protocol/random_input.h"
@@ -184,6 +185,40 @@ TEST(NormalizerPropertyTest, AgreesOnDeepQueuesAndManyLevels) {
   for (const std::uint32_t level_count : {1, 5'000, 10'000'000}) {
     check_tape(random, write_large_book_tape(random, 50'000, level_count), 30'000, 0.0001);
   }
+}
+
+// Returns the key and shares of each order in queue order, for every instrument, version and side.
+std::vector<std::pair<TapeKey, std::uint32_t>> list_queued_orders(ByteSpan image) {
+  std::vector<std::pair<TapeKey, std::uint32_t>> orders;
+  for (const Locate locate : get_image_header(image).locates.get_elements(image)) {
+    const BookHistory history(image, locate);
+    for (BookVersion version = 0; version <= history.get_last_version(); ++version) {
+      for (const Side side : {Side::kBuy, Side::kSell}) {
+        history.visit_orders(side, version, [&](const BookOrder& order) {
+          orders.emplace_back(order.key, order.shares);
+          return true;
+        });
+      }
+    }
+  }
+  return orders;
+}
+
+TEST(NormalizerPropertyTest, KeepsQueueOrderAcrossChunksWithoutImages) {
+  run_for_each_seed(50, [](Random& random) {
+    MemorySliceSource slices(DenseTapeWriter(random, 1).write_tape(500), 30);
+    PartitionNormalizer normalizer(kAllSymbols, true);
+    for (SliceIndex index = 0; index < slices.get_slice_count(); ++index) {
+      if (random.draw_boolean(0.5)) {
+        normalizer.apply_chunk(slices.get_chunk(index, 1));
+        continue;
+      }
+      ImageBuffer image;
+      normalizer.normalize_chunk(slices.get_chunk(index, 1), image);
+      ASSERT_EQ(list_queued_orders(image.get_bytes()), list_queued_orders(slices.get_slice(index).partitions[1]))
+          << "slice " << index;
+    }
+  });
 }
 
 TEST(NormalizerPropertyTest, WritesEveryByteOfAnImage) {

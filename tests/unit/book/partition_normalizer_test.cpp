@@ -71,6 +71,17 @@ TEST_F(PartitionNormalizerTest, ReportsTheFirstOfTwoInconsistencies) {
   expect_inconsistency("unknown order reference 8");
 }
 
+TEST_F(PartitionNormalizerTest, ReportsTheEarliestInconsistencyAmongInstruments) {
+  for (const auto& [first_locate, second_locate] : {std::pair<Locate, Locate>{1, 256}, {256, 1}}) {
+    chunk_.clear();
+    itch::append_stock_directory(chunk_, 1, 1, kSymbol);
+    itch::append_stock_directory(chunk_, 2, 256, Symbol("MSFT"));
+    itch::append_order_delete(chunk_, 3, first_locate, 8);
+    itch::append_order_delete(chunk_, 4, second_locate, 9);
+    expect_inconsistency("unknown order reference 8");
+  }
+}
+
 TEST_F(PartitionNormalizerTest, RefusesInvalidFraming) {
   chunk_.pop_back();
   EXPECT_THROW(normalize_events(1), Error);
