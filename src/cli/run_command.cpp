@@ -18,8 +18,7 @@ ExitStatus run_parity_job(const Arguments& arguments) {
   const RunSpec spec = load_checked_spec(arguments);
   const Path cluster_file = arguments.has_option("--cluster") ? arguments.get_text("--cluster") : "";
   check_cluster(spec, RunKind::kParity, cluster_file);
-  const auto archive =
-      RunArchive::create_or_resume(arguments.get_text("--output"), RunKind::kParity, spec, cluster_file);
+  const auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file);
   // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
   if (cluster_file.empty()) enter_private_network();
   RunStatus status = run_cluster(archive);
@@ -32,8 +31,7 @@ ExitStatus run_parity_job(const Arguments& arguments) {
 }
 
 ExitStatus run_backtest_job(const Arguments& arguments) {
-  const auto archive =
-      RunArchive::create_or_resume(arguments.get_text("--output"), RunKind::kBacktest, load_checked_spec(arguments));
+  const auto archive = create_or_resume_run(arguments, RunKind::kBacktest, load_checked_spec(arguments));
   run_backtest(archive);
   write_run_status(archive.get_directory(), {.state = "finished", .progress = 1});
   return get_exit_status(write_backtest_summary(archive));

@@ -19,8 +19,7 @@ ExitStatus serve_venue(const Arguments& arguments) {
   }
   const Path cluster_file = arguments.has_option("--cluster") ? arguments.get_text("--cluster") : "";
   check_cluster(spec, RunKind::kServe, cluster_file);
-  const auto archive =
-      RunArchive::create_or_resume(arguments.get_text("--output"), RunKind::kServe, spec, cluster_file);
+  const auto archive = create_or_resume_run(arguments, RunKind::kServe, spec, cluster_file);
   EndpointPublisher publisher(archive);
   RunStatus status = run_cluster(archive, std::bind_front(&EndpointPublisher::publish_endpoints, &publisher));
   const bool is_interrupted = status.state == "interrupted";

@@ -41,7 +41,6 @@ std::string find_difference(const RunRecord& stored, const RunRecord& requested)
     return left.sim == right.sim && left.live == right.live;
   };
   if (stored.kind != requested.kind) return "command";
-  if (stored.program_hash != requested.program_hash) return "build of lomond";
   if (stored.tape_fingerprint != requested.tape_fingerprint) return "tape";
   if (stored.spec.seed != requested.spec.seed) return "seed";
   if (stored.cluster_file != requested.cluster_file) return "cluster file";
@@ -92,7 +91,7 @@ RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::abso
 }
 
 RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec,
-                                        const Path& cluster_file) {
+                                        const Path& cluster_file, bool allow_different_build) {
   RunRecord record{kind,
                    hash_bytes(generate_key()),
                    get_program_hash(),
@@ -111,6 +110,11 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
       throw InputError("{} holds a run with a different {}; choose another --output or delete it", directory.string(),
                        difference);
     }
+    if (stored.program_hash != record.program_hash && !allow_different_build) {
+      throw InputError("{} holds a run of a different build of lomond; resume it with that build or add {}",
+                       directory.string(), "--allow-different-build");
+    }
+    record.program_hash = stored.program_hash;
     // The stored streams depend on these values.
     record.run_id = stored.run_id;
     record.spec.cluster.journal_groups = stored.spec.cluster.journal_groups;

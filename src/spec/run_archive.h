@@ -41,8 +41,9 @@ class RunArchive {
   // Throws InputError unless `directory` holds a run.
   explicit RunArchive(const Path& directory);
   // Creates the directory, or opens it if it holds a run with the same results. Otherwise throws InputError.
-  static RunArchive create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec,
-                                     const Path& cluster_file = {});
+  // A run that is resumed with `allow_different_build` keeps the program_hash of the build that created it.
+  static RunArchive create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec, const Path& cluster_file,
+                                     bool allow_different_build);
 
   const Path& get_directory() const { return directory_; }
   Path get_builds_directory() const { return directory_ / "builds"; }
