@@ -42,13 +42,15 @@ void ClientSession::recover_entry(const SessionEntry& entry) {
 void ClientSession::receive_message(ByteSpan message) {
   static Counter& ignored_count = get_counter("client_messages_ignored");
   static Counter& overload_count = get_counter("overload_rejects");
+  // Trade Now executes against a locking hidden order, and the venue has none.
+  if (ouch::is_trade_now(message)) return;
   OrderMessage order = ouch::parse_order(message, tokens_);
   if (order.token == ClientTokens::kInvalidToken ||
       (order.action == OrderAction::kReplace && order.existing_token == ClientTokens::kInvalidToken)) {
     ++ignored_count;
     return;
   }
-  if (order.action != OrderAction::kCancel) {
+  if (order.has_new_token()) {
     tokens_.add_token(order, tokens_.describe_token(order, message));
     if (queue_.size() >= kMaxAdmittedCount || order.token > ClientTokens::kMaxIndexedToken) {
       ouch::mark_as_overload(order);
@@ -107,7 +109,7 @@ void ClientSession::append_message(Bytes& output, std::uint64_t sequence) const 
 void ClientSession::write_order(const TimedOrder& order) {
   static Counter& order_count = get_counter("order_messages");
   const ClientTokens::Record record = tokens_.get_record(order.message.token);
-  if (order.message.action != OrderAction::kCancel) write_entry(record.token);
+  if (order.message.has_new_token()) write_entry(record.token);
   // The stream attributes an order to the last report before it.
   write_entry(Output{messages_.size(), last_delivery_time_, OrderOutput{record.client_order_id, order.message}});
   write_entry(ArrivalStamp{order.arrival_time});

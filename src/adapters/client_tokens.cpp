@@ -50,7 +50,7 @@ void ClientTokens::recover_entry(const SessionEntry& entry) {
     recovered_token_ = *token;
   } else if (const auto* output = std::get_if<Output>(&entry)) {
     const OrderMessage& order = std::get<OrderOutput>(output->command).message;
-    if (order.action != OrderAction::kCancel) add_token(order, recovered_token_);
+    if (order.has_new_token()) add_token(order, recovered_token_);
   }
 }
 

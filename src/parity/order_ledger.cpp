@@ -10,7 +10,7 @@ namespace lomond {
 
 std::optional<OrderTerms> OrderLedger::apply_order(const OrderOutput& order) {
   const auto& [id, message] = order;
-  if (message.action != OrderAction::kCancel) {
+  if (message.has_new_token()) {
     check_order(message.token == std::exchange(last_token_, message.token) + 1, id, "has a token out of sequence");
   }
   if (message.action == OrderAction::kEnter) {
@@ -26,8 +26,9 @@ std::optional<OrderTerms> OrderLedger::apply_order(const OrderOutput& order) {
   }
   OpenOrder& open_order = found->second;
   const OrderTerms previous = open_order.terms;
-  if (message.action == OrderAction::kReplace) {
-    open_order.terms = {previous.symbol, previous.side, message.price, message.shares};
+  if (message.action == OrderAction::kReplace) open_order.terms.price = message.price;
+  if (message.action != OrderAction::kCancel) {
+    open_order.terms.quantity = message.shares;
     open_order.max_quantity = std::max(open_order.max_quantity, open_order.terms.quantity);
   }
   return previous;

@@ -30,7 +30,7 @@ using PriceLevelKey = std::optional<std::tuple<Symbol, Side, Price>>;
 // The level that a submission or replace joins.
 PriceLevelKey get_level(const SessionEvent& event) {
   const OrderMessage& message = event.get_order()->message;
-  if (message.action == OrderAction::kCancel) return std::nullopt;
+  if (!message.has_new_token()) return std::nullopt;
   const bool is_buy = event.terms ? event.terms->side == Side::kBuy : message.side == 'B';
   return PriceLevelKey({event.get_symbol(), is_buy ? Side::kBuy : Side::kSell, message.price});
 }
@@ -52,7 +52,7 @@ OrderLifetime find_filled_order(const SessionScan& session, const ReportInput& f
   OrderLifetime order;
   visit_orders(session, fill.get_delivery_time(), [&](const SessionEvent& event) {
     const OrderMessage& message = event.get_order()->message;
-    if (message.action != OrderAction::kCancel && message.token == fill.report.token) {
+    if (message.has_new_token() && message.token == fill.report.token) {
       order.placement = event;
     } else if (order.placement && !order.withdrawal && get_order_id(event) == fill.client_order_id &&
                event.arrival_time >= fill.report.timestamp) {

@@ -26,7 +26,7 @@ constexpr auto kMarketEventNames = std::to_array<std::string_view>(
      "listing", "trading_action", "system_event", "other"});
 constexpr auto kReportNames =
     std::to_array<std::string_view>({"accepted", "rejected", "replaced", "filled", "canceled", "system"});
-constexpr auto kOrderActionNames = std::to_array<std::string_view>({"submit", "modify", "cancel"});
+constexpr auto kOrderActionNames = std::to_array<std::string_view>({"submit", "modify", "cancel", "resize"});
 constexpr auto kSideNames = std::to_array<std::string_view>({"buy", "sell"});
 
 std::string_view get_name(const auto& names, auto enumerator) { return names.at(static_cast<std::size_t>(enumerator)); }
@@ -91,7 +91,7 @@ void fill_order_cells(const OrderOutput& order, const SessionEvent& event, Event
   if (event.arrival_time) row[kArrivalTimestampColumn] = *event.arrival_time;
   row[kQuantityColumn] = Quantity{message.shares};
   row[kTokenColumn] = message.token;
-  if (message.action == OrderAction::kCancel) return;
+  if (!message.has_new_token()) return;
   row[kPriceColumn] = Dollars{message.price};
   row[kPreviousTokenColumn] = message.existing_token;
   row[kTimeInForceColumn] = std::int64_t{message.time_in_force};

@@ -7,20 +7,22 @@ namespace lomond {
 
 using Token = std::uint64_t;
 
-enum class OrderAction : std::uint8_t { kEnter, kReplace, kCancel };
+// Only outside clients send kModify.
+enum class OrderAction : std::uint8_t { kEnter, kReplace, kCancel, kModify };
 
 // An inbound message. Fields that its wire form lacks keep their defaults.
 struct OrderMessage {
   OrderAction action = OrderAction::kEnter;
-  Token token = 0;           // The new order's token; for kCancel, the token to cancel.
+  Token token = 0;           // The new order's token; for kCancel and kModify, that of the existing order.
   Token existing_token = 0;  // kReplace only.
   Symbol symbol;             // kEnter only.
-  char side = ' ';           // kEnter only: B, S, T or E.
+  char side = ' ';           // kEnter and kModify: B, S, T or E.
   std::uint32_t shares = 0;  // For kCancel, the intended size. Includes earlier fills.
   std::uint32_t price = 0;
   TimeInForce time_in_force = 0;
   char display = ' ';  // Y or A; P or L for post-only.
 
+  bool has_new_token() const { return action == OrderAction::kEnter || action == OrderAction::kReplace; }
   bool operator==(const OrderMessage&) const = default;
 };
 
@@ -39,6 +41,8 @@ struct Report {
   char code = ' ';              // Order state, reject reason, liquidity flag, cancel reason or system event.
   std::uint64_t reference = 0;  // Order reference of kAccepted and kReplaced; match number of kFilled.
 
+  // Order Modified is a kReplaced that keeps its token. Of the optional fields it has only side and shares.
+  bool is_order_modified() const { return type == ReportType::kReplaced && token == previous_token; }
   bool operator==(const Report&) const = default;
 };
 

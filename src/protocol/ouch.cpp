@@ -37,12 +37,16 @@ class DecimalTokenMap final : public TokenMap {
   }
 };
 
+void check_size(ByteSpan message, std::size_t expected_size) {
+  if (message.size() == expected_size) return;
+  throw Error("OUCH message of type {} has {} bytes; expected {}", to_text(message)[0], message.size(), expected_size);
+}
+
 // Reads the fields of a non-empty message by offset, after checking its length.
 class FieldReader {
  public:
   FieldReader(ByteSpan message, std::size_t expected_size) : data_(message.data()) {
-    if (message.size() == expected_size) return;
-    throw Error("OUCH message of type {} has {} bytes; expected {}", get_code(0), message.size(), expected_size);
+    check_size(message, expected_size);
   }
 
   char get_code(std::size_t offset) const { return wire::load_field<char>(data_ + offset); }
@@ -97,6 +101,23 @@ OrderMessage parse_cancel_order(const FieldReader& fields, const TokenMap& token
   return order;
 }
 
+OrderMessage parse_modify_order(const FieldReader& fields, const TokenMap& tokens) {
+  return {.action = OrderAction::kModify,
+          .token = tokens.decode_existing_token(fields.get_token(1)),
+          .side = fields.get_code(15),
+          .shares = fields.get_uint32(16)};
+}
+
+Report parse_order_modified(const FieldReader& fields, const TokenMap& tokens) {
+  const Token token = tokens.decode_existing_token(fields.get_token(9));
+  return {.type = ReportType::kReplaced,
+          .timestamp = static_cast<Timestamp>(fields.get_uint64(1)),
+          .token = token,
+          .previous_token = token,
+          .side = fields.get_code(23),
+          .shares = fields.get_uint32(24)};
+}
+
 Report parse_report_fields(ReportType type, const FieldReader& fields, const TokenMap& tokens) {
   Report report;
   report.type = type;
@@ -105,6 +126,7 @@ Report parse_report_fields(ReportType type, const FieldReader& fields, const Tok
   switch (type) {
     case ReportType::kReplaced:
       report.previous_token = tokens.decode_existing_token(fields.get_token(65));
+      if (report.is_order_modified()) throw Error("OUCH Replaced has token {} twice", report.token);
       [[fallthrough]];
     case ReportType::kAccepted:
       report.side = fields.get_code(23);
@@ -163,6 +185,9 @@ void append_order(Bytes& output, const OrderMessage& order, const TokenMap& toke
     case OrderAction::kCancel:
       wire::append_fields(output, 'X', token, order.shares);
       break;
+    case OrderAction::kModify:
+      wire::append_fields(output, 'M', token, order.side, order.shares);
+      break;
   }
 }
 
@@ -182,6 +207,7 @@ void append_report(Bytes& output, const Report& report, const TokenMap& tokens) 
       append_acknowledgement('A');
       break;
     case ReportType::kReplaced:
+      if (report.is_order_modified()) return append_order_report('M', report.side, report.shares);
       append_acknowledgement('U', tokens.encode_token(report.previous_token));
       break;
     case ReportType::kRejected:
@@ -207,9 +233,17 @@ OrderMessage parse_order(ByteSpan message, TokenMap& tokens) {
       return parse_replace_order({message, 47}, tokens);
     case 'X':
       return parse_cancel_order({message, 19}, tokens);
+    case 'M':
+      return parse_modify_order({message, 20}, tokens);
     default:
-      throw Error("unsupported inbound OUCH message type {:#04x}; expected O, U or X", message[0]);
+      throw Error("unsupported inbound OUCH message type {:#04x}; expected O, U, X, M or N", message[0]);
   }
+}
+
+bool is_trade_now(ByteSpan message) {
+  if (get_message_type(message) != 'N') return false;
+  check_size(message, 15);
+  return true;
 }
 
 Attribution parse_attribution(ByteSpan enter_order) {
@@ -224,6 +258,8 @@ Report parse_report(ByteSpan message, const TokenMap& tokens) {
       return parse_report_fields(ReportType::kAccepted, {message, 66}, tokens);
     case 'U':
       return parse_report_fields(ReportType::kReplaced, {message, 80}, tokens);
+    case 'M':
+      return parse_order_modified({message, 28}, tokens);
     case 'J':
       return parse_report_fields(ReportType::kRejected, {message, 24}, tokens);
     case 'E':
@@ -233,7 +269,7 @@ Report parse_report(ByteSpan message, const TokenMap& tokens) {
     case 'S':
       return parse_report_fields(ReportType::kSystem, {message, 10}, tokens);
     default:
-      throw Error("unsupported outbound OUCH message type {:#04x}; expected A, U, J, E, C or S", message[0]);
+      throw Error("unsupported outbound OUCH message type {:#04x}; expected A, U, M, J, E, C or S", message[0]);
   }
 }
 
@@ -241,7 +277,7 @@ void mark_as_overload(OrderMessage& order) { order.display = encode_reason_as_di
 
 std::optional<char> get_unsupported_option_reason(const OrderMessage& order) {
   const char display = order.display;
-  if (order.action == OrderAction::kCancel || display == 'Y' || display == 'A' || display == 'P' || display == 'L') {
+  if (!order.has_new_token() || display == 'Y' || display == 'A' || display == 'P' || display == 'L') {
     return std::nullopt;
   }
   for (const char reason : {kMinimumQuantityReason, kCrossReason, kSweepReason, kOtherReason, kOverloadReason}) {

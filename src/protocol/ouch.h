@@ -37,14 +37,17 @@ TokenMap& get_decimal_token_map();
 void append_order(Bytes& output, const OrderMessage& order, const TokenMap& tokens = get_decimal_token_map());
 void append_report(Bytes& output, const Report& report, const TokenMap& tokens = get_decimal_token_map());
 
-// Parses Enter Order (48 or 49 bytes), Replace Order or Cancel Order, and throws Error on any other type or length.
+// Parses Enter (48 or 49 bytes), Replace, Cancel or Modify Order, and throws Error on any other type or length.
 // OrderMessage has no field for an unsupported option, so such an order gets display = 0x80 | reject reason.
 OrderMessage parse_order(ByteSpan message, TokenMap& tokens = get_decimal_token_map());
+
+// Throws Error for an empty message, or a Trade Now of another length.
+bool is_trade_now(ByteSpan message);
 
 // Requires an Enter Order that parse_order accepts. A capacity other than A, P and R becomes O.
 Attribution parse_attribution(ByteSpan enter_order);
 
-// Parses the types S, A, U, C, E and J, and throws Error on any other type or length.
+// Parses the types S, A, U, M, C, E and J, and throws Error on any other type or length.
 Report parse_report(ByteSpan message, const TokenMap& tokens = get_decimal_token_map());
 
 // Makes get_unsupported_option_reason return `a` (reject all), so that the venue refuses the message in sequence.

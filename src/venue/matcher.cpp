@@ -77,6 +77,8 @@ class Matcher {
         return replace_order(message, command.reject_reason);
       case OrderAction::kCancel:
         return cancel_order(message);
+      case OrderAction::kModify:
+        return modify_order(message, command.reject_reason);
     }
   }
 
@@ -232,10 +234,15 @@ class Matcher {
     if (history_.is_halted(get_last_key_at(cause_.time))) return reject_reason::kHalted;
     if (history_.is_locked_or_crossed(overlay_.applied_event_count)) return reject_reason::kCrossedMarket;
     if (overlay_.get_order_count() >= request_.max_open_orders) return reject_reason::kOpenOrderLimit;
-    if (request_.max_position == 0) return reject_reason::kNone;
-    Quantity exposure = order.open_shares + (get_side(order) == Side::kBuy ? overlay_.position : -overlay_.position);
-    for (const RestingOrder& other : get_orders(get_side(order))) exposure += other.open_shares;
-    return exposure > request_.max_position ? reject_reason::kPositionLimit : reject_reason::kNone;
+    return exceeds_position_limit(get_side(order), order.open_shares) ? reject_reason::kPositionLimit
+                                                                      : reject_reason::kNone;
+  }
+
+  bool exceeds_position_limit(Side side, std::uint32_t added_shares) const {
+    if (request_.max_position == 0) return false;
+    Quantity exposure = added_shares + (side == Side::kBuy ? overlay_.position : -overlay_.position);
+    for (const RestingOrder& order : get_orders(side)) exposure += order.open_shares;
+    return exposure > request_.max_position;
   }
 
   RestingOrder create_order(const OrderMessage& message, char side_code, std::uint32_t filled_shares) const {
@@ -274,6 +281,30 @@ class Matcher {
     if (kept_shares >= order->open_shares) return;
     cancel_shares(*order, cancel_reason::kUserRequest, kept_shares);
     if (kept_shares == 0) erase_order(*order);
+  }
+
+  // The reply states the resulting order, also if the change is refused. `reason` refuses only an increase.
+  void modify_order(const OrderMessage& message, char reason) {
+    RestingOrder* resting_order = find_order(message.token);
+    if (resting_order == nullptr) return;
+    RestingOrder order = *resting_order;
+    const std::uint32_t shares = message.shares - std::min(message.shares, order.filled_shares);
+    const std::string_view valid_sides = get_side(order) == Side::kBuy ? "B" : "STE";
+    if (valid_sides.find(message.side) != std::string_view::npos &&
+        (shares <= order.open_shares ||
+         (reason == reject_reason::kNone && !exceeds_position_limit(get_side(order), shares - order.open_shares)))) {
+      order.side_code = message.side;
+      order.open_shares = shares;
+    }
+    add_report(order, {.type = ReportType::kReplaced,
+                       .previous_token = order.token,
+                       .side = order.side_code,
+                       .shares = order.open_shares});
+    if (order.open_shares == 0) return erase_order(*resting_order);
+    if (order.open_shares <= std::exchange(*resting_order, order).open_shares) return;
+    erase_order(*resting_order);
+    order.arrival_time = cause_.time;
+    insert_order(order);
   }
 
   // Acknowledges an Enter or a Replace, matches the order, and rests or cancels the remainder.

@@ -106,7 +106,8 @@ class SessionVenue::Implementation {
   // batching.
   void route_command(MatchCommand command) {
     const OrderMessage& message = command.order.message;
-    if (message.action == OrderAction::kCancel) return dispatcher_.add_amendment(command);
+    if (message.action == OrderAction::kModify) command.reject_reason = check_order(command.order);
+    if (!message.has_new_token()) return dispatcher_.add_amendment(command);
     if (!consume_token(message.token)) return;
     command.reject_reason = check_order(command.order);
     if (message.action == OrderAction::kReplace) return dispatcher_.add_amendment(command);
@@ -126,7 +127,7 @@ class SessionVenue::Implementation {
     return true;
   }
 
-  // Charges the throttle for an Enter or a Replace, and returns its reject reason.
+  // Charges the throttle for an Enter, a Replace or a Modify, and returns its reject reason.
   char check_order(const TimedOrder& order) {
     const OrderMessage& message = order.message;
     const auto has_passed = [&order](TapeKey key) {
@@ -139,6 +140,7 @@ class SessionVenue::Implementation {
     if (const std::optional<char> reason = ouch::get_unsupported_option_reason(message)) return *reason;
     if (message.shares == 0 || message.shares > state_.limits.max_order_quantity)
       return reject_reason::kInvalidQuantity;
+    if (message.action == OrderAction::kModify) return reject_reason::kNone;
     if (message.price == 0 || message.price > kMaxPrice) return reject_reason::kInvalidPrice;
     const bool is_side_valid = message.side == 'B' || message.side == 'S' || message.side == 'T' || message.side == 'E';
     return is_side_valid || message.action == OrderAction::kReplace ? reject_reason::kNone
@@ -174,7 +176,7 @@ class SessionVenue::Implementation {
   void reject_remaining_orders() {
     for (; next_order_index_ < orders_.size(); ++next_order_index_) {
       const OrderMessage& message = orders_[next_order_index_].message;
-      if (message.action == OrderAction::kCancel || !consume_token(message.token)) continue;
+      if (!message.has_new_token() || !consume_token(message.token)) continue;
       if (message.action == OrderAction::kEnter) {
         reports_.push_back(create_reject(orders_[next_order_index_], reject_reason::kClosed));
       }

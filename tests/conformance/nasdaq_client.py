@@ -19,6 +19,7 @@ REPORT_LAYOUTS = {
         (b"S", "c", "event"),
         (b"A", ACCEPTED_FORMAT + "c", ACCEPTED_FIELDS + " bbo_weight"),
         (b"U", ACCEPTED_FORMAT + "14sc", ACCEPTED_FIELDS + " previous_token bbo_weight"),
+        (b"M", "14scI", "token side shares"),
         (b"C", "14sIc", "token shares reason"),
         (b"E", "14sIIcQ", "token shares price liquidity match_number"),
         (b"J", "14sc", "token reason"),
@@ -105,6 +106,10 @@ def encode_cancel(token, intended_size=0):
     return struct.pack(">c14sI", b"X", pad_text(token, 14), intended_size)
 
 
+def encode_modify(token, shares, side="B"):
+    return struct.pack(">c14scI", b"M", pad_text(token, 14), side.encode(), shares)
+
+
 def decode_report(message):
     layout, report_type = REPORT_LAYOUTS[message[:1]]
     return report_type(
@@ -113,8 +118,8 @@ def decode_report(message):
 
 
 class SoupClient:
-    def __init__(self, endpoint):
-        self.socket = socket.create_connection(parse_endpoint(endpoint), SOCKET_TIMEOUT_SECONDS)
+    def __init__(self, endpoint, source_address=""):
+        self.socket = socket.create_connection(parse_endpoint(endpoint), SOCKET_TIMEOUT_SECONDS, (source_address, 0))
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.stream = self.socket.makefile("rb")
         self.messages = []  # Every sequenced message that was read.

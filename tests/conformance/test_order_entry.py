@@ -5,10 +5,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from nasdaq_client import SYSTEM_HOURS, decode_report, encode_cancel, encode_enter, encode_replace
+from nasdaq_client import SYSTEM_HOURS, decode_report, encode_cancel, encode_enter, encode_modify, encode_replace
 from served_venue import ASK, BID, MIDPOINT, PASSIVE_PRICE
 
-SPEC_TEXT = "gateways = 2\n"
+SPEC_TEXT = "gateways = 2\n[venue]\nmax_position = 950_000\n"
 
 
 def expect_reports(client, *expected_reports):
@@ -104,9 +104,41 @@ def test_rejects_unsupported_options(client):
     expect_reports(client, *(dict(type="J", token=reason, reason=reason) for reason, _ in cases))
 
 
+def test_modify_states_the_resulting_order(client):
+    client.send_messages(encode_enter("sell", BID, 900_100, side="S"))
+    expect_reports(client, dict(type="A"), dict(type="E", shares=900_000))
+    for shares, side, expected_shares, expected_side in [
+        (900_050, "T", 50, "T"),
+        (900_400, "E", 400, "E"),
+        (900_010, "B", 400, "E"),
+        (950_001, "S", 400, "E"),
+        (950_000, "S", 50_000, "S"),
+        (1_000_000, "T", 50_000, "S"),
+        (10, "S", 0, "S"),
+    ]:
+        client.send_messages(encode_modify("sell", shares, side))
+        expect_reports(client, dict(type="M", token="sell", shares=expected_shares, side=expected_side))
+    client.send_messages(encode_modify("sell", 900_100, "S"), encode_modify("unknown", 100))
+    expect_no_report(client)
+
+
+@pytest.mark.parametrize("shares, expected_token", [(90_000, "first"), (100_000, "first"), (110_000, "second")])
+def test_modify_loses_priority_only_with_more_shares(client, shares, expected_token):
+    orders = [encode_enter(token, MIDPOINT, 100_000, symbol="BUSY") for token in ("first", "second")]
+    client.send_messages(*orders, encode_modify("first", shares))
+    while client.read_reports(1)[0].type != "M":
+        pass
+    expect_reports(client, *[dict(type="E", token=expected_token)] * 3)
+
+
+def test_trade_now_has_no_effect(client):
+    client.send_messages(encode_enter("resting", BID), b"N" + b"resting".ljust(14), encode_cancel("resting"))
+    expect_reports(client, dict(type="A"), dict(type="C", shares=100))
+
+
 def test_unsupported_message_closes_the_connection_with_a_reason(client):
-    client.send_messages(b"M" + b"token".ljust(14) + b"S\0\0\0\1")
-    assert client.read_until_closed()[-1].startswith(b"+unsupported inbound OUCH message type 0x4d")
+    client.send_messages(b"Q" + b"token".ljust(14))
+    assert client.read_until_closed()[-1].startswith(b"+unsupported inbound OUCH message type 0x51")
 
 
 def test_resting_order_fills_while_the_client_is_disconnected(venue, username, client, unused_usernames):

@@ -33,7 +33,8 @@ void check_mutations(const auto& example, auto parse, auto append) {
 }
 
 TEST(ParserPropertiesTest, OuchOrders) {
-  for (const OrderAction action : {OrderAction::kEnter, OrderAction::kReplace, OrderAction::kCancel}) {
+  for (const OrderAction action :
+       {OrderAction::kEnter, OrderAction::kReplace, OrderAction::kCancel, OrderAction::kModify}) {
     check_mutations(
         OrderMessage{.action = action}, [](ByteSpan input) { return ouch::parse_order(input); },
         [](Bytes& output, const OrderMessage& order) { ouch::append_order(output, order); });
@@ -42,9 +43,10 @@ TEST(ParserPropertiesTest, OuchOrders) {
 
 TEST(ParserPropertiesTest, OuchReports) {
   using enum ReportType;
-  for (const ReportType type : {kAccepted, kRejected, kReplaced, kFilled, kCanceled, kSystem}) {
+  const Report replaced{.type = kReplaced, .token = 2, .previous_token = 1, .price = 100};
+  for (const Report& example : {replaced, {kAccepted}, {kRejected}, {kReplaced}, {kFilled}, {kCanceled}, {kSystem}}) {
     check_mutations(
-        Report{.type = type}, [](ByteSpan input) { return ouch::parse_report(input); },
+        example, [](ByteSpan input) { return ouch::parse_report(input); },
         [](Bytes& output, const Report& report) { ouch::append_report(output, report); });
   }
 }
