@@ -1,31 +1,14 @@
-import ctypes
-import fcntl
 import itertools
-import os
-import socket
-import struct
-from pathlib import Path
 
 import pytest
 from served_venue import ServedVenue
 
-CLONE_NEWUSER, CLONE_NEWNET = 0x10000000, 0x40000000
-SIOCSIFFLAGS, IFF_UP, IFF_MULTICAST = 0x8914, 0x1, 0x1000
 USER_COUNT = 24
 
 
 @pytest.fixture(scope="session", autouse=True)
-def private_network():
-    """Moves this process to a network namespace that has only a loopback interface, for the rest of its life."""
-    unshare = ctypes.CDLL(None).unshare
-    if unshare(CLONE_NEWNET) != 0:
-        settings = {"setgroups": "deny", "uid_map": f"0 {os.geteuid()} 1", "gid_map": f"0 {os.getegid()} 1"}
-        if unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0:
-            pytest.skip("this machine does not allow network namespaces")
-        for name, value in settings.items():
-            Path("/proc/self", name).write_text(value)
-    with socket.socket() as control:
-        fcntl.ioctl(control, SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP | IFF_MULTICAST))
+def use_private_network(private_network):
+    """A venue sends multicast."""
 
 
 @pytest.fixture(scope="module")

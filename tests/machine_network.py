@@ -1,0 +1,62 @@
+"""Machines that run `lomond node`, each in its own network namespace, on a bridge in the test's private namespace."""
+
+import secrets
+import subprocess
+
+from harness import start_program
+
+
+def run_shell(script, prefix=()):
+    return subprocess.check_output([*prefix, "sh", "-ec", script])
+
+
+class MachineNetwork:
+    """Machine N has the name machineN and the address 192.0.2.N."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.cluster_file = directory / "cluster.toml"
+        self.agents = {}
+        self.holders = {}  # Each keeps a namespace alive.
+        self.variables = []  # NAME=VALUE entries for the environment of the agents.
+        run_shell("ip link add bridge0 up address 02:00:00:00:01:00 type bridge mcast_snooping 0;"
+                  "ip addr add 192.0.2.100/24 dev bridge0")
+        (directory / "secret").write_text(secrets.token_hex())
+
+    def get_prefix(self, number):
+        return ["nsenter", "-t", str(self.holders[number].pid), "-n"]
+
+    def start_machines(self, machine_count, cluster_text):
+        self.cluster_file.write_text(f'secret_file = "secret"\n{cluster_text}')
+        for number in range(1, machine_count + 1):
+            self.start_machine(number)
+
+    def start_machine(self, number):
+        holder = self.holders[number] = subprocess.Popen(
+            ["unshare", "-n", "sh", "-c", "ip link set lo up; echo; exec cat"], stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE)
+        holder.stdout.readline()
+        run_shell(f"ip link add port{number} up master bridge0 type veth peer name eth0 "
+                  f"address 02:00:00:00:00:{number:02x} netns {holder.pid}")
+        run_shell(f"ip addr add 192.0.2.{number}/24 dev eth0; ip link set eth0 up", self.get_prefix(number))
+        self.agents[number] = start_program(
+            "node", "--cluster", self.cluster_file, "--name", f"machine{number}", "--data-directory",
+            self.directory / f"data{number}", prefix=[*self.get_prefix(number), "env", *self.variables], stderr=None)
+
+    def power_off_machine(self, number):
+        """Its peers get neither a FIN nor a reset."""
+        run_shell(f"ip link delete port{number}")
+        for process in (self.agents.pop(number), self.holders.pop(number)):
+            process.kill()
+            process.communicate()
+
+    def disconnect_machine(self, number):
+        run_shell(f"ip link set port{number} nomaster")
+
+    def connect_machine(self, number):
+        run_shell(f"ip link set port{number} master bridge0")
+
+    def close(self):
+        for number in list(self.agents):
+            self.power_off_machine(number)
+        run_shell("ip link delete bridge0")
