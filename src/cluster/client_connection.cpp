@@ -19,9 +19,11 @@ constexpr Duration kYieldDelay = 10 * kMicrosecond;
 
 }  // namespace
 
-ClientConnection::ClientConnection(EventLoop& loop, FileDescriptor socket, std::string session_name, Handlers handlers)
+ClientConnection::ClientConnection(EventLoop& loop, FileDescriptor socket, std::string session_name,
+                                   LoginThrottle& throttle, Handlers handlers)
     : session_name_(std::move(session_name)),
       handlers_(std::move(handlers)),
+      login_(loop, throttle, socket.get(), connection_),
       connection_(loop, std::move(socket), std::bind_front(&ClientConnection::handle_input, this),
                   std::bind_front(&ClientConnection::handle_close, this)),
       send_timer_(loop, [this] { send_messages(); }),
@@ -37,6 +39,7 @@ void ClientConnection::close_connection(const std::string& reason) {
 }
 
 std::size_t ClientConnection::handle_input(ByteSpan input) {
+  if (account_ == nullptr && !login_.admit_input()) return 0;
   const std::size_t size = input.size();
   try {
     while (connection_.is_open() && (account_ == nullptr || account_->can_receive())) {
@@ -89,7 +92,7 @@ void ClientConnection::handle_login(const soupbintcp::LoginRequest& login) {
 
 // The log omits the username, because a misconfigured client can send its password in that field.
 void ClientConnection::reject_login(char reason) {
-  ++get_counter("logins_rejected");
+  login_.record_failure();
   soupbintcp::append_login_rejected(get_output(), reason);
   connection_.close("login rejected");
 }

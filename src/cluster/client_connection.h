@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/client_account.h"
+#include "io/login_throttle.h"
 #include "protocol/soupbintcp.h"
 
 namespace lomond {
@@ -17,7 +18,8 @@ class ClientConnection {
     EventLoop::Callback on_close;                        // May destroy the connection.
   };
 
-  ClientConnection(EventLoop& loop, FileDescriptor socket, std::string session_name, Handlers handlers);
+  ClientConnection(EventLoop& loop, FileDescriptor socket, std::string session_name, LoginThrottle& throttle,
+                   Handlers handlers);
 
   // nullptr before the login and after close_connection.
   const ClientAccount* get_account() const { return account_; }
@@ -38,6 +40,7 @@ class ClientConnection {
 
   std::string session_name_;
   Handlers handlers_;
+  ThrottledLogin login_;
   Connection connection_;
   Timer send_timer_;
   Timer liveness_timer_;

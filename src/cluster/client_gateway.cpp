@@ -38,7 +38,7 @@ void ClientGateway::accept_connection(FileDescriptor socket) {
     (*std::ranges::find_if(connections_, is_awaiting_login))->close_connection("too many connections without a login");
   }
   const auto position = connections_.emplace(connections_.end());
-  position->emplace(services_.loop, std::move(socket), get_run_tag(context_.get_record().run_id),
+  position->emplace(services_.loop, std::move(socket), get_run_tag(context_.get_record().run_id), login_throttle_,
                     ClientConnection::Handlers{std::bind_front(&ClientGateway::find_account, this),
                                                std::bind_front(&ClientGateway::close_connections, this),
                                                [this, position] { connections_.erase(position); }});

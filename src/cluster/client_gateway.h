@@ -28,6 +28,7 @@ class ClientGateway {
   std::unique_ptr<JournalStore> store_;
   ClientJournal journal_;
   ClientServices services_;
+  LoginThrottle login_throttle_;
   std::map<std::size_t, ClientAccount> accounts_;           // By index in the spec's sessions.
   std::list<std::optional<ClientConnection>> connections_;  // Oldest first.
   std::optional<Listener> listener_;                        // Present once the clock has started.

@@ -1,7 +1,5 @@
 #include "feed/glimpse_server.h"
 
-#include <sys/socket.h>
-
 #include "base/counters.h"
 #include "protocol/glimpse.h"
 #include "protocol/itch.h"
@@ -17,14 +15,6 @@ constexpr Duration kHeartbeatPeriod = kSecond;
 constexpr Duration kIdleTimeout = 30 * kSecond;
 constexpr Duration kSnapshotRetryDelay = 10 * kMillisecond;
 
-// Returns 0 if the peer has already disconnected.
-std::uint32_t get_peer_address(int socket) {
-  sockaddr_in address{};
-  socklen_t size = sizeof(address);
-  getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size);
-  return to_endpoint(address).address;
-}
-
 }  // namespace
 
 // One connection, which gets one snapshot and then stays open to authorize re-requests from its address.
@@ -32,7 +22,7 @@ class GlimpseServer::Session {
  public:
   Session(GlimpseServer& server, FileDescriptor socket)
       : server_(server),
-        peer_address_(get_peer_address(socket.get())),
+        login_(server.loop_, server.login_throttle_, socket.get(), connection_),
         connection_(server.loop_, std::move(socket), std::bind_front(&Session::handle_input, this),
                     [this, &server](const std::string&) {
                       server.sessions_.erase(std::ranges::find(server.sessions_, this, &std::unique_ptr<Session>::get));
@@ -43,7 +33,7 @@ class GlimpseServer::Session {
     idle_timer_.schedule_once(kIdleTimeout);
   }
 
-  bool is_logged_in_from(std::uint32_t address) const { return is_accepted_ && address == peer_address_; }
+  bool is_logged_in_from(std::uint32_t address) const { return is_accepted_ && address == login_.get_peer_address(); }
 
  private:
   void send_packet(PacketType type, ByteSpan payload = {}) {
@@ -51,6 +41,7 @@ class GlimpseServer::Session {
   }
 
   std::size_t handle_input(ByteSpan input) {
+    if (!is_accepted_ && !login_.admit_input()) return 0;
     const std::size_t size = input.size();
     while (const auto packet = connection_.is_open() ? soupbintcp::take_packet(input) : std::nullopt) {
       const std::string_view text = to_text(packet->payload);
@@ -79,6 +70,7 @@ class GlimpseServer::Session {
   }
 
   void reject_login(char reason) {
+    login_.record_failure();
     soupbintcp::append_login_rejected(connection_.get_output(), reason);
     connection_.close("login rejected");
   }
@@ -103,7 +95,7 @@ class GlimpseServer::Session {
   }
 
   GlimpseServer& server_;
-  std::uint32_t peer_address_;
+  ThrottledLogin login_;
   Connection connection_;
   Timer idle_timer_;
   Timer heartbeat_timer_;

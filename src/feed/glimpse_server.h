@@ -4,7 +4,7 @@
 #include <list>
 
 #include "feed/feed_config.h"
-#include "io/connection.h"
+#include "io/login_throttle.h"
 
 namespace lomond {
 
@@ -38,6 +38,7 @@ class GlimpseServer {
   PartitionSet partitions_;
   CredentialCheck check_credentials_;
   SnapshotProvider take_snapshot_;
+  LoginThrottle login_throttle_;
   std::list<std::unique_ptr<Session>> sessions_;
   Listener listener_;
 };

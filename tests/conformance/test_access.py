@@ -1,11 +1,13 @@
 """Credentials, secrets and bad input on every port."""
 
 import random
+import select
 import socket
 from contextlib import suppress
 from pathlib import Path
 
 from harness import generate_tape, run_program, write_spec
+from machine_network import run_shell
 from nasdaq_client import MoldClient, SoupClient, add_length_prefix, encode_enter
 from served_venue import ASK, ServedVenue
 
@@ -52,6 +54,21 @@ def test_rejects_wrong_credentials_and_sessions_of_other_runs(venue):
             assert connection.read_until_closed() == [expected]
 
 
+def test_repeated_failures_delay_logins_and_refuse_no_valid_one(venue, username):
+    feed = venue.endpoints["symbols"]["BUSY"]
+    for entry, key in ((venue.endpoints["order_entry"][username], "endpoint"), (feed, "glimpse")):
+        delay_count = venue.read_counter("login_delays")
+        for _ in range(200):
+            connection = SoupClient(entry[key], "127.0.0.2")
+            connection.send_login(username, "wrong")
+            assert connection.read_until_closed() == [b"JA"]
+            if venue.read_counter("login_delays") > delay_count + 2:  # The previous endpoint's last two may be late.
+                break
+        else:
+            raise AssertionError(f"{entry[key]} checked 200 wrong passwords without a delay")
+        SoupClient(entry[key], "127.0.0.2").log_in(username, venue.read_password(username), entry["session"]).close()
+
+
 def test_refuses_orders_before_the_login(venue):
     connection = venue.open_connection("User0")
     connection.send_messages(encode_enter("early", ASK))
@@ -66,6 +83,23 @@ def test_ignores_rerequests_of_another_run(venue):
     receiver.send_request(receiver.session, sequence - 1, 1)
     receiver.request_socket.settimeout(60)
     assert receiver.decode_packet(receiver.request_socket.recv(2048))[:2] == (sequence - 1, 1)
+
+
+def test_answers_rerequests_from_another_address_only_after_its_login(venue):
+    address = "198.51.100.1"
+    run_shell(f"ip addr replace {address}/32 dev lo")
+    feed = venue.endpoints["symbols"]["BUSY"]
+    remote, local = MoldClient(feed), MoldClient(feed)
+    remote.request_socket.bind((address, 0))
+    while (sequence := local.read_packet()[0]) < 2:
+        pass
+    remote.send_request(remote.session, sequence - 1, 1)
+    local.request_range(sequence - 1, sequence)  # The engine answers in order, so it has read the first request.
+    assert select.select([remote.request_socket], [], [], 0)[0] == []
+
+    glimpse = SoupClient(feed["glimpse"], address).log_in("User0", venue.read_password("User0"), feed["session"])
+    assert remote.request_range(sequence - 1, sequence) == [venue.get_feed_messages("BUSY")[sequence - 2]]
+    glimpse.close()
 
 
 def test_random_bytes_on_any_port_close_only_that_connection(venue, client, unused_usernames):
