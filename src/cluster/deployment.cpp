@@ -8,7 +8,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kPlacementFormatVersion = 1;
+constexpr std::uint32_t kPlacementFormatVersion = 2;
 
 ClusterFile make_local_cluster() { return {generate_key(), false, 0, {{"localhost"}}}; }
 
@@ -101,23 +101,46 @@ void Deployment::handle_event(MachineIndex machine, const MachineEvent& event) {
       bindings_.at(binding.node_index) = binding;
       unbound_nodes_.erase(binding.node_index);
     }
-    if (is_bound() && !is_stopping_) broadcast_command(SetAddresses{bindings_});
+    if (!is_bound() || is_stopping_) return;
+    has_journal_ = true;
+    broadcast_command(SetAddresses{bindings_});
   } else if (std::holds_alternative<NodesStopped>(event)) {
     running_machines_.erase(machine);
   } else {
+    const auto* report = std::get_if<NodeReport>(&event);
+    if (report != nullptr && report->status.is_ready && std::erase(unrecovered_replicas_, report->node_index) > 0) {
+      save_placement();
+    }
     on_event_(event);
   }
 }
 
 void Deployment::handle_loss(MachineIndex machine) {
-  log_error("machine {} does not answer; its nodes move to other machines", cluster_.machines[machine].name);
+  log_error("machine {} does not answer", cluster_.machines[machine].name);
   ++get_counter("machines_lost");
   is_lost_[machine] = true;
   machines_[machine].reset();
   running_machines_.erase(machine);
   if (is_stopping_) return;
+  if (has_journal_) check_replica_moves(machine);
   const std::vector<NodeIndex> moved_nodes = update_placement();
   for (MachineIndex target = 0; target < machines_.size(); ++target) bind_nodes(target, moved_nodes);
+}
+
+// A move abandons a disk. Each of its commits is then only certain to be on one of the two peers.
+void Deployment::check_replica_moves(MachineIndex lost_machine) const {
+  for (NodeIndex replica = 0; is_replica(replica); ++replica) {
+    if (placement_[replica] != lost_machine) continue;
+    for (const NodeIndex offset : {1, 2}) {
+      const NodeIndex peer = replica / 3 * 3 + (replica + offset) % 3;
+      const auto* machine = dynamic_cast<const RemoteMachine*>(machines_[placement_[peer]].get());
+      const bool has_recovered = std::ranges::count(unrecovered_replicas_, peer) == 0;
+      if (has_recovered && machine != nullptr && machine->is_responsive()) continue;
+      throw Error("moving {} could lose commits, because {} on {} {}; restore {} and repeat the command",
+                  topology_[replica].name, topology_[peer].name, get_machine_name(peer),
+                  has_recovered ? "does not answer either" : "has not recovered yet", get_machine_name(replica));
+    }
+  }
 }
 
 void Deployment::bind_nodes(MachineIndex machine, std::span<const NodeIndex> candidates) {
@@ -134,28 +157,34 @@ void Deployment::broadcast_command(const MachineCommand& command) {
   }
 }
 
-// Records the machines of the replicas, because a resumed run and later readers need their disks.
 std::vector<NodeIndex> Deployment::update_placement() {
   std::vector<NodeIndex> placed_nodes = place_nodes(topology_, cluster_.machines, is_lost_, placement_);
-  std::vector<std::string> names;
-  for (NodeIndex index = 0; index < topology_.size() && topology_[index].role == Role::kJournal; ++index) {
-    names.push_back(get_machine_name(index));
-  }
-  if (!placed_nodes.empty())
-    replace_file_durably(placement_path_, to_text(encode_value(kPlacementFormatVersion, names)));
+  std::ranges::copy_if(placed_nodes, std::back_inserter(unrecovered_replicas_),
+                       [this](NodeIndex index) { return has_journal_ && is_replica(index); });
+  if (!placed_nodes.empty()) save_placement();
   return placed_nodes;
+}
+
+// Records the machines of the replicas, because a resumed run and later readers need their disks.
+void Deployment::save_placement() const {
+  std::vector<std::string> names;
+  for (NodeIndex index = 0; is_replica(index); ++index) names.push_back(get_machine_name(index));
+  replace_file_durably(placement_path_, to_text(encode_value(kPlacementFormatVersion, names, unrecovered_replicas_)));
 }
 
 void Deployment::load_placement() {
   if (!std::filesystem::exists(placement_path_)) return;
   const std::string content = read_file(placement_path_);
   Decoder decoder(to_bytes(content));
-  if (decoder.read<std::uint32_t>() != kPlacementFormatVersion)
+  const auto version = decoder.read<std::uint32_t>();
+  if (version == 0 || version > kPlacementFormatVersion)
     throw Error("{} has an unknown version", placement_path_.string());
   for (const std::string& name : decoder.read<std::vector<std::string>>()) {
     const auto machine = std::ranges::find(cluster_.machines, name, &MachineSpec::name);
     placement_.push_back(machine == cluster_.machines.end() ? kNoMachine : machine - cluster_.machines.begin());
   }
+  if (version >= 2) decoder.read_into(unrecovered_replicas_);
+  has_journal_ = true;
 }
 
 }  // namespace lomond

@@ -31,9 +31,12 @@ class Deployment {
   void connect_machine(MachineIndex machine);
   void handle_event(MachineIndex machine, const MachineEvent& event);
   void handle_loss(MachineIndex machine);
+  bool is_replica(NodeIndex index) const { return index < topology_.size() && topology_[index].role == Role::kJournal; }
+  void check_replica_moves(MachineIndex lost_machine) const;
   void bind_nodes(MachineIndex machine, std::span<const NodeIndex> candidates);
   void broadcast_command(const MachineCommand& command);
   std::vector<NodeIndex> update_placement();
+  void save_placement() const;
   void load_placement();
 
   EventLoop& loop_;
@@ -44,11 +47,13 @@ class Deployment {
   std::vector<NodeSpec> topology_;
   std::vector<NodeIndex> all_nodes_;
   std::vector<MachineIndex> placement_;
+  std::vector<NodeIndex> unrecovered_replicas_;  // Moved to an empty disk, and not ready since.
   std::vector<NodeBinding> bindings_;
   std::set<NodeIndex> unbound_nodes_;
   std::set<MachineIndex> running_machines_;
   std::vector<bool> is_lost_;
   std::string refusal_;
+  bool has_journal_ = false;  // The replicas may have started, in this process or an earlier one.
   bool is_stopping_ = false;
   std::vector<std::unique_ptr<Machine>> machines_;
 };

@@ -28,6 +28,8 @@ RemoteMachine::RemoteMachine(EventLoop& loop, const MachineSpec& spec, const Sec
   heartbeat_timer_.schedule_periodic(loss_timeout / kHeartbeatsPerTimeout);
 }
 
+bool RemoteMachine::is_responsive() const { return missed_heartbeat_count_ < kHeartbeatsPerTimeout / 2; }
+
 void RemoteMachine::send_request(const AgentRequest& request) { channel_.send_message(get_program_hash(), request); }
 
 }  // namespace lomond

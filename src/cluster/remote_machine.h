@@ -19,6 +19,8 @@ class RemoteMachine final : public Machine {
                 Duration loss_timeout, Handlers handlers);
 
   void handle_command(const MachineCommand& command) override { send_request(command); }
+  // Whether it has answered within half of the loss timeout.
+  bool is_responsive() const;
 
  private:
   void send_request(const AgentRequest& request);
