@@ -11,10 +11,15 @@ namespace {
 FileDescriptor create_socket(int type) {
   FileDescriptor result(check_system_call(socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
   if (type != SOCK_STREAM) return result;
-  // Accepted sockets inherit both options. BBR, a common default, paces small messages; Reno is always available.
+  // Accepted sockets inherit these options. BBR, a common default, paces small messages; Reno is always available.
   constexpr std::string_view kCongestionControl = "reno";
   setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
   set_socket_option(result.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  // A machine that reboots forgets its connections. A peer that only waits would never learn of that without a probe.
+  constexpr int kKeepaliveSeconds = 10;
+  set_socket_option(result.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveSeconds);
+  set_socket_option(result.get(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveSeconds);
+  set_socket_option(result.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
   return result;
 }
 

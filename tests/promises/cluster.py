@@ -70,6 +70,8 @@ def pause_processes(pids: list[int]) -> None:
 class Cluster:
     """One output directory and its recording, across launchers. Leaving its context kills the cluster."""
 
+    launcher_arguments: Sequence[str | Path] = ()
+
     def __init__(self, directory: Path, spec: str, planted_bug: str = "") -> None:
         self.output_directory = directory / "output"
         self.journal_directory = self.output_directory / "journal"
@@ -93,8 +95,8 @@ class Cluster:
                      "LOMOND_RECORDING_DIRECTORY": str(self.recording_directory)}
         with self.log_path.open("a") as log:
             self._launcher = subprocess.Popen(
-                [*prefix, program, "run", self._spec_path, "--output", self.output_directory], stdout=log, stderr=log,
-                env={**os.environ, **variables})
+                [*prefix, program, "run", self._spec_path, "--output", self.output_directory, *self.launcher_arguments],
+                stdout=log, stderr=log, env={**os.environ, **variables})
 
     def has_exited(self) -> bool:
         return self._launcher.poll() is not None
