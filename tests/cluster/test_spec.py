@@ -86,3 +86,13 @@ def test_invalid_spec_is_refused_before_the_run_starts(tmp_path, tape, expected)
     result = run_program("run", spec, "--output", output_directory, expected_status=2, preexec_fn=limit_resources)
     assert f"{spec}:" in result.stderr and expected in result.stderr
     assert not output_directory.exists()
+
+
+@pytest.mark.parametrize("symbols, expected", [
+    ('"all"', "orders.csv:6: the tape does not list the symbol 'S00O2'; did you mean"),
+    ('["S0001"]', "orders.csv:6: 'S00O2' is not among the strategy's symbols"),
+])
+def test_unknown_symbol_in_an_order_script_is_refused(tmp_path, tape, symbols, expected):
+    (tmp_path / "orders.csv").write_text(ORDERS.replace("S0002", "S00O2"))
+    spec, output_directory = write_spec(tmp_path, tape, f"{SCRIPTED}symbols = {symbols}")
+    assert expected in run_program("backtest", spec, "--output", output_directory, expected_status=2).stderr
