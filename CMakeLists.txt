@@ -40,6 +40,10 @@ target_link_libraries(lomond PRIVATE lomond_cli)
 # Plugins must use the program's exception runtime, because exceptions cross the strategy API in both directions.
 target_link_options(lomond_cli INTERFACE -static-libgcc LINKER:--dynamic-list=${PROJECT_SOURCE_DIR}/cmake/exported_symbols.txt)
 
+# The program's hash covers the Python plugin through a digest of its sources.
+file(GLOB python_plugin_sources CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} python/*.cpp python/*.h python/*.py
+     include/lomond/*.h)
+lomond_embed_files(src/runtime/strategy_loader.cpp ${python_plugin_sources})
 add_subdirectory(python)
 include(cmake/Install.cmake)
 

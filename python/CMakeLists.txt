@@ -7,7 +7,7 @@ if(NOT Python3_FOUND OR NOT PYBIND11_INCLUDE_DIRECTORY)
   return()
 endif()
 
-add_library(lomond_python MODULE bindings.cpp python_strategy.cpp)
+add_library(lomond_python MODULE bindings.cpp python_strategy.cpp source_digest.cpp)
 target_include_directories(lomond_python SYSTEM PRIVATE ${PYBIND11_INCLUDE_DIRECTORY})
 target_link_libraries(lomond_python PRIVATE Python3::Python)
 target_compile_definitions(lomond_python PRIVATE NDEBUG LOMOND_PYTHON_EXECUTABLE="${Python3_EXECUTABLE}")
@@ -15,5 +15,6 @@ target_compile_definitions(lomond_python PRIVATE NDEBUG LOMOND_PYTHON_EXECUTABLE
 target_link_options(lomond_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(lomond_python PROPERTIES CXX_VISIBILITY_PRESET hidden LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 lomond_embed_files(bindings.cpp python/loader.py)
+lomond_embed_files(source_digest.cpp ${python_plugin_sources})
 
 install(TARGETS lomond_python DESTINATION lib/lomond)

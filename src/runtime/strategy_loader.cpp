@@ -98,8 +98,7 @@ void initialize_unwinders(void* library) {
 }
 
 // The library stays loaded until the process ends.
-template <typename Function>
-Function* load_factory(const Path& path, int flags, const char* name) {
+void* load_library(const Path& path, int flags) {
   void* library = dlopen(path.c_str(), RTLD_NOW | flags);
   if (library == nullptr) throw InputError("cannot load a library: {}", dlerror());
   initialize_unwinders(library);
@@ -108,18 +107,27 @@ Function* load_factory(const Path& path, int flags, const char* name) {
     throw InputError("{} was built for strategy API version {}; rebuild it with the headers of version {}",
                      path.string(), version, kStrategyApiVersion);
   }
-  return find_function<Function>(library, path, name);
+  return library;
+}
+
+Strategy* create_python_strategy(const Path& script_path, const Parameters& parameters) {
+  // The program's run path finds the plugin. Python extension modules need its symbols to be global.
+  const Path path = "liblomond_python.so";
+  void* plugin = load_library(path, RTLD_GLOBAL);
+  const auto get_digest = reinterpret_cast<const char* (*)()>(dlsym(plugin, "lomond_get_source_digest"));
+  if (get_digest == nullptr || std::string_view(get_digest()) != LOMOND_EMBEDDED_DIGEST) {
+    throw InputError("{} belongs to a different build of lomond; install both files together", path.string());
+  }
+  return find_function<Strategy*(const char*, const Parameters&)>(plugin, path, "lomond_create_python_strategy")(
+      script_path.c_str(), parameters);
 }
 
 Strategy* create_strategy(const StrategyConfig& config, const Path& builds_directory, const Parameters& parameters) {
   if (config.kind == StrategyKind::kBundled) return create_bundled_strategy(config.build, parameters).release();
   const Path path = std::filesystem::absolute(builds_directory / config.build);
-  if (config.kind == StrategyKind::kLibrary) {
-    return load_factory<Strategy*(const Parameters&)>(path, RTLD_LOCAL, "lomond_create_strategy")(parameters);
-  }
-  // The program's run path finds the plugin. Python extension modules need its symbols to be global.
-  return load_factory<Strategy*(const char*, const Parameters&)>(
-      "liblomond_python.so", RTLD_GLOBAL, "lomond_create_python_strategy")(path.c_str(), parameters);
+  if (config.kind != StrategyKind::kLibrary) return create_python_strategy(path, parameters);
+  void* library = load_library(path, RTLD_LOCAL);
+  return find_function<Strategy*(const Parameters&)>(library, path, "lomond_create_strategy")(parameters);
 }
 
 }  // namespace

@@ -1,10 +1,12 @@
 """Python strategies."""
 
+import re
+import shutil
 import subprocess
 import sys
 
 import pytest
-from harness import (NOISY_ENVIRONMENT, ROOT, export_rows, generate_tape, read_verdicts, run_program, run_spec,
+from harness import (NOISY_ENVIRONMENT, PROGRAM, ROOT, export_rows, generate_tape, read_verdicts, run_program, run_spec,
                      write_spec)
 
 ENTRY = '[[strategy]]\npython = "subject.py"\nsymbols = ["S0001"]\n'
@@ -143,3 +145,14 @@ def test_type_stubs_declare_the_names_of_the_module(tmp_path, tape, declared_nam
 def test_starter_strategy_passes_the_type_checker(tmp_path):
     command = [sys.executable, "-m", "mypy", "--cache-dir", tmp_path, "examples/starter/quoter.py"]
     subprocess.run(command, cwd=ROOT, check=True)
+
+
+def test_plugin_of_another_build_is_refused(tmp_path, tape):
+    plugin = PROGRAM.with_name("liblomond_python.so").read_bytes()
+    [digest] = [text for text in re.findall(rb"(?<![0-9a-f])[0-9a-f]{40}\0", plugin) if text in PROGRAM.read_bytes()]
+    (tmp_path / "liblomond_python.so").write_bytes(plugin.replace(digest, b"x" + digest[1:]))
+    shutil.copy(ROOT / "examples/starter/quoter.py", tmp_path / "subject.py")
+    spec, output_directory = write_spec(tmp_path, tape, ENTRY)
+    result = subprocess.run([shutil.copy(PROGRAM, tmp_path), "backtest", spec, "--output", output_directory],
+                            capture_output=True, text=True)
+    assert result.returncode == 2 and "belongs to a different build" in result.stderr
