@@ -1,15 +1,12 @@
 // Non-cryptographic hashes and counter-based random numbers. Their values are part of the stored formats.
 #pragma once
 
-#include <xxhash.h>
-
 #include "base/bytes.h"
 
 namespace lomond {
 
-inline std::uint64_t hash_bytes(ByteSpan bytes, std::uint64_t seed = 0) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
+// 64-bit XXH3.
+std::uint64_t hash_bytes(ByteSpan bytes, std::uint64_t seed = 0);
 
 // A bijection with full avalanche (the SplitMix64 finalizer).
 constexpr std::uint64_t mix_bits(std::uint64_t value) {
