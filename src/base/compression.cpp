@@ -1,5 +1,6 @@
 #include "base/compression.h"
 
+#define ZSTD_STATIC_LINKING_ONLY
 #include <zstd.h>
 
 #include <memory>
@@ -14,14 +15,22 @@ std::size_t check_zstd_result(std::size_t result) {
   return result;
 }
 
-}  // namespace
-
-void compress_bytes(ByteSpan input, int level, Bytes& output) {
+void append_zstd_frame(ByteSpan input, int level, ZSTD_paramSwitch_e literal_compression, Bytes& output) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  check_zstd_result(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level));
+  check_zstd_result(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_literalCompressionMode, literal_compression));
   const std::size_t offset = output.size();
   output.resize(offset + ZSTD_compressBound(input.size()));
-  output.resize(offset + check_zstd_result(ZSTD_compressCCtx(context.get(), &output[offset], output.size() - offset,
-                                                             input.data(), input.size(), level)));
+  output.resize(offset + check_zstd_result(ZSTD_compress2(context.get(), &output[offset], output.size() - offset,
+                                                          input.data(), input.size())));
+}
+
+}  // namespace
+
+void compress_bytes(ByteSpan input, int level, Bytes& output) { append_zstd_frame(input, level, ZSTD_ps_auto, output); }
+
+void compress_literals(ByteSpan input, Bytes& output) {
+  append_zstd_frame(input, ZSTD_minCLevel(), ZSTD_ps_enable, output);
 }
 
 void decompress_bytes(ByteSpan frame, std::size_t max_size, Bytes& output) {

@@ -20,6 +20,8 @@ namespace {
 
 // A larger tape is worth the time that compressing its journal takes; see journal/feed-compression.md.
 constexpr std::uintmax_t kMaxUncompressedTapeSize = std::uintmax_t{1} << 30;
+// Keeps the buffers of a tape with few instruments small; see journal/backtest-speed.md.
+constexpr std::uint32_t kBacktestChunkSize = 4 << 20;
 
 struct BacktestLaunch {
   SessionConfig config;
@@ -86,7 +88,8 @@ void write_feed(const RunArchive& archive, bool validate_orders) {
                  .thread_count = std::min<std::size_t>(get_core_count(), 8),
                  .end_time = spec.clock == ClockMode::kWall ? spec.wall.end_time : kNever,
                  .compression = is_small ? ChunkCompression::kNone : ChunkCompression::kColumnar,
-                 .validate_orders = validate_orders});
+                 .validate_orders = validate_orders,
+                 .max_chunk_size = kBacktestChunkSize});
 }
 
 // Returns false if a strategy could not read the feed.

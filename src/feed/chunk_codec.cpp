@@ -36,6 +36,9 @@ enum Column : std::uint8_t {
   kColumnCount,
 };
 
+// These are nearly random: compressing them would double the codec's time to save 10% of its bytes.
+bool holds_number_bytes(std::size_t column) { return column > kKeyWidth && (column - kKeyWidth) % 2 != 0; }
+
 constexpr std::uint8_t kEscapedLocate = 255;
 
 // The latest values of one instrument, from which the next ones are predicted.
@@ -96,14 +99,16 @@ template <typename Coder>
   if (end_offset < length) coder.code_bytes(end_offset, length - end_offset, kVerbatim);
 }
 
+using PredictorTable = std::array<Predictors, kEscapedLocate>;
+using ColumnPointers = std::array<std::uint8_t*, kColumnCount>;
+
+// Both coders are local variables whose address never escapes, so that a store of bytes cannot alias their state.
 class ColumnEncoder {
  public:
-  // No column grows faster than the chunk, and a number overwrites up to 8 bytes after its end.
-  explicit ColumnEncoder(std::size_t chunk_size)
-      : capacity_(chunk_size + sizeof(std::uint64_t)),
-        buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(kColumnCount * capacity_)) {
-    for (std::size_t column = 0; column < kColumnCount; ++column) ends_[column] = &buffer_[column * capacity_];
-  }
+  ColumnEncoder(const ColumnPointers& starts, PredictorTable& predictors)
+      : ends_(starts), predictors_(predictors.data()) {}
+
+  ColumnPointers get_ends() const { return ends_; }
 
   void add_message(itch::MessageView message) {
     message_ = message.get_bytes().data();
@@ -137,69 +142,61 @@ class ColumnEncoder {
     ends_[column] += size;
   }
 
-  void write_columns(Bytes& record) const {
-    Bytes frame;
-    for (std::size_t column = 0; column < kColumnCount; ++column) {
-      const ByteSpan bytes(&buffer_[column * capacity_], ends_[column]);
-      const bool is_compressed = bytes.size() >= kMinCompressedSize;
-      frame.clear();
-      if (is_compressed) compress_bytes(bytes, kZstdLevel, frame);
-      Encoder(record).write(is_compressed, is_compressed ? ByteSpan(frame) : bytes);
-    }
-  }
-
  private:
   void write_number(Column width_column, std::uint64_t value) {
-    const auto width = static_cast<std::uint8_t>((std::bit_width(value) + 7) / 8);
+    // std::bit_width would branch on whether `value` is 0.
+    const auto width = static_cast<std::uint8_t>((std::bit_width(value | 1) + 7 - (value == 0)) / 8);
     *ends_[width_column]++ = width;
     std::memcpy(std::exchange(ends_[width_column + 1], ends_[width_column + 1] + width), &value, sizeof(value));
   }
 
-  std::size_t capacity_;
-  std::unique_ptr<std::uint8_t[]> buffer_;
-  std::array<std::uint8_t*, kColumnCount> ends_;
-  std::array<Predictors, kEscapedLocate> predictors_;
+  ColumnPointers ends_;
+  Predictors* predictors_;
   TapeKey last_time_key_ = 0;
   const std::uint8_t* message_ = nullptr;
 };
 
+[[noreturn, gnu::noinline]] void throw_length_error(std::size_t length, std::size_t remaining_size) {
+  throw Error("a stored message has length {} with {} bytes of its chunk left", length, remaining_size);
+}
+
+[[noreturn, gnu::noinline]] void throw_column_error(std::size_t column) {
+  throw Error("column {} of a stored chunk ends before its last message", column);
+}
+
+// Checks the end of kVerbatim only.
 class ColumnDecoder {
  public:
-  explicit ColumnDecoder(Decoder& record) {
-    for (std::size_t column = 0; column < kColumnCount; ++column) {
-      Bytes& bytes = columns_[column];
-      if (record.read<bool>()) {
-        decompress_bytes(record.read<ByteSpan>(), kMaxDecodedSize, bytes);
-      } else {
-        record.read_into(bytes);
-      }
-      // A number is loaded as 8 bytes whatever its width.
-      const std::size_t size = bytes.size();
-      bytes.resize(size + sizeof(std::uint64_t));
-      readers_[column] = Decoder(ByteSpan(bytes).first(size));
-    }
-  }
+  // What one message can read from another column.
+  static constexpr std::size_t kMaxBytesPerMessage = 3 * sizeof(std::uint64_t);
+
+  ColumnDecoder(const ColumnPointers& starts, const std::uint8_t* verbatim_end, PredictorTable& predictors)
+      : positions_(starts), verbatim_end_(verbatim_end), predictors_(predictors.data()) {}
+
+  ColumnPointers get_positions() const { return positions_; }
 
   // Writes the next message, framed, at the start of `output` and returns its size.
   std::size_t write_message(std::span<std::uint8_t> output) {
-    const char type = readers_[kType].read<char>();
+    const auto type = static_cast<char>(*positions_[kType]++);
     std::size_t length = itch::get_expected_length(type);
     if (length == 0) length = static_cast<std::uint16_t>(read_number(kOtherWidth));
     if (length < itch::kHeaderSize || wire::kLengthPrefixSize + length > output.size()) {
-      throw Error("a stored message has length {} with {} bytes of its chunk left", length, output.size());
+      throw_length_error(length, output.size());
     }
 
-    const auto index = readers_[kLocate].read<std::uint8_t>();
-    const auto locate =
-        index == kEscapedLocate ? static_cast<Locate>(read_number(kOtherWidth)) : predictors_[index].locate;
-    Predictors& last = predictors_[get_predictor_index(locate)];
-    last.locate = locate;
+    std::uint8_t index = *positions_[kLocate]++;
+    if (index == kEscapedLocate) [[unlikely]] {
+      const auto locate = static_cast<Locate>(read_number(kOtherWidth));
+      index = get_predictor_index(locate);
+      predictors_[index].locate = locate;
+    }
+    Predictors& last = predictors_[index];
 
     const std::uint64_t time_code = read_number(kKeyWidth);
     last_time_key_ += time_code >> 1 << 16;
     const TapeKey key = last_time_key_ + (time_code % 2 != 0 ? read_number(kOtherWidth) : 0);
 
-    wire::store_fields(output.data(), static_cast<std::uint16_t>(length), type, locate, itch::encode_key(key));
+    wire::store_fields(output.data(), static_cast<std::uint16_t>(length), type, last.locate, itch::encode_key(key));
     message_ = output.data() + wire::kLengthPrefixSize;
     code_body(*this, type, length, last);
     return wire::kLengthPrefixSize + length;
@@ -213,24 +210,101 @@ class ColumnDecoder {
   }
 
   void code_bytes(std::size_t offset, std::size_t size, Column column) {
-    std::memcpy(message_ + offset, readers_[column].read_bytes(size).data(), size);
+    if (column == kVerbatim && std::cmp_less(verbatim_end_ - positions_[column], size)) throw_column_error(column);
+    std::memcpy(message_ + offset, std::exchange(positions_[column], positions_[column] + size), size);
   }
 
  private:
-  [[gnu::always_inline]] std::uint64_t read_number(Column width_column) {
-    const std::size_t width = std::min<std::size_t>(readers_[width_column].read_bytes(1)[0], sizeof(std::uint64_t));
+  std::uint64_t read_number(Column width_column) {
+    static constexpr std::uint64_t kMasksByWidth[] = {
+        0, 0xFF, 0xFFFF, 0xFF'FFFF, 0xFFFF'FFFF, 0xFF'FFFF'FFFF, 0xFFFF'FFFF'FFFF, 0xFF'FFFF'FFFF'FFFF, UINT64_MAX};
+    const std::size_t width = std::min<std::size_t>(*positions_[width_column]++, sizeof(std::uint64_t));
     std::uint64_t value = 0;
-    std::memcpy(&value, readers_[width_column + 1].read_bytes(width).data(), sizeof(value));
-    // Two shifts, because one by 64 bits is undefined.
-    return value & ~(~std::uint64_t{0} << 4 * width << 4 * width);
+    std::memcpy(&value, positions_[width_column + 1], sizeof(value));
+    positions_[width_column + 1] += width;
+    return value & kMasksByWidth[width];
   }
 
-  std::array<Bytes, kColumnCount> columns_;
-  std::vector<Decoder> readers_ = std::vector<Decoder>(kColumnCount);
-  std::array<Predictors, kEscapedLocate> predictors_;
+  ColumnPointers positions_;
+  const std::uint8_t* verbatim_end_;
+  Predictors* predictors_;
   TapeKey last_time_key_ = 0;
   std::uint8_t* message_ = nullptr;
 };
+
+[[gnu::flatten]] ColumnPointers encode_messages(ByteSpan chunk, const ColumnPointers& starts) {
+  PredictorTable predictors;
+  ColumnEncoder encoder(starts, predictors);
+  for (const itch::MessageView message : itch::MessageRange(chunk)) encoder.add_message(message);
+  return encoder.get_ends();
+}
+
+void write_columns(ByteSpan chunk, Bytes& record) {
+  // No column grows faster than the chunk, and a number overwrites up to 8 bytes after its end.
+  const std::size_t capacity = chunk.size() + sizeof(std::uint64_t);
+  const auto buffer = std::make_unique_for_overwrite<std::uint8_t[]>(kColumnCount * capacity);
+  ColumnPointers starts;
+  for (std::size_t column = 0; column < kColumnCount; ++column) starts[column] = &buffer[column * capacity];
+  const ColumnPointers ends = encode_messages(chunk, starts);
+
+  Bytes frame;
+  for (std::size_t column = 0; column < kColumnCount; ++column) {
+    const ByteSpan bytes(starts[column], ends[column]);
+    if (bytes.size() < kMinCompressedSize || holds_number_bytes(column)) {
+      Encoder(record).write(false, bytes);
+      continue;
+    }
+    frame.clear();
+    if (column == kVerbatim) {
+      compress_bytes(bytes, kZstdLevel, frame);
+    } else {
+      compress_literals(bytes, frame);
+    }
+    Encoder(record).write(true, frame);
+  }
+}
+
+// The ends of the columns are checked once per batch, and padding after the last column absorbs the excess.
+constexpr std::size_t kMessagesPerBatch = 128;
+
+// Returns what remains of `output`.
+[[gnu::flatten]] std::span<std::uint8_t> decode_batch(ColumnDecoder& decoder, std::span<std::uint8_t> output) {
+  ColumnDecoder local_decoder = decoder;
+  for (std::size_t index = 0; index < kMessagesPerBatch && !output.empty(); ++index) {
+    output = output.subspan(local_decoder.write_message(output));
+  }
+  decoder = local_decoder;
+  return output;
+}
+
+Bytes read_columns(Decoder& record, std::size_t chunk_size) {
+  constexpr std::size_t kPaddingSize = kMessagesPerBatch * ColumnDecoder::kMaxBytesPerMessage;
+  Bytes buffer, content;
+  buffer.reserve(2 * record.get_remainder().size() + kPaddingSize);
+  std::array<std::size_t, kColumnCount + 1> offsets{};
+  for (std::size_t column = 0; column < kColumnCount; ++column) {
+    const bool is_compressed = record.read<bool>();
+    const auto bytes = record.read<ByteSpan>();
+    if (is_compressed) decompress_bytes(bytes, kMaxDecodedSize, content);
+    append_bytes(buffer, is_compressed ? content : bytes);
+    offsets[column + 1] = buffer.size();
+  }
+  buffer.resize(buffer.size() + kPaddingSize);
+  ColumnPointers starts;
+  for (std::size_t column = 0; column < kColumnCount; ++column) starts[column] = &buffer[offsets[column]];
+
+  PredictorTable predictors;
+  ColumnDecoder decoder(starts, &buffer[offsets[kVerbatim + 1]], predictors);
+  Bytes chunk(chunk_size);
+  for (std::span<std::uint8_t> output = chunk; !output.empty();) {
+    output = decode_batch(decoder, output);
+    const ColumnPointers positions = decoder.get_positions();
+    for (std::size_t column = 0; column < kColumnCount; ++column) {
+      if (positions[column] > &buffer[offsets[column + 1]]) throw_column_error(column);
+    }
+  }
+  return chunk;
+}
 
 }  // namespace
 
@@ -240,9 +314,7 @@ Bytes encode_chunk(ByteSpan chunk, ChunkCompression compression) {
   if (compression == ChunkCompression::kNone) {
     append_bytes(record, chunk);
   } else {
-    ColumnEncoder encoder(chunk.size());
-    for (const itch::MessageView message : itch::MessageRange(chunk)) encoder.add_message(message);
-    encoder.write_columns(record);
+    write_columns(chunk, record);
   }
   return record;
 }
@@ -258,10 +330,7 @@ Bytes decode_chunk(ByteSpan record) {
   if (compression != ChunkCompression::kColumnar || size > kMaxDecodedSize) {
     throw Error("a stored chunk has compression {} and size {}", static_cast<int>(compression), size);
   }
-  ColumnDecoder columns(decoder);
-  Bytes chunk(size);
-  for (std::size_t offset = 0; offset < size;) offset += columns.write_message(std::span(chunk).subspan(offset));
-  return chunk;
+  return read_columns(decoder, size);
 }
 
 }  // namespace lomond

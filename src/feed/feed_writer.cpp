@@ -1,10 +1,20 @@
 #include "feed/feed_writer.h"
 
+#include "feed/chunk_codec.h"
 #include "feed/journal_chunk_source.h"
 
 namespace lomond {
 namespace {
+
 constexpr char kFingerprintStream[] = "feed/fingerprint";
+
+bool have_equal_bytes(ByteSpan left, ByteSpan right) { return std::ranges::equal(left, right); }
+
+// Another build of the program may compress a chunk to other bytes.
+bool have_equal_chunks(ByteSpan stored_record, ByteSpan record) {
+  return !stored_record.empty() && decode_chunk(stored_record) == decode_chunk(record);
+}
+
 }  // namespace
 
 FeedWriter::FeedWriter(JournalStore& store)
@@ -17,13 +27,14 @@ RecordSink& FeedWriter::get_sink(const std::string& stream) {
 }
 
 // Pads the stream with empty records up to `index`, so an idle partition costs nothing until its next chunk.
-bool FeedWriter::write_record(const std::string& stream, std::uint64_t index, ByteSpan record) {
+bool FeedWriter::write_record(const std::string& stream, std::uint64_t index, ByteSpan record,
+                              RecordComparator are_equal) {
   RecordSink& sink = get_sink(stream);
   if (index < sink.get_record_count()) {
     const std::unique_ptr<RecordSource> source = store_.open_source(stream, index, ReadMode::kCommitted);
     const std::optional<ByteSpan> stored_record = source->read_record();
     if (!stored_record) throw Error("{}: record {} is missing", stream, index);
-    return std::ranges::equal(*stored_record, record);
+    return are_equal(*stored_record, record);
   }
   while (sink.get_record_count() < index) sink.append_record({});
   sink.append_record(record);
@@ -31,7 +42,7 @@ bool FeedWriter::write_record(const std::string& stream, std::uint64_t index, By
 }
 
 bool FeedWriter::write_fingerprint(ByteSpan fingerprint) {
-  const bool is_equal = write_record(kFingerprintStream, 0, fingerprint);
+  const bool is_equal = write_record(kFingerprintStream, 0, fingerprint, have_equal_bytes);
   get_sink(kFingerprintStream).seal_stream();
   return is_equal;
 }
@@ -43,14 +54,17 @@ bool FeedWriter::write_slice(const EncodedSlice& slice) {
     // Opening every stream before the first append overlaps the round trips.
     for (const ChunkInfo& chunk : manifest.chunks) get_sink(get_chunk_stream(chunk.partition));
     for (const ChunkInfo& chunk : manifest.chunks) {
-      if (!write_record(get_chunk_stream(chunk.partition), index, slice.chunk_records[chunk.partition])) return false;
+      const Bytes& record = slice.chunk_records[chunk.partition];
+      if (!write_record(get_chunk_stream(chunk.partition), index, record, have_equal_chunks)) return false;
     }
     for (const auto& [partition, record_index, hash] : manifest.checkpoint) {
-      if (!write_record(kCheckpointStream, record_index, slice.snapshot_records[partition])) return false;
+      if (!write_record(kCheckpointStream, record_index, slice.snapshot_records[partition], have_equal_chunks)) {
+        return false;
+      }
     }
     for (const auto& [stream, sink] : sinks_) sink->wait_for_commit();
   }
-  if (!write_record(kManifestStream, index, encode_manifest(manifest))) return false;
+  if (!write_record(kManifestStream, index, encode_manifest(manifest), have_equal_bytes)) return false;
   get_sink(kManifestStream).wait_for_commit();
   return true;
 }

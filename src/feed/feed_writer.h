@@ -31,8 +31,10 @@ class FeedWriter {
   void seal_feed(const Catalog& catalog);
 
  private:
+  using RecordComparator = bool (*)(ByteSpan stored_record, ByteSpan record);
+
   RecordSink& get_sink(const std::string& stream);
-  bool write_record(const std::string& stream, std::uint64_t index, ByteSpan record);
+  bool write_record(const std::string& stream, std::uint64_t index, ByteSpan record, RecordComparator are_equal);
 
   JournalStore& store_;
   std::map<std::string, std::unique_ptr<RecordSink>> sinks_;

@@ -24,6 +24,7 @@ struct SequencerConfig {
   // False builds no books, so it neither checks orders nor writes checkpoints. That halves the book work of a caller
   // that normalizes the feed itself; see journal/feed-by-reference.md.
   bool validate_orders = true;
+  std::uint32_t max_chunk_size = 64 << 20;  // See CutterConfig. Every call for one feed must pass the same value.
 };
 
 // Returns when the feed is sealed. Continues a feed that an earlier call left unfinished. Throws InputError, and leaves

@@ -9,8 +9,6 @@ namespace {
 
 // Leaves room for a session that runs past midnight, and for ordinals that carry into the timestamp.
 constexpr Timestamp kMaxTimestamp = 48 * 3600 * kSecond;
-// Ends a slice early, so that its chunks fit journal records.
-constexpr std::uint32_t kMaxChunkSize = 64 << 20;
 
 // An ordinal that overflows raises the timestamp by 1 ns.
 TapeKey assign_key(Timestamp timestamp, TapeKey last_key) {
@@ -18,6 +16,26 @@ TapeKey assign_key(Timestamp timestamp, TapeKey last_key) {
 }
 
 itch::MessageView get_first_message(ByteSpan block) { return *itch::MessageRange(block).begin(); }
+
+// Copies the frame at the start of `source` to `offset` in `chunk`, and returns its address. The chunk grows in steps,
+// so that most frames take a copy of constant size, which has no branches.
+std::uint8_t* copy_frame(ByteSpan source, std::size_t frame_size, Bytes& chunk, std::size_t offset) {
+  constexpr std::size_t kCopySize = 48;
+  constexpr std::size_t kGrowthStep = 1024;
+  const std::size_t required_size = offset + std::max(frame_size, kCopySize);
+  if (required_size > chunk.size()) [[unlikely]] {
+    chunk.resize(required_size + kGrowthStep);
+  }
+  std::uint8_t* destination = &chunk[offset];
+  if (frame_size <= kCopySize && source.size() >= kCopySize) [[likely]] {
+    std::memcpy(destination, source.data(), kCopySize);
+  } else {
+    std::memcpy(destination, source.data(), frame_size);
+  }
+  // The hardware prefetcher does not follow 256 streams.
+  __builtin_prefetch(destination + kGrowthStep + 128, 1);
+  return destination;
+}
 
 Timestamp get_tick_end(const CutterConfig& config, Timestamp time) {
   if (config.tick_duration == 0) return kNever;
@@ -93,6 +111,9 @@ CutSlice SliceCutter::cut_slice() {
     }
   } while (next_time && position_.message_index < end_message_index_);
 
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    slice.chunks[partition].resize(extents_[partition].byte_count);
+  }
   info_.is_last = !next_time;
   manifest.info = info_;
   manifest.chunks = describe_chunks(slice.chunks, {});
@@ -125,64 +146,67 @@ std::optional<Timestamp> SliceCutter::peek_time() {
 // Stops at the end of the block or the slice, or before a message at or after end_time.
 void SliceCutter::copy_messages(CutSlice& slice, Timestamp end_time) {
   end_time = std::min(end_time, kMaxTimestamp);
-  while (!block_.empty() && position_.message_index < end_message_index_) {
-    const itch::MessageView message = get_first_message(block_);
-    const TapeKey key = assign_key(message.get_timestamp(), last_key_);
-    if (get_key_time(key) >= end_time) return;
+  ByteSpan input = block_;
+  TapeKey last_key = last_key_;
+  std::uint64_t message_index = position_.message_index;
+  while (!input.empty() && message_index < end_message_index_) {
+    const itch::MessageView message = get_first_message(input);
+    const TapeKey key = assign_key(message.get_timestamp(), last_key);
+    if (get_key_time(key) >= end_time) break;
     raised_timestamp_count_ += get_key_time(key) != message.get_timestamp();
-    last_key_ = key;
+    last_key = key;
 
     if (message.get_type() == itch::kStockDirectory) [[unlikely]] {
-      record_listing(message.get_bytes(), slice.manifest);
+      record_listing(message.get_bytes(), key, slice.manifest);
     } else if (message.get_type() == itch::kSystemEvent) [[unlikely]] {
-      record_system_event(message.get_bytes());
+      record_system_event(message.get_bytes(), key,
+                          {position_.byte_offset + block_.size() - input.size(), message_index});
     }
 
-    const ByteSpan frame = message.get_frame();
+    const std::size_t frame_size = message.get_frame().size();
     const PartitionId partition = get_partition(message.get_stock_locate());
-    Bytes& chunk = slice.chunks[partition];
     ChunkExtent& extent = extents_[partition];
-    append_bytes(chunk, frame);
-    itch::set_key(&chunk[extent.byte_count + wire::kLengthPrefixSize], key);
+    const std::size_t offset = std::exchange(extent.byte_count, extent.byte_count + frame_size);
     ++extent.message_count;
-    extent.byte_count += frame.size();
-    // The hardware prefetcher does not follow 256 streams.
-    __builtin_prefetch(chunk.data() + extent.byte_count + 128, 1);
+    itch::set_key(copy_frame(input, frame_size, slice.chunks[partition], offset) + wire::kLengthPrefixSize, key);
 
-    block_ = block_.subspan(frame.size());
-    position_.byte_offset += frame.size();
-    ++position_.message_index;
-    if (extent.byte_count >= kMaxChunkSize) end_message_index_ = position_.message_index;
+    input = input.subspan(frame_size);
+    ++message_index;
+    if (offset + frame_size >= config_.max_chunk_size) end_message_index_ = message_index;
   }
+  last_key_ = last_key;
+  position_ = {position_.byte_offset + block_.size() - input.size(), message_index};
+  block_ = input;
 }
 
-void SliceCutter::record_listing(ByteSpan bytes, SliceManifest& manifest) {
+void SliceCutter::record_listing(ByteSpan bytes, TapeKey key, SliceManifest& manifest) {
   const itch::MessageView message(bytes);
   const Locate locate = message.get_stock_locate();
   if (locate == 0 || !known_locates_.insert(locate).second) return;
   if (listed_symbols_.insert(message.get_symbol().get_bits()).second) {
-    manifest.new_listings.push_back({last_key_, message.get_symbol(), locate});
+    manifest.new_listings.push_back({key, message.get_symbol(), locate});
   } else {
     manifest.new_unlisted_locates.push_back(locate);
   }
 }
 
-void SliceCutter::record_system_event(ByteSpan bytes) {
+void SliceCutter::record_system_event(ByteSpan bytes, TapeKey key, TapePosition position) {
   const itch::MessageView message(bytes);
   if (message.get_stock_locate() != 0) {
-    throw_tape_error(config_.tape_path, position_,
+    throw_tape_error(config_.tape_path, position,
                      fmt::format("a system event has stock locate {}; expected 0", message.get_stock_locate()));
   }
   const char code = message.get_event_code();
-  if (code == itch::kEndOfMarketHours) info_.market_close_key = std::min(info_.market_close_key, last_key_);
-  if (code == itch::kEndOfSystemHours) info_.system_close_key = std::min(info_.system_close_key, last_key_);
+  if (code == itch::kEndOfMarketHours) info_.market_close_key = std::min(info_.market_close_key, key);
+  if (code == itch::kEndOfSystemHours) info_.system_close_key = std::min(info_.system_close_key, key);
 }
 
 // Describes what has been cut since `start`.
 std::vector<ChunkInfo> SliceCutter::describe_chunks(const ChunkArray& chunks, const Extents& start) const {
   std::vector<ChunkInfo> infos;
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-    const ByteSpan bytes = ByteSpan(chunks[partition]).subspan(start[partition].byte_count);
+    const ByteSpan bytes =
+        ByteSpan(chunks[partition]).first(extents_[partition].byte_count).subspan(start[partition].byte_count);
     if (bytes.empty()) continue;
     infos.push_back({.partition = partition,
                      .first_sequence = first_sequences_[partition] + start[partition].message_count,

@@ -14,6 +14,8 @@ struct CutterConfig {
   Timestamp end_time = kNever;    // The tape ends before the first message at or after this time.
   Duration tick_duration = 0;     // In tape time; 0 omits the ticks.
   Timestamp tick_start_time = 0;  // A slice's messages before this time form one tick.
+  // A slice ends early when a chunk reaches this size. By default, chunks then fit journal records.
+  std::uint32_t max_chunk_size = 64 << 20;
 };
 
 struct CutSlice {
@@ -44,15 +46,15 @@ class SliceCutter {
 
   std::optional<Timestamp> peek_time();
   void copy_messages(CutSlice& slice, Timestamp end_time);
-  void record_listing(ByteSpan bytes, SliceManifest& manifest);
-  void record_system_event(ByteSpan bytes);
+  void record_listing(ByteSpan bytes, TapeKey key, SliceManifest& manifest);
+  void record_system_event(ByteSpan bytes, TapeKey key, TapePosition position);
   std::vector<ChunkInfo> describe_chunks(const ChunkArray& chunks, const Extents& start) const;
 
   CutterConfig config_;
   TapePosition position_;
   TapeReader reader_;
   double estimated_tape_size_;
-  std::span<std::uint8_t> block_;        // The unread part of the reader's block.
+  ByteSpan block_;                       // The unread part of the reader's block.
   std::uint64_t end_message_index_ = 0;  // Of the slice being cut.
   SliceInfo info_;                       // Of the slice being cut; until it ends, end_time is the previous slice's.
   TapeKey last_key_;

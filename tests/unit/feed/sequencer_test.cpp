@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "base/hash.h"
 #include "feed/journal_slice_source.h"
 #include "feed/sequenced_tape_reader.h"
@@ -148,6 +149,19 @@ TEST(ChunkCodecTest, RestoresArbitraryMessagesAndRejectsTruncation) {
   }
 }
 
+TEST(ChunkCodecTest, RejectsColumnsThatEndBeforeTheChunk) {
+  const Bytes chunk = generate_test_tape(1000, 3);
+  const Bytes record = encode_chunk(chunk, ChunkCompression::kColumnar);
+  const auto encode_header = [](std::size_t size) {
+    return encode_value(kFeedFormatVersion, ChunkCompression::kColumnar, size);
+  };
+  for (std::size_t excess_size = 1; excess_size < 100'000; excess_size += 1 + excess_size / 64) {
+    Bytes damaged_record = encode_header(chunk.size() + excess_size);
+    append_bytes(damaged_record, ByteSpan(record).subspan(encode_header(chunk.size()).size()));
+    EXPECT_THROW(decode_chunk(damaged_record), Error) << excess_size;
+  }
+}
+
 TEST(SequencerTest, JournalsTheSameTapeForEverySliceSizeAndThreadCount) {
   const Bytes tape = generate_test_tape(30'000, 300);
   const Bytes expected = add_ordinals(tape);
@@ -187,6 +201,28 @@ TEST(SequencerTest, ResumesWithIdenticalBytesAfterACrashAtEveryCommit) {
     run_sequencer(store, config);
     EXPECT_EQ(store.hash_streams(), expected_store.hash_streams()) << commit_count;
   }
+}
+
+TEST(SequencerTest, ResumesWithAnotherCompression) {
+  const Bytes tape = generate_test_tape(1000, 3);
+  const TapeFile file(tape);
+  for (int commit_count = 0; commit_count < 20; ++commit_count) {
+    SequencerConfig config{.tape_path = file.get_path(), .slice_messages = 100, .checkpoint_slices = 1};
+    ObservedStore store;
+    store.commits_before_crash = commit_count;
+    ASSERT_THROW(run_sequencer(store, config), Crash);
+    config.compression = ChunkCompression::kNone;
+    run_sequencer(store, config);
+    EXPECT_TRUE(read_sequenced_tape(store) == add_ordinals(tape)) << commit_count;
+  }
+}
+
+TEST(SequencerTest, EndsASliceWhenAChunkReachesItsMaximumSize) {
+  const Bytes tape = make_events({make_key(1), make_key(2), make_key(3), make_key(4), make_key(5)});
+  MemoryStore store;
+  sequence_tape(store, tape, {.max_chunk_size = 28});
+  EXPECT_TRUE(read_catalog(store, ReadMode::kCommitted, 3).is_complete());
+  EXPECT_EQ(read_sequenced_tape(store), tape);
 }
 
 TEST(SequencerTest, ResumesFromACopyOfTheTapeButNotFromAChangedOne) {
