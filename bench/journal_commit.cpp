@@ -1,10 +1,12 @@
 // Measures one group of three replica processes, and reads back what it wrote.
 //
-// Usage: journal_commit DATA_DIRECTORY [WRITER_COUNT [COMMIT_COUNT]]
+// Usage: journal_commit DATA_DIRECTORY [WRITER_COUNT [COMMIT_COUNT [ROW]]]
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 
 #include "base/parallel.h"
+#include "bench/journal_load.h"
 #include "tests/unit/journal/replica_processes.h"
 
 namespace lomond {
@@ -18,6 +20,8 @@ struct Workload {
   std::size_t records_per_commit;  // Per stream.
   std::size_t record_size;
   StreamClass stream_class = StreamClass::kDependent;
+  std::size_t records_per_append = 1;
+  bool has_night_load = false;
 
   std::string get_stream(std::size_t writer_index, std::size_t stream_index) const {
     return fmt::format("{}/{}/{}", name, writer_index, stream_index);
@@ -31,14 +35,17 @@ void write_streams(JournalStore& store, const Workload& workload, std::size_t wr
     sinks.push_back(store.open_sink(workload.get_stream(writer_index, index), workload.stream_class));
   }
   for (const auto& sink : sinks) sink->wait_for_commit();
-  Bytes record(workload.record_size);
+  std::vector<Bytes> records(workload.records_per_append, Bytes(workload.record_size));
+  const std::vector<ByteSpan> views(records.begin(), records.end());
   for (Duration& latency : latencies) {
     const Timestamp start_time = get_monotonic_time();
     for (const auto& sink : sinks) {
-      for (std::size_t count = 0; count < workload.records_per_commit; ++count) {
-        const std::uint64_t index = sink->get_record_count();
-        std::memcpy(record.data(), &index, sizeof(index));
-        sink->append_record(record);
+      for (std::size_t count = 0; count < workload.records_per_commit; count += records.size()) {
+        for (std::uint64_t index = sink->get_record_count(); Bytes & record : records) {
+          std::memcpy(record.data(), &index, sizeof(index));
+          ++index;
+        }
+        sink->append_records(views);
       }
     }
     for (const auto& sink : sinks) sink->wait_for_commit();
@@ -74,6 +81,8 @@ Duration get_cpu_time(std::span<const pid_t> process_ids) {
 
 void run_workload(const ReplicaProcesses& replicas, const Workload& workload) {
   std::vector<Duration> latencies(workload.writer_count * workload.commit_count);
+  std::optional<NightLoad> load;
+  if (workload.has_night_load) load.emplace(replicas);
   Duration client_time = -get_cpu_time(std::array{getpid()});
   Duration replica_time = -get_cpu_time(replicas.get_process_ids());
   const Timestamp start_time = get_monotonic_time();
@@ -84,29 +93,39 @@ void run_workload(const ReplicaProcesses& replicas, const Workload& workload) {
   const double seconds = static_cast<double>(get_monotonic_time() - start_time) / kSecond;
   client_time += get_cpu_time(std::array{getpid()});
   replica_time += get_cpu_time(replicas.get_process_ids());
+  const std::size_t load_commit_count = load ? load->get_commit_count() : 0;
+  load.reset();
   const auto store = replicas.connect();
   for (std::size_t index = 0; index < workload.writer_count; ++index) verify_streams(*store, workload, index);
   std::ranges::sort(latencies);
-  const auto record_count =
-      static_cast<double>(latencies.size() * workload.streams_per_writer * workload.records_per_commit);
+  const auto record_count = static_cast<double>(
+      latencies.size() * workload.streams_per_writer * workload.records_per_commit + load_commit_count);
   fmt::print(
-      "{:<11} commit p50 {} us, p99 {} us, max {} us; {:.0f} records/s, CPU us/record: client {:.1f}, replica {:.1f}\n",
-      workload.name, latencies[latencies.size() / 2] / kMicrosecond,
-      latencies[latencies.size() * 99 / 100] / kMicrosecond, latencies.back() / kMicrosecond, record_count / seconds,
+      "{:<11} commit us: mean {}, p50 {}, p99 {}, max {}; {:.0f} records/s; CPU us/record: client {:.2f}, replica "
+      "{:.2f}\n",
+      workload.name, std::reduce(latencies.begin(), latencies.end()) / std::ssize(latencies) / kMicrosecond,
+      latencies[latencies.size() / 2] / kMicrosecond, latencies[latencies.size() * 99 / 100] / kMicrosecond,
+      latencies.back() / kMicrosecond, record_count / seconds,
       static_cast<double>(client_time) / kMicrosecond / record_count,
       static_cast<double>(replica_time) / kMicrosecond / record_count / 3);
 }
 
-void run_benchmark(const Path& data_directory, std::size_t writer_count, std::size_t commit_count) {
+void run_benchmark(const Path& data_directory, std::size_t writer_count, std::size_t commit_count,
+                   std::string_view row) {
   const TemporaryDirectory directory(data_directory);
   Timestamp start_time = get_monotonic_time();
   ReplicaProcesses replicas(directory.get_path());
   replicas.connect()->open_sink("first", StreamClass::kDependent)->wait_for_commit();
   fmt::print("start-up    {} ms\n", (get_monotonic_time() - start_time) / kMillisecond);
-  run_workload(replicas, {"serial", 1, 1, commit_count, 1, 200});
-  run_workload(replicas, {"concurrent", writer_count, 1, commit_count / 5 + 1, 1, 200});
-  run_workload(replicas, {"pipelined", writer_count, 1, commit_count / 100 + 1, 64, 64});
-  run_workload(replicas, {"bulk", 1, 257, commit_count / 500 + 1, 1, 20'000, StreamClass::kBulk});
+  for (const Workload& workload : std::vector<Workload>{
+           {"serial", 1, 1, commit_count, 1, 200},
+           {"concurrent", writer_count, 1, commit_count / 5 + 1, 1, 200},
+           {"pipelined", writer_count, 1, commit_count / 100 + 1, 64, 64},
+           {"batched", writer_count / 4 + 1, 1, commit_count / 2 + 1, 512, 64, StreamClass::kDependent, 512},
+           {"bulk", 1, 257, commit_count / 500 + 1, 1, 20'000, StreamClass::kBulk},
+           {"night", 1, 1, commit_count, 1, 200, StreamClass::kDependent, 1, true}}) {
+    if (row.empty() || row == workload.name) run_workload(replicas, workload);
+  }
   start_time = get_monotonic_time();
   replicas.stop_all(SIGTERM);
   fmt::print("shutdown    {} ms\n", (get_monotonic_time() - start_time) / kMillisecond);
@@ -117,8 +136,9 @@ void run_benchmark(const Path& data_directory, std::size_t writer_count, std::si
 
 int main(int argc, char** argv) {
   if (argc < 2) {
-    fmt::print(stderr, "usage: journal_commit DATA_DIRECTORY [WRITER_COUNT [COMMIT_COUNT]]\n");
+    fmt::print(stderr, "usage: journal_commit DATA_DIRECTORY [WRITER_COUNT [COMMIT_COUNT [ROW]]]\n");
     return 2;
   }
-  lomond::run_benchmark(argv[1], argc > 2 ? std::stoul(argv[2]) : 32, argc > 3 ? std::stoul(argv[3]) : 5000);
+  lomond::run_benchmark(argv[1], argc > 2 ? std::stoul(argv[2]) : 32, argc > 3 ? std::stoul(argv[3]) : 5000,
+                        argc > 4 ? argv[4] : "");
 }

@@ -14,7 +14,7 @@ using SessionId = std::uint64_t;
 // The latest incarnation of each replica that the sender knows. Each start of a replica is a new incarnation.
 using Incarnations = std::array<std::uint64_t, kReplicaCount>;
 
-inline constexpr std::uint32_t kProtocolVersion = 1;
+inline constexpr std::uint32_t kProtocolVersion = 2;
 
 // A client's first request. It sends no other before the ViewReply.
 struct HelloRequest {
@@ -38,7 +38,7 @@ struct AdoptRequest {
 struct AppendRequest {
   SessionId session_id;
   std::uint64_t commit_length;
-  RecordBatch batch;  // One record, or none for the seal.
+  RecordBatch batch;  // Empty for the seal.
 };
 
 // Answered by a StateReply.

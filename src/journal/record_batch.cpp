@@ -18,6 +18,10 @@ RecordBatch skip_records(RecordBatch batch, std::uint64_t first_index) {
 
 }  // namespace
 
+void validate_record_size(ByteSpan record) {
+  if (record.size() > kMaxRecordSize) throw Error("record size={} exceeds {}", record.size(), kMaxRecordSize);
+}
+
 void verify_batch(const RecordBatch& batch) {
   const RecordBatch remainder = skip_records(batch, batch.end_index);
   if (batch.first_index > batch.end_index || !remainder.records.empty() || remainder.first_digest != batch.end_digest) {
@@ -36,7 +40,7 @@ RecordBatch slice_batch(const RecordBatch& batch, std::uint64_t first_index, std
 }
 
 void RecordBuffer::append_record(ByteSpan record) {
-  if (record.size() > kMaxRecordSize) throw Error("record size={} exceeds {}", record.size(), kMaxRecordSize);
+  validate_record_size(record);
   Encoder(records_).write(record);
   ++bounds_.end_index;
   bounds_.end_digest = hash_bytes(record, bounds_.end_digest);

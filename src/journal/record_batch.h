@@ -14,6 +14,8 @@ struct RecordBatch {
   ByteSpan records;                // Each has a LEB128 size prefix.
 };
 
+// Throws Error if the record is larger than kMaxRecordSize.
+void validate_record_size(ByteSpan record);
 // Throws Error unless the records match the indices and digests.
 void verify_batch(const RecordBatch& batch);
 // Returns the records [first_index, end_index), which must be within `batch`.

@@ -125,11 +125,15 @@ void Replica::handle_message(ConnectionId connection_id, const AppendRequest& re
   if (stream == nullptr) return;
   StreamState& state = stream->state;
   const RecordBatch& batch = request.batch;
-  const LogPosition position{stream->writer->epoch, batch.first_index};
-  if (position < state.get_position()) return;
-  if (position > state.get_position() || storage_.is_backlog_full()) return drop_append(*stream, batch.first_index);
+  const LogPosition position = state.get_position();
+  const Epoch epoch = stream->writer->epoch;
+  if (LogPosition{epoch, batch.end_index + (batch.records.empty() ? 1 : 0)} <= position) return;
+  if (LogPosition{epoch, batch.first_index} > position || storage_.is_backlog_full()) {
+    return drop_append(*stream, batch.first_index);
+  }
   verify_batch(batch);
-  Storage::write_batch(stream->stored, batch);
+  // A peer may have supplied the start of the batch.
+  Storage::write_batch(stream->stored, slice_batch(batch, position.length, batch.end_index));
   state.is_sealed = batch.records.empty();
   state.commit_length = std::max(state.commit_length, std::min(request.commit_length, batch.first_index));
   stream->transfer_due_tick = tick_ + kTransferDelayTicks;

@@ -81,13 +81,15 @@ class ReplicatedStore::Sink final : public RecordSink {
   }
   ~Sink() override { store_.writers_.erase(&writer_); }
 
-  void append_record(ByteSpan record) override {
+  void append_record(ByteSpan record) override { append_records({&record, 1}); }
+
+  void append_records(std::span<const ByteSpan> records) override {
     wait_until([this] {
       return writer_.get_uncommitted_size() < max_uncommitted_size_ &&
              group_.client.uncommitted_size < kMaxUncommittedGroupSize;
     });
     if (writer_.is_sealed()) throw Error("cannot append to stream {}: it is sealed", writer_.get_stream());
-    writer_.append_record(record);
+    writer_.append_records(records);
     store_.connections_.send_output();
     wait_until([this] { return group_.is_output_sent() || !group_.has_quorum(); });
   }

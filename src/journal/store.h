@@ -38,6 +38,10 @@ class RecordSink {
 
   // Starts replicating `record`, which may be empty. Blocks only while too many bytes are uncommitted.
   virtual void append_record(ByteSpan record) = 0;
+  // As append_record for each, but a replicated store sends them in one request.
+  virtual void append_records(std::span<const ByteSpan> records) {
+    for (const ByteSpan record : records) append_record(record);
+  }
   // Returns when 2 of 3 replicas have flushed every appended record.
   virtual void wait_for_commit() = 0;
   // Ends the stream for good, and waits for that to commit. Does nothing if it is sealed.

@@ -2,6 +2,7 @@
 // records that the first does not deliver.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "journal/store.h"

@@ -9,10 +9,9 @@ namespace lomond::journal {
 namespace {
 
 constexpr Duration kCongestionRetryDelay = 5 * kMillisecond;
+constexpr std::size_t kMaxAppendSize = 256 << 10;
 
 bool is_writer_epoch(Epoch epoch) { return epoch.owner_id % 2 == 1; }
-
-std::size_t get_memory_size(const RecordBuffer& entry) { return sizeof(entry) + entry.get_size(); }
 
 }  // namespace
 
@@ -25,28 +24,29 @@ StreamWriter::StreamWriter(GroupClient& group, std::string stream, bool is_bulk,
   advance_state();
 }
 
-void StreamWriter::append_record(ByteSpan record) {
-  RecordBuffer entry(log_.record_count, log_.digest);
-  entry.append_record(record);
-  append_entry(std::move(entry));
+void StreamWriter::append_records(std::span<const ByteSpan> records) {
+  check_writable();
+  uncommitted_.append_records(records);
+  log_.record_count += records.size();
+  set_uncommitted_size(uncommitted_.get_memory_size());
+  advance_state();
 }
 
 void StreamWriter::append_seal() {
-  LOMOND_CHECK(is_committed(), "stream {} has {} uncommitted records at its seal", stream_, uncommitted_.size());
-  append_entry({log_.record_count, log_.digest});
+  check_writable();
+  LOMOND_CHECK(is_committed(), "stream {} has {} uncommitted records at its seal", stream_,
+               log_.record_count - log_.commit_length);
+  log_.is_sealed = true;
+  advance_state();
 }
 
-void StreamWriter::append_entry(RecordBuffer entry) {
+void StreamWriter::check_writable() const {
   LOMOND_CHECK(phase_ == Phase::kWriting && !log_.is_sealed, "cannot append to stream {}: phase={} is_sealed={}",
                stream_, static_cast<int>(phase_), log_.is_sealed);
-  const RecordBatch batch = entry.get_batch();
-  log_.record_count = batch.end_index;
-  log_.digest = batch.end_digest;
-  log_.is_sealed = batch.records.empty();
-  uncommitted_size_ += get_memory_size(entry);
-  group_.uncommitted_size += get_memory_size(entry);
-  uncommitted_.push_back(std::move(entry));
-  advance_state();
+}
+
+void StreamWriter::set_uncommitted_size(std::size_t size) {
+  group_.uncommitted_size += size - std::exchange(uncommitted_size_, size);
 }
 
 void StreamWriter::handle_reply(int replica_index, const Reply& reply) {
@@ -84,7 +84,7 @@ void StreamWriter::handle_state(int replica_index, const StateReply& reply) {
 
 void StreamWriter::stop_writing(Phase phase) {
   phase_ = phase;
-  group_.uncommitted_size -= std::exchange(uncommitted_size_, 0);
+  set_uncommitted_size(0);
 }
 
 void StreamWriter::restart_takeover(std::uint64_t epoch_number) {
@@ -118,6 +118,7 @@ void StreamWriter::adopt_log(int first_index, int second_index) {
   adopted_log_.history.push_back({epoch_, adopted_log_.get_length()});
   log_ = adopted_log_;
   log_.commit_length = log_.get_length();
+  uncommitted_ = RecordQueue(log_.record_count, log_.digest);
   phase_ = Phase::kAdopting;
   // The only replica that has the end of this log may fail, and another quorum must then choose again.
   adoption_deadline_ = log_.get_length() == 0 ? kNever : group_.environment.get_time() + adoption_timeout_;
@@ -125,11 +126,12 @@ void StreamWriter::adopt_log(int first_index, int second_index) {
 
 void StreamWriter::commit_prefix(std::uint64_t length) {
   phase_ = Phase::kWriting;
-  for (; log_.commit_length < length; ++log_.commit_length) {
-    uncommitted_size_ -= get_memory_size(uncommitted_.front());
-    group_.uncommitted_size -= get_memory_size(uncommitted_.front());
-    uncommitted_.pop_front();
-  }
+  if (length <= log_.commit_length) return;
+  LOMOND_CHECK(length <= log_.get_length(), "stream {}: flushed length={} exceeds {}", stream_, length,
+               log_.get_length());
+  log_.commit_length = length;
+  uncommitted_.remove_prefix(log_.get_committed_record_count());
+  set_uncommitted_size(uncommitted_.get_memory_size());
 }
 
 void StreamWriter::send_requests(int replica_index) {
@@ -144,11 +146,12 @@ void StreamWriter::send_requests(int replica_index) {
   }
   // A replica that has missed committed records copies them from its peers.
   replica.sent_length = std::max(replica.sent_length, log_.commit_length);
-  for (; replica.sent_length < log_.get_length(); ++replica.sent_length) {
+  while (replica.sent_length < log_.get_length()) {
     if (environment.is_congested(replica_index)) {
       return group_.request_wakeup(environment.get_time() + kCongestionRetryDelay);
     }
-    const RecordBatch batch = uncommitted_[replica.sent_length - log_.commit_length].get_batch();
+    const RecordBatch batch = uncommitted_.get_batch(replica.sent_length, kMaxAppendSize);
+    replica.sent_length = batch.records.empty() ? log_.get_length() : batch.end_index;
     environment.send_request(replica_index, AppendRequest{session_id_, log_.commit_length, batch});
   }
 }

@@ -1,10 +1,9 @@
 // The state machine of a stream's writer: fence a quorum, adopt its greatest log, and append.
 #pragma once
 
-#include <deque>
-
 #include "base/planted_bug.h"
 #include "journal/group_client.h"
+#include "journal/record_queue.h"
 
 namespace lomond::journal {
 
@@ -23,11 +22,12 @@ class StreamWriter final : public ClientSession {
 
   // A writer raises epoch_number if it is too low.
   StreamWriter(GroupClient& group, std::string stream, bool is_bulk, std::uint64_t epoch_number, Owner owner);
-  ~StreamWriter() override { group_.uncommitted_size -= uncommitted_size_; }
+  ~StreamWriter() override { set_uncommitted_size(0); }
 
-  // Both require kWriting and an unsealed stream. append_seal also requires is_committed, so that one sealed copy
+  // All require kWriting and an unsealed stream. append_seal also requires is_committed, so that one sealed copy
   // proves that all its records are committed.
-  void append_record(ByteSpan record);
+  void append_record(ByteSpan record) { append_records({&record, 1}); }
+  void append_records(std::span<const ByteSpan> records);
   void append_seal();
 
   Phase get_phase() const { return phase_; }
@@ -35,7 +35,7 @@ class StreamWriter final : public ClientSession {
   std::uint64_t get_record_count() const { return log_.record_count; }
   std::uint64_t get_commit_length() const { return log_.commit_length; }
   bool is_sealed() const { return log_.is_sealed; }
-  bool is_committed() const { return uncommitted_.empty(); }
+  bool is_committed() const { return log_.commit_length == log_.get_length(); }
   std::size_t get_uncommitted_size() const { return uncommitted_size_; }
 
  private:
@@ -55,7 +55,8 @@ class StreamWriter final : public ClientSession {
   void restart_takeover(std::uint64_t epoch_number);
   void adopt_log(int first_index, int second_index);
   void commit_prefix(std::uint64_t length);
-  void append_entry(RecordBuffer entry);
+  void check_writable() const;
+  void set_uncommitted_size(std::size_t size);
   void send_requests(int replica_index);
 
   std::string stream_;
@@ -65,7 +66,7 @@ class StreamWriter final : public ClientSession {
   std::array<ReplicaProgress, kReplicaCount> replicas_;
   StreamState adopted_log_;
   StreamState log_;
-  std::deque<RecordBuffer> uncommitted_;  // One per record or seal from log_.commit_length on.
+  RecordQueue uncommitted_;
   std::size_t uncommitted_size_ = 0;
   Duration adoption_timeout_ = 100 * kMillisecond;
   Timestamp adoption_deadline_ = kNever;

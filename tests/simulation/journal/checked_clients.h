@@ -63,11 +63,17 @@ class CheckedWriter {
 
   bool is_writing() const { return writer.get_phase() == StreamWriter::Phase::kWriting; }
 
-  void append_random_record() {
-    Bytes& record = uncommitted_[writer.get_record_count()];
-    record.resize(client.group.random.draw_below(60));
-    for (std::uint8_t& byte : record) byte = client.group.random.draw_below(256);
-    writer.append_record(record);
+  void append_random_record() { append_random_records(1); }
+
+  void append_random_records(std::size_t count) {
+    std::vector<ByteSpan> records;
+    while (records.size() < count) {
+      Bytes& record = uncommitted_[writer.get_record_count() + records.size()];
+      record.resize(client.group.random.draw_below(60));
+      for (std::uint8_t& byte : record) byte = client.group.random.draw_below(256);
+      records.emplace_back(record);
+    }
+    writer.append_records(records);
   }
 
   // Returns true if the writer has taken over and everything is committed.

@@ -13,7 +13,7 @@ constexpr Duration kProgressTimeout = 60 * kSecond;
 
 class RandomRun {
  public:
-  explicit RandomRun(std::uint64_t seed) : cluster_(seed) {
+  RandomRun(std::uint64_t seed, AppendMode append_mode) : append_mode_(append_mode), cluster_(seed) {
     simulator_.max_network_delay = kMillisecond + simulator_.draw_delay(20 * kMillisecond);
     for (const Action fault :
          {&RandomRun::crash_replica, &RandomRun::crash_all_replicas, &RandomRun::interrupt_disk_change,
@@ -139,9 +139,9 @@ class RandomRun {
     if (!writer.is_writing() || writer.writer.is_sealed() || writer.client.paused_until > simulator_.get_time()) return;
     if (writer.writer.is_committed() && random_.draw_boolean(0.003)) return writer.writer.append_seal();
     if (writer.writer.get_uncommitted_size() > 6000) return;
-    for (auto count = random_.draw_boolean(0.05) ? 40 : 1 + random_.draw_below(3); count > 0; --count) {
-      writer.append_random_record();
-    }
+    std::size_t count = random_.draw_boolean(0.05) ? 40 : 1 + random_.draw_below(3);
+    if (append_mode_ == AppendMode::kBatches) return writer.append_random_records(count);
+    for (; count > 0; --count) writer.append_random_record();
   }
 
   void crash_replica() { draw_element(cluster_.replicas).crash(); }
@@ -208,6 +208,7 @@ class RandomRun {
     if (random_.draw_boolean(0.2)) crash_all_replicas();
   }
 
+  AppendMode append_mode_;
   SimulatedCluster cluster_;
   Simulator& simulator_ = cluster_.simulator;
   Random& random_ = simulator_.random;
@@ -223,6 +224,8 @@ class RandomRun {
 
 }  // namespace
 
-std::uint64_t simulate_random_run(std::uint64_t seed) { return RandomRun(seed).run_phases(); }
+std::uint64_t simulate_random_run(std::uint64_t seed, AppendMode append_mode) {
+  return RandomRun(seed, append_mode).run_phases();
+}
 
 }  // namespace lomond::journal

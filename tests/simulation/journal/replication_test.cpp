@@ -34,6 +34,12 @@ TEST(RandomRunTest, KeepsCommitsAndMakesProgress) {
   }
 }
 
+TEST(RandomRunTest, KeepsBatchedCommitsAndMakesProgress) {
+  for (const std::uint64_t seed : get_test_seeds(kDefaultSeedCount, 0)) {
+    EXPECT_NO_THROW(simulate_random_run(seed, AppendMode::kBatches)) << "LOMOND_FIRST_SEED=" << seed;
+  }
+}
+
 TEST(RandomRunTest, IsDeterministic) {
   EXPECT_EQ(simulate_random_run(1), simulate_random_run(1));
   EXPECT_NE(simulate_random_run(1), simulate_random_run(2));
