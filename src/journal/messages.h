@@ -116,9 +116,18 @@ struct AvailabilityReply {
 };
 
 struct StreamReport {
+  std::uint64_t stream_index;  // The sender's.
   std::string stream;
   StreamState state;
   LogPosition vote;  // The last position that the sender flushed before it promised a higher epoch.
+};
+
+// Since the stream's last StreamReport, its writer has only appended records. The vote is in the promised epoch.
+struct ProgressReport {
+  std::uint64_t stream_index;
+  std::uint64_t record_count;
+  std::uint64_t commit_length;
+  std::uint64_t vote_length;
 };
 
 struct GossipReply {
@@ -126,6 +135,7 @@ struct GossipReply {
   std::uint64_t subscriber_incarnation;
   bool is_complete;
   std::vector<StreamReport> reports;
+  std::vector<ProgressReport> progress_reports;
 };
 
 struct TransferReply {

@@ -219,6 +219,7 @@ void Replica::raise_promise(Stream& stream, Epoch epoch, bool is_bulk) {
   if (epoch <= stream.state.promised_epoch) return;
   if (!stream.state.is_created()) stream.state.is_bulk = is_bulk;
   stream.state.promised_epoch = epoch;
+  stream.needs_full_report = true;
   if (const auto writer = std::exchange(stream.writer, {})) send_state(stream, writer->key, writer->epoch, true);
   save_stream(stream);
 }
@@ -237,6 +238,7 @@ void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBa
   state.history = source.history;
   std::erase_if(state.history, [&](const EpochStart& start) { return start.length > state.get_length(); });
   merge_commit_length(state, source);
+  stream.needs_full_report = true;
   save_stream(stream);
 }
 

@@ -77,7 +77,7 @@ class Replica {
 
   // What a peer has reported about a stream on the current connection.
   struct PeerStream {
-    StreamState state;
+    StreamState state;  // Its digest may be stale.
     LogPosition vote;
     LogPosition recovery_position;  // From the complete report, as is recovery_promise.
     Epoch recovery_promise;
@@ -90,14 +90,16 @@ class Replica {
     LogPosition vote;
     std::optional<WriterSession> writer;
     std::vector<WaitingRead> waiting_reads;
-    std::array<PeerStream, kReplicaCount> peers;
     std::uint64_t transfer_due_tick = 0;  // Until then, the missing records may be on their way from the writer.
     bool is_changed = false;              // Since the last tick.
+    bool needs_full_report = true;        // A ProgressReport cannot describe the changes since the last report.
+    std::array<PeerStream, kReplicaCount> peers;
   };
 
   struct Peer {
     std::uint64_t incarnation = 0;  // Of the reports; 0 until the complete one has arrived.
     std::size_t transfer_count = 0;
+    boost::unordered_flat_map<std::uint64_t, Stream*> streams;  // By the peer's stream_index.
   };
 
   Stream& get_stream(const std::string& name);
@@ -126,10 +128,12 @@ class Replica {
   void handle_message(ConnectionId connection_id, const SubscribeRequest& request);
   void handle_message(ConnectionId connection_id, const TransferRequest& request);
   void handle_gossip(int peer_index, const GossipReply& gossip);
+  void compare_with_peer(Stream& stream, int peer_index);
   void handle_transfer(int peer_index, const TransferReply& transfer);
   void learn_incarnation(int peer_index, std::uint64_t incarnation);
   void raise_incarnation(std::uint64_t known_incarnation);
   void send_view();
+  static StreamReport make_report(const Stream& stream);
   void send_gossip(const std::vector<std::size_t>& stream_indices);
   void update_commit_length(Stream& stream);
   static bool can_copy_log(const Stream& stream, const StreamState& source);

@@ -43,7 +43,7 @@ void Replica::handle_message(ConnectionId connection_id, const SubscribeRequest&
   subscriber_incarnations_[connection_id] = request.incarnation;
   GossipReply gossip{incarnations_, request.incarnation, true};
   for (const Stream& stream : streams_) {
-    if (stream.state.is_created()) gossip.reports.push_back({stream.stored.log.name, stream.state, stream.vote});
+    if (stream.state.is_created()) gossip.reports.push_back(make_report(stream));
   }
   network_.send_reply(connection_id, std::move(gossip));
 }
@@ -60,13 +60,23 @@ void Replica::send_view() {
   for (const ConnectionId connection_id : clients_) network_.send_reply(connection_id, ViewReply{incarnations_});
 }
 
+StreamReport Replica::make_report(const Stream& stream) {
+  return {stream.stored.index, stream.stored.log.name, stream.state, stream.vote};
+}
+
 void Replica::send_gossip(const std::vector<std::size_t>& stream_indices) {
   Reply reply = GossipReply{incarnations_, 0, false};
   auto& gossip = std::get<GossipReply>(reply);
-  gossip.reports.reserve(stream_indices.size());
+  gossip.progress_reports.reserve(stream_indices.size());
   for (const std::size_t index : stream_indices) {
-    const Stream& stream = streams_[index];
-    gossip.reports.push_back({stream.stored.log.name, stream.state, stream.vote});
+    Stream& stream = streams_[index];
+    const StreamState& state = stream.state;
+    if (std::exchange(stream.needs_full_report, false) || !state.is_created() || state.is_sealed ||
+        stream.vote.epoch != state.promised_epoch) {
+      gossip.reports.push_back(make_report(stream));
+    } else {
+      gossip.progress_reports.push_back({index, state.record_count, state.commit_length, stream.vote.length});
+    }
   }
   for (const auto& [connection_id, incarnation] : subscriber_incarnations_) {
     gossip.subscriber_incarnation = incarnation;
@@ -91,10 +101,26 @@ void Replica::handle_gossip(int peer_index, const GossipReply& gossip) {
       peer.recovery_promise = report.state.promised_epoch;
     }
     raise_promise(stream, report.state.promised_epoch, report.state.is_bulk);
-    update_commit_length(stream);
-    if (can_copy_log(stream, peer.state) && lagging_streams_.insert(stream.stored.index).second) {
-      stream.transfer_due_tick = tick_ + kTransferDelayTicks;
+    peers_[peer_index].streams[report.stream_index] = &stream;
+    compare_with_peer(stream, peer_index);
+  }
+  for (const ProgressReport& report : gossip.progress_reports) {
+    const auto position = peers_[peer_index].streams.find(report.stream_index);
+    if (position == peers_[peer_index].streams.end()) {
+      throw Error("replica {} reported progress of the unknown stream_index={}", peer_index, report.stream_index);
     }
+    PeerStream& peer = position->second->peers[peer_index];
+    peer.state.record_count = report.record_count;
+    peer.state.commit_length = report.commit_length;
+    peer.vote = {peer.state.promised_epoch, report.vote_length};
+    compare_with_peer(*position->second, peer_index);
+  }
+}
+
+void Replica::compare_with_peer(Stream& stream, int peer_index) {
+  update_commit_length(stream);
+  if (can_copy_log(stream, stream.peers[peer_index].state) && lagging_streams_.insert(stream.stored.index).second) {
+    stream.transfer_due_tick = tick_ + kTransferDelayTicks;
   }
 }
 
