@@ -7,12 +7,17 @@
 
 namespace lomond::journal {
 namespace {
-constexpr std::size_t kMaxLogGrowth = 1 << 20;
 // Bulk streams never fill the log, so this many log files' worth of segments also cause a checkpoint.
 constexpr std::size_t kCheckpointSizeFactor = 4;
 }  // namespace
 
-Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits) : disk_(disk), tasks_(tasks), limits_(limits) {
+Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits)
+    : disk_(disk),
+      tasks_(tasks),
+      limits_(limits),
+      log_(disk, tasks, limits.max_blocking_write_size, [this](std::span<const FlushedState> states) {
+        for (const FlushedState& state : states) report_flush(state);
+      }) {
   DiskScanner scanner(PayloadCheck::kAll);
   scanner.scan_files(disk);
   damage_ = scanner.find_damage(disk);
@@ -50,27 +55,29 @@ void Storage::write_batch(StoredStream& stream, const RecordBatch& batch) {
 void Storage::save_stream(StoredStream& stream) {
   const bool was_dirty = std::exchange(stream.is_dirty, true);
   if (!was_dirty) dirty_streams_.push_back(&stream);
-  // A dependent stream has one sequence number per log frame, so that a missing frame is detected.
+  // A dependent stream has one sequence number per logged update, so that a missing one is detected.
   if (!was_dirty || stream.log.state.is_bulk) ++stream.log.sequence;
   if (stream.log.state.is_bulk && stream.log.get_tail_size() >= limits_.block_size) queue_segment(stream);
 }
 
 void Storage::flush_changes() {
-  write_log_frame();
   for (StoredStream* stream : dirty_streams_) {
+    const StreamLog& log = stream->log;
     stream->is_dirty = false;
-    if (!stream->log.state.is_bulk) report_flush(*stream, stream->log.state);
-    if (stream->log.state.is_bulk || stream->log.get_tail_size() >= limits_.block_size) queue_segment(*stream);
+    if (!log.state.is_bulk) {
+      log_.add_update(stream->index, log, std::exchange(stream->logged_record_count, log.state.record_count));
+    }
+    if (log.state.is_bulk || log.get_tail_size() >= limits_.block_size) queue_segment(*stream);
   }
   dirty_streams_.clear();
-  const bool is_checkpoint_due =
-      log_offset_ >= limits_.log_file_size || size_since_checkpoint_ >= kCheckpointSizeFactor * limits_.log_file_size;
+  log_.submit_updates();
+  const bool is_checkpoint_due = log_.get_written_size() >= limits_.log_file_size ||
+                                 size_since_checkpoint_ >= kCheckpointSizeFactor * limits_.log_file_size;
   // The manifest must describe the end of its write, and the other log file is in use until that write completes.
   if (is_writing_segments_) return;
   if (is_checkpoint_due) {
     ++get_counter("journal_log_rotations");
-    ++log_generation_;
-    log_offset_ = 0;
+    log_.switch_file();
     next_write_.manifest = queue_checkpoint();
   }
   if (is_checkpoint_due || next_write_.has_bulk_segment || backlog_size_ >= limits_.segment_write_size) {
@@ -78,36 +85,10 @@ void Storage::flush_changes() {
   }
 }
 
-void Storage::write_log_frame() {
-  log_metadata_.clear();
-  Encoder encoder(log_metadata_);
-  for (StoredStream* stream : dirty_streams_) {
-    const StreamLog& log = stream->log;
-    if (log.state.is_bulk) continue;
-    if (log_metadata_.empty()) encoder.write(log_generation_);
-    const RecordBatch batch = log.read_tail(stream->logged_record_count, log.state.record_count);
-    // A StreamUpdate and its records, without copying the fields.
-    encoder.write(log.name, log.sequence, batch.first_index, batch.first_digest, log.state, batch.records);
-    stream->logged_record_count = batch.end_index;
-  }
-  if (log_metadata_.empty()) return;
-  log_frame_.clear();
-  append_frame(log_frame_, log_metadata_, {});
-  log_frame_.resize(align_log_size(log_frame_.size()));
-  const FileId file = kLogFiles[log_generation_ % kLogFiles.size()];
-  const std::uint64_t end_offset = log_offset_ + log_frame_.size();
-  if (end_offset > log_file_sizes_[file]) {
-    // Extending a file also flushes file system metadata. Writing zeros ahead spares the next writes that cost.
-    log_file_sizes_[file] = end_offset + std::min(end_offset, kMaxLogGrowth);
-    log_frame_.resize(log_file_sizes_[file] - log_offset_);
-  }
-  disk_.write_bytes(file, std::exchange(log_offset_, end_offset), log_frame_);
-  ++log_write_count_;
-}
-
-void Storage::report_flush(StoredStream& stream, const StreamState& state) {
+void Storage::report_flush(const FlushedState& state) {
+  StoredStream& stream = streams_[state.stream_index];
   stream.flushed_promise = state.promised_epoch;
-  stream.flushed_position = state.get_position();
+  stream.flushed_position = state.position;
   if (on_flush_) on_flush_(stream);
 }
 
@@ -168,7 +149,8 @@ void Storage::complete_segments(const SegmentWrite& write) {
   for (const auto& [stream, segment, offset] : write.segments) {
     stream->log.complete_segment(*segment, offset);
     backlog_size_ -= segment->records.get_size();
-    if (segment->update.state.is_bulk) report_flush(*stream, segment->update.state);
+    const StreamState& state = segment->update.state;
+    if (state.is_bulk) report_flush({stream->index, state.promised_epoch, state.get_position()});
   }
 }
 

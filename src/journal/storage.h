@@ -4,17 +4,16 @@
 
 #include <deque>
 
-#include "base/counters.h"
-#include "journal/stream_log.h"
-#include "journal/task_runner.h"
+#include "journal/write_ahead_log.h"
 
 namespace lomond::journal {
 
 struct StorageLimits {
   std::size_t block_size = kDefaultBlockSize;
-  std::size_t log_file_size = 64 << 20;      // The log switches to its other file at this size.
-  std::size_t segment_write_size = 2 << 20;  // Segments that no commit waits for are collected up to this size.
-  std::size_t max_backlog_size = 256 << 20;  // Of records that wait for the segment file.
+  std::size_t log_file_size = 64 << 20;        // The log switches to its other file at this size.
+  std::size_t segment_write_size = 2 << 20;    // Segments that no commit waits for are collected up to this size.
+  std::size_t max_backlog_size = 256 << 20;    // Of records that wait for the segment file, or for the log.
+  std::size_t max_blocking_write_size = 2048;  // Larger writes to the log run in the background.
 };
 
 struct StoredStream {
@@ -48,10 +47,10 @@ class Storage {
   static void write_batch(StoredStream& stream, const RecordBatch& batch);
   // Includes the stream in the next flush_changes.
   void save_stream(StoredStream& stream);
-  // Blocks for one write to the log if a dependent stream has changed, and starts the background work that is due.
+  // Starts the writes that are due. It may block for a small write to the log.
   void flush_changes();
   std::size_t get_block_size() const { return limits_.block_size; }
-  bool is_backlog_full() const { return backlog_size_ >= limits_.max_backlog_size; }
+  bool is_backlog_full() const { return std::max(backlog_size_, log_.get_backlog_size()) >= limits_.max_backlog_size; }
 
   // Passes a prefix of the records [first_index, end_index), as they are now, to `handler`, at once or later.
   void read_records(const StoredStream& stream, std::uint64_t first_index, std::uint64_t end_index,
@@ -73,8 +72,7 @@ class Storage {
     bool has_bulk_segment = false;
   };
 
-  void write_log_frame();
-  void report_flush(StoredStream& stream, const StreamState& state);
+  void report_flush(const FlushedState& state);
   void queue_segment(StoredStream& stream);
   Manifest queue_checkpoint();
   void start_segment_write();
@@ -90,13 +88,7 @@ class Storage {
   std::optional<std::string> damage_;
   std::deque<StoredStream> streams_;
   std::vector<StoredStream*> dirty_streams_;
-
-  std::uint64_t log_generation_ = 0;
-  std::uint64_t log_offset_ = 0;
-  std::array<std::uint64_t, kLogFiles.size()> log_file_sizes_{};
-  Bytes log_metadata_;
-  Bytes log_frame_;
-  Counter& log_write_count_ = get_counter("journal_log_writes");
+  WriteAheadLog log_;
 
   SegmentWrite next_write_;
   std::uint64_t segment_file_size_ = 0;  // Belongs to the write task while one runs, as does last_segment_checksum_.

@@ -1,12 +1,15 @@
 // Runs a replica's slow work off the thread that dependent commits wait for.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 
 namespace lomond::journal {
 
-enum TaskQueue : std::uint8_t { kWriteQueue, kReadQueue };
+enum TaskQueue : std::uint8_t { kWriteQueue, kReadQueue, kLogQueue };
+
+inline constexpr std::array kTaskQueues = {kWriteQueue, kReadQueue, kLogQueue};
 
 class TaskRunner {
  public:

@@ -45,7 +45,7 @@ void ThreadTaskRunner::finish_tasks() {
 }
 
 void ThreadTaskRunner::run_tasks(Worker& worker) {
-  set_thread_class(ThreadClass::kNormal);
+  set_thread_class(&worker == &workers_[kLogQueue] ? ThreadClass::kUrgent : ThreadClass::kNormal);
   std::unique_lock lock(mutex_);
   for (;;) {
     worker.task_condition.wait(lock, [&] { return is_stopping_ || !worker.tasks.empty(); });

@@ -35,7 +35,7 @@ class ThreadTaskRunner final : public TaskRunner {
   std::shared_ptr<ThreadTaskRunner*> self_ = std::make_shared<ThreadTaskRunner*>(this);  // Posted callbacks outlive it.
   std::size_t incomplete_count_ = 0;
   std::mutex mutex_;  // Guards the members below.
-  std::array<Worker, 2> workers_;
+  std::array<Worker, kTaskQueues.size()> workers_;
   std::vector<Completion> completions_;
   std::condition_variable completion_condition_;
   bool is_stopping_ = false;

@@ -22,6 +22,13 @@ class RandomRun {
           &RandomRun::reset_connection, &RandomRun::change_disk_speed}) {
       if (random_.draw_boolean(0.6)) faults_.push_back(fault);
     }
+    if (append_mode == AppendMode::kSingleRecords) return;
+    // Most writes to the log then run in the background, as they do under load.
+    for (ReplicaNode& replica : cluster_.replicas) {
+      replica.limits.max_blocking_write_size = random_.draw_below(150);
+      replica.crash();
+      replica.start();
+    }
   }
 
   std::uint64_t run_phases() {

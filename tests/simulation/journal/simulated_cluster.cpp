@@ -200,7 +200,7 @@ void ReplicaNode::run_task_step(TaskQueue queue) {
 }
 
 void ReplicaNode::finish_tasks() {
-  for (const TaskQueue queue : {kWriteQueue, kReadQueue}) {
+  for (const TaskQueue queue : kTaskQueues) {
     while (!task_steps_[queue].empty()) run_task_step(queue);
   }
 }

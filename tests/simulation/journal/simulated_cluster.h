@@ -127,7 +127,7 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
 
   std::optional<Storage> storage_;
   std::optional<Replica> replica_;
-  std::array<std::deque<std::function<void()>>, 2> task_steps_;
+  std::array<std::deque<std::function<void()>>, kTaskQueues.size()> task_steps_;
   bool is_batch_scheduled_ = false;
   bool is_tick_scheduled_ = false;
 };
