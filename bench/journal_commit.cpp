@@ -101,7 +101,7 @@ void run_workload(const ReplicaProcesses& replicas, const Workload& workload) {
   const auto record_count = static_cast<double>(
       latencies.size() * workload.streams_per_writer * workload.records_per_commit + load_commit_count);
   fmt::print(
-      "{:<11} commit us: mean {}, p50 {}, p99 {}, max {}; {:.0f} records/s; CPU us/record: client {:.2f}, replica "
+      "{:<12} commit us: mean {}, p50 {}, p99 {}, max {}; {:.0f} records/s; CPU us/record: client {:.2f}, replica "
       "{:.2f}\n",
       workload.name, std::reduce(latencies.begin(), latencies.end()) / std::ssize(latencies) / kMicrosecond,
       latencies[latencies.size() / 2] / kMicrosecond, latencies[latencies.size() * 99 / 100] / kMicrosecond,
@@ -116,19 +116,21 @@ void run_benchmark(const Path& data_directory, std::size_t writer_count, std::si
   Timestamp start_time = get_monotonic_time();
   ReplicaProcesses replicas(directory.get_path());
   replicas.connect()->open_sink("first", StreamClass::kDependent)->wait_for_commit();
-  fmt::print("start-up    {} ms\n", (get_monotonic_time() - start_time) / kMillisecond);
+  fmt::print("start-up     {} ms\n", (get_monotonic_time() - start_time) / kMillisecond);
   for (const Workload& workload : std::vector<Workload>{
            {"serial", 1, 1, commit_count, 1, 200},
            {"concurrent", writer_count, 1, commit_count / 5 + 1, 1, 200},
            {"pipelined", writer_count, 1, commit_count / 100 + 1, 64, 64},
+           // The log files reach their full size during the first of these two.
+           {"batched-cold", writer_count / 4 + 1, 1, commit_count / 5 + 1, 512, 64, StreamClass::kDependent, 512},
            {"batched", writer_count / 4 + 1, 1, commit_count / 2 + 1, 512, 64, StreamClass::kDependent, 512},
            {"bulk", 1, 257, commit_count / 500 + 1, 1, 20'000, StreamClass::kBulk},
            {"night", 1, 1, commit_count, 1, 200, StreamClass::kDependent, 1, true}}) {
-    if (row.empty() || row == workload.name) run_workload(replicas, workload);
+    if (workload.name.starts_with(row)) run_workload(replicas, workload);
   }
   start_time = get_monotonic_time();
   replicas.stop_all(SIGTERM);
-  fmt::print("shutdown    {} ms\n", (get_monotonic_time() - start_time) / kMillisecond);
+  fmt::print("shutdown     {} ms\n", (get_monotonic_time() - start_time) / kMillisecond);
 }
 
 }  // namespace
