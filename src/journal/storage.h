@@ -10,10 +10,10 @@ namespace lomond::journal {
 
 struct StorageLimits {
   std::size_t block_size = kDefaultBlockSize;
-  std::size_t log_file_size = 64 << 20;        // The log switches to its other file at this size.
-  std::size_t segment_write_size = 2 << 20;    // Segments that no commit waits for are collected up to this size.
-  std::size_t max_backlog_size = 256 << 20;    // Of records that wait for the segment file, or for the log.
-  std::size_t max_blocking_write_size = 2048;  // Larger writes to the log run in the background.
+  std::size_t log_file_size = 64 << 20;           // The log switches to its other file at this size.
+  std::size_t segment_write_size = 2 << 20;       // Segments that no commit waits for are collected up to this size.
+  std::size_t max_backlog_size = 256 << 20;       // Of records that wait for the segment file, or for the log.
+  std::size_t max_blocking_write_size = 1 << 20;  // Larger writes to the log run in the background.
 };
 
 struct StoredStream {
