@@ -34,6 +34,7 @@ class RecordBuffer {
   void append_record(ByteSpan record);
   // Throws Error unless `batch` continues the hash chain.
   void append_batch(const RecordBatch& batch);
+  void reserve(std::size_t size) { records_.reserve(size); }
   RecordBatch get_batch() const;
   std::size_t get_size() const { return records_.size(); }
 

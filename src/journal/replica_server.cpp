@@ -1,5 +1,7 @@
 #include "journal/replica_server.h"
 
+#include <boost/container/flat_set.hpp>
+
 #include "base/log.h"
 #include "journal/file_disk.h"
 #include "journal/message_codec.h"
@@ -54,6 +56,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
         [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },
         [this](ConnectionId id) {
           gossip_backlogs_.erase(id);
+          acknowledged_ids_.erase(id);
           deliver_event(&Replica::handle_disconnect, id);
         });
     for (int index = 0; index < kReplicaCount; ++index) {
@@ -81,14 +84,17 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   void run_step(void (Replica::*step)()) {
     if (is_shut_down_) return;
     (*replica_.*step)();
+    // Acknowledgements go first. Each reply to a reader may be large, and wakes a process.
+    for (const ConnectionId id : acknowledged_ids_) server_->find_channel(id)->flush_output();
+    acknowledged_ids_.clear();
     if (replica_->is_tick_needed() && !tick_timer_.is_scheduled()) tick_timer_.schedule_once(Replica::kTickPeriod);
   }
 
   void send_reply(ConnectionId connection_id, const Reply& reply) override {
     Channel* channel = server_->find_channel(connection_id);
-    if (channel != nullptr && std::holds_alternative<GossipReply>(reply)) {
-      return send_gossip(connection_id, *channel, reply);
-    }
+    if (channel == nullptr) return;
+    if (std::holds_alternative<GossipReply>(reply)) return send_gossip(connection_id, *channel, reply);
+    if (std::holds_alternative<FlushReply>(reply)) acknowledged_ids_.insert(connection_id);
     send_message(channel, reply);
   }
 
@@ -116,6 +122,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   std::optional<ChannelServer> server_;
   std::array<std::optional<ChannelClient>, kReplicaCount> peers_;
   std::map<ConnectionId, GossipBacklog> gossip_backlogs_;
+  boost::container::flat_set<ConnectionId> acknowledged_ids_;  // These have an unsent FlushReply.
   Timer batch_timer_;
   Timer tick_timer_;
   bool is_shut_down_ = false;

@@ -55,6 +55,8 @@ std::shared_ptr<const Segment> StreamLog::cut_segment() {
       std::make_shared<Segment>(Segment{{name, sequence, start.index, start.digest, state}, std::move(tail_)});
   if (size > 0) blocks_.push_back({start.index, 0, size, segment});
   reset_tail(state.record_count, state.digest);
+  // The next block is probably as large. Growing to that size would copy the tail about ten times.
+  if (!state.is_bulk && !state.is_sealed) tail_.reserve(std::min(size, kDefaultBlockSize) * 9 / 8);
   return segment;
 }
 
