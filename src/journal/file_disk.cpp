@@ -9,6 +9,33 @@
 #include "io/injected_faults.h"
 
 namespace lomond::journal {
+namespace {
+
+// A file system that refuses O_DIRECT, or needs a larger alignment, is slower and equally durable.
+void try_direct_writes(const FileDescriptor& file) {
+  struct statx status{};
+  statx(file.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
+  if (std::max(status.stx_dio_mem_align, status.stx_dio_offset_align) <= kLogAlignment) {
+    fcntl(file.get(), F_SETFL, O_DIRECT);
+  }
+}
+
+dev_t get_device(const Path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) < 0) throw_system_error("cannot stat " + path.string());
+  return status.st_dev;
+}
+
+}  // namespace
+
+void flush_ancestors(const Path& path) {
+  const dev_t device = get_device(path);
+  for (Path directory = std::filesystem::canonical(path); directory.has_relative_path();) {
+    directory = directory.parent_path();
+    if (get_device(directory) != device || access(directory.c_str(), R_OK | W_OK) < 0) return;
+    flush_directory(directory);
+  }
+}
 
 void write_at_offset(const FileDescriptor& file, const Path& path, std::uint64_t offset, ByteSpan bytes) {
   while (!bytes.empty()) {
@@ -38,12 +65,10 @@ void FileDisk::open_for_writing(bool drop_unflushed_writes) {
   std::filesystem::create_directories(directory_);
   for (const FileId file : {kSegmentFile, kEvenLogFile, kOddLogFile}) {
     write_descriptors_[file] = open_file(paths_[file], O_WRONLY | O_CREAT | O_DSYNC);
-    // A file system that refuses O_DIRECT is slower, and equally durable.
-    if (file != kSegmentFile) fcntl(write_descriptors_[file].get(), F_SETFL, O_DIRECT);
+    if (file != kSegmentFile) try_direct_writes(write_descriptors_[file]);
     open_for_reading(file);
   }
-  flush_directory(directory_);
-  flush_directory(directory_ / "..");
+  flush_ancestors(paths_[kSegmentFile]);
 }
 
 void FileDisk::flush_segments() const {
@@ -64,10 +89,15 @@ std::uint64_t FileDisk::get_size(FileId file) const {
 Bytes FileDisk::read_bytes(FileId file, std::uint64_t offset, std::size_t size) const {
   if (!read_descriptors_[file].is_open()) return {};
   Bytes bytes(size);
-  const ssize_t read_size =
-      TEMP_FAILURE_RETRY(pread(read_descriptors_[file].get(), bytes.data(), size, static_cast<off_t>(offset)));
-  if (read_size < 0 && errno != EIO) throw_system_error("cannot read " + get_path(file));
-  bytes.resize(std::max<ssize_t>(read_size, 0));
+  std::size_t read_size = 0;
+  while (read_size < size) {
+    const ssize_t result = TEMP_FAILURE_RETRY(pread(read_descriptors_[file].get(), &bytes[read_size], size - read_size,
+                                                    static_cast<off_t>(offset + read_size)));
+    if (result < 0 && errno != EIO) throw_system_error("cannot read " + get_path(file));
+    if (result <= 0) break;
+    read_size += result;
+  }
+  bytes.resize(read_size);
   return bytes;
 }
 

@@ -6,6 +6,8 @@
 
 namespace lomond::journal {
 
+// Flushes each directory above `path` that this user can change, because any process may have just created it.
+void flush_ancestors(const Path& path);
 // Writes all of `bytes`, or throws an Error that names `path`.
 void write_at_offset(const FileDescriptor& file, const Path& path, std::uint64_t offset, ByteSpan bytes);
 

@@ -58,8 +58,7 @@ class LocalStore final : public JournalStore {
   void flush_file() {
     disk_.flush_segments();
     if (std::exchange(is_directory_flushed_, true)) return;
-    flush_directory(path_.parent_path());
-    flush_directory(path_.parent_path() / "..");
+    flush_ancestors(path_);
   }
 
   Path path_;
