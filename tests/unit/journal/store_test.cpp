@@ -94,6 +94,12 @@ void expect_store_contract(JournalStore& store) {
       expect_stream(store, stream, records, true, first_index);
     }
   }
+  const Records batch = make_records(2000, 600);
+  const auto batch_sink = store.open_sink("batch", kDependent);
+  batch_sink->append_records({});
+  batch_sink->append_records(std::vector<ByteSpan>(batch.begin(), batch.end()));
+  batch_sink->seal_stream();
+  expect_stream(store, "batch", batch, true);
   write_sealed_stream(store, "empty", kDependent, {});
   expect_stream(store, "empty", {}, true);
   write_sealed_stream(store, "empty_records", kDependent, Records(3));
@@ -131,8 +137,8 @@ TEST_F(LocalJournalTest, MeetsContract) {
   const JournalVerification verification = verify_journal(path_);
   EXPECT_EQ(verification.errors, Messages{});
   EXPECT_EQ(verification.warnings, Messages{});
-  EXPECT_EQ(verification.sealed_stream_count, 4);
-  EXPECT_EQ(verification.record_count, 2003);
+  EXPECT_EQ(verification.sealed_stream_count, 5);
+  EXPECT_EQ(verification.record_count, 4003);
   EXPECT_THROW(store_->open_sink("a b", kBulk), Error);
   EXPECT_THROW(open_journal_directory(path_)->open_sink("a", kBulk), Error);
   EXPECT_THROW(open_journal_directory(path_ / "missing"), InputError);
