@@ -14,13 +14,9 @@ bool can_lose_power(const FaultConfig& faults) {
 
 void run_journal_node(NodeContext& context) {
   const NodeSpec& node = context.get_node();
-  // The replica flushes only its own directory and that directory's parent.
-  const Path journal_directory = Path(context.get_launch().directory) / "journal";
-  std::filesystem::create_directories(journal_directory);
-  flush_directory(context.get_launch().directory);
   EventLoop loop;
   ReplicaServer server(loop, NodeContext::take_socket(Service::kInternal),
-                       {.directory = journal_directory / node.name,
+                       {.directory = Path(context.get_launch().directory) / "journal" / node.name,
                         .replica_index = static_cast<int>(node.role_index % 3),
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,
