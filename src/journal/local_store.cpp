@@ -53,7 +53,16 @@ class LocalStore final : public JournalStore {
     std::filesystem::resize_file(path_, size);  // A writer was killed during its write.
   }
 
-  void append_frame(ByteSpan frame) { write_at_offset(file_, path_, scanner_.get_segment_file_size(), frame); }
+  // Starts the writeback of each window that the frame completes, so that little remains for flush_file.
+  void append_frame(ByteSpan frame) {
+    constexpr off_t kWindowSize = 8 << 20;
+    const auto offset = static_cast<off_t>(scanner_.get_segment_file_size());
+    write_at_offset(file_, path_, offset, frame);
+    const off_t start = offset / kWindowSize * kWindowSize;
+    const off_t end = (offset + std::ssize(frame)) / kWindowSize * kWindowSize;
+    if (start < end)
+      check_system_call(sync_file_range(file_.get(), start, end - start, SYNC_FILE_RANGE_WRITE), "sync_file_range");
+  }
 
   void flush_file() {
     disk_.flush_segments();
