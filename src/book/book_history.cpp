@@ -122,10 +122,14 @@ SideThresholds BookHistory::compute_block_thresholds(std::uint32_t first_index, 
   SideThresholds thresholds{get_price_threshold(Side::kBuy, -max_negated_ask_price),
                             get_price_threshold(Side::kSell, max_bid_price)};
   for (; remaining_events != 0; remaining_events &= remaining_events - 1) {
-    for (const Side side : {Side::kBuy, Side::kSell}) {
+    const std::uint32_t index = first_index + std::countr_zero(remaining_events);
+    const auto lower_threshold = [&](Side side) {
       Priority& minimum = thresholds[get_side_index(side)];
-      minimum = get_fill_threshold(side, first_index + std::countr_zero(remaining_events), minimum);
-    }
+      minimum = get_fill_threshold(side, index, minimum);
+    };
+    const Side side = get_filled_side(events_[index]);
+    lower_threshold(side);
+    if (events_[index].type == MarketEventType::kHiddenTrade) lower_threshold(get_opposite_side(side));
   }
   return thresholds;
 }
