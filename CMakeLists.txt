@@ -13,8 +13,6 @@ lomond_add_module(io lomond_base -l:libsodium.a)
 lomond_add_module(protocol lomond_base)
 lomond_add_module(tape lomond_protocol lomond_io -l:libz.a)
 lomond_add_module(book lomond_tape)
-# Both optimizations lengthen the dependency chains of the loop over messages; see journal/book-building.md.
-target_compile_options(lomond_book PRIVATE -fno-jump-tables -fno-tree-slp-vectorize)
 lomond_add_module(journal lomond_io)
 lomond_add_module(feed lomond_journal lomond_book lomond_tape)
 lomond_add_module(venue lomond_book)
