@@ -1,4 +1,5 @@
 // Measures book building in CPU time per message, on slices split into partitions as in a run.
+// The splitting is not timed; feed_stages measures it. Only the index links orders into queues.
 // Usage: book_building [TAPE]. Without a tape it uses generated ones with 50 and 2,000 equally busy instruments.
 #include <ctime>
 

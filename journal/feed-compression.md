@@ -31,8 +31,29 @@ runs in parallel by partition.
 No compression remains as a setting (3 to 20 ns each way, the upper figure when buffers are freshly mapped), for a one-core
 backtest whose whole budget is 100 ns per message.
 
+## Compression per column
+
+zstd level 1 took two thirds of the codec's time. Each column of one slice with 2,000 instruments was then measured alone, in
+bytes, encoding ns and decoding ns per message:
+
+| Columns | Uncompressed bytes | Level 1 | Huffman coding only | Chosen |
+|---|---|---|---|---|
+| Types, locates and the six widths | 6.20 | 1.78, 54, 23 | 1.55, 22, 12 | Huffman |
+| The six columns of number bytes | 6.67 | 5.92, 42, 18 | 5.93, 31, 18 | Uncompressed |
+| Bodies of other messages | 0.25 | 0.11, 5, 1 | 0.15, 4, 2 | Level 1 |
+
+Matches among widths are accidents, and cost more bits than the literals that they replace. The format already allowed each
+of these choices. With coders whose pointers no store can alias, and one bounds check per 128 messages, `feed_stages` gives on
+6 M messages of 2,000 instruments:
+
+| Codec | Bytes | Encode ns | Decode ns |
+|---|---|---|---|
+| zstd alone | 12.24 | 132-144 | 46-51 |
+| Columnar, level 1 for every column | 7.71 | 108 | 66 |
+| Columnar as chosen (commit 14a1310) | 8.27 | 52 | 37 |
+
+A night's feed grows by 0.45 GB per copy. Because encodings now differ between builds, a resumed sequencer compares decoded chunks.
+
 ## What to know
 
-- Small chunks cost twice as much per message as large ones; the likely cause is the set-up of up to 15 zstd frames each.
-  Storing the low-order delta bytes uncompressed was not tried.
 - The real excerpts have few symbols and so large chunks. No full real day has been measured.
