@@ -43,5 +43,5 @@ serves a starting replica, the local store and readers without a cluster.
 | Opening that journal and reading one record, CPU time | 3 ms after a shutdown; 1.1 s while it runs |
 | Then seeking in each of the 1,100 streams, CPU time | 30 ms; 50 ms |
 
-Not measured: io_uring, one log for both stream classes, and what segment writes add to dependent commits on a shared
-disk. These need an idle machine with more cores.
+`journal-latency.md` has the later measurements of io_uring, a log thread, one log for both stream classes and paced
+segment writes, on 32 cores.
