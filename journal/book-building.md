@@ -62,7 +62,8 @@ each variant in turn; equal code then differs by up to 5%. CPU ns per message, f
 | Without the cache from price to level | 34, 55 | 48, 84 | 67, 174 |
 | Without the branch-free thresholds of passive adds | 29, 59 | 47, 92 | 60, 167 |
 
-On one instrument with 15,000 orders, the index went from 220 to 111 ns at a higher load.
+On one instrument with 15,000 orders, the index went from 220 to 111 ns at a higher load. Prefetching in the copy of the
+book into its image came later, and took the skewed tape from 190-205 to 179-183 ns; non-temporal stores gave 185-187.
 
 **Prefetch instructions were the wrong guess.** Grouping alone took books without events on 2,000 instruments from 73 to only 69 ns,
 and the profile showed misses on lines that had just been prefetched. Reading one byte of each line instead gave 44 ns. The

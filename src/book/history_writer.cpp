@@ -12,6 +12,12 @@ void HistoryWriter::write_history(OrderBook& book, MessageBatch messages, const 
   orders_ = sections.orders.get_elements(image).data();
   const std::span<const BookOrder> initial_orders = book.get_orders();
   for (OrderSlot slot = 0; slot < initial_orders.size(); ++slot) {
+    // These arrays are cold, and mostly too short for the hardware prefetcher.
+    constexpr std::size_t kSlotsAhead = 64;
+    const std::size_t later_slot = std::min(slot + kSlotsAhead, initial_orders.size() - 1);
+    __builtin_prefetch(&initial_orders[later_slot]);
+    __builtin_prefetch(&links_[later_slot]);
+    __builtin_prefetch(&orders_[later_slot]);
     orders_[slot] = initial_orders[slot];
     orders_[slot].next = links_[slot].next;
     links_[slot].index = slot;
