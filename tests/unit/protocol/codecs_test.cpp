@@ -208,7 +208,9 @@ TEST(OuchTest, EncodesOrders) {
   const std::pair<OrderMessage, Bytes> examples[] = {
       {kEnterOrder, kEnterBytes},
       {{OrderAction::kReplace, 42, 41, Symbol(), ' ', 300, kPrice, kDay, 'P'}, kReplaceBytes},
-      {{.action = OrderAction::kCancel, .token = 42, .shares = 300}, make_bytes("'X '00000000000042 0000012C")}};
+      {{.action = OrderAction::kCancel, .token = 42, .shares = 300}, make_bytes("'X '00000000000042 0000012C")},
+      {{.action = OrderAction::kModify, .token = 42, .side = 'S', .shares = 300},
+       make_bytes("'M '00000000000042 'S 0000012C")}};
   for (const auto& [order, bytes] : examples) {
     Bytes output;
     ouch::append_order(output, order);
@@ -227,7 +229,7 @@ TEST(OuchTest, AcceptsEnterOrderWithoutCustomerType) {
 
 TEST(OuchTest, RejectsUnsupportedMessages) {
   for (const char* notation :
-       {"", "'M '00000000000042 'S 0000012C", "'N '00000000000042", "'X 'ORDER_42______ 00000000"}) {
+       {"", "'M '00000000000042 0000012C", "'N '00000000000042", "'X 'ORDER_42______ 00000000"}) {
     EXPECT_THROW(ouch::parse_order(make_bytes(notation)), Error) << notation;
   }
 }
