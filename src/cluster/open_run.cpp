@@ -31,7 +31,13 @@ class RemoteJournal {
     while (!deployment_->is_bound()) serve_deployment();
     thread_ = std::jthread([this](const std::stop_token& stop_token) {
       const std::stop_callback wake_loop(stop_token, [this] { loop_.post_callback([] {}); });
-      while (!stop_token.stop_requested()) serve_deployment();
+      try {
+        while (!stop_token.stop_requested()) serve_deployment();
+      } catch (const Error& error) {
+        // The reading threads wait for replicas that will not return. 3 is the exit status for "incomplete".
+        fmt::print(stderr, "lomond: {}\n", error.what());
+        std::_Exit(3);
+      }
       deployment_->stop_nodes();
     });
   }

@@ -104,6 +104,10 @@ def test_work_of_lost_machines_moves_to_spares(network, tape, expected_digests):
     finish_program(launcher)
     machines = {node["machine"] for node in read_status(output_directory)["nodes"]}
     assert machines == {"machine2", "machine3", "machine5", "machine6", "machine7"}
+    # Version 1 lacks the list of unrecovered replicas, which is empty now.
+    placement = (output_directory / "placement.bin").read_bytes()
+    assert (placement[0], placement[-1]) == (2, 0)
+    (output_directory / "placement.bin").write_bytes(b"\1" + placement[1:-1])
     assert digest_exports(output_directory) == expected_digests
 
 

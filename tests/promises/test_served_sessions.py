@@ -92,3 +92,10 @@ def test_outage_of_all_journal_machines_abandons_no_disk(network):
         venue.interrupt_venue()
     assert list(check_history(*read_history(client))) == []
     assert result.returncode == 3 and "could lose commits" in result.stderr
+
+    # With journal-0 listed as unrecovered, not even a reader may move another replica.
+    placement = venue.output_directory / "placement.bin"
+    placement.write_bytes(placement.read_bytes()[:-1] + b"\1\0")
+    network.power_off_machine(2)
+    result = run_program("verify", venue.output_directory, expected_status=3)
+    assert "journal-0 on machine1 has not recovered" in result.stderr
