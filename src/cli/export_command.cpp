@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "base/allocator.h"
 #include "base/suggestion.h"
 #include "cli/run_argument.h"
 #include "parity/export.h"
@@ -25,6 +26,7 @@ ExitStatus run_export(const Arguments& arguments) {
   if (request.format == ExportFormat::kRaw && isatty(STDOUT_FILENO) != 0) {
     throw InputError("--format raw is binary; redirect it to a file or a pipe");
   }
+  retain_freed_memory();
   export_stream(*run, request, STDOUT_FILENO);
   return ExitStatus::kSuccess;
 }

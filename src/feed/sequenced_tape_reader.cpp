@@ -1,5 +1,7 @@
 #include "feed/sequenced_tape_reader.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "base/error.h"
 #include "protocol/itch.h"
 
@@ -15,7 +17,8 @@ Bytes merge_chunks(const ChunkArray& chunks) {
     }
     byte_count += chunk.size();
   }
-  std::ranges::sort(messages, {}, [](const auto& message) { return message.first; });
+  boost::sort::pdqsort_branchless(messages.begin(), messages.end(),
+                                  [](const auto& left, const auto& right) { return left.first < right.first; });
   Bytes output;
   output.reserve(byte_count);
   for (const auto& [key, position] : messages) append_bytes(output, (*position).get_frame());

@@ -1,8 +1,10 @@
 #include "parity/export.h"
 
 #include "adapters/client_tokens.h"
+#include "base/parallel.h"
 #include "feed/sequenced_tape_reader.h"
 #include "parity/event_reader.h"
+#include "parity/ordered_output.h"
 #include "parity/selected_feed.h"
 #include "parity/trading_reader.h"
 #include "protocol/itch.h"
@@ -11,7 +13,8 @@
 namespace lomond {
 namespace {
 
-constexpr std::size_t kOutputBufferSize = 256 << 10;
+// More threads would only wait for the one that writes.
+std::size_t get_export_thread_count() { return std::min<std::size_t>(get_core_count(), 16); }
 
 std::vector<Column> select_columns(const RunReader& run, const ExportRequest& request) {
   std::vector<Column> columns;
@@ -75,47 +78,33 @@ class WireFeed {
   std::array<Cursor, kPartitionCount> snapshots_;
 };
 
+// Writes one part of an export: the CSV header, the feed's events or one session.
 class Exporter {
  public:
-  Exporter(const RunReader& run, const ExportRequest& request, int descriptor)
-      : run_(run), request_(request), descriptor_(descriptor), columns_(select_columns(run, request)) {
-    if (request.format != ExportFormat::kCsv) return;
+  Exporter(const RunReader& run, const ExportRequest& request, OrderedOutput::Part& part)
+      : run_(run), request_(request), part_(part), columns_(select_columns(run, request)) {
+    for (const Column column : columns_) {
+      json_prefixes_[column] =
+          fmt::format("{}\"{}\":", column == columns_.front() ? '{' : ',', get_column_name(column));
+    }
+  }
+
+  void write_header() {
+    if (request_.format != ExportFormat::kCsv) return;
     for (const Column column : columns_) row_[column] = get_column_name(column);
     write_row();
   }
 
-  void export_stream() {
-    const bool has_strategy = !request_.strategy_name.empty();
-    if (request_.stream == ExportStream::kFeed) {
-      export_feed(has_strategy ? read_config(run_, request_.path, request_.strategy_name).strategy.symbols
-                               : SymbolSelection{.is_all = true});
-      return;
-    }
-    std::string problem;
-    for (const std::string& name :
-         has_strategy ? std::vector{request_.strategy_name} : run_.get_contents().strategy_names) {
-      const SessionScan session = scan_session(run_, request_.path, name);
-      if (session.header) export_session(session);
-      // `lomond serve` usually stops before the tape ends, and its journal holds all that a client has received.
-      const bool is_complete = session.is_sealed || (client_tokens_ && session.header && session.damage.empty());
-      if (!is_complete) problem = fmt::format("strategy '{}': {}", name, session.explain_incompleteness());
-    }
-    if (!problem.empty()) throw Error("the export is incomplete: {}", problem);
+  // Returns why the session is incomplete, or an empty string.
+  std::string export_strategy(const std::string& name) {
+    const SessionScan session = scan_session(run_, request_.path, name);
+    if (session.header) export_session(session);
+    // `lomond serve` usually stops before the tape ends, and its journal holds all that a client has received.
+    const bool is_complete = session.is_sealed || (client_tokens_ && session.damage.empty());
+    return is_complete ? "" : fmt::format("strategy '{}': {}", name, session.explain_incompleteness());
   }
 
-  void flush_output() {
-    write_all(descriptor_, to_bytes(output_));
-    output_.clear();
-  }
-
- private:
-  void export_feed(const SymbolSelection& selection) {
-    if (request_.format == ExportFormat::kRaw) {
-      SelectedFeed feed(run_, selection);
-      while (feed.read_slice()) write_bytes(merge_chunks(feed.get_chunks()));
-      if (!feed.get_manifest().info.is_last) throw Error("the export is incomplete: the feed is not sealed");
-      return;
-    }
+  void export_feed_events(const SymbolSelection& selection) {
     const auto slices = run_.open_slices(selection);
     for (FeedCursor cursor({.symbols = selection}, *slices, 0); cursor.get_next_time() != kNever;) {
       for (cursor.load_next_slice(); cursor.has_event();) {
@@ -125,6 +114,7 @@ class Exporter {
     }
   }
 
+ private:
   void read_client_tokens(const SessionScan& session) {
     client_tokens_.emplace(std::filesystem::temp_directory_path());
     const auto source = session.open_records();
@@ -176,46 +166,76 @@ class Exporter {
 
   void write_row() {
     const bool is_csv = request_.format == ExportFormat::kCsv;
-    if (!is_csv) output_ += '{';
     for (const Column column : columns_) {
       if (is_csv) {
-        append_csv_cell(output_, row_[column]);
+        if (column != columns_.front()) part_.buffer += ',';
+        append_csv_cell(part_.buffer, row_[column]);
       } else {
-        append_json_cell(output_.append("\"").append(get_column_name(column)).append("\":"), row_[column]);
+        append_json_cell(part_.buffer += json_prefixes_[column], row_[column]);
       }
-      output_ += ',';
     }
-    output_.pop_back();
     write_bytes(to_bytes(is_csv ? "\n" : "}\n"));
   }
 
   void write_bytes(ByteSpan bytes) {
-    output_ += to_text(bytes);
-    if (output_.size() >= kOutputBufferSize) flush_output();
+    part_.buffer += to_text(bytes);
+    part_.limit_buffer();
   }
 
   const RunReader& run_;
   const ExportRequest& request_;
-  int descriptor_;
+  OrderedOutput::Part& part_;
   std::vector<Column> columns_;
+  std::array<std::string, kColumnCount> json_prefixes_;
   std::optional<WireFeed> wire_feed_;
   std::optional<ClientTokens> client_tokens_;
   EventRow row_;
   Bytes frame_;
-  std::string output_;
 };
+
+// Threads take turns to read a slice, and merge their slices concurrently.
+void export_raw_feed(const RunReader& run, const SymbolSelection& selection, OrderedOutput& output,
+                     std::size_t next_part_index) {
+  const std::size_t thread_count = get_export_thread_count();
+  SelectedFeed feed(run, selection, thread_count);
+  std::mutex mutex;
+  bool can_read = true;
+  run_in_parallel(thread_count, thread_count, [&](std::size_t) {
+    // An exception from read_slice leaves can_read false, so no later slice is written.
+    for (std::unique_lock lock(mutex); std::exchange(can_read, false) && feed.read_slice(); lock.lock()) {
+      can_read = true;
+      const ChunkArray chunks = feed.take_chunks();
+      const std::size_t index = next_part_index++;
+      lock.unlock();
+      output.write_part(index, [&](OrderedOutput::Part& part) { part.buffer = to_text(merge_chunks(chunks)); });
+    }
+  });
+  if (!feed.get_manifest().info.is_last) throw Error("the export is incomplete: the feed is not sealed");
+}
 
 }  // namespace
 
 void export_stream(const RunReader& run, const ExportRequest& request, int output_descriptor) {
-  Exporter exporter(run, request, output_descriptor);
-  try {
-    exporter.export_stream();
-  } catch (const Error&) {
-    exporter.flush_output();
-    throw;
+  using Part = OrderedOutput::Part;
+  OrderedOutput output(output_descriptor);
+  output.write_part(0, [&](Part& part) { Exporter(run, request, part).write_header(); });
+  const bool has_strategy = !request.strategy_name.empty();
+  if (request.stream == ExportStream::kFeed) {
+    const SymbolSelection selection = has_strategy
+                                          ? read_config(run, request.path, request.strategy_name).strategy.symbols
+                                          : SymbolSelection{.is_all = true};
+    if (request.format == ExportFormat::kRaw) return export_raw_feed(run, selection, output, 1);
+    return output.write_part(1, [&](Part& part) { Exporter(run, request, part).export_feed_events(selection); });
   }
-  exporter.flush_output();
+  const std::vector<std::string> names =
+      has_strategy ? std::vector{request.strategy_name} : run.get_contents().strategy_names;
+  std::vector<std::string> problems(names.size());
+  run_in_parallel(names.size(), get_export_thread_count(), [&](std::size_t index) {
+    output.write_part(
+        index + 1, [&](Part& part) { problems[index] = Exporter(run, request, part).export_strategy(names[index]); });
+  });
+  std::erase(problems, "");
+  if (!problems.empty()) throw Error("the export is incomplete: {}", problems.back());
 }
 
 }  // namespace lomond

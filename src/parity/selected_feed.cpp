@@ -5,8 +5,8 @@
 
 namespace lomond {
 
-SelectedFeed::SelectedFeed(const RunReader& run, const SymbolSelection& selection)
-    : source_(run.get_store(), ReadMode::kCommitted), filter_(selection) {
+SelectedFeed::SelectedFeed(const RunReader& run, const SymbolSelection& selection, std::size_t thread_count)
+    : source_(run.get_store(), ReadMode::kCommitted, 0, thread_count), filter_(selection) {
   if (!selection.is_all) return;
   locates_.set();
   partitions_.set();
@@ -24,10 +24,11 @@ bool SelectedFeed::read_slice() {
   }
   manifest_ = *manifest;
   manifest_.new_listings.assign(new_listings.begin(), new_listings.end());
-  manifest_.chunks.clear();
   manifest_.ticks.clear();
   manifest_.checkpoint.clear();
   chunks_ = source_.read_chunks(partitions_).chunks;
+  if (locates_.all()) return true;
+  manifest_.chunks.clear();
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) filter_chunk(partition);
   return true;
 }

@@ -9,13 +9,15 @@ namespace lomond {
 
 class SelectedFeed {
  public:
-  SelectedFeed(const RunReader& run, const SymbolSelection& selection);
+  // thread_count is for decompression.
+  SelectedFeed(const RunReader& run, const SymbolSelection& selection, std::size_t thread_count = 1);
 
   // Advances to the next slice, and returns false at the end. Throws Error for a damaged feed.
   bool read_slice();
   // Describes the selected chunks only, and has no checkpoint.
   const SliceManifest& get_manifest() const { return manifest_; }
   const ChunkArray& get_chunks() const { return chunks_; }
+  ChunkArray take_chunks() { return std::move(chunks_); }
 
  private:
   void filter_chunk(PartitionId partition);
