@@ -1,3 +1,4 @@
+#include "base/allocator.h"
 #include "cli/run_argument.h"
 #include "journal/directory_store.h"
 #include "parity/comparison_output.h"
@@ -37,6 +38,7 @@ ExitStatus run_verify(const Arguments& arguments) {
       {"unfinished", "The run is unfinished. No promise is violated so far.", ExitStatus::kIncomplete},
       {"violation", "The run is damaged or violates a promise.", ExitStatus::kDivergence},
   }};
+  retain_freed_memory();
   const auto run = open_run_or_bundle(arguments.get_text("DIR"));
   std::vector<VerificationMessage> messages = verify_replicas(run->get_location());
   const Verification verification = verify_run(*run);

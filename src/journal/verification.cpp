@@ -86,24 +86,30 @@ std::optional<std::string> find_file_damage(const ReplicaDirectory& replica) {
 
 void verify_group(ReplicaGroup& group, JournalVerification& totals) {
   scan_group(group);
+  std::set<std::string> names;
+  for (const ReplicaDirectory& replica : group) {
+    for (std::string& name : replica.scanner.list_streams()) names.insert(std::move(name));
+  }
+  const std::vector<std::string> streams(names.begin(), names.end());
+  std::vector<StreamVerification> results(streams.size());
   std::vector<std::optional<std::string>> damages(group.size());
-  run_in_parallel(group.size(), get_core_count(),
-                  [&](std::size_t index) { damages[index] = find_file_damage(group[index]); });
+  // The scans of whole files are the longest tasks, so they start first.
+  run_in_parallel(group.size() + streams.size(), get_core_count(), [&](std::size_t index) {
+    if (index < group.size()) {
+      damages[index] = find_file_damage(group[index]);
+    } else {
+      results[index - group.size()] = verify_stream(group, streams[index - group.size()]);
+    }
+  });
+
   // If every replica is damaged, then streams may be missing without a trace.
   const bool has_intact_replica = std::ranges::any_of(damages, [](const auto& damage) { return !damage; });
-  std::set<std::string> names;
   for (std::size_t index = 0; index < group.size(); ++index) {
     const ReplicaDirectory& replica = group[index];
     if (damages[index]) (has_intact_replica ? totals.warnings : totals.errors).push_back(*damages[index]);
     totals.replica_count += std::filesystem::exists(replica.path);
     for (const FileId file : kAllFiles) totals.disk_bytes += replica.disk->get_size(file);
-    for (std::string& name : replica.scanner.list_streams()) names.insert(std::move(name));
   }
-
-  const std::vector<std::string> streams(names.begin(), names.end());
-  std::vector<StreamVerification> results(streams.size());
-  run_in_parallel(streams.size(), get_core_count(),
-                  [&](std::size_t index) { results[index] = verify_stream(group, streams[index]); });
   for (const StreamVerification& result : results) {
     ++totals.stream_count;
     totals.sealed_stream_count += result.is_sealed;

@@ -2,14 +2,13 @@
 
 namespace lomond {
 
-EventReader::EventReader(const SessionScan& session, const Mark& start)
+EventReader::EventReader(const SessionScan& session, const Mark& start, std::unique_ptr<SliceSource> slices)
     : source_(session.open_records()),
-      slices_(session.run->open_slices(session.get_config().strategy.symbols)),
+      slices_(slices ? std::move(slices) : session.run->open_slices(session.get_config().strategy.symbols)),
       session_(*session.header, *source_, *slices_, start),
       report_count_(start.position.report_count) {}
 
-const SessionEvent* EventReader::read_event() {
-  const RecordedSession::Event event = session_.read_event();
+const SessionEvent* EventReader::convert_event(RecordedSession::Event event) {
   if (std::holds_alternative<std::monostate>(event)) return nullptr;
   if (const auto* input = std::get_if<const Input*>(&event)) {
     set_input(**input);

@@ -9,12 +9,23 @@ namespace lomond {
 
 class EventReader {
  public:
-  // Requires that `session` has a header.
-  explicit EventReader(const SessionScan& session, const Mark& start = {});
+  // Requires that `session` has a header. By default it builds its own slices.
+  explicit EventReader(const SessionScan& session, const Mark& start = {},
+                       std::unique_ptr<SliceSource> slices = nullptr);
 
   // Returns the next event, valid until the next call, or nullptr at the end. Throws DigestMismatchError if the
   // strategy did not receive the inputs that the stream references, and Error for a damaged journal.
-  const SessionEvent* read_event();
+  const SessionEvent* read_event() { return convert_event(session_.read_event()); }
+  // Omits the feed inputs for which skip_feed_input returns true, without the cost of a SessionEvent for each.
+  const SessionEvent* read_event(const auto& skip_feed_input) {
+    for (;;) {
+      const RecordedSession::Event event = session_.read_event();
+      const auto* input = std::get_if<const Input*>(&event);
+      if (input == nullptr || (*input)->source != InputSource::kFeed || !skip_feed_input(**input))
+        return convert_event(event);
+      event_.time = (*input)->delivery_time;
+    }
+  }
   // After the last event of a halted session: returns the input that was next, or nullptr.
   const SessionEvent* read_undelivered_input();
   // The last input, in the form that a StrategyRunner takes.
@@ -23,6 +34,7 @@ class EventReader {
   std::uint64_t get_report_count() const { return report_count_; }
 
  private:
+  const SessionEvent* convert_event(RecordedSession::Event event);
   void set_input(const Input& input);
   void set_output(const Output& output);
 

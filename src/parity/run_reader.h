@@ -45,6 +45,7 @@ class RunReader {
 
   // The calling thread's store. Each store has its own index and descriptors, so a thread opens only one.
   JournalStore& get_store() const;
+  std::unique_ptr<JournalStore> open_store() const { return open_store_(); }
   // The result belongs to the calling thread.
   std::unique_ptr<SliceSource> open_slices(const SymbolSelection& selection, bool has_book_index = false) const;
   // Reads the feed of these symbols to its end, each stream only once. Throws Error if it is damaged.

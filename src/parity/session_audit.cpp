@@ -17,20 +17,27 @@ class TimingChecker {
     if (stamps_ && session.header->is_replay) stamps_->arrival_times.clear();
   }
 
-  // Returns the rule that the event's time violates, or nullptr.
-  const char* check_event(const SessionEvent& event) {
-    if (event.time < std::exchange(last_time_, event.time)) return "was delivered before the preceding input";
-    if (const MarketEvent* market_event = event.get_market_event()) {
-      const Duration delay = event.time - market_event->get_exchange_timestamp();
-      // A late joiner's snapshot is not delayed; it is old.
-      if (market_event->get_exchange_timestamp() <= start_time_) return nullptr;
-      return count_delay(delays_.feed, delay, 0) ? nullptr : "was delivered before its exchange timestamp";
-    }
+  // Both return the rule that the event's time violates, or nullptr.
+  const char* check_feed_input(const Input& input) {
+    if (!advance_time(input.delivery_time)) return kMonotonicityRule;
+    const Timestamp exchange_time = input.event->get_exchange_timestamp();
+    // A late joiner's snapshot is not delayed; it is old.
+    if (exchange_time <= start_time_ || count_delay(delays_.feed, input.delivery_time - exchange_time, 0))
+      return nullptr;
+    return "was delivered before its exchange timestamp";
+  }
+
+  const char* check_other_event(const SessionEvent& event) {
+    if (!advance_time(event.time)) return kMonotonicityRule;
     if (event.get_report() != nullptr) return check_report(event);
     return event.get_order() != nullptr ? check_order(event.time) : nullptr;
   }
 
  private:
+  static constexpr const char* kMonotonicityRule = "was delivered before the preceding input";
+
+  bool advance_time(Timestamp time) { return time >= std::exchange(last_time_, time); }
+
   static bool count_delay(DelayHistogram& histogram, Duration delay, Duration minimum) {
     if (delay >= minimum) ++histogram[std::bit_width(static_cast<std::uint64_t>(delay))];
     return delay >= minimum;
@@ -65,12 +72,18 @@ class TimingChecker {
 
 }  // namespace
 
-SessionAudit audit_session(const SessionScan& session) {
+SessionAudit audit_session(const SessionScan& session, std::unique_ptr<SliceSource> slices) {
   SessionAudit audit;
   TimingChecker checker(session, audit.delays);
-  EventReader reader(session);
-  while (const SessionEvent* event = reader.read_event()) {
-    if (const char* rule = checker.check_event(*event)) {
+  EventReader reader(session, {}, std::move(slices));
+  const char* rule = nullptr;
+  const auto is_valid_feed_input = [&](const Input& input) {
+    rule = checker.check_feed_input(input);
+    return rule == nullptr;
+  };
+  while (const SessionEvent* event = reader.read_event(is_valid_feed_input)) {
+    if (rule == nullptr) rule = checker.check_other_event(*event);
+    if (rule != nullptr) {
       audit.violation = {fmt::format("\"{}\" at {} {}", describe_event(*event), format_time_of_day(event->time), rule),
                          *event};
       break;

@@ -27,6 +27,6 @@ struct SessionAudit {
 };
 
 // Requires a header. Throws like EventReader.
-SessionAudit audit_session(const SessionScan& session);
+SessionAudit audit_session(const SessionScan& session, std::unique_ptr<SliceSource> slices = nullptr);
 
 }  // namespace lomond

@@ -3,6 +3,7 @@
 #include "base/parallel.h"
 #include "feed/journal_chunk_source.h"
 #include "parity/session_audit.h"
+#include "parity/shared_feed.h"
 #include "parity/trading_reader.h"
 
 namespace lomond {
@@ -25,17 +26,47 @@ void verify_feed(const RunReader& run, std::size_t task_index, std::size_t task_
     result.messages.push_back({kUnfinished, "The feed is not sealed."});
 }
 
-// Throws Error for a violation.
-void verify_events(const SessionScan& session) {
+// A session whose events are checked, and the streams of all sessions that are equivalent to it.
+struct SessionCheck {
+  SessionScan session;
+  std::vector<std::string> streams;
+  std::string violation;
+};
+
+// In virtual time, equal entries with an equal configuration reference the same inputs.
+bool are_equivalent(const SessionScan& left, const SessionScan& right) {
+  return left.get_config().clock == ClockMode::kVirtual && left.get_config() == right.get_config() &&
+         are_identical(left, right);
+}
+
+std::string find_order_violation(const SessionScan& session) {
   // A replay's reports answer the orders of the session that it follows, not its own.
-  if (!session.header->is_replay) {
-    TradingReader reader(session);
-    while (reader.read_event() != nullptr) {
-    }
-    const std::string violation = reader.get_ledger().find_violation(session.is_finished());
-    if (!violation.empty()) throw Error("{}", violation);
+  if (session.header->is_replay) return "";
+  TradingReader reader(session);
+  while (reader.read_event() != nullptr) {
   }
-  if (const auto violation = audit_session(session).violation) throw Error("{}", violation->description);
+  return reader.get_ledger().find_violation(session.is_finished());
+}
+
+void audit_sessions(const RunReader& run, std::vector<std::vector<SessionCheck>>& checks_by_strategy) {
+  std::vector<const SessionScan*> sessions;
+  std::vector<std::string*> violations;
+  for (std::vector<SessionCheck>& checks : checks_by_strategy) {
+    for (SessionCheck& check : checks) {
+      if (!check.violation.empty()) continue;
+      sessions.push_back(&check.session);
+      violations.push_back(&check.violation);
+    }
+  }
+  visit_sessions(run, sessions,
+                 [&](std::size_t index, const SessionScan& session, std::unique_ptr<SliceSource> slices) {
+                   try {
+                     if (const auto violation = audit_session(session, std::move(slices)).violation)
+                       *violations[index] = violation->description;
+                   } catch (const Error& error) {
+                     *violations[index] = error.what();
+                   }
+                 });
 }
 
 void run_check(std::string_view subject, Verification& result, const std::function<void()>& check) {
@@ -46,10 +77,11 @@ void run_check(std::string_view subject, Verification& result, const std::functi
   }
 }
 
-void verify_strategy(const RunReader& run, const std::string& name, Verification& result) {
+// Runs the checks that need no feed events.
+std::vector<SessionCheck> verify_strategy(const RunReader& run, const std::string& name, Verification& result) {
   std::vector<std::string> paths = run.get_contents().paths;
   paths.insert(paths.end(), {kReconcilePath, kRecheckPath});
-  std::vector<SessionScan> verified;
+  std::vector<SessionCheck> checks;
   for (const std::string& path : paths) {
     run_check(get_session_stream(path, name), result, [&] {
       SessionScan session = scan_session(run, path, name);
@@ -61,16 +93,13 @@ void verify_strategy(const RunReader& run, const std::string& name, Verification
       }
       if (!session.header) return;
       ++result.session_count;
-      // In virtual time, equal entries with an equal configuration reference the same inputs.
-      const auto is_equivalent = [&](const SessionScan& other) {
-        return session.get_config().clock == ClockMode::kVirtual && session.get_config() == other.get_config() &&
-               are_identical(session, other);
-      };
-      if (std::ranges::any_of(verified, is_equivalent)) return;
-      verify_events(session);
-      verified.push_back(std::move(session));
+      auto check =
+          std::ranges::find_if(checks, [&](const auto& other) { return are_equivalent(session, other.session); });
+      if (check == checks.end()) check = checks.insert(check, {session, {}, find_order_violation(session)});
+      check->streams.push_back(get_session_stream(path, name));
     });
   }
+  return checks;
 }
 
 }  // namespace
@@ -79,10 +108,22 @@ Verification verify_run(const RunReader& run) {
   const std::vector<std::string>& names = run.get_contents().strategy_names;
   const std::size_t core_count = get_core_count();
   std::vector<Verification> results(names.size() + core_count);
+  std::vector<std::vector<SessionCheck>> checks(names.size());
   run_in_parallel(results.size(), core_count, [&](std::size_t index) {
-    if (index < names.size()) return verify_strategy(run, names[index], results[index]);
-    run_check("feed", results[index], [&] { verify_feed(run, index - names.size(), core_count, results[index]); });
+    if (index < names.size()) {
+      checks[index] = verify_strategy(run, names[index], results[index]);
+    } else {
+      run_check("feed", results[index], [&] { verify_feed(run, index - names.size(), core_count, results[index]); });
+    }
   });
+  audit_sessions(run, checks);
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    for (const auto& [session, streams, violation] : checks[index]) {
+      if (violation.empty()) continue;
+      for (const std::string& stream : streams)
+        results[index].messages.push_back({kViolation, fmt::format("{}: {}", stream, violation)});
+    }
+  }
   Verification total;
   for (const Verification& result : results) {
     total.feed_message_count += result.feed_message_count;
