@@ -56,6 +56,9 @@ class FeedClient::EngineLink final : ReceiverOutput {
   }
 
  private:
+  // No progress report follows heartbeats, which would otherwise fill the multicast socket's buffer.
+  static constexpr Duration kMaxReadInterval = 500 * kMillisecond;
+
   // Returns the unicast socket, and then the multicast socket if there is one.
   static std::vector<DatagramSocket> open_sockets(const FeedNetwork& network, std::uint32_t engine_index) {
     std::vector<DatagramSocket> sockets;
@@ -68,9 +71,9 @@ class FeedClient::EngineLink final : ReceiverOutput {
   }
 
   void connect(std::uint32_t engine_index) {
-    for (const DatagramSocket& socket : sockets_) {
-      loop_.watch_descriptor(socket.get_descriptor(), EPOLLIN, [this](std::uint32_t) { update_receiver(); });
-    }
+    // The progress report after each burst triggers the read of the multicast socket. Watching that socket too would
+    // make the engine wake this thread for nearly every packet.
+    loop_.watch_descriptor(sockets_.front().get_descriptor(), EPOLLIN, [this](std::uint32_t) { update_receiver(); });
     channel_.emplace(
         loop_, [this, engine_index] { return engine_endpoint_ = config_.resolve_engine(engine_index); }, config_.key,
         [this] { update_receiver([&] { receiver_.handle_connect(); }); },
@@ -92,7 +95,7 @@ class FeedClient::EngineLink final : ReceiverOutput {
     if (handle_event) handle_event();
 
     const Timestamp now = get_monotonic_time();
-    retry_timer_.schedule_once(receiver_.send_requests(now) - now);
+    retry_timer_.schedule_once(std::min(receiver_.send_requests(now) - now, kMaxReadInterval));
     sockets_.front().flush_packets();
     if (awaited_chunk_ != nullptr && receiver_.is_chunk_ready(*awaited_chunk_)) chunk_condition_.notify_one();
   }
