@@ -1,6 +1,15 @@
 #include "adapters/wall_clock_loop.h"
 
 namespace lomond {
+namespace {
+
+// Returns whether `feed` has an event before end_time.
+bool skip_idle_ticks(FeedCursor& feed, Timestamp end_time) {
+  while (!feed.has_event() && feed.get_next_time() < end_time) feed.load_next_slice();
+  return feed.get_next_time() < end_time;
+}
+
+}  // namespace
 
 WallClockLoop::WallClockLoop(const SessionConfig& config, VenueLink& link, RingSource& ticks)
     : VenueClient(config, link),
@@ -29,8 +38,10 @@ void WallClockLoop::drive_session() {
       exchange_orders(queue.get_time() + 1);
     }
     const Timestamp feed_end_time = std::max(last_stamp_.feed_end_time, ticks_.poll_feed_end_time(0));
+    // Ticks without an event for this strategy need no stamp, but the end of the feed does.
+    const bool has_feed_input = skip_idle_ticks(queue.get_feed(), feed_end_time) || feed_end_time == kNever;
     const Timestamp now = std::max(read_clock(), position_.last_delivery_time + 1);
-    if (feed_end_time > last_stamp_.feed_end_time || queue.get_timer_due_time() <= now) {
+    if ((has_feed_input && feed_end_time > last_stamp_.feed_end_time) || queue.get_timer_due_time() <= now) {
       session_->add_entry(last_stamp_ = {now, feed_end_time});
     }
     while (session_->deliver_inputs(kNever)) {
