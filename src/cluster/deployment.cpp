@@ -12,13 +12,12 @@ constexpr std::uint32_t kPlacementFormatVersion = 2;
 
 ClusterFile make_local_cluster() { return {generate_key(), false, 0, {{"localhost"}}}; }
 
-// Each run has its own group in 239.255.0.0/16, the local scope.
+}  // namespace
+
 Endpoint choose_multicast_group(std::uint64_t run_id) {
   return {0xEFFF0000 | static_cast<std::uint32_t>(run_id % 0xFF00),
           static_cast<std::uint16_t>(20'000 + (run_id >> 32) % 10'000)};
 }
-
-}  // namespace
 
 Deployment::Deployment(EventLoop& loop, const RunArchive& archive, Scope scope, Machine::EventHandler on_event)
     : loop_(loop),

@@ -8,6 +8,9 @@
 
 namespace lomond {
 
+// Returns the group of the run's first engine. Each run has its own in 239.255.0.0/16, the local scope.
+Endpoint choose_multicast_group(std::uint64_t run_id);
+
 class Deployment {
  public:
   enum class Scope : std::uint8_t { kAllNodes, kJournalOnly };
