@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/counters.h"
+#include "book/partition_normalizer.h"
 #include "feed/chunk_source.h"
 #include "io/event_loop.h"
 #include "io/scheduling.h"
@@ -44,6 +45,13 @@ const SliceView& RingSource::get_slice(SliceIndex index) {
   view.listings = listings;
   std::ranges::transform(descriptor.images, view.partitions.begin(),
                          [this](Extent extent) { return get_bytes(extent); });
+  // Other cores have just written the images. A tick has so few events that the misses on their headers dominate.
+  for (const Listing& listing : listing_filter_.select_listings(listings)) {
+    const ByteSpan image = view.partitions[get_partition(listing.locate)];
+    if (image.empty()) continue;
+    __builtin_prefetch(image.data());
+    __builtin_prefetch(image.data() + kImageAlignment);
+  }
   return view;
 }
 
@@ -54,7 +62,7 @@ void RingSource::release_slices(SliceIndex index) {
   if (options_.has_dependent_steps && !options_.has_ticks)
     set_thread_class(page_.is_urgent ? ThreadClass::kUrgent : ThreadClass::kNormal);
   page_.low = index;
-  wake_host();
+  if (!options_.has_ticks) wake_host();
 }
 
 SliceIndex RingSource::find_slice(Timestamp time) {
@@ -102,7 +110,7 @@ const SliceDescriptor& RingSource::wait_for_slice(SliceIndex index) {
     static Counter& wait_time = get_counter("feed_wait_ns");
     const Timestamp start_time = get_monotonic_time();
     page_.end = index + 1;
-    wake_host();
+    if (!options_.has_ticks) wake_host();
     ring_.slice_signal.wait_until([&] { return ring_.published_end > index; });
     wait_time += get_monotonic_time() - start_time;
   }

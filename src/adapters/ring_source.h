@@ -23,8 +23,8 @@ class RingSource final : public SliceSource {
     std::function<Bytes(PartitionId, Timestamp)> fetch_live_snapshot;  // Live path only.
   };
 
-  // A write to host_wakeup makes the host read `page`. A recovering worker reads the slices that its predecessor
-  // released from journal_slices.
+  // A write to host_wakeup makes the host read `page`; a host with ticks also polls it. A recovering worker reads the
+  // slices that its predecessor released from journal_slices.
   RingSource(const RingHeader& ring, WorkerPage& page, int host_wakeup, SliceSource& journal_slices, Options options);
 
   // Throws HaltError if one of the selected instruments has an unrecoverable gap.

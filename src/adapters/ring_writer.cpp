@@ -4,48 +4,78 @@
 
 namespace lomond {
 namespace {
-constexpr std::size_t align_size(std::size_t size) { return (size + 64) / 64 * 64; }
-}  // namespace
 
-RingWriter::RingWriter() : file_(create_memory_file(kRingSize)), mapping_(file_.get(), true) {
-  free_ranges_[align_size(sizeof(RingHeader))] = kRingSize - align_size(sizeof(RingHeader));
+// The small images of ticks share blocks. As all blocks are multiples of this size, the first free range usually fits.
+constexpr std::size_t kRingBlockSize = 64 << 10;
+
+constexpr std::size_t align_size(std::size_t size, std::size_t alignment) {
+  return (size + alignment - 1) & -alignment;
 }
 
-std::span<std::uint8_t> RingWriter::allocate_memory(std::size_t size) {
-  const std::size_t aligned_size = align_size(size);
+}  // namespace
+
+RingWriter::RingWriter(std::size_t shard_count)
+    : file_(create_memory_file(kRingSize)), mapping_(file_.get(), true), shards_(shard_count) {
+  constexpr std::size_t kHeaderSize = align_size(sizeof(RingHeader), kRingBlockSize);
+  free_ranges_[kHeaderSize] = kRingSize - kHeaderSize;
+}
+
+std::span<std::uint8_t> RingWriter::allocate_memory(std::size_t shard_index, std::size_t size) {
+  ShardMemory& shard = shards_[shard_index];
+  const std::scoped_lock lock(shard.mutex);
+  if (shard.used_size + size > shard.block.size()) {
+    if (!shard.block.empty()) shard.full_blocks.push_back(get_extent(shard.block));
+    shard.block = allocate_block(size);
+    shard.used_size = 0;
+  }
+  return shard.block.subspan(std::exchange(shard.used_size, align_size(shard.used_size + size, kImageAlignment)), size);
+}
+
+std::span<std::uint8_t> RingWriter::allocate_block(std::size_t size) {
+  const std::size_t aligned_size = align_size(size, kRingBlockSize);
   const std::scoped_lock lock(mutex_);
   const auto range =
       std::ranges::find_if(free_ranges_, [&](const auto& entry) { return entry.second >= aligned_size; });
-  if (range == free_ranges_.end() || published_extents_.size() == kMaxRetainedSlices) {
+  if (range == free_ranges_.end() || slices_.size() > kMaxRetainedSlices) {
     throw Error(
         "the {} slices that the strategies need at once do not fit in {} MiB; lower cluster.window_slices or the "
         "delays",
-        published_extents_.size() + 1, kRingSize >> 20);
+        slices_.size() + 1, kRingSize >> 20);
   }
   const auto [offset, free_size] = *range;
   free_ranges_.erase(range);
   if (free_size > aligned_size) free_ranges_[offset + aligned_size] = free_size - aligned_size;
-  next_extents_.push_back(get_extent({mapping_.get_data() + offset, aligned_size}));
-  return {mapping_.get_data() + offset, size};
+  return {mapping_.get_data() + offset, aligned_size};
 }
 
-void RingWriter::publish_slice(const BuiltSlice& slice) {
+bool RingWriter::publish_part(std::size_t shard_index, const BuiltSlice& part) {
+  const SliceView& view = part.view;
+  std::unique_lock lock(mutex_);
+  StoredSlice& slice = slices_[view.info.index];
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    if (!view.partitions[partition].empty()) slice.images[partition] = get_extent(view.partitions[partition]);
+  }
+  std::ranges::copy(part.failures, std::back_inserter(slice.failures));
+  std::ranges::copy(std::exchange(shards_[shard_index].full_blocks, {}), std::back_inserter(slice.blocks));
+  if (++slice.part_count < shards_.size()) return false;
+  lock.unlock();
+
+  // No later slice completes without this shard, so only one thread runs the remainder at a time.
   RingHeader& header = get_header();
-  const SliceView& view = slice.view;
   std::ranges::copy(view.listings.subspan(listing_count_), header.listings.begin() + listing_count_);
   listing_count_ = view.listings.size();
-  SliceDescriptor descriptor{view.info, listing_count_, {}, store_bytes(encode_value(slice.failures))};
-  std::ranges::transform(view.partitions, descriptor.images.begin(),
-                         [this](ByteSpan image) { return get_extent(image); });
+  const SliceDescriptor descriptor{view.info, listing_count_, slice.images,
+                                   store_bytes(shard_index, encode_value(slice.failures))};
   header.descriptors[view.info.index % kMaxRetainedSlices] =
-      store_bytes({reinterpret_cast<const std::uint8_t*>(&descriptor), sizeof(descriptor)});
-  published_extents_.push_back(std::exchange(next_extents_, {}));
+      store_bytes(shard_index, {reinterpret_cast<const std::uint8_t*>(&descriptor), sizeof(descriptor)});
   header.published_end = view.info.index + 1;
-  header.slice_signal.notify_all();
+  return true;
 }
 
 void RingWriter::release_oldest_slice() {
-  for (const auto [offset, size] : published_extents_.front()) {
+  const std::scoped_lock lock(mutex_);
+  const auto slice = slices_.extract(slices_.begin());
+  for (const auto [offset, size] : slice.mapped().blocks) {
     auto range = free_ranges_.emplace(offset, size).first;
     if (range != free_ranges_.begin() && std::prev(range)->first + std::prev(range)->second == offset) --range;
     for (auto next = std::next(range); next != free_ranges_.end() && next->first == range->first + range->second;) {
@@ -53,7 +83,6 @@ void RingWriter::release_oldest_slice() {
       next = free_ranges_.erase(next);
     }
   }
-  published_extents_.pop_front();
 }
 
 void RingWriter::add_catalog_entry(const SliceInfo& info) {
@@ -76,8 +105,8 @@ Extent RingWriter::get_extent(ByteSpan bytes) const {
   return {static_cast<std::uint32_t>(bytes.data() - mapping_.get_data()), static_cast<std::uint32_t>(bytes.size())};
 }
 
-Extent RingWriter::store_bytes(ByteSpan bytes) {
-  const auto memory = allocate_memory(bytes.size());
+Extent RingWriter::store_bytes(std::size_t shard_index, ByteSpan bytes) {
+  const auto memory = allocate_memory(shard_index, bytes.size());
   std::ranges::copy(bytes, memory.begin());
   return get_extent(memory);
 }

@@ -1,7 +1,6 @@
 // The host's side of the slice ring.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <mutex>
 
@@ -11,34 +10,52 @@
 
 namespace lomond {
 
-// One thread publishes and releases slices; another may add to the catalog, and a third start the clock.
+// A slice has one part per shard. Shards have disjoint partitions, and each publishes its parts in order, from a thread
+// of its own. All members are thread-safe.
 class RingWriter {
  public:
-  RingWriter();
+  explicit RingWriter(std::size_t shard_count);
 
   int get_descriptor() const { return file_.get(); }
   RingHeader& get_header() const { return *mapping_.get_data<RingHeader>(); }
 
-  // Thread-safe. The memory belongs to the next slice that is published. Throws Error if the ring is full.
-  std::span<std::uint8_t> allocate_memory(std::size_t size);
-  void publish_slice(const BuiltSlice& slice);
+  // The memory belongs to the shard's next part. Throws Error if the ring is full.
+  std::span<std::uint8_t> allocate_memory(std::size_t shard_index, std::size_t size);
+  // Returns whether this part completes its slice. The caller must then notify RingHeader::slice_signal.
+  bool publish_part(std::size_t shard_index, const BuiltSlice& part);
+  // Requires that it is complete.
   void release_oldest_slice();
 
   void add_catalog_entry(const SliceInfo& info);
   void start_clock(const TapeClock& clock);
 
  private:
+  struct alignas(64) ShardMemory {
+    std::mutex mutex;
+    std::span<std::uint8_t> block;
+    std::size_t used_size = 0;
+    std::vector<Extent> full_blocks;  // No part after the next one uses them.
+  };
+
+  struct StoredSlice {
+    std::array<Extent, kPartitionCount> images;
+    std::vector<Extent> blocks;  // Freed with the slice.
+    std::vector<PartitionFailure> failures;
+    std::size_t part_count = 0;
+  };
+
+  std::span<std::uint8_t> allocate_block(std::size_t size);
   Extent get_extent(ByteSpan bytes) const;
-  Extent store_bytes(ByteSpan bytes);
+  Extent store_bytes(std::size_t shard_index, ByteSpan bytes);
 
   FileDescriptor file_;
   SharedMapping mapping_;
-  std::mutex mutex_;
+  std::vector<ShardMemory> shards_;
+  std::size_t listing_count_ = 0;
+  std::mutex mutex_;  // Guards the remaining members.
   // Sizes by offset. First fit keeps reusing the same pages, which workers have already mapped.
   std::map<std::size_t, std::size_t> free_ranges_;
-  std::vector<Extent> next_extents_;
-  std::deque<std::vector<Extent>> published_extents_;
-  std::size_t listing_count_ = 0;
+  std::map<SliceIndex, StoredSlice> slices_;
 };
 
 }  // namespace lomond

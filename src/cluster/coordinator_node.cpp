@@ -42,8 +42,13 @@ class Coordinator {
     // A report of a node's previous process must not release slices that its successor was promised.
     if (channel_id < node.channel_id) return server_.find_channel(channel_id)->close("the node has a newer connection");
     node = {channel_id, report};
-    if (subscribers_.insert(channel_id).second) server_.find_channel(channel_id)->send_message(window_);
+    if (context_.get_topology()[report.node_index].path == SessionPath::kLive) add_subscriber(channel_id);
     update_timer_.schedule_once(0);
+  }
+
+  void add_subscriber(ChannelServer::ChannelId channel_id) {
+    Channel* channel = server_.find_channel(channel_id);
+    if (channel != nullptr && subscribers_.insert(channel_id).second) channel->send_message(window_);
   }
 
   void update_window() {
@@ -57,6 +62,10 @@ class Coordinator {
       if (node.holds_window) demand.merge_demand(report.demand);
       if (node.holds_window) is_ready = is_ready && report.is_ready;
       first_tick_time = std::max(first_tick_time, report.first_tick_time);
+    }
+    // Their first window tells `sim` and `replay` hosts that the live path has finished.
+    if (demand.low == kNoSlice) {
+      for (const NodeState& node : nodes_) add_subscriber(node.channel_id);
     }
     FlowWindow window = advance_window(window_, demand, spec.cluster.window_slices);
     if (spec.clock == ClockMode::kWall && !window.clock.is_started()) {

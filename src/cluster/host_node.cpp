@@ -1,5 +1,6 @@
 // A host: normalizes the feed once, into the ring that its workers read.
 #include <condition_variable>
+#include <deque>
 
 #include "adapters/ring_source.h"
 #include "adapters/ring_writer.h"
@@ -14,6 +15,23 @@ namespace lomond {
 namespace {
 
 constexpr SliceIndex kWindowTicks = 4096;
+// Workers do not wake the host for each tick that they release.
+constexpr Duration kTickDemandInterval = 5 * kMillisecond;
+// On the wall clock, the load of `sim` and `replay` would become part of the delays that `live` records. So while it
+// runs, they are limited to three times the mean message rate of a real day.
+constexpr std::chrono::microseconds kThrottledTimePerMessage(10);
+
+// A tick is too short to be divided among threads that start for it. So each shard has threads of its own, which
+// receive and normalize the partitions of some engines.
+std::size_t choose_tick_shard_count(const ClusterShape& shape) {
+  return std::min<std::size_t>(shape.engines, std::max<std::size_t>(2, get_bulk_thread_count()));
+}
+
+// Counts the gap in a histogram whose counters are named by their upper bounds.
+void count_recovery_latency(const RecoveredGap& gap) {
+  const auto latency_us = static_cast<std::uint64_t>(gap.recovery_latency / kMicrosecond);
+  ++get_counter(fmt::format("gaps_recovered_within_us.{}", std::bit_ceil(std::max<std::uint64_t>(latency_us, 64))));
+}
 
 // After a restart, workers replay slices that the engines have dropped. Their streams reference those in the journal.
 class ResumedFeed final : public ChunkSource {
@@ -43,15 +61,16 @@ class Host {
       : context_(context),
         spec_(context.get_spec()),
         is_live_(context.get_node().path == SessionPath::kLive),
-        has_ticks_(is_live_ && spec_.clock == ClockMode::kWall) {}
+        has_ticks_(is_live_ && spec_.clock == ClockMode::kWall),
+        shard_count_(has_ticks_ ? choose_tick_shard_count(spec_.cluster) : 1),
+        ring_(shard_count_) {}
 
   [[noreturn]] void run_threads() {
     start_thread([this] { follow_catalog(); });
-    if (is_live_) {
+    if (is_live_ || is_throttled_) {
       window_client_.emplace(loop_, context_, [this](const FlowWindow& window) { handle_window(window); });
-    } else {
-      start_workers();
     }
+    if (!is_live_) start_workers();
     loop_.run_forever();
   }
 
@@ -64,6 +83,7 @@ class Host {
   };
 
   void handle_window(const FlowWindow& window) {
+    if (!is_live_) return end_throttling();
     clock_.set_clock(window.clock);
     if (window.clock.is_started()) ring_.start_clock(window.clock);
     if (pool_) return;
@@ -71,8 +91,21 @@ class Host {
     start_workers();
   }
 
+  void end_throttling() {
+    const std::scoped_lock lock(mutex_);
+    is_throttled_ = false;
+    demand_changed_.notify_all();
+  }
+
+  void throttle_slice() {
+    std::unique_lock lock(mutex_);
+    demand_changed_.wait_for(lock, kThrottledTimePerMessage * spec_.cluster.slice_messages,
+                             [this] { return !is_throttled_; });
+  }
+
   void start_workers() {
-    start_thread([this] { build_slices(); });
+    start_thread([this] { start_shards(); });
+    if (has_ticks_) demand_timer_.schedule_periodic(kTickDemandInterval);
     pool_.emplace(loop_, context_, ring_.get_descriptor(), [this] { update_demand(); });
     context_.set_fault_handler([this](FaultAction) { loop_.post_callback([this] { pool_->kill_one_worker(); }); });
     context_.set_ready();
@@ -99,8 +132,8 @@ class Host {
   SliceDemand convert_tick_demand(const PoolDemand& demand) {
     const auto next_tick = std::ranges::upper_bound(retained_, demand.slices.low, {},
                                                     [](const RetainedSlice& tick) { return tick.info.index; });
-    if (next_tick != retained_.begin()) tick_demand_ = std::prev(next_tick)->journal_slices;
-    return {std::min(demand.venue_slice, tick_demand_.low), tick_demand_.end};
+    const auto [low, end] = next_tick == retained_.begin() ? tick_demand_ : std::prev(next_tick)->journal_slices;
+    return {std::min(demand.venue_slice, low), end};
   }
 
   void follow_catalog() {
@@ -109,32 +142,49 @@ class Host {
     while (const SliceManifest* manifest = source.read_manifest()) ring_.add_catalog_entry(manifest->info);
   }
 
-  void build_slices() {
+  void start_shards() {
     if (!has_ticks_) set_thread_class(ThreadClass::kBulk);
     const SliceIndex first_slice = find_first_slice();
     if (first_slice == kNoSlice) return;
     if (has_ticks_) {
-      loop_.post_callback([this, first_slice] {
-        tick_demand_ = {first_slice, first_slice + 1};
-        update_demand();
-      });
+      const std::scoped_lock lock(mutex_);
+      tick_demand_ = {first_slice, first_slice + 1};
+    }
+    for (std::size_t shard_index = 0; shard_index < shard_count_; ++shard_index) {
+      start_thread([=, this] { build_slices(shard_index, first_slice); });
+    }
+  }
+
+  void build_slices(std::size_t shard_index, SliceIndex first_slice) {
+    PartitionSet excluded_partitions;
+    for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+      excluded_partitions[partition] = partition % spec_.cluster.engines % shard_count_ != shard_index;
     }
     const auto store = context_.get_directory().open_journal();
     const auto source = open_feed(*store, first_slice);
     SliceBuilder builder(*store, *source,
                          {.selection = merge_selections(),
+                          .excluded_partitions = excluded_partitions,
                           .build_book_index = context_.get_node().path == SessionPath::kSim,
                           .thread_count = has_ticks_ ? 1 : get_bulk_thread_count(),
                           .first_slice = first_slice});
     for (SliceIndex index = has_ticks_ ? 0 : first_slice; wait_for_space(index); ++index) {
       const auto slice =
-          builder.build_slice([this](PartitionId, std::size_t size) { return ring_.allocate_memory(size); });
+          builder.build_slice([&](PartitionId, std::size_t size) { return ring_.allocate_memory(shard_index, size); });
       if (!slice) break;
+      if (!ring_.publish_part(shard_index, *slice)) continue;
+      wake_workers();
+      // No later slice completes without this shard, so slices are retained in order.
       retain_slice(slice->manifest);
-      ring_.publish_slice(*slice);
-      annotate_gaps(slice->manifest);
+      throttle_slice();
     }
     wait_for_space(kNoSlice - 1);
+  }
+
+  // Waking hundreds of processes takes about as long as a tick, so shards leave it to the loop's thread.
+  void wake_workers() {
+    if (!has_ticks_) return ring_.get_header().slice_signal.notify_all();
+    loop_.post_callback([this] { wakeup_timer_.schedule_once(0); });
   }
 
   SliceIndex find_first_slice() {
@@ -157,8 +207,7 @@ class Host {
     }
     const std::scoped_lock lock(mutex_);
     retained_.push_back(slice);
-    // No worker reports a new demand for the tick at which it already waits.
-    if (has_ticks_ && slice.info.index <= demand_.slices.low) loop_.post_callback([this] { update_demand(); });
+    annotate_gaps(manifest);
   }
 
   std::unique_ptr<ChunkSource> open_feed(JournalStore& store, SliceIndex first_slice) {
@@ -176,7 +225,11 @@ class Host {
                      rates.duplication,
                      rates.reordering,
                      draw_random(spec_.faults.seed, context_.get_launch().node_index)};
-    config.on_gap = [this](const RecoveredGap& gap) { gaps_.push_back(gap); };
+    config.on_gap = [this](const RecoveredGap& gap) {
+      if (has_ticks_) count_recovery_latency(gap);
+      const std::scoped_lock lock(mutex_);
+      gaps_.push_back(gap);
+    };
     return std::make_unique<ResumedFeed>(store, first_slice, config);
   }
 
@@ -206,6 +259,7 @@ class Host {
 
   void release_slice(const RetainedSlice& slice) {
     ring_.release_oldest_slice();
+    tick_demand_ = slice.journal_slices;
     context_.update_status([&](NodeStatus& status) {
       status.progress = std::max(status.progress, slice.progress);
       status.tape_time = slice.info.end_time;
@@ -230,20 +284,24 @@ class Host {
   const RunSpec& spec_;
   const bool is_live_;
   const bool has_ticks_;
+  const std::size_t shard_count_;
   RingWriter ring_;
   SharedClock clock_;
 
   EventLoop loop_;
   std::optional<WindowClient> window_client_;
   std::optional<WorkerPool> pool_;
+  Timer demand_timer_{loop_, [this] { update_demand(); }};
+  Timer wakeup_timer_{loop_, [this] { ring_.get_header().slice_signal.notify_all(); }};
 
   std::mutex mutex_;
   std::condition_variable demand_changed_;
+  // Until the coordinator's first window, which follows the end of the live path.
+  bool is_throttled_ = !is_live_ && spec_.clock == ClockMode::kWall;
   PoolDemand demand_{.slices = {}};
   std::deque<RetainedSlice> retained_;
-
-  SliceDemand tick_demand_;         // Owned by the loop's thread.
-  std::vector<RecoveredGap> gaps_;  // Owned by the thread that builds slices.
+  SliceDemand tick_demand_;  // Of the last released tick.
+  std::vector<RecoveredGap> gaps_;
 };
 
 }  // namespace

@@ -27,7 +27,8 @@ void SliceBuilder::restore_state() {
   for (const Listing& listing : catalog_->get_listings()) {
     if (selected_symbols_.contains(listing.symbol.get_bits())) partitions_.set(get_partition(listing.locate));
   }
-  restore_books(store_, *catalog_, config_.first_slice, partitions_, config_.thread_count,
+  restore_books(store_, *catalog_, config_.first_slice, partitions_ & ~config_.excluded_partitions,
+                config_.thread_count,
                 [this](PartitionId partition, ByteSpan chunk) { get_normalizer(partition).apply_chunk(chunk); });
 }
 
@@ -54,7 +55,7 @@ std::optional<BuiltSlice> SliceBuilder::build_slice(const SliceAllocator& alloca
   }
   catalog_->add_locates(*manifest);
 
-  SliceChunks input = source_.read_chunks(partitions_ & ~failed_partitions_);
+  SliceChunks input = source_.read_chunks(partitions_ & ~config_.excluded_partitions & ~failed_partitions_);
   for (PartitionFailure& failure : input.failures) {
     failed_partitions_.set(failure.partition);
     normalizers_[failure.partition].reset();

@@ -11,7 +11,8 @@ namespace lomond {
 
 struct SliceBuilderConfig {
   SymbolSelection selection;
-  PartitionSet partitions;  // Built with all their instruments, in addition to `selection` and partition 0.
+  PartitionSet partitions;           // Built with all their instruments, in addition to `selection` and partition 0.
+  PartitionSet excluded_partitions;  // Never built, because another builder has them.
   bool build_book_index = false;
   std::size_t thread_count = 1;
   SliceIndex first_slice = 0;  // The journal slice at which the source starts.

@@ -150,6 +150,20 @@ TEST_F(LiveFeedTest, FailsOnlyThePartitionsThatAreNoLongerHeld) {
   EXPECT_EQ(builder.build_slice(memory.get_allocator()).value().failures.size(), 3U);
 }
 
+TEST_F(LiveFeedTest, BuildsNoExcludedPartition) {
+  start_engines();
+  for (TestEngine& engine : engines_) engine.move_window(2);
+  FeedClient client(store_, make_client_config(2));
+  SliceBuilder builder(
+      store_, client,
+      {.selection = {.is_all = true}, .excluded_partitions = get_engine_partitions(0, 2), .first_slice = 2});
+  ImageMemory memory;
+  const BuiltSlice slice = builder.build_slice(memory.get_allocator()).value();
+  for (PartitionId partition = 0; partition <= 6; ++partition) {
+    EXPECT_EQ(slice.view.partitions[partition].empty(), partition % 2 == 0) << partition;
+  }
+}
+
 TEST_F(LiveFeedTest, YieldsOneSlicePerTickFromAJournalSlice) {
   network_.pacing = {[this] { return tape_time_.load(); }, 1e4};
   start_engines(100 * kMillisecond);
