@@ -58,12 +58,14 @@ each variant in turn; equal code then differs by up to 5%. CPU ns per message, f
 | First design | 42, 77 | 75, 131 | 123, 223 |
 | **Second design** | **29, 51** | **47, 85** | **63, 152** |
 | Without loading whole arrays | 33, 52 | 62, 111 | 85, 180 |
-| Without prefetching 12 and 24 messages ahead | 29, 49 | 45, 86 | 68, 167 |
+| Without prefetching for later messages | 29, 49 | 45, 86 | 68, 167 |
 | Without the cache from price to level | 34, 55 | 48, 84 | 67, 174 |
 | Without the branch-free thresholds of passive adds | 29, 59 | 47, 92 | 60, 167 |
 
 On one instrument with 15,000 orders, the index went from 220 to 111 ns at a higher load. Prefetching in the copy of the
 book into its image came later, and took the skewed tape from 190-205 to 179-183 ns; non-temporal stores gave 185-187.
+Prefetching an order's queue link gained little until its two neighbours were prefetched as well: 96-122 became 83-98 ns on one
+book of 50,000 orders.
 
 **Prefetch instructions were the wrong guess.** Grouping alone took books without events on 2,000 instruments from 73 to only 69 ns,
 and the profile showed misses on lines that had just been prefetched. Reading one byte of each line instead gave 44 ns. The
@@ -73,10 +75,23 @@ likely cause is that the processor drops most of a burst of prefetches. One pref
 |---|---|
 | Loads for batches of 128 messages instead of prefetching ahead | 107 ns against 90 on the skewed tape |
 | Loading whole arrays of up to 1 MB instead of 128 KiB | 132 ns against 111 on one instrument |
-| Prefetching events, frames or queue links; non-temporal prefetches; buckets a third emptier | No gain |
+| Prefetching events or frames; non-temporal prefetches; buckets a third emptier | No gain |
 | Huge pages, in the pointer chase only | 188 ns against 235 in 64 MiB, no gain in 8 MiB, and first touch costs 3 ns per byte against 0.5 |
 
 Commit 439bcf0 also disabled jump tables and vectorization. Measured alone, that gained nothing, and it was removed.
+
+## Result
+
+`book_building` on the idle 32-core VM, with 10 M messages and a new seed, three alternating runs of three passes each. Commit
+ab618fd against 6254d13, which precedes the prefetching of neighbours; median and range in ns per message:
+
+| Row | 50 instruments, before | After | 2,000 instruments, before | After |
+|---|---|---|---|---|
+| Books only; afterwards without queues | 44 (42-46) | 28 (23-30) | 78 (76-81) | 43 (39-50) |
+| Events | 47 (45-51) | 28 (28-33) | 83 (80-85) | 48 (44-56) |
+| Events and index | 87 (81-98) | 55 (51-60) | 120 (117-128) | 78 (74-80) |
+
+The first design was 1.6 times as fast on this VM as on the one that gave 74 and 127 ns, so only figures of one run compare.
 
 ## The peer
 

@@ -19,6 +19,13 @@ class HistoryWriter {
   // The book calls the remaining functions as it changes.
   void end_event() { ++event_index_; }
 
+  // Unless these are inlined early, g++ finds them free of side effects and removes the calls.
+  [[gnu::always_inline]] void prefetch_link(OrderSlot slot) const { __builtin_prefetch(&links_[slot]); }
+  [[gnu::always_inline]] void prefetch_neighbours(OrderSlot slot) const {
+    prefetch_link(links_[slot].next);
+    prefetch_link(links_[slot].previous);
+  }
+
   void add_level(LevelIndex level, LevelIndex next_better_level) {
     if (level == last_slots_.size()) last_slots_.emplace_back();
     last_slots_[level] = last_slots_[next_better_level];

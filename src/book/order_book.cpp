@@ -6,9 +6,11 @@
 namespace lomond {
 namespace {
 
-constexpr std::size_t kPrefetchDistance = 12;  // Messages.
+constexpr std::size_t kPrefetchDistance = 14;  // Messages.
 
 struct NoHistory {
+  void prefetch_link(OrderSlot) const {}
+  void prefetch_neighbours(OrderSlot) const {}
   void end_event() {}
   void add_level(LevelIndex, LevelIndex) {}
   void add_order(OrderSlot, const BookOrder&) {}
@@ -243,12 +245,17 @@ void OrderBook::apply_batch(MessageBatch messages, MarketEvent* __restrict event
   for (std::size_t index = 0; index < std::min(prefetch_end, 2 * kPrefetchDistance); ++index) {
     references_.prefetch_bucket(guess_reference(messages[index]));
   }
+  // A message's bucket, then its order, then its neighbours are prefetched; each stage reads what the last one fetched.
+  std::array<OrderSlot, 8> prefetched_slots{};
   for (std::size_t index = 0; index < messages.size(); ++index) {
     if (index + 2 * kPrefetchDistance < prefetch_end) {
       references_.prefetch_bucket(guess_reference(messages[index + 2 * kPrefetchDistance]));
     }
     if (index + kPrefetchDistance < prefetch_end) {
-      __builtin_prefetch(&orders_[references_.guess_slot(guess_reference(messages[index + kPrefetchDistance]))]);
+      const OrderSlot slot = references_.guess_slot(guess_reference(messages[index + kPrefetchDistance]));
+      __builtin_prefetch(&orders_[slot]);
+      history.prefetch_link(slot);
+      history.prefetch_neighbours(std::exchange(prefetched_slots[index % prefetched_slots.size()], slot));
     }
     if constexpr (kWritesEvents) {
       apply_message(messages[index], events[index], history);

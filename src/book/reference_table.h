@@ -28,11 +28,12 @@ class ReferenceTable {
     __builtin_prefetch(&buckets_[get_home_index(hash_reference(reference))]);
   }
   std::span<const std::byte> get_memory() const { return std::as_bytes(std::span(buckets_)); }
-  // Returns the probable slot of `reference`, or some other valid slot, without reading an order.
+  // Returns the probable slot of `reference`, or kNoSlot, without a branch and without reading an order.
   OrderSlot guess_slot(std::uint64_t reference) const {
     const std::uint64_t hash = hash_reference(reference);
     const Bucket& bucket = buckets_[get_home_index(hash)];
-    return bucket.slots[get_first_lane(bucket.match_tag(get_tag(hash)) | std::bit_floor(kLaneMask))];
+    const std::uint64_t lanes = bucket.match_tag(get_tag(hash));
+    return bucket.slots[get_first_lane(lanes | std::bit_floor(kLaneMask))] & -static_cast<OrderSlot>(lanes != 0);
   }
 
   // The result is valid until the next insertion.
