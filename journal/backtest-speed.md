@@ -1,0 +1,39 @@
+# The speed of a backtest's feed
+
+## Problem
+
+The targets on one core, from command to exit, are 10 M messages/s on one instrument and 5 M on 2,000. On one instrument, books
+took 40% of the CPU time of a build shortly before ab618fd, the kernel 27% (mostly page faults), hashing 7% and copying 6%.
+
+## Changes
+
+CPU time on the loaded 2-core machine:
+
+| Change | Gain alone |
+|---|---|
+| The second design of [book-building.md](book-building.md) | 220 to 111 ns per message on one instrument |
+| The allocator keeps freed memory, as in a cluster's nodes | The kernel's share fell from 27% to 16%; measured with the row above |
+| XXH3 with AVX2, chosen at run time | 10 to 26 GB/s on cached data; no gain from memory |
+| The cutter copies 48 bytes for any frame | Reading and cutting fell from 31 to 24 ns; measured with the row above |
+| A slice ends when a chunk reaches 4 MiB | 1.7-2.2 s to 1.2 s for 6 M messages of one instrument |
+| Writeback starts after each 8 MiB of journal | Not measured alone. The 32-core VM waited only 0.1 s for its disk before |
+
+Chunks of 1 MiB took 0.95 s, but each slice copies the whole book into its image, and that book had only 15,000 orders. Even
+4 MiB quadruples that copying, which is a loss for one instrument with millions of live orders.
+
+## Result
+
+20 M messages on one core of the idle 32-core VM, three alternating runs, in seconds. Both commits deliver events and match
+orders with the same code.
+
+| Quoting | ab618fd | 6254d13 | Messages/s |
+|---|---|---|---|
+| The only instrument | 6.42, 7.58, 6.93 | 3.76, 3.72, 3.59 | 2.9 M to 5.4 M |
+| 1 of 2,000 | 1.42, 1.59, 1.65 | 1.28, 1.19, 1.30 | 12.6 M to 15.7 M |
+
+On one instrument the multi-version book still takes 47% of the time, which is nearly the whole budget of 100 ns. Cutting the
+feed, journalling it and reading it back take 35%: a message is hashed six times and copied ten times. Quoting all 2,000
+instruments spends 17% on cutting and books, and most of the rest on the strategy's events, orders and journal.
+
+Not built: running the sequencer inside the strategy's process would save the reading back, an estimated 20 to 30 ns. It would
+not reach the target, and a strategy's stray write could then damage the feed before it is journalled.
