@@ -130,6 +130,7 @@ class Engine {
     SliceBuilder builder(store, source,
                          {.partitions = get_engine_partitions(context_.get_node().role_index, shape.engines),
                           .build_book_index = true,
+                          .restore_thread_count = get_bulk_thread_count(),
                           .first_slice = first_slice});
     for (SliceIndex index = first_slice; wait_for_demand(index) <= index + shape.checkpoint_slices; ++index) {
       const auto slice = std::make_shared<EngineSlice>();

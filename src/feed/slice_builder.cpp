@@ -28,7 +28,7 @@ void SliceBuilder::restore_state() {
     if (selected_symbols_.contains(listing.symbol.get_bits())) partitions_.set(get_partition(listing.locate));
   }
   restore_books(store_, *catalog_, config_.first_slice, partitions_ & ~config_.excluded_partitions,
-                config_.thread_count,
+                config_.restore_thread_count,
                 [this](PartitionId partition, ByteSpan chunk) { get_normalizer(partition).apply_chunk(chunk); });
 }
 

@@ -15,7 +15,8 @@ struct SliceBuilderConfig {
   PartitionSet excluded_partitions;  // Never built, because another builder has them.
   bool build_book_index = false;
   std::size_t thread_count = 1;
-  SliceIndex first_slice = 0;  // The journal slice at which the source starts.
+  std::size_t restore_thread_count = thread_count;  // For the books that precede first_slice.
+  SliceIndex first_slice = 0;                       // The journal slice at which the source starts.
 };
 
 // Returns `size` writable bytes, aligned to 64, for one partition image. Called from several threads at once.
