@@ -11,6 +11,8 @@ namespace {
 // never stops, because a long order delay can make a gateway wait for any later slice.
 constexpr SliceIndex kLeadSlices = 48;
 constexpr std::chrono::milliseconds kSlowSliceInterval(200);
+// Real time. At rates that make ticks busy, shorter ones increase the feed delay; see journal/wall-clock.md.
+constexpr Duration kBusyTickDuration = 4 * kMillisecond;
 
 SequencerConfig make_sequencer_config(const RunSpec& spec) {
   SequencerConfig config{.tape_path = spec.tape_path,
@@ -19,8 +21,9 @@ SequencerConfig make_sequencer_config(const RunSpec& spec) {
                          .thread_count = get_bulk_thread_count()};
   if (spec.clock == ClockMode::kWall) {
     config.end_time = spec.wall.end_time;
-    config.tick_duration =
-        std::max<Duration>(1, static_cast<Duration>(static_cast<double>(spec.wall.tick) * spec.wall.speed));
+    const TapeClock clock{.speed = spec.wall.speed};
+    config.tick_duration = std::max<Duration>(1, clock.to_tape_duration(spec.wall.tick));
+    config.busy_tick_duration = clock.to_tape_duration(kBusyTickDuration);
     config.tick_start_time = spec.wall.start_time;
   }
   return config;

@@ -15,6 +15,13 @@ bool have_equal_chunks(ByteSpan stored_record, ByteSpan record) {
   return !stored_record.empty() && decode_chunk(stored_record) == decode_chunk(record);
 }
 
+// Ticks only pace the messages, and an earlier build may have cut them differently.
+bool have_equal_slices(ByteSpan stored_record, ByteSpan record) {
+  SliceManifest manifest = decode_manifest(record);
+  manifest.ticks = decode_manifest(stored_record).ticks;
+  return have_equal_bytes(stored_record, encode_manifest(manifest));
+}
+
 }  // namespace
 
 FeedWriter::FeedWriter(JournalStore& store)
@@ -64,7 +71,7 @@ bool FeedWriter::write_slice(const EncodedSlice& slice) {
     }
     for (const auto& [stream, sink] : sinks_) sink->wait_for_commit();
   }
-  if (!write_record(kManifestStream, index, encode_manifest(manifest), have_equal_bytes)) return false;
+  if (!write_record(kManifestStream, index, encode_manifest(manifest), have_equal_slices)) return false;
   get_sink(kManifestStream).wait_for_commit();
   return true;
 }

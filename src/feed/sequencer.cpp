@@ -38,7 +38,7 @@ class Sequencer {
     SliceManifest previous;
     if (writer_.write_fingerprint(compute_fingerprint(config))) previous = restore_checkpoint(store);
     cutter_.emplace(CutterConfig{config.tape_path, config.slice_messages, config.end_time, config.tick_duration,
-                                 config.tick_start_time, config.max_chunk_size},
+                                 config.tick_start_time, config.max_chunk_size, config.busy_tick_duration},
                     catalog_, previous);
   }
 

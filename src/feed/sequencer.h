@@ -25,6 +25,7 @@ struct SequencerConfig {
   // that normalizes the feed itself; see journal/feed-by-reference.md.
   bool validate_orders = true;
   std::uint32_t max_chunk_size = 64 << 20;  // See CutterConfig. Every call for one feed must pass the same value.
+  Duration busy_tick_duration = 0;          // See CutterConfig.
 };
 
 // Returns when the feed is sealed. Continues a feed that an earlier call left unfinished. Throws InputError, and leaves

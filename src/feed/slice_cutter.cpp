@@ -99,9 +99,15 @@ CutSlice SliceCutter::cut_slice() {
   end_message_index_ = position_.message_index + config_.slice_messages;
   std::optional<Timestamp> next_time = peek_time();
   do {
-    const Timestamp due_time = get_tick_end(config_, next_time.value_or(0));
+    Timestamp due_time = get_tick_end(config_, next_time.value_or(0));
+    const Timestamp max_due_time =
+        due_time > config_.tick_start_time ? due_time - config_.tick_duration + config_.busy_tick_duration : due_time;
     const Extents tick_start = extents_;
-    while (next_time && *next_time < due_time && position_.message_index < end_message_index_) {
+    while (next_time && position_.message_index < end_message_index_) {
+      if (*next_time >= due_time) {
+        if (get_tick_end(config_, *next_time) > max_due_time || !is_tick_busy(tick_start)) break;
+        due_time = get_tick_end(config_, *next_time);
+      }
       copy_messages(slice, std::min(due_time, config_.end_time));
       next_time = peek_time();
     }
@@ -126,6 +132,14 @@ CutSlice SliceCutter::cut_slice() {
   for (const ChunkInfo& chunk : manifest.chunks) first_sequences_[chunk.partition] = chunk.get_end_sequence();
   ++info_.index;
   return slice;
+}
+
+bool SliceCutter::is_tick_busy(const Extents& tick_start) const {
+  int partition_count = 0;
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    partition_count += extents_[partition].message_count > tick_start[partition].message_count;
+  }
+  return partition_count > kPartitionCount / 2;
 }
 
 // Returns the timestamp that the next message will get, or nullopt at the end.

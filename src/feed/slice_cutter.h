@@ -16,6 +16,9 @@ struct CutterConfig {
   Timestamp tick_start_time = 0;  // A slice's messages before this time form one tick.
   // A slice ends early when a chunk reaches this size. By default, chunks then fit journal records.
   std::uint32_t max_chunk_size = 64 << 20;
+  // A tick costs a packet, a hash and an image per partition. Once more than half of the partitions have messages in
+  // it, it absorbs the following ticks, up to this total duration.
+  Duration busy_tick_duration = 0;
 };
 
 struct CutSlice {
@@ -45,6 +48,7 @@ class SliceCutter {
   using Extents = std::array<ChunkExtent, kPartitionCount>;
 
   std::optional<Timestamp> peek_time();
+  bool is_tick_busy(const Extents& tick_start) const;
   void copy_messages(CutSlice& slice, Timestamp end_time);
   void record_listing(ByteSpan bytes, TapeKey key, SliceManifest& manifest);
   void record_system_event(ByteSpan bytes, TapeKey key, TapePosition position);

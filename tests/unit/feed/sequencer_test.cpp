@@ -121,6 +121,29 @@ TEST(SliceCutterTest, CarriesAnOrdinalOverflowIntoTheTimestamp) {
   EXPECT_EQ(manifest.raised_timestamp_count, 2U);
 }
 
+// At time 1 + 10 x index, the first partition_counts[index] instrument partitions have one message each.
+Bytes make_bursts(const std::vector<Locate>& partition_counts) {
+  Bytes tape;
+  Timestamp time = 1;
+  for (const Locate partition_count : partition_counts) {
+    for (Locate locate = 1; locate <= partition_count; ++locate) {
+      itch::append_stock_directory(tape, make_key(time), locate, Symbol(std::to_string(locate)));
+    }
+    time += 10;
+  }
+  return tape;
+}
+
+TEST(SliceCutterTest, LengthensOnlyBusyTicksAndOnlyWithinTheirSlice) {
+  const Bytes tape = make_bursts({129, 128, 129, 1, 1, 1, 129, 1, 1, 1});
+  std::vector<Timestamp> due_times;
+  for (const TestSlice& slice :
+       cut_tape(tape, {.slice_messages = 519, .tick_duration = 10, .tick_start_time = 10, .busy_tick_duration = 30})) {
+    std::ranges::transform(slice.manifest.ticks, std::back_inserter(due_times), &TickInfo::due_time);
+  }
+  EXPECT_EQ(due_times, (std::vector<Timestamp>{10, 20, 50, 60, 80, 90, 100}));
+}
+
 TEST(SliceCutterTest, YieldsOneEmptySliceIfEndTimePrecedesTheTape) {
   const auto slices = cut_tape(make_events({make_key(5)}), {.end_time = 5, .tick_duration = 10});
   ASSERT_EQ(slices.size(), 1U);
@@ -215,6 +238,16 @@ TEST(SequencerTest, ResumesWithAnotherCompression) {
     run_sequencer(store, config);
     EXPECT_TRUE(read_sequenced_tape(store) == add_ordinals(tape)) << commit_count;
   }
+}
+
+TEST(SequencerTest, ResumesAFeedWithOtherTickBoundaries) {
+  const Bytes tape = make_bursts({200, 200, 200, 200});
+  MemoryStore store;
+  SequencerConfig config{.slice_messages = 400, .tick_duration = 10};
+  config.wait_for_window = [](SliceIndex index) { index == 1 ? throw Crash() : void(); };
+  ASSERT_THROW(sequence_tape(store, tape, config), Crash);
+  sequence_tape(store, tape, {.slice_messages = 400, .tick_duration = 10, .busy_tick_duration = 40});
+  EXPECT_TRUE(read_sequenced_tape(store) == add_ordinals(tape));
 }
 
 TEST(SequencerTest, EndsASliceWhenAChunkReachesItsMaximumSize) {
