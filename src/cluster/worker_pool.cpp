@@ -29,7 +29,9 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
     eventfd_read(wakeup_.get(), &count);
     on_demand_change_();
   });
-  while (relays_.size() < std::clamp<std::size_t>(get_core_count() / 24, 1, 4)) {
+  // With ticks, every worker commits every few milliseconds, and one relay cannot wake them all in that time.
+  const bool has_ticks = context.get_node().path == SessionPath::kLive && context.get_spec().clock == ClockMode::kWall;
+  while (relays_.size() < std::clamp<std::size_t>(get_core_count() / (has_ticks ? 8 : 24), 1, 4)) {
     relays_.push_back(
         std::make_unique<CommitRelay>(context.get_directory().get_journal_groups(), context.get_launch().key));
     start_thread([&relay = *relays_.back()] {
