@@ -27,6 +27,11 @@ reports and outputs, as the other cheap one does for the feed. Three details dec
 A feed event that is lost after the host's hash check gets a range of up to 65,536 events. The digest step is invertible,
 so a search from both ends could find one dropped event, but not a swapped or altered one. It was not built.
 
+Marks alone left a wrong verdict. An unsealed session has no digest after its last mark, and a restarted worker computed the
+digest again from the intact feed. An altered price that changed an order but no time was then reported as `strategy`. Each record
+now has 32 bits of the digest, which cost 6 bytes per commit, and recovery checks them before it reports nondeterminism. The range
+also shrinks to the inputs between two commits.
+
 ## Noise
 
 Tolerances cannot tell a 4 ms delay from a 4 ms bug, so `environment` needs two exact reproductions. Without the second,

@@ -103,8 +103,9 @@ std::optional<Finding> find_real_divergence(const SessionPair& sessions, const A
   for (const SessionScan* session : sessions) {
     const Halt* halt = session->get_halt();
     if (halt == nullptr) continue;
-    if (halt->cause == HaltCause::kNondeterminism || halt->cause == HaltCause::kFeedOrder) {
-      const Verdict verdict = halt->cause == HaltCause::kFeedOrder ? Verdict::kAdapter : Verdict::kStrategy;
+    const bool is_misdelivered = halt->cause == HaltCause::kFeedOrder || halt->cause == HaltCause::kMisdelivery;
+    if (is_misdelivered || halt->cause == HaltCause::kNondeterminism) {
+      const Verdict verdict = is_misdelivered ? Verdict::kAdapter : Verdict::kStrategy;
       keep_earliest(finding, Finding{verdict, session->explain_incompleteness(), locate_halt(sessions, *halt)});
     } else if (!finding && is_same_environment && alignment.report_count &&
                halt->event_index == alignment.agreed_event_count) {

@@ -38,9 +38,9 @@ void EventReader::set_input(const Input& input) {
 }
 
 void EventReader::set_output(const Output& output) {
-  // An output records when its cause was really delivered, which exposes a lost or repeated input before the next mark.
+  // An output records when its cause was really delivered, which exposes a lost or repeated input before a digest does.
   if (output.input_count > 0 && output.time != event_.time) {
-    throw DigestMismatchError(get_event_index(output) / kMarkInterval * kMarkInterval, output.input_count);
+    throw DigestMismatchError(get_verified_count(), output.input_count);
   }
   event_ = {output, output.time, get_event_index(output)};
 }

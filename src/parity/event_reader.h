@@ -31,6 +31,7 @@ class EventReader {
   // The last input, in the form that a StrategyRunner takes.
   const Input& get_input() const { return *input_; }
   std::uint64_t get_input_count() const { return session_.get_input_count(); }
+  std::uint64_t get_verified_count() const { return session_.get_verified_count(); }
   std::uint64_t get_report_count() const { return report_count_; }
 
  private:

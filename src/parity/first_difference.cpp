@@ -23,7 +23,7 @@ class SessionAligner {
         readers_[side_].emplace(*sessions_[side_], select_start_mark(*sessions_[side_], *sessions_[1 - side_]));
       }
       find_difference();
-      for (side_ = 0; side_ < 2; ++side_) verify_to_next_mark(*readers_[side_]);
+      for (side_ = 0; side_ < 2; ++side_) verify_delivery(*readers_[side_]);
     } catch (const DigestMismatchError& error) {
       set_misdelivery(error.first_event_index, readers_[side_]->get_input_count());
     } catch (const Error& error) {
@@ -74,10 +74,14 @@ class SessionAligner {
     return output->input_count > 0 || (shorter.get_halt() != nullptr && shorter.get_halt()->cause == HaltCause::kVenue);
   }
 
-  // The events that were compared are references. The next mark shows whether they were delivered.
-  static void verify_to_next_mark(EventReader& reader) {
-    const std::uint64_t mark_count = (reader.get_input_count() + kMarkInterval - 1) / kMarkInterval;
-    while (reader.get_input_count() <= mark_count * kMarkInterval && reader.read_event() != nullptr) {
+  // The events that were compared are references. The next digest shows whether they were delivered.
+  static void verify_delivery(EventReader& reader) {
+    const std::uint64_t compared_count = reader.get_input_count();
+    try {
+      while (reader.get_verified_count() < compared_count && reader.read_event() != nullptr) {
+      }
+    } catch (const DigestMismatchError& error) {
+      if (error.first_event_index < compared_count) throw;
     }
   }
 

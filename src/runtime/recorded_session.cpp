@@ -17,7 +17,7 @@ RecordedSession::Event RecordedSession::read_event() {
       outputs_.pop_front();
       return &current_output_;
     }
-    check_marks();
+    check_digests();
     if (get_input_count() < frontier_) {
       const Input* input = queue_.take_input(kNever);
       if (input == nullptr) throw DigestMismatchError(verified_count_, frontier_);
@@ -29,6 +29,7 @@ RecordedSession::Event RecordedSession::read_event() {
 }
 
 bool RecordedSession::read_to_frontier() {
+  frontier_digest_.reset();
   while (const SessionEntry* entry = reader_.read_entry()) {
     if (is_before_start(*entry)) continue;
     queue_.add_entry(*entry);
@@ -36,6 +37,8 @@ bool RecordedSession::read_to_frontier() {
       outputs_.push_back(*output);
     } else if (const auto* mark = std::get_if<Mark>(entry)) {
       marks_.push_back(*mark);
+    } else if (const auto* digest = std::get_if<FrontierDigest>(entry)) {
+      frontier_digest_ = *digest;
     } else if (const auto* frontier = std::get_if<Frontier>(entry)) {
       frontier_ = frontier->input_count;
       return true;
@@ -58,12 +61,16 @@ bool RecordedSession::is_before_start(const SessionEntry& entry) {
                     entry);
 }
 
-void RecordedSession::check_marks() {
-  while (!marks_.empty() && marks_.front().position.input_count == get_input_count()) {
-    if (marks_.front().input_digest != input_digest_) throw DigestMismatchError(verified_count_, get_input_count());
+void RecordedSession::check_digests() {
+  const auto verify_inputs = [&](bool is_match) {
+    if (!is_match) throw DigestMismatchError(verified_count_, get_input_count());
     verified_count_ = get_input_count();
-    marks_.pop_front();
+  };
+  for (; !marks_.empty() && marks_.front().position.input_count == get_input_count(); marks_.pop_front()) {
+    verify_inputs(marks_.front().input_digest == input_digest_);
   }
+  if (frontier_digest_ && frontier_ == get_input_count())
+    verify_inputs(frontier_digest_->matches_digest(input_digest_));
 }
 
 }  // namespace lomond

@@ -24,19 +24,21 @@ class RecordedSession {
   // `source` is positioned after the header. With one of the stream's marks, starts after that mark's outputs.
   RecordedSession(const SessionHeader& header, RecordSource& source, SliceSource& slices, const Mark& start = {});
 
-  // The event is valid until the next call. Throws DigestMismatchError at a mark, or Error for a damaged journal.
+  // The event is valid until the next call. Throws DigestMismatchError at a digest, or Error for a damaged journal.
   Event read_event();
   // After the last event of a halted session: returns the input that was next, or nullptr.
   const Input* read_undelivered_input() { return queue_.take_input(kNever); }
 
   // The event index of the last input + 1.
   std::uint64_t get_input_count() const { return queue_.get_input_count(); }
+  // The inputs that a digest has proved to be those that were delivered.
+  std::uint64_t get_verified_count() const { return verified_count_; }
   Symbol get_symbol(Locate locate) { return queue_.get_feed().get_symbol(locate); }
 
  private:
   bool read_to_frontier();
   bool is_before_start(const SessionEntry& entry);
-  void check_marks();
+  void check_digests();
 
   SessionReader reader_;
   InputQueue queue_;
@@ -44,6 +46,7 @@ class RecordedSession {
   std::uint64_t input_digest_;
   std::uint64_t verified_count_;
   std::uint64_t frontier_ = 0;
+  std::optional<FrontierDigest> frontier_digest_;
   std::uint64_t read_report_count_ = 0;
   std::deque<Output> outputs_;
   std::deque<Mark> marks_;

@@ -7,7 +7,9 @@
 namespace lomond {
 namespace {
 
-// A record of the session's checkpoint stream, after kSessionFormatVersion.
+constexpr std::uint32_t kCheckpointFormatVersion = 1;
+
+// A record of the session's checkpoint stream, after kCheckpointFormatVersion.
 struct Checkpoint {
   std::uint64_t record_count = 0;  // Of the session stream.
   Mark mark;
@@ -89,7 +91,7 @@ std::uint64_t Session::restore_checkpoint(SliceSource& slices) {
   std::uint32_t version = 0;
   Checkpoint checkpoint;
   Decoder(read_last_record(store_, get_checkpoint_stream(setup_), *checkpoint_sink_)).read_into(version, checkpoint);
-  LOMOND_CHECK(version == kSessionFormatVersion, "checkpoint version={}", version);
+  LOMOND_CHECK(version == kCheckpointFormatVersion, "checkpoint version={}", version);
   input_count_ = checkpoint.mark.position.input_count;
   input_digest_ = checkpoint.mark.input_digest;
   output_digest_ = checkpoint.mark.output_digest;
@@ -105,20 +107,45 @@ std::uint64_t Session::restore_checkpoint(SliceSource& slices) {
 void Session::recover_records(std::uint64_t first_record_index) {
   const auto source = store_.open_source(setup_.stream, first_record_index, ReadMode::kCommitted);
   SessionReader reader(*source);
+  std::optional<FrontierDigest> digest;
   while (const SessionEntry* entry = reader.read_entry()) {
     queue_->add_entry(*entry);
     if (const auto* output = std::get_if<Output>(entry)) {
       expected_outputs_.push_back(*output);
+    } else if (const auto* frontier_digest = std::get_if<FrontierDigest>(entry)) {
+      digest = *frontier_digest;
     } else if (const auto* frontier = std::get_if<Frontier>(entry)) {
-      if (input_count_ == 0) check_recovered_outputs();
-      deliver_inputs(kNever, frontier->input_count);
-      LOMOND_CHECK(input_count_ == frontier->input_count, "stream {} has {} inputs below its frontier {}",
-                   setup_.stream, input_count_, frontier->input_count);
+      recover_inputs(frontier->input_count, std::exchange(digest, std::nullopt));
     }
     driver_.recover_entry(*entry);
   }
   is_recovering_ = false;
   ++get_counter("sessions_recovered");
+}
+
+// Other outputs prove nondeterminism only if the inputs were the same.
+void Session::recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest) {
+  const std::uint64_t verified_count = input_count_;
+  const auto check_digest = [&] {
+    std::uint64_t input_digest = input_digest_;
+    while (queue_->get_input_count() < frontier) {
+      const Input* input = queue_->take_input(kNever);
+      if (input == nullptr) break;
+      input_digest = extend_digest(input_digest, *input);
+    }
+    if (queue_->get_input_count() == frontier && (!digest || digest->matches_digest(input_digest))) return;
+    input_count_ = verified_count;
+    throw HaltError(HaltCause::kMisdelivery, "after a restart, inputs {} to {} differ from those delivered before it",
+                    verified_count, frontier);
+  };
+  try {
+    if (input_count_ == 0) check_recovered_outputs();
+    deliver_inputs(kNever, frontier);
+  } catch (const HaltError& error) {
+    if (error.get_cause() == HaltCause::kNondeterminism) check_digest();
+    throw;
+  }
+  check_digest();
 }
 
 void Session::add_entry(const SessionEntry& entry) {
@@ -146,7 +173,7 @@ bool Session::deliver_inputs(Timestamp barrier, std::uint64_t input_limit) {
     } else if (!outputs.empty() || input_count_ % kMarkInterval == 0) [[unlikely]] {
       collect_outputs();
       if (input_count_ % kMarkInterval == 0) writer_.write_entry(make_mark());
-      if (writer_.is_record_full()) writer_.append_record(input_count_);
+      if (writer_.is_record_full()) writer_.append_record(input_count_, input_digest_);
       return true;
     }
   }
@@ -158,7 +185,7 @@ void Session::commit_entries() {
   static Counter& commit_time = get_counter("commit_wait_ns");
   if (setup_.wait_for_commits) {
     const Timestamp start_time = get_monotonic_time();
-    writer_.append_record(input_count_);
+    writer_.append_record(input_count_, input_digest_);
     sink_->wait_for_commit();
     ++commit_count;
     commit_time += get_monotonic_time() - start_time;
@@ -174,7 +201,7 @@ void Session::write_checkpoint_if_due(const SessionEntry& driver_entry) {
   auto runner_state = runner_->save_state();
   if (!runner_state || runner_state->size() > kMaxRecordSize / 2) return;
   // A checkpoint must never refer to records that a crash can lose.
-  writer_.append_record(input_count_);
+  writer_.append_record(input_count_, input_digest_);
   sink_->wait_for_commit();
   const auto& reports = queue_->get_pending_reports();
   const Checkpoint checkpoint{sink_->get_record_count(),
@@ -183,7 +210,7 @@ void Session::write_checkpoint_if_due(const SessionEntry& driver_entry) {
                               encode_value(driver_entry),
                               std::move(*runner_state)};
   if (!checkpoint_sink_) checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
-  checkpoint_sink_->append_record(encode_value(kSessionFormatVersion, checkpoint));
+  checkpoint_sink_->append_record(encode_value(kCheckpointFormatVersion, checkpoint));
 }
 
 void Session::collect_outputs() {
@@ -229,7 +256,7 @@ SessionEnd Session::finish_session() {
   collect_outputs();
   const SessionEnd end{std::nullopt, make_mark(), get_orders().get_totals(), runner_->get_context().get_profit()};
   // One record holds the outputs of on_stop and the end, so recovery never meets the former alone.
-  writer_.write_entry(Frontier{input_count_});
+  writer_.write_frontier(input_count_, input_digest_);
   writer_.seal_session(end);
   return end;
 }
@@ -239,7 +266,7 @@ SessionEnd Session::halt_session(HaltCause cause, const std::string& reason) {
   if (!is_recovering_) {
     // Without the digest, an input that was lost after the last mark would be attributed to the strategy.
     end.mark = {{.input_count = input_count_}, input_digest_};
-    writer_.write_entry(Frontier{input_count_});
+    writer_.write_frontier(input_count_, input_digest_);
   }
   writer_.seal_session(end);
   return end;

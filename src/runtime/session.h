@@ -62,6 +62,7 @@ class Session {
   void start_or_recover(SliceSource& slices, CallMonitor& monitor);
   std::uint64_t restore_checkpoint(SliceSource& slices);
   void recover_records(std::uint64_t first_record_index);
+  void recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest);
   void collect_outputs();
   void digest_output(const Output& output);
   void check_recovered_outputs();

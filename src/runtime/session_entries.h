@@ -7,7 +7,8 @@
 
 namespace lomond {
 
-inline constexpr std::uint32_t kSessionFormatVersion = 1;
+// Version 1 has no FrontierDigest.
+inline constexpr std::uint32_t kSessionFormatVersion = 2;
 // A Mark follows every multiple of this many inputs.
 inline constexpr std::uint64_t kMarkInterval = 1 << 16;
 
@@ -134,6 +135,14 @@ struct Frontier {
   std::uint64_t input_count = 0;
 };
 
+// Precedes a strategy's Frontier: the low bits of the digest of those inputs, as they were really delivered. No output
+// is thus saved without the proof of what caused it.
+struct FrontierDigest {
+  std::uint32_t bits = 0;
+
+  bool matches_digest(std::uint64_t input_digest) const { return bits == static_cast<std::uint32_t>(input_digest); }
+};
+
 struct TradingTotals {
   std::uint64_t order_messages = 0;
   std::uint64_t fills = 0;
@@ -147,6 +156,7 @@ enum class HaltCause : std::uint8_t {
   kVenue,            // Reports contradict the session's orders or earlier reports.
   kAdapter,          // The feed has an unrecoverable gap, or the two ends of a connection disagree.
   kFeedOrder,        // The next feed event would repeat or precede one that was delivered.
+  kMisdelivery,      // A recovery delivered other inputs than the worker that failed.
 };
 
 struct Halt {
@@ -164,6 +174,6 @@ struct SessionEnd {
 };
 
 using SessionEntry = std::variant<Frontier, Output, ReportInput, InheritedTimer, DeliveryStamp, ArrivalStamp, Mark,
-                                  VenueCheckpoint, ReplayPosition, SessionEnd, ClientToken>;
+                                  VenueCheckpoint, ReplayPosition, SessionEnd, ClientToken, FrontierDigest>;
 
 }  // namespace lomond

@@ -12,8 +12,8 @@ std::optional<SessionHeader> read_session_header(RecordSource& source) {
   const auto record = source.read_record();
   if (!record) return std::nullopt;
   Decoder decoder(*record);
-  if (const auto version = decoder.read<std::uint32_t>(); version != kSessionFormatVersion) {
-    throw Error("the session stream has format version {}; this program reads {}", version, kSessionFormatVersion);
+  if (const auto version = decoder.read<std::uint32_t>(); version == 0 || version > kSessionFormatVersion) {
+    throw Error("the session stream has format version {}; this program reads 1 to {}", version, kSessionFormatVersion);
   }
   return decoder.read<SessionHeader>();
 }

@@ -13,9 +13,14 @@ class SessionWriter {
   void write_entry(const SessionEntry& entry) { encode_session_entry(entry, record_); }
   bool is_record_full() const { return record_.size() >= kTargetRecordSize; }
 
-  // Ends the record with a frontier and starts replicating it.
-  void append_record(std::uint64_t input_count) {
+  void write_frontier(std::uint64_t input_count, std::uint64_t input_digest) {
+    write_entry(FrontierDigest{static_cast<std::uint32_t>(input_digest)});
     write_entry(Frontier{input_count});
+  }
+
+  // Ends the record with a frontier and starts replicating it.
+  void append_record(std::uint64_t input_count, std::uint64_t input_digest) {
+    write_frontier(input_count, input_digest);
     sink_.append_record(record_);
     record_.clear();
   }

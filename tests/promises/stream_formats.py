@@ -6,7 +6,7 @@ from typing import NamedTuple
 from promises.encoding import Decoder
 
 (FRONTIER, OUTPUT, REPORT_INPUT, INHERITED_TIMER, DELIVERY_STAMP, ARRIVAL_STAMP, MARK, VENUE_CHECKPOINT,
- REPLAY_POSITION, SESSION_END) = range(10)
+ REPLAY_POSITION, SESSION_END, CLIENT_TOKEN, FRONTIER_DIGEST) = range(12)
 ORDER_COMMAND, TIMER_COMMAND, SIGNAL_COMMAND = range(3)
 CHUNK_INFO_LAYOUT = "uuuuu"
 
@@ -74,7 +74,7 @@ def decode_session(records: list[bytes]) -> SavedSession:
             elif entry == VENUE_CHECKPOINT:
                 decoder.read_fields("usssuu")
                 decoder.read_string()
-            elif entry in (FRONTIER, ARRIVAL_STAMP):
+            elif entry in (FRONTIER, FRONTIER_DIGEST, ARRIVAL_STAMP):
                 decoder.read_unsigned()
             else:
                 raise ValueError(f"unexpected session entry index={entry}")

@@ -124,8 +124,27 @@ TEST_F(ComparisonTest, ChecksTheInputsBetweenTheLastMarkAndAHalt) {
   EXPECT_EQ(halt.cause, HaltCause::kFeedOrder);
   const Comparison comparison = compare_paths("sim", "live");
   EXPECT_EQ(comparison.verdict, Verdict::kAdapter);
-  EXPECT_EQ(comparison.divergence.value().event_index, 0U);
+  EXPECT_EQ(comparison.divergence.value().event_index, run_.find_digest_before("live", halt.event_index - 1));
   EXPECT_LE(comparison.divergence->last_event_index.value(), halt.event_index);
+}
+
+// The altered prices change orders but no time, so only a digest shows that the strategy is not at fault.
+TEST_F(ComparisonTest, BlamesAnAlteredFeedOnTheAdapterWithoutAMark) {
+  constexpr Plant kPlant{Defect::kAlteredFeedEvents, 3'000};
+  run_.run_path("sim", kConfig);
+  for (const auto& [first_plant, restart_plant] : {std::pair(kPlant, Plant()), std::pair(Plant(), kPlant)}) {
+    TestRun run(get_tape());
+    const auto get_verdict = [&] {
+      const SessionScan left = run_.scan_path("sim");
+      const SessionScan right = run.scan_path("crashed");
+      return compare_sessions({&left, &right}, make_simulator()).verdict;
+    };
+    run.run_path("live", kConfig, first_plant);
+    run.copy_unfinished_stream("live", "crashed");
+    EXPECT_EQ(get_verdict(), first_plant.defect == Defect::kNone ? Verdict::kIncomplete : Verdict::kAdapter);
+    EXPECT_EQ(run.run_path("crashed", kConfig, restart_plant).end.halt.value().cause, HaltCause::kMisdelivery);
+    EXPECT_EQ(get_verdict(), Verdict::kAdapter);
+  }
 }
 
 TEST_F(ComparisonTest, NamesAFillPriceThatLeavesPositionsEqual) {

@@ -188,7 +188,7 @@ Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
     // The journal has only a digest of the delivered feed, so the verdict names a range.
     const std::string timestamp = fmt::format(",{},", tape.events[plant.ordinal].get_exchange_timestamp());
     const std::uint64_t expected_index = defect == kLateSnapshot ? 0 : find_input_index(clean_run, timestamp);
-    EXPECT_EQ(event_index, expected_index / kMarkInterval * kMarkInterval);
+    EXPECT_EQ(event_index, live_run.find_digest_before("live", expected_index));
     EXPECT_GE(comparison.divergence.value_or(Difference()).last_event_index, expected_index);
   } else if (live_result.logged_report_sequence && noise == kWallClock) {
     // From that report on, the clean run has other stamps, so it is not a run under the same environment.

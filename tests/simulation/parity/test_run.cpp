@@ -126,6 +126,9 @@ class DefectiveSlices final : public SliceSource {
     if (events.end() - event < 2) return view_;
     changed_key_ = event->key;
     if (defect_ == kDuplicatedFeedEvent) event[1] = event[0];
+    if (defect_ == kAlteredFeedEvents) {
+      for (MarketEvent& altered : std::span(event, events.end())) altered.bid_price -= kCent;
+    }
     if (defect_ == kReorderedFeedEvents) std::swap(event[0], event[1]);
     if (defect_ == kDroppedFeedEvent) std::shift_left(event, events.end(), 1)->key = kMaxTapeKey;
     defect_ = kNone;
@@ -268,6 +271,27 @@ void TestRun::run_replay(const SessionConfig& config, Plant plant) {
   ReplayDriver driver(sessions_, get_session_stream("live", kStrategyName), ReadMode::kCommitted);
   run_session(make_setup("replay", {config, true}, plant, [] {}), sessions_,
               *reader_->open_slices(config.strategy.symbols), driver, monitor);
+}
+
+std::uint64_t TestRun::find_digest_before(const std::string& path, std::uint64_t event_index) {
+  std::uint64_t input_count = event_index / kMarkInterval * kMarkInterval;
+  const auto source = sessions_.open_source(get_session_stream(path, kStrategyName), 1, ReadMode::kCommitted);
+  for (SessionReader reader(*source); const SessionEntry* entry = reader.read_entry();) {
+    const auto* frontier = std::get_if<Frontier>(entry);
+    if (frontier != nullptr && frontier->input_count <= event_index) {
+      input_count = std::max(input_count, frontier->input_count);
+    }
+  }
+  return input_count;
+}
+
+void TestRun::copy_unfinished_stream(const std::string& original_path, const std::string& path) {
+  const auto source = sessions_.open_source(get_session_stream(original_path, kStrategyName), 0, ReadMode::kCommitted);
+  const auto sink = sessions_.open_sink(get_session_stream(path, kStrategyName), StreamClass::kDependent);
+  while (const auto record = source->read_record()) {
+    sink->wait_for_commit();
+    sink->append_record(*record);
+  }
 }
 
 std::vector<std::string> TestRun::export_rows(const std::string& path, ExportStream stream) const {

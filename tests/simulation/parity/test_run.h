@@ -27,6 +27,7 @@ enum class Defect : std::uint8_t {
   kReorderedReports,
   kLateReport,
   kDroppedFeedEvent,
+  kAlteredFeedEvents,
   kDuplicatedFeedEvent,
   kReorderedFeedEvents,
   kLateSnapshot,
@@ -77,6 +78,10 @@ class TestRun {
 
   const RunReader& get_reader() const { return *reader_; }
   SessionScan scan_path(const std::string& path) const { return scan_session(*reader_, path, kStrategyName); }
+  // Returns the greatest input count <= event_index for which the stream of `path` has a digest.
+  std::uint64_t find_digest_before(const std::string& path, std::uint64_t event_index);
+  // Starts the stream of `path` as that of `original_path` was before its last record, as after a crash.
+  void copy_unfinished_stream(const std::string& original_path, const std::string& path);
   // Returns the CSV rows without the header.
   std::vector<std::string> export_rows(const std::string& path, ExportStream stream) const;
 
