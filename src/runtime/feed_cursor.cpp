@@ -40,9 +40,9 @@ void FeedCursor::load_next_slice() {
   next_slice_time_ = slice.info.is_last ? kNever : slice.info.end_time;
 }
 
-void FeedCursor::throw_key_order_error() const {
-  throw HaltError(HaltCause::kFeedOrder, "the feed is repeated or reordered: key={} follows key={}",
-                  merger_.get_next_key(), next_key_ - 1);
+void FeedCursor::throw_key_order_error(TapeKey key) const {
+  throw HaltError(HaltCause::kFeedOrder, "the feed is repeated or reordered: key={} follows key={}", key,
+                  next_key_ - 1);
 }
 
 void FeedCursor::load_snapshot() {
@@ -76,8 +76,7 @@ void FeedCursor::merge_streams(std::vector<std::span<const MarketEvent>> streams
     if (events.empty() || events.front().key >= next_key_) continue;
     events = {std::ranges::lower_bound(events, next_key_, {}, &MarketEvent::key), events.end()};
   }
-  std::erase_if(streams, [](const auto& events) { return events.empty(); });
-  merger_.reset_streams(std::move(streams));
+  merger_.reset_streams(streams);
 }
 
 void FeedCursor::retain_slices(SliceIndex index) {

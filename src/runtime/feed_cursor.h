@@ -18,11 +18,12 @@ class FeedCursor {
 
   // Requires has_event. The event is valid until load_next_slice. Throws HaltError unless keys strictly increase.
   const MarketEvent* take_event() {
-    if (merger_.get_next_key() < next_key_) [[unlikely]] {
-      throw_key_order_error();
+    const MarketEvent* event = merger_.take_event();
+    if (event->key < next_key_) [[unlikely]] {
+      throw_key_order_error(event->key);
     }
-    next_key_ = merger_.get_next_key() + 1;
-    return merger_.take_event();
+    next_key_ = event->key + 1;
+    return event;
   }
 
   // Requires !has_event and a next time below kNever. It may block.
@@ -37,7 +38,7 @@ class FeedCursor {
   Symbol get_symbol(Locate locate) const;
 
  private:
-  [[noreturn]] void throw_key_order_error() const;
+  [[noreturn]] void throw_key_order_error(TapeKey key) const;
   void load_snapshot();
   void select_listings(std::span<const Listing> listings);
   void merge_streams(std::vector<std::span<const MarketEvent>> streams);

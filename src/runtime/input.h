@@ -33,7 +33,7 @@ std::uint64_t extend_digest(std::uint64_t digest, const Report& report);
 std::uint64_t extend_digest(std::uint64_t digest, const TimedOrder& order);
 
 // Each step is a bijection of `digest`, so a difference is never lost in later inputs.
-inline std::uint64_t extend_digest(std::uint64_t digest, const Input& input) {
+[[gnu::always_inline]] inline std::uint64_t extend_digest(std::uint64_t digest, const Input& input) {
   std::uint64_t hash = fold_words(static_cast<std::uint64_t>(input.source), input.timer_id << 2, input.delivery_time);
   if (input.source == InputSource::kFeed) {
     const auto words = std::bit_cast<std::array<std::uint64_t, 8>>(*input.event);

@@ -58,22 +58,22 @@ const Input* InputQueue::select_input(Timestamp barrier) {
   feed_run_end_ = std::min({report_time, timer_time, kNever - 1});
   next_command_input_count_ = timer_commands_.empty() ? UINT64_MAX : timer_commands_.front().input_count;
   for (Timestamp time = get_feed_time(); time <= std::min(barrier, feed_run_end_); time = get_feed_time()) {
-    if (feed_.has_event()) return take_feed_event(time);
+    if (feed_.has_event()) return &(input_ = take_feed_event(time));
     feed_.load_next_slice();
   }
-  if (report_time <= std::min(barrier, timer_time)) return take_report();
-  return timer_time < barrier ? take_timer(timer_time) : nullptr;
+  if (report_time <= std::min(barrier, timer_time)) return &(input_ = take_report());
+  return timer_time < barrier ? &(input_ = take_timer(timer_time)) : nullptr;
 }
 
-const Input* InputQueue::take_report() {
+Input InputQueue::take_report() {
   current_report_ = reports_.front();
   reports_.pop_front();
   ++position_.report_count;
   if (is_end_of_day(current_report_.report)) position_.is_closed = true;
-  return set_input({InputSource::kReport, current_report_.get_delivery_time(), nullptr, &current_report_});
+  return count_input({InputSource::kReport, current_report_.get_delivery_time(), nullptr, &current_report_});
 }
 
-const Input* InputQueue::take_timer(Timestamp time) {
+Input InputQueue::take_timer(Timestamp time) {
   PendingTimer timer = *timers_.begin();
   timers_.erase(timers_.begin());
   if (timer.period > 0) {
@@ -84,7 +84,7 @@ const Input* InputQueue::take_timer(Timestamp time) {
     timers_by_id_.erase(timer.timer_id);
     ++position_.one_shot_timer_count;
   }
-  return set_input({InputSource::kTimer, time, nullptr, nullptr, timer.timer_id});
+  return count_input({InputSource::kTimer, time, nullptr, nullptr, timer.timer_id});
 }
 
 Timestamp InputQueue::find_feed_stamp(Timestamp exchange_time) const {

@@ -22,14 +22,23 @@ class InputQueue {
   void add_timer_command(const Output& output);
 
   // Returns the next input, or nullptr if a new report with the delivery time `barrier` would precede it.
-  const Input* take_input(Timestamp barrier) {
-    if (feed_.has_event() && position_.input_count < next_command_input_count_) [[likely]] {
+  [[gnu::always_inline]] const Input* take_input(Timestamp barrier) {
+    const Input* input = nullptr;
+    take_feed_run(barrier, [&](const Input& event) {
+      input = &(input_ = event);
+      return false;
+    });
+    return input != nullptr ? input : select_input(barrier);
+  }
+
+  // Passes the next inputs to `consume` while it returns true and they are known to be feed events. It may pass none.
+  template <typename Consumer>
+  [[gnu::always_inline]] void take_feed_run(Timestamp barrier, Consumer consume) {
+    const Timestamp end_time = std::min(barrier, feed_run_end_);
+    while (feed_.has_event() && position_.input_count < next_command_input_count_) {
       const Timestamp time = get_feed_time();
-      if (time <= std::min(barrier, feed_run_end_)) [[likely]] {
-        return take_feed_event(time);
-      }
+      if (time > end_time || !consume(take_feed_event(time))) return;
     }
-    return select_input(barrier);
   }
 
   std::uint64_t get_input_count() const { return position_.input_count; }
@@ -44,7 +53,7 @@ class InputQueue {
   FeedCursor& get_feed() { return feed_; }
 
  private:
-  Timestamp get_feed_time() const {
+  [[gnu::always_inline]] Timestamp get_feed_time() const {
     const Timestamp time = feed_.get_next_time();
     if (is_stamped_) [[unlikely]] {
       return find_feed_stamp(time);
@@ -52,21 +61,21 @@ class InputQueue {
     return std::max(position_.last_feed_time, time + environment_.draw_feed_delay(position_.feed_count));
   }
 
-  const Input* take_feed_event(Timestamp time) {
+  [[gnu::always_inline]] Input take_feed_event(Timestamp time) {
     ++position_.feed_count;
     position_.last_feed_time = time;
-    return set_input({InputSource::kFeed, time, feed_.take_event()});
+    return count_input({InputSource::kFeed, time, feed_.take_event()});
   }
 
-  const Input* set_input(const Input& input) {
+  Input count_input(const Input& input) {
     ++position_.input_count;
     position_.time = input.delivery_time;
-    return &(input_ = input);
+    return input;
   }
 
   const Input* select_input(Timestamp barrier);
-  const Input* take_report();
-  const Input* take_timer(Timestamp time);
+  Input take_report();
+  Input take_timer(Timestamp time);
   Timestamp find_feed_stamp(Timestamp exchange_time) const;
   Timestamp get_timer_time() const;
   void apply_timer_commands();

@@ -30,10 +30,13 @@ class Portfolio {
   Quantity get_position(InstrumentId instrument_id) const { return holdings_[instrument_id].position; }
   Money get_cash() const { return proceeds_ - fees_ / (1'000'000 / kDollar); }
 
-  Money get_profit() const {
+  // get_midpoint(instrument_id) replaces the valuation price unless it returns 0.
+  Money get_profit(const auto& get_midpoint) const {
     Money profit = get_cash();
-    for (const Holding& holding : holdings_) {
-      profit += holding.position * holding.price - holding.starting_position * holding.starting_price;
+    for (std::size_t id = 0; id < holdings_.size(); ++id) {
+      const Holding& holding = holdings_[id];
+      const Price price = get_midpoint(id) != 0 ? get_midpoint(id) : holding.price;
+      profit += holding.position * price - holding.starting_position * holding.starting_price;
     }
     return profit;
   }

@@ -31,10 +31,10 @@ Bytes read_last_record(JournalStore& store, const std::string& stream, const Rec
 
 SessionEnd run_session(const SessionSetup& setup, JournalStore& store, SliceSource& slices, SessionDriver& driver,
                        CallMonitor& monitor) {
-  Session session(setup, store, driver);
+  Session session(setup, store, driver, monitor);
   if (const auto end = session.read_end()) return *end;
   try {
-    session.start_or_recover(slices, monitor);
+    session.start_or_recover(slices);
     driver.drive_session();
     return session.finish_session();
   } catch (const HaltError& error) {
@@ -43,10 +43,11 @@ SessionEnd run_session(const SessionSetup& setup, JournalStore& store, SliceSour
   }
 }
 
-Session::Session(const SessionSetup& setup, JournalStore& store, SessionDriver& driver)
+Session::Session(const SessionSetup& setup, JournalStore& store, SessionDriver& driver, CallMonitor& monitor)
     : setup_(setup),
       store_(store),
       driver_(driver),
+      monitor_(monitor),
       sink_(store.open_sink(setup.stream, StreamClass::kDependent)),
       writer_(*sink_) {
   if (sink_->get_record_count() == 0) sink_->append_record(encode_session_header(setup.header));
@@ -62,15 +63,15 @@ std::optional<SessionEnd> Session::read_end() {
   return std::get<SessionEnd>(entry);
 }
 
-void Session::start_or_recover(SliceSource& slices, CallMonitor& monitor) {
+void Session::start_or_recover(SliceSource& slices) {
   is_recovering_ = sink_->get_record_count() > 1;
-  if (monitor.fatal_event_index == CallMonitor::kOtherCall) {
-    throw HaltError(HaltCause::kStrategyFailure, "{}", monitor.fatal_reason.data());
+  if (monitor_.fatal_event_index == CallMonitor::kOtherCall) {
+    throw HaltError(HaltCause::kStrategyFailure, "{}", monitor_.fatal_reason.data());
   }
   try {
-    monitor.current_call = CallMonitor::kOtherCall;
-    runner_.emplace(setup_.header.config, setup_.create_strategy(), monitor);
-    monitor.current_call = CallMonitor::kNoCall;
+    monitor_.current_call = CallMonitor::kOtherCall;
+    runner_.emplace(setup_.header.config, setup_.create_strategy(), monitor_);
+    monitor_.current_call = CallMonitor::kNoCall;
   } catch (const InputError& error) {
     throw HaltError(HaltCause::kStrategyFailure, "{}", error.what());
   }
@@ -158,19 +159,32 @@ bool Session::deliver_inputs(Timestamp barrier, std::uint64_t input_limit) {
   InputQueue& queue = *queue_;
   StrategyRunner& runner = *runner_;
   const std::vector<Output>& outputs = runner.get_context().get_outputs();
+  const auto deliver_input = [&](const Input& input) __attribute__((always_inline)) {
+    const std::uint64_t digest = extend_digest(input_digest_, input);
+    runner.deliver_input(input, input_count_);
+    input_digest_ = digest;
+    ++input_count_;
+  };
   while (input_count_ < input_limit) {
     const Input* input = queue.take_input(barrier);
     if (input == nullptr) break;
     const bool is_unsaved_timer = input->timer_id > saved_timer_id_ && last_timer_id_ > saved_timer_id_;
-    if (has_unsaved_inputs_ || is_unsaved_timer) [[unlikely]] {
-      commit_entries();
+    if (has_unsaved_inputs_ || is_unsaved_timer) commit_entries();
+    // A run of feed events ends at the first input that needs more than delivery.
+    const std::uint64_t run_end =
+        std::min({input_limit, (input_count_ / kMarkInterval + 1) * kMarkInterval,
+                  expected_outputs_.empty() ? UINT64_MAX : expected_outputs_.front().input_count});
+    const auto can_continue_run = [&] { return input_count_ < run_end && outputs.empty(); };
+    deliver_input(*input);
+    if (can_continue_run()) {
+      queue.take_feed_run(barrier, [&](const Input& event) __attribute__((always_inline)) {
+        deliver_input(event);
+        return can_continue_run();
+      });
     }
-    runner.deliver_input(*input, input_count_);
-    input_digest_ = extend_digest(input_digest_, *input);
-    ++input_count_;
-    if (is_recovering_) [[unlikely]] {
+    if (is_recovering_) {
       check_recovered_outputs();
-    } else if (!outputs.empty() || input_count_ % kMarkInterval == 0) [[unlikely]] {
+    } else if (!outputs.empty() || input_count_ % kMarkInterval == 0) {
       collect_outputs();
       if (input_count_ % kMarkInterval == 0) writer_.write_entry(make_mark());
       if (writer_.is_record_full()) writer_.append_record(input_count_, input_digest_);
@@ -185,6 +199,7 @@ void Session::commit_entries() {
   static Counter& commit_time = get_counter("commit_wait_ns");
   if (setup_.wait_for_commits) {
     const Timestamp start_time = get_monotonic_time();
+    monitor_.commit_time.store(queue_->get_time(), std::memory_order_relaxed);
     writer_.append_record(input_count_, input_digest_);
     sink_->wait_for_commit();
     ++commit_count;

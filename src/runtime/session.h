@@ -56,10 +56,10 @@ class Session {
  private:
   friend SessionEnd run_session(const SessionSetup&, JournalStore&, SliceSource&, SessionDriver&, CallMonitor&);
 
-  Session(const SessionSetup& setup, JournalStore& store, SessionDriver& driver);
+  Session(const SessionSetup& setup, JournalStore& store, SessionDriver& driver, CallMonitor& monitor);
 
   std::optional<SessionEnd> read_end();
-  void start_or_recover(SliceSource& slices, CallMonitor& monitor);
+  void start_or_recover(SliceSource& slices);
   std::uint64_t restore_checkpoint(SliceSource& slices);
   void recover_records(std::uint64_t first_record_index);
   void recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest);
@@ -73,6 +73,7 @@ class Session {
   const SessionSetup& setup_;
   JournalStore& store_;
   SessionDriver& driver_;
+  CallMonitor& monitor_;
   std::unique_ptr<RecordSink> sink_;
   std::unique_ptr<RecordSink> checkpoint_sink_;
   SessionWriter writer_;

@@ -118,6 +118,10 @@ Quantity TradingContext::get_position(InstrumentId instrument_id) const {
   return state_.portfolio.get_position(check_instrument(instrument_id));
 }
 
+Money TradingContext::get_profit() const {
+  return state_.portfolio.get_profit([this](std::size_t id) { return state_.instruments[id].get_midpoint(); });
+}
+
 TimerId TradingContext::set_timer(Timestamp deadline, Duration period) {
   if (period < 0) throw std::invalid_argument(fmt::format("timer period={} is negative", period));
   add_output(TimerOutput{++state_.last_timer_id, std::clamp(deadline, -kMaxTimerValue, kMaxTimerValue),

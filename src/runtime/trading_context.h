@@ -21,6 +21,9 @@ class TradingContext final : public StrategyContext {
     std::uint32_t ask_quantity = 0;
     bool is_book_subscribed = true;
     bool is_trade_subscribed = true;
+
+    // Returns 0 unless the book has both sides.
+    Price get_midpoint() const { return std::min(bid_price, ask_price) == 0 ? 0 : (Price{bid_price} + ask_price) / 2; }
   };
 
   explicit TradingContext(const SessionConfig& config);
@@ -31,7 +34,7 @@ class TradingContext final : public StrategyContext {
     state_.time = delivery_time;
   }
   // Replaces the event's stock locate with the strategy's instrument id.
-  const Instrument& apply_market_event(MarketEvent& event) {
+  [[gnu::always_inline]] const Instrument& apply_market_event(MarketEvent& event) {
     if (event.type == MarketEventType::kListing) [[unlikely]] {
       apply_listing(event);
     }
@@ -41,12 +44,14 @@ class TradingContext final : public StrategyContext {
       return market_wide_;
     }
     Instrument& instrument = state_.instruments[event.instrument_id];
+    const Price previous_midpoint = instrument.get_midpoint();
     instrument.bid_price = event.bid_price;
     instrument.ask_price = event.ask_price;
     instrument.bid_quantity = event.bid_quantity;
     instrument.ask_quantity = event.ask_quantity;
-    if (event.bid_price != 0 && event.ask_price != 0) {
-      state_.portfolio.set_valuation_price(event.instrument_id, (Price{event.bid_price} + event.ask_price) / 2);
+    // The portfolio needs only the first midpoint, and the last one before the book loses a side.
+    if ((previous_midpoint == 0) != (instrument.get_midpoint() == 0)) [[unlikely]] {
+      state_.portfolio.set_valuation_price(event.instrument_id, std::max(previous_midpoint, instrument.get_midpoint()));
     }
     if (state_.is_depth_subscribed) depth_.apply_event(event);
     return instrument;
@@ -79,7 +84,7 @@ class TradingContext final : public StrategyContext {
   std::vector<Order> get_open_orders(InstrumentId instrument_id) const override;
   Quantity get_position(InstrumentId instrument_id) const override;
   Money get_cash() const override { return state_.portfolio.get_cash(); }
-  Money get_profit() const override { return state_.portfolio.get_profit(); }
+  Money get_profit() const override;
   TimerId set_timer(Timestamp deadline, Duration period) override;
   void cancel_timer(TimerId timer_id) override;
   std::uint64_t draw_random() override;
