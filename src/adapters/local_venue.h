@@ -10,7 +10,11 @@ class LocalVenue final : public VenueLink {
   // `slices` must have the book index.
   LocalVenue(const SessionConfig& config, SliceSource& slices) : exchange_(config), slices_(slices) {}
 
-  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override;
+  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
+    exchange_.begin_exchange(request);
+    exchange_.complete_exchange(slices_);
+    return &exchange_.finish_exchange();
+  }
 
  private:
   VenueExchange exchange_;

@@ -1,5 +1,6 @@
 #include "adapters/venue_client.h"
 
+#include "adapters/promise_protocol.h"
 #include "runtime/halt_error.h"
 
 namespace lomond {
@@ -87,9 +88,7 @@ void VenueClient::set_checkpoint(VenueCheckpoint checkpoint) {
 
 std::span<const Report> VenueClient::skip_repeated_reports(std::span<const Report> reports) const {
   const std::size_t count = std::min(position_.report_count - checkpoint_.report_count, reports.size());
-  std::uint64_t digest = 0;
-  for (const Report& report : reports.first(count)) digest = extend_digest(digest, report);
-  if (digest != report_digest_) {
+  if (digest_reports(0, reports.first(count)) != report_digest_) {
     throw HaltError(HaltCause::kVenue, "after a reconnect, the same orders did not reproduce reports {} to {}",
                     checkpoint_.report_count + 1, position_.report_count);
   }

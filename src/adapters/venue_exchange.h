@@ -19,6 +19,10 @@ class VenueExchange {
   void provide_slice(const SliceInfo& info, std::span<const Listing> listings) {
     venue_->provide_slice(info, listing_filter_.select_listings(listings));
   }
+  // Matches in this process. `slices` must have the book index.
+  void complete_exchange(SliceSource& slices) {
+    venue_->complete_exchange(slices, [this](auto listings) { return listing_filter_.select_listings(listings); });
+  }
   // Requires that the venue has reached Step::kDone.
   const ExchangeReply& finish_exchange();
 

@@ -12,7 +12,8 @@ std::array<std::uint32_t, 5> count_nodes(const ClusterShape& shape) {
   return {3 * shape.journal_groups, 1, 1, shape.engines, shape.gateways};
 }
 
-void set_default(std::uint32_t& field, std::uint64_t value, std::uint64_t minimum, std::uint64_t maximum) {
+void set_default(std::uint32_t& field, std::uint64_t value, std::uint64_t minimum = 1,
+                 std::uint64_t maximum = UINT32_MAX) {
   if (field == 0) field = static_cast<std::uint32_t>(std::clamp(value, minimum, maximum));
 }
 
@@ -45,10 +46,10 @@ void apply_default_shape(RunSpec& spec) {
   set_default(shape.engines, get_core_count() / 4, 2, 8);
   set_default(shape.gateways, parallelism / 8, 1, 16);
   set_default(shape.hosts, spec.strategies.size() / 400 + 1, 1, 16);
-  set_default(shape.journal_groups, 1, 1, 1);
+  set_default(shape.journal_groups, 1);
   set_default(shape.slice_messages, std::bit_floor(tape_size / kBytesPerMessage / kTargetSliceCount), 1 << 14, 1 << 19);
-  set_default(shape.window_slices, 6, 6, 6);
-  set_default(shape.checkpoint_slices, 32, 32, 32);
+  set_default(shape.window_slices, 6);
+  set_default(shape.checkpoint_slices, 32);
 }
 
 std::vector<NodeSpec> build_topology(const RunRecord& record) {

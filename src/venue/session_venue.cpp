@@ -213,12 +213,11 @@ void SessionVenue::begin_exchange(std::span<const TimedOrder> orders, Timestamp 
 
 SessionVenue::Step SessionVenue::advance_exchange() { return implementation_->advance_exchange(); }
 
-void SessionVenue::run_exchange(std::span<const TimedOrder> orders, Timestamp promise, SliceSource& slices) {
-  begin_exchange(orders, promise);
+void SessionVenue::complete_exchange(SliceSource& slices, const ListingSelector& select_listings) {
   for (Step step = advance_exchange(); step != Step::kDone; step = advance_exchange()) {
     const SliceView& slice = slices.get_slice(get_slice_index());
     if (step == Step::kNeedSlice) {
-      provide_slice(slice.info, slice.listings);
+      provide_slice(slice.info, select_listings(slice.listings));
       continue;
     }
     auto result = get_results().begin();

@@ -1,6 +1,7 @@
 // The venue as one order-entry session sees it: a state machine without I/O.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "venue/limits.h"
@@ -19,6 +20,8 @@ class SessionVenue {
     kDone,
   };
 
+  using ListingSelector = std::function<std::span<const Listing>(std::span<const Listing>)>;
+
   // first_slice is not later than the slice to which start_time belongs.
   SessionVenue(const VenueLimits& limits, Timestamp start_time, SliceIndex first_slice);
   SessionVenue(SessionVenue&&) noexcept;
@@ -30,8 +33,12 @@ class SessionVenue {
   void begin_exchange(std::span<const TimedOrder> orders, Timestamp promise);
   // Requires that the previous step has been served.
   Step advance_exchange();
-  // Performs a whole exchange in this process. `slices` has indexed images; releasing them is up to the caller.
-  void run_exchange(std::span<const TimedOrder> orders, Timestamp promise, SliceSource& slices);
+  // Serves the remaining steps in this process. `slices` has indexed images; releasing them is up to the caller.
+  void complete_exchange(SliceSource& slices, const ListingSelector& select_listings);
+  void run_exchange(std::span<const TimedOrder> orders, Timestamp promise, SliceSource& slices) {
+    begin_exchange(orders, promise);
+    complete_exchange(slices, std::identity());
+  }
 
   // Returns the current slice. Earlier slices are not needed again.
   SliceIndex get_slice_index() const;
