@@ -15,13 +15,14 @@ const ExchangeReply* RemoteVenue::exchange_orders(const ExchangeRequest& request
   static Counter& longest_time = get_counter("peak_exchange_wait_ns");
   const Timestamp start_time = get_monotonic_time();
   if (request.checkpoint != nullptr) connect_gateway(request.checkpoint->report_count + 1);
+  if (resolve_gateway_() != endpoint_) return nullptr;
   parser_.clear_reply();
   has_reply_ = false;
   append_request(connection_->get_output(), request);
   loop_.run_due_timers();
   while (!has_reply_ && connection_->is_open() && resolve_gateway_() == endpoint_) loop_.run_once(kSecond);
   if (!has_reply_) {
-    sleep_for(kReconnectDelay);
+    if (!connection_->is_open()) sleep_for(kReconnectDelay);
     return nullptr;
   }
   if (!parser_.matches_request(request)) {

@@ -48,7 +48,8 @@ struct WorkerPage {
   std::atomic<SliceIndex> end;  // It needs the slices below this index.
   // On the wall clock the ring holds ticks, and this is the journal slice that the session's venue needs.
   std::atomic<SliceIndex> venue_slice;
-  std::atomic<bool> is_urgent;  // Set by the host: the other workers are ahead, and will have to wait for this one.
+  std::atomic<bool> is_urgent;    // Set by the host: the other workers are ahead, and will have to wait for this one.
+  std::atomic<bool> is_critical;  // Set by the host: it is one of the few slowest.
   std::atomic<bool> is_ready;
   std::atomic<bool> is_finished;
   CallMonitor monitor;

@@ -9,6 +9,9 @@
 #include "runtime/session_reader.h"
 
 namespace lomond {
+namespace {
+constexpr std::size_t kSessionsPerCriticalSession = 32;
+}
 
 WorkerPool::Worker::Worker(WorkerLaunch worker_launch)
     : launch(std::move(worker_launch)),
@@ -21,6 +24,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
     : loop_(loop),
       context_(context),
       read_only_ring_(open_file(fmt::format("/proc/self/fd/{}", ring_descriptor), O_RDONLY)),
+      ring_(read_only_ring_.get(), false),
       wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       on_demand_change_(std::move(on_demand_change)),
       hang_check_(loop, [this] { detect_hangs(); }) {
@@ -31,20 +35,22 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
   });
   // With ticks, every worker commits every few milliseconds, and one relay cannot wake them all in that time.
   const bool has_ticks = context.get_node().path == SessionPath::kLive && context.get_spec().clock == ClockMode::kWall;
-  while (relays_.size() < std::clamp<std::size_t>(get_core_count() / (has_ticks ? 8 : 24), 1, 4)) {
-    relays_.push_back(
-        std::make_unique<CommitRelay>(context.get_directory().get_journal_groups(), context.get_launch().key));
-    start_thread([&relay = *relays_.back()] {
+  while (relays_.size() < std::clamp<std::size_t>(has_ticks ? get_core_count() / 8 : 1, 1, 4)) {
+    start_thread([&relay = relays_.emplace_back(context.get_directory().get_journal_groups(), context.get_launch().key,
+                                                std::max(1.0, context.get_spec().cluster.window_slices / 2.0))] {
       for (;;) relay.run_once();
     });
   }
   const NodeLaunch& launch = context.get_launch();
+  const bool has_reserved_gateway = context.get_spec().cluster.gateways > 1 &&
+                                    context.get_spec().clock == ClockMode::kVirtual &&
+                                    context.get_node().sessions.size() >= kSessionsPerCriticalSession;
   for (const SessionAssignment assignment : context.get_node().sessions) {
     const StrategySpec& strategy = context.get_spec().strategies[assignment.strategy_index];
     const bool has_sim_environment = assignment.path == SessionPath::kSim || assignment.path == SessionPath::kRecheck;
-    start_worker(workers_.emplace_back(WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment,
-                                                    context.get_spec().cluster, launch.key, launch.plan.record.run_id,
-                                                    Path(launch.directory) / "builds", launch.node_index}));
+    start_worker(workers_.emplace_back(WorkerLaunch{
+        has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster, launch.key,
+        launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index, has_reserved_gateway}));
   }
   hang_check_.schedule_periodic(FailureTracker::kCheckInterval);
 }
@@ -65,7 +71,21 @@ PoolDemand WorkerPool::update_demand() {
     if (const bool is_urgent = page.low - demand.slices.low < 2; is_urgent != page.is_urgent)
       page.is_urgent = is_urgent;
   }
+  if (std::exchange(selection_slice_, demand.slices.low) != demand.slices.low) select_critical_workers();
   return demand;
+}
+
+void WorkerPool::select_critical_workers() {
+  std::vector<std::pair<double, WorkerPage*>> positions;
+  for (const Worker& worker : workers_) {
+    if (worker.process && worker.launch.has_reserved_gateway)
+      positions.emplace_back(read_position(worker), &worker.get_page());
+  }
+  std::ranges::sort(positions);
+  for (std::size_t rank = 0; rank < positions.size(); ++rank) {
+    WorkerPage& page = *positions[rank].second;
+    page.is_critical = rank < workers_.size() / kSessionsPerCriticalSession && page.is_urgent;
+  }
 }
 
 void WorkerPool::kill_one_worker() {
@@ -76,13 +96,29 @@ void WorkerPool::kill_one_worker() {
   workers_.splice(workers_.end(), workers_, worker);
 }
 
+// Returns the worker's first retained slice, plus the fraction of that slice's time that it has passed. The worker
+// that holds the window back thus never waits for a reply.
+double WorkerPool::read_position(const Worker& worker) const {
+  const RingHeader& ring = *ring_.get_data<RingHeader>();
+  const WorkerPage& page = worker.get_page();
+  const SliceIndex index = page.low;
+  if (index == 0 || index >= ring.catalog_size) return static_cast<double>(index);
+  const Timestamp start_time = ring.end_times[index - 1];
+  const Duration elapsed =
+      std::clamp<Timestamp>(page.monitor.commit_time, start_time, ring.end_times[index]) - start_time;
+  return static_cast<double>(index) +
+         static_cast<double>(elapsed) / static_cast<double>(ring.end_times[index] - start_time + 1);
+}
+
 void WorkerPool::start_worker(Worker& worker) {
-  const FileDescriptor relay_socket = relays_[worker.launch.assignment.strategy_index % relays_.size()]->connect_stream(
-      worker.stream, [&worker] { return worker.get_page().is_urgent.load(); });
-  const ChildOptions options{
-      {"internal-worker", worker.stream},
-      encode_value(worker.launch),
-      {kBoardDescriptor, read_only_ring_.get(), worker.page_file.get(), wakeup_.get(), relay_socket.get()}};
+  const bool is_paced = worker.launch.has_dependent_steps() && !worker.launch.has_ticks();
+  CommitRelay& relay = relays_[worker.launch.assignment.strategy_index % relays_.size()];
+  const FileDescriptor mailbox = relay.connect_stream(
+      worker.stream, is_paced ? [this, &worker] { return read_position(worker); } : CommitRelay::PositionReader());
+  const ChildOptions options{{"internal-worker", worker.stream},
+                             encode_value(worker.launch),
+                             {kBoardDescriptor, read_only_ring_.get(), worker.page_file.get(), wakeup_.get(),
+                              mailbox.get(), relay.get_wakeup_descriptor()}};
   worker.process.emplace(loop_, options, [this, &worker](int status) { handle_exit(worker, status); });
 }
 

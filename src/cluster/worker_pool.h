@@ -1,6 +1,7 @@
 // A host's worker processes: one per session. It restarts them, and halts a strategy that keeps failing.
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "adapters/slice_ring.h"
@@ -20,13 +21,20 @@ struct WorkerLaunch {
   std::uint64_t run_id = 0;
   std::string builds_directory;
   NodeIndex host_index = 0;
+  bool has_reserved_gateway = false;  // Gateway 0 serves only the critical sessions.
+
+  bool has_dependent_steps() const {
+    return assignment.path == SessionPath::kLive || assignment.path == SessionPath::kSim;
+  }
+  bool has_ticks() const { return assignment.path == SessionPath::kLive && config.clock == ClockMode::kWall; }
 };
 
 // Descriptors that a worker inherits after the board.
 inline constexpr int kRingDescriptor = kBoardDescriptor + 1;
 inline constexpr int kPageDescriptor = kBoardDescriptor + 2;
 inline constexpr int kHostWakeupDescriptor = kBoardDescriptor + 3;
-inline constexpr int kRelayDescriptor = kBoardDescriptor + 4;
+inline constexpr int kMailboxDescriptor = kBoardDescriptor + 4;
+inline constexpr int kRelayWakeupDescriptor = kBoardDescriptor + 5;
 
 // The needs of all unfinished workers.
 struct PoolDemand {
@@ -40,7 +48,7 @@ class WorkerPool {
  public:
   WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change);
 
-  // Also marks the slowest workers as urgent.
+  // Also marks the slowest workers as urgent and critical.
   PoolDemand update_demand();
   void kill_one_worker();
 
@@ -58,6 +66,8 @@ class WorkerPool {
     Duration stop_duration = 0;
   };
 
+  double read_position(const Worker& worker) const;
+  void select_critical_workers();
   void start_worker(Worker& worker);
   void handle_exit(Worker& worker, int status);
   void finish_worker(Worker& worker);
@@ -66,10 +76,12 @@ class WorkerPool {
   EventLoop& loop_;
   NodeContext& context_;
   FileDescriptor read_only_ring_;
+  SharedMapping ring_;
   FileDescriptor wakeup_;
   EventLoop::Callback on_demand_change_;
-  std::vector<std::unique_ptr<CommitRelay>> relays_;
+  std::deque<CommitRelay> relays_;
   std::list<Worker> workers_;
+  SliceIndex selection_slice_ = 0;
   Timer hang_check_;
 };
 

@@ -13,6 +13,7 @@
 #include "cluster/worker_pool.h"
 #include "feed/glimpse_client.h"
 #include "feed/journal_slice_source.h"
+#include "journal/relayed_store.h"
 #include "runtime/strategy_loader.h"
 
 namespace lomond {
@@ -28,7 +29,7 @@ class Worker {
         page_(kPageDescriptor, true),
         stream_(get_session_stream(get_name(path_), launch_.config.strategy.name)),
         journal_(directory_.open_journal()),
-        store_(*journal_, stream_, FileDescriptor(kRelayDescriptor)),
+        store_(*journal_, stream_, kMailboxDescriptor, kRelayWakeupDescriptor),
         login_(make_strategy_login(launch_.key, launch_.assignment.strategy_index)),
         journal_slices_(store_, ReadMode::kFollow, launch_.config.strategy.symbols,
                         path_ != SessionPath::kLive && path_ != SessionPath::kReplay),
@@ -40,7 +41,7 @@ class Worker {
     SessionSetup setup{.header = {config, path_ == SessionPath::kReplay},
                        .stream = stream_,
                        .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory); },
-                       .wait_for_commits = has_dependent_steps(),
+                       .wait_for_commits = launch_.has_dependent_steps(),
                        // A checkpoint does not hold the pending delivery stamps of the wall clock.
                        .checkpoint_slices = config.clock == ClockMode::kWall ? 0 : launch_.shape.checkpoint_slices};
     set_log_name(setup.stream);
@@ -63,11 +64,9 @@ class Worker {
 
  private:
   WorkerPage& get_page() const { return *page_.get_data<WorkerPage>(); }
-  bool has_dependent_steps() const { return path_ == SessionPath::kLive || path_ == SessionPath::kSim; }
-  bool has_ticks() const { return path_ == SessionPath::kLive && launch_.config.clock == ClockMode::kWall; }
 
   RingSource::Options make_ring_options() const {
-    RingSource::Options options{launch_.config.strategy.symbols, has_ticks(), has_dependent_steps()};
+    RingSource::Options options{launch_.config.strategy.symbols, launch_.has_ticks(), launch_.has_dependent_steps()};
     if (path_ != SessionPath::kLive) return options;
     options.fetch_live_snapshot = [this](PartitionId partition, Timestamp time) {
       return fetch_glimpse_snapshot(
@@ -78,10 +77,16 @@ class Worker {
     return options;
   }
 
+  // A gateway stores nothing, so a session can move to another at any time.
+  std::uint32_t select_gateway() const {
+    const std::uint32_t first_index = launch_.has_reserved_gateway ? 1 : 0;
+    if (get_page().is_critical) return 0;
+    return first_index + launch_.assignment.strategy_index % (launch_.shape.gateways - first_index);
+  }
+
   void run_live_session(const SessionSetup& setup) {
-    RemoteVenue venue(
-        directory_.get_resolver(Role::kGateway, launch_.assignment.strategy_index % launch_.shape.gateways), login_);
-    if (has_ticks()) {
+    RemoteVenue venue([this] { return directory_.get_resolver(Role::kGateway, select_gateway())(); }, login_);
+    if (launch_.has_ticks()) {
       // Recovery reads the journal's slices; the loop then switches to ticks.
       WallClockLoop loop(launch_.config, venue, slices_);
       run_session(setup, store_, journal_slices_, loop, get_page().monitor);

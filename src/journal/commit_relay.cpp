@@ -1,194 +1,191 @@
 #include "journal/commit_relay.h"
 
-#include <poll.h>
 #include <sys/epoll.h>
-#include <sys/socket.h>
-#include <unistd.h>
+#include <sys/eventfd.h>
 
-#include "journal/batch_source.h"
+#include "io/process.h"
 #include "journal/journal_connections.h"
-#include "journal/stream_writer.h"
+#include "journal/relay_mailbox.h"
+#include "journal/store.h"
 
 namespace lomond {
 namespace {
 
+using journal::RelayMailbox;
+using journal::RelayRequest;
 using journal::StreamWriter;
 
-// The first byte of a packet to the relay. The relay answers all but kRecordPart, once the stream is committed.
-enum class RelayRequest : std::uint8_t { kOpen, kRecordPart, kRecordEnd, kSeal };
-constexpr std::size_t kMaxRelayPartSize = 60 << 10;
-constexpr int kMaxRepliesPerPass = 8;
-
-struct RelayReply {
-  StreamWriter::Phase phase = StreamWriter::Phase::kFencing;
-  std::uint64_t record_count = 0;
-  bool is_sealed = false;
-};
-
-// Has at most one request in flight.
-class RelayedSink final : public RecordSink {
- public:
-  RelayedSink(std::string stream, FileDescriptor socket) : stream_(std::move(stream)), socket_(std::move(socket)) {
-    send_request(RelayRequest::kOpen);
-  }
-
-  void append_record(ByteSpan record) override {
-    if (is_sealed()) throw Error("cannot append to stream {}: it is sealed", stream_);
-    if (record.size() > kMaxRecordSize) throw Error("record size={} exceeds {}", record.size(), kMaxRecordSize);
-    for (; record.size() > kMaxRelayPartSize; record = record.subspan(kMaxRelayPartSize)) {
-      send_request(RelayRequest::kRecordPart, record.first(kMaxRelayPartSize));
-    }
-    send_request(RelayRequest::kRecordEnd, record);
-  }
-
-  void wait_for_commit() override { wait_for_reply(); }
-
-  void seal_stream() override {
-    if (!is_sealed()) send_request(RelayRequest::kSeal);
-    wait_for_reply();
-  }
-
-  std::uint64_t get_record_count() const override { return wait_for_reply().record_count; }
-  bool is_sealed() const override { return wait_for_reply().is_sealed; }
-
- private:
-  void send_request(RelayRequest request, ByteSpan payload = {}) {
-    packet_.assign(1, static_cast<std::uint8_t>(request));
-    append_bytes(packet_, payload);
-    check_system_call(TEMP_FAILURE_RETRY(send(socket_.get(), packet_.data(), packet_.size(), MSG_NOSIGNAL)),
-                      "send to the relay");
-    reply_.reset();
-  }
-
-  const RelayReply& wait_for_reply() const {
-    if (!reply_) {
-      std::array<std::uint8_t, 16> packet;
-      // A blocking recv would also be woken, for nothing, when the relay consumes the request.
-      pollfd readable{socket_.get(), POLLIN};
-      poll(&readable, 1, -1);
-      const ssize_t size = TEMP_FAILURE_RETRY(recv(socket_.get(), packet.data(), packet.size(), 0));
-      if (size <= 0) throw Error("the relay of stream {} has closed", stream_);
-      reply_ = decode_value<RelayReply>(ByteSpan(packet).first(size));
-    }
-    if (reply_->phase == StreamWriter::Phase::kFenced) throw FencedError("stream {} has another writer", stream_);
-    if (reply_->phase == StreamWriter::Phase::kLost)
-      throw journal::make_lost_record_error(stream_, reply_->record_count);
-    return *reply_;
-  }
-
-  std::string stream_;
-  FileDescriptor socket_;
-  Bytes packet_;
-  mutable std::optional<RelayReply> reply_;
-};
+constexpr double kUnpaced = std::numeric_limits<double>::infinity();
+// Each reply wakes a process, so a long series of them would delay the slowest writer's next request.
+constexpr std::size_t kMaxRepliesPerPass = 8;
+// The longest time for which a request waits for an urgent one to share its flush.
+constexpr Duration kRelayPollPeriod = 2 * kMillisecond;
 
 }  // namespace
 
+// Requests travel in rounds. Only urgent writers start one: those that are unpaced or within max_lead / 2 of the
+// slowest.
 class CommitRelay::Implementation {
  public:
-  Implementation(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key)
-      : connections_(std::move(groups), key) {}
+  Implementation(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key, double max_lead)
+      : connections_(std::move(groups), key),
+        max_lead_(max_lead),
+        wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
+    connections_.get_loop().watch_descriptor(wakeup_.get(), EPOLLIN | EPOLLET,
+                                             [this](std::uint32_t) { round_time_ = 0; });
+  }
 
-  void add_client(const std::string& stream, FileDescriptor socket, std::function<bool()> is_urgent) {
+  int get_wakeup_descriptor() const { return wakeup_.get(); }
+
+  void add_client(const std::string& stream, int mailbox_descriptor, PositionReader read_position) {
     connections_.get_loop().post_callback(
-        [this, stream, client = std::make_shared<Client>(stream, std::move(socket), std::move(is_urgent))] {
-          remove_client(stream);
-          clients_[stream] = client;
-          connections_.get_loop().watch_descriptor(client->socket.get(), EPOLLIN,
-                                                   [this, &state = *client](std::uint32_t) { read_request(state); });
+        [this, client = std::make_shared<Client>(stream, mailbox_descriptor, std::move(read_position))] {
+          const auto is_replaced = [&](const auto& other) { return other->stream == client->stream; };
+          for (Clients* clients : {&running_, &committing_, &committed_}) std::erase_if(*clients, is_replaced);
+          std::ranges::make_heap(committed_, std::greater(), get_reply_rank);
+          client->update_position();
+          running_.push_back(client);
+          round_time_ = 0;
         });
   }
 
-  void run_once(Duration timeout) {
-    connections_.run_loop(get_monotonic_time() + (reply_allowance_ == 0 ? 0 : timeout));
-    std::erase_if(urgent_clients_, [this](const Client* client) { return send_reply_if_due(*client); });
-    // Each reply wakes a process, so a long series of them would delay the next urgent request.
-    reply_allowance_ = kMaxRepliesPerPass;
-    std::erase_if(waiting_clients_, [this](const Client* client) {
-      const bool is_answered = reply_allowance_ > 0 && send_reply_if_due(*client);
-      reply_allowance_ -= is_answered ? 1 : 0;
-      return is_answered;
-    });
+  void run_once() {
+    connections_.run_loop(has_due_reply() ? 0 : round_time_);
+    if (round_time_ <= get_monotonic_time()) start_round();
+    collect_commits();
+    for (std::size_t count = 0; count < kMaxRepliesPerPass && has_due_reply(); ++count) send_next_reply();
+    if (round_time_ == kNever && (polled_count_ > 0 || !committed_.empty())) {
+      round_time_ = get_monotonic_time() + kRelayPollPeriod;
+    }
   }
 
  private:
   struct Client {
-    std::string stream;
-    FileDescriptor socket;
-    std::function<bool()> is_urgent;
-    std::optional<StreamWriter> writer{};
-    Bytes record{};
-  };
+    Client(std::string name, int mailbox_descriptor, PositionReader reader)
+        : mapping(mailbox_descriptor, true), stream(std::move(name)), read_position(std::move(reader)) {}
+    void update_position() { position = read_position ? read_position() : kUnpaced; }
 
-  void remove_client(const std::string& stream) {
-    const auto client = clients_.find(stream);
-    if (client == clients_.end()) return;
-    std::erase(urgent_clients_, client->second.get());
-    std::erase(waiting_clients_, client->second.get());
-    connections_.get_loop().unwatch_descriptor(client->second->socket.get());
-    clients_.erase(client);
+    SharedMapping mapping;
+    RelayMailbox& mailbox = *mapping.get_data<RelayMailbox>();
+    double position = kUnpaced;
+    bool is_polled = false;
+    std::string stream;
+    PositionReader read_position;
+    std::optional<StreamWriter> writer;
+    Bytes record;
+  };
+  using Clients = std::vector<std::shared_ptr<Client>>;
+
+  // Unpaced clients come first.
+  static double get_reply_rank(const std::shared_ptr<Client>& client) {
+    return client->position == kUnpaced ? -kUnpaced : client->position;
   }
 
-  // A strategy can write anything to its socket, so an invalid packet only disconnects it.
-  void read_request(Client& client) {
-    const ssize_t size = recv(client.socket.get(), packet_.data(), packet_.size(), MSG_DONTWAIT);
-    if (size < 0 && errno == EAGAIN) return;
-    const auto request = static_cast<RelayRequest>(packet_[0]);
+  void start_round() {
+    round_time_ = kNever;
+    const std::size_t request_count = std::erase_if(running_, [this](const auto& client) {
+      const bool has_request = read_request(*client);
+      if (has_request) committing_.push_back(client);
+      return has_request;
+    });
+    connections_.send_output();
+    min_position_ = kUnpaced;
+    polled_count_ = 0;
+    for (const auto& client : running_) {
+      // The slowest writer may have moved on without a request, and now wait for the others.
+      if (request_count == 0) client->update_position();
+      polled_count_ += client->is_polled ? 1 : 0;
+    }
+    for (const Clients* clients : {&running_, &committing_, &committed_}) {
+      for (const auto& client : *clients) min_position_ = std::min(min_position_, client->position);
+    }
+  }
+
+  // Returns whether the client now waits for a commit. A strategy can write anything to its mailbox, so an invalid
+  // request only fences it.
+  bool read_request(Client& client) {
+    RelayMailbox& mailbox = client.mailbox;
+    const RelayRequest request = mailbox.request;
+    if (request == RelayRequest::kNone) return false;
+    client.update_position();
     auto& writer = client.writer;
-    if (size > 0 && request == RelayRequest::kOpen) {
+    const ByteSpan payload = ByteSpan(mailbox.payload).first(mailbox.payload_size);
+    if (request == RelayRequest::kOpen) {
       writer.emplace(connections_.get_group(client.stream).client, client.stream, false, journal::get_wall_clock_time(),
                      StreamWriter::Owner::kWriter);
-    } else if (size <= 0 || !writer || writer->get_phase() != StreamWriter::Phase::kWriting || writer->is_sealed() ||
-               !writer->is_committed() || client.record.size() + size - 1 > kMaxRecordSize) {
-      return remove_client(client.stream);
+    } else if (!writer || writer->get_phase() != StreamWriter::Phase::kWriting ||
+               client.record.size() + payload.size() > kMaxRecordSize) {
+      writer.reset();
     } else if (request == RelayRequest::kSeal) {
       writer->append_seal();
     } else {
-      append_bytes(client.record, ByteSpan(packet_).subspan(1, size - 1));
-      if (request == RelayRequest::kRecordPart) return;
+      append_bytes(client.record, payload);
+      if (request == RelayRequest::kRecordPart) return true;
       writer->append_record(client.record);
       client.record.clear();
     }
-    (client.is_urgent() ? urgent_clients_ : waiting_clients_).push_back(&client);
-  }
-
-  bool send_reply_if_due(const Client& client) {
-    const StreamWriter& writer = *client.writer;
-    const StreamWriter::Phase phase = writer.get_phase();
-    if (phase < StreamWriter::Phase::kWriting || (phase == StreamWriter::Phase::kWriting && !writer.is_committed()))
-      return false;
-    reply_.clear();
-    Encoder(reply_).write(RelayReply{phase, writer.get_record_count(), writer.is_sealed()});
-    send(client.socket.get(), reply_.data(), reply_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
     return true;
   }
 
+  void collect_commits() {
+    std::erase_if(committing_, [this](const auto& client) {
+      const auto& writer = client->writer;
+      const StreamWriter::Phase phase = writer ? writer->get_phase() : StreamWriter::Phase::kFenced;
+      if (phase < StreamWriter::Phase::kWriting || (phase == StreamWriter::Phase::kWriting && !writer->is_committed()))
+        return false;
+      committed_.push_back(client);
+      std::ranges::push_heap(committed_, std::greater(), get_reply_rank);
+      return true;
+    });
+  }
+
+  bool has_due_reply() const {
+    return !committed_.empty() && get_reply_rank(committed_.front()) <= min_position_ + max_lead_;
+  }
+
+  void send_next_reply() {
+    std::ranges::pop_heap(committed_, std::greater(), get_reply_rank);
+    std::shared_ptr<Client> client = std::move(committed_.back());
+    committed_.pop_back();
+    const auto& writer = client->writer;
+    RelayMailbox& mailbox = client->mailbox;
+    const bool is_sealed = writer && writer->is_sealed();
+    client->is_polled = get_reply_rank(client) > min_position_ + max_lead_ / 2;
+    polled_count_ += client->is_polled ? 1 : 0;
+    mailbox.is_polled = client->is_polled;
+    mailbox.phase = writer ? writer->get_phase() : StreamWriter::Phase::kFenced;
+    mailbox.record_count = writer ? writer->get_record_count() : 0;
+    mailbox.is_sealed = is_sealed;
+    mailbox.request = RelayRequest::kNone;
+    mailbox.reply_signal.notify_all();
+    if (!is_sealed) running_.push_back(std::move(client));
+  }
+
   journal::JournalConnections connections_;
-  std::map<std::string, std::shared_ptr<Client>> clients_;
-  std::vector<const Client*> urgent_clients_;
-  std::vector<const Client*> waiting_clients_;
-  int reply_allowance_ = 0;
-  Bytes packet_ = Bytes(1 + kMaxRelayPartSize);
-  Bytes reply_;
+  const double max_lead_;
+  FileDescriptor wakeup_;
+  // Each client is in one of these. committed_ is a heap with the lowest reply rank first.
+  Clients running_;
+  Clients committing_;
+  Clients committed_;
+  double min_position_ = kUnpaced;  // As of the last round.
+  std::size_t polled_count_ = 0;    // Of the running clients.
+  Timestamp round_time_ = kNever;
 };
 
-CommitRelay::CommitRelay(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key)
-    : implementation_(std::make_unique<Implementation>(std::move(groups), key)) {}
+CommitRelay::CommitRelay(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key, double max_lead)
+    : implementation_(std::make_unique<Implementation>(std::move(groups), key, max_lead)) {}
 
 CommitRelay::~CommitRelay() = default;
 
-FileDescriptor CommitRelay::connect_stream(const std::string& stream, std::function<bool()> is_urgent) {
-  std::array<int, 2> pair{};
-  check_system_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, pair.data()), "socketpair");
-  implementation_->add_client(stream, FileDescriptor(pair[0]), std::move(is_urgent));
-  return FileDescriptor(pair[1]);
+FileDescriptor CommitRelay::connect_stream(const std::string& stream, PositionReader read_position) {
+  FileDescriptor mailbox = create_memory_file(sizeof(RelayMailbox));
+  implementation_->add_client(stream, mailbox.get(), std::move(read_position));
+  return mailbox;
 }
 
-void CommitRelay::run_once(Duration timeout) { implementation_->run_once(timeout); }
+int CommitRelay::get_wakeup_descriptor() const { return implementation_->get_wakeup_descriptor(); }
 
-std::unique_ptr<RecordSink> RelayedStore::open_sink(const std::string& stream, StreamClass stream_class) {
-  if (stream != stream_) return store_.open_sink(stream, stream_class);
-  return std::make_unique<RelayedSink>(stream, std::move(relay_socket_));
-}
+void CommitRelay::run_once() { implementation_->run_once(); }
 
 }  // namespace lomond

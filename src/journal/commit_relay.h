@@ -1,45 +1,31 @@
 // Lets many processes on one machine share journal connections, so that a replica handles one message per flush
-// instead of one per commit. See journal/commit-relay.md.
+// instead of one per commit. It also paces them by the slowest. See journal/commit-relay.md.
 #pragma once
 
 #include "io/channel.h"
-#include "journal/store.h"
 
 namespace lomond {
 
 class CommitRelay {
  public:
-  CommitRelay(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key);
+  // Returns how far a stream's writer has come. The relay's thread calls it.
+  using PositionReader = std::function<double()>;
+
+  // A writer that is more than max_lead ahead of the slowest waits for its reply. That spreads the others' work evenly
+  // over the slowest writer's steps, which would otherwise queue behind bursts of it.
+  CommitRelay(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key, double max_lead);
   ~CommitRelay();
 
-  // Returns the socket through which one process writes `stream`, and disconnects the stream's previous process. Any
-  // thread may call it. A commit is answered before the others if is_urgent returns true.
-  FileDescriptor connect_stream(const std::string& stream, std::function<bool()> is_urgent);
-  // Relays what is pending, after waiting up to `timeout` for it.
-  void run_once(Duration timeout = kNever);
+  // Returns the mailbox through which one process writes `stream`, and disconnects the stream's previous process. Any
+  // thread may call it. A stream without read_position is not paced.
+  FileDescriptor connect_stream(const std::string& stream, PositionReader read_position);
+  int get_wakeup_descriptor() const;
+  // Relays what is pending, after waiting for it.
+  void run_once();
 
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
-};
-
-// Writes `stream` through relay_socket, and passes everything else to `store`.
-class RelayedStore final : public JournalStore {
- public:
-  RelayedStore(JournalStore& store, std::string stream, FileDescriptor relay_socket)
-      : store_(store), stream_(std::move(stream)), relay_socket_(std::move(relay_socket)) {}
-
-  std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
-                                            ReadMode mode) override {
-    return store_.open_source(stream, first_index, mode);
-  }
-  // Opens the relayed stream at most once.
-  std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) override;
-
- private:
-  JournalStore& store_;
-  std::string stream_;
-  FileDescriptor relay_socket_;
 };
 
 }  // namespace lomond
