@@ -4,7 +4,6 @@
 
 #include "base/codec.h"
 #include "base/counters.h"
-#include "book/partition_normalizer.h"
 #include "feed/chunk_source.h"
 #include "io/event_loop.h"
 #include "io/scheduling.h"
@@ -45,13 +44,6 @@ const SliceView& RingSource::get_slice(SliceIndex index) {
   view.listings = listings;
   std::ranges::transform(descriptor.images, view.partitions.begin(),
                          [this](Extent extent) { return get_bytes(extent); });
-  // Other cores have just written the images. A tick has so few events that the misses on their headers dominate.
-  for (const Listing& listing : listing_filter_.select_listings(listings)) {
-    const ByteSpan image = view.partitions[get_partition(listing.locate)];
-    if (image.empty()) continue;
-    __builtin_prefetch(image.data());
-    __builtin_prefetch(image.data() + kImageAlignment);
-  }
   return view;
 }
 
