@@ -1,0 +1,79 @@
+# 4 M messages/s on the wall clock
+
+## Problem
+
+With `clock = "wall"`, 300 strategies and default settings, the live path sustained 0.25 M messages/s. The target is 4 M/s for
+30 s, at 0.1% loss and with 20,000 gap requests/s. A generated tape with that mean has 7.5 M/s at the open, 9.7 M/s at the
+close and 20 M/s in its five bursts.
+
+The figures below are from VMs with 32 AMD EPYC cores on a shared host. Unless stated, they are single runs of a 12 s tape at
+4 M/s, under the gap-request load. Stolen CPU time ranged from 0.1 to 9.5 cores and can double a latency, so only large
+differences, or those between runs with little stolen time, mean anything.
+
+## Rooflines
+
+Unit costs are estimated from profiles under load. They are several times the idle ones: a tick is too small to warm a cache,
+and waking a process on a halted virtual processor needs the hypervisor.
+
+| Work per 1 ms tick of 4,000 messages | Unit cost | CPU time | Threads before |
+|---|---|---|---|
+| Sending about 280 packets | 7 to 15 us | 2 to 4 ms | one per engine |
+| Normalizing | up to 400 ns per message | 1.6 ms | 1 |
+| Waking 300 workers for the tick | up to 20 us | up to 6 ms | the same one |
+| Relaying their 300 stamps and waking them again | about 30 us | 9 ms | 1 |
+| Delivering 62,000 events | 80 ns or more | 5 ms or more, on each of three paths | one per worker |
+
+Three stages needed more than a core and had at most one thread. Stamps limit themselves, because a worker takes all
+finished ticks under one stamp; packets and images did not. In the first sharded run, all paths together used 520 core-seconds
+for 13 s of tape, so parallelism alone could not suffice.
+
+## What each change gains alone
+
+Each row removes something from the final design. At most 0.4 cores were stolen. Latencies are in ms.
+
+| Design | Feed p50, p99, maximum | Acknowledgement p50, p99 |
+|---|---|---|
+| **Final** | **5.8, 17, 28** | **2.7, 11** |
+| One shard instead of eight | 1,082, 1,360, 1,384 | 2.5, 63 |
+| One commit relay instead of four | 35, 900, 934 | 13, 703 |
+| Busy ticks stay at 1 ms (another VM) | 12, 345, 377 | 6.8, 341 |
+| `sim` and `replay` are not limited | 8.1, 94, 117 | 5.0, 41 |
+| Without the three savings of wake-ups, which were measured only together | 6.9, 25, 42 | 3.3, 16 |
+
+- **Shards.** Each has its own receiver and builder for the partitions of some engines, and they meet only to complete a tick in
+  the ring. A gap or an engine's restart thus leaves only one shard to catch up. Each shard decodes the manifests again, which
+  costs 0.1 cores in all.
+- **Busy ticks.** A tick with messages in more than half of the partitions lasts up to 4 ms. That halves the packets (3.7 M to
+  1.8 M), and saves a third of the engines' CPU time. A tape of 30,000 messages/s keeps 1 ms ticks outside its bursts. The
+  sequencer applies the rule, so the manifests shrink too. Their format is unchanged, and a resumed feed may have other tick
+  boundaries in its stored slices.
+- **The limit on `sim` and `replay`** is 100,000 messages/s while `live` runs, three times the mean of a real day. At 4 M/s
+  they finish about 8 s after a 12 s tape.
+- **Wake-ups.** The host's loop wakes the workers, instead of a shard. The host polls the workers' positions every 5 ms, instead
+  of being woken for each tick by each worker. A receiver reads its multicast socket when the engine reports a burst, instead of
+  being woken for each packet.
+- **No stamp for idle ticks** cannot help at 4 M/s, where nearly every strategy has an event in every tick. Its comparison at
+  30,000 messages/s ran with 6 to 8 stolen cores and showed nothing, so its gain is not measured.
+- **Restoring an engine's books on eight threads.** The feed stalled for 1,151 ms after the kill of an engine in a 30 s run, and
+  now for 236 ms. The smaller manifests share that gain.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Shards that allocate each image from the ring's first-fit list | The feed fell 13 s behind. Thousands of small free ranges made the scan, under the common lock, the limit. Shards now fill blocks of 64 KiB |
+| `sim` and `replay` at niceness 19, with 4 ms ticks and four relays | Feed p99 239 and 471 ms |
+| The same with `SCHED_IDLE` | Feed p99 58 and 81 ms. On a busy machine it could also starve a callback beyond `callback_timeout`, which would halt a correct strategy |
+| Starting `sim` and `replay` only after `live` | Feed p99 26 ms, no better than the limit. The fault tests need all three paths to run at once, so it was never committed |
+| Live workers with `SCHED_BATCH` and niceness 5 | No clear change. The guess was that woken workers preempt the relay |
+| Prefetching the headers of a tick's images in workers (4ccfab1, removed in 08e3d08) | 118 against 115 core-seconds in the workers. The misses only moved to the prefetch |
+
+## Measuring
+
+A loss of 0.1% causes only 130 gap requests/s. `bench/cluster_rerequest_load.cpp` adds 20,000/s as an outside listener: it requests
+recent multicast packets on a fixed schedule, retries after 50 ms, and compares each reply with the original. The hosts count their
+own recoveries, from detection, in a histogram with power-of-two bounds.
+
+The probe strategy sends nothing while it is stalled, so latency from its send stamps hid stalls. Each timer period now counts
+the next quotes, plus the delay of its timer event.
+
