@@ -68,7 +68,7 @@ def print_measurements(output_directory: Path, counters: dict[str, int]) -> None
     sessions: dict[str, dict[str, int]] = status["sessions"]
     for path in ("live", "sim"):
         stream, session = max(((stream, session) for stream, session in sessions.items()
-                               if stream.startswith(path)), key=lambda item: item[1].get("commit_wait_ns", 0))
+                               if stream.startswith(path)), key=lambda item: item[1].get("dependent_commits", 0))
         steps = [f"{session[count]:,} {count} x {session[wait] / session[count] / 1e3:.0f} us" for count, wait in
                  (("dependent_commits", "commit_wait_ns"), ("venue_exchanges", "exchange_wait_ns")) if count in session]
         print(f"slowest {stream}, since its last start: {', '.join(steps)},",

@@ -1,4 +1,4 @@
-// An engine. One thread builds its partitions' books from the journal, one publishes them, and one matches orders,
+// An engine. One thread builds its partitions' books from the journal, one publishes them, and others match orders,
 // so that a dependent step never waits behind bulk work.
 #include <unistd.h>
 
@@ -79,7 +79,7 @@ class Engine {
       : context_(context),
         publisher_(feed_loop_, context),
         matcher_(match_loop_, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
-                 [this](SliceIndex index) { raise_demand({0, index + 1}); }),
+                 context.get_core_layout().gateway_cores, [this](SliceIndex index) { raise_demand({0, index + 1}); }),
         window_client_(match_loop_, context, [this](const FlowWindow& window) { handle_window(window); }) {}
 
   [[noreturn]] void run_threads() {

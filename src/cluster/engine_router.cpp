@@ -16,6 +16,7 @@ EngineRouter::EngineRouter(EventLoop& loop, const ClusterDirectory& directory) {
                                                        [this](ByteSpan frame) { handle_result(frame); }));
   }
   start_thread([this, &loop, &directory] {
+    set_thread_class(ThreadClass::kNormal);
     const auto store = directory.open_journal();
     JournalChunkSource source(*store, ReadMode::kFollow);
     while (const SliceManifest* manifest = source.read_manifest()) {

@@ -6,6 +6,7 @@
 namespace lomond {
 
 void run_gateway_node(NodeContext& context) {
+  set_thread_cores(context.get_core_layout().get_gateway_cores(context.get_node().role_index));
   EventLoop loop;
   TapeClock clock;
   WindowClient window_client(loop, context, [&](const FlowWindow& window) { clock = window.clock; });

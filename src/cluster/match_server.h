@@ -1,36 +1,33 @@
-// Answers gateways' match requests from an engine's slices.
+// Answers gateways' match requests from an engine's slices. Matching is a pure function of immutable slices, so each
+// gateway can be served by a thread on its own core. See journal/core-layout.md.
 #pragma once
 
 #include "cluster/match_protocol.h"
 #include "io/channel.h"
+#include "io/scheduling.h"
 
 namespace lomond {
 
 class MatchServer {
  public:
-  // request_slice is called for a slice that has not been added yet.
-  MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key,
-              std::function<void(SliceIndex)> request_slice);
+  // Starts a thread on each of gateway_cores, or one on any core if there are none, so the server must live as long as
+  // the process. Those threads call request_slice for a slice that has not been added yet.
+  MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key, const CoreList& gateway_cores,
+              const std::function<void(SliceIndex)>& request_slice);
+  ~MatchServer();
 
-  void add_slice(std::shared_ptr<const SliceView> slice);
+  void add_slice(const std::shared_ptr<const SliceView>& slice);
   void release_slices(SliceIndex index);
 
  private:
-  struct WaitingRequest {
-    ChannelServer::ChannelId channel_id;
-    Bytes frame;
-  };
+  class MatchThread;
 
-  void handle_request(ChannelServer::ChannelId channel_id, ByteSpan frame);
-  void retry_requests();
+  void assign_connection(FileDescriptor socket);
 
-  std::function<void(SliceIndex)> request_slice_;
-  ChannelServer server_;
-  std::map<SliceIndex, std::shared_ptr<const SliceView>> slices_;
+  CoreList gateway_cores_;
+  std::vector<std::unique_ptr<MatchThread>> threads_;
   SliceIndex first_slice_ = 0;
-  std::vector<WaitingRequest> waiting_requests_;  // At most one exchange of each session.
-  MatchRequest request_;
-  MatchResult result_;
+  Listener listener_;
 };
 
 }  // namespace lomond

@@ -1,6 +1,7 @@
 // What every node process has: its launch, its place in the topology, and its link to the supervisor.
 #pragma once
 
+#include "cluster/core_layout.h"
 #include "cluster/supervised_node.h"
 #include "io/scheduling.h"
 
@@ -18,6 +19,7 @@ class NodeContext {
 
   const NodeLaunch& get_launch() const { return launch_; }
   const RunRecord& get_record() const { return launch_.plan.record; }
+  const CoreLayout& get_core_layout() const { return core_layout_; }
   const RunSpec& get_spec() const { return get_record().spec; }
   const std::vector<NodeSpec>& get_topology() const { return topology_; }
   const NodeSpec& get_node() const { return topology_[launch_.node_index]; }
@@ -38,6 +40,7 @@ class NodeContext {
 
   NodeLaunch launch_;
   std::vector<NodeSpec> topology_;
+  CoreLayout core_layout_;
   ClusterDirectory directory_;
   EventLoop loop_;
   FileDescriptor signals_;

@@ -44,7 +44,7 @@ void apply_default_shape(RunSpec& spec) {
   const std::uint64_t parallelism = std::min(get_core_count(), spec.strategies.size() / 4);
   ClusterShape& shape = spec.cluster;
   set_default(shape.engines, get_core_count() / 4, 2, 8);
-  set_default(shape.gateways, parallelism / 8, 1, 16);
+  set_default(shape.gateways, parallelism / 4, 1, 16);
   set_default(shape.hosts, spec.strategies.size() / 400 + 1, 1, 16);
   set_default(shape.journal_groups, 1);
   set_default(shape.slice_messages, std::bit_floor(tape_size / kBytesPerMessage / kTargetSliceCount), 1 << 14, 1 << 19);

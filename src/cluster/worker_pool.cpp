@@ -33,14 +33,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
     eventfd_read(wakeup_.get(), &count);
     on_demand_change_();
   });
-  // With ticks, every worker commits every few milliseconds, and one relay cannot wake them all in that time.
-  const bool has_ticks = context.get_node().path == SessionPath::kLive && context.get_spec().clock == ClockMode::kWall;
-  while (relays_.size() < std::clamp<std::size_t>(has_ticks ? get_core_count() / 8 : 1, 1, 4)) {
-    start_thread([&relay = relays_.emplace_back(context.get_directory().get_journal_groups(), context.get_launch().key,
-                                                std::max(1.0, context.get_spec().cluster.window_slices / 2.0))] {
-      for (;;) relay.run_once();
-    });
-  }
+  start_relays();
   const NodeLaunch& launch = context.get_launch();
   const bool has_reserved_gateway = context.get_spec().cluster.gateways > 1 &&
                                     context.get_spec().clock == ClockMode::kVirtual &&
@@ -48,11 +41,27 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
   for (const SessionAssignment assignment : context.get_node().sessions) {
     const StrategySpec& strategy = context.get_spec().strategies[assignment.strategy_index];
     const bool has_sim_environment = assignment.path == SessionPath::kSim || assignment.path == SessionPath::kRecheck;
-    start_worker(workers_.emplace_back(WorkerLaunch{
-        has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster, launch.key,
-        launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index, has_reserved_gateway}));
+    start_worker(workers_.emplace_back(WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment,
+                                                    context.get_spec().cluster, launch.key, launch.plan.record.run_id,
+                                                    Path(launch.directory) / "builds", launch.node_index,
+                                                    has_reserved_gateway, context.get_core_layout().class_cores}));
   }
   hang_check_.schedule_periodic(FailureTracker::kCheckInterval);
+}
+
+void WorkerPool::start_relays() {
+  const SessionPath path = context_.get_node().path;
+  const double max_lead = std::max(1.0, context_.get_spec().cluster.window_slices / 2.0);
+  // With ticks, every worker commits every few milliseconds, and one relay cannot wake them all in that time.
+  const bool has_ticks = path == SessionPath::kLive && context_.get_spec().clock == ClockMode::kWall;
+  while (relays_.size() < std::clamp<std::size_t>(has_ticks ? get_core_count() / 8 : 1, 1, 4)) {
+    relays_.emplace_back(context_.get_directory().get_journal_groups(), context_.get_launch().key, max_lead);
+    start_thread([path, &layout = context_.get_core_layout(), &relay = relays_.back()] {
+      if (path == SessionPath::kLive) set_thread_cores(layout.live_relay_cores);
+      if (path == SessionPath::kSim) set_thread_cores(layout.sim_relay_cores);
+      for (;;) relay.run_once();
+    });
+  }
 }
 
 PoolDemand WorkerPool::update_demand() {

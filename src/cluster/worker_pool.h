@@ -22,6 +22,7 @@ struct WorkerLaunch {
   std::string builds_directory;
   NodeIndex host_index = 0;
   bool has_reserved_gateway = false;  // Gateway 0 serves only the critical sessions.
+  ClassCores class_cores;
 
   bool has_dependent_steps() const {
     return assignment.path == SessionPath::kLive || assignment.path == SessionPath::kSim;
@@ -68,6 +69,7 @@ class WorkerPool {
 
   double read_position(const Worker& worker) const;
   void select_critical_workers();
+  void start_relays();
   void start_worker(Worker& worker);
   void handle_exit(Worker& worker, int status);
   void finish_worker(Worker& worker);

@@ -45,6 +45,7 @@ class Worker {
                        // A checkpoint does not hold the pending delivery stamps of the wall clock.
                        .checkpoint_slices = config.clock == ClockMode::kWall ? 0 : launch_.shape.checkpoint_slices};
     set_log_name(setup.stream);
+    set_class_cores(launch_.class_cores);
     prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());
     if (!setup.wait_for_commits) set_thread_class(ThreadClass::kBulk);
     if (path_ == SessionPath::kLive) {

@@ -1,13 +1,9 @@
-// Scheduling classes of threads. None needs a privilege.
+// Scheduling classes and cores of threads. None needs a privilege, and a refusal costs only speed. Each setting
+// applies to the calling thread and those that it starts.
 #pragma once
 
-#include <sched.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
-#include <algorithm>
 #include <cstdint>
+#include <vector>
 
 namespace lomond {
 
@@ -17,22 +13,18 @@ enum class ThreadClass : std::uint8_t {
   kBulk,    // As kNormal, with a lower weight for good.
 };
 
-// Applies to the calling thread and those that it starts. A refusal costs only speed.
-inline void set_thread_class(ThreadClass thread_class) {
-  constexpr int kBulkNiceness = 5;
-  const int niceness = getpriority(PRIO_PROCESS, 0);
-  const bool is_urgent = thread_class == ThreadClass::kUrgent;
-  // glibc 2.36 declares neither sched_setattr nor its argument.
-  const struct {
-    std::uint32_t size, policy;
-    std::uint64_t flags;
-    std::int32_t niceness, priority;
-    std::uint64_t runtime_ns, deadline_ns, period_ns;
-  } attributes{.size = sizeof(attributes),
-               .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : SCHED_BATCH),
-               .niceness = thread_class == ThreadClass::kBulk ? std::max(niceness, kBulkNiceness) : niceness,
-               .runtime_ns = is_urgent ? 100'000U : 0U};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
+using CoreList = std::vector<int>;
+
+struct ClassCores {
+  CoreList urgent;
+  CoreList other;
+};
+
+CoreList get_thread_cores();
+// Does nothing if `cores` is empty.
+void set_thread_cores(const CoreList& cores);
+// Makes set_thread_class also move threads to these cores, in the whole process. It must precede the first such call.
+void set_class_cores(ClassCores cores);
+void set_thread_class(ThreadClass thread_class);
 
 }  // namespace lomond

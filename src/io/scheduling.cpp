@@ -1,0 +1,58 @@
+#include "io/scheduling.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace lomond {
+namespace {
+
+ClassCores& get_class_cores() {
+  static ClassCores cores;
+  return cores;
+}
+
+}  // namespace
+
+CoreList get_thread_cores() {
+  cpu_set_t set;
+  check_system_call(sched_getaffinity(0, sizeof(set), &set), "sched_getaffinity");
+  CoreList cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &set)) cores.push_back(core);
+  }
+  return cores;
+}
+
+void set_thread_cores(const CoreList& cores) {
+  cpu_set_t set{};
+  for (const int core : cores) CPU_SET(core, &set);
+  if (!cores.empty()) sched_setaffinity(0, sizeof(set), &set);
+}
+
+void set_class_cores(ClassCores cores) { get_class_cores() = std::move(cores); }
+
+void set_thread_class(ThreadClass thread_class) {
+  constexpr int kBulkNiceness = 5;
+  const int niceness = getpriority(PRIO_PROCESS, 0);
+  const bool is_urgent = thread_class == ThreadClass::kUrgent;
+  // glibc 2.36 declares neither sched_setattr nor its argument.
+  const struct {
+    std::uint32_t size, policy;
+    std::uint64_t flags;
+    std::int32_t niceness, priority;
+    std::uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{.size = sizeof(attributes),
+               .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : SCHED_BATCH),
+               .niceness = thread_class == ThreadClass::kBulk ? std::max(niceness, kBulkNiceness) : niceness,
+               .runtime_ns = is_urgent ? 100'000U : 0U};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+  set_thread_cores(is_urgent ? get_class_cores().urgent : get_class_cores().other);
+}
+
+}  // namespace lomond
