@@ -19,8 +19,18 @@ void OrderLoop::drive_session() {
     const Timestamp barrier = get_barrier();
     if (session_->deliver_inputs(barrier)) continue;
     if (barrier == kNever) return;
-    exchange_orders(std::min(get_arrival_time(barrier), barrier + kMaxLookahead));
+    if (get_first_unanswered_order() == nullptr && confirm_forecast_report()) continue;
+    exchange_orders(std::min(get_arrival_time(barrier), barrier + kMaxLookahead), update_forecast_duration(barrier));
   }
+}
+
+// The next order voids a forecast, so it covers about twice the time that the session takes to send one.
+Duration OrderLoop::update_forecast_duration(Timestamp time) {
+  if (!session_->waits_for_commits()) return 0;
+  if (get_first_unanswered_order() != nullptr) {
+    mean_order_interval_ = (3 * mean_order_interval_ + time - std::exchange(last_order_time_, time)) / 4;
+  }
+  return 2 * std::max(mean_order_interval_, time - last_order_time_);
 }
 
 Timestamp OrderLoop::get_arrival_time(Timestamp send_time) const {

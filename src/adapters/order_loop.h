@@ -22,9 +22,12 @@ class OrderLoop final : public VenueClient {
   SliceIndex get_first_slice() const override { return session_->get_queue().get_feed().get_slice_index(); }
   void retain_slices(SliceIndex index) override { session_->get_queue().get_feed().retain_slices(index); }
   Timestamp get_barrier() const;
+  Duration update_forecast_duration(Timestamp time);
 
   OrderTiming timing_;
   const RecordedEnvironment* recorded_;
+  Timestamp last_order_time_ = 0;  // Of an exchange with orders.
+  Duration mean_order_interval_ = 0;
   std::uint64_t late_report_sequence_ = UINT64_MAX;
 };
 

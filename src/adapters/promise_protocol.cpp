@@ -16,10 +16,11 @@ using soupbintcp::PacketType;
 constexpr char kRestoreTag = 'R';     // slice_index, promise
 constexpr char kStateTag = 'B';       // A part of a checkpoint's state, in hexadecimal.
 constexpr char kArrivalTag = 'T';     // arrival_time of the following orders
-constexpr char kPromiseTag = 'P';     // promise; ends a request
-constexpr char kNextReportTag = 'N';  // promise, next_report_time, slice_index, digest; ends a reply
+constexpr char kPromiseTag = 'P';     // promise, forecast_duration; ends a request
+constexpr char kForecastTag = 'F';    // A forecast report's OUCH message, in hexadecimal.
+constexpr char kNextReportTag = 'N';  // promise, next_report_time, slice_index, digest, forecast end; ends a reply
 
-constexpr std::size_t kStatePartSize = 16 << 10;
+constexpr std::size_t kHexadecimalPartSize = 16 << 10;
 
 template <typename... Numbers>
 void append_numbers(Bytes& output, char tag, Numbers... numbers) {
@@ -40,22 +41,22 @@ void parse_numbers(ByteSpan payload, Numbers&... numbers) {
   (parse_number(numbers), ...);
 }
 
-void append_state(Bytes& output, ByteSpan state) {
-  for (std::size_t offset = 0; offset < state.size(); offset += kStatePartSize) {
-    const std::size_t size = std::min(kStatePartSize, state.size() - offset);
-    std::string text(1 + 2 * size, kStateTag);
-    sodium_bin2hex(&text[1], text.size(), &state[offset], size);
+void append_hexadecimal(Bytes& output, char tag, ByteSpan bytes) {
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kHexadecimalPartSize) {
+    const std::size_t size = std::min(kHexadecimalPartSize, bytes.size() - offset);
+    std::string text(1 + 2 * size, tag);
+    sodium_bin2hex(&text[1], text.size(), &bytes[offset], size);
     append_packet(output, PacketType::kDebug, to_bytes(text));
   }
 }
 
-void parse_state(ByteSpan payload, Bytes& state) {
+void parse_hexadecimal(ByteSpan payload, Bytes& bytes) {
   const std::string_view text = to_text(payload).substr(1);
-  const std::size_t offset = state.size();
-  state.resize(offset + text.size() / 2);
+  const std::size_t offset = bytes.size();
+  bytes.resize(offset + text.size() / 2);
   if (text.size() < 2 ||
-      sodium_hex2bin(&state[offset], text.size() / 2, text.data(), text.size(), nullptr, nullptr, nullptr) != 0) {
-    throw Error("debug packet '{}' is not hexadecimal", kStateTag);
+      sodium_hex2bin(&bytes[offset], text.size() / 2, text.data(), text.size(), nullptr, nullptr, nullptr) != 0) {
+    throw Error("debug packet '{}' is not hexadecimal", static_cast<char>(payload[0]));
   }
 }
 
@@ -96,10 +97,14 @@ std::uint64_t digest_reports(std::uint64_t digest, std::span<const Report> repor
   return digest;
 }
 
+std::uint64_t digest_reply(std::uint64_t order_digest, const ExchangeReply& reply) {
+  return digest_reports(mix_bits(digest_reports(order_digest, reply.reports)), reply.forecast.reports);
+}
+
 void append_request(Bytes& output, const ExchangeRequest& request) {
   if (request.checkpoint != nullptr) {
     append_numbers(output, kRestoreTag, request.checkpoint->slice_index, request.checkpoint->promise);
-    append_state(output, request.checkpoint->state);
+    append_hexadecimal(output, kStateTag, request.checkpoint->state);
   }
   Timestamp arrival_time = -1;
   Bytes message;
@@ -110,7 +115,7 @@ void append_request(Bytes& output, const ExchangeRequest& request) {
     ouch::append_order(message, order.message);
     append_packet(output, PacketType::kUnsequencedData, message);
   }
-  append_numbers(output, kPromiseTag, request.promise);
+  append_numbers(output, kPromiseTag, request.promise, request.forecast_duration);
 }
 
 void append_reply(Bytes& output, const ExchangeReply& reply, std::uint64_t digest) {
@@ -120,8 +125,14 @@ void append_reply(Bytes& output, const ExchangeReply& reply, std::uint64_t diges
     ouch::append_report(message, report);
     append_packet(output, PacketType::kSequencedData, message);
   }
-  append_state(output, reply.state);
-  append_numbers(output, kNextReportTag, reply.promise, reply.next_report_time, reply.slice_index, digest);
+  for (const Report& report : reply.forecast.reports) {
+    message.clear();
+    ouch::append_report(message, report);
+    append_hexadecimal(output, kForecastTag, message);
+  }
+  append_hexadecimal(output, kStateTag, reply.state);
+  append_numbers(output, kNextReportTag, reply.promise, reply.next_report_time, reply.slice_index, digest,
+                 reply.forecast.end_time);
 }
 
 bool RequestParser::parse_packet(const soupbintcp::Packet& packet) {
@@ -133,9 +144,9 @@ bool RequestParser::parse_packet(const soupbintcp::Packet& packet) {
     checkpoint.emplace();
     parse_numbers(packet.payload, checkpoint->slice_index, checkpoint->promise);
   } else if (has_tag(packet, kStateTag) && checkpoint) {
-    parse_state(packet.payload, checkpoint->state);
+    parse_hexadecimal(packet.payload, checkpoint->state);
   } else if (has_tag(packet, kPromiseTag)) {
-    parse_numbers(packet.payload, promise);
+    parse_numbers(packet.payload, promise, forecast_duration);
     return true;
   }
   return false;
@@ -150,20 +161,26 @@ bool ReplyParser::parse_packet(const soupbintcp::Packet& packet) {
   if (packet.type == PacketType::kSequencedData) {
     reply.reports.push_back(ouch::parse_report(packet.payload));
   } else if (has_tag(packet, kStateTag)) {
-    parse_state(packet.payload, reply.state);
+    parse_hexadecimal(packet.payload, reply.state);
+  } else if (has_tag(packet, kForecastTag)) {
+    Bytes message;
+    parse_hexadecimal(packet.payload, message);
+    reply.forecast.reports.push_back(ouch::parse_report(message));
   } else if (has_tag(packet, kNextReportTag)) {
-    parse_numbers(packet.payload, reply.promise, reply.next_report_time, reply.slice_index, digest);
+    parse_numbers(packet.payload, reply.promise, reply.next_report_time, reply.slice_index, digest,
+                  reply.forecast.end_time);
     return true;
   }
   return false;
 }
 
 bool ReplyParser::matches_request(const ExchangeRequest& request) const {
-  return digest == digest_reports(digest_orders(request.orders), reply.reports);
+  return digest == digest_reply(digest_orders(request.orders), reply);
 }
 
 void ReplyParser::clear_reply() {
   reply.reports.clear();
+  reply.forecast.reports.clear();
   reply.state.clear();
 }
 

@@ -15,6 +15,7 @@ std::optional<std::uint32_t> authenticate_strategy(const SecretKey& key, const s
 
 std::uint64_t digest_orders(std::span<const TimedOrder> orders);
 std::uint64_t digest_reports(std::uint64_t order_digest, std::span<const Report> reports);
+std::uint64_t digest_reply(std::uint64_t order_digest, const ExchangeReply& reply);
 
 void append_request(Bytes& output, const ExchangeRequest& request);
 // `digest` covers the orders as the gateway received them, and the reports as the venue made them.
@@ -25,9 +26,13 @@ struct RequestParser {
   std::optional<VenueCheckpoint> checkpoint;
   std::vector<TimedOrder> orders;
   Timestamp promise = 0;
+  Duration forecast_duration = 0;
   Timestamp arrival_time = 0;
 
   bool parse_packet(const soupbintcp::Packet& packet);
+  ExchangeRequest get_request() const {
+    return {checkpoint ? &*checkpoint : nullptr, orders, promise, forecast_duration};
+  }
   void clear_request();
 };
 

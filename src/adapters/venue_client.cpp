@@ -31,13 +31,14 @@ void VenueClient::handle_order(Timestamp send_time, const OrderMessage& message)
   if (orders_.back().arrival_time != kNever) position_.last_arrival_time = orders_.back().arrival_time;
 }
 
-void VenueClient::exchange_orders(Timestamp promise) {
+void VenueClient::exchange_orders(Timestamp promise, Duration forecast_duration) {
   promise = std::max({promise, position_.promise, position_.last_arrival_time});
   const ExchangeReply* reply =
-      is_synchronized_ ? link_.exchange_orders({nullptr, std::span(orders_).subspan(answered_count_), promise})
-                       : nullptr;
+      is_synchronized_
+          ? link_.exchange_orders({nullptr, std::span(orders_).subspan(answered_count_), promise, forecast_duration})
+          : nullptr;
   const bool is_resent = reply == nullptr;
-  while (reply == nullptr) reply = link_.exchange_orders({&checkpoint_, orders_, promise});
+  while (reply == nullptr) reply = link_.exchange_orders({&checkpoint_, orders_, promise, forecast_duration});
   is_synchronized_ = true;
 
   while (answered_count_ < orders_.size() && orders_[answered_count_].arrival_time == kNever) {
@@ -45,13 +46,16 @@ void VenueClient::exchange_orders(Timestamp promise) {
     stamp_next_order(reply->promise);
   }
   answered_count_ = orders_.size();
-  for (const Report& report : is_resent ? skip_repeated_reports(reply->reports) : reply->reports) {
-    const ReportInput input = session_->get_orders().identify_report(report, get_delivery_time(report.timestamp));
+  const ReportPosition reply_start = is_resent ? ReportPosition{checkpoint_.report_count} : last_reply_end_;
+  for (const Report& report : skip_repeated_reports(reply->reports, reply_start)) {
+    const ReportInput input = identify_next_report(report);
     session_->add_entry(input);
     count_report(input);
   }
   position_.promise = reply->promise;
   next_report_time_ = reply->next_report_time;
+  last_reply_end_ = {position_.report_count, report_digest_};
+  save_forecast(reply->forecast);
   if (reply->state.empty()) return;
 
   SessionEntry entry = position_;
@@ -63,6 +67,33 @@ void VenueClient::exchange_orders(Timestamp promise) {
   session_->commit_entries();
   session_->write_checkpoint_if_due(entry);
   set_checkpoint(std::move(checkpoint));
+}
+
+ReportInput VenueClient::identify_next_report(const Report& report) const {
+  return session_->get_orders().identify_report(report, get_delivery_time(report.timestamp));
+}
+
+void VenueClient::save_forecast(const ReportForecast& forecast) {
+  forecast_.clear();
+  if (forecast.reports.empty()) return;
+  const auto actual_state = std::tuple(position_, report_digest_);
+  for (const Report& report : forecast.reports) count_report(forecast_.emplace_back(identify_next_report(report)));
+  std::tie(position_, report_digest_) = actual_state;
+  session_->add_entry(SavedForecast{position_.report_count, forecast_});
+  std::ranges::reverse(forecast_);
+  forecast_end_time_ = forecast.end_time;
+}
+
+bool VenueClient::confirm_forecast_report() {
+  if (forecast_.empty()) return false;
+  // next_report_time_ is only a lower bound, so the report may not be due yet.
+  if (forecast_.back().report.timestamp == next_report_time_) {
+    session_->add_saved_report(forecast_.back());
+    count_report(forecast_.back());
+    forecast_.pop_back();
+  }
+  next_report_time_ = forecast_.empty() ? forecast_end_time_ : forecast_.back().report.timestamp;
+  return true;
 }
 
 void VenueClient::count_report(const ReportInput& input) {
@@ -83,14 +114,17 @@ void VenueClient::set_checkpoint(VenueCheckpoint checkpoint) {
   orders_.clear();
   answered_count_ = 0;
   report_digest_ = 0;
+  last_reply_end_ = {position_.report_count};
   retain_slices(checkpoint_.slice_index);
 }
 
-std::span<const Report> VenueClient::skip_repeated_reports(std::span<const Report> reports) const {
-  const std::size_t count = std::min(position_.report_count - checkpoint_.report_count, reports.size());
-  if (digest_reports(0, reports.first(count)) != report_digest_) {
-    throw HaltError(HaltCause::kVenue, "after a reconnect, the same orders did not reproduce reports {} to {}",
-                    checkpoint_.report_count + 1, position_.report_count);
+// A reply repeats the confirmed reports of a forecast, and after a reconnect all reports since the checkpoint.
+std::span<const Report> VenueClient::skip_repeated_reports(std::span<const Report> reports,
+                                                           ReportPosition start) const {
+  const std::size_t count = std::min(position_.report_count - start.count, reports.size());
+  if (digest_reports(start.digest, reports.first(count)) != report_digest_) {
+    throw HaltError(HaltCause::kVenue, "the same orders did not reproduce reports {} to {}", start.count + 1,
+                    position_.report_count);
   }
   return reports.subspan(count);
 }

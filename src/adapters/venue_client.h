@@ -26,7 +26,10 @@ class VenueClient : public SessionDriver {
   virtual void retain_slices(SliceIndex index) = 0;
 
   // Sends the unanswered orders and adds the new reports to the session.
-  void exchange_orders(Timestamp promise);
+  void exchange_orders(Timestamp promise, Duration forecast_duration = 0);
+  // Takes the report at next_report_time_ from the last exchange's forecast, or returns false if that has ended.
+  // Requires that no order has been sent since, and that none can arrive by next_report_time_.
+  bool confirm_forecast_report();
   const TimedOrder* get_first_unanswered_order() const {
     return answered_count_ < orders_.size() ? &orders_[answered_count_] : nullptr;
   }
@@ -36,16 +39,26 @@ class VenueClient : public SessionDriver {
   Timestamp next_report_time_;
 
  private:
+  struct ReportPosition {
+    std::uint64_t count = 0;
+    std::uint64_t digest = 0;  // Since the checkpoint.
+  };
+
   void count_report(const ReportInput& input);
+  ReportInput identify_next_report(const Report& report) const;
+  void save_forecast(const ReportForecast& forecast);
   void stamp_next_order(Timestamp arrival_time);
   void set_checkpoint(VenueCheckpoint checkpoint);
-  std::span<const Report> skip_repeated_reports(std::span<const Report> reports) const;
+  std::span<const Report> skip_repeated_reports(std::span<const Report> reports, ReportPosition start) const;
 
   VenueLink& link_;
   VenueCheckpoint checkpoint_;
   std::vector<TimedOrder> orders_;  // Since the checkpoint.
   std::size_t answered_count_ = 0;
   std::uint64_t report_digest_ = 0;  // Since the checkpoint.
+  ReportPosition last_reply_end_;
+  std::vector<ReportInput> forecast_;  // Unconfirmed reports, latest first.
+  Timestamp forecast_end_time_ = 0;
   bool is_synchronized_ = false;
 };
 

@@ -12,12 +12,14 @@ void VenueExchange::begin_exchange(const ExchangeRequest& request) {
   }
   if (!venue_) throw Error("the first exchange of a session has no checkpoint");
   reply_.promise = request.promise;
+  venue_->set_forecast_duration(request.forecast_duration);
   venue_->begin_exchange(request.orders, request.promise);
 }
 
 const ExchangeReply& VenueExchange::finish_exchange() {
   reply_.reports.assign(venue_->get_reports().begin(), venue_->get_reports().end());
   reply_.next_report_time = venue_->get_next_report_time();
+  venue_->write_forecast(reply_.forecast);
   reply_.state = reply_.slice_index != venue_->get_slice_index() ? venue_->save_state() : Bytes();
   reply_.slice_index = venue_->get_slice_index();
   return reply_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "runtime/session_entries.h"
+#include "venue/session_venue.h"
 
 namespace lomond {
 
@@ -12,6 +13,7 @@ struct ExchangeRequest {
   std::span<const TimedOrder> orders;
   // No later order arrives before this time. On the wall clock, the venue raises it to the current time.
   Timestamp promise = 0;
+  Duration forecast_duration = 0;
 };
 
 struct ExchangeReply {
@@ -20,6 +22,7 @@ struct ExchangeReply {
   Timestamp next_report_time = 0;
   SliceIndex slice_index = 0;
   Bytes state;  // Present if the exchange moved to another slice.
+  ReportForecast forecast;
 };
 
 class VenueLink {

@@ -65,8 +65,7 @@ void StrategyGateway::begin_exchange(OrderSession& session) {
     request.promise = std::max(request.promise, clock_.get_time());
     for (TimedOrder& order : request.orders) order.arrival_time = std::min(order.arrival_time, request.promise);
   }
-  session.exchange->begin_exchange(
-      {request.checkpoint ? &*request.checkpoint : nullptr, request.orders, request.promise});
+  session.exchange->begin_exchange(request.get_request());
   session.is_exchanging = true;
   session.exchange_id = router_.run_exchange(
       *session.exchange, [this, &session](const ExchangeReply* reply) { send_reply(session, reply); });
@@ -76,7 +75,7 @@ void StrategyGateway::send_reply(OrderSession& session, const ExchangeReply* rep
   if (reply == nullptr) return session.connection->close("the session is behind the window");
   session.is_exchanging = false;
   session.request.clear_request();
-  const std::uint64_t digest = digest_reports(session.order_digest, reply->reports);
+  const std::uint64_t digest = digest_reply(session.order_digest, *reply);
   ExchangeReply defective_reply;
   if ((drops_report_ || duplicates_report_) && !reply->reports.empty() &&
       session.reply_count++ == kDefectiveReplyIndex) {

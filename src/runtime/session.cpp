@@ -155,6 +155,11 @@ void Session::add_entry(const SessionEntry& entry) {
   has_unsaved_inputs_ = setup_.wait_for_commits;
 }
 
+void Session::add_saved_report(const ReportInput& report) {
+  writer_.write_entry(report);
+  queue_->add_report(report);
+}
+
 bool Session::deliver_inputs(Timestamp barrier, std::uint64_t input_limit) {
   InputQueue& queue = *queue_;
   StrategyRunner& runner = *runner_;

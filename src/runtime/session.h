@@ -43,6 +43,8 @@ class Session {
  public:
   // Adds an entry of the driver to the stream. It commits before any further input is delivered.
   void add_entry(const SessionEntry& entry);
+  // Adds a report of an earlier SavedForecast, which therefore needs no commit of its own.
+  void add_saved_report(const ReportInput& report);
   // Delivers inputs until a report at `barrier` would be next, or until input_limit inputs have been delivered.
   // Returns true if it stopped earlier, after outputs that may have moved the barrier.
   bool deliver_inputs(Timestamp barrier, std::uint64_t input_limit = UINT64_MAX);
@@ -50,6 +52,7 @@ class Session {
   // Saves the strategy, if it has on_save. driver_entry must hold the driver's whole current state.
   void write_checkpoint_if_due(const SessionEntry& driver_entry);
 
+  bool waits_for_commits() const { return setup_.wait_for_commits; }
   InputQueue& get_queue() { return *queue_; }
   const OrderTracker& get_orders() { return runner_->get_context().get_orders(); }
 

@@ -7,7 +7,7 @@
 
 namespace lomond {
 
-// Version 1 has no FrontierDigest.
+// Version 1 has neither FrontierDigest nor SavedForecast.
 inline constexpr std::uint32_t kSessionFormatVersion = 2;
 // A Mark follows every multiple of this many inputs.
 inline constexpr std::uint64_t kMarkInterval = 1 << 16;
@@ -28,6 +28,13 @@ struct ReportInput {
 
   Timestamp get_delivery_time() const { return report.timestamp + delay; }
   bool operator==(const ReportInput&) const = default;
+};
+
+// The reports that follow the first report_count if the session sends no further order. Each that is delivered also
+// becomes a ReportInput, which need not commit first.
+struct SavedForecast {
+  std::uint64_t report_count = 0;
+  std::vector<ReportInput> reports;
 };
 
 struct OrderOutput {
@@ -173,7 +180,8 @@ struct SessionEnd {
   Money profit = 0;
 };
 
-using SessionEntry = std::variant<Frontier, Output, ReportInput, InheritedTimer, DeliveryStamp, ArrivalStamp, Mark,
-                                  VenueCheckpoint, ReplayPosition, SessionEnd, ClientToken, FrontierDigest>;
+using SessionEntry =
+    std::variant<Frontier, Output, ReportInput, InheritedTimer, DeliveryStamp, ArrivalStamp, Mark, VenueCheckpoint,
+                 ReplayPosition, SessionEnd, ClientToken, FrontierDigest, SavedForecast>;
 
 }  // namespace lomond

@@ -367,6 +367,21 @@ class Matcher {
   Timestamp min_expiry_time_ = kNever;  // A lower bound: the order that set it may be gone.
 };
 
+void forecast_reports(ByteSpan partition_image, const MatchRequest& request, MatchResult& result) {
+  constexpr std::size_t kMaxForecastSize = 6;
+  auto& [reports, end_time] = result.forecast;
+  reports.clear();
+  end_time = result.next_report_time;
+  if (end_time > request.forecast_time) return;
+  MatchResult future{result.overlay, std::move(reports)};
+  Matcher matcher(partition_image, request, future);
+  while (end_time <= request.forecast_time && future.reports.size() < kMaxForecastSize) {
+    matcher.advance_time(end_time);
+    end_time = matcher.find_next_report_time();
+  }
+  reports = std::move(future.reports);
+}
+
 }  // namespace
 
 void match_orders(ByteSpan partition_image, MatchRequest& request, MatchResult& result) {
@@ -376,6 +391,7 @@ void match_orders(ByteSpan partition_image, MatchRequest& request, MatchResult& 
   for (const MatchCommand& command : request.commands) matcher.apply_command(command);
   matcher.advance_time(request.target_time);
   result.next_report_time = matcher.find_next_report_time();
+  forecast_reports(partition_image, request, result);
 }
 
 }  // namespace lomond

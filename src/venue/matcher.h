@@ -19,6 +19,7 @@ struct MatchRequest {
   Locate locate = 0;
   // At most end_time. At end_time itself only tape messages apply, unless the slice is the last.
   Timestamp target_time = 0;
+  Timestamp forecast_time = -kNever;  // Of the last report that the result may forecast. Less than end_time.
   // From SliceInfo.
   Timestamp end_time = 0;
   TapeKey market_close_key = kMaxTapeKey;
@@ -43,12 +44,19 @@ struct MatchReport {
   bool is_final = false;       // report.token has no open shares afterwards.
 };
 
+// Without further commands, `reports` are all that the slice causes after target_time and before end_time.
+struct InstrumentForecast {
+  std::vector<MatchReport> reports;
+  Timestamp end_time = 0;
+};
+
 struct MatchResult {
   Overlay overlay;
   std::vector<MatchReport> reports;  // All up to target_time, in merge key order.
   // Without further commands, this slice causes no report before this time; kNever if it causes none. It is exact,
   // except that it may name a tape replace whose shares the session has already consumed.
   Timestamp next_report_time = kNever;
+  InstrumentForecast forecast;
 };
 
 // Overwrites `result` with a function of the other arguments. Moves from request.overlay, so a request can be matched

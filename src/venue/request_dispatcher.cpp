@@ -29,14 +29,19 @@ void RequestDispatcher::begin_slice() {
   for (InstrumentIndex index = 0; index < instruments_.size(); ++index) {
     Overlay& overlay = instruments_[index].overlay;
     overlay.begin_slice();
+    instruments_[index].forecast = {};
     if (overlay.get_order_count() != 0) set_due_time(index, 0);
   }
 }
 
-void RequestDispatcher::begin_round(const SliceInfo& slice, const VenueLimits& limits, Timestamp target_time) {
+void RequestDispatcher::begin_round(const SliceInfo& slice, const VenueLimits& limits, Timestamp target_time,
+                                    Duration forecast_duration) {
   slice_ = slice;
   limits_ = limits;
   target_time_ = target_time;
+  // An instrument's forecast outlasts the commands for other instruments.
+  const Duration duration = forecast_duration * std::max<Duration>(std::ssize(instruments_), 1);
+  forecast_time_ = std::min(target_time + duration, slice.end_time - 1);
   replacement_tokens_.clear();
   rejects_.clear();
   merged_reports_.clear();
@@ -87,6 +92,7 @@ std::span<const MergedReport> RequestDispatcher::finish_round() {
     LOMOND_CHECK(result.next_report_time > target_time_, "locate={} has next_report_time={} <= target_time={}",
                  instrument.locate, result.next_report_time, target_time_);
     instrument.overlay = std::move(result.overlay);
+    std::swap(instrument.forecast, result.forecast);
     set_due_time(index, result.next_report_time);
     for (const MatchReport& entry : result.reports) {
       update_routes(index, entry);
@@ -108,6 +114,18 @@ Timestamp RequestDispatcher::find_next_due_time() {
   return kNever;
 }
 
+std::span<const MergedReport> RequestDispatcher::merge_forecasts(Timestamp& end_time) {
+  merged_reports_.clear();
+  for (const Instrument& instrument : instruments_) {
+    // A restored instrument has no forecast.
+    end_time = std::min(end_time, std::max(instrument.due_time, instrument.forecast.end_time));
+    for (const MatchReport& entry : instrument.forecast.reports) merge_report(entry, instrument.locate);
+  }
+  std::erase_if(merged_reports_, [&](const MergedReport& entry) { return entry.timestamp >= end_time; });
+  std::ranges::sort(merged_reports_);
+  return merged_reports_;
+}
+
 RequestDispatcher::InstrumentIndex RequestDispatcher::find_or_add_instrument(Locate locate) {
   const auto [entry, is_new] = indices_by_locate_.try_emplace(locate, instruments_.size());
   if (is_new) instruments_.emplace_back().locate = locate;
@@ -127,6 +145,7 @@ MatchRequest& RequestDispatcher::find_or_add_request(InstrumentIndex index) {
   request.slice_index = slice_.index;
   request.locate = instrument.locate;
   request.target_time = target_time_;
+  request.forecast_time = forecast_time_;
   request.end_time = slice_.end_time;
   request.market_close_key = slice_.market_close_key;
   request.system_close_key = slice_.system_close_key;

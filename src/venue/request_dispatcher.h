@@ -39,7 +39,8 @@ class RequestDispatcher {
   // Requires that the last round reached the end of the previous slice.
   void begin_slice();
 
-  void begin_round(const SliceInfo& slice, const VenueLimits& limits, Timestamp target_time);
+  void begin_round(const SliceInfo& slice, const VenueLimits& limits, Timestamp target_time,
+                   Duration forecast_duration);
   void add_enter(const MatchCommand& command, Locate locate);
   // Adds a Replace or a Cancel, unless its order is known not to be live.
   void add_amendment(const MatchCommand& command);
@@ -53,12 +54,16 @@ class RequestDispatcher {
 
   // Returns the least due_time.
   Timestamp find_next_due_time();
+  // Lowers end_time to where every instrument's forecast reaches, and returns the reports before it in canonical
+  // order. They are valid until the next round begins.
+  std::span<const MergedReport> merge_forecasts(Timestamp& end_time);
 
  private:
   using InstrumentIndex = std::uint32_t;
 
   struct Instrument : SessionInstrument {
     std::optional<std::uint16_t> request_index;  // In the current round.
+    InstrumentForecast forecast;
   };
 
   struct DueEntry {
@@ -84,6 +89,7 @@ class RequestDispatcher {
   SliceInfo slice_;
   VenueLimits limits_;
   Timestamp target_time_ = 0;
+  Timestamp forecast_time_ = 0;
   std::vector<InstrumentIndex> requested_instruments_;
   std::vector<MatchRequest> requests_;
   std::vector<MatchResult> results_;

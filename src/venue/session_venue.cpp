@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::uint8_t kStateVersion = 1;
 constexpr std::uint32_t kMaxPrice = 1'999'999'900;
+constexpr Duration kMaxForecastDuration = 60 * kSecond;
 constexpr std::uint64_t kPlantedBugMatchNumber = 3;
 
 enum class DayPhase : std::uint8_t { kNotStarted, kOpen, kEnded };
@@ -68,7 +69,9 @@ class SessionVenue::Implementation {
         is_awaiting_results_ = !dispatcher_.get_requests().empty();
         if (is_awaiting_results_) return Step::kNeedResults;
       }
-      for (const MergedReport& entry : dispatcher_.finish_round()) publish_report(*entry.report);
+      for (const MergedReport& entry : dispatcher_.finish_round()) {
+        publish_report(*entry.report, reports_, state_.last_match_number);
+      }
       if (state_.promise < slice_->end_time) {
         state_.next_report_time = std::min(dispatcher_.find_next_due_time(), slice_->end_time);
         return Step::kDone;
@@ -77,6 +80,17 @@ class SessionVenue::Implementation {
     }
     reject_remaining_orders();
     return Step::kDone;
+  }
+
+  void write_forecast(ReportForecast& forecast) {
+    forecast.reports.clear();
+    forecast.end_time = state_.next_report_time;
+    if (state_.phase != DayPhase::kOpen || forecast.end_time > state_.promise + forecast_duration_) return;
+    forecast.end_time = std::min(state_.promise + forecast_duration_ + 1, slice_->end_time);
+    std::uint64_t last_match_number = state_.last_match_number;
+    for (const MergedReport& entry : dispatcher_.merge_forecasts(forecast.end_time)) {
+      publish_report(*entry.report, forecast.reports, last_match_number);
+    }
   }
 
   void provide_slice(const SliceInfo& info, std::span<const Listing> listings) {
@@ -94,7 +108,7 @@ class SessionVenue::Implementation {
   friend class SessionVenue;
 
   void begin_round() {
-    dispatcher_.begin_round(*slice_, state_.limits, std::min(state_.promise, slice_->end_time));
+    dispatcher_.begin_round(*slice_, state_.limits, std::min(state_.promise, slice_->end_time), forecast_duration_);
     for (; next_order_index_ < orders_.size() && orders_[next_order_index_].arrival_time < slice_->end_time;
          ++next_order_index_) {
       route_command({orders_[next_order_index_], next_order_index_});
@@ -147,16 +161,16 @@ class SessionVenue::Implementation {
                                                                     : reject_reason::kInvalidSide;
   }
 
-  void publish_report(const Report& unnumbered_report) {
-    Report& report = reports_.emplace_back(unnumbered_report);
+  void publish_report(const Report& unnumbered_report, std::vector<Report>& reports, std::uint64_t& last_match_number) {
+    Report& report = reports.emplace_back(unnumbered_report);
     if (report.type == ReportType::kAccepted || report.type == ReportType::kReplaced) {
       report.reference = ++state_.last_order_reference;
     } else if (report.type == ReportType::kFilled) {
-      report.reference = ++state_.last_match_number;
+      report.reference = ++last_match_number;
       if (report.reference != kPlantedBugMatchNumber) return;
       if (has_wrong_fill_price_bug_) report.price += kCent;
-      if (has_fill_twice_bug_) reports_.push_back(report);
-      if (has_missing_fill_bug_) reports_.pop_back();
+      if (has_fill_twice_bug_) reports.push_back(report);
+      if (has_missing_fill_bug_) reports.pop_back();
     }
   }
 
@@ -188,6 +202,7 @@ class SessionVenue::Implementation {
   std::optional<SliceInfo> slice_;
   boost::unordered_flat_map<std::uint64_t, Listing> listings_;  // The first of each symbol, by Symbol::get_bits().
   std::size_t listing_count_ = 0;
+  Duration forecast_duration_ = 0;
 
   // Of the current exchange.
   std::vector<TimedOrder> orders_;
@@ -210,6 +225,12 @@ SessionVenue::~SessionVenue() = default;
 void SessionVenue::begin_exchange(std::span<const TimedOrder> orders, Timestamp promise) {
   implementation_->begin_exchange(orders, promise);
 }
+
+void SessionVenue::set_forecast_duration(Duration duration) {
+  implementation_->forecast_duration_ = std::clamp<Duration>(duration, 0, kMaxForecastDuration);
+}
+
+void SessionVenue::write_forecast(ReportForecast& forecast) { implementation_->write_forecast(forecast); }
 
 SessionVenue::Step SessionVenue::advance_exchange() { return implementation_->advance_exchange(); }
 

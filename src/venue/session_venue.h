@@ -9,6 +9,12 @@
 
 namespace lomond {
 
+// If no further order arrives before end_time, `reports` are the next ones, and no other is earlier than end_time.
+struct ReportForecast {
+  std::vector<Report> reports;
+  Timestamp end_time = 0;
+};
+
 // In an exchange the session sends orders and promises that no later order arrives before a given time; the venue
 // returns every report up to that time. The driver calls begin_exchange(), then advance_exchange() until kDone.
 // Reports do not depend on how orders and promises are batched, on slice boundaries, or on saving and restoring.
@@ -31,6 +37,8 @@ class SessionVenue {
   // Copies `orders`. Throws Error, and changes nothing, unless the previous promise, the arrival times and `promise`
   // are non-decreasing and no order arrives before start_time.
   void begin_exchange(std::span<const TimedOrder> orders, Timestamp promise);
+  // Sets how far beyond its promise each later exchange forecasts. It is 0 at first, and at most a minute.
+  void set_forecast_duration(Duration duration);
   // Requires that the previous step has been served.
   Step advance_exchange();
   // Serves the remaining steps in this process. `slices` has indexed images; releasing them is up to the caller.
@@ -52,6 +60,8 @@ class SessionVenue {
   // Without further orders, no report is earlier than this. It is later than the promise: start_time until that has
   // been reached, then at most the current slice's end_time, and kNever after the end of the tape.
   Timestamp get_next_report_time() const;
+  // Requires a finished exchange. A forecast changes no later report: each is also returned when it is due.
+  void write_forecast(ReportForecast& forecast);
 
   // Requires that no exchange is in progress. A restored venue asks for its current slice again.
   Bytes save_state() const;

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from promises.encoding import Decoder
 
 (FRONTIER, OUTPUT, REPORT_INPUT, INHERITED_TIMER, DELIVERY_STAMP, ARRIVAL_STAMP, MARK, VENUE_CHECKPOINT,
- REPLAY_POSITION, SESSION_END, CLIENT_TOKEN, FRONTIER_DIGEST) = range(12)
+ REPLAY_POSITION, SESSION_END, CLIENT_TOKEN, FRONTIER_DIGEST, SAVED_FORECAST) = range(13)
 ORDER_COMMAND, TIMER_COMMAND, SIGNAL_COMMAND = range(3)
 CHUNK_INFO_LAYOUT = "uuuuu"
 
@@ -56,14 +56,19 @@ def read_report(decoder: Decoder) -> SavedReport:
 
 
 def decode_session(records: list[bytes]) -> SavedSession:
-    """Decodes a `live` or `sim` stream."""
+    """Decodes a `live` or `sim` stream. Its reports end with those of a forecast that no later report contradicts."""
     session = SavedSession()
+    forecast: list[SavedReport] = []
     for decoder in map(Decoder, records[1:]):
         while not decoder.is_at_end() and (entry := decoder.read_unsigned()) != SESSION_END:
             if entry == OUTPUT:
                 read_output(decoder, session)
             elif entry == REPORT_INPUT:
                 session.reports.append(read_report(decoder))
+                forecast = forecast[1:] if forecast[:1] == session.reports[-1:] else []
+            elif entry == SAVED_FORECAST:
+                _report_count, size = decoder.read_fields("uu")
+                forecast = [read_report(decoder) for _ in range(size)]
             elif entry == DELIVERY_STAMP:
                 time, feed_end_time = decoder.read_fields("ss")
                 session.delivery_stamps[time] = feed_end_time
@@ -78,6 +83,7 @@ def decode_session(records: list[bytes]) -> SavedSession:
                 decoder.read_unsigned()
             else:
                 raise ValueError(f"unexpected session entry index={entry}")
+    session.reports += forecast
     return session
 
 

@@ -33,6 +33,7 @@ class CrashingStore final : public JournalStore {
 
   double crash_probability = 0;
   std::uint64_t saved_report_count = 0;
+  std::deque<ReportInput> saved_forecast;  // Follows saved_report_count.
   TimerId saved_timer_id = 0;
 
  private:
@@ -58,7 +59,7 @@ class CrashingStore final : public JournalStore {
         const auto* output = std::get_if<Output>(&entry);
         const auto* timer = output != nullptr ? std::get_if<TimerOutput>(&output->command) : nullptr;
         store_.saved_timer_id = std::max(store_.saved_timer_id, timer != nullptr ? timer->timer_id : 0);
-        store_.saved_report_count += std::holds_alternative<ReportInput>(entry) ? 1 : 0;
+        track_reports(entry);
       }
       uncommitted_.clear();
     }
@@ -68,6 +69,19 @@ class CrashingStore final : public JournalStore {
     bool is_sealed() const override { return sink_->is_sealed(); }
 
    private:
+    void track_reports(const SessionEntry& entry) {
+      auto& forecast = store_.saved_forecast;
+      if (const auto* saved = std::get_if<SavedForecast>(&entry)) {
+        EXPECT_EQ(saved->report_count, store_.saved_report_count);
+        forecast.assign(saved->reports.begin(), saved->reports.end());
+      } else if (const auto* report = std::get_if<ReportInput>(&entry)) {
+        ++store_.saved_report_count;
+        if (forecast.empty() || forecast.front() != *report) return forecast.clear();
+        forecast.pop_front();
+        ++get_counter("forecast_reports_confirmed");
+      }
+    }
+
     CrashingStore& store_;
     std::unique_ptr<RecordSink> sink_;
     bool is_tracked_;
@@ -88,11 +102,10 @@ class UnreliableVenue final : public VenueLink {
     RequestParser received;
     append_request(wire_, request);
     parse_wire(received);
-    const ExchangeReply& reply = *venue_.exchange_orders(
-        {received.checkpoint ? &*received.checkpoint : nullptr, received.orders, received.promise});
+    const ExchangeReply& reply = *venue_.exchange_orders(received.get_request());
     if (random_.draw_boolean(0.02)) return nullptr;
     reply_.clear_reply();
-    append_reply(wire_, reply, digest_reports(digest_orders(received.orders), reply.reports));
+    append_reply(wire_, reply, digest_reply(digest_orders(received.orders), reply));
     parse_wire(reply_);
     EXPECT_TRUE(reply_.matches_request(request));
     return &reply_.reply;
@@ -150,7 +163,9 @@ class Simulation {
     JournalSliceSource slices(reference_store_, ReadMode::kCommitted, config_.strategy.symbols, true);
     LocalVenue venue(config_, slices);
     OrderLoop loop(config_, venue);
-    return run_session(make_setup("reference"), reference_store_, slices, loop, monitor_);
+    SessionSetup setup = make_setup("reference");
+    setup.wait_for_commits = false;  // It then uses no forecasts.
+    return run_session(setup, reference_store_, slices, loop, monitor_);
   }
 
   SessionEnd run_with_faults(bool wait_for_commits = true) {
@@ -178,8 +193,8 @@ class Simulation {
  private:
   SessionSetup make_setup(const std::string& stream) {
     const auto observe_input = [this, stream](std::uint64_t report_count, TimerId timer_id) {
-      const bool is_saved =
-          report_count <= faulty_store_.saved_report_count && timer_id <= faulty_store_.saved_timer_id;
+      const bool is_saved = report_count <= faulty_store_.saved_report_count + faulty_store_.saved_forecast.size() &&
+                            timer_id <= faulty_store_.saved_timer_id;
       unsaved_input_count += stream == "faulty" && !is_saved ? 1 : 0;
     };
     return {.header = {config_},
@@ -228,7 +243,8 @@ TEST(SessionSimulation, FaultsAndSliceBoundariesChangeNoInputOrOutput) {
     race_count += expected.totals.cancel_fill_races;
   }
   EXPECT_GT(race_count, 0U);
-  for (const char* branch : {"simulated_crashes", "sessions_recovered", "checkpoints_restored"}) {
+  for (const char* branch :
+       {"simulated_crashes", "sessions_recovered", "checkpoints_restored", "forecast_reports_confirmed"}) {
     fmt::print("{}: {}\n", branch, get_counter(branch).load());
     EXPECT_GT(get_counter(branch), 0U);
   }

@@ -70,6 +70,8 @@ class DefectiveVenue final : public VenueLink {
 
   const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
     reply_ = *venue_.exchange_orders(request);
+    // The session would otherwise take the correct report from the forecast.
+    if (plant_.defect >= kFillPrice && plant_.defect <= kReorderedReports) reply_.forecast.reports.clear();
     for (auto report = reply_.reports.begin(); report != reply_.reports.end(); ++report) {
       if (report_count_++ < plant_.ordinal || !plant_defect(report)) continue;
       const bool is_duplicate = plant_.defect == kDuplicatedFill || plant_.defect == kDuplicatedReport;

@@ -128,6 +128,7 @@ class OracleTest : public testing::Test {
       if (!batch.empty()) promise = batch.back().arrival_time;
       const Timestamp due_time = venue.get_next_report_time();
       promise = std::clamp(draw_element(random, {promise, due_time - 1, due_time, kNever}), promise, next_arrival_time);
+      venue.set_forecast_duration(orders.size() % 3 * kSecond);
       if (random.draw_boolean(0.5)) {
         venue.run_exchange(batch, promise, slices);
       } else {
@@ -145,6 +146,8 @@ class OracleTest : public testing::Test {
       if (!expected.empty() && expected.front().timestamp <= std::min(promise, next_arrival_time - 1)) break;
       if (random.draw_boolean(0.1)) venue = SessionVenue::restore_state(venue.save_state());
 
+      if (!check_forecast(venue, expected, next_arrival_time))
+        return fmt::format("wrong forecast at promise={}", promise);
       const Timestamp actual_time = venue.get_next_report_time();
       if (actual_time <= promise && actual_time != kNever) {
         return fmt::format("next_report_time={} does not exceed promise={}", actual_time, promise);
@@ -161,6 +164,18 @@ class OracleTest : public testing::Test {
     return expected.empty() ? "" : "missing report " + format_report_text(expected.front());
   }
 
+  // Returns whether the forecast holds exactly the expected reports, as far as it reaches and no order arrives.
+  bool check_forecast(SessionVenue& venue, std::span<const Report> expected, Timestamp next_arrival_time) {
+    ReportForecast forecast;
+    venue.write_forecast(forecast);
+    const auto select_covered = [&](std::span<const Report> reports) {
+      const Timestamp end_time = std::min(forecast.end_time, next_arrival_time);
+      return std::span(reports.begin(), std::ranges::lower_bound(reports, end_time, {}, &Report::timestamp));
+    };
+    forecast_report_count_ += select_covered(forecast.reports).size();
+    return std::ranges::equal(select_covered(forecast.reports), select_covered(expected));
+  }
+
   std::string check_dense_tape(Random& random) {
     Bytes tape = DenseTapeWriter(random, draw_element<Duration>(random, {1, kSecond / 4})).write_tape(600);
     MemorySliceSource slices(std::move(tape), draw_element(random, {1, 2, 7, 50, 250, 600}));
@@ -175,7 +190,10 @@ class OracleTest : public testing::Test {
 
   std::string get_codes(ReportType type) { return {codes_[type].begin(), codes_[type].end()}; }
 
+  std::size_t get_forecast_report_count() const { return forecast_report_count_; }
+
  private:
+  std::size_t forecast_report_count_ = 0;
   std::map<ReportType, std::set<char>> codes_;  // Of all expected reports.
 };
 
@@ -186,6 +204,7 @@ TEST_F(OracleTest, AgreesOnDenseTapesWithEveryReportCode) {
     EXPECT_EQ(check_dense_tape(random), "");
   });
   if (seed_count < 200) return;
+  EXPECT_GT(get_forecast_report_count(), seed_count);
   EXPECT_EQ(get_codes(ReportType::kRejected), "CDHNOSXZmnqt");
   EXPECT_EQ(get_codes(ReportType::kCanceled), "EGHIQSTUZt");
   EXPECT_EQ(get_codes(ReportType::kReplaced), "DL");
