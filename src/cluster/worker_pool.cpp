@@ -120,10 +120,12 @@ double WorkerPool::read_position(const Worker& worker) const {
 }
 
 void WorkerPool::start_worker(Worker& worker) {
-  const bool is_paced = worker.launch.has_dependent_steps() && !worker.launch.has_ticks();
+  CommitRelay::WriterPolicy policy{.is_dependent = worker.launch.has_dependent_steps()};
+  if (policy.is_dependent && !worker.launch.has_ticks()) {
+    policy.read_position = [this, &worker] { return read_position(worker); };
+  }
   CommitRelay& relay = relays_[worker.launch.assignment.strategy_index % relays_.size()];
-  const FileDescriptor mailbox = relay.connect_stream(
-      worker.stream, is_paced ? [this, &worker] { return read_position(worker); } : CommitRelay::PositionReader());
+  const FileDescriptor mailbox = relay.connect_stream(worker.stream, std::move(policy));
   const ChildOptions options{{"internal-worker", worker.stream},
                              encode_value(worker.launch),
                              {kBoardDescriptor, read_only_ring_.get(), worker.page_file.get(), wakeup_.get(),

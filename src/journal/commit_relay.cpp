@@ -18,13 +18,14 @@ using journal::StreamWriter;
 constexpr double kUnpaced = std::numeric_limits<double>::infinity();
 // Each reply wakes a process, so a long series of them would delay the slowest writer's next request.
 constexpr std::size_t kMaxRepliesPerPass = 8;
-// The longest time for which a request waits for an urgent one to share its flush.
+// The longest times for which a dependent request, and any other, waits for an urgent one to share its flush.
 constexpr Duration kRelayPollPeriod = 2 * kMillisecond;
+constexpr Duration kMaxDeferral = 8 * kMillisecond;
 
 }  // namespace
 
-// Requests travel in rounds. Only urgent writers start one: those that are unpaced or within max_lead / 2 of the
-// slowest.
+// Requests travel in rounds. Only urgent writers start one: dependent ones that are unpaced or within max_lead / 2 of
+// the slowest.
 class CommitRelay::Implementation {
  public:
   Implementation(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key, double max_lead)
@@ -32,14 +33,14 @@ class CommitRelay::Implementation {
         max_lead_(max_lead),
         wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
     connections_.get_loop().watch_descriptor(wakeup_.get(), EPOLLIN | EPOLLET,
-                                             [this](std::uint32_t) { round_time_ = 0; });
+                                             [this](std::uint32_t) { schedule_round(); });
   }
 
   int get_wakeup_descriptor() const { return wakeup_.get(); }
 
-  void add_client(const std::string& stream, int mailbox_descriptor, PositionReader read_position) {
+  void add_client(const std::string& stream, int mailbox_descriptor, WriterPolicy policy) {
     connections_.get_loop().post_callback(
-        [this, client = std::make_shared<Client>(stream, mailbox_descriptor, std::move(read_position))] {
+        [this, client = std::make_shared<Client>(stream, mailbox_descriptor, std::move(policy))] {
           const auto is_replaced = [&](const auto& other) { return other->stream == client->stream; };
           for (Clients* clients : {&running_, &committing_, &committed_}) std::erase_if(*clients, is_replaced);
           std::ranges::make_heap(committed_, std::greater(), get_reply_rank);
@@ -61,16 +62,16 @@ class CommitRelay::Implementation {
 
  private:
   struct Client {
-    Client(std::string name, int mailbox_descriptor, PositionReader reader)
-        : mapping(mailbox_descriptor, true), stream(std::move(name)), read_position(std::move(reader)) {}
-    void update_position() { position = read_position ? read_position() : kUnpaced; }
+    Client(std::string name, int mailbox_descriptor, WriterPolicy writer_policy)
+        : mapping(mailbox_descriptor, true), stream(std::move(name)), policy(std::move(writer_policy)) {}
+    void update_position() { position = policy.read_position ? policy.read_position() : kUnpaced; }
 
     SharedMapping mapping;
     RelayMailbox& mailbox = *mapping.get_data<RelayMailbox>();
     double position = kUnpaced;
     bool is_polled = false;
     std::string stream;
-    PositionReader read_position;
+    WriterPolicy policy;
     std::optional<StreamWriter> writer;
     Bytes record;
   };
@@ -79,6 +80,13 @@ class CommitRelay::Implementation {
   // Unpaced clients come first.
   static double get_reply_rank(const std::shared_ptr<Client>& client) {
     return client->position == kUnpaced ? -kUnpaced : client->position;
+  }
+
+  void schedule_round() {
+    const bool is_urgent = std::ranges::any_of(running_, [](const auto& client) {
+      return client->policy.is_dependent && !client->is_polled && client->mailbox.request != RelayRequest::kNone;
+    });
+    round_time_ = is_urgent ? 0 : std::min(round_time_, get_monotonic_time() + kMaxDeferral);
   }
 
   void start_round() {
@@ -178,9 +186,9 @@ CommitRelay::CommitRelay(std::vector<std::array<EndpointResolver, 3>> groups, co
 
 CommitRelay::~CommitRelay() = default;
 
-FileDescriptor CommitRelay::connect_stream(const std::string& stream, PositionReader read_position) {
+FileDescriptor CommitRelay::connect_stream(const std::string& stream, WriterPolicy policy) {
   FileDescriptor mailbox = create_memory_file(sizeof(RelayMailbox));
-  implementation_->add_client(stream, mailbox.get(), std::move(read_position));
+  implementation_->add_client(stream, mailbox.get(), std::move(policy));
   return mailbox;
 }
 

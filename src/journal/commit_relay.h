@@ -8,8 +8,12 @@ namespace lomond {
 
 class CommitRelay {
  public:
-  // Returns how far a stream's writer has come. The relay's thread calls it.
-  using PositionReader = std::function<double()>;
+  struct WriterPolicy {
+    // Otherwise its records wait a few milliseconds to share a flush with others.
+    bool is_dependent = true;
+    // Returns how far the writer has come, on the relay's thread. A writer without it is not paced.
+    std::function<double()> read_position;
+  };
 
   // A writer that is more than max_lead ahead of the slowest waits for its reply. That spreads the others' work evenly
   // over the slowest writer's steps, which would otherwise queue behind bursts of it.
@@ -17,8 +21,8 @@ class CommitRelay {
   ~CommitRelay();
 
   // Returns the mailbox through which one process writes `stream`, and disconnects the stream's previous process. Any
-  // thread may call it. A stream without read_position is not paced.
-  FileDescriptor connect_stream(const std::string& stream, PositionReader read_position);
+  // thread may call it.
+  FileDescriptor connect_stream(const std::string& stream, WriterPolicy policy);
   int get_wakeup_descriptor() const;
   // Relays what is pending, after waiting for it.
   void run_once();
