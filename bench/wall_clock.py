@@ -146,6 +146,7 @@ def measure_rate(arguments: argparse.Namespace, directory: Path) -> int:
     print(f"{time.monotonic() - start_time:.1f} s to the last verdict")
     summary = json.loads((output_directory / "summary.json").read_text())
     counters = summary["counters"]
+    print("gap recovery, hosts:", format_gap_histogram(counters))
     print_latencies(output_directory, seconds)
     print("totals:", ", ".join(f"{name} {counters.get(name, 0):,}" for name in (
         "feed_events", "order_messages", "packets_sent", "packets_dropped", "gap_requests", "tcp_replays",

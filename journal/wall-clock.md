@@ -77,3 +77,32 @@ own recoveries, from detection, in a histogram with power-of-two bounds.
 The probe strategy sends nothing while it is stalled, so latency from its send stamps hid stalls. Each timer period now counts
 the next quotes, plus the delay of its timer event.
 
+## Result
+
+`bench/wall_clock.py --seed N [--kill NODE]` at 08e3d08: 30 s, 300 strategies, the probe and default settings. It needs the build
+target `cluster_rerequest_load`. The middle burst triggers the kill, which follows within about 25 ms; the burst lasts 16 ms. Each cell
+is p50, p99, p99.9 and the maximum in ms. No verdict and no reply was wrong. A callback runs one commit after its stamp, which took
+1.2 to 1.5 ms on average.
+
+| Seed | Killed | Feed | Gap recovery, 600,000 requests | Acknowledgement |
+|---|---|---|---|---|
+| 611 | | 5.8, 17, 23, 33 | 0.26, 2.8, 6.7, 18 | 2.5, 10, 17, 20 |
+| 612 | | 5.7, 17, 31, 38 | 0.25, 2.5, 6.5, 25 | 2.3, 9.5, 18, 28 |
+| 613 | | 5.7, 16, 23, 27 | 0.25, 2.6, 7.0, 29 | 2.3, 11, 20, 22 |
+| 614 | `engine-1` | 5.8, 28, 204, 236 | 0.25, 3.1, 11, 300; 166 unanswered | 2.4, 18, 215, 220 |
+| 615 | `journal-1` | 5.3, 14, 19, 23 | 0.23, 1.9, 5.2, 20 | 1.9, 9.1, 12, 13 |
+| 616 | `gateway-0` | 5.7, 17, 60, 102 | 0.25, 2.5, 6.5, 32 | 2.2, 11, 65, 85 |
+
+Almost no CPU time was stolen in these runs. With 2.2 stolen cores and the earlier relay over sockets, a run sustained the rate with a
+feed p99 of 480 ms, from a lag in its first second.
+
+Reading the multicast socket once per burst does not change virtual time: `bench/night.py --scale 0.01 --no-kills` took 9.9, 9.0 and
+9.0 s with it, and alternately 9.5, 9.0 and 9.5 s without.
+
+## What remains
+
+- The unanswered requests are probably for packets whose slice was released during the catch-up. Engines keep nothing for
+  listeners outside the window.
+- The last verdict comes after 97 to 111 s. Reconciliation builds each strategy's books again, twice.
+- A live worker has no checkpoints on the wall clock, so a restarted one replays its whole session while it holds the window.
+  That stall is not measured.
