@@ -9,6 +9,7 @@
 #include <array>
 #include <bit>
 #include <boost/pfr/core.hpp>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -39,43 +40,90 @@ class Encoder {
 
   template <typename... Types>
   void write(const Types&... values) {
-    (write_value(values), ...);
+    flush_buffer(write_values(buffer_.data(), values...));
   }
 
  private:
-  void write_varint(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7) output_.push_back(static_cast<std::uint8_t>(value | 0x80));
-    output_.push_back(static_cast<std::uint8_t>(value));
+  // The end of the bytes in buffer_. Functions take and return it, because every byte store could alias a member.
+  using Cursor = std::uint8_t*;
+
+  static constexpr std::size_t kFlushSize = 256;
+  static constexpr std::size_t kMaxScalarSize = 10;
+
+  [[gnu::noinline]] Cursor flush_buffer(Cursor cursor) {
+    append_bytes(output_, {buffer_.data(), cursor});
+    return buffer_.data();
+  }
+
+  Cursor reserve_scalar(Cursor cursor) { return cursor < &buffer_[kFlushSize] ? cursor : flush_buffer(cursor); }
+
+  [[gnu::always_inline]] Cursor write_varint(Cursor cursor, std::uint64_t value) {
+    if (value >= 0x80 || cursor >= &buffer_[kFlushSize]) return write_any_varint(cursor, value);
+    *cursor = static_cast<std::uint8_t>(value);
+    return cursor + 1;
+  }
+
+  // Builds the last eight bytes as one word, because the length of a loop over them would be unpredictable.
+  [[gnu::noinline]] Cursor write_any_varint(Cursor cursor, std::uint64_t value) {
+    static_assert(std::endian::native == std::endian::little);
+    cursor = reserve_scalar(cursor);
+    for (; value >> 56 != 0; value >>= 7) *cursor++ = static_cast<std::uint8_t>(value | 0x80);
+    const unsigned last_index = static_cast<unsigned>(std::bit_width(value | 1) - 1) / 7;
+    value = (value & 0x0000'0000'0FFF'FFFF) | (value & 0x00FF'FFFF'F000'0000) << 4;
+    value = (value & 0x0000'3FFF'0000'3FFF) | (value & 0x0FFF'C000'0FFF'C000) << 2;
+    value = (value & 0x007F'007F'007F'007F) | (value & 0x3F80'3F80'3F80'3F80) << 1;
+    value |= 0x8080'8080'8080'8080 & ((std::uint64_t{1} << 8 * last_index) - 1);
+    std::memcpy(cursor, &value, sizeof(value));
+    return cursor + last_index + 1;
+  }
+
+  template <typename... Types>
+  Cursor write_values(Cursor cursor, const Types&... values) {
+    ((cursor = write_value(cursor, values)), ...);
+    return cursor;
   }
 
   template <typename Type>
-  void write_value(const Type& value) {
+  Cursor write_value(Cursor cursor, const Type& value) {
+    [[maybe_unused]] const auto write_fields = [this, cursor](const auto&... fields) {
+      return this->write_values(cursor, fields...);
+    };
     if constexpr (EncodedVerbatim<Type>) {
-      for (const auto byte : std::bit_cast<std::array<std::uint8_t, sizeof(Type)>>(value)) output_.push_back(byte);
+      cursor = reserve_scalar(cursor);
+      std::memcpy(cursor, &value, sizeof(Type));
+      return cursor + sizeof(Type);
     } else if constexpr (std::is_enum_v<Type> || std::is_unsigned_v<Type>) {
-      write_varint(static_cast<std::uint64_t>(value));
+      return write_varint(cursor, static_cast<std::uint64_t>(value));
     } else if constexpr (std::is_integral_v<Type>) {
-      write_varint(static_cast<std::uint64_t>(value) << 1 ^ static_cast<std::uint64_t>(std::int64_t{value} >> 63));
+      const auto sign_mask = static_cast<std::uint64_t>(std::int64_t{value} >> 63);
+      return write_varint(cursor, static_cast<std::uint64_t>(value) << 1 ^ sign_mask);
     } else if constexpr (ByteString<Type>) {
-      write_varint(value.size());
+      cursor = flush_buffer(write_varint(cursor, value.size()));
       append_bytes(output_, {reinterpret_cast<const std::uint8_t*>(value.data()), value.size()});
+      return cursor;
     } else if constexpr (requires { value.begin(); }) {
-      if constexpr (requires(Type sequence) { sequence.clear(); }) write_varint(value.size());
-      for (const auto& element : value) write_value(element);
+      if constexpr (requires(Type sequence) { sequence.clear(); }) cursor = write_varint(cursor, value.size());
+      for (const auto& element : value) cursor = write_value(cursor, element);
+      return cursor;
     } else if constexpr (kIsInstanceOf<Type, std::optional>) {
-      write_value(value.has_value());
-      if (value) write_value(*value);
+      return value ? write_fields(true, *value) : write_fields(false);
     } else if constexpr (kIsInstanceOf<Type, std::variant>) {
-      write_varint(value.index());
-      std::visit([this](const auto& alternative) { this->write_value(alternative); }, value);
+      return std::visit([&](const auto& alternative) { return write_fields(value.index(), alternative); }, value);
     } else if constexpr (requires(Type object) { object.get_fields(); }) {
-      std::apply([this](const auto&... fields) { this->write(fields...); }, const_cast<Type&>(value).get_fields());
+      return std::apply(write_fields, const_cast<Type&>(value).get_fields());
     } else {
-      boost::pfr::for_each_field(value, [this](const auto& field) { this->write_value(field); });
+      return write_aggregate(cursor, value, std::make_index_sequence<boost::pfr::tuple_size_v<Type>>());
     }
   }
 
+  template <typename Type, std::size_t... kIndices>
+  Cursor write_aggregate(Cursor cursor, const Type& value, std::index_sequence<kIndices...>) {
+    ((cursor = write_value(cursor, boost::pfr::get<kIndices>(value))), ...);
+    return cursor;
+  }
+
   Bytes& output_;
+  std::array<std::uint8_t, kFlushSize + kMaxScalarSize> buffer_;  // Collects scalars during one write().
 };
 
 // Reads untrusted bytes; throws Error if they are truncated or malformed. A decoded ByteSpan points into the input.
