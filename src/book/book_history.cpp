@@ -21,11 +21,6 @@ Side get_filled_side(const MarketEvent& event) {
   return static_cast<Side>(get_side_index(event.side) ^ static_cast<std::uint32_t>(is_order_added(event)));
 }
 
-bool is_halt(const StatusMessage& status) {
-  const itch::MessageView message = status.get_view();
-  return message.get_type() == itch::kTradingAction && message.get_trading_state() != itch::kTrading;
-}
-
 // A price of 0 stands for an empty side, and wraps around.
 bool are_locked_or_crossed(std::uint32_t bid_price, std::uint32_t ask_price) { return bid_price > ask_price - 1; }
 
@@ -41,8 +36,20 @@ std::span<const StatusMessage> BookHistory::get_statuses(TapeKey last_key) const
 }
 
 bool BookHistory::is_halted(TapeKey last_key) const {
+  if (sections_.has_halt == 0) return false;
   const std::span<const StatusMessage> statuses = get_statuses(last_key);
-  return !statuses.empty() && is_halt(statuses.back());
+  return !statuses.empty() && statuses.back().is_halt();
+}
+
+void BookHistory::prefetch_version(BookVersion version) const {
+  if (events_.empty()) return;
+  // The event before the version has its best prices, and the others are the first probes of find_version.
+  for (const std::uint32_t index : {version - 1, version, version + 1, version + 2}) {
+    __builtin_prefetch(&events_[std::min(index, get_last_version() - 1)]);
+  }
+  const std::span<const SideThresholds> tree = sections_.threshold_tree.get_elements(image_);
+  __builtin_prefetch(&tree[1]);
+  __builtin_prefetch(&tree[std::min(tree.size() / 2 + version / kEventsPerBlock, tree.size() - 1)]);
 }
 
 BookOrder BookHistory::get_order(OrderIndex index, BookVersion version) const {
@@ -99,7 +106,8 @@ std::size_t BookHistory::get_threshold_tree_size(std::size_t event_count) {
 
 // Half of all events are passive adds, which neither find nor leave the book locked, crossed or halted. Their threshold
 // is their price, so a loop without branches takes their minimum and leaves few events for the general rule.
-SideThresholds BookHistory::compute_block_thresholds(std::uint32_t first_index, bool has_halt) const {
+SideThresholds BookHistory::compute_block_thresholds(std::uint32_t first_index) const {
+  const bool has_halt = sections_.has_halt != 0;
   std::uint32_t max_bid_price = 0;
   std::uint32_t max_negated_ask_price = 0;
   std::uint32_t remaining_events = 0;  // Bit n stands for event first_index + n.
@@ -137,9 +145,8 @@ SideThresholds BookHistory::compute_block_thresholds(std::uint32_t first_index, 
 void BookHistory::write_threshold_tree(std::span<SideThresholds> tree) const {
   std::ranges::fill(tree, SideThresholds{kUnreachablePriority, kUnreachablePriority});
   const std::size_t first_leaf = tree.size() / 2;
-  const bool has_halt = std::ranges::any_of(sections_.statuses.get_elements(image_), is_halt);
   for (std::uint32_t index = 0; index < events_.size(); index += kEventsPerBlock) {
-    tree[first_leaf + index / kEventsPerBlock] = compute_block_thresholds(index, has_halt);
+    tree[first_leaf + index / kEventsPerBlock] = compute_block_thresholds(index);
   }
   for (std::size_t node = first_leaf; node-- > 1;) {
     for (const std::size_t side : {0, 1}) tree[node][side] = std::min(tree[2 * node][side], tree[2 * node + 1][side]);
@@ -154,7 +161,7 @@ std::uint32_t BookHistory::find_fill_event(Side side, Priority priority, std::ui
   const std::span<const SideThresholds> tree = sections_.threshold_tree.get_elements(image_);
   const std::size_t first_leaf = tree.size() / 2;
   const auto has_fill = [&](std::size_t node) { return tree[node][get_side_index(side)] < priority; };
-  for (std::uint32_t index = first_index; index < events_.size();) {
+  for (std::uint32_t index = first_index; index < events_.size() && has_fill(1);) {
     std::size_t node = first_leaf + index / kEventsPerBlock;
     while (!has_fill(node)) {
       ++node;

@@ -31,7 +31,7 @@ class BookHistory {
   std::span<const MarketEvent> get_events() const { return events_; }
   BookVersion get_last_version() const { return static_cast<BookVersion>(events_.size()); }
   // Requires a locate other than 0.
-  Symbol get_symbol() const { return sections_.statuses.get_elements(image_).front().get_view().get_symbol(); }
+  Symbol get_symbol() const { return sections_.symbol; }
   // Returns the stored S, R and H messages with keys <= last_key.
   std::span<const StatusMessage> get_statuses(TapeKey last_key) const;
   // Returns whether there is a trading action with a key <= last_key and the last one is not T.
@@ -43,6 +43,8 @@ class BookHistory {
     return side == Side::kBuy ? events_[version - 1].bid_price : events_[version - 1].ask_price;
   }
 
+  // Starts loading what searches from `version` read first.
+  void prefetch_version(BookVersion version) const;
   // Returns the version after the events with keys <= last_key, or min_version if that is greater. The cost is
   // logarithmic in the distance from min_version.
   BookVersion find_version(TapeKey last_key, BookVersion min_version = 0) const;
@@ -70,7 +72,7 @@ class BookHistory {
   // Only key, reference and price are as of `version`. They are 0 if the side is empty.
   const BookOrder& get_first_order(Side side, BookVersion version) const;
   Priority get_fill_threshold(Side side, std::uint32_t event_index, Priority limit) const;
-  SideThresholds compute_block_thresholds(std::uint32_t first_index, bool has_halt) const;
+  SideThresholds compute_block_thresholds(std::uint32_t first_index) const;
 
   ByteSpan image_;
   const InstrumentSections& sections_;

@@ -9,7 +9,7 @@
 
 namespace lomond {
 
-inline constexpr std::uint32_t kImageVersion = 2;
+inline constexpr std::uint32_t kImageVersion = 3;
 
 // An array at a byte offset from the start of the image.
 template <typename Element>
@@ -32,6 +32,9 @@ struct StatusMessage {
   std::array<std::uint8_t, 48> frame{};
 
   itch::MessageView get_view() const { return *itch::MessageRange(frame).begin(); }
+  bool is_halt() const {
+    return get_view().get_type() == itch::kTradingAction && get_view().get_trading_state() != itch::kTrading;
+  }
 };
 
 // A position in the queue of one side. Greater is nearer to the front.
@@ -53,6 +56,9 @@ struct InstrumentSections {
   Section<std::uint32_t> change_offsets;   // The changes of order n are [change_offsets[n], change_offsets[n + 1]).
   Section<OrderChange> changes;            // By order, then event index.
   Section<SideThresholds> threshold_tree;  // See BookHistory.
+  // Derived from `statuses`, so that matching rarely loads them.
+  Symbol symbol;
+  std::uint64_t has_halt = 0;
 };
 
 struct ImageHeader {

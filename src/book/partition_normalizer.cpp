@@ -178,7 +178,9 @@ class PartitionNormalizer::Implementation {
     if (locate >= directory_.size()) directory_.resize(locate + 1);
     directory_[locate] = static_cast<std::uint16_t>(instruments_.size());
     if (selection_.is_all || std::ranges::count(selection_.symbols, message.get_symbol()) != 0) {
-      store_status(add_instrument(locate), message);
+      Instrument& instrument = add_instrument(locate);
+      instrument.sections.symbol = message.get_symbol();
+      store_status(instrument, message);
     } else {
       instruments_.emplace_back();
     }
@@ -221,6 +223,7 @@ class PartitionNormalizer::Implementation {
     sections.change_offsets = layout.add_section<std::uint32_t>(sections.orders.count + 1);
     sections.changes = layout.add_section<OrderChange>(instrument.growth.change_count);
     sections.threshold_tree = layout.add_section<SideThresholds>(BookHistory::get_threshold_tree_size(event_count));
+    sections.has_halt = std::ranges::any_of(instrument.statuses, &StatusMessage::is_halt);
   }
 
   // Calls apply_batch for each instrument. Of their inconsistencies, throws the one with the least key.
