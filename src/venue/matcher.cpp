@@ -54,6 +54,11 @@ class Matcher {
                   overlay_.applied_event_count, request.locate, history_.get_last_version(), request.slice_index);
     }
     min_expiry_time_ = find_next_expiry_time();
+    // The previous request ended with a search for each side's first order.
+    for (const Side side : kSides) {
+      if (get_orders(side).empty()) continue;
+      searched_priorities_[get_side_index(side)] = get_order_priority(get_orders(side).front());
+    }
   }
 
   // Applies the tape messages and expiries up to and including `time`.
@@ -142,8 +147,11 @@ class Matcher {
     for (const Side side : kSides) {
       auto& [orders, search_index] = get_overlay_side(side);
       if (orders.empty()) continue;
-      search_index = history_.find_fill_event(side, get_order_priority(orders.front()),
-                                              std::max(search_index, overlay_.applied_event_count));
+      const Priority priority = get_order_priority(orders.front());
+      const bool is_searched = std::exchange(searched_priorities_[get_side_index(side)], priority) == priority;
+      if (!is_searched || search_index <= overlay_.applied_event_count) {
+        search_index = history_.find_fill_event(side, priority, std::max(search_index, overlay_.applied_event_count));
+      }
       if (search_index < fill.event_index && history_.get_events()[search_index].key < request_.system_close_key) {
         fill = {search_index, side};
       }
@@ -364,6 +372,8 @@ class Matcher {
   ConsumedOrders consumed_orders_;
   std::vector<MatchReport>& reports_;
   Cause cause_;
+  // By side. For this priority, a search_index above applied_event_count is the next fill event or the event count.
+  std::array<Priority, 2> searched_priorities_;
   Timestamp min_expiry_time_ = kNever;  // A lower bound: the order that set it may be gone.
 };
 
@@ -384,8 +394,13 @@ void forecast_reports(ByteSpan partition_image, const MatchRequest& request, Mat
 
 }  // namespace
 
+void prefetch_request(ByteSpan partition_image, const MatchRequest& request) {
+  for (const OverlaySide& side : request.overlay.sides) __builtin_prefetch(side.orders.data());
+  BookHistory(partition_image, request.locate).prefetch_version(request.overlay.applied_event_count);
+}
+
 void match_orders(ByteSpan partition_image, MatchRequest& request, MatchResult& result) {
-  result.overlay = std::move(request.overlay);
+  result.overlay.take_state(request.overlay);
   result.reports.clear();
   Matcher matcher(partition_image, request, result);
   for (const MatchCommand& command : request.commands) matcher.apply_command(command);

@@ -62,5 +62,7 @@ struct MatchResult {
 // Overwrites `result` with a function of the other arguments. Moves from request.overlay, so a request can be matched
 // only once. Throws Error if partition_image has no book index for request.locate.
 void match_orders(ByteSpan partition_image, MatchRequest& request, MatchResult& result);
+// Starts loading what match_orders reads, so that the cache misses of several requests overlap. Throws as it does.
+void prefetch_request(ByteSpan partition_image, const MatchRequest& request);
 
 }  // namespace lomond

@@ -39,6 +39,17 @@ struct Overlay {
   std::size_t get_order_count() const { return sides[0].orders.size() + sides[1].orders.size(); }
   bool is_empty() const { return get_order_count() == 0 && consumed_orders.empty() && position == 0; }
   void begin_slice() { applied_event_count = sides[0].search_index = sides[1].search_index = 0; }
+
+  // As move assignment, but gives this overlay's buffers to `source`, so that decoding into it allocates nothing.
+  void take_state(Overlay& source) {
+    for (std::size_t index = 0; index < sides.size(); ++index) {
+      sides[index].orders.swap(source.sides[index].orders);
+      sides[index].search_index = source.sides[index].search_index;
+    }
+    consumed_orders.swap(source.consumed_orders);
+    position = source.position;
+    applied_event_count = source.applied_event_count;
+  }
 };
 
 }  // namespace lomond

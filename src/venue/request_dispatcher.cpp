@@ -1,6 +1,6 @@
 #include "venue/request_dispatcher.h"
 
-#include "base/error.h"
+#include "base/codec.h"
 
 namespace lomond {
 
@@ -15,13 +15,15 @@ RequestDispatcher::RequestDispatcher(std::vector<SessionInstrument> instruments)
   }
 }
 
-std::vector<SessionInstrument> RequestDispatcher::save_instruments() const {
-  std::vector<SessionInstrument> instruments;
+void RequestDispatcher::save_instruments(Bytes& output) const {
+  std::vector<std::pair<Locate, const SessionInstrument*>> instruments;
   for (const SessionInstrument& instrument : instruments_) {
-    if (!instrument.overlay.is_empty()) instruments.push_back(instrument);
+    if (!instrument.overlay.is_empty()) instruments.emplace_back(instrument.locate, &instrument);
   }
-  std::ranges::sort(instruments, {}, &SessionInstrument::locate);
-  return instruments;
+  std::ranges::sort(instruments);
+  Encoder encoder(output);
+  encoder.write(instruments.size());
+  for (const auto& [locate, instrument] : instruments) encoder.write(*instrument);
 }
 
 void RequestDispatcher::begin_slice() {
@@ -91,7 +93,7 @@ std::span<const MergedReport> RequestDispatcher::finish_round() {
     MatchResult& result = results_[*std::exchange(instrument.request_index, std::nullopt)];
     LOMOND_CHECK(result.next_report_time > target_time_, "locate={} has next_report_time={} <= target_time={}",
                  instrument.locate, result.next_report_time, target_time_);
-    instrument.overlay = std::move(result.overlay);
+    instrument.overlay.take_state(result.overlay);
     std::swap(instrument.forecast, result.forecast);
     set_due_time(index, result.next_report_time);
     for (const MatchReport& entry : result.reports) {
@@ -152,7 +154,7 @@ MatchRequest& RequestDispatcher::find_or_add_request(InstrumentIndex index) {
   request.is_last_slice = slice_.is_last;
   request.max_open_orders = limits_.max_open_orders;
   request.max_position = limits_.max_position;
-  request.overlay = std::move(instrument.overlay);
+  request.overlay.take_state(instrument.overlay);
   request.commands.clear();
   return request;
 }

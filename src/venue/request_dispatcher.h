@@ -34,8 +34,9 @@ class RequestDispatcher {
   // `instruments` comes from save_instruments().
   explicit RequestDispatcher(std::vector<SessionInstrument> instruments = {});
 
-  // Returns the instruments with a non-empty overlay, in locate order. Requires that no round is in progress.
-  std::vector<SessionInstrument> save_instruments() const;
+  // Appends the encoded vector of the instruments with a non-empty overlay, in locate order. Requires that no round is
+  // in progress.
+  void save_instruments(Bytes& output) const;
   // Requires that the last round reached the end of the previous slice.
   void begin_slice();
 

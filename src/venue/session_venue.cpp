@@ -241,6 +241,9 @@ void SessionVenue::complete_exchange(SliceSource& slices, const ListingSelector&
       provide_slice(slice.info, select_listings(slice.listings));
       continue;
     }
+    for (const MatchRequest& request : get_requests().subspan(1)) {
+      prefetch_request(slice.partitions[get_partition(request.locate)], request);
+    }
     auto result = get_results().begin();
     for (MatchRequest& request : get_requests()) {
       match_orders(slice.partitions[get_partition(request.locate)], request, *result++);
@@ -260,7 +263,9 @@ Timestamp SessionVenue::get_next_report_time() const { return implementation_->s
 
 Bytes SessionVenue::save_state() const {
   LOMOND_CHECK(!implementation_->is_awaiting_results_, "an exchange is in progress in slice {}", get_slice_index());
-  return encode_value(kStateVersion, implementation_->state_, implementation_->dispatcher_.save_instruments());
+  Bytes state = encode_value(kStateVersion, implementation_->state_);
+  implementation_->dispatcher_.save_instruments(state);
+  return state;
 }
 
 SessionVenue SessionVenue::restore_state(ByteSpan state) {
