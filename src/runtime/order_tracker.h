@@ -1,6 +1,7 @@
 // A strategy's open orders, and the mapping between its order ids and OUCH tokens.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "lomond/strategy.h"
@@ -37,8 +38,8 @@ class OrderTracker {
     TimeInForce time_in_force = kDay;
     char display = 'Y';
     Timestamp priority_time = kNever;
-    Token live_token = 0;               // The last token that the venue has answered.
-    std::vector<Token> pending_tokens;  // Unanswered, oldest first.
+    Token live_token = 0;                                     // The last token that the venue has answered.
+    boost::container::small_vector<Token, 1> pending_tokens;  // Unanswered, oldest first.
 
     Token get_last_token() const { return pending_tokens.empty() ? live_token : pending_tokens.back(); }
   };

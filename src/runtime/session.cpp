@@ -236,24 +236,19 @@ void Session::write_checkpoint_if_due(const SessionEntry& driver_entry) {
 void Session::collect_outputs() {
   std::vector<Output>& outputs = runner_->get_context().get_outputs();
   for (Output& output : outputs) {
-    digest_output(output);
     if (const auto* order = std::get_if<OrderOutput>(&output.command)) {
       driver_.handle_order(output.time, order->message);
     } else if (const auto* timer = std::get_if<TimerOutput>(&output.command); timer != nullptr && !timer->is_cancel) {
       last_timer_id_ = timer->timer_id;
     }
     const SessionEntry entry = std::move(output);
-    writer_.write_entry(entry);
+    digest_output(writer_.write_entry(entry));
     queue_->add_entry(entry);
   }
   outputs.clear();
 }
 
-void Session::digest_output(const Output& output) {
-  scratch_.clear();
-  Encoder(scratch_).write(output);
-  output_digest_ = mix_bits(output_digest_ ^ hash_bytes(scratch_));
-}
+void Session::digest_output(ByteSpan encoding) { output_digest_ = mix_bits(output_digest_ ^ hash_bytes(encoding)); }
 
 void Session::check_recovered_outputs() {
   std::vector<Output>& outputs = runner_->get_context().get_outputs();
@@ -264,7 +259,7 @@ void Session::check_recovered_outputs() {
     throw HaltError(HaltCause::kNondeterminism, "after a restart, the same inputs produced other outputs");
   }
   if (outputs.empty()) return;
-  for (const Output& output : outputs) digest_output(output);
+  for (const Output& output : outputs) digest_output(encode_value(output));
   expected_outputs_.erase(expected_outputs_.begin(), expected_end);
   outputs.clear();
 }

@@ -67,7 +67,7 @@ class Session {
   void recover_records(std::uint64_t first_record_index);
   void recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest);
   void collect_outputs();
-  void digest_output(const Output& output);
+  void digest_output(ByteSpan encoding);
   void check_recovered_outputs();
   Mark make_mark();
   SessionEnd finish_session();
@@ -91,7 +91,6 @@ class Session {
   bool has_unsaved_inputs_ = false;
   bool is_recovering_ = false;
   std::deque<Output> expected_outputs_;
-  Bytes scratch_;
 };
 
 }  // namespace lomond

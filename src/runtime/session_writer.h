@@ -10,7 +10,13 @@ class SessionWriter {
  public:
   explicit SessionWriter(RecordSink& sink) : sink_(sink) {}
 
-  void write_entry(const SessionEntry& entry) { encode_session_entry(entry, record_); }
+  // Returns the entry's encoding without its type index; valid until the next write.
+  ByteSpan write_entry(const SessionEntry& entry) {
+    const std::size_t offset = record_.size();
+    encode_session_entry(entry, record_);
+    return ByteSpan(record_).subspan(offset + 1);
+  }
+
   bool is_record_full() const { return record_.size() >= kTargetRecordSize; }
 
   void write_frontier(std::uint64_t input_count, std::uint64_t input_digest) {
