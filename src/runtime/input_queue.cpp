@@ -32,6 +32,7 @@ void InputQueue::add_entry(const SessionEntry& entry) {
 }
 
 void InputQueue::add_report(const ReportInput& report) {
+  if (reports_.full()) reports_.set_capacity(2 * reports_.capacity() + 1);
   reports_.push_back(report);
   feed_run_end_ = -1;
 }

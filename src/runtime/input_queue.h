@@ -1,6 +1,7 @@
 // Orders a strategy's inputs by (delivery time, source, source sequence). Every path and reader uses this merge.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <set>
@@ -49,7 +50,7 @@ class InputQueue {
     return timers_.empty() || position_.is_closed ? kNever : timers_.begin()->due_time;
   }
   QueuePosition get_position();
-  const std::deque<ReportInput>& get_pending_reports() const { return reports_; }
+  const boost::circular_buffer<ReportInput>& get_pending_reports() const { return reports_; }
   FeedCursor& get_feed() { return feed_; }
 
  private:
@@ -92,7 +93,7 @@ class InputQueue {
   std::uint64_t next_command_input_count_ = 0;
   Input input_;
   ReportInput current_report_;
-  std::deque<ReportInput> reports_;
+  boost::circular_buffer<ReportInput> reports_;  // A deque would allocate for every four reports.
   std::deque<DeliveryStamp> stamps_;
   std::deque<Output> timer_commands_;
   std::set<PendingTimer> timers_;
