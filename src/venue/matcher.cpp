@@ -23,23 +23,6 @@ bool is_marketable(const RestingOrder& order, std::uint32_t opposite_price) {
 
 Timestamp get_close_time(TapeKey close_key) { return close_key == kMaxTapeKey ? kNever : get_key_time(close_key); }
 
-// Returns the reason with which an unacceptable Replace cancels the existing order.
-char get_cancel_reason(char reason) {
-  switch (reason) {
-    case reject_reason::kClosed:
-      return cancel_reason::kClosed;
-    case reject_reason::kThrottled:
-      return cancel_reason::kThrottled;
-    case reject_reason::kHalted:
-    case reject_reason::kCrossedMarket:
-      return cancel_reason::kHalted;
-    case reject_reason::kPositionLimit:
-      return cancel_reason::kPositionLimit;
-    default:
-      return cancel_reason::kInvalidReplace;
-  }
-}
-
 // Serves one request by updating result.overlay in place.
 class Matcher {
  public:

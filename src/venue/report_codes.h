@@ -30,6 +30,23 @@ inline constexpr char kPositionLimit = 'S';
 inline constexpr char kInvalidReplace = 'Z';
 }  // namespace cancel_reason
 
+// Returns the reason with which an unacceptable Replace cancels the existing order.
+constexpr char get_cancel_reason(char reason) {
+  switch (reason) {
+    case reject_reason::kClosed:
+      return cancel_reason::kClosed;
+    case reject_reason::kThrottled:
+      return cancel_reason::kThrottled;
+    case reject_reason::kHalted:
+    case reject_reason::kCrossedMarket:
+      return cancel_reason::kHalted;
+    case reject_reason::kPositionLimit:
+      return cancel_reason::kPositionLimit;
+    default:
+      return cancel_reason::kInvalidReplace;
+  }
+}
+
 namespace order_state {
 inline constexpr char kLive = 'L';
 inline constexpr char kDead = 'D';
