@@ -121,6 +121,7 @@ class OracleTest : public testing::Test {
     const std::size_t max_batch_size = draw_element(random, {1, 1, 4, 100});
     std::span<const Report> expected = all_reports;
     std::span<const TimedOrder> orders = session.orders;
+    std::string forecast_violation;  // A wrong report takes precedence over its forecast.
     for (Timestamp promise = 0; !orders.empty() || venue.get_next_report_time() != kNever;) {
       const auto batch = orders.first(std::min(orders.size(), random.draw_below(max_batch_size + 1)));
       orders = orders.subspan(batch.size());
@@ -128,7 +129,7 @@ class OracleTest : public testing::Test {
       if (!batch.empty()) promise = batch.back().arrival_time;
       const Timestamp due_time = venue.get_next_report_time();
       promise = std::clamp(draw_element(random, {promise, due_time - 1, due_time, kNever}), promise, next_arrival_time);
-      venue.set_forecast_duration(orders.size() % 3 * kSecond);
+      venue.set_forecast_duration(orders.size() % 8 * kSecond);
       if (random.draw_boolean(0.5)) {
         venue.run_exchange(batch, promise, slices);
       } else {
@@ -146,8 +147,8 @@ class OracleTest : public testing::Test {
       if (!expected.empty() && expected.front().timestamp <= std::min(promise, next_arrival_time - 1)) break;
       if (random.draw_boolean(0.1)) venue = SessionVenue::restore_state(venue.save_state());
 
-      if (!check_forecast(venue, expected, next_arrival_time))
-        return fmt::format("wrong forecast at promise={}", promise);
+      if (!check_forecast(venue, expected, next_arrival_time) && forecast_violation.empty())
+        forecast_violation = fmt::format("wrong forecast at promise={}", promise);
       const Timestamp actual_time = venue.get_next_report_time();
       if (actual_time <= promise && actual_time != kNever) {
         return fmt::format("next_report_time={} does not exceed promise={}", actual_time, promise);
@@ -161,7 +162,7 @@ class OracleTest : public testing::Test {
         return fmt::format("next_report_time={} at promise={}; expected {}", actual_time, promise, expected_time);
       }
     }
-    return expected.empty() ? "" : "missing report " + format_report_text(expected.front());
+    return expected.empty() ? forecast_violation : "missing report " + format_report_text(expected.front());
   }
 
   // Returns whether the forecast holds exactly the expected reports, as far as it reaches and no order arrives.
