@@ -121,7 +121,7 @@ class CommitRelay::Implementation {
     if (request == RelayRequest::kOpen) {
       writer.emplace(connections_.get_group(client.stream).client, client.stream, false, journal::get_wall_clock_time(),
                      StreamWriter::Owner::kWriter);
-    } else if (!writer || writer->get_phase() != StreamWriter::Phase::kWriting ||
+    } else if (request > RelayRequest::kSeal || !writer || writer->get_phase() != StreamWriter::Phase::kWriting ||
                client.record.size() + payload.size() > kMaxRecordSize) {
       writer.reset();
     } else if (request == RelayRequest::kSeal) {

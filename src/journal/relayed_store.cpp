@@ -20,6 +20,7 @@ class RelayedSink final : public RecordSink {
         mailbox_(*mapping_.get_data<RelayMailbox>()),
         wakeup_descriptor_(wakeup_descriptor) {
     send_request(RelayRequest::kOpen);
+    wait_for_reply();
   }
 
   void append_record(ByteSpan record) override {

@@ -1,0 +1,142 @@
+#include "journal/commit_relay.h"
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+
+#include <thread>
+
+#include "io/process.h"
+#include "journal/relay_mailbox.h"
+#include "journal/relayed_store.h"
+#include "tests/unit/journal/replica_processes.h"
+
+namespace lomond {
+namespace {
+
+using journal::RelayMailbox;
+using journal::RelayRequest;
+
+class CommitRelayTest : public testing::Test {
+ protected:
+  static constexpr double kMaxLead = 4;
+
+  struct Writer {
+    RelayMailbox& get_mailbox() const { return *mapping.get_data<RelayMailbox>(); }
+
+    SharedMapping mapping;
+    std::unique_ptr<RecordSink> sink;
+  };
+
+  ~CommitRelayTest() override {
+    relay_thread_.request_stop();
+    wake_relay();
+  }
+
+  Writer open_writer(const std::string& stream, CommitRelay::WriterPolicy policy = {}) {
+    const FileDescriptor mailbox = relay_.connect_stream(stream, std::move(policy));
+    RelayedStore relayed_store(*store_, stream, mailbox.get(), relay_.get_wakeup_descriptor());
+    return {SharedMapping(mailbox.get(), true), relayed_store.open_sink(stream, StreamClass::kDependent)};
+  }
+
+  Writer open_paced_writer(const std::string& stream, const std::atomic<double>& position) {
+    const auto read_position = [this, &position] {
+      ++position_read_count_;
+      return position.load();
+    };
+    return open_writer(stream, {.read_position = read_position});
+  }
+
+  // Appends a record to the stream "leader", and returns whether the reply is withheld for several rounds after the
+  // record has committed.
+  bool is_reply_withheld(const Writer& leader) {
+    const auto source = store_->open_source("leader", leader.sink->get_record_count(), ReadMode::kFollow);
+    leader.sink->append_record(Bytes{1});
+    EXPECT_TRUE(source->read_record());
+    const auto is_pending = [&] { return leader.get_mailbox().request != RelayRequest::kNone; };
+    for (position_read_count_ = 0; position_read_count_ < 10 && is_pending();) sleep_for(kMillisecond);
+    return is_pending();
+  }
+
+  std::vector<Bytes> read_records(const std::string& stream) {
+    std::vector<Bytes> records;
+    const auto source = store_->open_source(stream, 0, ReadMode::kCommitted);
+    while (const auto record = source->read_record()) records.emplace_back(record->begin(), record->end());
+    return records;
+  }
+
+  void wake_relay() const { eventfd_write(relay_.get_wakeup_descriptor(), 1); }
+  JournalStore& get_store() const { return *store_; }
+
+  std::atomic<double> slowest_position = 0;
+  std::atomic<double> leader_position = 0;
+
+ private:
+  std::atomic<int> position_read_count_ = 0;
+  TemporaryDirectory directory_;
+  ReplicaProcesses replicas_{directory_.get_path()};
+  std::unique_ptr<JournalStore> store_ = replicas_.connect();
+  CommitRelay relay_{{replicas_.get_resolvers()}, ReplicaProcesses::kKey, kMaxLead};
+  std::jthread relay_thread_{[this](const std::stop_token& token) {
+    while (!token.stop_requested()) relay_.run_once();
+  }};
+};
+
+TEST_F(CommitRelayTest, CommitsRecordsLargerThanTheMailbox) {
+  for (const bool is_dependent : {true, false}) {
+    const std::string stream = is_dependent ? "dependent" : "deferred";
+    const Writer writer = open_writer(stream, {.is_dependent = is_dependent});
+    std::vector<Bytes> expected;
+    for (const std::size_t size : {0, 65'535, 65'536, 2 * 65'535, 200'000, 1}) {
+      Bytes& record = expected.emplace_back(size);
+      for (std::size_t index = 0; index < size; ++index) record[index] = index % 251;
+      writer.sink->append_record(record);
+    }
+    writer.sink->wait_for_commit();
+    EXPECT_TRUE(read_records(stream) == expected);
+    writer.sink->seal_stream();
+    EXPECT_TRUE(open_writer(stream).sink->is_sealed());
+  }
+}
+
+TEST_F(CommitRelayTest, RestartedWriterContinuesUntilAnotherFencesIt) {
+  const Writer first_writer = open_writer("a");
+  first_writer.sink->append_record(Bytes{1});
+  first_writer.sink->wait_for_commit();
+  const Writer restarted_writer = open_writer("a");
+  EXPECT_EQ(restarted_writer.sink->get_record_count(), 1);
+
+  const auto direct_sink = get_store().open_sink("a", StreamClass::kDependent);
+  restarted_writer.sink->append_record(Bytes{2});
+  EXPECT_THROW(restarted_writer.sink->wait_for_commit(), FencedError);
+  EXPECT_EQ(read_records("a"), std::vector<Bytes>{Bytes{1}});
+}
+
+TEST_F(CommitRelayTest, InvalidRequestFencesOnlyItsWriter) {
+  const Writer invalid_writer = open_writer("invalid");
+  const Writer valid_writer = open_writer("valid");
+  invalid_writer.get_mailbox().request = std::bit_cast<RelayRequest>(std::uint8_t{200});
+  wake_relay();
+  EXPECT_THROW(invalid_writer.sink->wait_for_commit(), FencedError);
+  valid_writer.sink->append_record(Bytes{1});
+  valid_writer.sink->wait_for_commit();
+  EXPECT_EQ(read_records("invalid").size(), 0);
+  EXPECT_EQ(read_records("valid").size(), 1);
+}
+
+TEST_F(CommitRelayTest, HoldsTheLeaderUntilTheSlowestAdvancesOrSeals) {
+  const Writer slowest = open_paced_writer("slowest", slowest_position);
+  const Writer leader = open_paced_writer("leader", leader_position);
+  leader_position = kMaxLead + 1;
+  EXPECT_TRUE(is_reply_withheld(leader));
+  open_writer("unpaced").sink->seal_stream();
+  slowest_position = 1;  // Without a request or a wake-up.
+  EXPECT_EQ(leader.sink->get_record_count(), 1);
+
+  leader_position = kMaxLead + 2;
+  EXPECT_TRUE(is_reply_withheld(leader));
+  slowest.sink->seal_stream();
+  EXPECT_EQ(leader.sink->get_record_count(), 2);
+}
+
+}  // namespace
+}  // namespace lomond
