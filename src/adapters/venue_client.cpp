@@ -79,7 +79,7 @@ void VenueClient::save_forecast(const ReportForecast& forecast) {
   const auto actual_state = std::tuple(position_, report_digest_);
   for (const Report& report : forecast.reports) count_report(forecast_.emplace_back(identify_next_report(report)));
   std::tie(position_, report_digest_) = actual_state;
-  session_->add_entry(SavedForecast{position_.report_count, forecast_});
+  if (!has_unsaved_forecast_bug_) session_->add_entry(SavedForecast{position_.report_count, forecast_});
   std::ranges::reverse(forecast_);
   forecast_end_time_ = forecast.end_time;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "adapters/venue_link.h"
+#include "base/planted_bug.h"
 #include "runtime/session.h"
 
 namespace lomond {
@@ -60,6 +61,7 @@ class VenueClient : public SessionDriver {
   std::vector<ReportInput> forecast_;  // Unconfirmed reports, latest first.
   Timestamp forecast_end_time_ = 0;
   bool is_synchronized_ = false;
+  const bool has_unsaved_forecast_bug_ = is_bug_planted("unsaved_forecast");
 };
 
 }  // namespace lomond

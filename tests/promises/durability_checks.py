@@ -2,12 +2,14 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import lru_cache
 from pathlib import Path
 
 from promises.encoding import hash_bytes
 from promises.itch_tape import Tape, get_partition
-from promises.recording import FILLED, Feed, Report, Row, SetTimer, Timer
+from promises.recording import FILLED, NO_LIMIT, Feed, Report, Row, SetTimer, Timer
 from promises.replica_disks import read_saved_records
+from promises.scenario import STRATEGIES
 from promises.stream_formats import SavedSession, decode_manifest, decode_session
 
 MANIFEST_STREAM = "feed/manifests"
@@ -38,20 +40,36 @@ def check_saved_feed(records: dict[str, list[bytes]], tape: Tape, last_key: int)
         yield f"P2: tape messages {first_index} to {delivered_count - 1} were delivered and are not saved"
 
 
-def check_saved_session(rows: list[Row], saved: SavedSession, has_stamps: bool) -> Iterator[str]:
+@lru_cache(len(STRATEGIES))
+def find_callback_indices(tape: Tape, strategy_name: str) -> list[int]:
+    """Returns the indices, among a strategy's feed inputs, of those with a callback."""
+    [strategy] = (strategy for strategy in STRATEGIES if strategy.name == strategy_name)
+    keys = {event.key for event in tape.select_callbacks(strategy.symbols, strategy.start_time)}
+    inputs = tape.select_inputs(strategy.symbols, strategy.start_time)
+    return [index for index, event in enumerate(inputs) if event.key in keys]
+
+
+def check_saved_session(rows: list[Row], saved: SavedSession, has_stamps: bool,
+                        callback_indices: Iterator[int]) -> Iterator[str]:
+    """A report must be in a record that was written before its delivery, as that record's frontier shows."""
     saved_reports = iter(saved.reports)
     timers = {row.timer_id: (row.deadline, row.period) for row in rows if isinstance(row, SetTimer)}
+    # Feed events without a callback have no row, so the next callback only bounds the event index of a report.
+    max_feed_count, other_input_count = next(callback_indices), 0
     for row in rows:
         is_saved = True
         if isinstance(row, Feed):
             is_saved = not has_stamps or row.key >> 16 < saved.delivery_stamps.get(row.time, 0)
+            max_feed_count = next(callback_indices, NO_LIMIT)
         elif isinstance(row, Timer):
             is_saved = (saved.timers.get(row.timer_id) == timers[row.timer_id]
                         and (not has_stamps or row.time in saved.delivery_stamps))
         elif isinstance(row, Report):
             report = next(saved_reports, None)
             is_saved = (report is not None and report[:5] == row[:5] and report.price in (0, row.price)
-                        and report.shares in (0, row.quantity))
+                        and report.shares in (0, row.quantity)
+                        and saved.frontiers[report.record_index] <= max_feed_count + other_input_count)
+        other_input_count += isinstance(row, (Timer, Report))
         if not is_saved:
             yield f"P2: {row} was delivered and is not saved"
             break
@@ -71,5 +89,6 @@ def check_saved_inputs(sessions: dict[str, list[Row]], journal_directory: Path, 
     yield from check_saved_feed(records, tape, max(last_keys))
     for stream, source in sources.items():
         has_stamps = clock == "wall" and source.startswith("live")
-        for violation in check_saved_session(sessions[stream], decode_session(records[source]), has_stamps):
+        indices = iter(find_callback_indices(tape, stream.partition("/")[2]))
+        for violation in check_saved_session(sessions[stream], decode_session(records[source]), has_stamps, indices):
             yield f"{violation} ({stream})"

@@ -21,6 +21,7 @@ class SavedReport(NamedTuple):
     price: int  # 0 if the OUCH message has none, like `shares`.
     shares: int
     reference: int
+    record_index: int  # Of the first record that holds it, possibly in a forecast.
 
 
 @dataclass
@@ -28,6 +29,7 @@ class SavedSession:
     reports: list[SavedReport] = field(default_factory=list)
     timers: dict[int, tuple[int, int]] = field(default_factory=dict)  # Deadline and period by timer id.
     delivery_stamps: dict[int, int] = field(default_factory=dict)  # The end of the feed by delivery time.
+    frontiers: dict[int, int] = field(default_factory=dict)  # The inputs delivered before each record, by its index.
 
 
 class SliceManifest(NamedTuple):
@@ -35,7 +37,8 @@ class SliceManifest(NamedTuple):
     end_index: int  # In the tape's messages.
 
 
-def read_output(decoder: Decoder, session: SavedSession) -> None:
+def read_output(decoder: Decoder, session: SavedSession) -> int:
+    """Returns the type of the command."""
     _input_count, _time, command = decoder.read_fields("usu")
     if command == ORDER_COMMAND:
         decoder.read_fields("u1uu81uuu1")
@@ -46,29 +49,38 @@ def read_output(decoder: Decoder, session: SavedSession) -> None:
         timer_id, deadline, period, is_cancel = decoder.read_fields("uss1")
         if not is_cancel:
             session.timers[timer_id] = deadline, period
+    return command
 
 
-def read_report(decoder: Decoder) -> SavedReport:
+def read_report(decoder: Decoder, record_index: int) -> SavedReport:
     report_type, time, *_, shares, price, _time_in_force, _display, code, reference = decoder.read_fields(
         "1suu81uuu11u")
     delay, order_id, _symbol, _side = decoder.read_fields("su81")
-    return SavedReport(time + delay, time, report_type, order_id, code, price, shares, reference)
+    return SavedReport(time + delay, time, report_type, order_id, code, price, shares, reference, record_index)
 
 
 def decode_session(records: list[bytes]) -> SavedSession:
-    """Decodes a `live` or `sim` stream. Its reports end with those of a forecast that no later report contradicts."""
+    """Decodes a `live` or `sim` stream. Its reports end with those of a forecast that is still valid."""
     session = SavedSession()
     forecast: list[SavedReport] = []
-    for decoder in map(Decoder, records[1:]):
-        while not decoder.is_at_end() and (entry := decoder.read_unsigned()) != SESSION_END:
+    for record_index, decoder in enumerate(map(Decoder, records[1:]), 1):
+        while not decoder.is_at_end():
+            if (entry := decoder.read_unsigned()) == SESSION_END:
+                return session
             if entry == OUTPUT:
-                read_output(decoder, session)
+                if read_output(decoder, session) == ORDER_COMMAND:
+                    forecast = []
             elif entry == REPORT_INPUT:
-                session.reports.append(read_report(decoder))
-                forecast = forecast[1:] if forecast[:1] == session.reports[-1:] else []
+                report = read_report(decoder, record_index)
+                if not forecast or forecast[0][:-1] != report[:-1]:
+                    forecast = [report]
+                session.reports.append(forecast.pop(0))
             elif entry == SAVED_FORECAST:
-                _report_count, size = decoder.read_fields("uu")
-                forecast = [read_report(decoder) for _ in range(size)]
+                report_count, size = decoder.read_fields("uu")
+                assert report_count == len(session.reports)
+                forecast = [read_report(decoder, record_index) for _ in range(size)]
+            elif entry == FRONTIER:
+                session.frontiers[record_index] = decoder.read_unsigned()
             elif entry == DELIVERY_STAMP:
                 time, feed_end_time = decoder.read_fields("ss")
                 session.delivery_stamps[time] = feed_end_time
@@ -79,7 +91,7 @@ def decode_session(records: list[bytes]) -> SavedSession:
             elif entry == VENUE_CHECKPOINT:
                 decoder.read_fields("usssuu")
                 decoder.read_string()
-            elif entry in (FRONTIER, FRONTIER_DIGEST, ARRIVAL_STAMP):
+            elif entry in (FRONTIER_DIGEST, ARRIVAL_STAMP):
                 decoder.read_unsigned()
             else:
                 raise ValueError(f"unexpected session entry index={entry}")

@@ -54,6 +54,7 @@ def test_wrong_event_index_is_a_violation(reference_run):
 @pytest.mark.parametrize("planted_bug, expected", [
     ("skip_gap", "P3: the feed of live/"),  # The host's hash check halts the sessions before the gap.
     ("fill_twice", "P3: two fills have the same match number"),
+    ("unsaved_forecast", "P2: Report("),
 ])
 def test_planted_bug_is_a_violation(tmp_path, tape, planted_bug, expected):
     with RecordedRun(tmp_path, tape, Scenario(faults=PACKET_FAULTS), planted_bug) as run:

@@ -11,10 +11,12 @@ namespace lomond {
 
 class ChaoticStrategy final : public Strategy {
  public:
-  // Called with the number of reports delivered so far and the id of the current timer, or 0.
-  using InputObserver = std::function<void(std::uint64_t report_count, TimerId timer_id)>;
+  struct InputObserver {
+    std::function<void(std::uint64_t report_index, const OrderEvent& event, Timestamp clock_time)> on_report;
+    std::function<void(TimerId timer_id)> on_timer;
+  };
 
-  explicit ChaoticStrategy(InputObserver observe_input) : observe_input_(std::move(observe_input)) {}
+  explicit ChaoticStrategy(InputObserver observer) : observer_(std::move(observer)) {}
 
   void on_start(StrategyContext& context) override {
     context.subscribe_depth();
@@ -29,12 +31,12 @@ class ChaoticStrategy final : public Strategy {
   }
 
   void on_order_event(StrategyContext& context, const OrderEvent& event) override {
-    observe_input_(++report_count_, 0);
+    observer_.on_report(report_count_++, event, context.get_time());
     react_to_input(context, event.client_order_id + event.leaves_quantity + context.get_profit());
   }
 
   void on_timer(StrategyContext& context, TimerId timer_id) override {
-    observe_input_(report_count_, timer_id);
+    observer_.on_timer(timer_id);
     if (hash_ % 3 == 0) context.cancel_timer(timer_id);
     react_to_input(context, timer_id);
   }
@@ -69,7 +71,7 @@ class ChaoticStrategy final : public Strategy {
     }
   }
 
-  InputObserver observe_input_;
+  InputObserver observer_;
   std::uint64_t hash_ = 0;
   std::uint64_t report_count_ = 0;
 };

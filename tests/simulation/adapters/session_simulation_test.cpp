@@ -31,10 +31,15 @@ class CrashingStore final : public JournalStore {
     return std::make_unique<Sink>(*this, store_.open_sink(stream, stream_class), stream == "faulty");
   }
 
+  bool is_report_saved(std::uint64_t index, const OrderEvent& event, Timestamp delivery_time) const {
+    if (index >= reports_.size() + forecast_.size()) return false;
+    const ReportInput& saved = index < reports_.size() ? reports_[index] : forecast_[index - reports_.size()];
+    return saved.client_order_id == event.client_order_id && saved.report.timestamp == event.exchange_timestamp &&
+           saved.report.code == event.code && saved.get_delivery_time() == delivery_time;
+  }
+  bool is_timer_saved(TimerId timer_id) const { return timer_id <= last_timer_id_; }
+
   double crash_probability = 0;
-  std::uint64_t saved_report_count = 0;
-  std::deque<ReportInput> saved_forecast;  // Follows saved_report_count.
-  TimerId saved_timer_id = 0;
 
  private:
   class Sink final : public RecordSink {
@@ -58,7 +63,8 @@ class CrashingStore final : public JournalStore {
         decode_session_entry(decoder, entry);
         const auto* output = std::get_if<Output>(&entry);
         const auto* timer = output != nullptr ? std::get_if<TimerOutput>(&output->command) : nullptr;
-        store_.saved_timer_id = std::max(store_.saved_timer_id, timer != nullptr ? timer->timer_id : 0);
+        store_.last_timer_id_ = std::max(store_.last_timer_id_, timer != nullptr ? timer->timer_id : 0);
+        if (output != nullptr && std::holds_alternative<OrderOutput>(output->command)) store_.forecast_.clear();
         track_reports(entry);
       }
       uncommitted_.clear();
@@ -70,12 +76,12 @@ class CrashingStore final : public JournalStore {
 
    private:
     void track_reports(const SessionEntry& entry) {
-      auto& forecast = store_.saved_forecast;
+      auto& forecast = store_.forecast_;
       if (const auto* saved = std::get_if<SavedForecast>(&entry)) {
-        EXPECT_EQ(saved->report_count, store_.saved_report_count);
+        EXPECT_EQ(saved->report_count, store_.reports_.size());
         forecast.assign(saved->reports.begin(), saved->reports.end());
       } else if (const auto* report = std::get_if<ReportInput>(&entry)) {
-        ++store_.saved_report_count;
+        store_.reports_.push_back(*report);
         if (forecast.empty() || forecast.front() != *report) return forecast.clear();
         forecast.pop_front();
         ++get_counter("forecast_reports_confirmed");
@@ -90,6 +96,9 @@ class CrashingStore final : public JournalStore {
 
   JournalStore& store_;
   Random& random_;
+  std::vector<ReportInput> reports_;
+  std::deque<ReportInput> forecast_;  // Follows reports_.
+  TimerId last_timer_id_ = 0;
 };
 
 // Passes exchanges through their wire form, and sometimes loses the reply.
@@ -122,6 +131,22 @@ class UnreliableVenue final : public VenueLink {
   Random& random_;
   Bytes wire_;
   ReplyParser reply_;
+};
+
+// Forecasts other prices than it reports later.
+class WrongForecastVenue final : public VenueLink {
+ public:
+  WrongForecastVenue(const SessionConfig& config, SliceSource& slices) : venue_(config, slices) {}
+
+  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
+    reply_ = *venue_.exchange_orders(request);
+    for (Report& report : reply_.forecast.reports) report.price += kCent;
+    return &reply_;
+  }
+
+ private:
+  LocalVenue venue_;
+  ExchangeReply reply_;
 };
 
 SessionConfig draw_config(Random& random) {
@@ -178,6 +203,13 @@ class Simulation {
     });
   }
 
+  SessionEnd run_with_wrong_forecasts() {
+    JournalSliceSource slices(store_, ReadMode::kCommitted, config_.strategy.symbols, true);
+    WrongForecastVenue venue(config_, slices);
+    OrderLoop loop(config_, venue);
+    return run_session(make_setup("wrong_forecasts"), store_, slices, loop, monitor_);
+  }
+
   SessionEnd replay_with_faults() {
     SessionSetup setup = make_setup("replay");
     setup.header.is_replay = true;
@@ -192,14 +224,17 @@ class Simulation {
 
  private:
   SessionSetup make_setup(const std::string& stream) {
-    const auto observe_input = [this, stream](std::uint64_t report_count, TimerId timer_id) {
-      const bool is_saved = report_count <= faulty_store_.saved_report_count + faulty_store_.saved_forecast.size() &&
-                            timer_id <= faulty_store_.saved_timer_id;
+    const auto count_input = [this, stream](bool is_saved) {
       unsaved_input_count += stream == "faulty" && !is_saved ? 1 : 0;
     };
+    const ChaoticStrategy::InputObserver observer{
+        [=, this](std::uint64_t index, const OrderEvent& event, Timestamp clock_time) {
+          count_input(faulty_store_.is_report_saved(index, event, clock_time - config_.environment.clock_offset));
+        },
+        [=, this](TimerId timer_id) { count_input(faulty_store_.is_timer_saved(timer_id)); }};
     return {.header = {config_},
             .stream = stream,
-            .create_strategy = [observe_input] { return std::make_unique<ChaoticStrategy>(observe_input); },
+            .create_strategy = [observer] { return std::make_unique<ChaoticStrategy>(observer); },
             .checkpoint_slices = static_cast<std::uint32_t>(random_.draw_below(4))};
   }
 
@@ -254,6 +289,35 @@ TEST(SessionSimulation, DetectsDeliveryBeforeTheCommit) {
   Simulation simulation(1);
   simulation.run_with_faults(false);
   EXPECT_GT(simulation.unsaved_input_count, 0);
+}
+
+// Most sessions send an order before a forecast report is due.
+constexpr std::uint64_t kForecastSeedCount = 30;
+
+TEST(SessionSimulation, DetectsDeliveryFromAnUnsavedForecast) {
+  setenv("LOMOND_PLANTED_BUG", "unsaved_forecast", 1);
+  int unsaved_input_count = 0;
+  for (std::uint64_t seed = 0; seed < kForecastSeedCount; ++seed) {
+    Simulation simulation(seed);
+    simulation.run_with_faults();
+    unsaved_input_count += simulation.unsaved_input_count;
+  }
+  unsetenv("LOMOND_PLANTED_BUG");
+  EXPECT_GT(unsaved_input_count, 0);
+}
+
+TEST(SessionSimulation, WrongForecastHaltsTheSessionOrChangesNothing) {
+  int halt_count = 0;
+  for (std::uint64_t seed = 0; seed < kForecastSeedCount; ++seed) {
+    Simulation simulation(seed);
+    if (const SessionEnd end = simulation.run_with_wrong_forecasts(); end.halt) {
+      EXPECT_EQ(end.halt->cause, HaltCause::kVenue) << "seed=" << seed;
+      ++halt_count;
+    } else {
+      EXPECT_EQ(describe_result(end), describe_result(simulation.run_reference())) << "seed=" << seed;
+    }
+  }
+  EXPECT_GT(halt_count, 0);
 }
 
 }  // namespace
