@@ -3,6 +3,7 @@
 
 #include "cluster/flow_window.h"
 #include "cluster/node_context.h"
+#include "journal/last_record.h"
 
 namespace lomond {
 namespace {
@@ -25,9 +26,8 @@ class Coordinator {
         update_timer_(loop, [this] { update_window(); }),
         nodes_(context.get_topology().size()) {
     if (sink_->get_record_count() == 0) return;
-    const auto source = store_->open_source(kWindowStream, sink_->get_record_count() - 1, ReadMode::kCommitted);
     std::uint32_t version = 0;
-    Decoder(source->read_record().value()).read_into(version, window_);
+    Decoder(read_last_record(*store_, kWindowStream, *sink_)).read_into(version, window_);
     LOMOND_CHECK(version == kWindowFormatVersion, "coordinator stream version={}", version);
   }
 

@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "io/event_loop.h"
+#include "journal/last_record.h"
 #include "runtime/halt_error.h"
 
 namespace lomond {
@@ -19,13 +20,6 @@ struct Checkpoint {
 };
 
 std::string get_checkpoint_stream(const SessionSetup& setup) { return "checkpoint/" + setup.stream; }
-
-Bytes read_last_record(JournalStore& store, const std::string& stream, const RecordSink& sink) {
-  const auto source = store.open_source(stream, sink.get_record_count() - 1, ReadMode::kCommitted);
-  const auto record = source->read_record();
-  LOMOND_CHECK(record, "stream {} lacks its record {}", stream, sink.get_record_count() - 1);
-  return {record->begin(), record->end()};
-}
 
 }  // namespace
 
