@@ -37,3 +37,39 @@ instruments spends 17% on cutting and books, and most of the rest on the strateg
 
 Not built: running the sequencer inside the strategy's process would save the reading back, an estimated 20 to 30 ns. It would
 not reach the target, and a strategy's stray write could then damage the feed before it is journalled.
+
+## The order path
+
+Quoting 2,000 instruments has a flat profile: no function exceeds 8%, and many samples are on the first load of an order, an
+overlay or a section. The figures below are CPU seconds on the loaded 2-core machine. Separate runs there differ by up to 50%, so
+the programs ran at the same time on one core, which also makes them share its cache. Both wrote identical journal files.
+
+| Tape | Before | After |
+|---|---|---|
+| 4 M messages, 2,000 instruments, 340,000 order messages | 2.66, 2.89, 3.10 | 2.34, 2.54, 2.79 |
+| 5 M messages, one instrument, 4,500 order messages | 0.83, 0.81, 0.83 | 0.82, 0.79, 0.82 |
+
+The changes were timed together. Percentages are shares of one profile before and one after, so they are only indications.
+
+| Change | Evidence |
+|---|---|
+| The encoder collects scalars on the stack and builds a varint as one word | Alone, 65 to 31 ns per report |
+| A round prefetches its requests; a fill search tests the root first and is not repeated | `find_fill_event` from 2.6% to 1.5%, but the prefetches take 1.2% |
+| An instrument's sections hold its symbol and a halt flag | `get_statuses` was 0.9% |
+| Overlays exchange buffers, and a venue checkpoint does not copy them | Not measured alone; meant for gateways and engines, which allocated for each decoded overlay |
+| An output is encoded once for the record and the digest; a pending token is inline | Not measured alone |
+| Pending reports are in a ring buffer | About 1% in one run |
+
+Tried and not kept:
+
+| Option | Result |
+|---|---|
+| Decoding a varint as one word | 39 ns per report against 36 to 42 |
+| Huge pages for the heap (`glibc.malloc.hugetlb=1`) | System time rose by 40 to 80%, with no consistent gain in user time |
+| Slices of 128 Ki or 1 Mi messages instead of 256 Ki, on 2,000 instruments | Within the noise of separate runs |
+| Slices of 16 Ki messages instead of 64 Ki, on one instrument | 5% less, but a large book would be copied four times as often |
+| A summary that decodes only the last record | 4% less on 2,000 instruments and 2% on one, but nothing would compare the stream with its marks |
+
+Both targets are still missed. On 2,000 instruments and 20 M messages, the parent process (cutting, journalling and the summary)
+takes 18%, merging and delivering events 14%, building books about 14% and compressing the session stream 6%. No function of the
+order path exceeds 2%.
