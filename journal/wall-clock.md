@@ -92,9 +92,12 @@ is p50, p99, p99.9 and the maximum in ms. No verdict and no reply was wrong. A c
 | 614 | `engine-1` | 5.8, 28, 204, 236 | 0.25, 3.1, 11, 300; 166 unanswered | 2.4, 18, 215, 220 |
 | 615 | `journal-1` | 5.3, 14, 19, 23 | 0.23, 1.9, 5.2, 20 | 1.9, 9.1, 12, 13 |
 | 616 | `gateway-0` | 5.7, 17, 60, 102 | 0.25, 2.5, 6.5, 32 | 2.2, 11, 65, 85 |
+| 617 | | 8.9, 240, 337, 343 | 0.52, 7.7, 21, 58 | 7.9, 407, 687, 707 |
+| 618 | `engine-1` | 11, 214, 515, 551 | 0.71, 10, 250, 580; 185 unanswered | 10, 247, 518, 538 |
 
-Almost no CPU time was stolen in these runs. With 2.2 stolen cores and the earlier relay over sockets, a run sustained the rate with a
-feed p99 of 480 ms, from a lag in its first second.
+Almost no CPU time was stolen in the first six runs. The last two ran on another VM, from which 2 to 2.5 cores were stolen. Only
+they printed the hosts' own gap recovery: at most 0.51, 8.2, 16 and 33 ms for 3,681 gaps, and with the kill at most 0.51, 16, 33 and
+66 ms for 3,769.
 
 Reading the multicast socket once per burst does not change virtual time: `bench/night.py --scale 0.01 --no-kills` took 9.9, 9.0 and
 9.0 s with it, and alternately 9.5, 9.0 and 9.5 s without.
