@@ -95,6 +95,20 @@ def test_delays_longer_than_the_window_do_not_deadlock(tmp_path, tape):
     assert set(read_verdicts(run_spec(tmp_path, tape, text)).values()) == {IDENTICAL}
 
 
+def test_pacing_and_the_reserved_gateway_change_no_byte(tmp_path):
+    """A live host has the 32 sessions that reserve a gateway, and the smallest lead between them."""
+    tape = generate_tape(tmp_path / "short.itch", 10_000, 40, duration="4s")
+    text = SPEC + "".join(f'[[strategy]]\nname = "joiner-{index}"\ntype = "market_maker"\nsymbols = ["S0001"]\n'
+                          f'start_time = "09:30:{index / 16:07.4f}"\n' for index in range(62))
+    text += "[cluster]\nhosts = 2\ngateways = 2\nwindow_slices = 1\nslice_messages = 100\ncheckpoint_slices = 8\n"
+    for index, (action, node) in enumerate([("kill_worker", "host"), ("kill", "gateway-0"), ("kill", "host")] * 2):
+        text += f'[[faults.event]]\naction = "{action}"\nnode = "{node}"\nprogress = 0.{index + 2}\n'
+    output_directory = run_spec(tmp_path, tape, text)
+    assert set(read_verdicts(output_directory).values()) == {IDENTICAL}
+    backtest = run_spec(tmp_path, tape, text, name="backtest", command="backtest")
+    assert digest_exports(output_directory) == digest_exports(backtest, "sim")
+
+
 def test_one_strategy_alone_gives_the_same_reports_and_another_seed_does_not(tmp_path, tape, reference_run):
     expected = export_stream(reference_run, "live", "reports", "pairs")
     alone = run_spec(tmp_path, tape, SPEC, "--strategy", "pairs")
