@@ -42,3 +42,14 @@ on the first release.
   takes precedence, and an order with that reason still takes a token if there is one.
 - An injected connection reset looked as if it would close the supervisor's connection and so restart the node. It does
   not, because that connection receives nothing. The partition test asserts that only replicas restart.
+
+## Forecasts
+
+Once a committed forecast counted as saved, both P2 checkers were weaker than before. The simulation compared only counts,
+so a forecast that an order had voided could cover any unsaved report. The promise check could see an early delivery only
+if a fault happened to fall between that delivery and the next commit.
+
+The simulation now compares each delivered report with the saved one, and both checkers discard a forecast at the next
+order. The promise check also requires that the first record with a report has a frontier at or below the report's event
+index, which needs no fault. Both fail on the planted bug `unsaved_forecast`. A first attempt took the row number for
+the event index and flagged correct runs, because feed events without a callback have no row.
