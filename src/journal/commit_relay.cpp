@@ -69,6 +69,7 @@ class CommitRelay::Implementation {
     SharedMapping mapping;
     RelayMailbox& mailbox = *mapping.get_data<RelayMailbox>();
     double position = kUnpaced;
+    double reply_rank = 0;
     bool is_polled = false;
     std::string stream;
     WriterPolicy policy;
@@ -77,10 +78,7 @@ class CommitRelay::Implementation {
   };
   using Clients = std::vector<std::shared_ptr<Client>>;
 
-  // Unpaced clients come first.
-  static double get_reply_rank(const std::shared_ptr<Client>& client) {
-    return client->position == kUnpaced ? -kUnpaced : client->position;
-  }
+  static double get_reply_rank(const std::shared_ptr<Client>& client) { return client->reply_rank; }
 
   void schedule_round() {
     const bool is_urgent = std::ranges::any_of(running_, [](const auto& client) {
@@ -141,6 +139,7 @@ class CommitRelay::Implementation {
       const StreamWriter::Phase phase = writer ? writer->get_phase() : StreamWriter::Phase::kFenced;
       if (phase < StreamWriter::Phase::kWriting || (phase == StreamWriter::Phase::kWriting && !writer->is_committed()))
         return false;
+      client->reply_rank = client->position == kUnpaced ? ++last_unpaced_rank_ : client->position;
       committed_.push_back(client);
       std::ranges::push_heap(committed_, std::greater(), get_reply_rank);
       return true;
@@ -179,6 +178,7 @@ class CommitRelay::Implementation {
   double min_position_ = kUnpaced;  // As of the last round.
   std::size_t polled_count_ = 0;    // Of the running clients.
   Timestamp round_time_ = kNever;
+  double last_unpaced_rank_ = -0x1p53;  // Unpaced clients are answered first, in the order of their commits.
 };
 
 CommitRelay::CommitRelay(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key, double max_lead)
