@@ -50,6 +50,7 @@ struct WorkerPage {
   std::atomic<SliceIndex> venue_slice;
   std::atomic<bool> is_urgent;    // Set by the host: the other workers are ahead, and will have to wait for this one.
   std::atomic<bool> is_critical;  // Set by the host: it is one of the few slowest.
+  std::atomic<bool> may_spin;     // Set by the host: it is the slowest, and a core is free for it.
   std::atomic<bool> is_ready;
   std::atomic<bool> is_finished;
   CallMonitor monitor;

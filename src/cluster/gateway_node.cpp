@@ -6,7 +6,8 @@
 namespace lomond {
 
 void run_gateway_node(NodeContext& context) {
-  set_thread_cores(context.get_core_layout().get_gateway_cores(context.get_node().role_index));
+  const std::uint32_t index = context.get_node().role_index;
+  (index == 0 ? dedicate_cores : set_thread_cores)(context.get_core_layout().get_gateway_cores(index));
   EventLoop loop;
   TapeClock clock;
   WindowClient window_client(loop, context, [&](const FlowWindow& window) { clock = window.clock; });

@@ -21,7 +21,7 @@ void run_journal_node(NodeContext& context) {
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,
                         .drop_unflushed_writes = can_lose_power(context.get_spec().faults)});
-  set_thread_cores(context.get_core_layout().replica_cores[node.role_index % 3]);
+  dedicate_cores(context.get_core_layout().replica_cores[node.role_index % 3]);
   // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
   int remaining_poll_count = 200;
   Timer shutdown_poll(loop, [&] {

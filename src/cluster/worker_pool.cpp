@@ -57,8 +57,8 @@ void WorkerPool::start_relays() {
   while (relays_.size() < std::clamp<std::size_t>(has_ticks ? get_core_count() / 8 : 1, 1, 4)) {
     relays_.emplace_back(context_.get_directory().get_journal_groups(), context_.get_launch().key, max_lead);
     start_thread([path, &layout = context_.get_core_layout(), &relay = relays_.back()] {
-      if (path == SessionPath::kLive) set_thread_cores(layout.live_relay_cores);
-      if (path == SessionPath::kSim) set_thread_cores(layout.sim_relay_cores);
+      if (path == SessionPath::kLive) dedicate_cores(layout.live_relay_cores);
+      if (path == SessionPath::kSim) dedicate_cores(layout.sim_relay_cores);
       for (;;) relay.run_once();
     });
   }
@@ -94,6 +94,7 @@ void WorkerPool::select_critical_workers() {
   for (std::size_t rank = 0; rank < positions.size(); ++rank) {
     WorkerPage& page = *positions[rank].second;
     page.is_critical = rank < workers_.size() / kSessionsPerCriticalSession && page.is_urgent;
+    page.may_spin = rank == 0 && !context_.get_core_layout().class_cores.urgent.empty();
   }
 }
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "io/scheduling.h"
 
 namespace lomond {
 
@@ -71,9 +72,19 @@ void EventLoop::run_once(Duration timeout) {
   if (run_due_timers()) timeout = 0;
   if (!timers_.empty()) timeout = std::min(timeout, timers_.begin()->first - get_monotonic_time());
   timeout = std::clamp<Duration>(timeout, 0, 3600 * kSecond);
-  const timespec wait_time{timeout / kSecond, timeout % kSecond};
+  const Timestamp deadline = get_monotonic_time() + timeout;
   std::array<epoll_event, 256> events;
-  const int event_count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &wait_time, nullptr);
+  int event_count = 0;
+  const auto wait_for_events = [&](Duration duration) {
+    const timespec wait_time{duration / kSecond, duration % kSecond};
+    event_count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &wait_time, nullptr);
+  };
+  const auto poll_events = [&] {
+    wait_for_events(0);
+    timeout = deadline - get_monotonic_time();
+    return event_count != 0 || timeout <= 0;
+  };
+  if (!spin_until(std::ref(poll_events))) wait_for_events(timeout);
   if (event_count < 0 && errno != EINTR) throw_system_error("epoll_pwait2");
   for (int index = 0; index < event_count; ++index) {
     if (const auto handler = handlers_[events[index].data.fd]) (*handler)(events[index].events);

@@ -6,11 +6,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 
 #include "base/error.h"
 
 namespace lomond {
 namespace {
+
+thread_local bool is_spinning_enabled = false;
 
 ClassCores& get_class_cores() {
   static ClassCores cores;
@@ -53,6 +56,23 @@ void set_thread_class(ThreadClass thread_class) {
                .runtime_ns = is_urgent ? 100'000U : 0U};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
   set_thread_cores(is_urgent ? get_class_cores().urgent : get_class_cores().other);
+}
+
+void set_thread_spinning(bool is_enabled) { is_spinning_enabled = is_enabled; }
+
+void dedicate_cores(const CoreList& cores) {
+  set_thread_cores(cores);
+  set_thread_spinning(!cores.empty());
+}
+
+bool spin_until(const std::function<bool()>& is_done) {
+  if (!is_spinning_enabled) return false;
+  using Clock = std::chrono::steady_clock;
+  // The yield lets an engine's thread run on its gateway's core.
+  for (const auto deadline = Clock::now() + std::chrono::milliseconds(2); Clock::now() < deadline; sched_yield()) {
+    if (is_done()) return true;
+  }
+  return false;
 }
 
 }  // namespace lomond

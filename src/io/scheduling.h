@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 namespace lomond {
@@ -26,5 +27,12 @@ void set_thread_cores(const CoreList& cores);
 // Makes set_thread_class also move threads to these cores, in the whole process. It must precede the first such call.
 void set_class_cores(ClassCores cores);
 void set_thread_class(ThreadClass thread_class);
+
+// Makes only the calling thread poll briefly before it sleeps, because waking a halted core takes 30 to 80 us.
+void set_thread_spinning(bool is_enabled);
+// Moves the thread to a core that no other uses, and lets it spin. Does nothing if `cores` is empty.
+void dedicate_cores(const CoreList& cores);
+// Returns true if the thread may spin and is_done returns true within 2 ms.
+bool spin_until(const std::function<bool()>& is_done);
 
 }  // namespace lomond

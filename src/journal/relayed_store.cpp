@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include "io/process.h"
+#include "io/scheduling.h"
 #include "journal/batch_source.h"
 #include "journal/relay_mailbox.h"
 
@@ -53,7 +54,8 @@ class RelayedSink final : public RecordSink {
 
   const RelayMailbox& wait_for_reply() const {
     using Phase = journal::StreamWriter::Phase;
-    mailbox_.reply_signal.wait_until([this] { return mailbox_.request == RelayRequest::kNone; });
+    const auto has_reply = [this] { return mailbox_.request == RelayRequest::kNone; };
+    if (!spin_until(has_reply)) mailbox_.reply_signal.wait_until(has_reply);
     if (mailbox_.phase == Phase::kFenced) throw FencedError("stream {} has another writer", stream_);
     if (mailbox_.phase == Phase::kLost) throw journal::make_lost_record_error(stream_, mailbox_.record_count);
     return mailbox_;
