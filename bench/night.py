@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -14,8 +15,8 @@ from night_spec import ENVIRONMENT, FULL_MESSAGE_COUNT, INSTRUMENT_COUNT, Strate
 
 PROGRAM = Path(__file__).resolve().parents[1] / "build" / "lomond"
 TOTALS = ["feed_events", "order_messages", "fills", "cancel_fill_races",
-          "peak_orders_in_flight", "timer_events", "one_shot_timer_events", "packets_dropped", "gap_requests",
-          "snapshots_served", "node_restarts", "dependent_commits", "venue_exchanges", "startup_ms"]
+          "peak_orders_in_flight", "timer_events", "one_shot_timer_events", "packets_sent", "packets_dropped",
+          "gap_requests", "snapshots_served", "node_restarts", "dependent_commits", "venue_exchanges", "startup_ms"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -25,7 +26,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--strategies", type=int, default=300)
     parser.add_argument("--engines", type=int, default=40)
     parser.add_argument("--no-kills", action="store_true")
-    parser.add_argument("--shape", choices=["fast_timers", "all_instruments", "all_reconciled"], help="vary the mix")
+    parser.add_argument("--shape", choices=["fast_timers", "all_instruments", "all_reconciled", "expensive"],
+                        help="vary the mix")
     parser.add_argument("--tape-option", action="append", default=[], help="such as --tape-option=--top-share=0.5")
     parser.add_argument("--setting", action="append", default=[], help='a line of the spec, such as "cluster.hosts=2"')
     parser.add_argument("--cluster", type=Path, help="a cluster file")
@@ -48,6 +50,9 @@ def write_inputs(arguments: argparse.Namespace, directory: Path) -> list[Strateg
                        for index in range(10)]
     if arguments.shape == "all_instruments":
         strategies.append(Strategy("everything", "momentum", "all", {}))
+    if arguments.shape == "expensive":
+        strategies.append(Strategy("expensive", str(Path(__file__).resolve().with_name("expensive_strategy.py")),
+                                   ["S0001"], {}))
     lines = ['tape = "day.itch"', f"seed = {arguments.seed}", f"cluster.engines = {arguments.engines}",
              *arguments.setting, ENVIRONMENT, "" if arguments.no_kills else format_kills(arguments.scale),
              *(strategy.format_entry() for strategy in strategies)]
@@ -77,6 +82,13 @@ def print_measurements(output_directory: Path, counters: dict[str, int]) -> None
     print(f"journal: {size / 3e9:.2f} GB per copy, sealed after {status['elapsed_seconds']:.1f} s")
 
 
+def read_machine_seconds() -> tuple[float, float]:
+    """Returns the CPU time that the machine has used, and the time that a hypervisor has withheld from it."""
+    user, nice, system, _idle, _io_wait, interrupt, soft_interrupt, steal = (
+        int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in Path("/proc/stat").read_text().split()[1:9])
+    return user + nice + system + interrupt + soft_interrupt, steal
+
+
 def find_wrong_verdicts(summary: dict[str, Any], strategies: list[Strategy]) -> list[str]:
     verdicts = {row["name"]: (row["sim_vs_live"]["verdict"], row["live_vs_replay"]["verdict"])
                 for row in summary["strategies"]}
@@ -88,15 +100,18 @@ def run_night(arguments: argparse.Namespace, directory: Path) -> int:
     directory.mkdir(parents=True, exist_ok=True)
     strategies = write_inputs(arguments, directory)
     output_directory = Path(tempfile.mkdtemp(prefix="run-", dir=directory))
+    start_seconds = read_machine_seconds()
     start_time = time.monotonic()
     result = subprocess.run([arguments.program, "run", directory / "night.toml", "--output", output_directory,
                              *(["--cluster", arguments.cluster] if arguments.cluster else [])],
                             stdout=subprocess.DEVNULL)
     seconds = time.monotonic() - start_time
+    busy_seconds, steal_seconds = (end - start for start, end in zip(start_seconds, read_machine_seconds()))
     if not (output_directory / "summary.json").exists():
         return result.returncode
     summary = json.loads((output_directory / "summary.json").read_text())
     print_measurements(output_directory, summary["counters"])
+    print(f"machine: {busy_seconds:.0f} CPU seconds, {steal_seconds:.0f} s of steal time")
     quoter = next(row for row in summary["strategies"] if row["name"] == "busiest")
     print(f"busiest quoter: {quoter['live']['order_messages']:,} order messages")
     wrong_verdicts = find_wrong_verdicts(summary, strategies)

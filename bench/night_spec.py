@@ -59,7 +59,8 @@ class Strategy:
 
     def format_entry(self) -> str:
         parameters = ", ".join(f"{name} = {json.dumps(value)}" for name, value in self.parameters.items())
-        return "\n".join(["\n[[strategy]]", f'name = "{self.name}"', f'type = "{self.strategy_type}"',
+        key = "python" if self.strategy_type.endswith(".py") else "type"
+        return "\n".join(["\n[[strategy]]", f'name = "{self.name}"', f'{key} = "{self.strategy_type}"',
                           f"symbols = {json.dumps(self.symbols)}", f"parameters = {{ {parameters} }}", *self.settings,
                           *[FIXED_SIM_ENVIRONMENT] * self.is_reconciled])
 
