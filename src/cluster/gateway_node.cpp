@@ -19,10 +19,6 @@ void run_gateway_node(NodeContext& context) {
   context.set_ready();
   while (context.get_spec().clock == ClockMode::kWall && !clock.is_started()) loop.run_once();
   StrategyGateway gateway(loop, NodeContext::take_socket(Service::kInternal), context.get_launch(), router, clock);
-  if (const char* mode = std::getenv("LOMOND_GATEWAY_COMMIT")) {
-    gateway.start_journal(context.get_directory().open_journal(), context.get_node().name,
-                          std::string_view(mode) == "overlapped");
-  }
   loop.run_forever();
 }
 

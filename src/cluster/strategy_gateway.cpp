@@ -68,16 +68,7 @@ void StrategyGateway::begin_exchange(OrderSession& session) {
   session.exchange->begin_exchange(request.get_request());
   session.is_exchanging = true;
   session.exchange_id = router_.run_exchange(
-      *session.exchange, [this, &session](const ExchangeReply* reply) { commit_exchange(session, reply); });
-}
-
-void StrategyGateway::commit_exchange(OrderSession& session, const ExchangeReply* reply) {
-  if (!journal_ || session.request.orders.empty()) return send_reply(session, reply);
-  journal_->submit_commit({sink_.get(), encode_value(session.request.orders), false,
-                           [this, &session, reply, lifetime = std::weak_ptr(session.lifetime)] {
-                             if (!is_overlapped_ && !lifetime.expired()) send_reply(session, reply);
-                           }});
-  if (is_overlapped_) send_reply(session, reply);
+      *session.exchange, [this, &session](const ExchangeReply* reply) { send_reply(session, reply); });
 }
 
 void StrategyGateway::send_reply(OrderSession& session, const ExchangeReply* reply) {

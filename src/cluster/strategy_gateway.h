@@ -5,7 +5,6 @@
 
 #include "adapters/promise_protocol.h"
 #include "adapters/tape_clock.h"
-#include "cluster/client_journal.h"
 #include "cluster/engine_router.h"
 
 namespace lomond {
@@ -18,20 +17,11 @@ class StrategyGateway {
   StrategyGateway(EventLoop& loop, FileDescriptor socket, const NodeLaunch& launch, EngineRouter& router,
                   const TapeClock& clock);
 
-  // Journals each exchange's orders, before its reply or overlapped with the worker's commit.
-  void start_journal(std::unique_ptr<JournalStore> store, const std::string& stream, bool is_overlapped) {
-    store_ = std::move(store);
-    sink_ = store_->open_sink(stream, StreamClass::kDependent);
-    journal_.emplace(loop_);
-    is_overlapped_ = is_overlapped;
-  }
-
  private:
   struct OrderSession {
     std::optional<Connection> connection;
     std::optional<Timer> login_timeout;
     std::optional<VenueExchange> exchange;  // Present after the login.
-    std::shared_ptr<bool> lifetime = std::make_shared<bool>();
     RequestParser request;
     EngineRouter::ExchangeId exchange_id = 0;
     std::uint64_t order_digest = 0;
@@ -43,7 +33,6 @@ class StrategyGateway {
   std::size_t handle_input(OrderSession& session, ByteSpan input);
   void handle_login(OrderSession& session, const soupbintcp::LoginRequest& login);
   void begin_exchange(OrderSession& session);
-  void commit_exchange(OrderSession& session, const ExchangeReply* reply);
   void send_reply(OrderSession& session, const ExchangeReply* reply);
 
   EventLoop& loop_;
@@ -52,10 +41,6 @@ class StrategyGateway {
   const TapeClock& clock_;
   std::list<OrderSession> sessions_;
   Listener listener_;
-  std::unique_ptr<JournalStore> store_;
-  std::unique_ptr<RecordSink> sink_;
-  std::optional<ClientJournal> journal_;
-  bool is_overlapped_ = false;
   bool drops_report_;
   bool duplicates_report_;
 };
