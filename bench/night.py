@@ -65,11 +65,11 @@ def format_counters(counters: dict[str, int], prefix: str, divisor: int) -> str:
                      for name, value in counters.items() if name.startswith(prefix))
 
 
-def print_measurements(output_directory: Path, counters: dict[str, int]) -> None:
+def print_measurements(program: Path, output_directory: Path, counters: dict[str, int]) -> None:
     print("totals:", ", ".join(f"{name} {counters.get(name, 0):,}" for name in TOTALS))
     print("CPU seconds:", format_counters(counters, "cpu_ms.", 1000))
     print("peak MiB per process:", format_counters(counters, "peak_memory_kib.", 1024))
-    status = json.loads(subprocess.check_output([PROGRAM, "status", output_directory, "--json"]))
+    status = json.loads(subprocess.check_output([program, "status", output_directory, "--json"]))
     sessions: dict[str, dict[str, int]] = status["sessions"]
     for path in ("live", "sim"):
         stream, session = max(((stream, session) for stream, session in sessions.items()
@@ -110,7 +110,7 @@ def run_night(arguments: argparse.Namespace, directory: Path) -> int:
     if not (output_directory / "summary.json").exists():
         return result.returncode
     summary = json.loads((output_directory / "summary.json").read_text())
-    print_measurements(output_directory, summary["counters"])
+    print_measurements(arguments.program, output_directory, summary["counters"])
     print(f"machine: {busy_seconds:.0f} CPU seconds, {steal_seconds:.0f} s of steal time")
     quoter = next(row for row in summary["strategies"] if row["name"] == "busiest")
     print(f"busiest quoter: {quoter['live']['order_messages']:,} order messages")
