@@ -122,6 +122,15 @@ std::uint64_t find_input_index(const TestRun& run, const std::string& text) {
   return std::ranges::find_if(rows, [&](const std::string& row) { return row.find(text) != row.npos; }) - rows.begin();
 }
 
+std::uint64_t find_feed_index(const SessionScan& session, TapeKey key) {
+  EventReader reader(session);
+  while (const SessionEvent* event = reader.read_event()) {
+    const MarketEvent* market_event = event->get_market_event();
+    if (market_event != nullptr && market_event->key == key) return reader.get_input_count() - 1;
+  }
+  throw Error("the session has no feed input with key={}", key);
+}
+
 TapeKey read_last_feed_key(const SessionScan& session) {
   TapeKey key = 0;
   EventReader reader(session);
@@ -186,8 +195,8 @@ Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
     EXPECT_EQ(comparison.divergence.value_or(Difference()).last_event_index, std::nullopt);
   } else if (defect >= kDroppedFeedEvent && defect <= kLateSnapshot) {
     // The journal has only a digest of the delivered feed, so the verdict names a range.
-    const std::string timestamp = fmt::format(",{},", tape.events[plant.ordinal].get_exchange_timestamp());
-    const std::uint64_t expected_index = defect == kLateSnapshot ? 0 : find_input_index(clean_run, timestamp);
+    const std::uint64_t expected_index =
+        defect == kLateSnapshot ? 0 : find_feed_index(clean_run.scan_path("live"), live_result.logged_feed_key);
     EXPECT_EQ(event_index, live_run.find_digest_before("live", expected_index));
     EXPECT_GE(comparison.divergence.value_or(Difference()).last_event_index, expected_index);
   } else if (live_result.logged_report_sequence && noise == kWallClock) {
