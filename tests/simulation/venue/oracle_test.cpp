@@ -184,6 +184,12 @@ class OracleTest : public testing::Test {
     return check_session(random, slices, draw_session(random, slices.get_keyed_tape(), order_count, 12));
   }
 
+  // A forecast ends with its slice and at the next order, so this has one slice and few orders.
+  std::string check_long_forecasts(Random& random) {
+    MemorySliceSource slices(DenseTapeWriter(random, 1).write_tape(600), 1000);
+    return check_session(random, slices, draw_session(random, slices.get_keyed_tape(), 60, 12));
+  }
+
   void check_large_tape(Random& random, const Bytes& tape) {
     MemorySliceSource slices(tape, draw_element(random, {3'000, 40'000, 500'000}));
     EXPECT_EQ(check_session(random, slices, draw_session(random, slices.get_keyed_tape(), 3'000, 400)), "");
@@ -203,6 +209,7 @@ TEST_F(OracleTest, AgreesOnDenseTapesWithEveryReportCode) {
   run_for_each_seed(1000, [&](Random& random) {
     ++seed_count;
     EXPECT_EQ(check_dense_tape(random), "");
+    EXPECT_EQ(check_long_forecasts(random), "");
   });
   if (seed_count < 200) return;
   EXPECT_GT(get_forecast_report_count(), seed_count);
