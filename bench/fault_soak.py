@@ -6,7 +6,9 @@ Build first: cmake --build build --target lomond recording_strategy
 
 import argparse
 import os
+import random
 import shutil
+import signal
 import sys
 import time
 import traceback
@@ -19,9 +21,9 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
 from promises.checker import Checker  # noqa: E402
-from promises.cluster import BUILD_DIRECTORY  # noqa: E402
+from promises.cluster import BUILD_DIRECTORY, PROGRAM, send_signal  # noqa: E402
 from promises.recorded_run import RecordedRun, generate_tape  # noqa: E402
-from promises.scenario import Scenario, draw_scenario  # noqa: E402
+from promises.scenario import Scenario, draw_large_scenario, draw_scenario  # noqa: E402
 
 COUNTERS = ["faults_injected", "node_restarts", "worker_restarts"]
 
@@ -32,39 +34,61 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--first-seed", type=int, default=int(time.time()) * 1000, help="by default, a new one")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--directory", type=Path, default=BUILD_DIRECTORY / "soak", help="keeps the failed runs")
+    parser.add_argument("--large", action="store_true", help="65 strategies; needs 24 cores to cover the core layout")
+    parser.add_argument("--reference-program", type=Path, action="append", default=[PROGRAM],
+                        help="another build of lomond, whose run without faults must give the same bytes")
     return parser.parse_args()
 
 
-def check_schedule(directory: Path, seed: int, totals: Counter[str]) -> list[str]:
+def interrupt_workers(run: RecordedRun, generator: random.Random) -> None:
+    """Pauses the busiest strategy's workers and a tenth of the others, then resumes or kills each."""
+    pids = [pid for pid, name in run.list_processes().items() if name.startswith(("live/", "sim/", "replay/"))
+            and (name.endswith("/busiest") or generator.random() < 0.1)]
+    send_signal(pids, signal.SIGSTOP)
+    time.sleep(generator.uniform(0, 0.1))
+    for pid in pids:
+        send_signal([pid], generator.choice([signal.SIGCONT, signal.SIGKILL]))
+
+
+def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, totals: Counter[str]) -> list[str]:
     """Returns the violations. A third of the seeds use the wall clock, and half also lose power once."""
     tape = generate_tape(directory / "day.itch", seed)
-    with RecordedRun(directory / "reference", tape, Scenario(seed, cluster={"slice_messages": 5000})) as reference_run:
-        reference_run.finish_run()
-    scenario = replace(draw_scenario(seed, "wall" if seed % 3 == 0 else "virtual"), seed=seed)
-    totals[f"{scenario.clock}_clock_runs"] += 1
+    clock = "wall" if seed % 3 == 0 else "virtual"
+    scenario = replace((draw_large_scenario if arguments.large else draw_scenario)(seed, clock), seed=seed)
+    totals[f"{clock}_clock_runs"] += 1
+    generator = random.Random(seed)
     with RecordedRun(directory / "faults", tape, scenario) as run:
-        if seed % 2 == 0:
-            run.advance_to(0.1 + seed % 7 / 10, margin=0.2)
-            run.kill_cluster()
-            totals["cluster_power_losses"] += 1
-            if violations := Checker(run).check_interrupted_run():
-                return violations
-            run.start_cluster()
+        for step in range(7):
+            run.advance_to(0.1 + step / 10, margin=0.2)
+            if seed % 2 == 0 and step == seed % 7:
+                run.kill_cluster()
+                totals["cluster_power_losses"] += 1
+                if violations := Checker(run).check_interrupted_run():
+                    return violations
+                run.start_cluster()
+            elif arguments.large:
+                interrupt_workers(run, generator)
         run.finish_run()
     checker = Checker(run)
     counters = run.read_counters()
     totals.update({name: counters[name] for name in COUNTERS})
     totals["rows_checked"] += sum(map(len, checker.sessions.values()))
-    return checker.check_finished_run(Checker(reference_run))
+    reference_scenario = Scenario(seed, cluster={"slice_messages": 5000}, strategies=scenario.strategies)
+    references = []
+    for index, program in enumerate(arguments.reference_program):
+        with RecordedRun(directory / f"reference-{index}", tape, reference_scenario, program=program) as reference_run:
+            reference_run.finish_run()
+        references.append(Checker(reference_run))
+    return checker.check_finished_run(*references)
 
 
-def run_schedule(parent_directory: Path, seed: int) -> Counter[str]:
-    directory = parent_directory / f"seed-{seed}"
+def run_schedule(arguments: argparse.Namespace, seed: int) -> Counter[str]:
+    directory = arguments.directory.resolve() / f"seed-{seed}"
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
     totals: Counter[str] = Counter()
     try:
-        violations = check_schedule(directory, seed, totals)
+        violations = check_schedule(arguments, directory, seed, totals)
     except Exception:
         violations = [traceback.format_exc()]
     if violations:
@@ -80,7 +104,7 @@ def main() -> int:
     arguments = parse_arguments()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
     with ProcessPoolExecutor(arguments.jobs) as executor:
-        totals = sum(executor.map(partial(run_schedule, arguments.directory.resolve()), seeds), Counter[str]())
+        totals = sum(executor.map(partial(run_schedule, arguments), seeds), Counter[str]())
     failure_count = totals.pop("failed", 0)
     print(f"{failure_count} of {len(seeds)} schedules failed, from seed {seeds[0]}:",
           ", ".join(f"{name} {count:,}" for name, count in sorted(totals.items())))

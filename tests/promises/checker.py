@@ -3,7 +3,7 @@
 import json
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
-from itertools import zip_longest
+from itertools import chain, zip_longest
 
 from promises import order_checks
 from promises.recorded_run import RecordedRun
@@ -11,7 +11,7 @@ from promises.durability_checks import check_saved_inputs
 from promises.itch_tape import Tape
 from promises.recording import (ROW_FORMAT, Feed, Report, Row, Signal, Stop, Timer, merge_incarnations, parse_rows,
                                 read_incarnations)
-from promises.scenario import STRATEGIES, Strategy
+from promises.scenario import Strategy
 
 REPORT_TYPE_NAMES = ["accepted", "rejected", "replaced", "filled", "canceled", "system"]
 PATHS = ["sim", "live", "replay"]
@@ -53,17 +53,17 @@ class Checker:
         """Requires that no replica is executing."""
         run = self._run
         return [*self._check_incarnations(),
-                *check_saved_inputs(self.sessions, run.journal_directory, run.tape, run.scenario.clock, copy_count)]
+                *check_saved_inputs(self.sessions, run.journal_directory, run.tape, run.scenario, copy_count)]
 
     def check_sessions(self) -> list[str]:
         """The checks of a finished run that use no output of a `lomond` command."""
         return [*self.check_interrupted_run(),
-                *(violation for strategy in STRATEGIES for violation in self._check_strategy(strategy))]
+                *chain.from_iterable(map(self._check_strategy, self._run.scenario.strategies))]
 
-    def check_finished_run(self, reference: "Checker | None" = None) -> list[str]:
-        """`reference` is a run of the same tape and seed without faults, in virtual time."""
+    def check_finished_run(self, *references: "Checker") -> list[str]:
+        """`references` are runs of the same tape and seed without faults, in virtual time."""
         return self.check_sessions() or [*self._check_commands(), *self._check_verdicts(),
-                                         *(self._compare_runs(reference) if reference else [])]
+                                         *chain.from_iterable(map(self._compare_runs, references))]
 
     def _check_incarnations(self) -> Iterator[str]:
         for stream, incarnations in self.incarnations.items():
@@ -105,7 +105,7 @@ class Checker:
         if run.export_stream("live", "feed", "raw") != b"".join(run.tape.frames):
             yield "P1: the exported feed differs from the tape"
         exported_rows = [json.loads(line) for line in run.export_stream("live", "reports", "jsonl").splitlines()]
-        for strategy in STRATEGIES:
+        for strategy in self._run.scenario.strategies:
             reports = (row for row in self.sessions[f"live/{strategy.name}"] if isinstance(row, Report))
             yield from compare_sequences(
                 f"P3: the exported reports of {strategy.name} differ from those delivered",
@@ -117,7 +117,7 @@ class Checker:
     def _check_verdicts(self) -> Iterator[str]:
         summary = json.loads((self._run.output_directory / "summary.json").read_text())
         results = {result["name"]: result for result in summary["strategies"]}
-        for strategy in STRATEGIES:
+        for strategy in self._run.scenario.strategies:
             for name, other_path in (("sim_vs_live", "sim"), ("live_vs_replay", "replay")):
                 comparison = results[strategy.name][name]
                 actual = comparison["verdict"], (comparison.get("first_divergence") or {}).get("event_index")
@@ -135,7 +135,7 @@ class Checker:
 
     def _compare_runs(self, reference: "Checker") -> Iterator[str]:
         for path in PATHS if self._run.scenario.clock == "virtual" else ["sim"]:
-            for stream in (f"{path}/{strategy.name}" for strategy in STRATEGIES):
+            for stream in (f"{path}/{strategy.name}" for strategy in self._run.scenario.strategies):
                 yield from compare_sequences(f"P1: {stream} differs from the run without faults",
                                              self.sessions[stream], reference.sessions[stream])
             for stream in ("inputs", "outputs"):

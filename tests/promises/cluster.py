@@ -72,13 +72,14 @@ class Cluster:
 
     launcher_arguments: Sequence[str | Path] = ()
 
-    def __init__(self, directory: Path, spec: str, planted_bug: str = "") -> None:
+    def __init__(self, directory: Path, spec: str, planted_bug: str = "", program: Path = PROGRAM) -> None:
         self.output_directory = directory / "output"
         self.journal_directory = self.output_directory / "journal"
         self.recording_directory = directory / "recording"
         self.log_path = directory / "launcher.log"
         self.gate = Gate(self.recording_directory)
         self._planted_bug = planted_bug
+        self._program = program
         self._spec_path = directory / "run.toml"
         self._spec_path.write_text(spec)
         self.start_cluster()
@@ -90,7 +91,7 @@ class Cluster:
         self.kill_cluster()
 
     def start_cluster(self, prefix: Sequence[str | Path] = ()) -> None:
-        program = BUILD_DIRECTORY / "lomond_with_bugs" if self._planted_bug else PROGRAM
+        program = BUILD_DIRECTORY / "lomond_with_bugs" if self._planted_bug else self._program
         variables = {"LOMOND_PLANTED_BUG": self._planted_bug,
                      "LOMOND_RECORDING_DIRECTORY": str(self.recording_directory)}
         with self.log_path.open("a") as log:
@@ -122,7 +123,7 @@ class Cluster:
         return wait_until(get_result_while_running)
 
     def run_command(self, *arguments: str | Path) -> subprocess.CompletedProcess[bytes]:
-        return subprocess.run([PROGRAM, *arguments], capture_output=True, timeout=TIMEOUT_SECONDS)
+        return subprocess.run([self._program, *arguments], capture_output=True, timeout=TIMEOUT_SECONDS)
 
     def export_stream(self, path: str, stream: str, file_format: str) -> bytes:
         return self.run_command("export", f"{self.output_directory}:{path}", "--stream", stream, "--format",

@@ -2,14 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
-from functools import lru_cache
 from pathlib import Path
 
 from promises.encoding import hash_bytes
 from promises.itch_tape import Tape, get_partition
 from promises.recording import FILLED, NO_LIMIT, Feed, Report, Row, SetTimer, Timer
 from promises.replica_disks import read_saved_records
-from promises.scenario import STRATEGIES
+from promises.scenario import Scenario, Strategy
 from promises.stream_formats import SavedSession, decode_manifest, decode_session
 
 MANIFEST_STREAM = "feed/manifests"
@@ -40,10 +39,8 @@ def check_saved_feed(records: dict[str, list[bytes]], tape: Tape, last_key: int)
         yield f"P2: tape messages {first_index} to {delivered_count - 1} were delivered and are not saved"
 
 
-@lru_cache(len(STRATEGIES))
-def find_callback_indices(tape: Tape, strategy_name: str) -> list[int]:
+def find_callback_indices(tape: Tape, strategy: Strategy) -> list[int]:
     """Returns the indices, among a strategy's feed inputs, of those with a callback."""
-    [strategy] = (strategy for strategy in STRATEGIES if strategy.name == strategy_name)
     keys = {event.key for event in tape.select_callbacks(strategy.symbols, strategy.start_time)}
     inputs = tape.select_inputs(strategy.symbols, strategy.start_time)
     return [index for index, event in enumerate(inputs) if event.key in keys]
@@ -78,7 +75,7 @@ def check_saved_session(rows: list[Row], saved: SavedSession, has_stamps: bool,
         yield "P3: two fills have the same match number"
 
 
-def check_saved_inputs(sessions: dict[str, list[Row]], journal_directory: Path, tape: Tape, clock: str,
+def check_saved_inputs(sessions: dict[str, list[Row]], journal_directory: Path, tape: Tape, scenario: Scenario,
                        copy_count: int) -> Iterator[str]:
     """Every input in `sessions`, which must have been read before this call, is intact on copy_count disks."""
     sources = {stream: stream.replace(path, source_path, 1) for stream in sessions
@@ -87,8 +84,9 @@ def check_saved_inputs(sessions: dict[str, list[Row]], journal_directory: Path, 
     records = read_saved_records(journal_directory, {*sources.values(), *feed_streams}, copy_count)
     last_keys = [next((row.key for row in reversed(rows) if isinstance(row, Feed)), 0) for rows in sessions.values()]
     yield from check_saved_feed(records, tape, max(last_keys))
+    callback_indices = {strategy.name: find_callback_indices(tape, strategy) for strategy in scenario.strategies}
     for stream, source in sources.items():
-        has_stamps = clock == "wall" and source.startswith("live")
-        indices = iter(find_callback_indices(tape, stream.partition("/")[2]))
+        has_stamps = scenario.clock == "wall" and source.startswith("live")
+        indices = iter(callback_indices[stream.partition("/")[2]])
         for violation in check_saved_session(sessions[stream], decode_session(records[source]), has_stamps, indices):
             yield f"{violation} ({stream})"

@@ -18,8 +18,9 @@ def generate_tape(path: Path, seed: int) -> Tape:
 class RecordedRun(Cluster):
     """Strategies block at their first book update until advance_to or finish_run is called."""
 
-    def __init__(self, directory: Path, tape: Tape, scenario: Scenario, planted_bug: str = "") -> None:
-        super().__init__(directory, scenario.format_spec(tape.path, PLUGIN), planted_bug)
+    def __init__(self, directory: Path, tape: Tape, scenario: Scenario, planted_bug: str = "",
+                 program: Path = PROGRAM) -> None:
+        super().__init__(directory, scenario.format_spec(tape.path, PLUGIN), planted_bug, program)
         self.tape = tape
         self.scenario = scenario
 

@@ -3,7 +3,7 @@
 import json
 import random
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 SECOND = 10**9
@@ -74,6 +74,7 @@ class Scenario:
     faults: Settings = field(default_factory=dict)
     events: list[Settings] = field(default_factory=list)
     random_event_count: int = 0
+    strategies: list[Strategy] = field(default_factory=STRATEGIES.copy)
 
     def format_spec(self, tape: Path, plugin: Path) -> str:
         # Never fires. It selects storage that drops unflushed writes, so that every SIGKILL is a power loss.
@@ -83,7 +84,7 @@ class Scenario:
                           format_table("[cluster]", DEFAULT_CLUSTER | self.cluster),
                           format_table("[faults]", self.faults | {"random_events": self.random_event_count}),
                           *(format_table("[[faults.event]]", event) for event in [*self.events, power_loss]),
-                          *(format_strategy(strategy, plugin) for strategy in STRATEGIES)])
+                          *(format_strategy(strategy, plugin) for strategy in self.strategies)])
 
 
 def draw_scenario(seed: int, clock: str) -> Scenario:
@@ -96,3 +97,20 @@ def draw_scenario(seed: int, clock: str) -> Scenario:
         "feed": generator.choice(["multicast", "unicast"])}
     return Scenario(clock=clock, speed=generator.choice([1, 2]), cluster=cluster, faults=PACKET_FAULTS | {"seed": seed},
                     random_event_count=generator.randint(10, 40))
+
+
+def draw_large_scenario(seed: int, clock: str) -> Scenario:
+    """Has the strategy count and shape that enable the reserved gateway and, on 24 cores, the core layout."""
+    generator = random.Random(seed)
+    scenario = draw_scenario(seed, clock)
+    scenario.cluster |= {"engines": generator.randint(1, 12), "gateways": generator.randint(2, 12), "hosts": 1,
+                         "journal_groups": 1}
+    symbols = [f"S{rank:04}" for rank in range(1, 11)]
+    scenario.strategies += [replace(strategy, name=f"{strategy.name}-{index}", symbols=generator.sample(symbols, 2))
+                            for index in range(15) for strategy in STRATEGIES]
+    scenario.strategies.append(Strategy("busiest", ["S0001"], {"updates_per_action": 5, "timer_period": "2ms"}))
+    actions = ["kill", "pause", "partition", "reset"]
+    scenario.events = [{"action": action, "node": node, "progress": round(generator.uniform(0.02, 0.9), 3),
+                        "duration": f"{generator.randint(1, 300)}ms"}
+                       for action in actions for node in ("gateway-0", "gateway", "engine", "journal", "host")]
+    return scenario
