@@ -53,3 +53,50 @@ The simulation now compares each delivered report with the saved one, and both c
 order. The promise check also requires that the first record with a report has a frontier at or below the report's event
 index, which needs no fault. Both fail on the planted bug `unsaved_forecast`. A first attempt took the row number for
 the event index and flagged correct runs, because feed events without a callback have no row.
+
+## The repeat after the speed work
+
+The program was commit c638085, on one VM with 32 cores. No promise was violated.
+
+The core layout, spinning, per-gateway match threads, the reserved gateway, relay pacing and forecasts are active together
+only with 24 cores and 64 strategies, and the check had four strategies. `bench/fault_soak.py --large` now runs 65. It adds
+kills, pauses, partitions and resets of gateway 0 and of a random gateway, engine, replica and host to the random schedule,
+and signals workers from outside. The processes' affinity masks confirmed the layout. `--reference-program` added the first
+release, ab618fd, as a second run without faults.
+
+| Soak | Seeds | Virtual, wall | Faults | Node, worker restarts | Power losses | Rows checked | Failed |
+|---|---|---|---|---|---|---|---|
+| `--large` | 46 from 810801001, 2 from 810801100 | 33, 15 | 2,224 | 849, 2,525 | 24 | 59.7 M | 0 |
+| Default | 240 from 810802000 | 160, 80 | 5,819 | 2,787, 357 | 120 | 32.1 M | 0 |
+
+These tapes have 24,000 messages. For more load, six nights of 294 bundled strategies ran with 67 faults each, 2% packet
+loss, 40 engines and 2, 8 or 16 gateways, at scales 0.005 and 0.01 (seeds 810820000 and 810860000). They have no recording.
+Their verdicts were right, `verify` passed, and their feed, reports and outputs equalled those of both builds without faults.
+
+| Promise | Evidence in this repeat |
+|---|---|
+| P1; faults and `[cluster]` keys change no result | Both soaks and the nights; `bench/node_scaling.py` gave equal exports on 10, 100 and 1,000 nodes, with and without kills |
+| P2; nothing is delivered that a crash contradicts; the same command resumes a run | The disks and incarnations of every soak run, also at each power loss; `test_durability.py` |
+| A replica with an empty, stale or damaged disk recovers before it votes; a full disk acknowledges nothing | `test_durability.py`, the soaks, the journal simulation |
+| P3; a late joiner's snapshot joins the feed; a cancel may cross a fill | Order states, fills and feed of every soak run; the venue and book simulations |
+| An unrecoverable gap is never skipped | `test_checker.py` with `skip_gap`; the feed simulation |
+| P4 | Verdicts and event indices derived from every soak run; 12,800 seeds of the parity corpus |
+| P5 | The checker's token bucket and answer order in every soak run |
+| An outside client's sequenced messages never change, and a resent order has no second effect | `test_served_sessions.py` |
+| A silent node is replaced; a lost machine's work moves to a spare | `test_node_faults.py`, `test_machine_faults.py` |
+| Version-1 runs open and resume | `tests/fixtures` |
+
+The 56 pytest cases use their fixed seeds. Each of the six simulations ran 6,400 seeds from 810810000. These promises were
+left to `tests/cluster` and `tests/conformance`, which this repeat did not run: a strategy alone or in `backtest` gives the
+same bytes, a failing strategy halts alone, a flood from an outside client gets journalled rejects, and authentication.
+
+Two simulations failed, both through a defect of the test:
+
+| Test | Seeds | Cause | Change |
+|---|---|---|---|
+| Parity corpus | 810811773, 810812419, 810816334 | A feed defect whose target is its instrument's last event in a slice moves to the next slice, but the test expected the target's index. The reported range held the changed event. Ranges of 65,536 events had hidden this | The index comes from the logged key; the assertions are unchanged |
+| Venue oracle | 400 from 810815600 | No report was wrong, but only 384 forecast reports were compared, and the test requires more than one per seed | Each seed checks a second session. The limit is unchanged, and the 16 ranges compare 877 to 1,204 |
+
+A review of 0cdd9ca against ab618fd found every earlier condition of both P2 checkers, with one change of definition: in an
+unfinished stream, a report in a committed forecast that no saved order has voided counts as saved. A finished stream still
+needs each report as an input entry. With `unsaved_forecast`, the checker flags all 195 sessions of a large scenario.
