@@ -23,9 +23,11 @@ all 300 strategies sent 2.70 M in 0.44 M.
 | The two commits overlap | 2 in parallel | The same, and the worker resends the gateway's lost tail |
 | Only the worker commits. The gateway hands it a checkpoint once per slice | 1 | One procedure for every failure: log in, restore, resend |
 
-The third was built first, and the other two were not built for strategies. A commit takes about 1.2 ms under the night's
-load and an exchange 0.5 ms, so the first option would lengthen a step by 70%, and the second would add half again to the
-load on the replicas, which are the bottleneck. Those are estimates. Outside clients journal nothing themselves, so their
+The third was built first. b659c4e added the commits of the other two, without their recovery, and ab0a9a2 removed them.
+
+GATEWAY_TABLE
+
+Outside clients journal nothing themselves, so their
 gateway does commit before it replies (`outside-clients.md`).
 
 Engines keep no session state either. The gateway sends the overlay with each request, so an engine crash needs only a resend.
@@ -45,7 +47,23 @@ the gateway parsed them and of the reports as it made them. The worker halts on 
 - **Assuming steps follow orders.** Each passive fill is a step, even if the strategy does not react. The first version of
   the reference night left 6,000 orders resting and needed 0.75 M steps for 1.07 M order messages.
 
-## Not tried
+## Forecasts
 
-The venue could return every future report that holds if no further order comes, and the worker could retract the unused
-ones. That removes the steps of fills without a reaction, at the price of rolling back the gateway's state.
+A third or more of all steps only fetched and saved a passive fill, with no order to send. The venue can tell those fills
+in advance, on the condition that no order comes first.
+
+| Option | Cost |
+|---|---|
+| Send future reports as real ones, and retract them | The gateway rolls back, and every reader of a stream must understand retractions |
+| The gateway runs further exchanges on a copy of the session | More round trips to the engines, in series, on every step |
+| **Each match result also holds its instrument's next reports** | A copy of one overlay. No state changes, and the real report still follows, so the worker checks the forecast against it |
+
+The worker saves the merged forecast in the record that it commits anyway. When it reaches a forecast report without having
+sent an order, that report is final and already on two disks. A forecast covers twice the session's mean time between orders.
+
+At 4% of the night, on three seeds, the steps per path fell from 448,000, 482,000 and 414,000 to 248,000, 285,000 and 246,000. The busiest
+quoter's fell from 13,260 to 11,880, of which 11,000 are its timer's. The journal grew by 8%. The elapsed time was measured only
+together with the core layout.
+
+The first checkers counted every committed forecast as saved, even one that an order had voided. A review found that, and they now
+compare each delivered report with what was committed before it ([promise-check.md](promise-check.md)).

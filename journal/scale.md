@@ -46,7 +46,7 @@ six on two disks. All seven resumed. The six passed every check, and the night p
 undisturbed run. That storage tears no 4 KiB block, and any flush saves all renames, so only the simulation covers those cases.
 
 10, 100 and 1,000 nodes gave the same bytes at the first attempt. The 87,000 connections of 1,000 nodes are 17% of a full mesh, though
-many belong to workers. Keeping all feed streams on few journal groups should remove a large part; it was not tried.
+many belong to workers. Keeping all feed streams on few journal groups should remove a large part; it was not tried. [book-building.md](book-building.md) has the comparison after the books were redesigned.
 
 ## The wall clock
 
@@ -95,4 +95,4 @@ Whether throughput grows with machines was not measured.
 
 itch-order-book at commit 095ac97 was built outside the repository and run beside `book_building`. It is as fast as our books or
 faster, within its own spread of 1.8x. hftbacktest was skipped: the build machine does not reach PyPI, and a build from source was
-not tried.
+not tried. [book-building.md](book-building.md) has the comparison after the books were redesigned.
