@@ -11,7 +11,8 @@ namespace {
 class RingWriterTest : public testing::Test {
  protected:
   static Bytes make_image(PartitionId partition, SliceIndex index) {
-    return Bytes(index % 50 == 0 ? 200'000 : 1 + index * 997 % 30'000, static_cast<std::uint8_t>(2 * index + partition));
+    return Bytes(index % 50 == 0 ? 200'000 : 1 + index * 997 % 30'000,
+                 static_cast<std::uint8_t>(2 * index + partition));
   }
 
   bool publish_part(PartitionId partition, SliceIndex index, std::vector<PartitionFailure> failures = {}) {
