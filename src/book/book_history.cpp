@@ -116,7 +116,8 @@ SideThresholds BookHistory::compute_block_thresholds(std::uint32_t first_index) 
   for (std::uint32_t offset = 0; offset < event_count; ++offset) {
     const MarketEvent& event = events_[first_index + offset];
     const bool is_open = !has_halt & !are_locked_or_crossed(event.bid_price, event.ask_price);
-    const bool is_passive = is_order_added(event) & std::exchange(was_open, is_open) & is_open;
+    const bool is_passive = is_order_added(event) & was_open & is_open;
+    was_open = is_open;
     const std::uint32_t price = event.price & -static_cast<std::uint32_t>(is_passive);
     const std::uint32_t ask_price = price & -get_side_index(event.side);
     max_bid_price = std::max(max_bid_price, price - ask_price);

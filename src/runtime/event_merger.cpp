@@ -56,7 +56,8 @@ TapeKey EventMerger::select_batch_end() const {
 
 // Appends the stream's events below end_key to the batch's first `count` entries, and returns the new count.
 std::size_t EventMerger::gather_events(Stream& stream, TapeKey end_key, std::size_t count) {
-  auto [key, event] = stream.head;
+  TapeKey key = stream.head.key;
+  const MarketEvent* event = stream.head.event;
   while (key < end_key) {
     if (count + kPrefetchDistance + 1 >= batch_.size()) [[unlikely]] {
       batch_.resize(2 * batch_.size());
