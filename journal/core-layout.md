@@ -51,7 +51,7 @@ These runs had 2 to 7 stolen seconds.
 | Replicas, relays and the slowest worker | 14.7 | 1,120 + 276 |
 | **All of them** | 14.7, 13.7 | 1,199 + 160; 1,111 + 160 |
 
-It costs about 30 CPU seconds of 275. An idle thread still sleeps after 2 ms, and nothing spins on a machine below 24 cores.
+It costs about 30 CPU seconds on top of 275. An idle thread still sleeps after 2 ms, and nothing spins on a machine below 24 cores.
 
 ## No gain
 

@@ -17,7 +17,7 @@ On one spec, alternately, 56cc7ec took 19.1, 14.0 and 13.5 s at 2% of the night,
 1.2 to 1.35 times. The three full nights (621, 552 and 541 s) and the 1% night on 2 cores (98 s) ran at 56cc7ec. At `baseline` itself, 1% of
 the first mix on 2 busy cores had reached 63% when it was stopped after 292 s.
 
-## Rooflines
+## Rooflines at 56cc7ec
 
 | Limit | Arithmetic | Seconds |
 |---|---|---|
@@ -62,9 +62,9 @@ disturbed machine; between the two tables, replay workers fell from 54 to 42 s o
   and 40% of a gateway's. A live step has eight wake-ups.
 - **One strategy is critical.** Several others have half to two thirds of its steps. Favouring it makes them the slowest.
 
-## What limits it, and what to try next
+## What limited it at 56cc7ec
 
-The night runs at the loaded-latency roofline, and at 1.7 times the CPU roofline. Reaching 400 s needs fewer wake-ups per step or
+The night ran at the loaded-latency roofline, and at 1.7 times the CPU roofline. Reaching 400 s needs fewer wake-ups per step or
 fewer steps:
 
 1. Conditional reports, which remove the steps of fills without a reaction (`order-loop.md`).
@@ -72,4 +72,29 @@ fewer steps:
 3. One append message per relay batch, and a replica thread for bulk streams. A replica spends 12 us per commit.
 4. A bucket merge for wide strategies. Delivery costs about 60 ns per event, a quarter of all CPU time.
 
-Not built: io_uring, and placement by measured load. The busiest engine thread used 11% of one core, so placement cannot matter here.
+## From 550 to 345 s
+
+| Change | Gain | Details |
+|---|---|---|
+| Mailboxes, rounds and pacing | No time alone; a third less CPU time in the hosts | [commit-relay.md](commit-relay.md) |
+| Batched merge; faster books and codecs | 13 to 55% per event; 35% per message | [event-delivery.md](event-delivery.md), [book-building.md](book-building.md) |
+| A reserved gateway, and engine threads on the gateways' cores | 14.2 to 11.3 s at 2% | [core-layout.md](core-layout.md) |
+| Forecasts | 43% fewer steps | [order-loop.md](order-loop.md) |
+| All of those, against ab618fd, alternately at 4% | 27.3, 29.4, 25.6 s to 18.4, 19.9, 17.8 s | One full night then took 444 s, with 177 s stolen |
+| Brief polling | 15.6 to 14.2 s at 3% | [core-layout.md](core-layout.md). Three full nights at 5cb39da took 381, 340 and 345 s |
+
+The strategy mix did not change. Of the four ideas above, the second was rejected and the third gained nothing
+([journal-latency.md](journal-latency.md)).
+
+Slice and window sizes, in single runs at 1.5% of the night. The defaults there, 131,072 messages and 6 slices, took 8.7 s as the
+machine's first run.
+
+| Setting | Seconds | Largest process, MiB |
+|---|---|---|
+| Slices of 65,536; 262,144; 1,048,576 messages | 8.5; 7.0; 7.0 | 161; 310; 760 |
+| A window of 2; 16 slices | 8.6; 7.2 | 155; 399 |
+
+A full night has slices of 524,288 messages, and a window of 16 would take a host near the limit of 3 GB.
+
+What remains is the commit: 0.83 to 1.2 ms under load against 0.47 ms idle. The three replicas flush one device in turn, and a commit
+waits for the rest of one flush and all of the next. A disk per replica should shorten it; that was not measured.

@@ -25,7 +25,14 @@ all 300 strategies sent 2.70 M in 0.44 M.
 
 The third was built first. b659c4e added the commits of the other two, without their recovery, and ab0a9a2 removed them.
 
-GATEWAY_TABLE
+| At 1.5% of the night, three seeds | Seconds | The busiest quoter's commit + exchange, us |
+|---|---|---|
+| The gateway commits before its reply | 11.0, 10.7, 12.6 | 2,044, 2,040, 2,403 |
+| The commits overlap | 8.7, 8.4, 8.8 | 1,494, 1,473, 1,549 |
+| Only the worker commits | 8.7, 7.7, 9.5 | 1,488, 1,336, 1,650 |
+
+The first is 35% slower. The guess that the second would overload the replicas was wrong: it is as fast as the third, which stays for its
+single recovery procedure.
 
 Outside clients journal nothing themselves, so their
 gateway does commit before it replies (`outside-clients.md`).
