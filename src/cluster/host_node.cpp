@@ -5,6 +5,7 @@
 #include "adapters/ring_source.h"
 #include "adapters/ring_writer.h"
 #include "base/units.h"
+#include "book/selection_union.h"
 #include "cluster/feed_network.h"
 #include "cluster/window_client.h"
 #include "cluster/worker_pool.h"
@@ -234,15 +235,9 @@ class Host {
   }
 
   SymbolSelection merge_selections() const {
-    SymbolSelection merged;
-    for (const SessionAssignment& session : context_.get_node().sessions) {
-      const SymbolSelection& selection = spec_.strategies[session.strategy_index].sim.strategy.symbols;
-      merged.is_all = merged.is_all || selection.is_all;
-      merged.symbols.insert(merged.symbols.end(), selection.symbols.begin(), selection.symbols.end());
-    }
-    std::ranges::sort(merged.symbols, {}, &Symbol::get_bits);
-    merged.symbols.erase(std::ranges::unique(merged.symbols).begin(), merged.symbols.end());
-    return merged;
+    return unite_selections(context_.get_node().sessions, [this](const SessionAssignment& session) {
+      return spec_.strategies[session.strategy_index].sim.strategy.symbols;
+    });
   }
 
   // Releases slices until `index` is within the window. Returns false when all workers have finished.

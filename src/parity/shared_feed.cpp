@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "book/selection_union.h"
 #include "feed/journal_slice_source.h"
 #include "parity/store_pool.h"
 
@@ -106,18 +107,6 @@ class WindowConsumer final : public SliceSource {
   SliceIndex position_ = 0;
 };
 
-SymbolSelection merge_selections(std::span<const SessionScan* const> sessions) {
-  SymbolSelection merged;
-  for (const SessionScan* session : sessions) {
-    const SymbolSelection& selection = session->get_config().strategy.symbols;
-    if (selection.is_all) return selection;
-    std::ranges::copy(selection.symbols, std::back_inserter(merged.symbols));
-  }
-  std::ranges::sort(merged.symbols, {}, &Symbol::get_bits);
-  merged.symbols.erase(std::ranges::unique(merged.symbols).begin(), merged.symbols.end());
-  return merged;
-}
-
 }  // namespace
 
 void visit_sessions(const RunReader& run, std::span<const SessionScan* const> sessions, const SessionVisitor& visitor) {
@@ -125,7 +114,8 @@ void visit_sessions(const RunReader& run, std::span<const SessionScan* const> se
   const RunReader pooled_run(run.get_contents(), run.get_location(), [&] { return pool.open_store(); });
   for (std::size_t first_index = 0; first_index < sessions.size(); first_index += kMaxSessionsPerPass) {
     const auto batch = sessions.subspan(first_index, std::min(kMaxSessionsPerPass, sessions.size() - first_index));
-    SliceWindow window(run.get_store(), merge_selections(batch), batch.size());
+    const auto get_selection = [](const SessionScan* session) { return session->get_config().strategy.symbols; };
+    SliceWindow window(run.get_store(), unite_selections(batch, get_selection), batch.size());
     run_in_parallel(batch.size() + 1, batch.size() + 1, [&](std::size_t index) {
       if (index == batch.size()) return window.build_slices();
       SessionScan session = *batch[index];
