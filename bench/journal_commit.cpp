@@ -32,7 +32,7 @@ void write_streams(JournalStore& store, const Workload& workload, std::size_t wr
                    std::span<Duration> latencies) {
   std::vector<std::unique_ptr<RecordSink>> sinks;
   for (std::size_t index = 0; index < workload.streams_per_writer; ++index) {
-    sinks.push_back(store.open_sink(workload.get_stream(writer_index, index), workload.stream_class));
+    sinks.push_back(store.start_opening_sink(workload.get_stream(writer_index, index), workload.stream_class));
   }
   for (const auto& sink : sinks) sink->wait_for_commit();
   std::vector<Bytes> records(workload.records_per_append, Bytes(workload.record_size));

@@ -79,7 +79,7 @@ class NightLoad {
     const auto store = replicas_.connect();
     std::deque<std::unique_ptr<RecordSink>> sinks;
     for (int index = 0; index < kFeedStreamCount; ++index) {
-      sinks.push_back(store->open_sink(get_feed_stream(index), StreamClass::kBulk));
+      sinks.push_back(store->start_opening_sink(get_feed_stream(index), StreamClass::kBulk));
     }
     const Bytes chunk(kChunkSize);
     for (Timestamp due_time = get_monotonic_time(); !is_stopping_; due_time += kSlicePeriod) {

@@ -29,7 +29,7 @@ FeedWriter::FeedWriter(JournalStore& store)
 
 RecordSink& FeedWriter::get_sink(const std::string& stream) {
   std::unique_ptr<RecordSink>& sink = sinks_[stream];
-  if (!sink) sink = store_.open_sink(stream, StreamClass::kBulk);
+  if (!sink) sink = store_.start_opening_sink(stream, StreamClass::kBulk);
   return *sink;
 }
 

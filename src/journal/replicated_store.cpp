@@ -22,6 +22,7 @@ class ReplicatedStore final : public JournalStore {
   std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
                                             ReadMode mode) override;
   std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) override;
+  std::unique_ptr<RecordSink> start_opening_sink(const std::string& stream, StreamClass stream_class) override;
 
  private:
   class Source;
@@ -149,6 +150,12 @@ std::unique_ptr<RecordSource> ReplicatedStore::open_source(const std::string& st
 }
 
 std::unique_ptr<RecordSink> ReplicatedStore::open_sink(const std::string& stream, StreamClass stream_class) {
+  std::unique_ptr<RecordSink> sink = start_opening_sink(stream, stream_class);
+  sink->wait_for_commit();
+  return sink;
+}
+
+std::unique_ptr<RecordSink> ReplicatedStore::start_opening_sink(const std::string& stream, StreamClass stream_class) {
   return std::make_unique<Sink>(*this, stream, stream_class == StreamClass::kBulk);
 }
 

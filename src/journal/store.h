@@ -70,6 +70,11 @@ class JournalStore {
                                                     ReadMode mode) = 0;
   // Fences earlier writers and adopts their tail, which is committed when this returns.
   virtual std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) = 0;
+  // As open_sink, but the takeover may complete as late as the first call on the sink, so that many streams share
+  // their round trips. Until then an earlier writer can still append.
+  virtual std::unique_ptr<RecordSink> start_opening_sink(const std::string& stream, StreamClass stream_class) {
+    return open_sink(stream, stream_class);
+  }
 };
 
 }  // namespace lomond

@@ -54,6 +54,12 @@ class ReplicaProcesses {
     if (process_ids_[index] != 0) kill(process_ids_[index], signal_number);
   }
 
+  // Returns when every thread of the replica has stopped.
+  void pause_replica(int index) const {
+    send_signal(index, SIGSTOP);
+    waitpid(process_ids_[index], nullptr, WUNTRACED);
+  }
+
   void wait_for_exit(int index) {
     if (process_ids_[index] != 0) waitpid(std::exchange(process_ids_[index], 0), nullptr, 0);
   }

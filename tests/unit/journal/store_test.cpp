@@ -1,6 +1,7 @@
 // The stores, on real processes, sockets and files.
 #include <gtest/gtest.h>
 
+#include <future>
 #include <thread>
 
 #include "base/hash.h"
@@ -196,9 +197,18 @@ class ReplicatedJournalTest : public testing::Test {
 
 TEST_F(ReplicatedJournalTest, MeetsContract) { expect_store_contract(*store_); }
 
+TEST_F(ReplicatedJournalTest, OpenSinkWaitsUntilAQuorumIsFenced) {
+  commit_records(*store_->open_sink("a", kDependent), records_);
+  for (const int index : {0, 1}) replicas_.pause_replica(index);
+  auto opening = std::async(std::launch::async, [this] { return store_->open_sink("a", kDependent); });
+  EXPECT_EQ(opening.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
+  for (const int index : {0, 1}) replicas_.send_signal(index, SIGCONT);
+  EXPECT_EQ(opening.get()->get_record_count(), records_.size());
+}
+
 TEST_F(ReplicatedJournalTest, LaterOfTwoPendingSinksWins) {
-  const auto first_sink = store_->open_sink("a", kDependent);
-  const auto second_sink = store_->open_sink("a", kDependent);
+  const auto first_sink = store_->start_opening_sink("a", kDependent);
+  const auto second_sink = store_->start_opening_sink("a", kDependent);
   EXPECT_THROW(first_sink->seal_stream(), FencedError);
   commit_records(*second_sink, records_);
   expect_stream(*store_, "a", records_, false);
