@@ -12,6 +12,12 @@ constexpr std::size_t align_size(std::size_t size, std::size_t alignment) {
   return (size + alignment - 1) & -alignment;
 }
 
+Error make_full_ring_error(std::size_t slice_count) {
+  return Error(
+      "the {} slices that the strategies need at once do not fit in {} MiB; lower cluster.window_slices or the delays",
+      slice_count, kRingSize >> 20);
+}
+
 }  // namespace
 
 RingWriter::RingWriter(std::size_t shard_count)
@@ -36,12 +42,7 @@ std::span<std::uint8_t> RingWriter::allocate_block(std::size_t size) {
   const std::scoped_lock lock(mutex_);
   const auto range =
       std::ranges::find_if(free_ranges_, [&](const auto& entry) { return entry.second >= aligned_size; });
-  if (range == free_ranges_.end() || slices_.size() > kMaxRetainedSlices) {
-    throw Error(
-        "the {} slices that the strategies need at once do not fit in {} MiB; lower cluster.window_slices or the "
-        "delays",
-        slices_.size() + 1, kRingSize >> 20);
-  }
+  if (range == free_ranges_.end()) throw make_full_ring_error(slices_.size() + 1);
   const auto [offset, free_size] = *range;
   free_ranges_.erase(range);
   if (free_size > aligned_size) free_ranges_[offset + aligned_size] = free_size - aligned_size;
@@ -52,6 +53,7 @@ bool RingWriter::publish_part(std::size_t shard_index, const BuiltSlice& part) {
   const SliceView& view = part.view;
   std::unique_lock lock(mutex_);
   StoredSlice& slice = slices_[view.info.index];
+  if (slices_.size() > kMaxRetainedSlices) throw make_full_ring_error(slices_.size());
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
     if (!view.partitions[partition].empty()) slice.images[partition] = get_extent(view.partitions[partition]);
   }

@@ -62,5 +62,12 @@ TEST_F(RingWriterTest, ReusesOnlyReleasedMemoryWhileOneShardIsAhead) {
   }
 }
 
+TEST(RingWriter, RefusesASliceThatWouldOverwriteTheDescriptorOfARetainedOne) {
+  RingWriter ring(1);
+  BuiltSlice slice;
+  for (SliceIndex& index = slice.view.info.index; index < kMaxRetainedSlices; ++index) ring.publish_part(0, slice);
+  EXPECT_THROW(ring.publish_part(0, slice), Error);
+}
+
 }  // namespace
 }  // namespace lomond
