@@ -137,6 +137,9 @@ class Exporter {
       if ((event->get_output() != nullptr) == (request_.stream == ExportStream::kOutputs))
         write_event(*event, session.strategy_name);
     }
+    if (request_.stream != ExportStream::kReports || session.get_halt() == nullptr) return;
+    reader.add_halt_reports();
+    while (const SessionEvent* event = reader.read_event()) write_event(*event, session.strategy_name);
   }
 
   void write_event(const SessionEvent& event, std::string_view strategy_name) {

@@ -16,7 +16,8 @@ std::optional<OrderTerms> OrderLedger::apply_order(const OrderOutput& order) {
   if (message.action == OrderAction::kEnter) {
     const OrderTerms terms{message.symbol, message.side == 'B' ? Side::kBuy : Side::kSell, message.price,
                            message.shares};
-    check_order(orders_.try_emplace(id, OpenOrder{terms, terms.quantity}).second, id, "was submitted twice");
+    check_order(orders_.try_emplace(id, OpenOrder{terms, terms.quantity, message.token}).second, id,
+                "was submitted twice");
     return std::nullopt;
   }
   const auto found = orders_.find(id);
@@ -51,6 +52,7 @@ std::optional<OrderTerms> OrderLedger::apply_report(const ReportInput& input) {
     check_order(report.shares > 0, id, "has a fill or cancellation of 0 shares");
     order.leaves_quantity -= report.shares;
   } else {
+    order.token = report.token;
     order.leaves_quantity = report.type == kRejected || report.code == order_state::kDead ? 0 : report.shares;
   }
   if (report.type == kFilled) {
@@ -74,6 +76,22 @@ std::string OrderLedger::find_violation(bool is_session_finished) const {
   if (!violation_.empty() || !is_session_finished || orders_.empty()) return violation_;
   const auto first = std::ranges::min_element(orders_, {}, [](const auto& entry) { return entry.first; });
   return fmt::format("order {} has no final state", first->first);
+}
+
+std::vector<ReportInput> OrderLedger::make_halt_reports(Timestamp time) const {
+  constexpr char kSessionHaltReason = 'h';  // The venue never sends it.
+  std::vector<ReportInput> reports;
+  reports.reserve(orders_.size());
+  for (const auto& [id, order] : orders_) {
+    const Report report{.type = order.leaves_quantity > 0 ? ReportType::kCanceled : ReportType::kRejected,
+                        .timestamp = time,
+                        .token = order.token,
+                        .shares = static_cast<std::uint32_t>(order.leaves_quantity),
+                        .code = kSessionHaltReason};
+    reports.push_back({report, 0, id, order.terms.symbol, order.terms.side});
+  }
+  std::ranges::sort(reports, {}, &ReportInput::client_order_id);
+  return reports;
 }
 
 void OrderLedger::check_order(bool condition, ClientOrderId id, std::string_view violation) {

@@ -16,10 +16,15 @@ class OrderLedger {
   // Returns the first violation, or an empty string. In a finished session, an open order is one.
   std::string find_violation(bool is_session_finished) const;
 
+  // Returns the final states that a halt at `time` gives the open orders, by ascending identifier: a cancellation if
+  // the order was accepted, and otherwise a rejection.
+  std::vector<ReportInput> make_halt_reports(Timestamp time) const;
+
  private:
   struct OpenOrder {
     OrderTerms terms;
     Quantity max_quantity = 0;  // The greatest that was requested.
+    Token token = 0;            // Of the submission or the last acknowledged replace.
     Quantity filled_quantity = 0;
     Quantity leaves_quantity = 0;  // 0 until the order is accepted.
   };

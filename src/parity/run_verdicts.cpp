@@ -7,6 +7,7 @@
 #include "parity/child_simulator.h"
 #include "parity/comparison_output.h"
 #include "parity/html_report.h"
+#include "parity/trading_reader.h"
 
 namespace lomond {
 namespace {
@@ -49,6 +50,13 @@ class RunCounters {
   std::map<std::string, std::uint64_t> values_;
 };
 
+std::uint64_t count_orders_ended_by_halt(const SessionScan& session) {
+  TradingReader reader(session);
+  while (reader.read_event() != nullptr) {
+  }
+  return reader.add_halt_reports();
+}
+
 void write_totals_members(JsonWriter& json, const SessionScan& session) {
   json.write_value("event_count", session.input_count);
   json.write_dollars("pnl", session.get_profit());
@@ -56,7 +64,11 @@ void write_totals_members(JsonWriter& json, const SessionScan& session) {
   json.write_value("order_messages", session.end->totals.order_messages);
   json.write_value("fills", session.end->totals.fills);
   json.write_value("cancel_fill_races", session.end->totals.cancel_fill_races);
-  if (const Halt* halt = session.get_halt()) json.write_object("halt", [&] { write_halt_members(json, *halt); });
+  if (session.get_halt() == nullptr) return;
+  json.write_object("halt", [&] { write_halt_members(json, *session.get_halt()); });
+  // The orders of a replay never reach the venue.
+  if (session.is_sealed && !session.header->is_replay)
+    json.write_value("orders_ended_by_halt", count_orders_ended_by_halt(session));
 }
 
 // `strategies` holds one JSON object each. They get one line each.

@@ -21,6 +21,11 @@ const SessionEvent* TradingReader::read_event() {
   return is_at_end_ ? nullptr : take_output();
 }
 
+std::size_t TradingReader::add_halt_reports() {
+  std::ranges::copy(ledger_.make_halt_reports(event_.time), std::back_inserter(reports_));
+  return reports_.size();
+}
+
 const SessionEvent* TradingReader::take_report() {
   const ReportInput& report = reports_.front();
   event_ = {.content = report,

@@ -28,6 +28,10 @@ class TradingReader {
     return event;
   }
 
+  // After the last event of a halted session: makes read_event return a final report for each open order, at the time
+  // of that event, and returns their count. No stream holds these reports.
+  std::size_t add_halt_reports();
+
   const OrderLedger& get_ledger() const { return ledger_; }
 
  private:
