@@ -1,6 +1,7 @@
 #include "parity/verification.h"
 
 #include "base/parallel.h"
+#include "book/partition_normalizer.h"
 #include "feed/journal_chunk_source.h"
 #include "parity/session_audit.h"
 #include "parity/shared_feed.h"
@@ -48,6 +49,15 @@ std::string find_order_violation(const SessionScan& session) {
   return reader.get_ledger().find_violation(session.is_finished());
 }
 
+SessionAudit audit_with_shared_feed(const SessionScan& session, std::unique_ptr<SliceSource> slices) {
+  try {
+    return audit_session(session, std::move(slices));
+  } catch (const InconsistentMessageError&) {
+    // A backtest validates only what its strategies read, so the message can belong to an instrument of a halted one.
+    return audit_session(session);
+  }
+}
+
 void audit_sessions(const RunReader& run, std::vector<std::vector<SessionCheck>>& checks_by_strategy) {
   std::vector<const SessionScan*> sessions;
   std::vector<std::string*> violations;
@@ -61,7 +71,7 @@ void audit_sessions(const RunReader& run, std::vector<std::vector<SessionCheck>>
   visit_sessions(run, sessions,
                  [&](std::size_t index, const SessionScan& session, std::unique_ptr<SliceSource> slices) {
                    try {
-                     if (const auto violation = audit_session(session, std::move(slices)).violation)
+                     if (const auto violation = audit_with_shared_feed(session, std::move(slices)).violation)
                        *violations[index] = violation->description;
                    } catch (const Error& error) {
                      *violations[index] = error.what();
