@@ -10,14 +10,8 @@ namespace lomond {
 class MatchServer::MatchThread {
  public:
   MatchThread(const SecretKey& key, std::function<void(SliceIndex)> request_slice)
-      : key_(key), request_slice_(std::move(request_slice)) {}
-
-  void add_connection(FileDescriptor socket) {
-    const ChannelId id = next_channel_id_++;
-    channels_.try_emplace(
-        id, loop, std::move(socket), key_, true, [this, id](ByteSpan frame) { handle_request(id, frame); },
-        [this, id](const std::string&) { channels_.erase(id); });
-  }
+      : channels(loop, {}, key, std::bind_front(&MatchThread::handle_request, this)),
+        request_slice_(std::move(request_slice)) {}
 
   void add_slice(const std::shared_ptr<const SliceView>& slice) {
     if (slice->info.index >= first_slice_) slices_[slice->info.index] = slice;
@@ -31,9 +25,10 @@ class MatchServer::MatchThread {
   }
 
   EventLoop loop;
+  ChannelServer channels;
 
  private:
-  using ChannelId = std::uint64_t;
+  using ChannelId = ChannelServer::ChannelId;
 
   struct WaitingRequest {
     ChannelId channel_id;
@@ -41,15 +36,15 @@ class MatchServer::MatchThread {
   };
 
   void handle_request(ChannelId channel_id, ByteSpan frame) {
-    const auto channel = channels_.find(channel_id);
-    if (channel == channels_.end()) return;
+    Channel* channel = channels.find_channel(channel_id);
+    if (channel == nullptr) return;
     MatchAddress address;
     Decoder(frame).read_into(address, request_);
     if (const auto slice = slices_.find(request_.slice_index); slice != slices_.end()) {
       match_orders(slice->second->partitions[get_partition(request_.locate)], request_, result_);
-      channel->second.send_message(address, true, result_);
+      channel->send_message(address, true, result_);
     } else if (request_.slice_index < first_slice_) {
-      channel->second.send_message(address, false);
+      channel->send_message(address, false);
     } else {
       waiting_requests_.push_back({channel_id, {frame.begin(), frame.end()}});
       request_slice_(request_.slice_index);
@@ -60,10 +55,7 @@ class MatchServer::MatchThread {
     for (const auto& [channel_id, frame] : std::exchange(waiting_requests_, {})) handle_request(channel_id, frame);
   }
 
-  SecretKey key_;
   std::function<void(SliceIndex)> request_slice_;
-  std::map<ChannelId, Channel> channels_;
-  ChannelId next_channel_id_ = 0;
   std::map<SliceIndex, std::shared_ptr<const SliceView>> slices_;
   SliceIndex first_slice_ = 0;
   std::vector<WaitingRequest> waiting_requests_;  // At most one exchange of each session.
@@ -101,7 +93,7 @@ void MatchServer::assign_connection(FileDescriptor socket) {
   check_system_call(getsockopt(socket.get(), SOL_SOCKET, SO_INCOMING_CPU, &core, &size), "getsockopt");
   MatchThread& thread = *threads_[(std::ranges::find(gateway_cores_, core) - gateway_cores_.begin()) % threads_.size()];
   thread.loop.post_callback([&thread, shared_socket = std::make_shared<FileDescriptor>(std::move(socket))] {
-    thread.add_connection(std::move(*shared_socket));
+    thread.channels.adopt_socket(std::move(*shared_socket));
   });
 }
 

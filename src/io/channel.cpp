@@ -117,17 +117,20 @@ void ChannelClient::connect() {
 
 ChannelServer::ChannelServer(EventLoop& loop, FileDescriptor listening_socket, const SecretKey& key,
                              std::function<void(ChannelId, ByteSpan)> on_frame, std::function<void(ChannelId)> on_close)
-    : on_frame_(std::move(on_frame)),
-      on_close_(std::move(on_close)),
-      listener_(loop, std::move(listening_socket), [this, &loop, key](FileDescriptor socket) {
-        const ChannelId id = next_channel_id_++;
-        channels_[id] = std::make_unique<Channel>(
-            loop, std::move(socket), key, true, [this, id](ByteSpan frame) { on_frame_(id, frame); },
-            [this, id](const std::string&) {
-              channels_.erase(id);
-              if (on_close_) on_close_(id);
-            });
-      }) {}
+    : loop_(loop), key_(key), on_frame_(std::move(on_frame)), on_close_(std::move(on_close)) {
+  if (!listening_socket.is_open()) return;
+  listener_.emplace(loop, std::move(listening_socket), std::bind_front(&ChannelServer::adopt_socket, this));
+}
+
+void ChannelServer::adopt_socket(FileDescriptor socket) {
+  const ChannelId id = next_channel_id_++;
+  channels_[id] = std::make_unique<Channel>(
+      loop_, std::move(socket), key_, true, [this, id](ByteSpan frame) { on_frame_(id, frame); },
+      [this, id](const std::string&) {
+        channels_.erase(id);
+        if (on_close_) on_close_(id);
+      });
+}
 
 Channel* ChannelServer::find_channel(ChannelId channel_id) const {
   const auto position = channels_.find(channel_id);
