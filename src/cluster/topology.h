@@ -20,6 +20,11 @@ inline constexpr std::array<std::string_view, 5> kSessionPathNames{"live", "sim"
 constexpr std::string_view get_name(Role role) { return kRoleNames[static_cast<std::size_t>(role)]; }
 constexpr std::string_view get_name(SessionPath path) { return kSessionPathNames[static_cast<std::size_t>(path)]; }
 
+// Returns whether the path's hosts pass the feed to their workers in ticks, instead of in the journal's slices.
+constexpr bool uses_ticks(SessionPath path, ClockMode clock) {
+  return path == SessionPath::kLive && clock == ClockMode::kWall;
+}
+
 struct SessionAssignment {
   SessionPath path = SessionPath::kLive;
   std::uint32_t strategy_index = 0;
