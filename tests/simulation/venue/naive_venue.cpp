@@ -189,6 +189,7 @@ class NaiveVenue {
     if (has_ended_ || now_ >= system_close_time_ || (message.time_in_force == 99'998 && now_ >= market_close_time_))
       return 'C';
     if (is_throttled) return 't';
+    if (message.action == OrderAction::kModify) return message.shares > limits_.max_order_quantity ? 'Z' : 0;
     if ((message.display & 0x80) != 0) return static_cast<char>(message.display & 0x7F);
     if (std::string_view("YAPL").find(message.display) == std::string_view::npos) return 'D';
     if (message.shares < 1 || message.shares > limits_.max_order_quantity) return 'Z';
@@ -202,23 +203,32 @@ class NaiveVenue {
     const Stock& stock = stocks_[order.locate];
     if (stock.trading_state != 'T') return 'H';
     if (stock.is_crossed()) return 'q';
-    std::int64_t order_count = 1, exposure = order.open_shares + (order.is_buy ? stock.position : -stock.position);
+    if (std::ranges::count(orders_, order.locate, &SessionOrder::locate) >= limits_.max_open_orders) return 'n';
+    return exceeds_position_limit(order, order.open_shares) ? 'm' : 0;
+  }
+
+  bool exceeds_position_limit(const SessionOrder& order, std::int64_t added_shares) {
+    const std::int64_t position = stocks_[order.locate].position;
+    std::int64_t exposure = added_shares + (order.is_buy ? position : -position);
     for (const SessionOrder& other : orders_) {
-      if (other.locate == order.locate) ++order_count;
       if (other.locate == order.locate && other.is_buy == order.is_buy) exposure += other.open_shares;
     }
-    if (order_count > limits_.max_open_orders) return 'n';
-    return limits_.max_position != 0 && exposure > limits_.max_position ? 'm' : 0;
+    return limits_.max_position != 0 && exposure > limits_.max_position;
   }
 
   void apply_inbound_message(const OrderMessage& message) {
-    const Token old_token = message.action == OrderAction::kCancel ? message.token : message.existing_token;
+    const Token old_token = message.action == OrderAction::kReplace ? message.existing_token : message.token;
     const auto old_order =
         std::ranges::find_if(orders_, [&](const SessionOrder& order) { return order.message.token == old_token; });
     if (message.action == OrderAction::kCancel) {
       if (old_order == orders_.end()) return;
       const std::int64_t excess = old_order->open_shares + old_order->filled_shares - message.shares;
       if (excess > 0) report_cancel(*old_order, std::min(excess, old_order->open_shares), 'U');
+      return remove_closed_orders();
+    }
+    if (message.action == OrderAction::kModify) {
+      const char reason = check_message(message);
+      if (old_order != orders_.end()) modify_order(*old_order, message, reason);
       return remove_closed_orders();
     }
     if (message.token <= highest_token_) return;
@@ -251,6 +261,28 @@ class NaiveVenue {
     report_cancel(old_order, old_order.open_shares, reasons.contains(reason) ? reasons.at(reason) : 'Z');
   }
 
+  void modify_order(SessionOrder& order, const OrderMessage& message, char reason) {
+    const std::int64_t increase = std::max<std::int64_t>(0, message.shares - order.filled_shares) - order.open_shares;
+    const bool keeps_side = std::string_view(order.is_buy ? "B" : "STE").find(message.side) != std::string_view::npos;
+    if (keeps_side && (increase <= 0 || (reason == 0 && !exceeds_position_limit(order, increase)))) {
+      order.message.side = message.side;
+      order.open_shares += increase;
+      if (increase > 0) move_to_back_of_queue(order);
+    }
+    reports_.push_back({.type = ReportType::kReplaced,
+                        .timestamp = now_,
+                        .token = message.token,
+                        .previous_token = message.token,
+                        .side = order.message.side,
+                        .shares = static_cast<std::uint32_t>(order.open_shares),
+                        .reference = ++order_count_});
+  }
+
+  void move_to_back_of_queue(SessionOrder& order) {
+    order.arrival_time = now_;
+    order.position = assign_position(order.is_buy, order.message.price);
+  }
+
   void match_order(SessionOrder order, ReportType type) {
     const OrderMessage& message = order.message;
     Stock& stock = stocks_[order.locate];
@@ -274,8 +306,7 @@ class NaiveVenue {
     }
     if (order.open_shares == 0) return;
     if (message.time_in_force == 0) return report_cancel(order, order.open_shares, 'I');
-    order.arrival_time = now_;
-    order.position = assign_position(order.is_buy, message.price);
+    move_to_back_of_queue(order);
     orders_.push_back(order);
   }
 

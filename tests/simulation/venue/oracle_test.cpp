@@ -45,7 +45,7 @@ OrderMessage draw_message(Random& random, itch::MessageView add, std::uint32_t m
   if (random.draw_boolean(0.015)) message.shares = draw_element(random, {0U, 1'000'000U});
   if (random.draw_boolean(0.015)) message.price = draw_element(random, {0U, 0x7FFFFFFFU});
   if (random.draw_boolean(0.015)) message.display = draw_element(random, {'M', static_cast<char>(0x80 | 'N')});
-  switch (random.draw_below(4)) {
+  switch (random.draw_below(5)) {
     case 0:
       --last_token;
       return {.action = OrderAction::kCancel,
@@ -54,6 +54,9 @@ OrderMessage draw_message(Random& random, itch::MessageView add, std::uint32_t m
     case 1:
       return {OrderAction::kReplace, message.token, recent_token,          Symbol(),       ' ',
               message.shares,        message.price, message.time_in_force, message.display};
+    case 2:
+      --last_token;
+      return {.action = OrderAction::kModify, .token = recent_token, .side = message.side, .shares = message.shares};
     default:
       return message;
   }
@@ -215,7 +218,7 @@ TEST_F(OracleTest, AgreesOnDenseTapesWithEveryReportCode) {
   EXPECT_GT(get_forecast_report_count(), seed_count);
   EXPECT_EQ(get_codes(ReportType::kRejected), "CDHNOSXZmnqt");
   EXPECT_EQ(get_codes(ReportType::kCanceled), "EGHIQSTUZt");
-  EXPECT_EQ(get_codes(ReportType::kReplaced), "DL");
+  EXPECT_EQ(get_codes(ReportType::kReplaced), " DL");  // Order Modified has no order state.
   EXPECT_EQ(get_codes(ReportType::kFilled), "AR");
 }
 
