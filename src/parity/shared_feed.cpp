@@ -1,6 +1,7 @@
 #include "parity/shared_feed.h"
 
 #include <condition_variable>
+#include <future>
 #include <set>
 
 #include "base/parallel.h"
@@ -88,8 +89,8 @@ class SliceWindow {
 
 class WindowConsumer final : public SliceSource {
  public:
-  WindowConsumer(SliceWindow& window, const SessionScan& session)
-      : window_(window), journal_(session.run->open_slices(session.get_config().strategy.symbols)) {}
+  WindowConsumer(SliceWindow& window, std::unique_ptr<SliceSource> journal)
+      : window_(window), journal_(std::move(journal)) {}
   ~WindowConsumer() override { window_.move_consumer(position_, std::nullopt); }
 
   const SliceView& get_slice(SliceIndex index) override { return window_.wait_for_slice(index); }
@@ -116,12 +117,21 @@ void visit_sessions(const RunReader& run, std::span<const SessionScan* const> se
     const auto batch = sessions.subspan(first_index, std::min(kMaxSessionsPerPass, sessions.size() - first_index));
     const auto get_selection = [](const SessionScan* session) { return session->get_config().strategy.symbols; };
     SliceWindow window(run.get_store(), unite_selections(batch, get_selection), batch.size());
-    run_in_parallel(batch.size() + 1, batch.size() + 1, [&](std::size_t index) {
-      if (index == batch.size()) return window.build_slices();
-      SessionScan session = *batch[index];
+    std::vector<std::future<void>> tasks;
+    // If a thread cannot start, the remaining consumers must end before `tasks` waits for the others.
+    std::vector<std::unique_ptr<SliceSource>> consumers;
+    consumers.reserve(batch.size());
+    for (const SessionScan* session : batch)
+      consumers.push_back(std::make_unique<WindowConsumer>(window, pooled_run.open_slices(get_selection(session))));
+    const auto visit_session = [&](std::size_t index, std::unique_ptr<SliceSource> slices) {
+      SessionScan session = *sessions[index];
       session.run = &pooled_run;
-      visitor(first_index + index, session, std::make_unique<WindowConsumer>(window, session));
-    });
+      visitor(index, session, std::move(slices));
+    };
+    tasks.push_back(std::async(std::launch::async, [&] { window.build_slices(); }));
+    for (std::size_t index = 0; index < batch.size(); ++index)
+      tasks.push_back(std::async(std::launch::async, visit_session, first_index + index, std::move(consumers[index])));
+    for (std::future<void>& task : tasks) task.get();
   }
 }
 

@@ -13,7 +13,7 @@ class StorePool {
  public:
   StorePool(std::size_t store_count, const std::function<std::unique_ptr<JournalStore>()>& open_store);
 
-  // Returns a read-only store for one thread. The pool outlives it.
+  // Returns a read-only store that any thread may use. The pool outlives it.
   std::unique_ptr<JournalStore> open_store();
 
  private:

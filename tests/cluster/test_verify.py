@@ -1,0 +1,14 @@
+"""lomond verify under resource limits."""
+
+import os
+
+from harness import generate_tape, run_program, run_spec
+
+
+def test_verify_fails_instead_of_deadlocking_if_a_session_thread_cannot_start(tmp_path):
+    text = "[cluster]\nslice_messages = 100\n" + "".join(
+        f'[[strategy]]\nname = "observer-{index}"\ntype = "observer"\n' for index in range(12))
+    run = run_spec(tmp_path, generate_tape(tmp_path / "day.itch", 1000, 2), text, command="backtest")
+    # The address space holds the stacks of 5 threads.
+    prefix = ["taskset", "--cpu-list", min(os.sched_getaffinity(0)), "prlimit", f"--stack={1 << 30}", f"--as={6 << 30}"]
+    assert "Resource temporarily unavailable" in run_program("verify", run, prefix=prefix, expected_status=3).stderr
