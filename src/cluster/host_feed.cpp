@@ -1,5 +1,6 @@
 #include "cluster/host_feed.h"
 
+#include "base/hash.h"
 #include "base/units.h"
 #include "feed/journal_chunk_source.h"
 
