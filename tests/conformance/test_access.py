@@ -6,7 +6,7 @@ import socket
 from contextlib import suppress
 from pathlib import Path
 
-from harness import generate_tape, run_program, write_spec
+from harness import generate_tape, run_program, start_program, wait_for_progress, write_spec
 from machine_network import run_shell
 from nasdaq_client import MoldClient, SoupClient, add_length_prefix, encode_enter
 from served_venue import ASK, ServedVenue
@@ -131,6 +131,17 @@ def test_random_bytes_on_any_port_close_only_that_connection(venue, client, unus
         assert authenticated.read_until_closed()[-1].startswith(b"+OUCH message of type O has")
     check_trading(client)
     assert venue.find_pids() == pids
+
+
+def test_local_run_has_its_own_network_namespace(tmp_path):
+    tape = generate_tape(tmp_path / "tape.itch", 1000, 2, duration="1h")
+    spec, output_directory = write_spec(tmp_path, tape, 'clock = "wall"\n[[strategy]]\ntype = "observer"')
+    with start_program("run", spec, "--output", output_directory) as launcher:
+        try:
+            wait_for_progress(output_directory, 0)
+            assert Path(f"/proc/{launcher.pid}/ns/net").readlink() != Path("/proc/self/ns/net").readlink()
+        finally:
+            launcher.kill()
 
 
 def test_passwords_appear_only_in_their_files(tmp_path):

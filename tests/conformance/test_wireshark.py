@@ -1,15 +1,14 @@
 """Wireshark's dissectors decode the traffic of a real run."""
 
-import os
-import signal
+import socket
 import struct
 import subprocess
-from pathlib import Path
 
 import pytest
-from harness import export_stream, finish_program, generate_tape, read_status, start_program, write_spec
+from harness import export_stream, generate_tape, read_status, run_program, wait_until, write_spec
 from nasdaq_client import split_frames
 
+END_MARKER = b"end of the captured run"
 STRATEGIES = """
 [[strategy]]
 name = "quoter"
@@ -19,25 +18,23 @@ symbols = ["S0001"]
 
 
 def capture_run(spec, output_directory, capture_path):
-    process = start_program("run", spec, "--output", output_directory)
-    try:
-        # The launcher is suspended from the creation of its namespace until the capture has started.
-        while Path(f"/proc/{process.pid}/ns/net").readlink() == Path("/proc/self/ns/net").readlink():
-            os.sched_yield()
-        process.send_signal(signal.SIGSTOP)
-        prefix = ["nsenter", f"--target={process.pid}", "--net"]
-        subprocess.run([*prefix, "ip", "link", "set", "lo", "up"], check=True)  # It may not have got this far.
-        command = [*prefix, "dumpcap", "-q", "-P", "-i", "lo", "-B", "64", "-w", "-"]
-        with capture_path.open("wb") as file, subprocess.Popen(command, stdout=file, stderr=subprocess.PIPE) as capture:
-            try:
-                assert any(line.startswith(b"File:") for line in capture.stderr)
-                process.send_signal(signal.SIGCONT)
-                finish_program(process)
-            finally:
-                capture.terminate()
-                capture.communicate()
-    finally:
-        process.kill()
+    command = ["dumpcap", "-q", "-P", "-i", "lo", "-B", "64", "-w", "-"]
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as marker_connection,
+        capture_path.open("wb") as file,
+        subprocess.Popen(command, stdout=file, stderr=subprocess.PIPE) as capture,
+    ):
+        try:
+            assert any(line.startswith(b"File:") for line in capture.stderr)
+            # An unmapped user cannot create a network namespace, so the launcher stays in that of the test.
+            run_program("run", spec, "--output", output_directory, prefix=["unshare", "--user"])
+            # On SIGTERM, dumpcap discards the packets that the kernel still buffers.
+            marker_connection.sendall(END_MARKER)
+            wait_until(lambda: END_MARKER in capture_path.read_bytes())
+        finally:
+            capture.terminate()
+            capture.communicate()
 
 
 def decode_capture(capture_path, gateway_port):
