@@ -47,9 +47,9 @@ class BacktestJob {
         options_{{"internal-backtest", launch.config.strategy.name}, encode_value(launch), {page_file_.get()}},
         failures_(launch.config.strategy.name, page_.monitor, callback_timeout),
         hang_check_(loop, [this] {
-          if (failures_.check_for_hang()) process_->send_signal(SIGKILL);
+          if (failures_.check_for_hang(process_->get_pid())) process_->send_signal(SIGKILL);
         }) {
-    hang_check_.schedule_periodic(FailureTracker::kCheckInterval);
+    hang_check_.schedule_periodic(HangDetector::kCheckInterval);
     start_process();
   }
 

@@ -12,16 +12,9 @@ namespace {
 constexpr int kMaxFailureCount = 4;
 }  // namespace
 
-bool FailureTracker::check_for_hang() {
-  const std::uint64_t call = monitor_.current_call;
-  const bool is_same_call = std::exchange(observed_call_, call) == call && call != CallMonitor::kNoCall;
-  call_duration_ = is_same_call ? call_duration_ + kCheckInterval : 0;
-  return call_duration_ > callback_timeout_;
-}
-
 void FailureTracker::record_exit(int wait_status) {
   const std::uint64_t call = monitor_.current_call.exchange(CallMonitor::kNoCall);
-  const bool has_hung = std::exchange(call_duration_, 0) > callback_timeout_;
+  const bool has_hung = hang_detector_.take_hang();
   const int signal = WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0;
   const bool was_killed = !has_hung && (signal == SIGKILL || signal == SIGTERM);
   const std::string reason = has_hung ? "the strategy exceeded cluster.callback_timeout"

@@ -3,20 +3,17 @@
 
 #include <csignal>
 
-#include "runtime/strategy_runner.h"
+#include "adapters/hang_detector.h"
 
 namespace lomond {
 
 class FailureTracker {
  public:
-  static constexpr Duration kCheckInterval = 100 * kMillisecond;
-
   FailureTracker(std::string name, CallMonitor& monitor, Duration callback_timeout)
-      : name_(std::move(name)), monitor_(monitor), callback_timeout_(callback_timeout) {}
+      : name_(std::move(name)), monitor_(monitor), hang_detector_(monitor, callback_timeout) {}
 
-  // Call it every kCheckInterval; returns true if the process must be killed. Counting calls instead of reading a
-  // clock keeps a pause of the whole host from looking like a hang.
-  bool check_for_hang();
+  // Call it every HangDetector::kCheckInterval; returns true if the process must be killed.
+  bool check_for_hang(pid_t pid) { return hang_detector_.check_for_hang(pid); }
   // Prepares the monitor for the next process, which halts the session if the failure has repeated. Throws Error if
   // even that process failed.
   void record_exit(int wait_status);
@@ -24,9 +21,7 @@ class FailureTracker {
  private:
   std::string name_;
   CallMonitor& monitor_;
-  Duration callback_timeout_;
-  std::uint64_t observed_call_ = CallMonitor::kNoCall;
-  Duration call_duration_ = 0;
+  HangDetector hang_detector_;
   std::uint64_t failed_call_ = CallMonitor::kNoCall;
   int repeat_count_ = 0;  // Exits in failed_call_.
   int failure_count_ = 0;

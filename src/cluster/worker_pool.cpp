@@ -46,7 +46,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
                                                     Path(launch.directory) / "builds", launch.node_index,
                                                     has_reserved_gateway, context.get_core_layout().class_cores}));
   }
-  hang_check_.schedule_periodic(FailureTracker::kCheckInterval);
+  hang_check_.schedule_periodic(HangDetector::kCheckInterval);
 }
 
 void WorkerPool::start_relays() {
@@ -153,9 +153,9 @@ void WorkerPool::detect_hangs() {
   for (Worker& worker : workers_) {
     if (!worker.process) continue;
     // A worker that was stopped from outside would hold the window forever. It is replaced without blame.
-    worker.stop_duration = worker.process->is_stopped() ? worker.stop_duration + FailureTracker::kCheckInterval : 0;
+    worker.stop_duration = worker.process->is_stopped() ? worker.stop_duration + HangDetector::kCheckInterval : 0;
     const bool is_stuck = worker.stop_duration > 0 ? worker.stop_duration > context_.get_spec().cluster.failure_timeout
-                                                   : worker.failures.check_for_hang();
+                                                   : worker.failures.check_for_hang(worker.process->get_pid());
     if (is_stuck) worker.process->send_signal(SIGKILL);
   }
 }

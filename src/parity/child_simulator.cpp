@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "adapters/hang_detector.h"
 #include "adapters/simulation.h"
 #include "base/text.h"
 #include "base/units.h"
@@ -15,7 +16,6 @@
 namespace lomond {
 namespace {
 
-constexpr Duration kPollInterval = 100 * kMillisecond;
 constexpr std::size_t kMaxQuotedLogSize = 300;
 
 struct SimulationRequest {
@@ -30,13 +30,8 @@ std::string run_child(const ChildOptions& options, const CallMonitor& monitor, D
   EventLoop loop;
   std::optional<int> status;
   const ChildProcess child(loop, options, [&](int wait_status) { status = wait_status; });
-  // Counting polls instead of reading a clock excludes the time for which this process was suspended.
-  Duration call_duration = 0;
-  for (std::uint64_t previous_call = CallMonitor::kNoCall; !status; loop.run_once(kPollInterval)) {
-    const std::uint64_t call = monitor.current_call;
-    const bool is_same_call = std::exchange(previous_call, call) == call && call != CallMonitor::kNoCall;
-    call_duration = is_same_call ? call_duration + kPollInterval : 0;
-    if (call_duration > callback_timeout)
+  for (HangDetector detector(monitor, callback_timeout); !status; loop.run_once(HangDetector::kCheckInterval)) {
+    if (detector.check_for_hang(child.get_pid()))
       return fmt::format("a callback took more than {}", format_duration(callback_timeout));
   }
   return *status == 0 ? "" : "the process ended with " + describe_wait_status(*status);

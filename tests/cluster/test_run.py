@@ -182,6 +182,12 @@ def test_failing_strategies_halt_alone(tmp_path, tape, reference_run):
         export_stream(reference_run, "live", "reports", "basket")
 
 
+def test_callback_that_waits_for_a_core_has_not_hung(tmp_path, tape):
+    text = f'[cluster]\ncallback_timeout = "2s"\n[[strategy]]\nlibrary = "{get_plugin_path("failing_strategy")}"\n' \
+           'parameters = { failure = "wait_for_core" }\n'
+    assert len(export_rows(run_spec(tmp_path, tape, text, command="backtest"), "sim", "outputs")) == 1
+
+
 def test_unrecoverable_gap_halts_only_the_affected_sessions(tmp_path, tape, reference_run):
     output_directory = run_spec(tmp_path, tape, SPEC, planted_bug="lose_feed_range", expected_status=3)
     verdicts = read_verdicts(output_directory)

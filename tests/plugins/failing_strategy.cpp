@@ -1,4 +1,7 @@
 // Fails in the way that `failure` names, at its 100th book update.
+#include <sched.h>
+#include <sys/resource.h>
+
 #include <csignal>
 #include <stdexcept>
 #include <thread>
@@ -8,6 +11,19 @@
 namespace {
 
 using lomond::StrategyContext;
+
+// Spends 3 s runnable, while another thread has nearly all of its core.
+void wait_for_core() {
+  cpu_set_t cores{};
+  CPU_SET(sched_getcpu(), &cores);
+  sched_setaffinity(0, sizeof(cores), &cores);
+  const auto spin = [deadline = std::chrono::steady_clock::now() + std::chrono::seconds(3)] {
+    while (std::chrono::steady_clock::now() < deadline) continue;
+  };
+  const std::jthread competitor(spin);
+  setpriority(PRIO_PROCESS, 0, 19);
+  spin();
+}
 
 class FailingStrategy final : public lomond::Strategy {
  public:
@@ -25,6 +41,7 @@ class FailingStrategy final : public lomond::Strategy {
     if (failure_ == "invalid_argument") context.get_position(999);
     if (failure_ == "flood_timers") context.set_timer(0, 1);
     if (failure_ == "hang") std::this_thread::sleep_for(std::chrono::hours(1));
+    if (failure_ == "wait_for_core") wait_for_core();
     if (failure_ != "flood_orders") return;
     for (;;) context.submit_order({.instrument_id = event.instrument_id, .price = lomond::kDollar, .quantity = 1});
   }

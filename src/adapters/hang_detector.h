@@ -1,0 +1,45 @@
+// Finds a strategy's callback that exceeds callback_timeout, from outside its process.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+
+#include "runtime/strategy_runner.h"
+
+namespace lomond {
+
+struct ThreadActivity {
+  bool is_runnable = false;
+  Duration cpu_time = 0;
+};
+
+// Returns the default value if /proc does not show the process.
+ThreadActivity read_main_thread_activity(pid_t pid);
+
+// Neither a pause of the whole host nor a wait for a core counts toward the timeout, so load cannot halt a strategy.
+class HangDetector {
+ public:
+  static constexpr Duration kCheckInterval = 100 * kMillisecond;
+
+  HangDetector(const CallMonitor& monitor, Duration callback_timeout,
+               std::function<ThreadActivity(pid_t)> read_activity = read_main_thread_activity)
+      : monitor_(monitor), callback_timeout_(callback_timeout), read_activity_(std::move(read_activity)) {}
+
+  // Call it every kCheckInterval. Once it has returned true, it does so until take_hang.
+  bool check_for_hang(pid_t pid);
+  // Returns whether the process had hung, and prepares for the next process.
+  bool take_hang();
+
+ private:
+  bool has_hung() const { return call_duration_ > callback_timeout_; }
+
+  const CallMonitor& monitor_;
+  Duration callback_timeout_;
+  std::function<ThreadActivity(pid_t)> read_activity_;
+  std::uint64_t observed_call_ = CallMonitor::kNoCall;
+  Duration observed_cpu_time_ = 0;
+  Duration call_duration_ = 0;
+};
+
+}  // namespace lomond
