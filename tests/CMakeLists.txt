@@ -20,6 +20,11 @@ foreach(suite unit simulation)
   endforeach()
 endforeach()
 
+# For unit/journal/file_disk_test.cpp.
+foreach(function read write pread pwrite fsync statx)
+  target_link_options(journal_unit_test PRIVATE LINKER:--wrap=${function})
+endforeach()
+
 # The tests that start threads, which also run under ThreadSanitizer.
 set(threaded_test_names base_unit_test feed_unit_test journal_unit_test tape_unit_test)
 add_custom_target(threaded_tests)

@@ -1,0 +1,152 @@
+// Short transfers, directory flushes and large blocks. The linker routes the system calls through the wrappers at the
+// end of this file.
+#include "journal/file_disk.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <set>
+
+#include "io/temporary_directory.h"
+#include "journal/directory_store.h"
+#include "journal/thread_task_runner.h"
+#include "journal/write_ahead_log.h"
+
+namespace lomond::journal {
+namespace {
+
+using FileNames = std::set<std::string>;
+
+struct FileSystemModel {
+  std::size_t max_transfer_size = SIZE_MAX;
+  std::uint32_t direct_alignment = 512;
+  std::size_t unaligned_write_count = 0;
+  int last_write_flags = 0;
+  std::map<Path, FileNames> durable_entries;  // Of each directory, as of its last fsync.
+};
+
+// The wrappers change nothing while this is null.
+thread_local FileSystemModel* active_model = nullptr;
+
+std::size_t limit_transfer_size(std::size_t size) {
+  return active_model == nullptr ? size : std::min(size, active_model->max_transfer_size);
+}
+
+class FileDiskTest : public testing::Test {
+ protected:
+  FileDiskTest() { active_model = &model_; }
+  ~FileDiskTest() override { active_model = nullptr; }
+
+  void expect_durable_path(Path path) {
+    for (; path != root_; path = path.parent_path()) {
+      EXPECT_TRUE(model_.durable_entries[path.parent_path()].contains(path.filename())) << path;
+    }
+  }
+
+  void write_log_frames() const {
+    FileDisk disk(root_);
+    disk.open_for_writing(false);
+    EventLoop loop;
+    ThreadTaskRunner tasks(loop, [] {});
+    WriteAheadLog log(disk, tasks, SIZE_MAX, [](auto) {});
+    for (int count = 0; count < 3; ++count) {
+      log.add_update(0, StreamLog("a"), 0);
+      log.submit_updates();
+    }
+  }
+
+  TemporaryDirectory directory_;
+  Path root_ = std::filesystem::canonical(directory_.get_path());
+  FileSystemModel model_;
+};
+
+TEST_F(FileDiskTest, ContinuesShortReadsAndWrites) {
+  constexpr std::string_view kContent = "abcdefghijklmnopqrstuvwxyz";
+  model_.max_transfer_size = 7;
+  FileDisk disk(root_);
+  disk.open_for_writing(false);
+  disk.write_bytes(kSegmentFile, 0, to_bytes(kContent));
+  disk.replace_manifest(to_bytes(kContent));
+  for (const FileId file : {kSegmentFile, kManifestFile}) {
+    EXPECT_EQ(read_file(disk.get_path(file)), kContent);
+    EXPECT_EQ(to_text(disk.read_bytes(file, 3, 20)), kContent.substr(3, 20));
+    EXPECT_EQ(to_text(disk.read_bytes(file, 3, 100)), kContent.substr(3));
+  }
+}
+
+TEST_F(FileDiskTest, FlushesEntriesOfNewFilesAndDirectories) {
+  FileDisk disk(root_ / "run/journal/journal-0");
+  disk.open_for_writing(false);
+  for (const FileId file : {kSegmentFile, kEvenLogFile, kOddLogFile}) expect_durable_path(disk.get_path(file));
+  create_local_journal(root_ / "backtest/journal")->open_sink("a", StreamClass::kBulk)->seal_stream();
+  expect_durable_path(root_ / "backtest/journal/local/segments");
+}
+
+TEST_F(FileDiskTest, FlushesDirectoryAfterRenamingManifest) {
+  FileDisk(root_).replace_manifest(to_bytes("content"));
+  EXPECT_EQ(model_.durable_entries[root_], FileNames{"manifest"});
+}
+
+TEST_F(FileDiskTest, AlignsLogWritesTo4096Bytes) {
+  model_.direct_alignment = 4096;
+  write_log_frames();
+  EXPECT_EQ(model_.unaligned_write_count, 0);
+  EXPECT_EQ(model_.last_write_flags & O_DSYNC, O_DSYNC);
+}
+
+TEST_F(FileDiskTest, AvoidsDirectWritesThatNeedLargerAlignment) {
+  model_.direct_alignment = 16384;
+  write_log_frames();
+  EXPECT_EQ(model_.last_write_flags & (O_DIRECT | O_DSYNC), O_DSYNC);
+}
+
+}  // namespace
+
+extern "C" {
+decltype(read) __real_read;
+decltype(write) __real_write;
+decltype(pread) __real_pread;
+decltype(pwrite) __real_pwrite;
+decltype(fsync) __real_fsync;
+decltype(statx) __real_statx;
+
+ssize_t __wrap_read(int descriptor, void* data, std::size_t size) {
+  return __real_read(descriptor, data, limit_transfer_size(size));
+}
+
+ssize_t __wrap_write(int descriptor, const void* data, std::size_t size) {
+  return __real_write(descriptor, data, limit_transfer_size(size));
+}
+
+ssize_t __wrap_pread(int descriptor, void* data, std::size_t size, off_t offset) {
+  return __real_pread(descriptor, data, limit_transfer_size(size), offset);
+}
+
+ssize_t __wrap_pwrite(int descriptor, const void* data, std::size_t size, off_t offset) {
+  if (active_model != nullptr) {
+    const std::uint64_t bits = reinterpret_cast<std::uintptr_t>(data) | size | offset;
+    active_model->unaligned_write_count += bits % active_model->direct_alignment == 0 ? 0 : 1;
+    active_model->last_write_flags = fcntl(descriptor, F_GETFL);
+  }
+  return __real_pwrite(descriptor, data, limit_transfer_size(size), offset);
+}
+
+int __wrap_fsync(int descriptor) {
+  const Path link = "/proc/self/fd/" + std::to_string(descriptor);
+  if (active_model != nullptr && std::filesystem::is_directory(link)) {
+    FileNames names;
+    for (const auto& entry : std::filesystem::directory_iterator(link)) names.insert(entry.path().filename());
+    active_model->durable_entries[std::filesystem::canonical(link)] = names;
+  }
+  return __real_fsync(descriptor);
+}
+
+int __wrap_statx(int descriptor, const char* path, int flags, unsigned mask, struct statx* status) {
+  const int result = __real_statx(descriptor, path, flags, mask, status);
+  if (active_model != nullptr) status->stx_dio_offset_align = active_model->direct_alignment;
+  return result;
+}
+}
+
+}  // namespace lomond::journal
