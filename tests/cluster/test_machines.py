@@ -6,7 +6,7 @@ import shutil
 import socket
 import subprocess
 import time
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection
 
 import pytest
@@ -16,6 +16,11 @@ from harness import (NOISY_ENVIRONMENT, PROGRAM, digest_exports, finish_program,
 from machine_network import run_shell
 
 SPEC = NOISY_ENVIRONMENT + f"""
+[cluster]
+engines = 3
+hosts = 2
+slice_messages = 1000
+failure_timeout = "4s"
 [[strategy]]
 type = "market_maker"
 [[strategy]]
@@ -23,11 +28,6 @@ type = "momentum"
 start_time = "09:30:05"
 [[strategy]]
 library = "{get_plugin_path("failing_strategy")}"
-[cluster]
-engines = 3
-hosts = 2
-slice_messages = 1000
-failure_timeout = "4s"
 """
 MACHINES = """
 [[machine]]
@@ -66,9 +66,20 @@ def fetch_metrics():
         return connection.getresponse().read()
 
 
-def start_run(network, tape):
-    spec, output_directory = write_spec(network.directory, tape, SPEC)
+def start_run(network, tape, text=SPEC):
+    spec, output_directory = write_spec(network.directory, tape, text)
     return start_program("run", spec, "--output", output_directory, "--cluster", network.cluster_file), output_directory
+
+
+@contextmanager
+def start_held_run(network, tape):
+    """Enters the context at 20% of the tape. The run cannot pass the middle of the tape before the context ends."""
+    hold_file = network.directory / "hold"
+    hold_file.touch()
+    launcher, output_directory = start_run(network, tape, f'{SPEC}parameters.hold_file = "{hold_file}"')
+    wait_for_progress(output_directory, 0.2)
+    yield launcher, output_directory
+    hold_file.unlink()
 
 
 @pytest.mark.parametrize("feed", ["multicast", "unicast"])
@@ -77,10 +88,9 @@ def test_kernel_loss_and_a_partition_change_no_byte(network, tape, expected_dige
     for number in (4, 5):
         run_shell("nft 'add table ip loss; add chain ip loss input { type filter hook input priority 0; };"
                   "add rule ip loss input meta l4proto udp numgen random mod 100 < 5 drop'", network.get_prefix(number))
-    launcher, output_directory = start_run(network, tape)
-    wait_for_progress(output_directory, 0.2)
-    network.disconnect_machine(2)
-    metrics = fetch_metrics()
+    with start_held_run(network, tape) as (launcher, output_directory):
+        network.disconnect_machine(2)
+        metrics = fetch_metrics()
     time.sleep(0.5)
     network.connect_machine(2)
     finish_program(launcher)
@@ -95,10 +105,9 @@ def test_kernel_loss_and_a_partition_change_no_byte(network, tape, expected_dige
 
 def test_work_of_lost_machines_moves_to_spares(network, tape, expected_digests):
     start_agents(network, "multicast")
-    launcher, output_directory = start_run(network, tape)
-    wait_for_progress(output_directory, 0.2)
-    network.agents[1].kill()
-    network.disconnect_machine(4)
+    with start_held_run(network, tape) as (launcher, output_directory):
+        network.agents[1].kill()
+        network.disconnect_machine(4)
     wait_until(lambda: read_status(output_directory)["counters"].get("machines_lost") == 2 or launcher.poll())
     network.connect_machine(4)
     finish_program(launcher)

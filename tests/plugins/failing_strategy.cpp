@@ -1,8 +1,10 @@
-// Fails in the way that `failure` names, at its 100th book update.
+// Fails in the way that `failure` names, at its 100th book update. From 09:30:05, it also blocks while the file
+// `hold_file` exists, so that a run cannot end before a test has injected its fault.
 #include <sched.h>
 #include <sys/resource.h>
 
 #include <csignal>
+#include <filesystem>
 #include <stdexcept>
 #include <thread>
 
@@ -27,11 +29,13 @@ void wait_for_core() {
 
 class FailingStrategy final : public lomond::Strategy {
  public:
-  explicit FailingStrategy(const lomond::Parameters& parameters) : failure_(parameters.get_string("failure", "")) {
+  explicit FailingStrategy(const lomond::Parameters& parameters)
+      : failure_(parameters.get_string("failure", "")), hold_file_(parameters.get_string("hold_file", "")) {
     if (failure_ == "crash_in_constructor") std::raise(SIGSEGV);
   }
 
   void on_book_update(StrategyContext& context, const lomond::MarketEvent& event) override {
+    if (!hold_file_.empty() && context.get_time() >= kHoldTime) wait_for_release();
     if (++update_count_ != 100) return;
     const std::string unwound_object(100, ' ');
     context.record_signal("fatal_input", static_cast<double>(unwound_object.size()));
@@ -47,7 +51,15 @@ class FailingStrategy final : public lomond::Strategy {
   }
 
  private:
+  static constexpr lomond::Timestamp kHoldTime = 34'205 * lomond::kSecond;
+
+  void wait_for_release() {
+    while (std::filesystem::exists(hold_file_)) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    hold_file_.clear();
+  }
+
   std::string failure_;
+  std::string hold_file_;
   int update_count_ = 0;
 };
 
