@@ -12,6 +12,8 @@ from harness import (NOISY_ENVIRONMENT, PROGRAM, digest_exports, export_rows, ex
                      generate_tape, get_plugin_path, read_status, read_summary, read_verdicts, run_program, run_spec,
                      start_program, wait_for_progress, wait_until, write_spec)
 
+from promises.cluster import list_process_names
+
 STRATEGIES = """
 [[strategy]]
 type = "market_maker"
@@ -42,12 +44,6 @@ def tape(tmp_path_factory):
 @pytest.fixture(scope="module")
 def reference_run(tmp_path_factory, tape):
     return run_spec(tmp_path_factory.mktemp("reference"), tape, SPEC, "--engines", 1)
-
-
-def list_descendants(pid):
-    children = [int(child) for task in Path(f"/proc/{pid}/task").glob("*/children")
-                for child in task.read_text().split()]
-    return children + [descendant for child in children for descendant in list_descendants(child)]
 
 
 def is_running(pid):
@@ -127,13 +123,15 @@ def test_interrupted_run_leaves_no_process_and_resumes(tmp_path, tape, reference
     settings = "[cluster]\nslice_messages = 2000\ncheckpoint_slices = 8\n"
     spec, output_directory = write_spec(tmp_path, tape, SPEC + settings + pause)
     launcher = start_program("run", spec, "--output", output_directory)
-    wait_for_progress(output_directory, 0.3)
+    status = wait_for_progress(output_directory, 0.3)
     assert "another run" in run_program("run", spec, "--output", output_directory, expected_status=2).stderr
-    pids = list_descendants(launcher.pid)
-    assert len(pids) > 25
+    processes = list_process_names(launcher.pid)
+    # The partition does not hold the sim path, whose workers may have finished.
+    workers = {f"{path}/{name}" for path in ("live", "replay") for name in read_verdicts(reference_run)}
+    assert set(processes.values()) >= workers | {node["name"] for node in status["nodes"]}
     launcher.send_signal(stop_signal)
     finish_program(launcher, 3 if stop_signal == signal.SIGINT else -signal.SIGKILL)
-    wait_until(lambda: not any(map(is_running, pids)))
+    wait_until(lambda: not any(map(is_running, processes)))
     assert read_status(output_directory)["state"] == "interrupted"
     run_program("diff", f"{output_directory}:sim", f"{output_directory}:live", expected_status=3)
 

@@ -51,6 +51,12 @@ def list_process_tree(pid: int) -> list[int]:
     return [pid, *(descendant for child in children for descendant in list_process_tree(child))]
 
 
+def list_process_names(launcher_pid: int) -> dict[int, str]:
+    """Returns the node name or the worker's stream name, by pid."""
+    arguments = {pid: read_process_file(f"{pid}/cmdline").split("\0") for pid in list_process_tree(launcher_pid)}
+    return {pid: words[2] for pid, words in arguments.items() if len(words) > 2}
+
+
 def is_executing(pid: int) -> bool:
     """Whether a thread is neither stopped nor dead, and so may still be writing."""
     return any(read_process_file(f"{thread}/stat").rpartition(") ")[2][:1] not in "TZX" for thread in list_threads(pid))
@@ -139,10 +145,7 @@ class Cluster:
         return {node["name"]: node["state"] for node in self.read_status()["nodes"]}
 
     def list_processes(self) -> dict[int, str]:
-        """Returns the node name or the worker's stream name, by pid."""
-        arguments = {pid: read_process_file(f"{pid}/cmdline").split("\0")
-                     for pid in list_process_tree(self._launcher.pid)}
-        return {pid: words[2] for pid, words in arguments.items() if len(words) > 2}
+        return list_process_names(self._launcher.pid)
 
     def find_process(self, name: str, previous_pid: int = 0) -> int:
         """Waits for a process of the node or worker. It sees a restart sooner than `lomond status` does."""
