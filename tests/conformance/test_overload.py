@@ -1,9 +1,11 @@
 """Under overload, every order gets an explicit answer in order, and cancels work."""
 
 import re
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -27,6 +29,24 @@ def read_answers(client, order_count):
     assert [answer.token for answer in answers] == [str(index) for index in range(order_count)]
     assert (canceled.type, canceled.token, canceled.reason) == ("C", "0", "U")
     return answers
+
+
+@contextmanager
+def send_heartbeats(client):
+    """The gateway disconnects a client that sends nothing for 15 s."""
+    stop_event = threading.Event()
+
+    def send_until_stopped():
+        while not stop_event.wait(1):
+            client.send_packet(b"R")
+
+    with ThreadPoolExecutor() as pool:
+        sender = pool.submit(send_until_stopped)
+        try:
+            yield
+        finally:
+            stop_event.set()
+    sender.result()
 
 
 def count_outcomes(answers):
@@ -72,14 +92,15 @@ def test_flood_beyond_capacity_gets_journalled_rejects(venue, username, client, 
 
 def test_client_that_stops_reading_harms_no_other(venue, client, unused_usernames):
     order_count = 400_000  # The answers exceed the socket buffers.
-    messages = [*encode_orders(order_count), encode_cancel("0")]
+    with send_heartbeats(client):
+        messages = [*encode_orders(order_count), encode_cancel("0")]
     previous_count, previous_memory = venue.read_counter("order_messages"), read_gateway_memory(venue)
     client.send_messages(*messages)
-    wait_until(lambda: venue.read_counter("order_messages") > previous_count + order_count)
+    with send_heartbeats(client):
+        wait_until(lambda: venue.read_counter("order_messages") > previous_count + order_count)
 
-    other = venue.start_session(next(unused_usernames))
-    other.send_messages(encode_enter("other", ASK))
-    assert [report.type for report in other.read_reports(2)] == ["A", "E"]
-    assert read_gateway_memory(venue) - previous_memory < 64 << 20
-    client.send_packet(b"R")
-    read_answers(client, order_count)
+        other = venue.start_session(next(unused_usernames))
+        other.send_messages(encode_enter("other", ASK))
+        assert [report.type for report in other.read_reports(2)] == ["A", "E"]
+        assert read_gateway_memory(venue) - previous_memory < 64 << 20
+        read_answers(client, order_count)
