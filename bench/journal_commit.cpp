@@ -159,8 +159,7 @@ void run_benchmark(const Path& data_directory, std::size_t writer_count, std::si
   if (is_selected(probe_workload)) run_device_probe(directory.get_path(), probe_workload);
   start_time = get_monotonic_time();
   replicas.stop_all(SIGTERM);
-  fmt::print("shutdown     {} ms; segment file: {} MB\n", (get_monotonic_time() - start_time) / kMillisecond,
-             std::filesystem::file_size(replicas.get_directory(0) / "segments") / 1'000'000);
+  fmt::print("shutdown     {} ms\n", (get_monotonic_time() - start_time) / kMillisecond);
 }
 
 }  // namespace

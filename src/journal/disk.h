@@ -5,7 +5,6 @@
 #include <string>
 
 #include "base/bytes.h"
-#include "journal/experiment.h"
 
 namespace lomond::journal {
 
@@ -30,8 +29,6 @@ class Disk {
   // The result is shorter than `size` at the end of the file, and at an unreadable sector.
   virtual Bytes read_bytes(FileId file, std::uint64_t offset, std::size_t size) const = 0;
   virtual void write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) = 0;
-  // Starts writing to the segment file. The next write_bytes to that file flushes these bytes too.
-  virtual void start_write(std::uint64_t offset, ByteSpan bytes) { write_bytes(kSegmentFile, offset, bytes); }
   virtual void truncate_file(FileId file, std::uint64_t size) = 0;
   // Atomic.
   virtual void replace_manifest(ByteSpan content) = 0;

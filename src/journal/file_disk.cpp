@@ -1,7 +1,6 @@
 #include "journal/file_disk.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -69,7 +68,6 @@ void FileDisk::open_for_writing(bool drop_unflushed_writes) {
     if (file != kSegmentFile) try_direct_writes(write_descriptors_[file]);
     open_for_reading(file);
   }
-  unflushed_descriptor_ = open_file(paths_[kSegmentFile], O_WRONLY);
   flush_ancestors(paths_[kSegmentFile]);
 }
 
@@ -103,52 +101,17 @@ Bytes FileDisk::read_bytes(FileId file, std::uint64_t offset, std::size_t size) 
   return bytes;
 }
 
-void FileDisk::start_write(std::uint64_t offset, ByteSpan bytes) {
-  write_at_offset(unflushed_descriptor_, paths_[kSegmentFile], offset, bytes);
-  has_unflushed_bytes_ = true;
-  const std::uint64_t start = offset & ~4095UL;
-  sync_file_range(unflushed_descriptor_.get(), start, ((offset + bytes.size()) & ~4095UL) - start,
-                  LOMOND_SWITCH("RANGE_FLAGS", 2));
-}
-
 void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
-  if (file == kSegmentFile && std::exchange(has_unflushed_bytes_, false)) {
-    write_at_offset(unflushed_descriptor_, paths_[file], offset, bytes);
-    return flush_segments();
-  }
-  // Shows what the segment file costs. It is not durable.
-  if (file == kSegmentFile && LOMOND_SWITCH("CACHE_SEGMENTS", 0))
-    return write_at_offset(unflushed_descriptor_, paths_[file], offset, bytes);
   if (file != kSegmentFile) {
     direct_buffer_.resize(std::max(direct_buffer_.size(), bytes.size() + kLogAlignment));
     const auto address = reinterpret_cast<std::uintptr_t>(direct_buffer_.data());
     std::uint8_t* aligned_data = &direct_buffer_[align_log_size(address) - address];
-    if (LOMOND_SWITCH("HUGE_PAGE", 0) && bytes.size() <= 2 << 20) {
-      static void* const page = [] {
-        void* address = aligned_alloc(2 << 20, 2 << 20);
-        madvise(address, 2 << 20, MADV_DONTNEED);
-        madvise(address, 2 << 20, MADV_HUGEPAGE);
-        return address;
-      }();
-      aligned_data = static_cast<std::uint8_t*>(page);
-    }
     std::copy(bytes.begin(), bytes.end(), aligned_data);
     bytes = {aligned_data, bytes.size()};
   }
   const Duration flush_delay = get_injected_faults().flush_delay_ns;
   if (drop_unflushed_writes_) sleep_for(flush_delay);
-  const Timestamp start_time = get_monotonic_time();
   write_at_offset(write_descriptors_[file], paths_[file], offset, bytes);
-  if (file != kSegmentFile && LOMOND_SWITCH("TRACE", 0) && directory_.filename() == "journal-0") {
-    static Duration count = 0, size = 0, write_time = 0, first_time = start_time;
-    size += std::ssize(bytes);
-    write_time += get_monotonic_time() - start_time;
-    if (++count % 2000 == 0) {
-      fmt::print(stderr, "[{} KB, write {} us, period {} us] ", std::exchange(size, 0) / 2'000'000,
-                 std::exchange(write_time, 0) / 2'000'000,
-                 (start_time - std::exchange(first_time, start_time)) / 2'000'000);
-    }
-  }
   if (!drop_unflushed_writes_) sleep_for(flush_delay);
 }
 

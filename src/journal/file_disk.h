@@ -25,7 +25,6 @@ class FileDisk final : public Disk {
   std::uint64_t get_size(FileId file) const override;
   Bytes read_bytes(FileId file, std::uint64_t offset, std::size_t size) const override;
   void write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) override;
-  void start_write(std::uint64_t offset, ByteSpan bytes) override;
   void truncate_file(FileId file, std::uint64_t size) override;
   void replace_manifest(ByteSpan content) override;
   void remove_file(FileId file) override;
@@ -37,8 +36,6 @@ class FileDisk final : public Disk {
   std::array<Path, kFileNames.size()> paths_;
   std::array<FileDescriptor, kFileNames.size()> read_descriptors_;
   std::array<FileDescriptor, kFileNames.size()> write_descriptors_;
-  FileDescriptor unflushed_descriptor_;
-  bool has_unflushed_bytes_ = false;
   Bytes direct_buffer_;
   bool drop_unflushed_writes_ = false;
 };

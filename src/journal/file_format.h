@@ -63,7 +63,7 @@ struct Segment {
 // Returns the frame's checksum. Passing it as the next frame's previous_checksum chains the frames, so that the last
 // one identifies the whole file. The single local copy is never rewritten and has no chain.
 std::uint64_t append_segment_frame(Bytes& output, const Segment& segment,
-                                   std::optional<std::uint64_t> previous_checksum = std::nullopt, bool is_fast = false);
+                                   std::optional<std::uint64_t> previous_checksum = std::nullopt);
 
 // Locates the records of one segment. Those from the next block's first_index on have been replaced.
 struct Block {

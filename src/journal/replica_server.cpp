@@ -3,7 +3,6 @@
 #include <boost/container/flat_set.hpp>
 
 #include "base/log.h"
-#include "io/scheduling.h"
 #include "journal/file_disk.h"
 #include "journal/message_codec.h"
 #include "journal/replica.h"
@@ -50,7 +49,6 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   };
 
   void start_replica() {
-    if (LOMOND_SWITCH("SPIN", 0)) set_thread_spinning(true);
     if (const auto& damage = storage_->get_damage()) log_error("{}; recovering from the peers", *damage);
     replica_.emplace(config_.replica_index, get_wall_clock_time(), *storage_, static_cast<ReplicaNetwork&>(*this));
     server_.emplace(

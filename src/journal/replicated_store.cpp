@@ -4,7 +4,6 @@
 
 #include "journal/background_timer.h"
 #include "journal/batch_source.h"
-#include "journal/experiment.h"
 #include "journal/journal_connections.h"
 #include "journal/stream_reader.h"
 
@@ -113,7 +112,7 @@ class ReplicatedStore::Sink final : public RecordSink {
         deferred_size_ > 0 || (!writer_->is_committed() && get_monotonic_time() - send_time_ < kCoalescingPeriod);
     queue_records({&record, 1});
     const std::size_t deferred_size = deferred_size_ + 1 + record.size();  // The size prefix has at least 1 byte.
-    if (!can_defer || deferred_size > LOMOND_SWITCH("COALESCED_SIZE", kMaxCoalescedSize)) return send_records();
+    if (!can_defer || deferred_size > kMaxCoalescedSize) return send_records();
     if (std::exchange(deferred_size_, deferred_size) == 0) store_.defer_sending(*this);
   }
 

@@ -124,18 +124,11 @@ void Storage::start_segment_write() {
 
 void Storage::write_segments(SegmentWrite& write) {
   Bytes frames;
-  std::size_t size = 0;
-  for (const QueuedSegment& queued : write.segments) size += queued.segment->records.get_size();
   for (QueuedSegment& queued : write.segments) {
     queued.offset = segment_file_size_ + frames.size();
-    last_segment_checksum_ = append_segment_frame(frames, *queued.segment, last_segment_checksum_,
-                                                  size >= LOMOND_SWITCH("LITERAL_KIB", 1 << 30) << 10);
+    last_segment_checksum_ = append_segment_frame(frames, *queued.segment, last_segment_checksum_);
     // A write to the log waits in the device's queue behind this one, which is therefore kept short.
-    if (frames.size() >= LOMOND_SWITCH("PIECE_KIB", 1 << 20) << 10 && &queued != &write.segments.back()) {
-      disk_.start_write(segment_file_size_, frames);
-      segment_file_size_ += frames.size();
-      frames.clear();
-    } else if (frames.size() >= limits_.segment_write_size || &queued == &write.segments.back()) {
+    if (frames.size() >= limits_.segment_write_size || &queued == &write.segments.back()) {
       disk_.write_bytes(kSegmentFile, segment_file_size_, frames);
       segment_file_size_ += frames.size();
       frames.clear();

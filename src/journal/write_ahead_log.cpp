@@ -59,7 +59,7 @@ TaskRunner::Completion WriteAheadLog::write_queued_updates() {
   const std::uint64_t end_offset = offset_ + frame_.size();
   if (end_offset > file_sizes_[file]) {
     // Extending a file also flushes file system metadata. Writing zeros ahead spares the next writes that cost.
-    file_sizes_[file] = end_offset + std::min(end_offset, LOMOND_SWITCH("GROWTH_KIB", kMaxLogGrowth >> 10) << 10);
+    file_sizes_[file] = end_offset + std::min(end_offset, kMaxLogGrowth);
     frame_.resize(file_sizes_[file] - offset_);
   }
   disk_.write_bytes(file, std::exchange(offset_, end_offset), frame_);
