@@ -26,13 +26,6 @@ class GroupConnection final : public ClientEnvironment {
 
   bool has_quorum() const { return client.is_available(0) + client.is_available(1) + client.is_available(2) >= 2; }
 
-  // Sends queued requests as far as the sockets accept them, and runs no handler.
-  void flush_output() {
-    for (const auto& replica : channels_) {
-      if (Channel* channel = replica->get_channel()) channel->flush_output();
-    }
-  }
-
   // Whether the sockets of a quorum have accepted all output.
   bool is_output_sent() const {
     int sent_count = 0;

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "journal/background_timer.h"
 #include "journal/batch_source.h"
 #include "journal/journal_connections.h"
 #include "journal/stream_reader.h"
@@ -14,9 +13,6 @@ using namespace journal;
 
 constexpr std::size_t kMaxUncommittedDependentSize = 1 << 20;  // Per stream.
 constexpr std::size_t kMaxUncommittedGroupSize = 64 << 20;
-// About one commit. An older request has probably completed, even if its replies have not been read.
-constexpr Duration kCoalescingPeriod = 500 * kMicrosecond;
-constexpr std::size_t kMaxCoalescedSize = 32 << 10;
 
 class ReplicatedStore final : public JournalStore {
  public:
@@ -40,51 +36,38 @@ class ReplicatedStore final : public JournalStore {
 
   template <typename Predicate>
   void wait_until(Predicate is_done) {
-    if (is_done()) return;
-    send_deferred_records();
     while (!is_done()) connections_.run_loop(kNever);
   }
 
-  void defer_sending(Sink& sink);
-  void send_deferred_records();
-
-  std::mutex mutex_;  // Held by the owning thread during each call, and by send_timer_.
   JournalConnections connections_;
   std::set<const StreamWriter*> writers_;
-  std::set<Sink*> deferred_sinks_;
-  std::optional<BackgroundTimer> send_timer_;  // Exists from the first deferral until the last sink is destroyed.
 };
 
 class ReplicatedStore::Source final : public BatchSource {
  public:
   Source(ReplicatedStore& store, const std::string& stream, std::uint64_t first_index, ReadMode mode)
-      : store_(store), reader_(std::in_place, store.connect_group(stream).client, stream, first_index, mode) {
+      : store_(store), reader_(store.connect_group(stream).client, stream, first_index, mode) {
     store_.connections_.send_output();
   }
-  ~Source() override {
-    const std::scoped_lock lock(store_.mutex_);
-    reader_.reset();
-  }
 
-  bool is_sealed() const override { return reader_->get_ending() == Ending::kSealed; }
+  bool is_sealed() const override { return reader_.get_ending() == Ending::kSealed; }
 
  private:
   using Ending = StreamReader::Ending;
 
   std::optional<RecordBuffer> read_batch() override {
-    const std::scoped_lock lock(store_.mutex_);
-    store_.wait_until([this] { return reader_->has_batch() || reader_->get_ending() != Ending::kNone; });
-    if (reader_->has_batch()) {
-      RecordBuffer batch = reader_->take_batch();
+    store_.wait_until([this] { return reader_.has_batch() || reader_.get_ending() != Ending::kNone; });
+    if (reader_.has_batch()) {
+      RecordBuffer batch = reader_.take_batch();
       store_.connections_.send_output();
       return batch;
     }
-    if (reader_->get_ending() != Ending::kLost) return std::nullopt;
-    throw make_lost_record_error(reader_->get_stream(), reader_->get_lost_index());
+    if (reader_.get_ending() != Ending::kLost) return std::nullopt;
+    throw make_lost_record_error(reader_.get_stream(), reader_.get_lost_index());
   }
 
   ReplicatedStore& store_;
-  std::optional<StreamReader> reader_;
+  StreamReader reader_;
 };
 
 class ReplicatedStore::Sink final : public RecordSink {
@@ -93,124 +76,72 @@ class ReplicatedStore::Sink final : public RecordSink {
       : store_(store),
         group_(store.connect_group(stream)),
         max_uncommitted_size_(is_bulk ? kMaxUncommittedGroupSize : kMaxUncommittedDependentSize),
-        writer_(std::in_place, group_.client, stream, is_bulk, get_wall_clock_time(), StreamWriter::Owner::kWriter) {
+        writer_(group_.client, stream, is_bulk, get_wall_clock_time(), StreamWriter::Owner::kWriter) {
     store_.connections_.send_output();
-    store_.writers_.insert(&*writer_);
+    store_.writers_.insert(&writer_);
   }
-  ~Sink() override {
-    std::unique_lock lock(store_.mutex_);
-    if (store_.deferred_sinks_.erase(this) > 0 && !try_sending()) store_.wait_until([this] { return is_sent(); });
-    store_.writers_.erase(&*writer_);
-    writer_.reset();
-    lock.unlock();
-    if (store_.writers_.empty()) store_.send_timer_.reset();
-  }
+  ~Sink() override { store_.writers_.erase(&writer_); }
 
-  void append_record(ByteSpan record) override {
-    const std::scoped_lock lock(store_.mutex_);
-    const bool can_defer =
-        deferred_size_ > 0 || (!writer_->is_committed() && get_monotonic_time() - send_time_ < kCoalescingPeriod);
-    queue_records({&record, 1});
-    const std::size_t deferred_size = deferred_size_ + 1 + record.size();  // The size prefix has at least 1 byte.
-    if (!can_defer || deferred_size > kMaxCoalescedSize) return send_records();
-    if (std::exchange(deferred_size_, deferred_size) == 0) store_.defer_sending(*this);
-  }
+  void append_record(ByteSpan record) override { append_records({&record, 1}); }
 
   void append_records(std::span<const ByteSpan> records) override {
-    const std::scoped_lock lock(store_.mutex_);
-    queue_records(records);
-    send_records();
+    wait_until([this] {
+      return writer_.get_uncommitted_size() < max_uncommitted_size_ &&
+             group_.client.uncommitted_size < kMaxUncommittedGroupSize;
+    });
+    if (writer_.is_sealed()) throw Error("cannot append to stream {}: it is sealed", writer_.get_stream());
+    writer_.append_records(records);
+    store_.connections_.send_output();
+    wait_until([this] { return group_.is_output_sent() || !group_.has_quorum(); });
   }
 
   void wait_for_commit() override {
-    const std::scoped_lock lock(store_.mutex_);
-    wait_until([this] { return writer_->is_committed(); });
+    wait_until([this] { return writer_.is_committed(); });
   }
 
   void seal_stream() override {
     wait_for_commit();
-    if (const std::scoped_lock lock(store_.mutex_); !writer_->is_sealed()) writer_->append_seal();
+    if (!writer_.is_sealed()) writer_.append_seal();
     wait_for_commit();
   }
 
   std::uint64_t get_record_count() const override {
     wait_for_takeover();
-    return writer_->get_record_count();
+    return writer_.get_record_count();
   }
 
   bool is_sealed() const override {
     wait_for_takeover();
-    return writer_->is_sealed();
-  }
-
-  // Sends the queued records without waiting. Returns false if the sockets have not accepted all of them.
-  bool try_sending() {
-    writer_->send_queued_records();
-    group_.flush_output();
-    deferred_size_ = 0;
-    send_time_ = get_monotonic_time();
-    return is_sent();
+    return writer_.is_sealed();
   }
 
  private:
   using Phase = StreamWriter::Phase;
 
-  bool is_sent() const { return group_.is_output_sent() || !group_.has_quorum(); }
-
-  void queue_records(std::span<const ByteSpan> records) {
-    wait_until([this] {
-      return writer_->get_uncommitted_size() < max_uncommitted_size_ &&
-             group_.client.uncommitted_size < kMaxUncommittedGroupSize;
-    });
-    if (writer_->is_sealed()) throw Error("cannot append to stream {}: it is sealed", writer_->get_stream());
-    writer_->queue_records(records);
-  }
-
-  void send_records() {
-    try_sending();
-    store_.connections_.send_output();
-    wait_until([this] { return is_sent(); });
-  }
-
   template <typename Predicate>
   void wait_until(Predicate is_done) const {
     store_.wait_until([&] {
-      const Phase phase = writer_->get_phase();
+      const Phase phase = writer_.get_phase();
       if (phase == Phase::kFenced) {
-        throw FencedError("stream {} has a writer with a higher epoch", writer_->get_stream());
+        throw FencedError("stream {} has a writer with a higher epoch", writer_.get_stream());
       }
-      if (phase == Phase::kLost) throw make_lost_record_error(writer_->get_stream(), writer_->get_record_count());
+      if (phase == Phase::kLost) throw make_lost_record_error(writer_.get_stream(), writer_.get_record_count());
       return phase == Phase::kWriting && is_done();
     });
   }
 
   void wait_for_takeover() const {
-    const std::scoped_lock lock(store_.mutex_);
     wait_until([] { return true; });
   }
 
   ReplicatedStore& store_;
   GroupConnection& group_;
   std::size_t max_uncommitted_size_;
-  std::optional<StreamWriter> writer_;
-  std::size_t deferred_size_ = 0;
-  Timestamp send_time_ = 0;
+  StreamWriter writer_;
 };
-
-void ReplicatedStore::defer_sending(Sink& sink) {
-  deferred_sinks_.insert(&sink);
-  if (!send_timer_) send_timer_.emplace(mutex_, kCoalescingPeriod, [this] { send_deferred_records(); });
-  send_timer_->schedule_once();
-}
-
-void ReplicatedStore::send_deferred_records() {
-  std::erase_if(deferred_sinks_, [](Sink* sink) { return sink->try_sending(); });
-  if (!deferred_sinks_.empty()) send_timer_->schedule_once();
-}
 
 std::unique_ptr<RecordSource> ReplicatedStore::open_source(const std::string& stream, std::uint64_t first_index,
                                                            ReadMode mode) {
-  const std::scoped_lock lock(mutex_);
   for (const StreamWriter* writer : writers_) {
     if (writer->get_stream() != stream) continue;
     wait_until([&] { return writer->get_phase() >= StreamWriter::Phase::kWriting; });
@@ -225,7 +156,6 @@ std::unique_ptr<RecordSink> ReplicatedStore::open_sink(const std::string& stream
 }
 
 std::unique_ptr<RecordSink> ReplicatedStore::start_opening_sink(const std::string& stream, StreamClass stream_class) {
-  const std::scoped_lock lock(mutex_);
   return std::make_unique<Sink>(*this, stream, stream_class == StreamClass::kBulk);
 }
 

@@ -6,11 +6,8 @@
 
 namespace lomond {
 
-// The store has its own event loop, connects to a group on first use, and retries forever. The hash of a stream's
-// name selects its group.
-//
-// Small records that closely follow an uncommitted request share the next one. It is sent when it is full or the
-// caller waits. If the caller does neither, a thread of the store sends it after 0.5 ms.
+// The store has its own event loop and no threads, connects to a group on first use, and retries forever. The hash
+// of a stream's name selects its group.
 //
 // open_source only sends its requests, so that opening many streams takes the round trips of one. It first completes
 // this store's takeovers of the same stream.

@@ -25,15 +25,11 @@ StreamWriter::StreamWriter(GroupClient& group, std::string stream, bool is_bulk,
 }
 
 void StreamWriter::append_records(std::span<const ByteSpan> records) {
-  queue_records(records);
-  advance_state();
-}
-
-void StreamWriter::queue_records(std::span<const ByteSpan> records) {
   check_writable();
   uncommitted_.append_records(records);
   log_.record_count += records.size();
   set_uncommitted_size(uncommitted_.get_memory_size());
+  advance_state();
 }
 
 void StreamWriter::append_seal() {

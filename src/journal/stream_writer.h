@@ -29,10 +29,6 @@ class StreamWriter final : public ClientSession {
   void append_record(ByteSpan record) { append_records({&record, 1}); }
   void append_records(std::span<const ByteSpan> records);
   void append_seal();
-  // As append_records, but leaves the sending to send_queued_records, or to any earlier event.
-  void queue_records(std::span<const ByteSpan> records);
-
-  void send_queued_records() { advance_state(); }
 
   Phase get_phase() const { return phase_; }
   const std::string& get_stream() const { return stream_; }

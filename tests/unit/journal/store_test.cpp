@@ -257,17 +257,6 @@ TEST_F(ReplicatedJournalTest, FollowerSeesLastRecordOfIdleWriter) {
   }
 }
 
-TEST_F(ReplicatedJournalTest, FollowerSeesBurstOfIdleOrDestroyedWriter) {
-  const auto follower_store = replicas_.connect();
-  const auto source = follower_store->open_source("a", 0, kFollow);
-  auto sink = store_->open_sink("a", kDependent);
-  for (const bool is_destroyed : {false, false, true}) {
-    for (const Bytes& record : records_) sink->append_record(record);
-    if (is_destroyed) sink.reset();
-    for (const Bytes& record : records_) ASSERT_EQ(to_text(source->read_record().value()), to_text(record));
-  }
-}
-
 TEST_F(ReplicatedJournalTest, PausedReplicaStallsNobodyAndCatchesUpAfterWriterExits) {
   const Records records = make_records(200, 200'000);
   for (int index = 0; index < 3; ++index) {
@@ -288,9 +277,7 @@ TEST_F(ReplicatedJournalTest, SurvivesKillOfAllReplicasAndLossOfOneDisk) {
   const auto sink = store_->open_sink("a", kDependent);
   const auto files = open_journal_directory(path_);
   const Records prefix(records_.begin(), records_.begin() + 400);
-  // Single appends would start the store's thread, and ThreadSanitizer forbids threads after a multi-threaded fork.
-  for (const ByteSpan record : prefix) sink->append_records({&record, 1});
-  sink->wait_for_commit();
+  commit_records(*sink, prefix);
   expect_stream(*files, "a", prefix, false);
   replicas_.stop_all(SIGKILL);
   expect_stream(*open_journal_directory(path_), "a", prefix, false);
