@@ -21,7 +21,7 @@ foreach(suite unit simulation)
 endforeach()
 
 # For unit/journal/file_disk_test.cpp.
-foreach(function read write pread pwrite fsync statx)
+foreach(function read write pread pwrite fsync fdatasync statx)
   target_link_options(journal_unit_test PRIVATE LINKER:--wrap=${function})
 endforeach()
 

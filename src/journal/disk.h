@@ -29,6 +29,8 @@ class Disk {
   // The result is shorter than `size` at the end of the file, and at an unreadable sector.
   virtual Bytes read_bytes(FileId file, std::uint64_t offset, std::size_t size) const = 0;
   virtual void write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) = 0;
+  // Starts a write to the segment file, which is durable only after the next write_bytes to that file.
+  virtual void start_writeback(std::uint64_t offset, ByteSpan bytes) = 0;
   virtual void truncate_file(FileId file, std::uint64_t size) = 0;
   // Atomic.
   virtual void replace_manifest(ByteSpan content) = 0;

@@ -64,7 +64,7 @@ void FileDisk::open_for_writing(bool drop_unflushed_writes) {
   flush_segments();
   std::filesystem::create_directories(directory_);
   for (const FileId file : {kSegmentFile, kEvenLogFile, kOddLogFile}) {
-    write_descriptors_[file] = open_file(paths_[file], O_WRONLY | O_CREAT | O_DSYNC);
+    write_descriptors_[file] = open_file(paths_[file], O_WRONLY | O_CREAT | (file == kSegmentFile ? 0 : O_DSYNC));
     if (file != kSegmentFile) try_direct_writes(write_descriptors_[file]);
     open_for_reading(file);
   }
@@ -112,7 +112,17 @@ void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
   const Duration flush_delay = get_injected_faults().flush_delay_ns;
   if (drop_unflushed_writes_) sleep_for(flush_delay);
   write_at_offset(write_descriptors_[file], paths_[file], offset, bytes);
+  if (file == kSegmentFile && fdatasync(write_descriptors_[file].get()) < 0) {
+    throw_system_error("cannot flush " + get_path(file));
+  }
   if (!drop_unflushed_writes_) sleep_for(flush_delay);
+}
+
+void FileDisk::start_writeback(std::uint64_t offset, ByteSpan bytes) {
+  const FileDescriptor& file = write_descriptors_[kSegmentFile];
+  write_at_offset(file, paths_[kSegmentFile], offset, bytes);
+  // The next fdatasync reports a failure.
+  sync_file_range(file.get(), static_cast<off_t>(offset), std::ssize(bytes), SYNC_FILE_RANGE_WRITE);
 }
 
 void FileDisk::truncate_file(FileId file, std::uint64_t size) {

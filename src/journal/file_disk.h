@@ -25,6 +25,7 @@ class FileDisk final : public Disk {
   std::uint64_t get_size(FileId file) const override;
   Bytes read_bytes(FileId file, std::uint64_t offset, std::size_t size) const override;
   void write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) override;
+  void start_writeback(std::uint64_t offset, ByteSpan bytes) override;
   void truncate_file(FileId file, std::uint64_t size) override;
   void replace_manifest(ByteSpan content) override;
   void remove_file(FileId file) override;

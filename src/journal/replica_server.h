@@ -10,7 +10,7 @@ struct ReplicaConfig {
   int replica_index = 0;                     // 0, 1 or 2.
   std::array<EndpointResolver, 3> replicas;  // The whole group, by replica index.
   SecretKey key{};
-  // Changes stay in process memory until one system call writes and flushes them, so SIGKILL equals a power loss.
+  // Changes stay in process memory until they are sent to the device, so SIGKILL resembles a power loss.
   // This switch keeps them there during an injected flush delay too; otherwise that delay follows the write. It
   // matters only to fault tests (journal/journal-storage.md).
   bool drop_unflushed_writes = false;

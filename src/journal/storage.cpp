@@ -127,12 +127,17 @@ void Storage::write_segments(SegmentWrite& write) {
   for (QueuedSegment& queued : write.segments) {
     queued.offset = segment_file_size_ + frames.size();
     last_segment_checksum_ = append_segment_frame(frames, *queued.segment, last_segment_checksum_);
-    // A write to the log waits in the device's queue behind this one, which is therefore kept short.
+    // A write to the log waits in the device's queue behind these, which are therefore kept short. Compression paces
+    // the parts.
     if (frames.size() >= limits_.segment_write_size || &queued == &write.segments.back()) {
       disk_.write_bytes(kSegmentFile, segment_file_size_, frames);
-      segment_file_size_ += frames.size();
-      frames.clear();
+    } else if (frames.size() >= limits_.writeback_size && !write.has_bulk_segment) {
+      disk_.start_writeback(segment_file_size_, frames);
+    } else {
+      continue;
     }
+    segment_file_size_ += frames.size();
+    frames.clear();
   }
   if (write.manifest) write_manifest(*write.manifest, {});
 }

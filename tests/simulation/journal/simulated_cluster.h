@@ -105,8 +105,11 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
   bool is_synchronized() const { return is_serving() && replica_->is_synchronized(); }
 
   std::shared_ptr<SimulatedDisk> disk;
-  StorageLimits limits{
-      .block_size = 200, .log_file_size = 8 * kLogAlignment, .segment_write_size = 600, .max_backlog_size = 2000};
+  StorageLimits limits{.block_size = 200,
+                       .log_file_size = 8 * kLogAlignment,
+                       .segment_write_size = 600,
+                       .max_backlog_size = 2000,
+                       .writeback_size = 250};
   Duration max_disk_delay = kMillisecond;
 
  private:

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
+#include "base/error.h"
 #include "base/hash.h"
 #include "journal/disk.h"
 
@@ -25,9 +27,21 @@ class SimulatedDisk final : public Disk {
     return {remainder.data(), remainder.data() + std::min(size, remainder.size())};
   }
 
-  // An interrupted write keeps any subset of its sectors.
+  void start_writeback(std::uint64_t offset, ByteSpan bytes) override {
+    const std::uint64_t end_offset = get_size(kSegmentFile) + unflushed_segments_.size();
+    LOMOND_CHECK(offset == end_offset, "offset={} is not the end of the segment file, {}", offset, end_offset);
+    append_bytes(unflushed_segments_, bytes);
+  }
+
+  // An interrupted write keeps any subset of its sectors, and of the unflushed ones before it.
   void write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) override {
     constexpr std::size_t kSectorSize = 128;
+    Bytes segments;
+    if (file == kSegmentFile && !unflushed_segments_.empty()) {
+      start_writeback(offset, bytes);
+      bytes = segments = std::exchange(unflushed_segments_, {});
+      offset = get_size(file);
+    }
     const bool is_interrupted = count_change();
     const double survival_probability = is_interrupted ? 1.5 * random_.draw_fraction() : 1;
     const std::size_t step = is_interrupted ? kSectorSize : bytes.size();
@@ -62,6 +76,7 @@ class SimulatedDisk final : public Disk {
   }
 
   Random random_;
+  Bytes unflushed_segments_;
 };
 
 }  // namespace lomond::journal

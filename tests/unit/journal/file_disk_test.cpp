@@ -23,6 +23,7 @@ struct FileSystemModel {
   std::uint32_t direct_alignment = 512;
   std::size_t unaligned_write_count = 0;
   int last_write_flags = 0;
+  std::set<int> unflushed_descriptors;
   std::map<Path, FileNames> durable_entries;  // Of each directory, as of its last fsync.
 };
 
@@ -75,6 +76,15 @@ TEST_F(FileDiskTest, ContinuesShortReadsAndWrites) {
   }
 }
 
+TEST_F(FileDiskTest, FlushesWritebackWithNextWrite) {
+  FileDisk disk(root_);
+  disk.open_for_writing(false);
+  disk.start_writeback(0, to_bytes("abc"));
+  disk.write_bytes(kSegmentFile, 3, to_bytes("def"));
+  EXPECT_EQ(model_.unflushed_descriptors.size(), 0);
+  EXPECT_EQ(read_file(disk.get_path(kSegmentFile)), "abcdef");
+}
+
 TEST_F(FileDiskTest, FlushesEntriesOfNewFilesAndDirectories) {
   FileDisk disk(root_ / "run/journal/journal-0");
   disk.open_for_writing(false);
@@ -109,6 +119,7 @@ decltype(write) __real_write;
 decltype(pread) __real_pread;
 decltype(pwrite) __real_pwrite;
 decltype(fsync) __real_fsync;
+decltype(fdatasync) __real_fdatasync;
 decltype(statx) __real_statx;
 
 ssize_t __wrap_read(int descriptor, void* data, std::size_t size) {
@@ -128,6 +139,7 @@ ssize_t __wrap_pwrite(int descriptor, const void* data, std::size_t size, off_t 
     const std::uint64_t bits = reinterpret_cast<std::uintptr_t>(data) | size | offset;
     active_model->unaligned_write_count += bits % active_model->direct_alignment == 0 ? 0 : 1;
     active_model->last_write_flags = fcntl(descriptor, F_GETFL);
+    if ((active_model->last_write_flags & O_DSYNC) == 0) active_model->unflushed_descriptors.insert(descriptor);
   }
   return __real_pwrite(descriptor, data, limit_transfer_size(size), offset);
 }
@@ -140,6 +152,11 @@ int __wrap_fsync(int descriptor) {
     active_model->durable_entries[std::filesystem::canonical(link)] = names;
   }
   return __real_fsync(descriptor);
+}
+
+int __wrap_fdatasync(int descriptor) {
+  if (active_model != nullptr) active_model->unflushed_descriptors.erase(descriptor);
+  return __real_fdatasync(descriptor);
 }
 
 int __wrap_statx(int descriptor, const char* path, int flags, unsigned mask, struct statx* status) {
