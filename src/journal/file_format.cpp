@@ -95,13 +95,17 @@ std::optional<Bytes> read_segment_payload(const Disk& disk, const Frame& frame) 
 }
 
 std::uint64_t append_segment_frame(Bytes& output, const Segment& segment,
-                                   std::optional<std::uint64_t> previous_checksum) {
+                                   std::optional<std::uint64_t> previous_checksum, Compression compression) {
   const ByteSpan records = segment.records.get_batch().records;
   Bytes metadata = encode_value(segment.update, records.size());
   if (previous_checksum) Encoder(metadata).write(*previous_checksum);
   if (segment.update.state.is_bulk || records.empty()) return append_frame(output, metadata, records);
   Bytes compressed_records;
-  compress_bytes(records, kCompressionLevel, compressed_records);
+  if (compression == Compression::kFast) {
+    compress_literals(records, compressed_records);
+  } else {
+    compress_bytes(records, kCompressionLevel, compressed_records);
+  }
   return append_frame(output, metadata, compressed_records);
 }
 

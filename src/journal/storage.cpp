@@ -9,6 +9,8 @@ namespace lomond::journal {
 namespace {
 // Bulk streams never fill the log, so this many log files' worth of segments also cause a checkpoint.
 constexpr std::size_t kCheckpointSizeFactor = 4;
+// A write with this many times segment_write_size to compress shows that its thread is slower than the writers.
+constexpr std::size_t kFastCompressionFactor = 8;
 }  // namespace
 
 Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits)
@@ -96,6 +98,7 @@ void Storage::queue_segment(StoredStream& stream) {
   if (std::exchange(stream.segment_sequence, stream.log.sequence) == stream.log.sequence) return;
   backlog_size_ += stream.log.get_tail_size();
   size_since_checkpoint_ += stream.log.get_tail_size();
+  if (!stream.log.state.is_bulk) next_write_.compressible_size += stream.log.get_tail_size();
   next_write_.segments.push_back({&stream, stream.log.cut_segment()});
   next_write_.has_bulk_segment |= stream.log.state.is_bulk;
 }
@@ -123,10 +126,12 @@ void Storage::start_segment_write() {
 }
 
 void Storage::write_segments(SegmentWrite& write) {
+  const bool is_lagging = write.compressible_size >= kFastCompressionFactor * limits_.segment_write_size;
+  const Compression compression = is_lagging ? Compression::kFast : Compression::kNormal;
   Bytes frames;
   for (QueuedSegment& queued : write.segments) {
     queued.offset = segment_file_size_ + frames.size();
-    last_segment_checksum_ = append_segment_frame(frames, *queued.segment, last_segment_checksum_);
+    last_segment_checksum_ = append_segment_frame(frames, *queued.segment, last_segment_checksum_, compression);
     // A write to the log waits in the device's queue behind these, which are therefore kept short. Compression paces
     // the parts.
     if (frames.size() >= limits_.segment_write_size || &queued == &write.segments.back()) {

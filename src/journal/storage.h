@@ -72,6 +72,7 @@ class Storage {
   struct SegmentWrite {
     std::vector<QueuedSegment> segments;
     std::optional<Manifest> manifest;  // Makes the write a checkpoint, after which the previous log file is obsolete.
+    std::size_t compressible_size = 0;
     bool has_bulk_segment = false;
   };
 
