@@ -1,6 +1,7 @@
 #include "journal/file_disk.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -101,14 +102,21 @@ Bytes FileDisk::read_bytes(FileId file, std::uint64_t offset, std::size_t size) 
   return bytes;
 }
 
-void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
-  if (file != kSegmentFile) {
-    direct_buffer_.resize(std::max(direct_buffer_.size(), bytes.size() + kLogAlignment));
-    const auto address = reinterpret_cast<std::uintptr_t>(direct_buffer_.data());
-    std::uint8_t* aligned_data = &direct_buffer_[align_log_size(address) - address];
-    std::copy(bytes.begin(), bytes.end(), aligned_data);
-    bytes = {aligned_data, bytes.size()};
+// A huge page is physically contiguous, so the device gets one descriptor for it instead of one per 4 KiB.
+ByteSpan FileDisk::copy_to_direct_buffer(ByteSpan bytes) {
+  constexpr std::size_t kHugePageSize = 2 << 20;
+  if (bytes.size() > direct_buffer_size_) {
+    direct_buffer_size_ = (bytes.size() + kHugePageSize - 1) / kHugePageSize * kHugePageSize;
+    direct_buffer_.reset(static_cast<std::uint8_t*>(std::aligned_alloc(kHugePageSize, direct_buffer_size_)));
+    if (!direct_buffer_) throw std::bad_alloc();
+    madvise(direct_buffer_.get(), direct_buffer_size_, MADV_HUGEPAGE);
   }
+  std::copy(bytes.begin(), bytes.end(), direct_buffer_.get());
+  return {direct_buffer_.get(), bytes.size()};
+}
+
+void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
+  if (file != kSegmentFile) bytes = copy_to_direct_buffer(bytes);
   const Duration flush_delay = get_injected_faults().flush_delay_ns;
   if (drop_unflushed_writes_) sleep_for(flush_delay);
   write_at_offset(write_descriptors_[file], paths_[file], offset, bytes);

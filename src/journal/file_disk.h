@@ -1,6 +1,9 @@
 // A replica's directory on a real file system.
 #pragma once
 
+#include <cstdlib>
+#include <memory>
+
 #include "io/file.h"
 #include "journal/disk.h"
 
@@ -32,12 +35,14 @@ class FileDisk final : public Disk {
 
  private:
   void open_for_reading(FileId file);
+  ByteSpan copy_to_direct_buffer(ByteSpan bytes);
 
   Path directory_;
   std::array<Path, kFileNames.size()> paths_;
   std::array<FileDescriptor, kFileNames.size()> read_descriptors_;
   std::array<FileDescriptor, kFileNames.size()> write_descriptors_;
-  Bytes direct_buffer_;
+  std::unique_ptr<std::uint8_t, void (*)(void*)> direct_buffer_{nullptr, std::free};
+  std::size_t direct_buffer_size_ = 0;
   bool drop_unflushed_writes_ = false;
 };
 
