@@ -82,8 +82,8 @@ the model's commit rate, may be faster with 2 KiB.
 ## Throughput
 
 With one `append_record` per record, a client makes three system calls per record, and a group takes 0.44 M records/s at 1.8 us of
-replica CPU each. `append_records` (67cc986) sends a batch in one request, which costs 0.25 us per record. The benchmark's records are
-mostly zeros, so real ones cost more in the compression thread.
+replica CPU each. `append_records` (67cc986) sends a batch in one request, which costs 0.25 us per record. These records were
+mostly zeros. journal-throughput.md continues with order messages.
 
 | Log writes | Writers, with 512 records of 64 bytes per commit | M records/s | p99, ms |
 |---|---|---|---|
@@ -91,7 +91,7 @@ mostly zeros, so real ones cost more in the compression thread.
 | Log thread, from new log files | 9 | 3.2 | 3.8 |
 | Log thread, recycled log files | 9; 7; 5 | 3.8; 3.2; 2.4 | 2.3; 2.1; 2.4 |
 
-The target of 3 M/s with p99 under 2 ms is missed. Blocking writes, which these batches get by default, were not timed on recycled files.
+The target of 3 M/s with p99 under 2 ms was missed. Blocking writes, which these batches get by default, were not timed on recycled files.
 On a shared machine with 2 cores, `batched-cold` and `batched` reach 0.8 and 0.4 M/s. There, a serial commit's median is 239 (197-277) us, against
 226 (216-294) us for a minimal probe, in five alternating runs.
 

@@ -27,7 +27,8 @@ serves a starting replica, the local store and readers without a cluster.
 
 - **Emulating power loss needs a second storage mode that buffers writes.** Changes wait in memory until one call writes
   and flushes them, so SIGKILL already drops all unflushed data. `drop_unflushed_writes` only moves an injected flush
-  delay before the write. Torn writes are left to the simulated disk.
+  delay before the write. Torn writes are left to the simulated disk, as are the unflushed parts of a segment write
+  (journal-throughput.md).
 - **Checksums detect truncation.** Three files that are cut short look like an earlier, valid journal. The manifest
   keeps the commit lengths in another file, so that the loss becomes an error with the record's index.
 - **A reader of a running replica can keep the log entries that it has read.** After a rollback the replica uses the same
