@@ -21,9 +21,11 @@ Error make_full_ring_error(std::size_t slice_count) {
 }  // namespace
 
 RingWriter::RingWriter(std::size_t shard_count)
-    : file_(create_memory_file(kRingSize)), mapping_(file_.get(), true), shards_(shard_count) {
-  constexpr std::size_t kHeaderSize = align_size(sizeof(RingHeader), kRingBlockSize);
-  free_ranges_[kHeaderSize] = kRingSize - kHeaderSize;
+    : file_(create_memory_file(kRingSize)),
+      mapping_(file_.get(), true),
+      shards_(shard_count),
+      allocated_end_(align_size(sizeof(RingHeader), kHugePageSize)) {
+  free_ranges_[allocated_end_] = kRingSize - allocated_end_;
 }
 
 std::span<std::uint8_t> RingWriter::allocate_memory(std::size_t shard_index, std::size_t size) {
@@ -46,6 +48,9 @@ std::span<std::uint8_t> RingWriter::allocate_block(std::size_t size) {
   const auto [offset, free_size] = *range;
   free_ranges_.erase(range);
   if (free_size > aligned_size) free_ranges_[offset + aligned_size] = free_size - aligned_size;
+  for (; allocated_end_ < offset + aligned_size; allocated_end_ += kHugePageSize) {
+    mapping_.allocate_huge_page(allocated_end_);
+  }
   return {mapping_.get_data() + offset, aligned_size};
 }
 

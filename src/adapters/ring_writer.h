@@ -56,6 +56,7 @@ class RingWriter {
   // Sizes by offset. First fit keeps reusing the same pages, which workers have already mapped.
   std::map<std::size_t, std::size_t> free_ranges_;
   std::map<SliceIndex, StoredSlice> slices_;
+  std::size_t allocated_end_;  // The file has no memory from this offset on.
 };
 
 }  // namespace lomond

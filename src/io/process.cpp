@@ -1,6 +1,7 @@
 #include "io/process.h"
 
 #include <fcntl.h>
+#include <linux/mman.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -16,6 +17,16 @@
 
 namespace lomond {
 namespace {
+
+// Returns a free address at which `size` bytes can have huge pages, or nullptr if they are too few.
+void* suggest_address(std::size_t size) {
+  if (size < kHugePageSize) return nullptr;
+  std::size_t space = size + kHugePageSize;
+  void* address = mmap(nullptr, space, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) throw_system_error("mmap");
+  munmap(address, space);
+  return std::align(kHugePageSize, size, address, space);
+}
 
 // posix_spawn cannot set the parent-death signal, which is what leaves no process behind after a crash.
 [[gnu::noinline]] pid_t spawn_process(char** arguments, std::span<int> descriptors, bool is_group_leader) {
@@ -44,11 +55,18 @@ FileDescriptor create_memory_file(std::size_t size) {
 
 SharedMapping::SharedMapping(int descriptor, bool is_writable)
     : size_(check_system_call(lseek(descriptor, 0, SEEK_END), "lseek")),
-      data_(mmap(nullptr, size_, PROT_READ | (is_writable ? PROT_WRITE : 0), MAP_SHARED, descriptor, 0)) {
+      data_(
+          mmap(suggest_address(size_), size_, PROT_READ | (is_writable ? PROT_WRITE : 0), MAP_SHARED, descriptor, 0)) {
   if (data_ == MAP_FAILED) throw_system_error("mmap");
 }
 
 SharedMapping::~SharedMapping() { munmap(data_, size_); }
+
+// MADV_HUGEPAGE has no effect on shared memory with default settings. MADV_COLLAPSE needs one present page.
+void SharedMapping::allocate_huge_page(std::size_t offset) const {
+  madvise(get_data() + offset, 1, MADV_POPULATE_WRITE);
+  madvise(get_data() + offset, kHugePageSize, MADV_COLLAPSE);
+}
 
 ChildProcess::ChildProcess(EventLoop& loop, const ChildOptions& options, std::function<void(int)> on_exit)
     : loop_(loop), is_group_leader_(options.is_group_leader) {

@@ -12,6 +12,8 @@ namespace lomond {
 // A zero-filled anonymous file.
 FileDescriptor create_memory_file(std::size_t size);
 
+inline constexpr std::size_t kHugePageSize = 2 << 20;
+
 // Owns a shared mapping of a whole file.
 class SharedMapping {
  public:
@@ -24,6 +26,10 @@ class SharedMapping {
   Type* get_data() const {
     return static_cast<Type*>(data_);
   }
+
+  // Advises the kernel to back the memory file with a huge page at `offset`, a multiple of kHugePageSize. Every
+  // process then maps it as one. Requires a writable mapping.
+  void allocate_huge_page(std::size_t offset) const;
 
  private:
   std::size_t size_;
