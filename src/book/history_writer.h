@@ -25,6 +25,11 @@ class HistoryWriter {
     prefetch_link(links_[slot].next);
     prefetch_link(links_[slot].previous);
   }
+  [[gnu::always_inline]] void prefetch_output() const {
+    constexpr std::size_t kEntriesAhead = 32;
+    __builtin_prefetch(log_end_ + kEntriesAhead, 1);
+    __builtin_prefetch(orders_ + order_count_ + kEntriesAhead, 1);
+  }
 
   void add_level(LevelIndex level, LevelIndex next_better_level) {
     if (level == last_slots_.size()) last_slots_.emplace_back();

@@ -7,10 +7,12 @@ namespace lomond {
 namespace {
 
 constexpr std::size_t kPrefetchDistance = 14;  // Messages.
+constexpr std::size_t kStreamPrefetchDistance = 80;
 
 struct NoHistory {
   void prefetch_link(OrderSlot) const {}
   void prefetch_neighbours(OrderSlot) const {}
+  void prefetch_output() const {}
   void end_event() {}
   void add_level(LevelIndex, LevelIndex) {}
   void add_order(OrderSlot, const BookOrder&) {}
@@ -250,6 +252,13 @@ void OrderBook::apply_batch(MessageBatch messages, MarketEvent* __restrict event
   for (std::size_t index = 0; index < messages.size(); ++index) {
     if (index + 2 * kPrefetchDistance < prefetch_end) {
       references_.prefetch_bucket(guess_reference(messages[index + 2 * kPrefetchDistance]));
+    }
+    // Among those scattered accesses, the hardware prefetcher falls behind on the sequential ones.
+    if (index + 2 * kStreamPrefetchDistance < prefetch_end) {
+      __builtin_prefetch(&messages.frame_offsets[index + 2 * kStreamPrefetchDistance]);
+      __builtin_prefetch(messages.chunk + messages.frame_offsets[index + kStreamPrefetchDistance]);
+      if constexpr (kWritesEvents) __builtin_prefetch(&events[index + 2 * kPrefetchDistance], 1);
+      history.prefetch_output();
     }
     if (index + kPrefetchDistance < prefetch_end) {
       const OrderSlot slot = references_.guess_slot(guess_reference(messages[index + kPrefetchDistance]));
