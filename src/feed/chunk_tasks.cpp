@@ -4,7 +4,7 @@
 
 namespace lomond {
 
-void run_chunk_tasks(const ChunkArray& chunks, const PartitionSet& required_partitions, std::size_t thread_count,
+void run_chunk_tasks(const ChunkViews& chunks, const PartitionSet& required_partitions, std::size_t thread_count,
                      const std::function<void(PartitionId)>& task) {
   constexpr std::size_t kMinBytesPerThread = 128 << 10;
   std::vector<PartitionId> partitions;

@@ -7,11 +7,12 @@
 namespace lomond {
 namespace {
 
-// Replaces a record with its verified chunk.
-void decode_record(Bytes& record, std::uint64_t hash, std::string_view stream, std::uint64_t record_index) {
+// Returns the record's verified chunk.
+Bytes decode_record(ByteSpan record, std::uint64_t hash, std::string_view stream, std::uint64_t record_index) {
   try {
-    record = decode_chunk(record);
-    if (hash_bytes(record) != hash) throw Error("the chunk does not match its manifest");
+    Bytes chunk = decode_chunk(record);
+    if (hash_bytes(chunk) != hash) throw Error("the chunk does not match its manifest");
+    return chunk;
   } catch (const Error& error) {
     throw Error("{}: record {}: {}", stream, record_index, error.what());
   }
@@ -55,11 +56,13 @@ SliceChunks JournalChunkSource::read_chunks(const PartitionSet& partitions) {
   for (const ChunkInfo& info : infos) {
     if (!streams_[info.partition].source) open_chunk_stream(info.partition);
   }
+  ChunkViews records;
+  for (const ChunkInfo& info : infos) records[info.partition] = read_chunk_record(info.partition);
   SliceChunks result;
-  for (const ChunkInfo& info : infos) append_bytes(result.chunks[info.partition], read_chunk_record(info.partition));
-  run_chunk_tasks(result.chunks, get_partitions(infos), thread_count_, [&](PartitionId partition) {
+  run_chunk_tasks(records, get_partitions(infos), thread_count_, [&](PartitionId partition) {
     const ChunkInfo& info = *std::ranges::find(infos, partition, &ChunkInfo::partition);
-    decode_record(result.chunks[partition], info.hash, get_chunk_stream(partition), manifest_.info.index);
+    result.chunks[partition] =
+        decode_record(records[partition], info.hash, get_chunk_stream(partition), manifest_.info.index);
   });
   return result;
 }
@@ -80,7 +83,7 @@ ChunkArray JournalChunkSource::read_checkpoint(const PartitionSet& partitions) {
   run_chunk_tasks(
       snapshots, get_partitions(manifest_.checkpoint) & partitions, thread_count_, [&](PartitionId partition) {
         const SnapshotInfo& info = *std::ranges::find(manifest_.checkpoint, partition, &SnapshotInfo::partition);
-        decode_record(snapshots[partition], info.hash, kCheckpointStream, info.record_index);
+        snapshots[partition] = decode_record(snapshots[partition], info.hash, kCheckpointStream, info.record_index);
       });
   return snapshots;
 }

@@ -1,6 +1,7 @@
 #include "journal/file_format.h"
 
 #include <cstring>
+#include <utility>
 
 #include "base/codec.h"
 #include "base/compression.h"
@@ -117,7 +118,9 @@ RecordBuffer read_blocks(const Disk& disk, const std::string& stream, std::span<
     const std::uint64_t block_end = index + 1 < blocks.size() ? blocks[index + 1].first_index : end_index;
     const RecordBatch batch = read_block(disk, stream, blocks[index], block_end, buffer);
     if (index == 0) {
-      records = RecordBuffer(slice_batch(batch, first_index, block_end));
+      const RecordBatch slice = slice_batch(batch, first_index, block_end);
+      const bool is_whole_buffer = slice.records.size() == buffer.size();
+      records = is_whole_buffer ? RecordBuffer(slice, std::exchange(buffer, {})) : RecordBuffer(slice);
     } else {
       records.append_batch(slice_batch(batch, batch.first_index, block_end));
     }

@@ -29,6 +29,8 @@ class RecordBuffer {
   explicit RecordBuffer(const RecordBatch& batch) : RecordBuffer(batch.first_index, batch.first_digest) {
     append_batch(batch);
   }
+  // Adopts `records`, which are the bytes of batch.records.
+  RecordBuffer(const RecordBatch& batch, Bytes records) : bounds_(batch), records_(std::move(records)) {}
 
   // Throws Error if the record is larger than kMaxRecordSize.
   void append_record(ByteSpan record);
