@@ -3,13 +3,13 @@
 
 A probe strategy trades on a timer and records the real time of each timer event. A stall is the longest gap between
 two of them, from one kill to the next. A probe that is not the slowest strategy also waits for the flow-control
-window; the row `none` shows the longest gap without a kill. Lower --probe-period if that hides the stalls.
+window; the row `none` shows the longest gap without a kill. Kills are far apart in a long night, so each row also
+shows when its longest gap began, and the longest that began within a second of the kill.
 
 Build first: cmake --build build --target lomond recording_strategy
 """
 
 import argparse
-import math
 import os
 import signal
 import subprocess
@@ -31,8 +31,10 @@ from promises.scenario import MARKET_OPEN, SECOND, Strategy, format_strategy  # 
 
 PROBE_SYMBOL = "S0001"
 # Fractions of market hours. The generator's bursts start at 0.25, 0.5 and 0.75.
-KILLS = {"none": 0.05, "sequencer": 0.15, "journal": 0.25, "coordinator": 0.37, "engine": 0.5, "gateway": 0.62,
-         "host": 0.75, "worker": 0.87}
+# Engines and hosts are killed three times, because their stalls depend on the distance from the last checkpoint.
+KILLS = [("sequencer", 0.02), ("none", 0.07), ("engine", 0.12), ("host", 0.17), ("journal", 0.25),
+         ("coordinator", 0.33), ("host", 0.4), ("engine", 0.5), ("gateway", 0.58), ("journal", 0.66), ("host", 0.75),
+         ("worker", 0.85), ("engine", 0.92)]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,13 +43,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=int(time.time()), help="by default, a new one")
     parser.add_argument("--strategies", type=int, default=300)
     parser.add_argument("--engines", type=int, default=40)
-    parser.add_argument("--probe-period", default="10ms", help="in tape time")
+    parser.add_argument("--probe-period", help="in tape time; by default 200ms times the scale, and at least 10ms")
     parser.add_argument("--setting", action="append", default=[], help='a line of the spec, such as "cluster.hosts=2"')
     return parser.parse_args()
 
 
 def format_spec(arguments: argparse.Namespace, tape: Path) -> str:
-    probe = Strategy("probe", [PROBE_SYMBOL], {"is_probe": True, "timer_period": arguments.probe_period})
+    probe_period = arguments.probe_period or f"{max(10, round(200 * min(arguments.scale, 1)))}ms"
+    probe = Strategy("probe", [PROBE_SYMBOL], {"is_probe": True, "timer_period": probe_period})
     strategies = draw_strategies(arguments.seed, arguments.scale, arguments.strategies)
     return "\n".join([f'tape = "{tape}"', f"seed = {arguments.seed}", f"cluster.engines = {arguments.engines}",
                       *arguments.setting, ENVIRONMENT, format_strategy(probe, PLUGIN),
@@ -82,7 +85,7 @@ def select_targets(cluster: Cluster, role: str, engine: str) -> list[str]:
 def kill_each_role(cluster: Cluster, scale: float, engine: str) -> list[int]:
     """Returns the monotonic time of each kill."""
     kill_times = []
-    for role, fraction in KILLS.items():
+    for role, fraction in KILLS:
         tape_time = MARKET_OPEN + fraction * FULL_MARKET_SECONDS * min(scale, 1) * SECOND
         cluster.wait_until(lambda: read_probe_time(cluster) >= tape_time)
         pids = [cluster.find_process(name) for name in select_targets(cluster, role, engine)]
@@ -90,6 +93,15 @@ def kill_each_role(cluster: Cluster, scale: float, engine: str) -> list[int]:
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
     return kill_times
+
+
+def format_stall(times: list[int], kill_time: int, end_time: int) -> str:
+    gaps = [(end - start, start - kill_time) for start, end in pairwise(times) if kill_time < end <= end_time]
+    if not gaps:
+        return "no probe event before the next kill"
+    stall, stall_offset = max(gaps)
+    first_stall = max(gap for gap, offset in gaps if offset < SECOND)
+    return f"{stall / 1e6:>8.1f} ms at {stall_offset / SECOND:+5.1f} s; first second {first_stall / 1e6:.1f} ms"
 
 
 def measure_stalls(arguments: argparse.Namespace, directory: Path) -> None:
@@ -110,9 +122,8 @@ def measure_stalls(arguments: argparse.Namespace, directory: Path) -> None:
     print(f"scale {arguments.scale}, seed {arguments.seed}: {len(times):,} probe events in "
           f"{(times[-1] - times[0]) / 1e9:.1f} s, gap p50 {gaps[len(gaps) // 2] / 1e6:.2f} ms, "
           f"p99 {gaps[len(gaps) * 99 // 100] / 1e6:.2f} ms")
-    for role, (first_time, end_time) in zip(KILLS, pairwise([*kill_times, times[-1]])):
-        stall = max((end - start for start, end in pairwise(times) if first_time < end <= end_time), default=math.nan)
-        print(f"{role:<12}{stall / 1e6:>9.1f} ms")
+    for (role, _), (kill_time, end_time) in zip(KILLS, pairwise([*kill_times, times[-1]])):
+        print(f"{role:<12}{format_stall(times, kill_time, end_time)}")
 
 
 def main() -> None:

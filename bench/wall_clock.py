@@ -42,7 +42,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=int(time.time()), help="by default, a new one")
     parser.add_argument("--strategies", type=int, default=300)
     parser.add_argument("--engines", type=int, default=8)
-    parser.add_argument("--kill", metavar="NODE", help="a node to kill in the middle burst, such as engine-0")
+    parser.add_argument("--kill", metavar="NODE", help="a node to kill, such as engine-0 or host-0; `worker` kills the "
+                        "live workers of the probe and of the strategy with the most instruments")
+    parser.add_argument("--kill-fraction", type=float, default=0.5,
+                        help="of market hours; bursts start at 0.25, 0.5 and 0.75")
     parser.add_argument("--setting", action="append", default=[],
                         help='a line of the spec, such as "faults.packet_loss=0.1"')
     return parser.parse_args()
@@ -125,6 +128,13 @@ def run_under_load(arguments: argparse.Namespace, spec: Path, output_directory: 
     return load.returncode == 0
 
 
+def format_kill_setting(target: str, kill_time: str) -> str:
+    """Each `kill_worker` event kills the host's next worker, in the order of the spec."""
+    faults = [("kill_worker", "host-0")] * 2 if target == "worker" else [("kill", target)]
+    events = (f'{{ action = "{action}", node = "{node}", time = {kill_time} }}' for action, node in faults)
+    return f"faults.event = [{', '.join(events)}]"
+
+
 def measure_rate(arguments: argparse.Namespace, directory: Path) -> int:
     seconds = arguments.seconds
     scale = seconds / FULL_MARKET_SECONDS
@@ -137,8 +147,9 @@ def measure_rate(arguments: argparse.Namespace, directory: Path) -> int:
             strategy.parameters = {**strategy.parameters, "first_defective_order": 1}
     settings = ['clock = "wall"', f"cluster.engines = {arguments.engines}", *arguments.setting]
     if arguments.kill:
-        settings.append(f'faults.event = [{{ action = "kill", node = "{arguments.kill}", '
-                        f'time = {format_burst_time(scale, 0.5)} }}]')
+        settings.append(format_kill_setting(arguments.kill, format_burst_time(scale, arguments.kill_fraction)))
+    if arguments.kill == "worker":
+        strategies[1:] = sorted(strategies[1:], key=lambda strategy: -len(strategy.symbols))
     output_directory = directory / "run"
     spec = write_spec(tape, arguments.seed, settings, strategies)
     start_time = time.monotonic()
@@ -150,7 +161,7 @@ def measure_rate(arguments: argparse.Namespace, directory: Path) -> int:
     print_latencies(output_directory, seconds)
     print("totals:", ", ".join(f"{name} {counters.get(name, 0):,}" for name in (
         "feed_events", "order_messages", "packets_sent", "packets_dropped", "gap_requests", "tcp_replays",
-        "dependent_commits", "node_restarts")))
+        "dependent_commits", "node_restarts", "worker_restarts", "checkpoints_restored")))
     print("CPU seconds:", format_counters(counters, "cpu_ms.", 1000))
     wrong_verdicts = find_wrong_verdicts(summary, strategies)
     print(f"rate {arguments.rate:,}, seed {arguments.seed}: {len(wrong_verdicts)} wrong verdicts", *wrong_verdicts[:5])
