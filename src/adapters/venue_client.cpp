@@ -65,7 +65,7 @@ void VenueClient::exchange_orders(Timestamp promise, Duration forecast_duration)
   session_->add_entry(entry);
   // The previous checkpoint's slice may be released only when no recovery can return to it.
   session_->commit_entries();
-  session_->write_checkpoint_if_due(entry);
+  session_->write_checkpoint_if_due(get_feed_slice(), entry);
   set_checkpoint(std::move(checkpoint));
 }
 

@@ -23,6 +23,8 @@ class VenueClient : public SessionDriver {
 
   // The slice at which the session's venue starts.
   virtual SliceIndex get_first_slice() const = 0;
+  // The journal slice that contains the feed's position.
+  virtual SliceIndex get_feed_slice() const = 0;
   // Keeps the venue's slices from `index` on.
   virtual void retain_slices(SliceIndex index) = 0;
 

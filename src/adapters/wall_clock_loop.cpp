@@ -56,6 +56,10 @@ Timestamp WallClockLoop::get_delivery_time(Timestamp venue_time) const {
   return std::max({read_clock(), venue_time + 1, position_.last_delivery_time});
 }
 
+SliceIndex WallClockLoop::get_feed_slice() const {
+  return find_journal_slice(ticks_.get_ring(), get_key_time(session_->get_queue().get_feed().get_next_key()) - 1);
+}
+
 Timestamp WallClockLoop::read_clock() const {
   return std::max({clock_.get_time(), last_stamp_.time + 1, session_->get_queue().get_time() + 1});
 }

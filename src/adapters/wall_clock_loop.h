@@ -18,6 +18,7 @@ class WallClockLoop final : public VenueClient {
   Timestamp get_arrival_time(Timestamp /*send_time*/) const override { return kNever; }
   Timestamp get_delivery_time(Timestamp venue_time) const override;
   SliceIndex get_first_slice() const override { return first_slice_; }
+  SliceIndex get_feed_slice() const override;
   void retain_slices(SliceIndex index) override { ticks_.retain_venue_slices(index); }
   // Returns the current time, or the earliest that follows every stamp so far.
   Timestamp read_clock() const;

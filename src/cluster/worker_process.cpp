@@ -42,8 +42,7 @@ class Worker {
                        .stream = stream_,
                        .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory); },
                        .wait_for_commits = launch_.has_dependent_steps(),
-                       // A checkpoint does not hold the pending delivery stamps of the wall clock.
-                       .checkpoint_slices = config.clock == ClockMode::kWall ? 0 : launch_.shape.checkpoint_slices};
+                       .checkpoint_slices = launch_.shape.checkpoint_slices};
     set_log_name(setup.stream);
     set_class_cores(launch_.class_cores);
     prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());

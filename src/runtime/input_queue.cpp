@@ -53,7 +53,7 @@ QueuePosition InputQueue::get_position() {
 const Input* InputQueue::select_input(Timestamp barrier) {
   barrier = std::min(barrier, kNever - 1);
   apply_timer_commands();
-  while (!stamps_.empty() && stamps_.front().time < position_.time) stamps_.pop_front();
+  while (stamps_.size() > 1 && stamps_.front().time < position_.time) stamps_.pop_front();
   const Timestamp report_time = reports_.empty() ? kNever : reports_.front().get_delivery_time();
   const Timestamp timer_time = get_timer_time();
   feed_run_end_ = std::min({report_time, timer_time, kNever - 1});

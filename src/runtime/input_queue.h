@@ -51,6 +51,8 @@ class InputQueue {
   }
   QueuePosition get_position();
   const boost::circular_buffer<ReportInput>& get_pending_reports() const { return reports_; }
+  // The stamps that may still deliver an input, and always the latest.
+  const std::deque<DeliveryStamp>& get_stamps() const { return stamps_; }
   FeedCursor& get_feed() { return feed_; }
 
  private:

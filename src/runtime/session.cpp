@@ -8,9 +8,10 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kCheckpointFormatVersion = 1;
+constexpr std::uint32_t kCheckpointFormatVersion = 2;
 
-// A record of the session's checkpoint stream, after kCheckpointFormatVersion.
+// A record of the session's checkpoint stream, after kCheckpointFormatVersion. From version 2 on, the queue's delivery
+// stamps follow it.
 struct Checkpoint {
   std::uint64_t record_count = 0;  // Of the session stream.
   Mark mark;
@@ -85,8 +86,13 @@ std::uint64_t Session::restore_checkpoint(SliceSource& slices) {
   if (checkpoint_sink_->get_record_count() == 0) return 1;
   std::uint32_t version = 0;
   Checkpoint checkpoint;
-  Decoder(read_last_record(store_, get_checkpoint_stream(setup_), *checkpoint_sink_)).read_into(version, checkpoint);
-  LOMOND_CHECK(version == kCheckpointFormatVersion, "checkpoint version={}", version);
+  std::vector<DeliveryStamp> stamps;
+  const Bytes record = read_last_record(store_, get_checkpoint_stream(setup_), *checkpoint_sink_);
+  Decoder decoder(record);
+  decoder.read_into(version);
+  LOMOND_CHECK(version == 1 || version == kCheckpointFormatVersion, "checkpoint version={}", version);
+  decoder.read_into(checkpoint);
+  if (version > 1) decoder.read_into(stamps);
   input_count_ = checkpoint.mark.position.input_count;
   input_digest_ = checkpoint.mark.input_digest;
   output_digest_ = checkpoint.mark.output_digest;
@@ -95,6 +101,10 @@ std::uint64_t Session::restore_checkpoint(SliceSource& slices) {
   runner_->restore_state(checkpoint.runner_state);
   driver_.attach_session(*this);
   driver_.recover_entry(decode_value<SessionEntry>(checkpoint.driver_entry));
+  for (const DeliveryStamp& stamp : stamps) {
+    queue_->add_entry(stamp);
+    driver_.recover_entry(stamp);
+  }
   ++get_counter("checkpoints_restored");
   return checkpoint.record_count;
 }
@@ -208,9 +218,9 @@ void Session::commit_entries() {
   saved_timer_id_ = last_timer_id_;
 }
 
-void Session::write_checkpoint_if_due(const SessionEntry& driver_entry) {
+void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEntry& driver_entry) {
   if (setup_.checkpoint_slices == 0) return;
-  const SliceIndex period_index = queue_->get_feed().get_slice_index() / setup_.checkpoint_slices;
+  const SliceIndex period_index = journal_slice / setup_.checkpoint_slices;
   if (std::exchange(checkpoint_period_index_, period_index) == period_index) return;
   auto runner_state = runner_->save_state();
   if (!runner_state || runner_state->size() > kMaxRecordSize / 2) return;
@@ -224,7 +234,8 @@ void Session::write_checkpoint_if_due(const SessionEntry& driver_entry) {
                               encode_value(driver_entry),
                               std::move(*runner_state)};
   if (!checkpoint_sink_) checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
-  checkpoint_sink_->append_record(encode_value(kCheckpointFormatVersion, checkpoint));
+  const std::vector<DeliveryStamp> stamps(queue_->get_stamps().begin(), queue_->get_stamps().end());
+  checkpoint_sink_->append_record(encode_value(kCheckpointFormatVersion, checkpoint, stamps));
 }
 
 void Session::collect_outputs() {

@@ -49,8 +49,9 @@ class Session {
   // Returns true if it stopped earlier, after outputs that may have moved the barrier.
   bool deliver_inputs(Timestamp barrier, std::uint64_t input_limit = UINT64_MAX);
   void commit_entries();
-  // Saves the strategy, if it has on_save. driver_entry must hold the driver's whole current state.
-  void write_checkpoint_if_due(const SessionEntry& driver_entry);
+  // Saves the strategy, if it has on_save. driver_entry must hold the driver's whole current state. journal_slice
+  // contains the feed's position, so that checkpoints closely follow those of the books.
+  void write_checkpoint_if_due(SliceIndex journal_slice, const SessionEntry& driver_entry);
 
   bool waits_for_commits() const { return setup_.wait_for_commits; }
   InputQueue& get_queue() { return *queue_; }
