@@ -32,7 +32,9 @@ class Worker {
         store_(*journal_, stream_, kMailboxDescriptor, kRelayWakeupDescriptor),
         login_(make_strategy_login(launch_.key, launch_.assignment.strategy_index)),
         journal_slices_(store_, ReadMode::kFollow, launch_.config.strategy.symbols,
-                        path_ != SessionPath::kLive && path_ != SessionPath::kReplay),
+                        path_ != SessionPath::kLive && path_ != SessionPath::kReplay,
+                        // A recovering worker holds the window of the whole live path.
+                        path_ == SessionPath::kLive ? get_bulk_thread_count() : 1),
         slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, journal_slices_,
                 make_ring_options()) {}
 
