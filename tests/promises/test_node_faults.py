@@ -63,6 +63,7 @@ def test_every_role_is_paused_and_killed_from_outside(tmp_path, tape, finish_and
     assert all(read_restart_counts(run)[node] >= 2 for node in NODES)
     assert run.read_counters()["worker_restarts"] >= 2 * len(WORKERS)
     assert len(checker.incarnations["live/all_symbols"]) > 1
+    assert checker.incarnations["live/all_symbols"][-1].offset > 0
 
 
 @on_both_clocks

@@ -12,10 +12,13 @@
 #include "journal/memory_store.h"
 #include "tape/tape_generator.h"
 #include "tests/simulation/adapters/chaotic_strategy.h"
+#include "tests/simulation/adapters/stamp_driver.h"
 #include "tests/support/seeds.h"
 
 namespace lomond {
 namespace {
+
+constexpr Timestamp kOpeningTime = 34'200 * kSecond;
 
 struct SimulatedCrash {};
 
@@ -165,7 +168,7 @@ SessionConfig draw_config(Random& random) {
                         7};
   config.environment_seed = random.draw_bits();
   if (random.draw_boolean(0.3))
-    config.strategy.start_time = 34'200 * kSecond + static_cast<Duration>(random.draw_below(kSecond));
+    config.strategy.start_time = kOpeningTime + static_cast<Duration>(random.draw_below(kSecond));
   return config;
 }
 
@@ -208,6 +211,15 @@ class Simulation {
     WrongForecastVenue venue(config_, slices);
     OrderLoop loop(config_, venue);
     return run_session(make_setup("wrong_forecasts"), store_, slices, loop, monitor_);
+  }
+
+  SessionEnd run_with_stamps(const std::string& stream, double crash_probability) {
+    config_.clock = ClockMode::kWall;
+    const SessionSetup setup = make_setup(stream);
+    return retry_after_crashes(crash_probability, [&](SliceSource& slices) {
+      StampDriver driver(std::max(kOpeningTime, config_.strategy.start_time), kOpeningTime + 3 * kSecond);
+      return run_session(setup, faulty_store_, slices, driver, monitor_);
+    });
   }
 
   SessionEnd replay_with_faults() {
@@ -283,6 +295,19 @@ TEST(SessionSimulation, FaultsAndSliceBoundariesChangeNoInputOrOutput) {
     fmt::print("{}: {}\n", branch, get_counter(branch).load());
     EXPECT_GT(get_counter(branch), 0U);
   }
+}
+
+TEST(SessionSimulation, CheckpointsKeepDeliveryStamps) {
+  const std::uint64_t restored_count = get_counter("checkpoints_restored");
+  for (const std::uint64_t seed : get_test_seeds(50)) {
+    SCOPED_TRACE(fmt::format("reproduce with LOMOND_FIRST_SEED={} LOMOND_SEED_COUNT=1", seed));
+    Simulation simulation(seed);
+    const SessionEnd expected = simulation.run_with_stamps("reference", 0);
+    ASSERT_FALSE(expected.halt) << describe_result(expected);
+    ASSERT_EQ(describe_result(simulation.run_with_stamps("faulty", 0.1)), describe_result(expected));
+    ASSERT_EQ(describe_result(simulation.replay_with_faults()), describe_result(expected));
+  }
+  EXPECT_GT(get_counter("checkpoints_restored"), restored_count);
 }
 
 TEST(SessionSimulation, DetectsDeliveryBeforeTheCommit) {
