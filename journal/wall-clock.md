@@ -104,8 +104,5 @@ Reading the multicast socket once per burst does not change virtual time: `bench
 
 ## What remains
 
-- The unanswered requests are probably for packets whose slice was released during the catch-up. Engines keep nothing for
-  listeners outside the window.
 - The last verdict comes after 97 to 111 s. Reconciliation builds each strategy's books again, twice.
-- A live worker has no checkpoints on the wall clock, so a restarted one replays its whole session while it holds the window.
-  That stall is not measured.
+- [recovery-time.md](recovery-time.md) explains the unanswered requests, and measures host and worker kills.
