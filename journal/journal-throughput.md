@@ -40,6 +40,24 @@ The log thread stays at 1 MiB, because it loses in the night (journal-latency.md
 The first 128 MiB also extend the log files with 1 MiB of zeros at a time, during which p99 is 3.5 (3.0-4.3) ms. It is 2.9 (2.8-3.2) ms
 with 128 KiB, and 2.6 (2.3-2.6) ms without zeros. That is unchanged, because without zeros every serial commit flushes metadata.
 
+## Result
+
+The kept row was the best of twelve, and a second VM did not repeat it. **The target is missed by about 10%**; one of these nine runs
+with the huge page met it.
+
+| Variant | M records/s | p99, ms |
+|---|---|---|
+| 7 writers | 2.83 (2.71-2.88) | 1.92 (1.88-2.12) |
+| 8 writers | 2.84 (2.81-3.13) | 2.20 (1.97-2.26) |
+| 9 writers | 3.17 (3.13-3.17) | 2.29 (2.24-2.29) |
+| 8 writers, without the huge page | 2.91 (2.70-2.98) | 2.14 (2.02-2.33) |
+| 8 writers, row `device` | 9.2 (9.1-9.9) | 0.64 (0.59-0.64) |
+
+The huge page's gain is below this noise. What remains is the mean of 1.4 ms: p99 is 1.6 times the mean, against 1.4 on the bare device
+and 2.7 before. The device is not the limit. Its row has no segment file, and its writers resubmit at once, so each commit takes one
+write. A real writer resubmits after the next write has started, and waits for two. The next candidates are the replica's five copies
+of each log write and direct writes of segments, neither of which was tried.
+
 ## One call per record
 
 `append_record` makes three system calls in the client and one request in each replica. 590130e held back small records that followed an
