@@ -58,6 +58,17 @@ and 2.7 before. The device is not the limit. Its row has no segment file, and it
 write. A real writer resubmits after the next write has started, and waits for two. The next candidates are the replica's five copies
 of each log write and direct writes of segments, neither of which was tried.
 
+Alternating with ff1ff29 on a host that withheld 20 to 275 CPU seconds per run, with 5,000 as `COMMIT_COUNT`. The night follows the
+withheld time in both versions, so a small difference would not show.
+
+| Each run | ff1ff29 | With the three changes |
+|---|---|---|
+| Withheld CPU seconds | 28, 55, 275 | 20, 45, 81 |
+| `batched`, M records/s | 2.74, 2.70, 1.93 | 3.14, 2.95, 2.57 |
+| `batched`, p99 in ms | 3.0, 3.1, 5.6 | 2.1, 2.2, 3.2 |
+| `serial` with 3,000 commits, p50 in us | 414, 395, 469 | 384, 461, 468 |
+| `bench/night.py --scale 0.04 --no-kills`, s | 21.0, 24.9, over 40 | 21.0, 25.6, 26.4 |
+
 ## One call per record
 
 `append_record` makes three system calls in the client and one request in each replica. 590130e held back small records that followed an
