@@ -125,7 +125,7 @@ void WorkerPool::start_worker(Worker& worker) {
   if (policy.is_dependent && !worker.launch.has_ticks()) {
     policy.read_position = [this, &worker] { return read_position(worker); };
   }
-  if (worker.launch.assignment.path == SessionPath::kLive) {
+  if (policy.read_position) {
     policy.times_flushes = [&page = worker.get_page()] { return page.may_spin.load(); };
   }
   CommitRelay& relay = relays_[worker.launch.assignment.strategy_index % relays_.size()];

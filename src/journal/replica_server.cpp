@@ -20,7 +20,11 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
         config_(std::move(config)),
         disk_(config_.directory),
         batch_timer_(loop, [this] { finish_batch(); }),
-        tick_timer_(loop, [this] { run_step(&Replica::handle_tick); }),
+        tick_timer_(loop,
+                    [this] {
+                      is_tick_due_ = true;
+                      schedule_batch();
+                    }),
         tasks_(loop, [this] { schedule_batch(); }) {
     // Verifying a large disk takes seconds, during which the loop's other users must keep running.
     tasks_.start_task(kWriteQueue, [this] {
@@ -73,7 +77,9 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     deliver_event(&Replica::handle_request, connection_id, request);
     if (const auto* flush = std::get_if<FlushRequest>(&request)) {
       hold_duration_ = flush->hold_duration_ns;
-      batch_timer_.schedule_once(0);
+      requester_ids_.insert(connection_id);
+      awaited_ids_.erase(connection_id);
+      if (awaited_ids_.empty()) batch_timer_.schedule_once(0);
     }
   }
 
@@ -91,6 +97,12 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   void finish_batch() {
     run_step(&Replica::finish_batch);
     hold_end_time_ = get_monotonic_time() + std::exchange(hold_duration_, 0);
+    // A requester that has missed one batch is still awaited, so that two cannot alternate.
+    awaited_ids_ = std::exchange(previous_requester_ids_, requester_ids_);
+    awaited_ids_.insert(requester_ids_.begin(), requester_ids_.end());
+    requester_ids_.clear();
+    // A tick also flushes, which costs nothing directly after a batch.
+    if (std::exchange(is_tick_due_, false)) run_step(&Replica::handle_tick);
   }
 
   // Only timers call this, so no channel can swallow the Error of a failed write.
@@ -138,6 +150,10 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   boost::container::flat_set<ConnectionId> acknowledged_ids_;  // These have an unsent FlushReply.
   Duration hold_duration_ = 0;                                 // From the FlushRequest of the current batch.
   Timestamp hold_end_time_ = 0;
+  boost::container::flat_set<ConnectionId> requester_ids_;
+  boost::container::flat_set<ConnectionId> previous_requester_ids_;
+  boost::container::flat_set<ConnectionId> awaited_ids_;
+  bool is_tick_due_ = false;
   Timer batch_timer_;
   Timer tick_timer_;
   bool is_shut_down_ = false;
