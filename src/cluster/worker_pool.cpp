@@ -125,9 +125,6 @@ void WorkerPool::start_worker(Worker& worker) {
   if (policy.is_dependent && !worker.launch.has_ticks()) {
     policy.read_position = [this, &worker] { return read_position(worker); };
   }
-  if (policy.read_position) {
-    policy.times_flushes = [&page = worker.get_page()] { return page.may_spin.load(); };
-  }
   CommitRelay& relay = relays_[worker.launch.assignment.strategy_index % relays_.size()];
   const FileDescriptor mailbox = relay.connect_stream(worker.stream, std::move(policy));
   const ChildOptions options{{"internal-worker", worker.stream},

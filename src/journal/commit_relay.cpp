@@ -21,8 +21,6 @@ constexpr std::size_t kMaxRepliesPerPass = 8;
 // The longest times for which a dependent request, and any other, waits for an urgent one to share its flush.
 constexpr Duration kRelayPollPeriod = 2 * kMillisecond;
 constexpr Duration kMaxDeferral = 8 * kMillisecond;
-// Covers a reply, the strategy and a venue exchange.
-constexpr Duration kFlushHoldDuration = 600 * kMicrosecond;
 
 }  // namespace
 
@@ -131,17 +129,8 @@ class CommitRelay::Implementation {
       if (request == RelayRequest::kRecordPart) return true;
       writer->append_record(client.record);
       client.record.clear();
-      if (client.policy.times_flushes && client.policy.times_flushes()) request_flush(client.stream);
     }
     return true;
-  }
-
-  void request_flush(const std::string& stream) {
-    journal::GroupConnection& group = connections_.get_group(stream);
-    for (int index = 0; index < journal::kReplicaCount; ++index) {
-      if (group.client.is_available(index) && !group.is_congested(index))
-        group.send_request(index, journal::FlushRequest{kFlushHoldDuration});
-    }
   }
 
   void collect_commits() {

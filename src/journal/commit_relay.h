@@ -13,8 +13,6 @@ class CommitRelay {
     bool is_dependent = true;
     // Returns how far the writer has come, on the relay's thread. A writer without it is not paced.
     std::function<double()> read_position;
-    // Optional. Returns whether the replicas should time their flushes by this writer's next record.
-    std::function<bool()> times_flushes;
   };
 
   // A writer that is more than max_lead ahead of the slowest waits for its reply. That spreads the others' work evenly

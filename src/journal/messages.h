@@ -14,7 +14,7 @@ using SessionId = std::uint64_t;
 // The latest incarnation of each replica that the sender knows. Each start of a replica is a new incarnation.
 using Incarnations = std::array<std::uint64_t, kReplicaCount>;
 
-inline constexpr std::uint32_t kProtocolVersion = 3;
+inline constexpr std::uint32_t kProtocolVersion = 2;
 
 // A client's first request. It sends no other before the ViewReply.
 struct HelloRequest {
@@ -39,12 +39,6 @@ struct AppendRequest {
   SessionId session_id;
   std::uint64_t commit_length;
   RecordBatch batch;  // Empty for the seal.
-};
-
-// Starts a flush at once. The next flush then waits up to hold_duration for another FlushRequest, so that a writer that
-// alternates between commits and brief work always finds the disk idle. It affects only timing.
-struct FlushRequest {
-  std::uint32_t hold_duration_ns;
 };
 
 // Answered by a StateReply.
@@ -78,8 +72,8 @@ struct TransferRequest {
   StreamState log;
 };
 
-using Request = std::variant<HelloRequest, FenceRequest, AdoptRequest, AppendRequest, FlushRequest, QueryRequest,
-                             ReadRequest, CloseRequest, SubscribeRequest, TransferRequest>;
+using Request = std::variant<HelloRequest, FenceRequest, AdoptRequest, AppendRequest, QueryRequest, ReadRequest,
+                             CloseRequest, SubscribeRequest, TransferRequest>;
 
 // Sent once the replica serves, and whenever it learns of a new incarnation.
 struct ViewReply {

@@ -109,7 +109,6 @@ class Replica {
   void handle_message(ConnectionId connection_id, const FenceRequest& request);
   void handle_message(ConnectionId connection_id, const AdoptRequest& request);
   void handle_message(ConnectionId connection_id, const AppendRequest& request);
-  static void handle_message(ConnectionId, const FlushRequest&) {}  // The caller decides when a batch ends.
   void handle_message(ConnectionId connection_id, const QueryRequest& request);
   void handle_message(ConnectionId connection_id, const ReadRequest& request);
   void handle_message(ConnectionId connection_id, const CloseRequest& request);

@@ -19,12 +19,8 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
         listening_socket_(std::move(listening_socket)),
         config_(std::move(config)),
         disk_(config_.directory),
-        batch_timer_(loop, [this] { finish_batch(); }),
-        tick_timer_(loop,
-                    [this] {
-                      is_tick_due_ = true;
-                      schedule_batch();
-                    }),
+        batch_timer_(loop, [this] { run_step(&Replica::finish_batch); }),
+        tick_timer_(loop, [this] { run_step(&Replica::handle_tick); }),
         tasks_(loop, [this] { schedule_batch(); }) {
     // Verifying a large disk takes seconds, during which the loop's other users must keep running.
     tasks_.start_task(kWriteQueue, [this] {
@@ -57,7 +53,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     replica_.emplace(config_.replica_index, get_wall_clock_time(), *storage_, static_cast<ReplicaNetwork&>(*this));
     server_.emplace(
         loop_, std::move(listening_socket_), config_.key,
-        [this](ConnectionId id, ByteSpan frame) { handle_request(id, decode_request(frame)); },
+        [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },
         [this](ConnectionId id) {
           gossip_backlogs_.erase(id);
           acknowledged_ids_.erase(id);
@@ -73,16 +69,6 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     }
   }
 
-  void handle_request(ConnectionId connection_id, const Request& request) {
-    deliver_event(&Replica::handle_request, connection_id, request);
-    if (const auto* flush = std::get_if<FlushRequest>(&request)) {
-      hold_duration_ = flush->hold_duration_ns;
-      requester_ids_.insert(connection_id);
-      awaited_ids_.erase(connection_id);
-      if (awaited_ids_.empty()) batch_timer_.schedule_once(0);
-    }
-  }
-
   template <typename Handler, typename... Arguments>
   void deliver_event(Handler handler, const Arguments&... arguments) {
     if (is_shut_down_) return;
@@ -91,18 +77,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   }
 
   void schedule_batch() {
-    if (!batch_timer_.is_scheduled()) batch_timer_.schedule_once(hold_end_time_ - get_monotonic_time());
-  }
-
-  void finish_batch() {
-    run_step(&Replica::finish_batch);
-    hold_end_time_ = get_monotonic_time() + std::exchange(hold_duration_, 0);
-    // A requester that has missed one batch is still awaited, so that two cannot alternate.
-    awaited_ids_ = std::exchange(previous_requester_ids_, requester_ids_);
-    awaited_ids_.insert(requester_ids_.begin(), requester_ids_.end());
-    requester_ids_.clear();
-    // A tick also flushes, which costs nothing directly after a batch.
-    if (std::exchange(is_tick_due_, false)) run_step(&Replica::handle_tick);
+    if (!batch_timer_.is_scheduled()) batch_timer_.schedule_once(0);
   }
 
   // Only timers call this, so no channel can swallow the Error of a failed write.
@@ -148,12 +123,6 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   std::array<std::optional<ChannelClient>, kReplicaCount> peers_;
   std::map<ConnectionId, GossipBacklog> gossip_backlogs_;
   boost::container::flat_set<ConnectionId> acknowledged_ids_;  // These have an unsent FlushReply.
-  Duration hold_duration_ = 0;                                 // From the FlushRequest of the current batch.
-  Timestamp hold_end_time_ = 0;
-  boost::container::flat_set<ConnectionId> requester_ids_;
-  boost::container::flat_set<ConnectionId> previous_requester_ids_;
-  boost::container::flat_set<ConnectionId> awaited_ids_;
-  bool is_tick_due_ = false;
   Timer batch_timer_;
   Timer tick_timer_;
   bool is_shut_down_ = false;
