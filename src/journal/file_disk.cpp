@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "io/event_loop.h"
 #include "io/injected_faults.h"
+#include "io/process.h"
 
 namespace lomond::journal {
 namespace {
@@ -104,7 +105,6 @@ Bytes FileDisk::read_bytes(FileId file, std::uint64_t offset, std::size_t size) 
 
 // A huge page is physically contiguous, so the device gets one descriptor for it instead of one per 4 KiB.
 ByteSpan FileDisk::copy_to_direct_buffer(ByteSpan bytes) {
-  constexpr std::size_t kHugePageSize = 2 << 20;
   if (bytes.size() > direct_buffer_size_) {
     direct_buffer_size_ = (bytes.size() + kHugePageSize - 1) / kHugePageSize * kHugePageSize;
     direct_buffer_.reset(static_cast<std::uint8_t*>(std::aligned_alloc(kHugePageSize, direct_buffer_size_)));
