@@ -73,3 +73,39 @@ Tried and not kept:
 Both targets are still missed. On 2,000 instruments and 20 M messages, the parent process (cutting, journalling and the summary)
 takes 18%, merging and delivering events 14%, building books about 14% and compressing the session stream 6%. No function of the
 order path exceeds 2%.
+
+## Compilers and copies
+
+Commit 3bced63 removes two copies of each chunk that is read back; it was not timed alone. These builds of it ran at the same time on
+different cores of the 32-core VM, with the output in memory. Seconds for 20 M messages:
+
+| Build | One instrument, two runs | Quoting all 2,000 |
+|---|---|---|
+| g++ 12, `-O2` | 3.31, 3.28 | 7.63 |
+| With `-march=x86-64-v3` | 3.25, 3.31 | 8.06 |
+| clang 19 | 3.16, 3.13 | 7.31 |
+| g++ with huge pages for the heap | 3.23, 3.14 | 7.29 |
+
+None is worth a requirement on users.
+
+## The limit
+
+Estimated from one profile, a message of the single instrument needs about 95 ns without any index: 30 for the book and its event, 24 for
+delivery with its digest, 17 in the kernel to read the tape and journal it, 12 for cutting and 9 for hashes. The budget is 100 ns, and the
+index adds about 35. Building it only for slices in which the strategy has orders would save nothing, because a quoter has them in all.
+Reaching the target requires a backtest that does not journal its feed, and `replay`, `diff` and `bundle` would then need the tape.
+
+## hftbacktest
+
+Version 0.9.4 (5f3ec40) builds against Debian's Rust crates after its recorder, its file reader and its live connectors are removed. It ran
+an approximation of `market_maker` with its order-by-order FIFO queue model. Both sides had constant delays, and ran alternately on one core
+of the loaded 2-core machine. CPU seconds for 20 M messages, against ff1ff29:
+
+| Quoting | hftbacktest | Ours | Order messages: theirs; ours |
+|---|---|---|---|
+| The only instrument | 51.7, 43.9, 51.3 | 3.1, 2.9, 5.4 | 18,580; 13,630 |
+| 1 of 2,000 | 0.38, 0.35, 0.31 | 1.13, 1.32, 1.50 | 4,144; 3,761 |
+| All 2,000 | 9.1, 9.3, 7.5 | 12.2, 10.6, 10.1 | 1.45 M; 1.50 M |
+
+Neither ratio compares equal work. The first book is very deep, which probably makes the peer's queues slow; it was not profiled. In the other
+rows the peer reads one file per symbol, whose conversion is not timed, journals nothing, and runs each symbol as a backtest of its own.

@@ -106,4 +106,16 @@ Neither side links queues or writes events; ours validates every message. Three 
 
 The last column is the fair one, and it misses the factor of two on 50 instruments: cutting a slice costs as much as its books.
 
-hftbacktest is in neither Debian nor conda-forge, and the build machine reaches neither PyPI nor crates.io, so it was not run.
+[backtest-speed.md](backtest-speed.md) has the comparison with hftbacktest.
+
+## Sequential prefetching, again
+
+"No gain" above was wrong for a large book. With 50,000 orders, a sixth of the samples waited for the next frame and its offset, which are
+sequential. Commit 69f7428 prefetches those, the events and the history's two output arrays. With the index, in ns per message:
+
+| Tape | Before | After |
+|---|---|---|
+| One instrument, three passes | 126, 94, 128 | 106, 79, 108 |
+| 2,000 skewed instruments | 98 | 97 |
+
+Prefetching in the counting sort or the thresholds, a longer distance, and the same prefetches for small books each changed it by under 5%.

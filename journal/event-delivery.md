@@ -28,3 +28,21 @@ the gain is the sort: gathering a batch has independent loads, so its cache miss
 
 A sort would silently repair an instrument's array whose keys decrease, and hide the defect that caused it. The merger sorts by each
 array's running maximum, so the session still halts at the late event.
+
+## Huge pages for the ring
+
+Each of 1,100 workers has its own page tables for the ring, and in a virtual machine a TLB miss walks two sets of them. A pointer chase
+through 512 MiB of shared memory took 382 and 400 ns per step, and 252 and 271 ns with huge pages. Independent loads gained nothing.
+
+Default kernels ignore `MADV_HUGEPAGE` on shared memory, but obey `MADV_COLLAPSE` from Linux 6.1 on. Every process must also map the ring
+at a multiple of 2 MiB. Single runs of 4% of the night on a quiet host:
+
+| Build | Workers' CPU seconds | Machine's CPU seconds | Run, s |
+|---|---|---|---|
+| Small pages, two runs | 183 in the second | 348, 342 | 16.8, 16.1 |
+| **Huge pages for the ring** (08a57a2) | 171 | 328 | 15.9 |
+| Also for every heap (`glibc.malloc.hugetlb=1`) | 168 | 320 | 14.6 |
+| The ring's, with `-march=x86-64-v3` | | 321 | 14.7 |
+| The ring's, with clang 19 | | 337 | 16.7 |
+
+Equal builds later took 14.3 s, so only the CPU times mean anything. The last three rows are within 3% of the second and were not kept.
