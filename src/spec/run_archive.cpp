@@ -71,7 +71,20 @@ std::uint64_t get_program_hash() {
 
 FileDescriptor lock_run_directory(const Path& directory) {
   FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
-  return flock(lock.get(), LOCK_EX | LOCK_NB) == 0 ? std::move(lock) : FileDescriptor();
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return {};
+  // Testing a flock takes it, which could refuse a launcher. A record lock has a query, but on a directory it cannot be
+  // exclusive.
+  struct flock record_lock{};
+  record_lock.l_type = F_RDLCK;
+  check_system_call(fcntl(lock.get(), F_OFD_SETLK, &record_lock), "F_OFD_SETLK");
+  return lock;
+}
+
+bool is_run_directory_locked(const Path& directory) {
+  struct flock record_lock{};
+  record_lock.l_type = F_WRLCK;
+  check_system_call(fcntl(open_file(directory, O_RDONLY).get(), F_OFD_GETLK, &record_lock), "F_OFD_GETLK");
+  return record_lock.l_type != F_UNLCK;
 }
 
 RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::absolute(directory)) {

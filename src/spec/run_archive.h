@@ -33,6 +33,7 @@ struct Annotation {
 
 // Returns a descriptor that holds the writer's lock, or a closed one if another process holds it.
 FileDescriptor lock_run_directory(const Path& directory);
+bool is_run_directory_locked(const Path& directory);
 
 class RunArchive {
  public:

@@ -125,6 +125,11 @@ def test_interrupted_run_leaves_no_process_and_resumes(tmp_path, tape, reference
     launcher = start_program("run", spec, "--output", output_directory)
     status = wait_for_progress(output_directory, 0.3)
     assert "another run" in run_program("run", spec, "--output", output_directory, expected_status=2).stderr
+    # The launcher_pid of this copy is in use, as it may be after a reboot.
+    (tmp_path / "copy").mkdir()
+    for name in ("run.bin", "status.bin"):
+        shutil.copy(output_directory / name, tmp_path / "copy")
+    assert [read_status(path)["state"] for path in (output_directory, tmp_path / "copy")] == ["running", "interrupted"]
     processes = list_process_names(launcher.pid)
     # The partition does not hold the sim path, whose workers may have finished.
     workers = {f"{path}/{name}" for path in ("live", "replay") for name in read_verdicts(reference_run)}
