@@ -59,6 +59,14 @@ def read_report(decoder: Decoder, record_index: int) -> SavedReport:
     return SavedReport(time + delay, time, report_type, order_id, code, price, shares, reference, record_index)
 
 
+def merge_forecasts(earlier: list[SavedReport], later: list[SavedReport]) -> list[SavedReport]:
+    """A restarted worker may save a shorter forecast. `earlier` stays valid until `later` contradicts it."""
+    for index, report in enumerate(later):
+        if index == len(earlier) or earlier[index][:-1] != report[:-1]:
+            return earlier[:index] + later[index:]
+    return earlier
+
+
 def decode_session(records: list[bytes]) -> SavedSession:
     """Decodes a `live` or `sim` stream. Its reports end with those of a forecast that is still valid."""
     session = SavedSession()
@@ -78,7 +86,7 @@ def decode_session(records: list[bytes]) -> SavedSession:
             elif entry == SAVED_FORECAST:
                 report_count, size = decoder.read_fields("uu")
                 assert report_count == len(session.reports)
-                forecast = [read_report(decoder, record_index) for _ in range(size)]
+                forecast = merge_forecasts(forecast, [read_report(decoder, record_index) for _ in range(size)])
             elif entry == FRONTIER:
                 session.frontiers[record_index] = decoder.read_unsigned()
             elif entry == DELIVERY_STAMP:

@@ -7,6 +7,7 @@ from promises.recorded_run import RecordedRun
 from promises.order_checks import ADDED_LIQUIDITY_CODE, CLOSED_CODE, THROTTLE_CODE
 from promises.recording import ACCEPTED, CANCELED, FILLED, REJECTED, ROW_TYPES, Feed, Report, Signal, Timer
 from promises.scenario import PACKET_FAULTS, Scenario
+from promises.stream_formats import SavedReport, merge_forecasts
 
 
 def match_report(report_type, code=None):
@@ -49,6 +50,16 @@ def test_wrong_event_index_is_a_violation(reference_run):
     index = list(map(type, rows)).index(Signal)
     rows[index - 1], rows[index] = rows[index], rows[index - 1]
     assert [violation[:2] for violation in checker.check_finished_run()] == ["P4", "P4"]
+
+
+def test_later_forecast_voids_an_earlier_one_from_their_first_difference():
+    def make_forecast(record_index, *times):
+        return [SavedReport(time, time, FILLED, 1, 0, 0, 0, 0, record_index) for time in times]
+
+    earlier = make_forecast(1, 10, 20, 30)
+    assert merge_forecasts(earlier, make_forecast(2, 10)) == earlier
+    assert merge_forecasts(earlier, make_forecast(2, 10, 20, 30, 40)) == earlier + make_forecast(2, 40)
+    assert merge_forecasts(earlier, make_forecast(2, 10, 21)) == earlier[:1] + make_forecast(2, 21)
 
 
 @pytest.mark.parametrize("planted_bug, expected", [
