@@ -69,7 +69,9 @@ void Storage::flush_changes() {
     if (!log.state.is_bulk) {
       log_.add_update(stream->index, log, std::exchange(stream->logged_record_count, log.state.record_count));
     }
-    if (log.state.is_bulk || log.get_tail_size() >= limits_.block_size) queue_segment(*stream);
+    const bool is_block_full = log.get_tail_size() >= limits_.block_size;
+    if (is_block_full && !log.state.is_bulk) next_write_.full_block_size += log.get_tail_size();
+    if (is_block_full || log.state.is_bulk) queue_segment(*stream);
   }
   dirty_streams_.clear();
   log_.submit_updates();
@@ -98,7 +100,6 @@ void Storage::queue_segment(StoredStream& stream) {
   if (std::exchange(stream.segment_sequence, stream.log.sequence) == stream.log.sequence) return;
   backlog_size_ += stream.log.get_tail_size();
   size_since_checkpoint_ += stream.log.get_tail_size();
-  if (!stream.log.state.is_bulk) next_write_.compressible_size += stream.log.get_tail_size();
   next_write_.segments.push_back({&stream, stream.log.cut_segment()});
   next_write_.has_bulk_segment |= stream.log.state.is_bulk;
 }
@@ -126,7 +127,7 @@ void Storage::start_segment_write() {
 }
 
 void Storage::write_segments(SegmentWrite& write) {
-  const bool is_lagging = write.compressible_size >= kFastCompressionFactor * limits_.segment_write_size;
+  const bool is_lagging = write.full_block_size >= kFastCompressionFactor * limits_.segment_write_size;
   const Compression compression = is_lagging ? Compression::kFast : Compression::kNormal;
   Bytes frames;
   for (QueuedSegment& queued : write.segments) {

@@ -72,7 +72,8 @@ class Storage {
   struct SegmentWrite {
     std::vector<QueuedSegment> segments;
     std::optional<Manifest> manifest;  // Makes the write a checkpoint, after which the previous log file is obsolete.
-    std::size_t compressible_size = 0;
+    // Of dependent streams. A checkpoint adds every stream's tail at once, which is no sign of lag.
+    std::size_t full_block_size = 0;
     bool has_bulk_segment = false;
   };
 
