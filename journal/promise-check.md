@@ -100,3 +100,58 @@ Two simulations failed, both through a defect of the test:
 A review of 0cdd9ca against ab618fd found every earlier condition of both P2 checkers, with one change of definition: in an
 unfinished stream, a report in a committed forecast that no saved order has voided counts as saved. A finished stream still
 needs each report as an input entry. With `unsaved_forecast`, the checker flags all 195 sessions of a large scenario.
+
+## The repeat after wall-clock checkpoints
+
+The program was commit 187ffe0, and 245fcfc for `--large`, on one VM with 32 cores. No promise was violated. Repeating the suite
+found one defect of the product and one of the checker.
+
+| Soak | Seeds | Virtual, wall | Scheduled faults | Node, worker restarts | Power losses | Rows checked | Failed |
+|---|---|---|---|---|---|---|---|
+| Default | 300 from 910802000 | 200, 100 | 7,778 | 3,726, 465 | 150 | 39.8 M | 0 |
+| `--large`, on tmpfs | 36 from 910801000 | 24, 12 | 1,608 | 602, 1,939 | 18 | 44.2 M | 0 |
+| Checkpoints, on tmpfs | 120 from 910803000 | 0, 120 | 846 | 3,054, 14,761 | 139 | 27.3 M | 0 |
+
+The first two also compared with ab618fd. The third was a one-off variant with a checkpoint every one or two slices of 60 to 400
+messages, three more strategies, and 30 rounds of kills of hosts or workers from outside. In it, 8,832 `live` and 6,957 `replay`
+workers resumed from a checkpoint.
+
+| Other tests | Runs | Failed |
+|---|---|---|
+| Each of the six simulations | 4,000 seeds from 910810000 | 0 |
+| New or changed unit tests of the journal (release, ASan, TSan) and of the adapters (release, ASan) | 300 per build | 0 |
+| `CheckpointsKeepDeliveryStamps` (release, ASan) | 20 per build | 0 |
+| All of pytest on 2 cores, beside other load, at 187ffe0 | 16 | 5, by the process ID |
+| The same at 245fcfc, 3 of them on tmpfs | 16 | 1, by the forecast |
+| The same with 4460d37, 7 of them on tmpfs | 16 | 0 |
+| `test_every_role_is_paused_and_killed_from_outside` on both clocks, with stalled threads | 47 | 0 |
+
+That last test asserts that a `live` worker resumed from a checkpoint. Its own progress is not awaited, but the window of 3 slices
+keeps it near the fastest worker. It has therefore sent several checkpoints to two replicas that never fail before its host is killed.
+
+### A reused process ID (245fcfc)
+
+`lomond status` showed a stored, interrupted run as `running` whenever any process or thread had its launcher's ID. The readers of a run with
+`--cluster` use the same check, and would have waited for replicas that no longer exist. A run now also needs the lock on its
+directory. Testing the `flock` would take it and could refuse a starting launcher, so the holder adds a record lock, which has a query.
+
+### A shorter forecast (4460d37)
+
+`test_torn_corrupted_and_deleted_files_are_repaired` reported a delivered report as unsaved, also in 1 of 379 single runs. The first guess was
+a replica that served before it had recovered, but all three disks held the same 201 records. Record 199 forecast six reports, and the worker
+delivered five. Its successor confirmed one and forecast only the next, in record 200, and the checker discarded the other four.
+It now keeps a forecast until an order or a different report voids it. The files of both failed runs pass, as did 428 more runs, and
+`unsaved_forecast` is still detected.
+
+### Quotes in a snapshot
+
+The first attempt at the checkpoint soak was stopped after five failures. All concerned an added strategy that joins after a trading action
+in market hours. The checker expects the quotes of that action's time, but in a snapshot they cover only the earlier orders that are still
+open. `docs/strategies.md` now says so. The variant computed those quotes and ran the same seeds. The committed scenarios have no such joiner,
+and `Tape.select_callbacks` would need that computation for one.
+
+### A host kill at 4 M messages/s
+
+`bench/wall_clock.py --seed 701 --kill host-0 --kill-fraction 0.75` had once timed out after 150 s. Alone on this VM it did not hang: the
+last verdict came after 121.7 s, of which the paths took 54 s, and none was wrong. The probe's greatest feed latency was 14.0 s in this one
+run, which misses the target of 10 s.

@@ -34,7 +34,7 @@ The probe's greatest feed latency in `bench/wall_clock.py --seed 701 --kill TARG
 |---|---|---|
 | Recovery from the session's start | 28.3 s, after only 22.5 s of market hours | |
 | Checkpoints (213af18) | 9.4 s | 2.4 s, with 8 cores stolen, which caused 2.6 s before the kill |
-| Also 8 threads for a recovering worker's slices (5850189) | Timed out after 150 s, with 8 cores stolen | 0.36 s |
+| Also 8 threads for a recovering worker's slices (5850189) | Timed out after 150 s, with 8 cores stolen; [14.0 s on another VM](promise-check.md#a-host-kill-at-4-m-messagess) | 0.36 s |
 
 After the stall, the lag falls by 0.8 s per second of tape, so the live path catches up at about 20 M messages/s.
 
