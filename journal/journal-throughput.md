@@ -69,6 +69,10 @@ withheld time in both versions, so a small difference would not show.
 | `serial` with 3,000 commits, p50 in us | 414, 395, 469 | 384, 461, 468 |
 | `bench/night.py --scale 0.04 --no-kills`, s | 21.0, 24.9, over 40 | 21.0, 25.6, 26.4 |
 
+The fast compression had a cost in the night. A checkpoint queues the tails of 1,100 streams at once, which counted as lag, and the journal
+of a 4% night grew from 0.54 to 0.59 GB. With a2e9127, only full blocks count, and it is 0.54 GB again. Full nights still store 14.8 to
+15.7 GB, against 14.6 GB with other seeds; the catch-up of the killed replica is the likely cause.
+
 ## One call per record
 
 `append_record` makes three system calls in the client and one request in each replica. 590130e held back small records that followed an

@@ -98,3 +98,14 @@ A full night has slices of 524,288 messages, and a window of 16 would take a hos
 
 What remains is the commit: 0.83 to 1.2 ms under load against 0.47 ms idle. The three replicas flush one device in turn, and a commit
 waits for the rest of one flush and all of the next. A disk per replica should shorten it; that was not measured.
+
+## Later nights
+
+| Commit | Seeds | Seconds | Stolen core-seconds | Journal, GB |
+|---|---|---|---|---|
+| 5cb39da | 401-403 | 381, 340, 345 | 71, 19, 64 | 14.6, 14.6, 14.7 |
+| a45ff9b, with huge pages and paced segment writes | 801-803 | 366, 360, 402 | 121, 147, 394 | 15.5, 15.5, 15.2 |
+| a2e9127 | 811-813 | 361, 329, 314 | 26, 4, 1 | 15.7, 15.0, 14.8 |
+
+The rows differ mostly by their hosts. Alternately at 4% of the night, ff1ff29 took 18.9, 15.9 and 16.0 s, and a45ff9b 15.4, 17.1 and
+15.8 s, which shows no gain. [flush-timing.md](flush-timing.md) has one more attempt on the commit.
