@@ -26,7 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--strategies", type=int, default=300)
     parser.add_argument("--engines", type=int, default=40)
     parser.add_argument("--no-kills", action="store_true")
-    parser.add_argument("--shape", choices=["fast_timers", "all_instruments", "all_reconciled", "expensive"],
+    parser.add_argument("--shape", choices=["baskets", "fast_timers", "all_instruments", "expensive"],
                         help="vary the mix")
     parser.add_argument("--tape-option", action="append", default=[], help="such as --tape-option=--top-share=0.5")
     parser.add_argument("--setting", action="append", default=[], help='a line of the spec, such as "cluster.hosts=2"')
@@ -42,9 +42,7 @@ def write_inputs(arguments: argparse.Namespace, directory: Path) -> list[Strateg
                         f"--instruments={INSTRUMENT_COUNT}", f"--seed={arguments.seed}", *arguments.tape_option,
                         "--output", directory / "day.itch"], check=True, stdout=subprocess.DEVNULL)
         subprocess.run(["sync", directory / "day.itch"], check=True)
-    strategies = draw_strategies(arguments.seed, arguments.scale, arguments.strategies)
-    for strategy in strategies:
-        strategy.is_reconciled |= arguments.shape == "all_reconciled"
+    strategies = draw_strategies(arguments.seed, arguments.scale, arguments.strategies, arguments.shape == "baskets")
     if arguments.shape == "fast_timers":
         strategies += [Strategy(f"timer-{index}", "market_maker", ["S0050"], {"timer_period": "1ms"})
                        for index in range(10)]

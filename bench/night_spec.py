@@ -34,16 +34,20 @@ class Family:
 
 
 FAMILIES = [
-    Family("quoter", "market_maker", 60, (1, 8), {"requote_interval": "4s", "improvement_ticks": 0}),
+    Family("quoter", "market_maker", 60, (1, 8), {"requote_interval": "10ms", "improvement_ticks": 0}),
     Family("canceller", "market_maker", 59, (1, 8),
-           {"requote_interval": "3s", "improvement_ticks": 0, "use_replace": False, "use_one_shot_timers": True}),
-    Family("momentum", "momentum", 70, (1, 22), {"timer_period": "10s", "max_entries_per_period": 1}),
+           {"requote_interval": "100ms", "improvement_ticks": 0, "use_replace": False, "use_one_shot_timers": True}),
+    Family("momentum", "momentum", 70, (1, 22), {"timer_period": "500ms", "max_entries_per_period": 1}),
     Family("pairs", "pairs", 50, (2, 8), {"threshold_bps": 12}),
-    Family("twap", "twap", 40, (1, 10), {"timer_period": "10s"}),
-    Family("basket", "basket", 12, (140, 180), {"timer_period": "4s", "order_lifetime": "50ms"}),
+    Family("twap", "twap", 40, (1, 10), {"timer_period": "2s"}),
+    Family("basket", "basket", 12, (140, 180), {"timer_period": "60s", "order_lifetime": "50ms"}),
     Family("index", "basket", 2, (500, 500), {"timer_period": "60s", "order_lifetime": "200ms", "levels": 6}),
     Family("defective", "clock_reader", 6, (1, 2), {"requote_interval": "2s"}),
 ]
+# The shape `baskets` sends as many order messages in a sixth of the dependent steps.
+BASKET_SHAPE_PARAMETERS: dict[str, Parameters] = {
+    "quoter": {"requote_interval": "4s"}, "canceller": {"requote_interval": "3s"}, "momentum": {"timer_period": "10s"},
+    "twap": {"timer_period": "10s"}, "basket": {"timer_period": "4s"}}
 BUSIEST_PARAMETERS: Parameters = {"timer_period": "85ms", "requote_interval": "85ms", "refresh_quotes": True,
                                   "use_replace": False}
 
@@ -84,15 +88,17 @@ def draw_symbols(generator: random.Random, count: int) -> list[str]:
     return [f"S{rank:04}" for rank in ranks]
 
 
-def draw_strategies(seed: int, scale: float, strategy_count: int) -> list[Strategy]:
+def draw_strategies(seed: int, scale: float, strategy_count: int, is_basket_shape: bool = False) -> list[Strategy]:
     generator = random.Random(seed)
     families = [family for family in FAMILIES for _ in range(family.strategy_count)]
     generator.shuffle(families)
-    strategies = [Strategy("busiest", "market_maker", ["S0001"], BUSIEST_PARAMETERS)]
+    strategies = [Strategy("busiest", "market_maker", ["S0001"], BUSIEST_PARAMETERS, not is_basket_shape)]
     for index in range(1, strategy_count):
         family = families[index % len(families)]
         symbols = draw_symbols(generator, generator.randint(*family.symbol_counts))
-        strategy = Strategy(f"{family.name}-{index}", family.strategy_type, symbols, family.parameters, index % 3 == 1)
+        parameters = family.parameters | (BASKET_SHAPE_PARAMETERS.get(family.name, {}) if is_basket_shape else {})
+        strategy = Strategy(f"{family.name}-{index}", family.strategy_type, symbols, parameters,
+                            not is_basket_shape or index % 3 == 1)
         if index % 30 == 29:
             strategy.settings.append(f"start_time = {format_burst_time(scale, 0.25)}")
         strategies.append(strategy)
