@@ -1,8 +1,8 @@
 // The binary encoding of internal messages and stored records.
 //
 // Integers and enums are LEB128 (zigzag if signed), and one-byte types and doubles are verbatim. Strings, vectors
-// and ByteSpans have a count prefix, optionals a presence byte and variants an index. An aggregate is its fields in
-// order, so changing a stored struct changes the stored format. A class takes part by defining
+// and ByteSpans have a count prefix, optionals a presence byte and variants an index. An aggregate is the members that
+// the Layout visits: all of them here, and those of a schema in format/schema.h. A class takes part by defining
 // `auto get_fields() { return std::tie(...); }`.
 #pragma once
 
@@ -33,10 +33,28 @@ concept EncodedVerbatim =
 template <typename Type>
 concept ByteString = std::is_same_v<Type, Bytes> || std::is_same_v<Type, ByteSpan> || std::is_same_v<Type, std::string>;
 
+// Every member of an aggregate, in the order of declaration.
+struct ReflectedLayout {
+  template <typename Type, typename Visitor>
+  [[gnu::always_inline]] static void visit_members(Type& value, const Visitor& visit) {
+    visit_indices(value, visit, std::make_index_sequence<boost::pfr::tuple_size_v<std::remove_const_t<Type>>>());
+  }
+
+  static void check_value(const auto&) {}
+
+ private:
+  template <typename Type, typename Visitor, std::size_t... kIndices>
+  [[gnu::always_inline]] static void visit_indices(Type& value, const Visitor& visit,
+                                                   std::index_sequence<kIndices...>) {
+    (visit(boost::pfr::get<kIndices>(value)), ...);
+  }
+};
+
 // Appends to a buffer that outlives it.
-class Encoder {
+template <typename Layout>
+class BasicEncoder {
  public:
-  explicit Encoder(Bytes& output) : output_(output) {}
+  explicit BasicEncoder(Bytes& output) : output_(output) {}
 
   template <typename... Types>
   void write(const Types&... values) {
@@ -112,14 +130,10 @@ class Encoder {
     } else if constexpr (requires(Type object) { object.get_fields(); }) {
       return std::apply(write_fields, const_cast<Type&>(value).get_fields());
     } else {
-      return write_aggregate(cursor, value, std::make_index_sequence<boost::pfr::tuple_size_v<Type>>());
+      Layout::visit_members(value, [&](const auto& member)
+                                       __attribute__((always_inline)) { cursor = this->write_value(cursor, member); });
+      return cursor;
     }
-  }
-
-  template <typename Type, std::size_t... kIndices>
-  Cursor write_aggregate(Cursor cursor, const Type& value, std::index_sequence<kIndices...>) {
-    ((cursor = write_value(cursor, boost::pfr::get<kIndices>(value))), ...);
-    return cursor;
   }
 
   Bytes& output_;
@@ -127,9 +141,10 @@ class Encoder {
 };
 
 // Reads untrusted bytes; throws Error if they are truncated or malformed. A decoded ByteSpan points into the input.
-class Decoder {
+template <typename Layout>
+class BasicDecoder {
  public:
-  explicit Decoder(ByteSpan input = {}) : input_(input) {}
+  explicit BasicDecoder(ByteSpan input = {}) : input_(input) {}
 
   bool is_at_end() const { return input_.empty(); }
   ByteSpan get_remainder() const { return input_; }
@@ -138,6 +153,14 @@ class Decoder {
   Type read() {
     Type value{};
     read_value(value);
+    return value;
+  }
+
+  // Throws Error if any input follows the value.
+  template <typename Type>
+  Type read_last() {
+    Type value = read<Type>();
+    if (!is_at_end()) throw Error("malformed message: {} trailing bytes", input_.size());
     return value;
   }
 
@@ -160,12 +183,24 @@ class Decoder {
     throw Error("truncated message: a field needs {} bytes and {} remain", size, input_.size());
   }
 
+  [[noreturn, gnu::noinline]] static void throw_range_error(std::uint64_t value, std::uint64_t maximum) {
+    throw Error("malformed message: encoded value {} exceeds the maximum {} of its field", value, maximum);
+  }
+
+  static std::uint64_t check_range(std::uint64_t value, std::uint64_t maximum) {
+    if (value > maximum) [[unlikely]] {
+      throw_range_error(value, maximum);
+    }
+    return value;
+  }
+
   std::uint64_t read_varint() {
     std::uint64_t value = 0;
     for (int shift = 0;; shift += 7) {
       const std::uint8_t byte = read_bytes(1)[0];
       value |= std::uint64_t{byte & 0x7FU} << shift;
-      if (byte < 0x80 || shift == 63) return value;
+      if (shift == 63) check_range(byte, 1);
+      if (byte < 0x80) return value;
     }
   }
 
@@ -183,13 +218,16 @@ class Decoder {
   template <typename Type>
   void read_value(Type& value) {
     if constexpr (std::is_same_v<Type, bool>) {
-      value = read_bytes(1)[0] != 0;
+      value = check_range(read_bytes(1)[0], 1) != 0;
+    } else if constexpr (std::is_enum_v<Type>) {
+      value = static_cast<Type>(read<std::make_unsigned_t<Type>>());
+      Layout::check_value(value);
     } else if constexpr (EncodedVerbatim<Type>) {
       std::copy_n(read_bytes(sizeof(Type)).data(), sizeof(Type), reinterpret_cast<std::uint8_t*>(&value));
-    } else if constexpr (std::is_enum_v<Type> || std::is_unsigned_v<Type>) {
-      value = static_cast<Type>(read_varint());
+    } else if constexpr (std::is_unsigned_v<Type>) {
+      value = static_cast<Type>(check_range(read_varint(), std::numeric_limits<Type>::max()));
     } else if constexpr (std::is_integral_v<Type>) {
-      const std::uint64_t bits = read_varint();
+      const std::uint64_t bits = check_range(read_varint(), std::numeric_limits<std::make_unsigned_t<Type>>::max());
       value = static_cast<Type>(bits >> 1 ^ (0 - (bits & 1)));
     } else if constexpr (ByteString<Type>) {
       const ByteSpan bytes = read_bytes(read_varint());
@@ -207,12 +245,16 @@ class Decoder {
     } else if constexpr (requires { value.get_fields(); }) {
       std::apply([this](auto&... fields) { this->read_into(fields...); }, value.get_fields());
     } else {
-      boost::pfr::for_each_field(value, [this](auto& field) { this->read_value(field); });
+      Layout::visit_members(value, [this](auto& member) { this->read_value(member); });
+      Layout::check_value(value);
     }
   }
 
   ByteSpan input_;
 };
+
+using Encoder = BasicEncoder<ReflectedLayout>;
+using Decoder = BasicDecoder<ReflectedLayout>;
 
 template <typename... Types>
 Bytes encode_value(const Types&... values) {
@@ -221,6 +263,7 @@ Bytes encode_value(const Types&... values) {
   return output;
 }
 
+// Decodes the start of `input`.
 template <typename Type>
 Type decode_value(ByteSpan input) {
   return Decoder(input).read<Type>();

@@ -19,7 +19,7 @@ SliceManifest decode_manifest(ByteSpan record) {
   if (const auto version = decode_value<std::uint8_t>(record); version != kFeedFormatVersion) {
     throw Error("a feed manifest has format version {}; expected {}", version, kFeedFormatVersion);
   }
-  auto manifest = decode_value<SliceManifest>(record);
+  auto manifest = Decoder(record).read_last<SliceManifest>();
   const auto check_partitions = [&](const auto& entries) {
     for (const auto& entry : entries) {
       if (entry.partition < kPartitionCount) continue;

@@ -8,7 +8,9 @@
 #include "base/compression.h"
 #include "base/hash.h"
 #include "feed/chunk_codec.h"
+#include "format/tagged_codec.h"
 #include "io/temporary_directory.h"
+#include "parity/bundle_schema.h"
 #include "parity/selected_feed.h"
 #include "protocol/wire.h"
 #include "runtime/session_reader.h"
@@ -17,35 +19,12 @@ namespace lomond {
 namespace {
 
 constexpr std::string_view kBundleMagic = "LOMONDBN";
-constexpr std::uint8_t kBundleFormatVersion = 1;
+constexpr std::uint8_t kBundleFormatVersion = 2;
+constexpr std::uint8_t kPositionalBundleVersion = 1;
 constexpr std::size_t kTrailerSize = 20;
 constexpr std::size_t kTargetBlockSize = 256 << 10;
 constexpr std::size_t kMaxBlockSize = std::size_t{1} << 30;
 constexpr int kCompressionLevel = 3;
-
-struct BlockExtent {
-  std::uint64_t offset = 0;
-  std::uint32_t size = 0;
-  std::uint64_t hash = 0;
-};
-
-struct RecordBlock {
-  BlockExtent extent;
-  std::uint64_t record_count = 0;
-};
-
-struct BundleStream {
-  std::string name;
-  std::vector<RecordBlock> blocks;
-  bool is_sealed = false;
-};
-
-struct BundleIndex {
-  RunContents contents;
-  std::string build_name;  // Empty for a bundled strategy type.
-  std::string build;
-  std::vector<BundleStream> streams;
-};
 
 class BundleWriter {
  public:
@@ -68,7 +47,7 @@ class BundleWriter {
       flush_records(pending);
       index.streams.emplace_back(std::move(pending.stream)).name = name;
     }
-    const BlockExtent extent = write_block(encode_value(index));
+    const BlockExtent extent = write_block(encode_tagged(index));
     Bytes trailer;
     wire::append_fields(trailer, extent.offset, extent.size, extent.hash);
     write_bytes(trailer);
@@ -134,15 +113,17 @@ class BundleFile {
     if (size_ < kTrailerSize || !to_text(header).starts_with(kBundleMagic)) {
       throw InputError("{} is neither the output directory of a run nor a bundle", path_);
     }
-    if (header.back() != kBundleFormatVersion) {
-      throw InputError("{} has format version {}; this program reads {}", path_, header.back(), kBundleFormatVersion);
+    const std::uint8_t version = header.back();
+    if (version == 0 || version > kBundleFormatVersion) {
+      throw InputError("{} has format version {}; this program reads 1 to {}", path_, version, kBundleFormatVersion);
     }
     const Bytes trailer = read_bytes(size_ - kTrailerSize, kTrailerSize);
     Bytes content;
     read_block({wire::load_field<std::uint64_t>(&trailer[0]), wire::load_field<std::uint32_t>(&trailer[8]),
                 wire::load_field<std::uint64_t>(&trailer[12])},
                content);
-    index_ = decode_value<BundleIndex>(content);
+    index_ = version == kPositionalBundleVersion ? decode_positional<BundleIndex>(content)
+                                                 : decode_tagged<BundleIndex>(content);
     if (!index_.build_name.empty()) replace_file(builds_.get_path() / Path(index_.build_name).filename(), index_.build);
   }
 

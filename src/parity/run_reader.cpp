@@ -11,7 +11,8 @@ RunContents describe_archive(const RunArchive& archive) {
   RunContents contents{.paths = {kPathNames.begin(), kPathNames.end()},
                        .annotations = archive.read_annotations(),
                        .callback_timeout = archive.get_spec().cluster.callback_timeout,
-                       .program_hash = archive.get_record().program_hash};
+                       .program_hash = archive.get_record().program_hash,
+                       .rules = archive.get_record().rules};
   if (archive.get_record().kind == RunKind::kBacktest) contents.paths = {"sim"};
   for (const StrategySpec& strategy : archive.get_spec().strategies)
     contents.strategy_names.push_back(strategy.sim.strategy.name);

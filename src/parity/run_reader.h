@@ -21,13 +21,14 @@ struct RunLocation {
   bool is_journal_remote = false;
 };
 
-// Part of the bundle format.
+// A bundle stores it; see bundle_schema.h.
 struct RunContents {
   std::vector<std::string> paths;
   std::vector<std::string> strategy_names;  // Sorted.
   std::vector<Annotation> annotations;      // In time order.
   Duration callback_timeout = 0;
   std::uint64_t program_hash = 0;  // Of the build that wrote the run.
+  RuleVersions rules;
 };
 
 // Any thread may call any member.

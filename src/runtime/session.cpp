@@ -264,7 +264,7 @@ void Session::check_recovered_outputs() {
     throw HaltError(HaltCause::kNondeterminism, "after a restart, the same inputs produced other outputs");
   }
   if (outputs.empty()) return;
-  for (const Output& output : outputs) digest_output(encode_value(output));
+  for (const Output& output : outputs) digest_output(encode_output(output));
   expected_outputs_.erase(expected_outputs_.begin(), expected_end);
   outputs.clear();
 }

@@ -1,14 +1,13 @@
-// The stored format of a session stream: one strategy on one path. A record is a series of encoded SessionEntry
-// values that ends with a Frontier or a SessionEnd. docs/formats.md describes it.
+// The content of a session stream: one strategy on one path. A record is a series of encoded SessionEntry
+// values that ends with a Frontier or a SessionEnd. entry_schema.h defines how they are stored.
 #pragma once
 
+#include "format/rule_versions.h"
 #include "protocol/order_messages.h"
 #include "runtime/session_config.h"
 
 namespace lomond {
 
-// Version 1 has neither FrontierDigest nor SavedForecast.
-inline constexpr std::uint32_t kSessionFormatVersion = 2;
 // A Mark follows every multiple of this many inputs.
 inline constexpr std::uint64_t kMarkInterval = 1 << 16;
 
@@ -16,6 +15,7 @@ inline constexpr std::uint64_t kMarkInterval = 1 << 16;
 struct SessionHeader {
   SessionConfig config;
   bool is_replay = false;  // Timers come from InheritedTimer entries instead of the strategy's own outputs.
+  RuleVersions rules = kCurrentRules;
 };
 
 // An execution report and the order to which its token belongs.

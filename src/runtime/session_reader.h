@@ -11,11 +11,15 @@ namespace lomond {
 std::string get_session_stream(std::string_view path, std::string_view strategy_name);
 
 Bytes encode_session_header(const SessionHeader& header);
-// Reads record 0. Returns nullopt if the stream is empty, and throws Error for an unknown format version.
+// Throws Error for an unknown format version or a malformed record.
+SessionHeader decode_session_header(ByteSpan record);
+// Reads record 0. Returns nullopt if the stream is empty.
 std::optional<SessionHeader> read_session_header(RecordSource& source);
 // Appends the encoding of `entry` to a record.
 void encode_session_entry(const SessionEntry& entry, Bytes& record);
 void decode_session_entry(Decoder& record, SessionEntry& entry);
+// Returns the bytes that the output digest covers: the entry's encoding without its index.
+Bytes encode_output(const Output& output);
 
 class SessionReader {
  public:

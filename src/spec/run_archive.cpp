@@ -13,7 +13,6 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kRunFormatVersion = 1;
 constexpr std::string_view kAnnotationFile = "annotations.txt";
 
 // Hashes small tapes whole and samples large ones. The sequencer checks its own position when it resumes.
@@ -50,6 +49,18 @@ std::string find_difference(const RunRecord& stored, const RunRecord& requested)
                             stored.spec.venue == requested.spec.venue &&
                             encode_value(stored.spec.wall) == encode_value(requested.spec.wall);
   return is_same_spec ? "" : "spec or strategy build";
+}
+
+void check_resumable_versions(const RunRecord& stored, const Path& directory) {
+  constexpr std::string_view kRemedy =
+      "This program can read the run but not resume it; use the release that started it, or choose another --output";
+  if (const std::string rules = describe_rule_differences(stored.rules, kCurrentRules); !rules.empty()) {
+    throw InputError("the run in {} and this program have different rules: {}. {}", directory.string(), rules, kRemedy);
+  }
+  if (stored.recovery_state_version != kRecoveryStateVersion) {
+    throw InputError("the run in {} has recovery state version {}; expected {}. {}", directory.string(),
+                     stored.recovery_state_version, kRecoveryStateVersion, kRemedy);
+  }
 }
 
 void archive_builds(const Path& directory, const RunSpec& spec) {
@@ -91,15 +102,7 @@ RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::abso
   if (!std::filesystem::is_regular_file(directory / kRunRecordFile)) {
     throw InputError("{} is not the output directory of a run: it has no {}", directory.string(), kRunRecordFile);
   }
-  const std::string content = read_file(directory / kRunRecordFile);
-  Decoder decoder(to_bytes(content));
-  if (const auto version = decoder.read<std::uint32_t>(); version != kRunFormatVersion) {
-    throw InputError("{} has format version {}; this program reads {}", directory.string(), version, kRunFormatVersion);
-  }
-  if (const auto checksum = decoder.read<std::uint64_t>(); checksum != hash_bytes(decoder.get_remainder())) {
-    throw Error("{} is damaged: its checksum does not match", (directory / kRunRecordFile).string());
-  }
-  decoder.read_into(record_);
+  record_ = decode_run_record(to_bytes(read_file(directory / kRunRecordFile)), directory / kRunRecordFile);
   open_store_ = [journal = get_journal_directory()] { return open_journal_directory(journal); };
 }
 
@@ -110,7 +113,9 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
                    get_program_hash(),
                    fingerprint_tape(spec.tape_path),
                    cluster_file.empty() ? "" : std::filesystem::canonical(cluster_file).string(),
-                   spec};
+                   spec,
+                   kCurrentRules,
+                   kRecoveryStateVersion};
   if (std::error_code error; !std::filesystem::create_directories(directory, error) && error) {
     throw InputError("cannot create the output directory {}: {}", directory.string(), error.message());
   }
@@ -119,6 +124,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
 
   if (std::filesystem::exists(directory / kRunRecordFile)) {
     const RunRecord stored = RunArchive(directory).record_;
+    check_resumable_versions(stored, directory);
     if (const std::string difference = find_difference(stored, record); !difference.empty()) {
       throw InputError("{} holds a run with a different {}; choose another --output or delete it", directory.string(),
                        difference);
@@ -139,10 +145,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
       throw InputError("{} is not empty and holds no run; choose another --output", directory.string());
     }
   }
-  const Bytes body = encode_value(record);
-  Bytes content = encode_value(kRunFormatVersion, hash_bytes(body));
-  append_bytes(content, body);
-  replace_file_durably(directory / kRunRecordFile, to_text(content));
+  replace_file_durably(directory / kRunRecordFile, to_text(encode_run_record(record)));
   flush_directory(directory / "..");
   replace_file(directory / "spec.toml", spec.text);
   RunArchive archive(directory);

@@ -4,26 +4,12 @@
 #include <functional>
 
 #include "journal/store.h"
-#include "spec/run_spec.h"
+#include "spec/run_record.h"
 
 namespace lomond {
 
-inline constexpr std::string_view kRunRecordFile = "run.bin";
-
-enum class RunKind : std::uint8_t { kParity, kBacktest, kServe };
-
 // Identifies this build of lomond, which contains the venue and the bundled strategies.
 std::uint64_t get_program_hash();
-
-// The content of run.bin, after its format version.
-struct RunRecord {
-  RunKind kind = RunKind::kParity;
-  std::uint64_t run_id = 0;  // Random; tells this run's packets and files from those of others.
-  std::uint64_t program_hash = 0;
-  std::uint64_t tape_fingerprint = 0;
-  std::string cluster_file;  // Absolute path; empty for a local run.
-  RunSpec spec;
-};
 
 // A physical event, such as a gap or a restart. It is never the cause of a difference.
 struct Annotation {

@@ -129,7 +129,7 @@ void fuzz_promise_protocol(ByteSpan input) {
 }
 
 void fuzz_session_entries(ByteSpan input) {
-  run_parsers({[&] { decode_value<SessionHeader>(input); }, [&] { SessionVenue::restore_state(input); }});
+  run_parsers({[&] { decode_session_header(input); }, [&] { SessionVenue::restore_state(input); }});
   SessionEntry entry;
   for (Decoder record(input); !record.is_at_end();) decode_session_entry(record, entry);
 }

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from promises.encoding import Decoder
 
 (FRONTIER, OUTPUT, REPORT_INPUT, INHERITED_TIMER, DELIVERY_STAMP, ARRIVAL_STAMP, MARK, VENUE_CHECKPOINT,
- REPLAY_POSITION, SESSION_END, CLIENT_TOKEN, FRONTIER_DIGEST, SAVED_FORECAST) = range(13)
+ REPLAY_POSITION, POSITIONAL_SESSION_END, CLIENT_TOKEN, FRONTIER_DIGEST, SAVED_FORECAST, SESSION_END) = range(14)
 ORDER_COMMAND, TIMER_COMMAND, SIGNAL_COMMAND = range(3)
 CHUNK_INFO_LAYOUT = "uuuuu"
 
@@ -73,7 +73,7 @@ def decode_session(records: list[bytes]) -> SavedSession:
     forecast: list[SavedReport] = []
     for record_index, decoder in enumerate(map(Decoder, records[1:]), 1):
         while not decoder.is_at_end():
-            if (entry := decoder.read_unsigned()) == SESSION_END:
+            if (entry := decoder.read_unsigned()) in (POSITIONAL_SESSION_END, SESSION_END):
                 return session
             if entry == OUTPUT:
                 if read_output(decoder, session) == ORDER_COMMAND:

@@ -1,0 +1,41 @@
+#include "spec/run_record.h"
+
+#include "base/hash.h"
+#include "format/tagged_codec.h"
+#include "spec/run_schema.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::uint32_t kRunFormatVersion = 2;
+constexpr std::uint32_t kPositionalRunVersion = 1;
+
+}  // namespace
+
+Bytes encode_run_record(const RunRecord& record) {
+  const Bytes body = encode_tagged(record);
+  Bytes content = encode_value(kRunFormatVersion, hash_bytes(body));
+  append_bytes(content, body);
+  return content;
+}
+
+RunRecord decode_run_record(ByteSpan content, const Path& path) {
+  try {
+    Decoder decoder(content);
+    const auto version = decoder.read<std::uint32_t>();
+    if (version == 0 || version > kRunFormatVersion) {
+      throw InputError("{} has format version {}; this program reads 1 to {}", path.string(), version,
+                       kRunFormatVersion);
+    }
+    const auto checksum = decoder.read<std::uint64_t>();
+    const ByteSpan body = decoder.get_remainder();
+    if (checksum != hash_bytes(body)) throw Error("it is damaged: its checksum does not match");
+    return version == kPositionalRunVersion ? decode_positional<RunRecord>(body) : decode_tagged<RunRecord>(body);
+  } catch (const InputError&) {
+    throw;
+  } catch (const Error& error) {
+    throw Error("cannot read {}: {}", path.string(), error.what());
+  }
+}
+
+}  // namespace lomond

@@ -1,0 +1,29 @@
+// run.bin: what was run, by which program and under which rules.
+#pragma once
+
+#include "format/rule_versions.h"
+#include "spec/run_spec.h"
+
+namespace lomond {
+
+inline constexpr std::string_view kRunRecordFile = "run.bin";
+
+enum class RunKind : std::uint8_t { kParity, kBacktest, kServe };
+
+// run_schema.h defines how it is stored.
+struct RunRecord {
+  RunKind kind = RunKind::kParity;
+  std::uint64_t run_id = 0;  // Random; tells this run's packets and files from those of others.
+  std::uint64_t program_hash = 0;
+  std::uint64_t tape_fingerprint = 0;
+  std::string cluster_file;  // Absolute path; empty for a local run.
+  RunSpec spec;
+  RuleVersions rules;
+  std::uint32_t recovery_state_version = 1;
+};
+
+Bytes encode_run_record(const RunRecord& record);
+// Throws InputError for an unknown format version, and Error for damage. `path` names the file in messages.
+RunRecord decode_run_record(ByteSpan content, const Path& path);
+
+}  // namespace lomond

@@ -1,0 +1,106 @@
+// The stored form of run.bin.
+#pragma once
+
+#include "runtime/config_schema.h"
+#include "spec/run_record.h"
+
+namespace lomond {
+
+// clang-format off
+template <> struct Schema<ClusterShape> : StructSchema<Positional{10},
+    Field<1, &ClusterShape::engines>,
+    Field<2, &ClusterShape::gateways>,
+    Field<3, &ClusterShape::hosts>,
+    Field<4, &ClusterShape::journal_groups>,
+    Field<5, &ClusterShape::slice_messages>,
+    Field<6, &ClusterShape::window_slices>,
+    Field<7, &ClusterShape::checkpoint_slices>,
+    Field<8, &ClusterShape::is_unicast>,
+    Field<9, &ClusterShape::failure_timeout>,
+    Field<10, &ClusterShape::callback_timeout>> {};
+
+template <> struct Schema<PacketFaultRates> : StructSchema<Positional{5},
+    Field<1, &PacketFaultRates::loss>,
+    Field<2, &PacketFaultRates::burst_loss>,
+    Field<3, &PacketFaultRates::burst_length>,
+    Field<4, &PacketFaultRates::duplication>,
+    Field<5, &PacketFaultRates::reordering>> {};
+
+template <> struct Schema<FaultAction> : EnumSchema<
+    FaultAction::kKill,
+    FaultAction::kKillWorker,
+    FaultAction::kPause,
+    FaultAction::kPartition,
+    FaultAction::kBlockSend,
+    FaultAction::kBlockReceive,
+    FaultAction::kReset,
+    FaultAction::kWipeDisk,
+    FaultAction::kRollBackDisk,
+    FaultAction::kSlowDisk,
+    FaultAction::kPowerLoss> {};
+
+template <> struct Schema<FaultEvent> : StructSchema<Positional{6},
+    Field<1, &FaultEvent::action>,
+    Field<2, &FaultEvent::node>,
+    Field<3, &FaultEvent::progress>,
+    Field<4, &FaultEvent::time>,
+    Field<5, &FaultEvent::delay>,
+    Field<6, &FaultEvent::duration>> {};
+
+template <> struct Schema<FaultConfig> : StructSchema<Positional{4},
+    Field<1, &FaultConfig::packets>,
+    Field<2, &FaultConfig::events>,
+    Field<3, &FaultConfig::random_events>,
+    Field<4, &FaultConfig::seed>> {};
+
+template <> struct Schema<WallClockConfig> : StructSchema<Positional{4},
+    Field<1, &WallClockConfig::speed>,
+    Field<2, &WallClockConfig::start_time>,
+    Field<3, &WallClockConfig::end_time>,
+    Field<4, &WallClockConfig::tick>> {};
+
+template <> struct Schema<OutsideSession> : StructSchema<Positional{2},
+    Field<1, &OutsideSession::username>,
+    Field<2, &OutsideSession::password_file>> {};
+
+template <> struct Schema<DivergenceLimits> : StructSchema<Positional{2},
+    Field<1, &DivergenceLimits::max_position_difference>,
+    Field<2, &DivergenceLimits::max_pnl_difference>> {};
+
+template <> struct Schema<StrategySpec> : StructSchema<Positional{5},
+    Field<1, &StrategySpec::sim>,
+    Field<2, &StrategySpec::live>,
+    Field<3, &StrategySpec::limits>,
+    Field<4, &StrategySpec::build_path>,
+    Field<5, &StrategySpec::location>> {};
+
+template <> struct Schema<RunSpec> : StructSchema<Positional{11},
+    Field<1, &RunSpec::text>,
+    Field<2, &RunSpec::tape_path>,
+    Field<3, &RunSpec::seed>,
+    Field<4, &RunSpec::clock>,
+    Field<5, &RunSpec::wall>,
+    Field<6, &RunSpec::cluster>,
+    Field<7, &RunSpec::faults>,
+    Field<8, &RunSpec::venue>,
+    Field<9, &RunSpec::feed_loss>,
+    Field<10, &RunSpec::strategies>,
+    Field<11, &RunSpec::sessions>> {};
+
+template <> struct Schema<RunKind> : EnumSchema<
+    RunKind::kParity,
+    RunKind::kBacktest,
+    RunKind::kServe> {};
+
+template <> struct Schema<RunRecord> : StructSchema<Positional{6},
+    Field<1, &RunRecord::kind>,
+    Field<2, &RunRecord::run_id>,
+    Field<3, &RunRecord::program_hash>,
+    Field<4, &RunRecord::tape_fingerprint>,
+    Field<5, &RunRecord::cluster_file>,
+    Field<6, &RunRecord::spec>,
+    Field<7, &RunRecord::rules>,
+    Field<8, &RunRecord::recovery_state_version>> {};
+// clang-format on
+
+}  // namespace lomond
