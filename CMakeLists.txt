@@ -20,7 +20,7 @@ lomond_add_module(venue lomond_book)
 lomond_add_library(strategies strategies lomond_base)
 lomond_add_module(runtime lomond_format lomond_venue lomond_journal lomond_strategies ${CMAKE_DL_LIBS})
 lomond_add_module(adapters lomond_runtime lomond_feed)
-lomond_add_module(spec lomond_runtime)
+lomond_add_module(spec lomond_runtime lomond_feed)
 lomond_add_module(parity lomond_adapters lomond_spec)
 lomond_add_module(cluster lomond_adapters lomond_spec)
 # These configure or instantiate a library, which must precede any other use of its headers.

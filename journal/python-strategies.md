@@ -28,3 +28,24 @@ other callbacks never enter the interpreter.
 
 Python randomizes string hashes per process, so a loop over a set of symbols would differ between paths. The
 interpreter's seed is fixed instead of blaming the strategy.
+
+## A strategy's own modules
+
+Only the script was archived. A module beside it could not be imported, and the workaround, `PYTHONPATH`, is one setting
+for the whole run: two strategies that each had a `settings.py` both loaded the first. An edited module kept the build's
+hash, so its effect was attributed to timing.
+
+| Way to select the modules | Outcome |
+|---|---|
+| Every file in the script's directory | Rejected. A desk keeps many strategies in one directory, and editing one would change all their builds |
+| `sys.modules` after the constructor | Rejected. It misses imports inside callbacks, and runs the strategy's code to parse a spec |
+| Python's `modulefinder` | Rejected. The launcher would need an interpreter to compute a hash, and computed names would still be missed |
+| A lexical scan of import statements | Chosen. An `import` inside a string adds an unused module, which is harmless. Code with computed names gets every module |
+
+A zip file on `sys.path` would have needed no importer. But it cannot load extension modules, and a module on `PYTHONPATH`
+that opens a file beside its `__file__` would stop working. The importer therefore always runs the archived bytes, and
+sets `__file__` to an unchanged copy if there is one. A build stays one file, so deployment and bundles did not change.
+A script without modules keeps its earlier hash.
+
+One process can hold several strategies, as in the check before a run. Each has its own module objects, which are
+swapped into `sys.modules` when another strategy is called.

@@ -8,7 +8,9 @@ LOMOND_EMBED_FILE(kLoaderSource, "python/loader.py");
 
 namespace {
 
-using namespace py::literals;
+// An argument without implicit conversion, which would truncate a Decimal, Fraction or numpy.float32 to an integer.
+// Floating-point and Boolean arguments use py::arg, so that they accept integers.
+py::arg operator""_a(const char* name, std::size_t /*size*/) { return py::arg(name).noconvert(); }
 
 // member_names is separated by spaces and follows the order of the C++ enumeration.
 template <typename Enum>
@@ -99,8 +101,8 @@ void define_parameters(py::module_& module) {
   };
   py::class_<ParametersHandle>(module, "Parameters")
       .def("get_integer", wrap_getter(&Parameters::get_integer), "name"_a, "default_value"_a)
-      .def("get_number", wrap_getter(&Parameters::get_number), "name"_a, "default_value"_a)
-      .def("get_boolean", wrap_getter(&Parameters::get_boolean), "name"_a, "default_value"_a)
+      .def("get_number", wrap_getter(&Parameters::get_number), "name"_a, py::arg("default_value"))
+      .def("get_boolean", wrap_getter(&Parameters::get_boolean), "name"_a, py::arg("default_value"))
       .def("get_string", wrap_getter(&Parameters::get_string), "name"_a, "default_value"_a)
       .def("get_duration", wrap_getter(&Parameters::get_duration), "name"_a, "default_value"_a)
       .def("get_file_content", get_file_content, "name"_a);
@@ -123,15 +125,15 @@ void define_context(py::module_& module) {
       .def("get_instrument_id", &Context::get_instrument_id, "symbol"_a)
       .def("get_instrument_count", &Context::get_instrument_count)
       .def("get_symbol", &get_symbol, "instrument_id"_a)
-      .def("subscribe_book", &Context::subscribe_book, "instrument_id"_a, "is_enabled"_a = true)
-      .def("subscribe_trades", &Context::subscribe_trades, "instrument_id"_a, "is_enabled"_a = true)
+      .def("subscribe_book", &Context::subscribe_book, "instrument_id"_a, py::arg("is_enabled") = true)
+      .def("subscribe_trades", &Context::subscribe_trades, "instrument_id"_a, py::arg("is_enabled") = true)
       .def("subscribe_depth", &Context::subscribe_depth)
       .def("get_best_bid", &Context::get_best_bid, "instrument_id"_a)
       .def("get_best_ask", &Context::get_best_ask, "instrument_id"_a)
       .def("get_book", &Context::get_book, "instrument_id"_a, "side"_a, "level_count"_a)
       .def("get_quantity_ahead", &Context::get_quantity_ahead, "client_order_id"_a)
       .def("submit_order", &submit_order, "instrument_id"_a, "side"_a, "price"_a, "quantity"_a,
-           "time_in_force"_a = kDay, "post_only"_a = false, "client_order_id"_a = 0)
+           "time_in_force"_a = kDay, py::arg("post_only") = false, "client_order_id"_a = 0)
       .def("modify_order", &Context::modify_order, "client_order_id"_a, "price"_a, "quantity"_a)
       .def("reduce_order", &Context::reduce_order, "client_order_id"_a, "quantity"_a)
       .def("cancel_order", &Context::cancel_order, "client_order_id"_a)
@@ -144,7 +146,7 @@ void define_context(py::module_& module) {
       .def("set_timer", &Context::set_timer, "deadline"_a, "period"_a = 0)
       .def("cancel_timer", &Context::cancel_timer, "timer_id"_a)
       .def("draw_random", &Context::draw_random)
-      .def("record_signal", &Context::record_signal, "name"_a, "value"_a)
+      .def("record_signal", &Context::record_signal, "name"_a, py::arg("value"))
       .def("write_log", &Context::write_log, "message"_a);
 }
 

@@ -1,6 +1,7 @@
 // The entry points of liblomond_python.so, which runs a Python class as a Strategy.
 #include <pybind11/embed.h>
 
+#include <map>
 #include <mutex>
 
 #include "python/bindings.h"
@@ -41,6 +42,9 @@ auto run_python(Function function) {
     throw std::runtime_error(py::str(get_loader_function("_format_exception")(error.value(), traceback)));
   }
 }
+
+// The strategy whose modules are in sys.modules. The global interpreter lock guards it.
+const Strategy* active_strategy = nullptr;
 
 class PythonStrategy final : public Strategy {
  public:
@@ -88,11 +92,16 @@ class PythonStrategy final : public Strategy {
   }
 
   std::optional<std::string> on_save() const override {
-    return run_python(
-        [&] { return get_loader_function("_save_state")(objects_->instance).cast<std::optional<std::string>>(); });
+    return run_python([&] {
+      activate_build();
+      return get_loader_function("_save_state")(objects_->instance).cast<std::optional<std::string>>();
+    });
   }
   void on_load(std::string_view state) override {
-    run_python([&] { get_loader_function("_load_state")(objects_->instance, py::bytes(state)); });
+    run_python([&] {
+      activate_build();
+      objects_->instance.attr("on_load")(py::bytes(state));
+    });
   }
 
  private:
@@ -117,11 +126,18 @@ class PythonStrategy final : public Strategy {
     py::object on_timer = find_override("on_timer");
   };
 
+  void activate_build() const {
+    if (active_strategy == this) return;
+    objects_->instance.attr("_lomond_build").attr("activate_modules")();
+    active_strategy = this;
+  }
+
   // Events are copied, so Python code may keep them.
   template <typename... Arguments>
   void invoke_callback(const py::object& callback, StrategyContext& context, Arguments... arguments) {
     if (callback.is_none()) return;
     run_python([&] {
+      activate_build();
       objects_->context = py::cast(&context, py::return_value_policy::reference);
       callback(objects_->context, std::move(arguments)...);
     });
@@ -130,9 +146,16 @@ class PythonStrategy final : public Strategy {
   std::unique_ptr<PythonObjects> objects_;
 };
 
-Strategy* create_python_strategy(const char* script_path, const Parameters& parameters) {
+using ModuleFiles = std::map<std::string, std::string>;
+
+Strategy* create_python_strategy(const char* build_path, std::string_view script, const ModuleFiles& modules,
+                                 const Parameters& parameters) {
+  active_strategy = nullptr;
+  const py::dict files;
+  for (const auto& [path, content] : modules) files[py::bytes(path)] = py::bytes(content);
   const py::object handle = py::cast(ParametersHandle{&parameters});
-  const py::object instance = get_loader_function("_create_strategy")(py::bytes(script_path), handle);
+  const py::object instance =
+      get_loader_function("_create_strategy")(py::bytes(build_path), py::bytes(script), files, handle);
   handle.cast<ParametersHandle&>().parameters = nullptr;
   return new PythonStrategy(instance);
 }
@@ -143,8 +166,9 @@ Strategy* create_python_strategy(const char* script_path, const Parameters& para
 extern "C" [[gnu::visibility("default")]] std::uint32_t lomond_get_api_version() { return lomond::kStrategyApiVersion; }
 
 extern "C" [[gnu::visibility("default")]] lomond::Strategy* lomond_create_python_strategy(
-    const char* script_path, const lomond::Parameters& parameters) {
+    const char* build_path, std::string_view script, const lomond::ModuleFiles& modules,
+    const lomond::Parameters& parameters) {
   static std::once_flag interpreter_started;
   std::call_once(interpreter_started, lomond::start_interpreter);
-  return lomond::run_python([&] { return lomond::create_python_strategy(script_path, parameters); });
+  return lomond::run_python([&] { return lomond::create_python_strategy(build_path, script, modules, parameters); });
 }

@@ -43,9 +43,16 @@ bool CsvReader::read_row() {
     if (offset_ == text_.size()) return false;
     read_fields();
   }
-  if (!columns_.empty() && fields_.size() > columns_.size()) {
-    throw InputError("the row has {} fields but the header has {}; quote values that contain '{}'", fields_.size(),
-                     columns_.size(), delimiter_);
+  if (columns_.empty()) return true;
+  // Empty fields count, because a decimal comma shifts values into the optional columns at the end of a row.
+  if (field_count_ > header_field_count_) {
+    throw InputError(
+        "the row has {} fields but the header has {}; remove the extra '{}', or quote the value that contains it",
+        field_count_, header_field_count_, delimiter_);
+  }
+  if (fields_.size() > columns_.size()) {
+    throw InputError("field {} is {}, but the header names only {} columns", fields_.size(), quote_text(fields_.back()),
+                     columns_.size());
   }
   return true;
 }
@@ -65,6 +72,7 @@ void CsvReader::read_header(std::string_view column) {
       }
     }
     columns_ = std::move(names);
+    header_field_count_ = field_count_;
     return;
   }
   line_number_ = 1;
@@ -83,6 +91,7 @@ void CsvReader::read_fields() {
     if (fields_.size() == kMaxColumnCount) throw InputError("the row has more than {} fields", kMaxColumnCount);
     fields_.emplace_back(trim_whitespace(read_field()));
   } while (text_[offset_++] == delimiter_);
+  field_count_ = fields_.size();
   while (!fields_.empty() && fields_.back().empty()) fields_.pop_back();
 }
 

@@ -39,6 +39,8 @@ class CsvReader {
   std::size_t offset_ = 0;
   std::size_t line_number_ = 1;
   std::size_t next_line_number_ = 1;
+  std::size_t field_count_ = 0;  // Both counts include trailing empty fields.
+  std::size_t header_field_count_ = 0;
   std::vector<std::string> columns_;
   std::vector<std::string> fields_;
 };

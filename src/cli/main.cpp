@@ -64,6 +64,11 @@ ExitStatus run_command_line(int argument_count, char** argument_values) {
   return ExitStatus::kInvalidInput;
 }
 
+void flush_standard_output() {
+  check_system_call(std::fflush(stdout), "cannot write to standard output");
+  if (std::ferror(stdout) != 0) throw Error("cannot write to standard output");
+}
+
 }  // namespace
 
 CommandRegistration::CommandRegistration(Command command) {
@@ -88,7 +93,9 @@ std::optional<std::uint64_t> Arguments::get_integer(const std::string& name, std
 
 int main(int argument_count, char** argument_values) {
   try {
-    return static_cast<int>(lomond::run_command_line(argument_count, argument_values));
+    const lomond::ExitStatus status = lomond::run_command_line(argument_count, argument_values);
+    lomond::flush_standard_output();
+    return static_cast<int>(status);
   } catch (const std::exception& error) {
     fmt::print(stderr, "lomond: {}\n", error.what());
     const bool is_input_error = dynamic_cast<const lomond::InputError*>(&error) != nullptr;

@@ -5,6 +5,7 @@
 #include "cluster/open_run.h"
 #include "io/network_namespace.h"
 #include "parity/run_verdicts.h"
+#include "spec/tape_check.h"
 
 namespace lomond {
 namespace {
@@ -22,7 +23,9 @@ ExitStatus run_parity_job(const Arguments& arguments) {
   // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
   if (cluster_file.empty()) enter_private_network();
   RunStatus status = run_cluster(archive);
-  const RunOutcome outcome = judge_run(open_run(archive.get_directory()), status.counters);
+  const RunArchive finished_run = open_run(archive.get_directory());
+  check_against_journalled_tape(spec, *finished_run.open_store());
+  const RunOutcome outcome = judge_run(finished_run, status.counters);
   status.state = "finished";
   write_run_status(archive.get_directory(), status);
   print_verdict_table(outcome);
@@ -33,6 +36,7 @@ ExitStatus run_parity_job(const Arguments& arguments) {
 ExitStatus run_backtest_job(const Arguments& arguments) {
   const auto archive = create_or_resume_run(arguments, RunKind::kBacktest, load_checked_spec(arguments));
   run_backtest(archive);
+  check_against_journalled_tape(archive.get_spec(), *archive.open_store());
   write_run_status(archive.get_directory(), {.state = "finished", .progress = 1});
   return get_exit_status(write_backtest_summary(archive));
 }

@@ -3,6 +3,7 @@
 #include "cluster/client_endpoints.h"
 #include "cluster/credentials.h"
 #include "cluster/launcher.h"
+#include "spec/tape_check.h"
 
 namespace lomond {
 namespace {
@@ -13,6 +14,7 @@ ExitStatus serve_venue(const Arguments& arguments) {
   RunSpec spec = load_checked_spec(arguments, false);
   spec.clock = ClockMode::kWall;
   spec.strategies.clear();
+  check_against_tape(spec);  // [wall] applies only now, unless the spec selects the wall clock.
   if (spec.sessions.empty()) spec.sessions.push_back({kDefaultUsername});
   for (const OutsideSession& session : spec.sessions) {
     if (!session.password_file.empty()) read_password(session.password_file);

@@ -1,5 +1,6 @@
 #include "cluster/cluster_file.h"
 
+#include <arpa/inet.h>
 #include <netdb.h>
 
 #include "spec/toml_value.h"
@@ -51,6 +52,15 @@ std::vector<Role> read_roles(const TomlValue* values) {
   return roles;
 }
 
+// The resolver reads "10.0.0.010" as octal, and also accepts hexadecimal numbers and fewer than four of them.
+void check_numeric_address(const TomlValue& entry, const std::string& host) {
+  in_addr address{};
+  const bool is_numeric = inet_aton(host.c_str(), &address) != 0 || host.find_first_not_of("0123456789.") == host.npos;
+  if (is_numeric && inet_pton(AF_INET, host.c_str(), &address) != 1) {
+    throw entry.make_error("the address '{}' must be four decimal numbers from 0 to 255 without leading zeros", host);
+  }
+}
+
 void add_machines(const TomlValue& entry, std::vector<MachineSpec>& machines) {
   const std::vector<std::string> names = expand_names(entry.get_value("name"));
   const TomlValue* address = entry.find_value("address");
@@ -67,6 +77,7 @@ void add_machines(const TomlValue& entry, std::vector<MachineSpec>& machines) {
     if (std::ranges::count(machines, names[index], &MachineSpec::name) > 0)
       throw entry.make_error("machine '{}' appears twice", names[index]);
     if (machines.size() == kMaxMachineCount) throw entry.make_error("the limit is {} machines", kMaxMachineCount);
+    check_numeric_address(address != nullptr ? *address : entry, hosts[index]);
     machine.name = names[index];
     machine.host = hosts[index];
     machines.push_back(machine);

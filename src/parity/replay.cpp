@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "parity/event_reader.h"
 #include "runtime/halt_error.h"
+#include "runtime/python_build.h"
 #include "runtime/strategy_loader.h"
 #include "runtime/strategy_runner.h"
 
@@ -18,7 +19,7 @@ bool is_debugger_attached() { return read_file("/proc/self/status").find("Tracer
 std::unique_ptr<Strategy> load_build(const SessionScan& session, const Path& build_path) {
   StrategyConfig strategy = session.get_config().strategy;
   if (!build_path.empty()) {
-    strategy.kind = build_path.extension() == ".py" ? StrategyKind::kPython : StrategyKind::kLibrary;
+    strategy.kind = is_python_build(build_path) ? StrategyKind::kPython : StrategyKind::kLibrary;
     strategy.build = std::filesystem::absolute(build_path);
   }
   return load_strategy(strategy, session.run->get_location().builds_directory);

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/suggestion.h"
 #include "base/units.h"
+#include "runtime/python_build.h"
 #include "strategies/bundled.h"
 
 namespace lomond {
@@ -110,7 +111,7 @@ void* load_library(const Path& path, int flags) {
   return library;
 }
 
-Strategy* create_python_strategy(const Path& script_path, const Parameters& parameters) {
+Strategy* create_python_strategy(const Path& build_path, const Parameters& parameters) {
   // The program's run path finds the plugin. Python extension modules need its symbols to be global.
   const Path path = "liblomond_python.so";
   void* plugin = load_library(path, RTLD_GLOBAL);
@@ -118,8 +119,10 @@ Strategy* create_python_strategy(const Path& script_path, const Parameters& para
   if (get_digest == nullptr || std::string_view(get_digest()) != LOMOND_EMBEDDED_DIGEST) {
     throw InputError("{} belongs to a different build of lomond; install both files together", path.string());
   }
-  return find_function<Strategy*(const char*, const Parameters&)>(plugin, path, "lomond_create_python_strategy")(
-      script_path.c_str(), parameters);
+  const PythonBuild build = read_python_build(build_path);
+  using Factory = Strategy*(const char*, std::string_view, const PythonModules&, const Parameters&);
+  return find_function<Factory>(plugin, path, "lomond_create_python_strategy")(build_path.c_str(), build.script,
+                                                                               build.modules, parameters);
 }
 
 Strategy* create_strategy(const StrategyConfig& config, const Path& builds_directory, const Parameters& parameters) {

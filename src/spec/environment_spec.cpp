@@ -17,13 +17,53 @@ const std::vector<std::string> kSampleUnits = {"ns", "us", "ms", "s"};
 
 bool starts_with_number(const std::string& field) { return field.find_first_of("0123456789.+-") == 0; }
 
-// Moves the reader to the first row that has a number. Returns the normalized name above it, if there is one.
+// Returns the element of kSampleUnits that ends a column name such as "latency_us" or "Delay (msec)", or "".
+std::string find_column_unit(std::string_view column) {
+  const std::vector<std::string_view> spellings[] = {
+      {"ns", "nsec", "nsecs", "nanos", "nanosecond", "nanoseconds"},
+      {"us", "\u00B5s", "\u03BCs", "usec", "usecs", "micros", "microsecond", "microseconds"},
+      {"ms", "msec", "msecs", "millis", "millisecond", "milliseconds"},
+      {"s", "sec", "secs", "second", "seconds"}};
+  // The lowercase form comes first, because "mS" is not camel case.
+  for (const std::string& name : {normalize_column_name(to_lowercase(column)), normalize_column_name(column)}) {
+    for (const auto& words : spellings) {
+      if (std::ranges::count(words, name.substr(name.rfind('_') + 1)) > 0) return std::string(words.front());
+    }
+  }
+  return "";
+}
+
+bool has_any_word(std::string_view text, std::initializer_list<std::string_view> words) {
+  const std::string name = fmt::format("_{}_", normalize_column_name(to_lowercase(text)));
+  return std::ranges::any_of(words, [&](auto word) { return name.find(fmt::format("_{}_", word)) != name.npos; });
+}
+
+// Tells a column name from a sample that is no number, such as "NaN" or "<1ms". Other text directly below a text row
+// is ambiguous, because that row can be a title or the header.
+bool is_column_name(std::string_view text, bool follows_text_row) {
+  const std::string name = normalize_column_name(text);
+  if (name.empty() || starts_with_number(name)) return false;
+  if (!find_column_unit(text).empty() ||
+      has_any_word(text, {"latency", "latencies", "delay", "delays", "duration", "rtt"}))
+    return true;
+  return !follows_text_row && !text.starts_with('#') &&
+         !has_any_word(text, {"nan", "na", "n_a", "null", "none", "inf", "infinity", "timeout", "error"});
+}
+
+// Moves the reader to the first row that has a number. Returns the column name above it, if there is one.
 std::string skip_single_column_header(CsvReader& reader) {
   std::string name;
+  std::size_t line_number = 0;
+  bool follows_text_row = false;
   while (reader.read_row() && std::ranges::none_of(reader.get_fields(), starts_with_number)) {
-    name = normalize_column_name(reader.get_fields().back());
+    const bool is_adjacent = !name.empty() && !name.starts_with("sep=") && reader.get_line_number() == line_number + 1;
+    follows_text_row = is_adjacent || !find_column_unit(name).empty();
+    name = reader.get_fields().back();
+    line_number = reader.get_line_number();
   }
-  return name;
+  if (name.empty() || is_column_name(name, follows_text_row)) return name;
+  throw InputError("{} on line {} is not a delay; remove it, or name it with column = \"NAME\" if it is the header",
+                   quote_text(name), line_number);
 }
 
 std::string_view get_only_field(const CsvReader& reader) {
@@ -54,9 +94,15 @@ std::vector<Duration> read_samples(CsvReader& reader, const std::string& column,
     reader.read_header(column);
     reader.read_row();
   }
-  const std::string name = column.empty() ? skip_single_column_header(reader) : normalize_column_name(column);
-  const std::string suffix = name.substr(name.rfind('_') + 1);
-  if (unit.empty() && std::ranges::count(kSampleUnits, suffix) > 0) unit = suffix;
+  const std::string header = column.empty() ? skip_single_column_header(reader) : column;
+  const std::string name = normalize_column_name(header);
+  if (const std::string header_unit = find_column_unit(header); !header_unit.empty()) {
+    if (!unit.empty() && unit != header_unit) {
+      throw InputError("unit = \"{}\" contradicts the column name {}; remove 'unit' or rename the column", unit,
+                       quote_text(header));
+    }
+    unit = header_unit;
+  }
   std::vector<Duration> samples;
   for (; !reader.get_fields().empty(); reader.read_row()) {
     reject_summary_row(reader);

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "io/channel.h"
 #include "journal/directory_store.h"
+#include "spec/strategy_spec.h"
 
 namespace lomond {
 namespace {
@@ -68,7 +69,7 @@ void archive_builds(const Path& directory, const RunSpec& spec) {
   for (const StrategySpec& strategy : spec.strategies) {
     const Path target = directory / strategy.sim.strategy.build;
     if (!strategy.build_path.empty() && !std::filesystem::exists(target)) {
-      replace_file_durably(target, read_file(strategy.build_path));
+      replace_file_durably(target, read_strategy_build(strategy));
     }
   }
 }

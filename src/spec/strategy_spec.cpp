@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "base/text.h"
 #include "base/units.h"
+#include "runtime/python_build.h"
 #include "spec/environment_spec.h"
 #include "strategies/bundled.h"
 
@@ -43,6 +44,10 @@ std::string sanitize_name(std::string name) {
   return fmt::format("{}-{:08x}", name.substr(0, kMaxNameLength - 9), hash_bytes(to_bytes(name)) >> 32);
 }
 
+std::string format_build_hash(std::string_view content) {
+  return fmt::format("-{:016x}", hash_bytes(to_bytes(content)));
+}
+
 // Sets the kind, the build and the name.
 void parse_identity(const TomlValue& entry, StrategySpec& strategy) {
   StrategyConfig& config = strategy.sim.strategy;
@@ -52,10 +57,16 @@ void parse_identity(const TomlValue& entry, StrategySpec& strategy) {
     config.name = config.build = types[source.get_choice(types)];
   } else {
     const Path path = source.get_file_path();
-    const std::uint64_t hash = hash_bytes(to_bytes(source.get_file_content(kMaxBuildSize)));
+    std::string content = source.get_file_content(kMaxBuildSize);
+    std::string extension = path.extension();
     config.kind = source.get_key() == "library" ? StrategyKind::kLibrary : StrategyKind::kPython;
+    if (config.kind == StrategyKind::kPython) {
+      const PythonBuild build = source.locate_errors([&] { return read_python_build(path); });
+      content = encode_python_build(build);
+      if (!build.modules.empty()) extension = kPythonArchiveExtension;
+    }
     config.name = path.stem().string();
-    config.build = fmt::format("{}-{:016x}{}", config.name, hash, path.extension().string());
+    config.build = config.name + format_build_hash(content) + extension;
     strategy.build_path = path.string();
   }
   if (const TomlValue* name = entry.find_value("name")) {
@@ -216,6 +227,17 @@ class StrategyExpander {
 };
 
 }  // namespace
+
+std::string read_strategy_build(const StrategySpec& strategy) {
+  const StrategyConfig& config = strategy.sim.strategy;
+  std::string content = config.kind == StrategyKind::kPython
+                            ? encode_python_build(read_python_build(strategy.build_path))
+                            : read_file(strategy.build_path);
+  if (config.build.find(format_build_hash(content)) == std::string::npos) {
+    throw InputError("the build {} changed while the run was starting", strategy.build_path);
+  }
+  return content;
+}
 
 void apply_inherited_tables(const TomlValue& parent, StrategySpec& strategy) {
   if (const TomlValue* table = parent.find_value("environment")) {

@@ -60,6 +60,45 @@ class Trader(Strategy):
         self.load_marker.touch()
 """
 
+# Passes each fractional type to every argument that the type stubs declare as an integer.
+FRACTION_CHECKER = """
+import ast
+import decimal
+import fractions
+import numpy
+import lomond
+
+FRACTIONS = (0.5, decimal.Decimal("0.5"), fractions.Fraction(1, 2), numpy.float32(0.5))
+VALID_VALUES = {"int": 0, "str": "a", "Side": lomond.Side.BUY}
+
+def check_methods(stubs, target):
+    [methods] = [node.body for node in stubs.body if getattr(node, "name", "") == type(target).__name__]
+    rejection_count = 0
+    for method in [node for node in methods if isinstance(node, ast.FunctionDef)]:
+        types = {argument.arg: ast.unparse(argument.annotation) for argument in method.args.args[1:]}
+        arguments = {name: VALID_VALUES[types[name]] for name in types if types[name] in VALID_VALUES}
+        for name, value in [(name, value) for name in types if types[name] == "int" for value in FRACTIONS]:
+            try:
+                getattr(target, method.name)(**{**arguments, name: value})
+            except TypeError:
+                rejection_count += 1
+            else:
+                raise AssertionError((method.name, name, value))
+    return rejection_count // len(FRACTIONS)
+
+class Checker(lomond.Strategy):
+    def __init__(self, parameters):
+        self.stubs = ast.parse(parameters.get_file_content("stubs_file"))
+        assert check_methods(self.stubs, parameters) == 2
+        assert parameters.get_number("missing", 3) == 3.0
+
+    def on_start(self, context):
+        assert check_methods(self.stubs, context) >= 25
+        order_id = context.submit_order(0, lomond.Side.BUY, numpy.int64(100_500), numpy.uint8(7), post_only=1)
+        assert (context.get_order(order_id).price, context.get_order(order_id).quantity) == (100_500, 7)
+        context.record_signal("ratio", decimal.Decimal("0.5"))
+"""
+
 STUB_CHECKER = """
 import ast
 import lomond
@@ -140,6 +179,11 @@ def test_type_stubs_declare_the_names_of_the_module(tmp_path, tape, declared_nam
     (tmp_path / "stubs.pyi").write_text((ROOT / "python/lomond.pyi").read_text().replace("get_cash", declared_name))
     text = ENTRY + 'parameters.stubs_file = "stubs.pyi"'
     run_spec(tmp_path, tape, text, command="backtest", expected_status=expected_status)
+
+
+def test_integer_arguments_refuse_every_fractional_type(tmp_path, tape):
+    (tmp_path / "subject.py").write_text(FRACTION_CHECKER)
+    run_spec(tmp_path, tape, ENTRY + f'parameters.stubs_file = "{ROOT}/python/lomond.pyi"', command="backtest")
 
 
 def test_starter_strategy_passes_the_type_checker(tmp_path):

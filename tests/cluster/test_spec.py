@@ -1,10 +1,11 @@
 """Run specs and the bundled strategies that they select, through the command line."""
 
 import collections
+import gzip
 import resource
 
 import pytest
-from harness import NOISY_ENVIRONMENT, export_rows, generate_tape, run_program, run_spec, write_spec
+from harness import NOISY_ENVIRONMENT, export_rows, generate_tape, run_program, run_spec, start_program, write_spec
 
 MAX_POSITIONS = {"market_maker": 1_000, "momentum": 100, "pairs": 1_000, "basket": 1_000, "twap": 10_000}
 TWAP = '[[strategy]]\ntype = "twap"\n'
@@ -96,3 +97,55 @@ def test_unknown_symbol_in_an_order_script_is_refused(tmp_path, tape, symbols, e
     (tmp_path / "orders.csv").write_text(ORDERS.replace("S0002", "S00O2"))
     spec, output_directory = write_spec(tmp_path, tape, f"{SCRIPTED}symbols = {symbols}")
     assert expected in run_program("backtest", spec, "--output", output_directory, expected_status=2).stderr
+
+
+SPECS_OUTSIDE_THE_TAPE = {
+    "orders.csv:2: 'time' is 09:30:01.000000000, but the strategy starts at": SCRIPTED + 'start_time = "09:30:02"',
+    "orders.csv:6: 'time' is 21:30:05.000000000, but the tape ends at": SCRIPTED,
+    "orders.csv:5: 'time' is 09:30:04.000000000, but [wall]": 'clock = "wall"\nwall.end_time = "09:30:04"\n' + SCRIPTED,
+    "strategy 'twap': 'start_time' is 23:00:00.000000000, but the tape ends at": TWAP + 'start_time = "23:00"',
+    "[wall] 'start_time' is 23:00:00.000000000, but the tape": 'clock = "wall"\nwall.start_time = "23:00"\n' + TWAP,
+    "'starting_positions': the tape does not list the symbol 'S00O1'": TWAP + "starting_positions.S00O1 = 100",
+}
+
+
+@pytest.mark.parametrize("expected", SPECS_OUTSIDE_THE_TAPE)
+def test_setting_that_the_tape_cannot_satisfy_is_refused(tmp_path, tape, expected):
+    (tmp_path / "orders.csv").write_text(ORDERS.replace("09:30:05", "21:30:05"))
+    spec, output_directory = write_spec(tmp_path, tape, SPECS_OUTSIDE_THE_TAPE[expected])
+    assert expected in run_program("run", spec, "--output", output_directory, expected_status=2).stderr
+
+
+def test_start_time_after_a_large_tape_is_refused_after_the_run(tmp_path, tape):
+    content = tape.read_bytes()
+    unknown_message = (b"\x10\0z\xff\xff" + content[-9:-1]).ljust(2 + 0x1000, b"\0")
+    large_tape = tmp_path / "large.itch.gz"
+    large_tape.write_bytes(gzip.compress(content) + gzip.compress(unknown_message * 256) * 257)
+    spec, output_directory = write_spec(tmp_path, large_tape, TWAP + 'start_time = "23:00"')
+    result = run_program("backtest", spec, "--output", output_directory, expected_status=2)
+    assert "'start_time' is 23:00:00.000000000, but the tape ends at" in result.stderr
+    assert output_directory.exists() and not (output_directory / "summary.json").exists()
+
+
+def test_decimal_comma_does_not_shift_an_order_into_optional_columns(tmp_path, tape):
+    (tmp_path / "orders.csv").write_text(ORDERS.replace("1.10,100,day", "1,10,100,"))
+    spec, output_directory = write_spec(tmp_path, tape, SCRIPTED)
+    result = run_program("backtest", spec, "--output", output_directory, expected_status=2)
+    assert "orders.csv:2: the row has 9 fields but the header has 8" in result.stderr
+
+
+@pytest.mark.parametrize("address", ["127.0.0.010", "127.0.0.08", "127.1", "0x7f.0.0.1", "127.0.0.256"])
+def test_ambiguous_machine_address_is_refused(tmp_path, address):
+    (tmp_path / "secret").write_text("0123456789abcdef")
+    (tmp_path / "cluster.toml").write_text(f'secret_file = "secret"\n[[machine]]\nname = "a"\naddress = "{address}"')
+    result = run_program("node", "--cluster", tmp_path / "cluster.toml", "--name", "unlisted",
+                         "--data-directory", tmp_path, expected_status=2)
+    assert f"cluster.toml:4: the address '{address}' must be four decimal numbers" in result.stderr
+
+
+def test_command_fails_if_its_output_cannot_be_written(tmp_path, tape):
+    run = f"{run_spec(tmp_path, tape, TWAP, command='backtest')}:sim"
+    for arguments in (("diff", run, run, "--json"), ("tape", "info", tape, "--json"), ("tape", "info", tape)):
+        with open("/dev/full", "wb") as full_device:
+            process = start_program(*arguments, stdout=full_device)
+        assert b"No space left on device" in process.communicate()[1] and process.returncode == 3

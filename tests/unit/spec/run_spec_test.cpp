@@ -149,6 +149,24 @@ TEST_F(RunSpecTest, ReadsDelaySamples) {
   EXPECT_EQ(quantiles.back(), 30'000);
 }
 
+TEST_F(RunSpecTest, RefusesALeadingSampleThatIsNotADelay) {
+  for (const std::string rows : {"NaN", "#N/A", "<1", "~5ms", "?", "ack\nfailed", "ack_us\n\nfailed"}) {
+    EXPECT_THROW(load_samples(rows + "\n25\n", ", unit = 'us'"), InputError) << rows;
+  }
+  for (const std::string rows : {"ack", "sep=;\nack", "Gateway 3\n\nack", "Gateway 3\nLatency", "Gateway 3\nack_us"}) {
+    EXPECT_EQ(load_samples(rows + "\n25\n", ", unit = 'us'"), std::vector<Duration>{25'000}) << rows;
+  }
+}
+
+TEST_F(RunSpecTest, RefusesAUnitThatContradictsTheColumnName) {
+  for (const std::string name : {"latency_ms", "latencyMs", "Delay (mS)", "ack in milliseconds"}) {
+    EXPECT_EQ(load_samples(name + "\n2\n"), std::vector<Duration>{2'000'000}) << name;
+    EXPECT_EQ(load_samples(name + "\n2\n", ", unit = 'ms'"), std::vector<Duration>{2'000'000}) << name;
+    EXPECT_THROW(load_samples(name + "\n2\n", ", unit = 'us'"), InputError) << name;
+    EXPECT_THROW(load_samples(name + "\n2\n", fmt::format(", unit = 'us', column = '{}'", name)), InputError) << name;
+  }
+}
+
 TEST_F(RunSpecTest, NamesTheLineAndTheFix) {
   std::string long_list = "[0";
   for (int value = 1; value < 200; ++value) long_list += "," + std::to_string(value);

@@ -1,0 +1,129 @@
+"""A Python strategy's own modules are part of its build."""
+
+import _testmultiphase
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from harness import export_rows, generate_tape, read_verdicts, run_program, run_spec
+
+
+@pytest.fixture(scope="module")
+def tape(tmp_path_factory):
+    return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 2_000, 2)
+
+
+def write_files(directory, files):
+    for name, text in files.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(text)
+
+
+def make_script(imports, expression):
+    """Returns a strategy that records the value of `expression` as a signal."""
+    return (f"{imports}\nimport lomond\nclass Subject(lomond.Strategy):\n"
+            f"    def on_start(self, context): context.record_signal('size', {expression})\n")
+
+
+def make_entries(*names):
+    return "".join(f'[[strategy]]\nname = "{name}"\npython = "{name}/subject.py"\n' for name in names)
+
+
+def write_strategy(directory, size):
+    write_files(directory, {"subject.py": make_script("import settings", "settings.SIZE"),
+                            "settings.py": f"SIZE = {size}"})
+
+
+def read_signals(output_directory):
+    return {row["strategy"]: row["value"] for row in export_rows(output_directory, "sim", "outputs")}
+
+
+def list_builds(output_directory):
+    return sorted(path.name for path in (output_directory / "builds").iterdir())
+
+
+def test_each_strategy_imports_its_own_module_despite_pythonpath(tmp_path, tape, monkeypatch):
+    for name, size in (("small", 1), ("large", 2)):
+        script = make_script(f"import settings\nassert settings.SIZE == {size}", "settings.SIZE")
+        write_files(tmp_path / name, {"subject.py": script, "settings.py": f"SIZE = {size}"})
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "small"))
+    output_directory = run_spec(tmp_path, tape, make_entries("small", "large"))
+    assert read_signals(output_directory) == {"small": 1, "large": 2}
+    assert set(read_verdicts(output_directory).values()) == {("identical", "identical")}
+
+
+IMPORT_FORMS = {
+    "list": ("\ufeffimport os.path as p, \\\r\n  a, b", "a.X + b.X", {"a.py": "X = 3", "b.py": "X = 4"}),
+    "relative": ("from desk.fast import signal", "signal.X", {
+        "desk/__init__.py": "", "desk/base.py": "Y = 3", "desk/fast/__init__.py": "", "desk/fast/peer.py": "Z = 4",
+        "desk/fast/signal.py": "from ..base import Y\nfrom . import (  # comment\n peer,\n)\nX = Y + peer.Z"}),
+    "namespace": ("import desk.sizes", "desk.sizes.X", {"desk/sizes.py": "X = 7"}),
+    "star": ("from desk import *", "sizes.X", {"desk/__init__.py": "__all__ = ['sizes']", "desk/sizes.py": "X = 7"}),
+    "deferred": ("import a", "a.get_size()", {"a.py": "def get_size(): import b; return b.X", "b.py": "X = 7"}),
+    "computed": ("import importlib", "importlib.import_module(f'models.v{2}').X", {"models/v2.py": "X = 7"}),
+    "extension": ("import _testmultiphase", "_testmultiphase.foo(3, 4)", {}),
+    "standard": ("import statistics", "statistics.mean([6, 8])", {"statistics.py": "raise ValueError"}),
+}
+
+
+def test_every_import_form_replays_without_the_source_files(tmp_path, tape):
+    for name, (imports, expression, files) in IMPORT_FORMS.items():
+        write_files(tmp_path / name, {"subject.py": make_script(imports, expression), **files})
+    shutil.copy(Path(_testmultiphase.__file__), tmp_path / "extension")
+    output_directory = run_spec(tmp_path, tape, make_entries(*IMPORT_FORMS), command="backtest")
+    assert read_signals(output_directory) == dict.fromkeys(IMPORT_FORMS, 7)
+    for name in IMPORT_FORMS:
+        shutil.rmtree(tmp_path / name)
+        run_program("replay", f"{output_directory}:sim", "--strategy", name)
+
+
+def test_build_hash_covers_imported_modules_only(tmp_path, tape, monkeypatch):
+    write_files(tmp_path, {
+        "a/subject.py": make_script("import desk, vendor", "desk.SIZE + vendor.SIZE"),
+        "shared/desk.py": "import pathlib\nSIZE = int(pathlib.Path(__file__).with_name('size.txt').read_text())",
+        "shared/size.txt": "3", "installed/vendor.py": "SIZE = 4", "installed/vendor-1.dist-info/RECORD": ""})
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/shared:{tmp_path}/installed")
+    original = run_spec(tmp_path, tape, make_entries("a"), name="original", command="backtest")
+    assert read_signals(original) == {"a": 7}
+    write_files(tmp_path, {"a/unrelated.py": "", "installed/vendor.py": "SIZE = 2 + 2"})
+    unchanged = run_spec(tmp_path, tape, make_entries("a"), name="unchanged", command="backtest")
+    assert list_builds(unchanged) == list_builds(original)
+    write_files(tmp_path, {"shared/desk.py": "SIZE = 5"})
+    run_spec(tmp_path, tape, make_entries("a"), name="original", command="backtest", expected_status=2)
+    edited = run_spec(tmp_path, tape, make_entries("a"), name="edited", command="backtest")
+    assert list_builds(edited) != list_builds(original)
+    result = run_program("diff", f"{original}:sim", f"{edited}:sim", "--json", expected_status=1)
+    assert [strategy["verdict"] for strategy in json.loads(result.stdout)["strategies"]] == ["strategy"]
+
+
+def test_bundle_has_the_modules_and_replays_another_version_of_them(tmp_path, tape):
+    write_strategy(tmp_path / "a", 1)
+    output_directory = run_spec(tmp_path, tape, make_entries("a"))
+    bundle = tmp_path / "a.bundle"
+    run_program("bundle", output_directory, "--strategy", "a", "--output", bundle)
+    shutil.rmtree(output_directory)
+    command = ("replay", f"{bundle}:live", "--strategy", "a")
+    run_program(*command, "--library", tmp_path / "a/subject.py")
+    write_strategy(tmp_path / "a", 2)
+    run_program(*command)
+    run_program(*command, "--library", tmp_path / "a/subject.py", expected_status=1)
+
+
+def test_traceback_shows_the_archived_source_of_a_module(tmp_path, tape):
+    write_files(tmp_path / "a", {"subject.py": make_script("import sizing", "sizing.get_size()"),
+                                 "sizing.py": "def get_size():\n    return 100 // 0"})
+    output_directory = run_spec(tmp_path, tape, make_entries("a"), expected_status=3)
+    summary = (output_directory / "summary.json").read_text()
+    assert "sizing.py" in summary and "return 100 // 0" in summary and "sizing.get_size()" in summary
+
+
+@pytest.mark.parametrize("old, new, expected", [("version 1", "version 9", "version 1"), ("SIZE = 1", "", "damaged")])
+def test_invalid_archived_build_is_refused(tmp_path, tape, old, new, expected):
+    write_strategy(tmp_path / "a", 1)
+    output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest")
+    [archive] = (output_directory / "builds").iterdir()
+    copy = tmp_path / archive.name
+    copy.write_text(archive.read_text().replace(old, new))
+    result = run_program("replay", f"{output_directory}:sim", "--strategy", "a", "--library", copy, expected_status=2)
+    assert expected in result.stderr
