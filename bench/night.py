@@ -74,7 +74,7 @@ def print_measurements(program: Path, output_directory: Path, counters: dict[str
                                if stream.startswith(path)), key=lambda item: item[1].get("dependent_commits", 0))
         steps = [f"{session[count]:,} {count} x {session[wait] / session[count] / 1e3:.0f} us" for count, wait in
                  (("dependent_commits", "commit_wait_ns"), ("venue_exchanges", "exchange_wait_ns")) if count in session]
-        print(f"slowest {stream}, since its last start: {', '.join(steps)},",
+        print(f"slowest {stream}: {', '.join(steps)},",
               f"{session.get('feed_wait_ns', 0) / 1e9:.1f} s waiting for feed")
     size = sum(path.stat().st_size for path in (output_directory / "journal").rglob("*"))
     print(f"journal: {size / 3e9:.2f} GB per copy, sealed after {status['elapsed_seconds']:.1f} s")

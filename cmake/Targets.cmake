@@ -24,6 +24,7 @@ if(LOMOND_FUZZ)
 endif()
 if(LOMOND_SANITIZERS)
   add_compile_options(-fsanitize=${LOMOND_SANITIZERS} -fno-sanitize-recover=all -g1 -D_GLIBCXX_ASSERTIONS)
+  add_compile_definitions(LOMOND_HAS_SANITIZER)
   add_link_options(-fsanitize=${LOMOND_SANITIZERS})
 else()
   # Sanitizers intercept only the shared libstdc++.

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <fstream>
 #include <utility>
@@ -23,8 +24,11 @@ ThreadActivity read_main_thread_activity(pid_t pid) {
 
 bool HangDetector::check_for_hang(pid_t pid) {
   if (has_hung()) return true;
-  const std::uint64_t call = monitor_.current_call;
-  const bool is_same_call = std::exchange(observed_call_, call) == call;
+  const CallId call = monitor_.current_call;
+  const std::uint64_t call_count = monitor_.other_call_count;
+  const bool is_same_call = call == observed_call_ && call_count == observed_call_count_;
+  observed_call_ = call;
+  observed_call_count_ = call_count;
   if (call == CallMonitor::kNoCall) return false;
   const auto [is_runnable, cpu_time] = read_activity_(pid);
   const Duration cpu_duration =

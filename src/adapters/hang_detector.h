@@ -1,11 +1,11 @@
-// Finds a strategy's callback that exceeds callback_timeout, from outside its process.
+// Finds a strategy's call that exceeds callback_timeout, from outside its process.
 #pragma once
 
 #include <sys/types.h>
 
 #include <functional>
 
-#include "runtime/strategy_runner.h"
+#include "runtime/call_monitor.h"
 
 namespace lomond {
 
@@ -30,6 +30,7 @@ class HangDetector {
   bool check_for_hang(pid_t pid);
   // Returns whether the process had hung, and prepares for the next process.
   bool take_hang();
+  CallId get_observed_call() const { return observed_call_; }
 
  private:
   bool has_hung() const { return call_duration_ > callback_timeout_; }
@@ -37,7 +38,8 @@ class HangDetector {
   const CallMonitor& monitor_;
   Duration callback_timeout_;
   std::function<ThreadActivity(pid_t)> read_activity_;
-  std::uint64_t observed_call_ = CallMonitor::kNoCall;
+  CallId observed_call_ = CallMonitor::kNoCall;
+  std::uint64_t observed_call_count_ = 0;
   Duration observed_cpu_time_ = 0;
   Duration call_duration_ = 0;
 };

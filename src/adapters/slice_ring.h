@@ -54,7 +54,6 @@ struct WorkerPage {
   std::atomic<bool> is_ready;
   std::atomic<bool> is_finished;
   CallMonitor monitor;
-  std::array<std::uint8_t, 2048> final_counters;  // An encoded vector of CounterValue.
 };
 
 }  // namespace lomond

@@ -9,10 +9,12 @@
 #include "base/log.h"
 #include "base/parallel.h"
 #include "cluster/failure_tracker.h"
+#include "cluster/strategy_limits.h"
 #include "feed/journal_slice_source.h"
 #include "feed/sequencer.h"
 #include "io/process.h"
 #include "journal/directory_store.h"
+#include "runtime/heap_fill.h"
 #include "runtime/strategy_loader.h"
 
 namespace lomond {
@@ -39,17 +41,18 @@ struct BacktestPage {
 // Runs one strategy's process until its stream is sealed.
 class BacktestJob {
  public:
-  BacktestJob(EventLoop& loop, const BacktestLaunch& launch, Duration callback_timeout)
-      : loop_(loop),
-        page_file_(create_memory_file(sizeof(BacktestPage))),
+  BacktestJob(EventLoop& loop, const BacktestLaunch& launch, StrategyLimits limits)
+      : page_file_(create_memory_file(sizeof(BacktestPage))),
         mapping_(page_file_.get(), true),
         page_(*std::construct_at(mapping_.get_data<BacktestPage>())),
         options_{{"internal-backtest", launch.config.strategy.name}, encode_value(launch), {page_file_.get()}},
-        failures_(launch.config.strategy.name, page_.monitor, callback_timeout),
-        hang_check_(loop, [this] {
-          if (failures_.check_for_hang(process_->get_pid())) process_->send_signal(SIGKILL);
-        }) {
-    hang_check_.schedule_periodic(HangDetector::kCheckInterval);
+        failures_(launch.config.strategy.name, page_.monitor),
+        process_(loop, page_.monitor, limits,
+                 [name = launch.config.strategy.name](const std::string& warning) {
+                   fmt::print(stderr, "warning: {}: {}\n", get_session_stream("sim", name), warning);
+                 }),
+        limit_check_(loop, [this] { process_.enforce_limits(); }) {
+    limit_check_.schedule_periodic(HangDetector::kCheckInterval);
     start_process();
   }
 
@@ -58,22 +61,21 @@ class BacktestJob {
 
  private:
   void start_process() {
-    process_.emplace(loop_, options_, [this](int status) {
+    process_.start_process(options_, [this](const ProcessExit& process_exit) {
       has_ended_ = page_.is_finished || page_.has_feed_error;
       if (has_ended_) return;
-      failures_.record_exit(status);
+      failures_.record_exit(process_exit);
       start_process();
     });
   }
 
-  EventLoop& loop_;
   FileDescriptor page_file_;
   SharedMapping mapping_;
   BacktestPage& page_;
   ChildOptions options_;
   FailureTracker failures_;
-  Timer hang_check_;
-  std::optional<ChildProcess> process_;
+  StrategyProcess process_;
+  Timer limit_check_;
   bool has_ended_ = false;
 };
 
@@ -103,7 +105,7 @@ bool run_strategies(const RunArchive& archive) {
       jobs.emplace_back(
           loop,
           BacktestLaunch{strategy->sim, archive.get_journal_directory(), archive.get_builds_directory(), thread_count},
-          spec.cluster.callback_timeout);
+          get_strategy_limits(spec.cluster));
     }
     loop.run_once();
     if (std::ranges::any_of(jobs, [](const BacktestJob& job) { return job.has_ended() && job.has_feed_error(); }))
@@ -127,6 +129,7 @@ void run_backtest(const RunArchive& archive) {
 
 void run_backtest_process() {
   retain_freed_memory();
+  configure_strategy_process();
   const auto launch = decode_value<BacktestLaunch>(to_bytes(read_all(STDIN_FILENO)));
   const StrategyConfig& strategy = launch.config.strategy;
   const SharedMapping mapping(kFirstInheritedDescriptor, true);
@@ -136,6 +139,7 @@ void run_backtest_process() {
                            .create_strategy = [&] { return load_strategy(strategy, launch.builds_directory); },
                            .wait_for_commits = false};
   set_log_name(setup.stream);
+  const HeapFill heap_fill(page.monitor, "sim");
   try {
     const auto store = create_local_journal(launch.journal_directory);
     JournalSliceSource slices(*store, ReadMode::kCommitted, strategy.symbols, true, launch.thread_count);

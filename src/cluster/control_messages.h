@@ -31,12 +31,14 @@ struct NodeLaunch {
   NodeIndex node_index = 0;
 };
 
+constexpr bool is_peak_counter(std::string_view name) { return name.starts_with("peak_"); }
+
 // Counters of several processes add up, except peaks.
 constexpr std::uint64_t combine_counter(std::string_view name, std::uint64_t first, std::uint64_t second) {
-  return name.starts_with("peak_") ? std::max(first, second) : first + second;
+  return is_peak_counter(name) ? std::max(first, second) : first + second;
 }
 
-// Physical measurements of a finished session.
+// Physical measurements of a session.
 struct SessionTiming {
   std::string stream;
   std::vector<CounterValue> counters;
@@ -53,6 +55,7 @@ struct NodeStatus {
   std::vector<CounterValue> counters;          // Since the process started.
   std::vector<Annotation> annotations;         // Since the previous status.
   std::vector<SessionTiming> session_timings;  // Likewise.
+  std::vector<std::string> warnings;           // Likewise. The launcher prints them.
 };
 
 // Binds the nodes' ports. They start with the next SetAddresses.

@@ -1,30 +1,37 @@
-// Decides when a strategy's crashes or hangs halt it instead of restarting its process.
+// Decides when the failures of a strategy's processes halt its session instead of restarting it, and whose they are.
 #pragma once
 
-#include <csignal>
-
-#include "adapters/hang_detector.h"
+#include "adapters/strategy_process.h"
 
 namespace lomond {
 
 class FailureTracker {
  public:
-  FailureTracker(std::string name, CallMonitor& monitor, Duration callback_timeout)
-      : name_(std::move(name)), monitor_(monitor), hang_detector_(monitor, callback_timeout) {}
+  // Of failures in different calls, and separately of failures outside all calls.
+  static constexpr int kMaxFailureCount = 4;
+  // Of consecutive outside kills in one call. Without it, a call that exhausts the machine's memory would repeat
+  // forever.
+  static constexpr int kMaxKillCount = 32;
 
-  // Call it every HangDetector::kCheckInterval; returns true if the process must be killed.
-  bool check_for_hang(pid_t pid) { return hang_detector_.check_for_hang(pid); }
+  FailureTracker(std::string name, CallMonitor& monitor) : name_(std::move(name)), monitor_(monitor) {}
+
   // Prepares the monitor for the next process, which halts the session if the failure has repeated. Throws Error if
-  // even that process failed.
-  void record_exit(int wait_status);
+  // even processes that run none of the strategy's code keep failing.
+  void record_exit(const ProcessExit& process_exit);
 
  private:
+  void record_outside_kill(const ProcessExit& process_exit);
+  void record_worker_failure(const ProcessExit& process_exit);
+  void record_strategy_failure(const ProcessExit& process_exit);
+  void schedule_halt(HaltCause cause, CallId call, const std::string& reason);
+
   std::string name_;
   CallMonitor& monitor_;
-  HangDetector hang_detector_;
-  std::uint64_t failed_call_ = CallMonitor::kNoCall;
-  int repeat_count_ = 0;  // Exits in failed_call_.
-  int failure_count_ = 0;
+  CallId killed_call_ = CallMonitor::kNoCall;
+  int kill_count_ = 0;  // In killed_call_.
+  CallId failed_call_ = CallMonitor::kNoCall;
+  int strategy_failure_count_ = 0;
+  int worker_failure_count_ = 0;
 };
 
 }  // namespace lomond

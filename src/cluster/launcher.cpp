@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "cluster/fault_schedule.h"
+#include "cluster/session_counters.h"
 #include "io/process.h"
 
 namespace lomond {
@@ -14,12 +15,6 @@ namespace {
 constexpr Duration kLauncherPollInterval = 10 * kMillisecond;
 constexpr Duration kStatusInterval = 100 * kMillisecond;
 constexpr Duration kLoggedProgressInterval = 10 * kSecond;
-
-using CounterTotals = std::map<std::string, std::uint64_t>;
-
-void add_counters(CounterTotals& totals, const std::vector<CounterValue>& counters) {
-  for (const auto& [name, value] : counters) totals[name] = combine_counter(name, totals[name], value);
-}
 
 class Launcher {
  public:
@@ -89,7 +84,12 @@ class Launcher {
 
   void handle_report(const NodeReport& report) {
     for (const Annotation& annotation : report.status.annotations) archive_.append_annotation(annotation);
-    std::ranges::copy(report.status.session_timings, std::back_inserter(session_timings_));
+    for (const auto& [stream, counters] : report.status.session_timings)
+      add_counters(session_totals_[stream], counters);
+    for (const std::string& warning : report.status.warnings) {
+      fmt::print(stderr, "{}warning: {}\n", is_terminal_ ? "\r\33[K" : "", warning);
+      archive_.append_annotation({report.status.tape_time, warning});
+    }
     NodeStatus& status = statuses_[report.node_index];
     // A restarted host repeats work, but what it has saved stays saved.
     if (report.status.progress >= status.progress && !status.is_done) status = report.status;
@@ -170,9 +170,12 @@ class Launcher {
     CounterTotals totals = ended_counters_;
     add_counters(totals, read_counters());
     for (const NodeStatus& status : statuses_) add_counters(totals, status.counters);
-    status_.counters.clear();
-    for (const auto& [name, value] : totals) status_.counters.push_back({name, value});
-    if (status_.state != "running") status_.session_timings = session_timings_;
+    status_.counters = list_counters(totals);
+    if (status_.state != "running") {
+      status_.session_timings.clear();
+      for (const auto& [stream, counters] : session_totals_)
+        status_.session_timings.push_back({stream, list_counters(counters)});
+    }
     write_run_status(archive_.get_directory(), status_);
 
     if (is_terminal_) {
@@ -195,7 +198,7 @@ class Launcher {
   NodeStatus slowest_;
   NodeStatus live_;
   RunStatus status_;
-  std::vector<SessionTiming> session_timings_;
+  std::map<std::string, CounterTotals> session_totals_;  // By stream.
   CounterTotals ended_counters_{{"packets_dropped", 0}, {"gap_requests", 0}, {"node_restarts", 0}};
   Timestamp last_logged_time_ = start_time_;
   std::exception_ptr failure_;

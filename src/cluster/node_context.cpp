@@ -28,9 +28,9 @@ constexpr Duration kChangeReportDelay = 10 * kMillisecond;
   std::abort();
 }
 
-void record_resource_usage(int who, const std::string& stage) {
+void record_resource_usage(const std::string& stage) {
   rusage usage{};
-  getrusage(who, &usage);
+  getrusage(RUSAGE_SELF, &usage);
   get_counter("cpu_ms." + stage) =
       (usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1000 + (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1000;
   get_counter("peak_memory_kib." + stage) = usage.ru_maxrss;
@@ -91,17 +91,13 @@ void NodeContext::exit_process() {
 
 void NodeContext::send_status() {
   const NodeSpec& node = get_node();
-  if (node.role == Role::kHost) {
-    record_resource_usage(RUSAGE_SELF, fmt::format("{}_host", get_name(node.path)));
-    record_resource_usage(RUSAGE_CHILDREN, fmt::format("{}_worker", get_name(node.path)));
-  } else {
-    record_resource_usage(RUSAGE_SELF, std::string(get_name(node.role)));
-  }
+  record_resource_usage(node.role == Role::kHost ? fmt::format("{}_host", get_name(node.path))
+                                                 : std::string(get_name(node.role)));
   const std::scoped_lock lock(status_mutex_);
   status_.counters = read_counters();
   supervisor_.send_message(status_);
   status_.annotations.clear();
-  status_.session_timings.clear();
+  status_.warnings.clear();
 }
 
 void run_node_process() {

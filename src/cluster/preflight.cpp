@@ -5,23 +5,43 @@
 #include "base/codec.h"
 #include "cluster/fault_schedule.h"
 #include "cluster/placement.h"
+#include "cluster/strategy_limits.h"
 #include "io/process.h"
+#include "runtime/halt_error.h"
 #include "runtime/strategy_loader.h"
+#include "runtime/strategy_runner.h"
 #include "spec/tape_check.h"
 
 namespace lomond {
 namespace {
 
-// A constructor that crashes or hangs is not an input error: the run halts that strategy alone.
+struct CheckPage {
+  CallMonitor monitor;
+  std::size_t next_strategy_index = 0;
+};
+
+// A constructor or destructor that crashes or hangs is not an input error: the run reports that strategy, and another
+// process checks the remaining ones.
 void check_strategies(const RunSpec& spec) {
   EventLoop loop;
   const FileDescriptor message = create_memory_file(0);
-  bool has_ended = false;
-  ChildProcess child(loop, {{"internal-check"}, encode_value(spec.strategies), {message.get()}},
-                     [&](int) { has_ended = true; });
-  Timer timeout(loop, [&] { has_ended = true; });
-  timeout.schedule_once(spec.cluster.callback_timeout);
-  while (!has_ended) loop.run_once();
+  const FileDescriptor page_file = create_memory_file(sizeof(CheckPage));
+  const SharedMapping mapping(page_file.get(), true);
+  CheckPage& page = *std::construct_at(mapping.get_data<CheckPage>());
+  const ChildOptions options{{"internal-check"}, encode_value(spec.strategies), {message.get(), page_file.get()}};
+  StrategyProcess process(loop, page.monitor, get_strategy_limits(spec.cluster), [](const std::string&) {});
+  Timer limit_check(loop, [&] { process.enforce_limits(); });
+  limit_check.schedule_periodic(HangDetector::kCheckInterval);
+  while (page.next_strategy_index < spec.strategies.size()) {
+    const std::size_t first_index = page.next_strategy_index;
+    process.start_process(options, [](const ProcessExit&) {});
+    while (process.is_running()) loop.run_once();
+    // The entries that follow with the same build would each cost another timeout.
+    std::size_t& index = page.next_strategy_index;
+    index = std::clamp(index, first_index + 1, spec.strategies.size());
+    while (index < spec.strategies.size() && spec.strategies[index].build_path == spec.strategies[index - 1].build_path)
+      ++index;
+  }
   lseek(message.get(), 0, SEEK_SET);
   if (const std::string text = read_all(message.get()); !text.empty()) throw InputError("{}", text);
 }
@@ -47,15 +67,23 @@ void check_cluster(const RunSpec& spec, RunKind kind, const Path& cluster_file) 
 }
 
 void run_strategy_check_process() {
-  for (StrategySpec& strategy : decode_value<std::vector<StrategySpec>>(to_bytes(read_all(STDIN_FILENO)))) {
+  configure_strategy_process();
+  auto strategies = decode_value<std::vector<StrategySpec>>(to_bytes(read_all(STDIN_FILENO)));
+  const SharedMapping mapping(kFirstInheritedDescriptor + 1, true);
+  CheckPage& page = *mapping.get_data<CheckPage>();
+  while (page.next_strategy_index < strategies.size()) {
+    StrategySpec& strategy = strategies[page.next_strategy_index++];
     StrategyConfig& config = strategy.sim.strategy;
     if (config.kind != StrategyKind::kBundled) config.build = strategy.build_path;
     try {
-      load_strategy(config, {});
-    } catch (const InputError& error) {
-      return write_all(kFirstInheritedDescriptor, to_bytes(fmt::format("{}: {}", strategy.location, error.what())));
+      destroy_strategy(construct_strategy([&] { return load_strategy(config, {}); }, page.monitor), 0, page.monitor);
+    } catch (const HaltError& error) {
+      write_all(kFirstInheritedDescriptor, to_bytes(fmt::format("{}: {}", strategy.location, error.what())));
+      page.next_strategy_index = strategies.size();
     }
   }
+  std::fflush(nullptr);
+  _exit(0);  // No limit applies to a plugin's static destructors.
 }
 
 }  // namespace lomond

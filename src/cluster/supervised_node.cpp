@@ -28,7 +28,9 @@ SupervisedNode::SupervisedNode(MachineContext& machine, NodeIndex index, const N
       log_path_(Path(machine.launch.directory) / "logs" / (name_ + ".log")),
       data_directory_(Path(machine.launch.directory) / "journal" / name_),
       sockets_(std::move(sockets)),
-      restart_timer_(machine.loop, [this] { start_process(); }) {}
+      restart_timer_(machine.loop, [this] { start_process(); }) {
+  if (spec.role == Role::kHost) session_counters_.emplace(machine.launch.plan.record.spec, spec);
+}
 
 void SupervisedNode::start_process() {
   std::array<int, 2> pair{};
@@ -36,7 +38,9 @@ void SupervisedNode::start_process() {
   const FileDescriptor node_end(pair[1]);
   const auto handle_status = [this](ByteSpan frame) {
     silence_ = 0;
-    machine_.on_event(NodeReport{index_, decode_value<NodeStatus>(frame)});
+    auto status = decode_value<NodeStatus>(frame);
+    if (session_counters_) session_counters_->complete_status(status);
+    machine_.on_event(NodeReport{index_, std::move(status)});
   };
   channel_.emplace(machine_.loop, FileDescriptor(pair[0]), machine_.launch.key, true, handle_status,
                    [](const auto&) {});
@@ -49,6 +53,10 @@ void SupervisedNode::start_process() {
                        log.get(),
                        true};
   for (const FileDescriptor& socket : sockets_) options.descriptors.push_back(socket.get());
+  if (session_counters_) {
+    session_counters_->reset_totals();
+    options.descriptors.push_back(session_counters_->get_descriptor());
+  }
   process_.emplace(machine_.loop, options, [this](int status) { handle_exit(status); });
   silence_ = 0;
   start_time_ = get_monotonic_time();

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "cluster/machine_board.h"
+#include "cluster/session_counters.h"
 
 namespace lomond {
 
@@ -11,6 +12,7 @@ namespace lomond {
 inline constexpr int kSupervisorDescriptor = kBoardDescriptor + 1;
 inline constexpr int kFirstServiceDescriptor = kBoardDescriptor + 2;
 inline constexpr int kRequestDescriptor = kFirstServiceDescriptor + kServiceCount;  // Engines: the UDP port of kFeed.
+inline constexpr int kHostCountersDescriptor = kFirstServiceDescriptor;             // Hosts, which have no sockets.
 
 constexpr int get_service_descriptor(Service service) { return kFirstServiceDescriptor + static_cast<int>(service); }
 
@@ -48,6 +50,7 @@ class SupervisedNode {
   Path log_path_;
   Path data_directory_;
   std::vector<FileDescriptor> sockets_;
+  std::optional<SessionCounters> session_counters_;  // Hosts only.
   std::optional<ChildProcess> process_;
   std::optional<Channel> channel_;
   Timer restart_timer_;

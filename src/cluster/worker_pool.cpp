@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/wait.h>
 
 #include "base/parallel.h"
+#include "cluster/strategy_limits.h"
 #include "runtime/session_reader.h"
 
 namespace lomond {
@@ -13,12 +13,26 @@ namespace {
 constexpr std::size_t kSessionsPerCriticalSession = 32;
 }
 
-WorkerPool::Worker::Worker(WorkerLaunch worker_launch)
+WorkerPool::Worker::Worker(WorkerPool& pool, WorkerLaunch worker_launch)
     : launch(std::move(worker_launch)),
       stream(get_session_stream(get_name(launch.assignment.path), launch.config.strategy.name)),
       page_file(create_memory_file(sizeof(WorkerPage))),
       page(page_file.get(), true),
-      failures(stream, std::construct_at(&get_page())->monitor, launch.shape.callback_timeout) {}
+      process(pool.loop_, std::construct_at(&get_page())->monitor, get_strategy_limits(launch.shape),
+              [this, &pool](const std::string& warning) {
+                pool.context_.update_status(
+                    [&](NodeStatus& status) { status.warnings.push_back(stream + ": " + warning); });
+              }),
+      failures(stream, get_page().monitor),
+      counters(pool.counter_tables_.get_data<CounterTable>()[launch.session_index]),
+      cpu_milliseconds(counters.get_counter(fmt::format("cpu_ms.{}_worker", get_name(pool.context_.get_node().path)))),
+      peak_memory_kib(
+          counters.get_counter(fmt::format("peak_memory_kib.{}_worker", get_name(pool.context_.get_node().path)))) {}
+
+void WorkerPool::Worker::update_usage_counters() {
+  cpu_milliseconds += process.take_cpu_milliseconds();
+  peak_memory_kib = std::max<std::uint64_t>(peak_memory_kib, process.get_peak_memory_size() >> 10);
+}
 
 WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change)
     : loop_(loop),
@@ -27,7 +41,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
       ring_(read_only_ring_.get(), false),
       wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       on_demand_change_(std::move(on_demand_change)),
-      hang_check_(loop, [this] { detect_hangs(); }) {
+      limit_check_(loop, [this] { enforce_limits(); }) {
   loop.watch_descriptor(wakeup_.get(), EPOLLIN, [this](std::uint32_t) {
     eventfd_t count = 0;
     eventfd_read(wakeup_.get(), &count);
@@ -41,12 +55,12 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
   for (const SessionAssignment assignment : context.get_node().sessions) {
     const StrategySpec& strategy = context.get_spec().strategies[assignment.strategy_index];
     const bool has_sim_environment = assignment.path == SessionPath::kSim || assignment.path == SessionPath::kRecheck;
-    start_worker(workers_.emplace_back(WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment,
-                                                    context.get_spec().cluster, launch.key, launch.plan.record.run_id,
-                                                    Path(launch.directory) / "builds", launch.node_index,
-                                                    has_reserved_gateway, context.get_core_layout().class_cores}));
+    start_worker(workers_.emplace_back(
+        *this, WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster,
+                            launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
+                            has_reserved_gateway, context.get_core_layout().class_cores, workers_.size()}));
   }
-  hang_check_.schedule_periodic(HangDetector::kCheckInterval);
+  limit_check_.schedule_periodic(HangDetector::kCheckInterval);
 }
 
 void WorkerPool::start_relays() {
@@ -67,7 +81,7 @@ void WorkerPool::start_relays() {
 PoolDemand WorkerPool::update_demand() {
   PoolDemand demand;
   for (const Worker& worker : workers_) {
-    if (!worker.process) continue;
+    if (!worker.process.is_running()) continue;
     const WorkerPage& page = worker.get_page();
     const SliceDemand slices{page.low, page.end};
     if (slices.low < demand.slices.low) demand.slowest_strategy = worker.launch.config.strategy.name;
@@ -87,7 +101,7 @@ PoolDemand WorkerPool::update_demand() {
 void WorkerPool::select_critical_workers() {
   std::vector<std::pair<double, WorkerPage*>> positions;
   for (const Worker& worker : workers_) {
-    if (worker.process && worker.launch.has_reserved_gateway)
+    if (worker.process.is_running() && worker.launch.has_reserved_gateway)
       positions.emplace_back(read_position(worker), &worker.get_page());
   }
   std::ranges::sort(positions);
@@ -100,9 +114,9 @@ void WorkerPool::select_critical_workers() {
 
 void WorkerPool::kill_one_worker() {
   const auto worker =
-      std::ranges::find_if(workers_, [](const Worker& candidate) { return candidate.process.has_value(); });
+      std::ranges::find_if(workers_, [](const Worker& candidate) { return candidate.process.is_running(); });
   if (worker == workers_.end()) return;
-  worker->process->send_signal(SIGKILL);
+  worker->process.kill_process();
   workers_.splice(workers_.end(), workers_, worker);
 }
 
@@ -130,33 +144,22 @@ void WorkerPool::start_worker(Worker& worker) {
   const ChildOptions options{{"internal-worker", worker.stream},
                              encode_value(worker.launch),
                              {kBoardDescriptor, read_only_ring_.get(), worker.page_file.get(), wakeup_.get(),
-                              mailbox.get(), relay.get_wakeup_descriptor()}};
-  worker.process.emplace(loop_, options, [this, &worker](int status) { handle_exit(worker, status); });
+                              mailbox.get(), relay.get_wakeup_descriptor(), kHostCountersDescriptor}};
+  worker.process.start_process(options, [this, &worker](const ProcessExit& result) { handle_exit(worker, result); });
 }
 
-void WorkerPool::handle_exit(Worker& worker, int status) {
-  if (worker.get_page().is_finished) return finish_worker(worker);
-  worker.failures.record_exit(status);
-  ++get_counter("worker_restarts");
+void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
+  worker.update_usage_counters();
+  if (worker.get_page().is_finished) return on_demand_change_();
+  worker.failures.record_exit(process_exit);
+  ++worker.counters.get_counter("worker_restarts");
   start_worker(worker);
 }
 
-void WorkerPool::finish_worker(Worker& worker) {
-  worker.process.reset();
-  SessionTiming timing{worker.stream, decode_value<std::vector<CounterValue>>(worker.get_page().final_counters)};
-  for (const auto& [name, value] : timing.counters) get_counter(name) = combine_counter(name, get_counter(name), value);
-  context_.update_status([&](NodeStatus& status) { status.session_timings.push_back(std::move(timing)); });
-  on_demand_change_();
-}
-
-void WorkerPool::detect_hangs() {
+void WorkerPool::enforce_limits() {
   for (Worker& worker : workers_) {
-    if (!worker.process) continue;
-    // A worker that was stopped from outside would hold the window forever. It is replaced without blame.
-    worker.stop_duration = worker.process->is_stopped() ? worker.stop_duration + HangDetector::kCheckInterval : 0;
-    const bool is_stuck = worker.stop_duration > 0 ? worker.stop_duration > context_.get_spec().cluster.failure_timeout
-                                                   : worker.failures.check_for_hang(worker.process->get_pid());
-    if (is_stuck) worker.process->send_signal(SIGKILL);
+    worker.process.enforce_limits();
+    worker.update_usage_counters();
   }
 }
 

@@ -23,6 +23,7 @@ struct WorkerLaunch {
   NodeIndex host_index = 0;
   bool has_reserved_gateway = false;  // Gateway 0 serves only the critical sessions.
   ClassCores class_cores;
+  std::size_t session_index = 0;  // Among the host's sessions.
 
   bool has_dependent_steps() const {
     return assignment.path == SessionPath::kLive || assignment.path == SessionPath::kSim;
@@ -36,6 +37,7 @@ inline constexpr int kPageDescriptor = kBoardDescriptor + 2;
 inline constexpr int kHostWakeupDescriptor = kBoardDescriptor + 3;
 inline constexpr int kMailboxDescriptor = kBoardDescriptor + 4;
 inline constexpr int kRelayWakeupDescriptor = kBoardDescriptor + 5;
+inline constexpr int kCountersDescriptor = kBoardDescriptor + 6;
 
 // The needs of all unfinished workers.
 struct PoolDemand {
@@ -55,36 +57,39 @@ class WorkerPool {
 
  private:
   struct Worker {
-    explicit Worker(WorkerLaunch worker_launch);
+    Worker(WorkerPool& pool, WorkerLaunch worker_launch);
     WorkerPage& get_page() const { return *page.get_data<WorkerPage>(); }
+    void update_usage_counters();
 
     WorkerLaunch launch;
     std::string stream;
     FileDescriptor page_file;
     SharedMapping page;
-    std::optional<ChildProcess> process;  // Absent once the session is sealed.
+    StrategyProcess process;  // It runs until the session is sealed.
     FailureTracker failures;
-    Duration stop_duration = 0;
+    CounterTable& counters;
+    Counter& cpu_milliseconds;
+    Counter& peak_memory_kib;
   };
 
   double read_position(const Worker& worker) const;
   void select_critical_workers();
   void start_relays();
   void start_worker(Worker& worker);
-  void handle_exit(Worker& worker, int status);
-  void finish_worker(Worker& worker);
-  void detect_hangs();
+  void handle_exit(Worker& worker, const ProcessExit& process_exit);
+  void enforce_limits();
 
   EventLoop& loop_;
   NodeContext& context_;
   FileDescriptor read_only_ring_;
   SharedMapping ring_;
+  SharedMapping counter_tables_{kHostCountersDescriptor, true};
   FileDescriptor wakeup_;
   EventLoop::Callback on_demand_change_;
   std::deque<CommitRelay> relays_;
   std::list<Worker> workers_;
   SliceIndex selection_slice_ = 0;
-  Timer hang_check_;
+  Timer limit_check_;
 };
 
 }  // namespace lomond

@@ -1,6 +1,5 @@
 // A worker: one strategy on one path.
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include "adapters/order_loop.h"
 #include "adapters/remote_venue.h"
@@ -14,6 +13,7 @@
 #include "feed/glimpse_client.h"
 #include "feed/journal_slice_source.h"
 #include "journal/relayed_store.h"
+#include "runtime/heap_fill.h"
 #include "runtime/strategy_loader.h"
 
 namespace lomond {
@@ -46,6 +46,7 @@ class Worker {
                        .wait_for_commits = launch_.has_dependent_steps(),
                        .checkpoint_slices = launch_.shape.checkpoint_slices};
     set_log_name(setup.stream);
+    const HeapFill heap_fill(get_page().monitor, get_name(path_));
     set_class_cores(launch_.class_cores);
     prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());
     if (!setup.wait_for_commits) set_thread_class(ThreadClass::kBulk);
@@ -58,9 +59,6 @@ class Worker {
     } else {
       run_simulation(setup, store_, slices_, get_page().monitor);
     }
-    const Bytes counters = encode_value(read_counters());
-    LOMOND_CHECK(counters.size() <= get_page().final_counters.size(), "counters need {} bytes", counters.size());
-    std::ranges::copy(counters, get_page().final_counters.begin());
     get_page().is_finished = true;
   }
 
@@ -115,10 +113,11 @@ class Worker {
 }  // namespace
 
 void run_worker_process() {
-  // A core dump would include the whole ring and stall the host's other strategies. `lomond replay` reproduces a crash.
-  const rlimit no_core_dump{};
-  setrlimit(RLIMIT_CORE, &no_core_dump);
-  Worker worker(decode_value<WorkerLaunch>(to_bytes(read_all(STDIN_FILENO))));
+  configure_strategy_process();
+  auto launch = decode_value<WorkerLaunch>(to_bytes(read_all(STDIN_FILENO)));
+  const SharedMapping counter_tables(kCountersDescriptor, true);
+  use_counter_table(counter_tables.get_data<CounterTable>()[launch.session_index]);
+  Worker worker(std::move(launch));
   worker.run_to_end();
   std::fflush(nullptr);
   _exit(0);  // A strategy's threads or exit handlers must not keep a sealed session's worker alive.

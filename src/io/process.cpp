@@ -11,6 +11,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
+#include <cstdio>
 #include <cstring>
 
 #include "base/error.h"
@@ -94,6 +96,23 @@ void ChildProcess::send_signal(int signal) const {
   if (pid_descriptor_.is_open()) kill(is_group_leader_ ? -pid_ : pid_, signal);
 }
 
+ProcessUsage ChildProcess::read_usage() {
+  if (!pid_descriptor_.is_open()) return final_usage_;
+  clockid_t clock = 0;
+  timespec cpu_time{};
+  if (clock_getcpuclockid(pid_, &clock) == 0) clock_gettime(clock, &cpu_time);
+
+  if (!memory_statistics_.is_open()) memory_statistics_ = open_file(fmt::format("/proc/{}/statm", pid_), O_RDONLY);
+  std::array<char, 128> text{};
+  check_system_call(pread(memory_statistics_.get(), text.data(), text.size() - 1, 0), "cannot read statm");
+  std::size_t resident_page_count = 0;
+  std::size_t shared_page_count = 0;
+  std::sscanf(text.data(), "%*s %zu %zu", &resident_page_count, &shared_page_count);
+  const auto page_size = static_cast<std::size_t>(getpagesize());
+  return {cpu_time.tv_sec * kSecond + cpu_time.tv_nsec, resident_page_count * page_size,
+          (resident_page_count - shared_page_count) * page_size};
+}
+
 bool ChildProcess::has_state(int wait_flag) const {
   siginfo_t information{};
   waitid(P_PID, pid_, &information, wait_flag | WNOHANG | WNOWAIT);
@@ -103,7 +122,11 @@ bool ChildProcess::has_state(int wait_flag) const {
 int ChildProcess::reap_child() {
   send_signal(SIGKILL);
   int status = 0;
-  TEMP_FAILURE_RETRY(waitpid(pid_, &status, 0));
+  rusage usage{};
+  TEMP_FAILURE_RETRY(wait4(pid_, &status, 0, &usage));
+  final_usage_ = {(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * kSecond +
+                      (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) * kMicrosecond,
+                  static_cast<std::size_t>(usage.ru_maxrss) << 10};
   loop_.unwatch_descriptor(pid_descriptor_.get());
   pid_descriptor_ = {};
   return status;

@@ -47,6 +47,12 @@ struct ChildOptions {
   bool is_group_leader = false;  // Signals then reach its children too, and the terminal's do not reach it.
 };
 
+struct ProcessUsage {
+  Duration cpu_time = 0;
+  std::size_t memory_size = 0;          // Resident bytes; for a process that has ended, their peak.
+  std::size_t private_memory_size = 0;  // Resident bytes that belong to no file or shared mapping.
+};
+
 // Runs this program again. Destroying the object kills and reaps the child.
 class ChildProcess {
  public:
@@ -59,6 +65,7 @@ class ChildProcess {
   pid_t get_pid() const { return pid_; }
   void send_signal(int signal) const;
   bool is_stopped() const { return has_state(WSTOPPED); }
+  ProcessUsage read_usage();
 
  private:
   bool has_state(int wait_flag) const;
@@ -68,6 +75,8 @@ class ChildProcess {
   bool is_group_leader_;
   pid_t pid_ = 0;
   FileDescriptor pid_descriptor_;
+  FileDescriptor memory_statistics_;  // /proc/PID/statm, once it has been read.
+  ProcessUsage final_usage_;
 };
 
 // Returns "exit status 3" or "signal 11 (Segmentation fault)".

@@ -67,7 +67,7 @@ bool ScannedMark::operator==(const ScannedMark& other) const {
 
 std::string_view get_halt_cause_name(HaltCause cause) {
   constexpr auto kNames = std::to_array<std::string_view>(
-      {"strategy_failure", "nondeterminism", "venue", "adapter", "feed_order", "misdelivery"});
+      {"strategy_failure", "nondeterminism", "venue", "adapter", "feed_order", "misdelivery", "worker_failure"});
   return kNames.at(static_cast<std::size_t>(cause));
 }
 

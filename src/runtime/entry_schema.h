@@ -154,7 +154,8 @@ template <> struct Schema<HaltCause> : EnumSchema<
     HaltCause::kVenue,
     HaltCause::kAdapter,
     HaltCause::kFeedOrder,
-    HaltCause::kMisdelivery> {};
+    HaltCause::kMisdelivery,
+    HaltCause::kWorkerFailure> {};
 
 template <> struct Schema<Halt> : StructSchema<Positional{3},
     Field<1, &Halt::cause>,

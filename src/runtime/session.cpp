@@ -33,7 +33,6 @@ SessionEnd run_session(const SessionSetup& setup, JournalStore& store, SliceSour
     driver.drive_session();
     return session.finish_session();
   } catch (const HaltError& error) {
-    monitor.current_call = CallMonitor::kNoCall;
     return session.halt_session(error.get_cause(), error.what());
   }
 }
@@ -53,6 +52,10 @@ std::optional<SessionEnd> Session::read_end() {
   const Bytes record = read_last_record(store_, setup_.stream, *sink_);
   SessionEntry entry;
   for (Decoder decoder(record); !decoder.is_at_end();) decode_session_entry(decoder, entry);
+  if (const auto* frontier = std::get_if<Frontier>(&entry)) {
+    // This process halts without recovery, at the first event that the stream lacks.
+    if (monitor_.fatal_event_index == CallMonitor::kFirstCall) input_count_ = frontier->input_count;
+  }
   if (!std::holds_alternative<SessionEnd>(entry)) return std::nullopt;
   sink_->seal_stream();
   return std::get<SessionEnd>(entry);
@@ -60,16 +63,7 @@ std::optional<SessionEnd> Session::read_end() {
 
 void Session::start_or_recover(SliceSource& slices) {
   is_recovering_ = sink_->get_record_count() > 1;
-  if (monitor_.fatal_event_index == CallMonitor::kOtherCall) {
-    throw HaltError(HaltCause::kStrategyFailure, "{}", monitor_.fatal_reason.data());
-  }
-  try {
-    monitor_.current_call = CallMonitor::kOtherCall;
-    runner_.emplace(setup_.header.config, setup_.create_strategy(), monitor_);
-    monitor_.current_call = CallMonitor::kNoCall;
-  } catch (const InputError& error) {
-    throw HaltError(HaltCause::kStrategyFailure, "{}", error.what());
-  }
+  runner_.emplace(setup_.header.config, construct_strategy(setup_.create_strategy, monitor_), monitor_);
   const std::uint64_t first_record_index = is_recovering_ ? restore_checkpoint(slices) : 1;
   if (!queue_) {
     queue_.emplace(setup_.header, slices, QueuePosition{});

@@ -164,6 +164,7 @@ enum class HaltCause : std::uint8_t {
   kAdapter,          // The feed has an unrecoverable gap, or the two ends of a connection disagree.
   kFeedOrder,        // The next feed event would repeat or precede one that was delivered.
   kMisdelivery,      // A recovery delivered other inputs than the worker that failed.
+  kWorkerFailure,    // The worker kept failing outside the strategy's calls, or was repeatedly killed in one call.
 };
 
 struct Halt {

@@ -4,40 +4,126 @@
 #include "runtime/halt_error.h"
 
 namespace lomond {
+namespace {
+
+constexpr std::size_t kMaxExceptionTextSize = 16 << 10;
+
+// Keeps both ends of a long text, because a Python traceback has its message last.
+std::string truncate_exception_text(std::string_view text) {
+  if (text.size() <= kMaxExceptionTextSize) return std::string(text);
+  const auto align_to_character = [text](std::size_t offset) {
+    const auto is_continuation_byte = [](char byte) { return (byte & 0xC0) == 0x80; };
+    for (int count = 0; count < 3 && is_continuation_byte(text[offset]); ++count) --offset;
+    return offset;
+  };
+  const std::size_t head_size = align_to_character(kMaxExceptionTextSize / 2);
+  const std::size_t tail_offset = align_to_character(text.size() - kMaxExceptionTextSize / 2);
+  return fmt::format("{} [{} bytes omitted] {}", text.substr(0, head_size), tail_offset - head_size,
+                     text.substr(tail_offset));
+}
+
+// Converts the current exception, which ended the monitor's current call.
+[[noreturn]] void throw_call_failure(CallMonitor& monitor, const std::string& call) {
+  try {
+    throw;
+  } catch (const HaltError& error) {
+    monitor.end_call();
+    throw HaltError(error.get_cause(), "{}, in {}", error.what(), call);
+  } catch (const std::exception& error) {
+    const std::string text = truncate_exception_text(error.what());  // what() can be the strategy's code too.
+    monitor.end_call();
+    throw HaltError(HaltCause::kStrategyFailure, "exception in {}: {}", call, text);
+  } catch (...) {
+    monitor.end_call();
+    throw HaltError(HaltCause::kStrategyFailure, "exception of unknown type in {}", call);
+  }
+}
+
+[[noreturn]] void throw_fatal_call(const CallMonitor& monitor, const std::string& call) {
+  throw HaltError(monitor.fatal_cause, "{}, in {}", monitor.fatal_reason.data(), call);
+}
+
+}  // namespace
+
+std::unique_ptr<Strategy> construct_strategy(const std::function<std::unique_ptr<Strategy>()>& create_strategy,
+                                             CallMonitor& monitor) {
+  constexpr CallId kCall = make_call_id(CallKind::kConstructor, 0);
+  if (monitor.fatal_event_index == CallMonitor::kFirstCall) {
+    throw HaltError(monitor.fatal_cause, "{}", monitor.fatal_reason.data());
+  }
+  if (monitor.fatal_event_index == kCall) throw_fatal_call(monitor, describe_call(kCall));
+  monitor.begin_call(kCall);
+  try {
+    std::unique_ptr<Strategy> strategy = create_strategy();
+    monitor.end_call();
+    return strategy;
+  } catch (const InputError& error) {
+    monitor.end_call();
+    throw HaltError(HaltCause::kStrategyFailure, "{}", truncate_exception_text(error.what()));
+  } catch (...) {
+    throw_call_failure(monitor, describe_call(kCall));
+  }
+}
+
+void destroy_strategy(std::unique_ptr<Strategy> strategy, std::uint64_t input_count, CallMonitor& monitor) {
+  monitor.begin_call(make_call_id(CallKind::kDestructor, input_count));
+  strategy.reset();
+  monitor.end_call();
+}
 
 StrategyRunner::StrategyRunner(const SessionConfig& config, std::unique_ptr<Strategy> strategy, CallMonitor& monitor)
     : context_(config),
       strategy_(std::move(strategy)),
       monitor_(monitor),
+      fatal_event_index_(get_call_event_index(monitor.fatal_event_index)),
       first_live_key_(config.strategy.start_time > 0 ? get_last_key_at(config.strategy.start_time) + 1 : 0) {}
 
-void StrategyRunner::throw_halt_error(const std::string& call) {
-  try {
-    throw;
-  } catch (const HaltError& error) {
-    throw HaltError(error.get_cause(), "{}, in {}", error.what(), call);
-  } catch (const std::exception& error) {
-    throw HaltError(HaltCause::kStrategyFailure, "exception in {}: {}", call, error.what());
-  } catch (...) {
-    throw HaltError(HaltCause::kStrategyFailure, "exception of unknown type in {}", call);
+StrategyRunner::~StrategyRunner() { destroy_strategy(std::move(strategy_), context_.get_input_count(), monitor_); }
+
+void StrategyRunner::call_strategy(CallKind kind, const std::function<void()>& call) {
+  const std::uint64_t event_index = context_.get_input_count();
+  const CallId call_id = make_call_id(kind, event_index);
+  if (call_id == monitor_.fatal_event_index || (kind == CallKind::kStop && event_index >= fatal_event_index_)) {
+    throw_fatal_call(monitor_, describe_call(monitor_.fatal_event_index));
   }
+  monitor_.begin_call(call_id);
+  try {
+    call();
+  } catch (...) {
+    throw_call_failure(monitor_, describe_call(call_id));
+  }
+  monitor_.end_call();
 }
 
-void StrategyRunner::throw_earlier_failure() const {
-  throw HaltError(HaltCause::kStrategyFailure, "{}", monitor_.fatal_reason.data());
+void StrategyRunner::throw_callback_failure(const Input& input) {
+  throw_call_failure(monitor_, "the callback for " + describe_input(input));
+}
+
+void StrategyRunner::throw_earlier_failure(const Input& input) const {
+  const CallId call = monitor_.fatal_event_index;
+  throw_fatal_call(monitor_, get_call_kind(call) == CallKind::kInput ? "the callback for " + describe_input(input)
+                                                                     : describe_call(call));
+}
+
+void StrategyRunner::dispatch_timer(TimerId timer_id) {
+  context_.apply_timer_event();
+  strategy_->on_timer(context_, timer_id);
+  timer_chains_.check_timer_outputs(timer_id, context_.get_time(), context_.get_outputs());
 }
 
 void StrategyRunner::start_strategy() {
-  call_strategy(CallMonitor::kOtherCall, [&] { strategy_->on_start(context_); }, [] { return "on_start"; });
+  call_strategy(CallKind::kStart, [&] { strategy_->on_start(context_); });
 }
 
 void StrategyRunner::stop_strategy() {
-  call_strategy(CallMonitor::kOtherCall, [&] { strategy_->on_stop(context_); }, [] { return "on_stop"; });
+  call_strategy(CallKind::kStop, [&] { strategy_->on_stop(context_); });
 }
 
 std::optional<Bytes> StrategyRunner::save_state() {
+  if (monitor_.fatal_event_index != CallMonitor::kNoCall || timer_chains_.has_open_chain(context_.get_time()))
+    return std::nullopt;
   std::optional<std::string> state;
-  call_strategy(CallMonitor::kOtherCall, [&] { state = strategy_->on_save(); }, [] { return "on_save"; });
+  call_strategy(CallKind::kSave, [&] { state = strategy_->on_save(); });
   return state ? std::optional(encode_value(context_.save_state(), *state)) : std::nullopt;
 }
 
@@ -45,7 +131,7 @@ void StrategyRunner::restore_state(ByteSpan state) {
   Decoder decoder(state);
   context_.restore_state(decoder.read<ByteSpan>());
   const std::string_view strategy_state = to_text(decoder.read<ByteSpan>());
-  call_strategy(CallMonitor::kOtherCall, [&] { strategy_->on_load(strategy_state); }, [] { return "on_load"; });
+  call_strategy(CallKind::kLoad, [&] { strategy_->on_load(strategy_state); });
 }
 
 void StrategyRunner::dispatch_report(const ReportInput& input) {

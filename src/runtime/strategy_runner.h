@@ -1,52 +1,53 @@
 // Calls a strategy. It is the only caller, on every path.
 #pragma once
 
-#include <atomic>
+#include <functional>
 #include <memory>
 
+#include "runtime/call_monitor.h"
 #include "runtime/input.h"
+#include "runtime/timer_chain_limit.h"
 #include "runtime/trading_context.h"
 
 namespace lomond {
 
-// Shows another process where a strategy is, so that a crash or a hang can be attributed to one call.
-struct CallMonitor {
-  static constexpr std::uint64_t kNoCall = UINT64_MAX;
-  static constexpr std::uint64_t kOtherCall = UINT64_MAX - 1;  // The constructor or a callback without an input.
-
-  std::atomic<std::uint64_t> current_call = kNoCall;  // Otherwise the event index of the input being handled.
-  std::uint64_t fatal_event_index = kNoCall;          // An input at which earlier workers failed.
-  std::array<char, 128> fatal_reason{};
-  std::atomic<Timestamp> commit_time = 0;  // The delivery time at the last dependent commit.
-};
+// Returns create_strategy(), which `monitor` shows as a call. Throws HaltError if it throws.
+std::unique_ptr<Strategy> construct_strategy(const std::function<std::unique_ptr<Strategy>()>& create_strategy,
+                                             CallMonitor& monitor);
+// Destroys a strategy that has handled input_count inputs, which `monitor` shows as a call.
+void destroy_strategy(std::unique_ptr<Strategy> strategy, std::uint64_t input_count, CallMonitor& monitor);
 
 class StrategyRunner {
  public:
   StrategyRunner(const SessionConfig& config, std::unique_ptr<Strategy> strategy, CallMonitor& monitor);
+  ~StrategyRunner();
 
   // These throw HaltError if the strategy throws or floods. Outputs accumulate in the context.
   void start_strategy();
   [[gnu::always_inline]] void deliver_input(Input input, std::uint64_t event_index) {
+    if (event_index == fatal_event_index_) [[unlikely]] {
+      throw_earlier_failure(Input(input));
+    }
     const auto dispatch_input = [&]() __attribute__((always_inline)) {
-      if (event_index == monitor_.fatal_event_index) [[unlikely]] {
-        throw_earlier_failure();
-      }
       context_.begin_input(input.delivery_time);
       if (input.source == InputSource::kFeed) {
         dispatch_market_event(*input.event);
       } else if (input.source == InputSource::kReport) {
         dispatch_report(*input.report);
       } else {
-        context_.apply_timer_event();
-        strategy_->on_timer(context_, input.timer_id);
+        dispatch_timer(input.timer_id);
       }
     };
-    // The copy lets `input` stay in registers unless the strategy fails.
-    call_strategy(event_index, dispatch_input,
-                  [&]() __attribute__((always_inline)) { return "the callback for " + describe_input(Input(input)); });
+    monitor_.current_call.store(event_index, std::memory_order_relaxed);
+    try {
+      dispatch_input();
+    } catch (...) {
+      throw_callback_failure(Input(input));  // The copy lets `input` stay in registers unless the strategy fails.
+    }
+    monitor_.end_call();
   }
   void stop_strategy();
-  // Returns nullopt if the strategy has no on_save.
+  // Returns nullopt if the strategy has no on_save, if a chain of timers is open, or if the session is about to halt.
   std::optional<Bytes> save_state();
   // Replaces start_strategy.
   void restore_state(ByteSpan state);
@@ -54,17 +55,6 @@ class StrategyRunner {
   TradingContext& get_context() { return context_; }
 
  private:
-  template <typename Call, typename Describe>
-  [[gnu::always_inline]] void call_strategy(std::uint64_t call_id, Call call, Describe describe_call) {
-    monitor_.current_call.store(call_id, std::memory_order_relaxed);
-    try {
-      call();
-    } catch (...) {
-      throw_halt_error(describe_call());
-    }
-    monitor_.current_call.store(CallMonitor::kNoCall, std::memory_order_relaxed);
-  }
-
   [[gnu::always_inline]] void dispatch_market_event(const MarketEvent& feed_event) {
     using enum MarketEventType;
     MarketEvent event = feed_event;
@@ -81,14 +71,18 @@ class StrategyRunner {
     }
   }
 
+  void call_strategy(CallKind kind, const std::function<void()>& call);
   // Converts the current exception.
-  [[noreturn]] static void throw_halt_error(const std::string& call);
-  [[noreturn]] void throw_earlier_failure() const;
+  [[noreturn]] void throw_callback_failure(const Input& input);
+  [[noreturn]] void throw_earlier_failure(const Input& input) const;
+  void dispatch_timer(TimerId timer_id);
   void dispatch_report(const ReportInput& input);
 
   TradingContext context_;
   std::unique_ptr<Strategy> strategy_;
   CallMonitor& monitor_;
+  std::uint64_t fatal_event_index_;  // The session halts before this event, if the fatal call has not occurred by then.
+  TimerChainLimit timer_chains_;
   TapeKey first_live_key_;  // Earlier events are a late joiner's snapshot.
 };
 

@@ -62,6 +62,7 @@ class TradingContext final : public StrategyContext {
   // The commands since the caller last cleared this.
   std::vector<Output>& get_outputs() { return outputs_; }
   const OrderTracker& get_orders() const { return orders_; }
+  std::uint64_t get_input_count() const { return state_.input_count; }
   Bytes save_state() const;
   void restore_state(ByteSpan state);
 

@@ -17,7 +17,9 @@ template <> struct Schema<ClusterShape> : StructSchema<Positional{10},
     Field<7, &ClusterShape::checkpoint_slices>,
     Field<8, &ClusterShape::is_unicast>,
     Field<9, &ClusterShape::failure_timeout>,
-    Field<10, &ClusterShape::callback_timeout>> {};
+    Field<10, &ClusterShape::callback_timeout>,
+    Field<11, &ClusterShape::strategy_memory_mib>,
+    Field<12, &ClusterShape::strategy_log_mib>> {};
 
 template <> struct Schema<PacketFaultRates> : StructSchema<Positional{5},
     Field<1, &PacketFaultRates::loss>,

@@ -39,6 +39,8 @@ ClusterShape parse_cluster(const TomlValue& table) {
   if (const TomlValue* feed = table.find_value("feed")) shape.is_unicast = feed->get_choice({"multicast", "unicast"});
   table.read_duration("failure_timeout", shape.failure_timeout, 10 * kMillisecond, kMaxWallDuration);
   table.read_duration("callback_timeout", shape.callback_timeout, 10 * kMillisecond, kMaxWallDuration);
+  table.read_integer("strategy_memory_mib", shape.strategy_memory_mib, 64, 100'000'000);
+  table.read_integer("strategy_log_mib", shape.strategy_log_mib, 1, 100'000'000);
   return shape;
 }
 

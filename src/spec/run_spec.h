@@ -17,7 +17,9 @@ struct ClusterShape {
   std::uint32_t checkpoint_slices = 0;       // Slices between checkpoints of books and strategies.
   bool is_unicast = false;                   // feed = "unicast" instead of "multicast".
   Duration failure_timeout = 10 * kSecond;   // A node that is silent for this long is replaced.
-  Duration callback_timeout = 20 * kSecond;  // A strategy that spends this long in one callback is halted.
+  Duration callback_timeout = 20 * kSecond;  // A strategy that spends this long in one call is halted.
+  std::uint32_t strategy_memory_mib = 4096;
+  std::uint32_t strategy_log_mib = 8;
 };
 
 // Probabilities per feed packet and receiver.

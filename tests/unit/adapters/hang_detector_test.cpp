@@ -39,10 +39,16 @@ TEST_F(HangDetectorTest, ExcludesTheWaitForACore) {
 
 TEST_F(HangDetectorTest, TimesEachCallSeparately) {
   EXPECT_EQ(count_passed_checks(0), kMaxCheckCount);
-  for (const std::uint64_t call : {CallMonitor::kOtherCall, CallMonitor::kNoCall, CallMonitor::kOtherCall, 0UL, 1UL}) {
+  for (const CallId call : {0UL, CallMonitor::kNoCall, 0UL, 1UL}) {
     monitor_.current_call = call;
     EXPECT_EQ(count_passed_checks(0, 11), 11);
   }
+  // No check falls between these calls.
+  for (const CallKind kind : {CallKind::kConstructor, CallKind::kStart, CallKind::kSave, CallKind::kSave}) {
+    monitor_.begin_call(make_call_id(kind, 0));
+    EXPECT_EQ(count_passed_checks(0, 11), 11);
+  }
+  EXPECT_EQ(count_passed_checks(0), 0);
 }
 
 TEST(ThreadActivityTest, ShowsTheStateAndTheCpuTimeOfTheMainThread) {

@@ -1,0 +1,32 @@
+// Copies the standard output and error of a strategy's processes to this process's standard error, up to a limit.
+#pragma once
+
+#include "io/event_loop.h"
+
+namespace lomond {
+
+class BoundedLog {
+ public:
+  // on_overflow is called once, when the output first exceeds max_size bytes.
+  BoundedLog(EventLoop& loop, std::size_t max_size, EventLoop::Callback on_overflow);
+  BoundedLog(const BoundedLog&) = delete;
+  BoundedLog& operator=(const BoundedLog&) = delete;
+  ~BoundedLog();
+
+  int get_write_descriptor() const { return write_end_.get(); }
+  // Call it when a process has ended. It also copies the last discarded bytes, which may explain a crash.
+  void flush_output();
+
+ private:
+  void copy_output();
+
+  EventLoop& loop_;
+  std::size_t remaining_size_;
+  EventLoop::Callback on_overflow_;
+  FileDescriptor read_end_;
+  FileDescriptor write_end_;
+  bool has_overflowed_ = false;
+  std::string discarded_tail_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,89 @@
+#include "runtime/heap_fill.h"
+
+#include <dlfcn.h>
+#include <malloc.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <cstring>
+
+namespace lomond {
+namespace {
+
+// Filling commits memory, so the bytes of a block beyond this size are filled only until the budget is spent.
+constexpr std::size_t kAlwaysFilledSize = 64 << 10;
+constexpr std::size_t kLargeBlockFillBudget = 16 << 20;
+
+struct FillState {
+  const CallMonitor* monitor = nullptr;
+  std::uint8_t fill_byte = 0;
+  std::size_t remaining_budget = 0;
+};
+
+constinit thread_local FillState fill_state;
+
+// As an integer or a double, the three values are zero, large and positive, and large and negative.
+std::uint8_t get_fill_byte(std::string_view path) {
+  if (path == "sim") return 0x00;
+  return path == "live" ? 0x5B : 0xC5;
+}
+
+[[maybe_unused]] bool is_fill_active() {
+  const CallMonitor* monitor = fill_state.monitor;
+  return monitor != nullptr && monitor->current_call.load(std::memory_order_relaxed) != CallMonitor::kNoCall;
+}
+
+// Fills the bytes from `offset` to `size`, and returns `block`.
+[[maybe_unused]] void* fill_block(void* block, std::size_t offset, std::size_t size) {
+  if (!is_fill_active() || block == nullptr || size <= offset) return block;
+  const std::size_t fill_size = std::min(size - offset, kAlwaysFilledSize + fill_state.remaining_budget);
+  if (fill_size > kAlwaysFilledSize) fill_state.remaining_budget -= fill_size - kAlwaysFilledSize;
+  std::memset(static_cast<char*>(block) + offset, fill_state.fill_byte, fill_size);
+  return block;
+}
+
+template <typename Function>
+Function* find_next_definition(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+}  // namespace
+
+HeapFill::HeapFill(const CallMonitor& monitor, std::string_view path) {
+  fill_state = {&monitor, get_fill_byte(path), kLargeBlockFillBudget};
+}
+
+HeapFill::~HeapFill() { fill_state = {}; }
+
+}  // namespace lomond
+
+// These wrap the C library's functions for the whole process. Its own M_PERTURB skips blocks from the thread cache, and
+// would also fill the harness's slices; see journal/strategy-isolation.md.
+#ifndef LOMOND_HAS_SANITIZER
+extern "C" {
+
+void* malloc(std::size_t size) noexcept {
+  static const auto allocate = lomond::find_next_definition<void*(std::size_t)>("malloc");
+  return lomond::fill_block(allocate(size), 0, size);
+}
+
+void* realloc(void* block, std::size_t size) noexcept {
+  static const auto reallocate = lomond::find_next_definition<void*(void*, std::size_t)>("realloc");
+  const std::size_t old_size = lomond::is_fill_active() ? malloc_usable_size(block) : size;
+  return lomond::fill_block(reallocate(block, size), old_size, size);
+}
+
+void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
+  static const auto allocate = lomond::find_next_definition<void*(std::size_t, std::size_t)>("aligned_alloc");
+  return lomond::fill_block(allocate(alignment, size), 0, size);
+}
+
+int posix_memalign(void** block, std::size_t alignment, std::size_t size) noexcept {
+  static const auto allocate = lomond::find_next_definition<int(void**, std::size_t, std::size_t)>("posix_memalign");
+  const int error = allocate(block, alignment, size);
+  if (error == 0) lomond::fill_block(*block, 0, size);
+  return error;
+}
+
+}  // extern "C"
+#endif

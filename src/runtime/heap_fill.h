@@ -1,0 +1,21 @@
+// Makes a strategy's reads of uninitialized heap memory differ between paths. New pages are zero on every path, so such
+// a defect would otherwise pass until production reuses a block.
+#pragma once
+
+#include <string_view>
+
+#include "runtime/call_monitor.h"
+
+namespace lomond {
+
+// From now on, blocks that this thread allocates during the calls that `monitor` shows start with the fill byte of
+// `path`. The monitor must outlive the object. Sanitizers have their own allocator, on which this has no effect.
+class HeapFill {
+ public:
+  HeapFill(const CallMonitor& monitor, std::string_view path);
+  HeapFill(const HeapFill&) = delete;
+  HeapFill& operator=(const HeapFill&) = delete;
+  ~HeapFill();
+};
+
+}  // namespace lomond

@@ -1,0 +1,222 @@
+"""A strategy's failure affects only that strategy, and no other failure is attributed to it."""
+
+import os
+import signal
+import textwrap
+
+import pytest
+from harness import (export_rows, finish_program, generate_tape, get_plugin_path, read_status, read_summary,
+                     read_verdicts, run_program, run_spec, start_program, wait_until, write_spec)
+
+IDENTICAL = ("identical", "identical")
+CORRECT_STRATEGY = '[[strategy]]\nname = "correct"\ntype = "twap"\nsymbols = ["S0001"]\n'
+FREQUENT_CHECKPOINTS = "slice_messages = 500\ncheckpoint_slices = 1\n"
+each_command = pytest.mark.parametrize("command", ["run", "backtest"])
+
+
+@pytest.fixture(scope="module")
+def tape(tmp_path_factory):
+    return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 4000, 2)
+
+
+def write_strategies(directory, class_bodies):
+    """Writes a Python strategy for each name and class body, and returns their entries for a spec."""
+    for name, body in class_bodies.items():
+        (directory / f"{name}.py").write_text("import os, signal, time\nimport lomond\nclass Tested(lomond.Strategy):\n"
+                                              + textwrap.indent(textwrap.dedent(body), "    "))
+    return "".join(f'[[strategy]]\npython = "{name}.py"\n' for name in class_bodies)
+
+
+def run_strategies(directory, tape, command, class_bodies, cluster_keys="", expected_status=3):
+    """Runs them beside a correct strategy. Returns the halts of their `sim` sessions by name, and standard error."""
+    text = f"[cluster]\n{cluster_keys}\n{CORRECT_STRATEGY}{write_strategies(directory, class_bodies)}"
+    spec, output_directory = write_spec(directory, tape, text)
+    result = run_program(command, spec, "--output", output_directory, expected_status=expected_status)
+    halts = {strategy["name"]: strategy["sim"].get("halt") for strategy in read_summary(output_directory)["strategies"]}
+    assert halts.pop("correct") is None
+    assert command == "backtest" or read_verdicts(output_directory)["correct"] == IDENTICAL
+    return halts, result.stderr
+
+
+def test_uninitialized_heap_memory_is_a_divergence(tmp_path, tape):
+    sources = ["member", "large_block", "realloc", "aligned_alloc", "reused_block"]
+    text = "".join(f'[[strategy]]\nname = "{source}"\nlibrary = "{get_plugin_path("uninitialized_strategy")}"\n'
+                   f'parameters = {{ source = "{source}" }}\n' for source in [*sources, "calloc"])
+    assert read_verdicts(run_spec(tmp_path, tape, text, expected_status=1)) == \
+        {"calloc": IDENTICAL, **dict.fromkeys(sources, ("strategy", "strategy"))}
+
+
+@each_command
+def test_outside_kills_in_one_call_change_no_result(tmp_path, tape, command):
+    (tmp_path / "pids").mkdir()
+    text = write_strategies(tmp_path, {"waiting": f"""
+        def on_start(self, context):
+            open(f"{tmp_path}/pids/{{os.getpid()}}", "w").close()
+            while not os.path.exists("{tmp_path}/release"):
+                time.sleep(0.02)
+        """})
+    spec, output_directory = write_spec(tmp_path, tape, f'[cluster]\ncallback_timeout = "600s"\n{text}')
+    process = start_program(command, spec, "--output", output_directory)
+    for signal_number in [signal.SIGKILL, signal.SIGTERM] * 7:
+        pid_file = wait_until(lambda: next((tmp_path / "pids").iterdir(), None))
+        pid_file.unlink()
+        os.kill(int(pid_file.name), signal_number)
+    (tmp_path / "release").touch()
+    finish_program(process)
+    assert "halt" not in read_summary(output_directory)["strategies"][0]["sim"]
+
+
+def test_durations_of_successive_calls_are_not_added(tmp_path, tape):
+    halts, _ = run_strategies(tmp_path, tape, "run", {"slow": """
+        def on_start(self, context):
+            time.sleep(0.8)
+        def on_save(self):
+            time.sleep(0.8)
+            return b""
+        def on_load(self, state):
+            pass
+        def on_stop(self, context):
+            time.sleep(0.8)
+        """}, FREQUENT_CHECKPOINTS + 'callback_timeout = "2s"', expected_status=0)
+    assert halts == {"slow": None}
+    assert "worker_restarts" not in read_summary(tmp_path / "run")["counters"]
+
+
+def test_failure_outside_a_callback_names_its_call_and_event(tmp_path, tape):
+    failures = {"crash": "os.abort()", "hang": "time.sleep(3600)", "exception": "raise ValueError()"}
+    bodies = {f"stop_{name}": f"def on_stop(self, context):\n    {code}" for name, code in failures.items()}
+    bodies |= {f"save_{name}": f"""
+        update_count = 0
+        def on_book_update(self, context, event):
+            self.update_count += 1
+        def on_save(self):
+            if self.update_count > 1000:
+                {code}
+            return b"%d" % self.update_count
+        def on_load(self, state):
+            self.update_count = int(state)
+        """ for name, code in failures.items()}
+    halts, _ = run_strategies(tmp_path, tape, "run", bodies, FREQUENT_CHECKPOINTS + 'callback_timeout = "2s"')
+    for name, halt in halts.items():
+        event_count = len(export_rows(tmp_path / "run", "sim", "inputs", name))
+        assert (halt["cause"], halt["event_index"]) == ("strategy_failure", event_count) and event_count > 1000
+        assert ("in on_stop" if name.startswith("stop") else f"in on_save before event {event_count}") in halt["reason"]
+
+
+@each_command
+def test_constructor_and_destructor_have_the_timeout(tmp_path, tape, command):
+    halts, errors = run_strategies(tmp_path, tape, command, {
+        "constructor": "def __init__(self, parameters):\n    time.sleep(3600)",
+        "destructor": "def __del__(self):\n    time.sleep(3600)"}, 'callback_timeout = "2s"')
+    reason = "the strategy exceeded cluster.callback_timeout = 2s, in the "
+    assert halts == {"constructor": {"cause": "strategy_failure", "event_index": 0, "reason": reason + "constructor"},
+                     "destructor": None}
+    assert f"warning: sim/destructor: {reason}destructor" in errors
+
+
+def test_crashing_constructor_hides_no_later_input_error(tmp_path, tape):
+    text = write_strategies(tmp_path, {"crashing": "def __init__(self, parameters):\n    os.abort()"})
+    spec, output_directory = write_spec(tmp_path, tape, text + CORRECT_STRATEGY + "parameters = { quantiy = 1 }")
+    assert "quantiy" in run_program("run", spec, "--output", output_directory, expected_status=2).stderr
+
+
+REARMING_STRATEGY = """
+    def on_start(self, context):
+        self.timer_count = 0
+        context.set_timer(0)
+    def on_timer(self, context, timer_id):
+        self.timer_count += 1
+        if self.timer_count < {}:
+            context.set_timer({})
+    """
+
+
+@each_command
+def test_timer_that_rearms_at_the_current_time_halts_at_a_fixed_event(tmp_path, tape, command):
+    halts, _ = run_strategies(tmp_path, tape, command,
+                              {"rearming": REARMING_STRATEGY.format(10**9, "context.get_time()")})
+    assert halts["rearming"]["event_index"] == 2001 and "rearmed a timer" in halts["rearming"]["reason"]
+
+
+def test_only_timer_chains_without_progress_are_floods(tmp_path, tape):
+    halts, _ = run_strategies(tmp_path, tape, "backtest", {
+        "nanosecond": REARMING_STRATEGY.format(10**9, "context.get_time() + 1"),
+        "past": REARMING_STRATEGY.format(10**9, "-1"),
+        "finite": REARMING_STRATEGY.format(2000, "context.get_time()"),
+        "overdue": REARMING_STRATEGY.format(60_000, "(self.timer_count - 60_000) * lomond.SECOND")})
+    # The report of the start of the day is among the events of the longer chain.
+    assert {name: halt and halt["event_index"] for name, halt in halts.items()} == \
+        {"nanosecond": 50_002, "past": 2001, "finite": None, "overdue": None}
+
+
+def test_timer_delay_does_not_hide_a_rearming_timer(tmp_path, tape):
+    halts, _ = run_strategies(tmp_path, tape, "backtest",
+                              {"rearming": REARMING_STRATEGY.format(10**9, "context.get_time()")},
+                              '[environment]\ntimer_delay = "50us"')
+    assert halts["rearming"]["event_index"] == 50_002
+
+
+@each_command
+def test_output_and_exception_text_are_bounded(tmp_path, tape, command):
+    halts, errors = run_strategies(tmp_path, tape, command, {
+        "printing": """
+            def on_stop(self, context):
+                for _ in range(2000):
+                    print("x" * 10_000)
+                context.write_log("last line")
+            """,
+        "raising": 'def on_start(self, context):\n    raise ValueError("first" + "\\u20ac" * 10**6 + "last")'})
+    logs = errors + "".join(path.read_text() for path in (tmp_path / "run").glob("logs/*"))
+    path_count = 3 if command == "run" else 1
+    assert 8 << 20 < len(logs) / path_count < 9 << 20 and logs.count("last line") == path_count
+    assert "warning: sim/printing: the strategy's output exceeded cluster.strategy_log_mib = 8" in errors
+    reason = halts["raising"]["reason"]
+    assert halts["printing"] is None and len(reason.encode()) < 17_000
+    assert "first\u20ac" in reason and "\u20ac [" in reason and "bytes omitted] \u20ac" in reason and "last" in reason
+
+
+@each_command
+def test_memory_is_bounded(tmp_path, tape, command):
+    halts, _ = run_strategies(tmp_path, tape, command, {"allocating": """
+        def on_stop(self, context):
+            blocks = []
+            for _ in range(100):
+                blocks.append(b"x" * 10**7)
+                time.sleep(0.02)
+        """}, "strategy_memory_mib = 100")
+    assert halts["allocating"]["reason"] == "the strategy exceeded cluster.strategy_memory_mib = 100, in on_stop"
+    assert halts["allocating"]["event_index"] > 1000
+
+
+def test_repeated_kills_in_one_call_end_as_a_worker_failure(tmp_path, tape):
+    text = f'[[strategy]]\nlibrary = "{get_plugin_path("failing_strategy")}"\nparameters = {{ failure = "kill" }}\n'
+    output_directory = run_spec(tmp_path, tape, text, command="backtest", expected_status=3)
+    halt = read_summary(output_directory)["strategies"][0]["sim"]["halt"]
+    assert halt["cause"] == "worker_failure" and halt["event_index"] >= 100 and "32 times" in halt["reason"]
+
+
+@pytest.mark.parametrize("killed_process", ["os.getpid()", "os.getppid()"], ids=["worker", "host"])
+def test_counters_include_the_work_before_a_restart(tmp_path, tape, killed_process):
+    # Each path commits 500 timers and uses 0.5 s of CPU, which the process after the kill does not repeat.
+    run_strategies(tmp_path, tape, "run", {"restarted": REARMING_STRATEGY.format(500, "self.timer_count * 10**6") + f"""
+    def on_stop(self, context):
+        marker = "{tmp_path}/" + open("/proc/self/comm").read().strip()
+        if not os.path.exists(marker):
+            open(marker, "w").close()
+            end_time = time.process_time() + 0.5
+            while time.process_time() < end_time:
+                pass
+            with open(marker, "w") as file:
+                file.write(str(int(end_time * 1000)))
+            time.sleep(1)
+            os.kill({killed_process}, signal.SIGKILL)
+            time.sleep(60)
+    """}, expected_status=0)
+    status = read_status(tmp_path / "run")
+    assert status["counters"]["node_restarts"] + status["counters"].get("worker_restarts", 0) == 3
+    for path in ("sim", "live"):
+        session = status["sessions"][f"{path}/restarted"]
+        assert 500 <= session["dependent_commits"] < 600
+        assert session[f"cpu_ms.{path}_worker"] >= int((tmp_path / f"lomond-{path}").read_text())
+    for name in ("dependent_commits", "venue_exchanges", "cpu_ms.live_worker"):
+        assert status["counters"][name] == sum(session.get(name, 0) for session in status["sessions"].values())
