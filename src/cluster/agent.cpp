@@ -10,6 +10,11 @@
 namespace lomond {
 namespace {
 
+void write_archived_files(const Path& directory, const std::vector<ArchivedFile>& files) {
+  std::filesystem::create_directories(directory);
+  for (const auto& [name, content] : files) replace_file(directory / Path(name).filename(), content);
+}
+
 class Agent {
  public:
   Agent(EventLoop& loop, const SecretKey& secret, Endpoint endpoint, Path data_directory)
@@ -77,10 +82,9 @@ class Agent {
         std::ranges::find(runs_, record.run_id, [](const auto& entry) { return entry.second.run_id; });
     if (previous != runs_.end()) close_run(previous->first, "its launcher has reconnected");
     const Path directory = get_run_directory(record.run_id);
-    std::filesystem::create_directories(directory / "builds");
+    write_archived_files(directory / "builds", request.builds);
+    write_archived_files(directory / kInputsDirectoryName, request.inputs);
     flush_directory(data_directory_);
-    for (const auto& [name, content] : request.builds)
-      replace_file(directory / "builds" / Path(name).filename(), content);
 
     log_info("opening run {:016x}", record.run_id);
     Run& run = runs_[id];

@@ -6,14 +6,15 @@
 
 namespace lomond {
 
-struct BuildFile {
+struct ArchivedFile {
   std::string name;
   std::string content;
 };
 
 struct OpenRun {
   ClusterPlan plan;
-  std::vector<BuildFile> builds;
+  std::vector<ArchivedFile> builds;
+  std::vector<ArchivedFile> inputs;
 };
 
 // Answered by NodesStopped.

@@ -141,6 +141,8 @@ void run_backtest_process() {
   set_log_name(setup.stream);
   const HeapFill heap_fill(page.monitor, "sim");
   try {
+    add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
+    check_shared_inputs(launch.config);
     const auto store = create_local_journal(launch.journal_directory);
     JournalSliceSource slices(*store, ReadMode::kCommitted, strategy.symbols, true, launch.thread_count);
     run_simulation(setup, *store, slices, page.monitor);

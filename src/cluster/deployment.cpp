@@ -12,6 +12,14 @@ constexpr std::uint32_t kPlacementFormatVersion = 2;
 
 ClusterFile make_local_cluster() { return {generate_key(), false, 0, {{"localhost"}}}; }
 
+std::vector<ArchivedFile> read_archived_files(const Path& directory) {
+  std::vector<ArchivedFile> files;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    files.push_back({entry.path().filename(), read_file(entry.path())});
+  }
+  return files;
+}
+
 }  // namespace
 
 Endpoint choose_multicast_group(std::uint64_t run_id) {
@@ -50,8 +58,9 @@ Deployment::Deployment(EventLoop& loop, const RunArchive& archive, Scope scope, 
     loop.post_callback([this] { bind_nodes(0, all_nodes_); });
     return;
   }
-  for (const auto& entry : std::filesystem::directory_iterator(archive.get_builds_directory())) {
-    run.builds.push_back({entry.path().filename(), read_file(entry.path())});
+  if (scope == Scope::kAllNodes) {
+    run.builds = read_archived_files(archive.get_builds_directory());
+    run.inputs = read_archived_files(archive.get_directory() / kInputsDirectoryName);
   }
   raise_descriptor_limit();
   load_placement();

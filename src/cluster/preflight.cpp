@@ -15,6 +15,11 @@
 namespace lomond {
 namespace {
 
+struct CheckRequest {
+  std::vector<StrategySpec> strategies;
+  std::vector<Bytes> shared_inputs;
+};
+
 struct CheckPage {
   CallMonitor monitor;
   std::size_t next_strategy_index = 0;
@@ -28,7 +33,10 @@ void check_strategies(const RunSpec& spec) {
   const FileDescriptor page_file = create_memory_file(sizeof(CheckPage));
   const SharedMapping mapping(page_file.get(), true);
   CheckPage& page = *std::construct_at(mapping.get_data<CheckPage>());
-  const ChildOptions options{{"internal-check"}, encode_value(spec.strategies), {message.get(), page_file.get()}};
+  const ChildOptions options{
+      {"internal-check"},
+      encode_value(CheckRequest{spec.strategies, export_shared_inputs(list_shared_inputs(spec))}),
+      {message.get(), page_file.get()}};
   StrategyProcess process(loop, page.monitor, get_strategy_limits(spec.cluster), [](const std::string&) {});
   Timer limit_check(loop, [&] { process.enforce_limits(); });
   limit_check.schedule_periodic(HangDetector::kCheckInterval);
@@ -68,7 +76,8 @@ void check_cluster(const RunSpec& spec, RunKind kind, const Path& cluster_file) 
 
 void run_strategy_check_process() {
   configure_strategy_process();
-  auto strategies = decode_value<std::vector<StrategySpec>>(to_bytes(read_all(STDIN_FILENO)));
+  auto [strategies, shared_inputs] = decode_value<CheckRequest>(to_bytes(read_all(STDIN_FILENO)));
+  import_shared_inputs(shared_inputs);
   const SharedMapping mapping(kFirstInheritedDescriptor + 1, true);
   CheckPage& page = *mapping.get_data<CheckPage>();
   while (page.next_strategy_index < strategies.size()) {

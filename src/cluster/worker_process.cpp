@@ -115,6 +115,8 @@ class Worker {
 void run_worker_process() {
   configure_strategy_process();
   auto launch = decode_value<WorkerLaunch>(to_bytes(read_all(STDIN_FILENO)));
+  add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
+  check_shared_inputs(launch.config);  // In the constructor, the error would be attributed to the strategy.
   const SharedMapping counter_tables(kCountersDescriptor, true);
   use_counter_table(counter_tables.get_data<CounterTable>()[launch.session_index]);
   Worker worker(std::move(launch));

@@ -124,6 +124,8 @@ class BundleFile {
                content);
     index_ = version == kPositionalBundleVersion ? decode_positional<BundleIndex>(content)
                                                  : decode_tagged<BundleIndex>(content);
+    import_shared_inputs(index_.shared_inputs);
+    index_.shared_inputs.clear();
     if (!index_.build_name.empty()) replace_file(builds_.get_path() / Path(index_.build_name).filename(), index_.build);
   }
 
@@ -211,6 +213,12 @@ void write_bundle(const RunReader& run, const StrategyConfig& strategy, std::spa
     index.build_name = strategy.build;
     index.build = read_file(run.get_location().builds_directory / strategy.build);
   }
+  SharedInputSet inputs;
+  for (const std::string& path : paths) {
+    const auto source = run.get_store().open_source(get_session_stream(path, strategy.name), 0, ReadMode::kCommitted);
+    if (const auto header = read_session_header(*source)) inputs.merge(list_shared_inputs(header->config));
+  }
+  index.shared_inputs = export_shared_inputs(inputs);
   const Path partial_path = bundle_path.string() + ".partial";
   BundleWriter writer(partial_path);
   try {

@@ -28,6 +28,7 @@ struct BundleIndex {
   std::string build_name;  // Empty for a bundled strategy type.
   std::string build;
   std::vector<BundleStream> streams;
+  std::vector<Bytes> shared_inputs;
 };
 
 // clang-format off
@@ -61,7 +62,8 @@ template <> struct Schema<BundleIndex> : StructSchema<Positional{4},
     Field<1, &BundleIndex::contents>,
     Field<2, &BundleIndex::build_name>,
     Field<3, &BundleIndex::build>,
-    Field<4, &BundleIndex::streams>> {};
+    Field<4, &BundleIndex::streams>,
+    Field<5, &BundleIndex::shared_inputs>> {};
 // clang-format on
 
 }  // namespace lomond

@@ -102,6 +102,7 @@ std::vector<SessionCheck> verify_strategy(const RunReader& run, const std::strin
             {session.is_sealed ? kNote : kUnfinished, fmt::format("{}: {}", name, session.explain_incompleteness())});
       }
       if (!session.header) return;
+      check_shared_inputs(session.get_config());
       ++result.session_count;
       auto check =
           std::ranges::find_if(checks, [&](const auto& other) { return are_equivalent(session, other.session); });

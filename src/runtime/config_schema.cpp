@@ -6,7 +6,8 @@ void Schema<DelayDistribution>::check_value(const DelayDistribution& distributio
   const std::vector<Duration>& values = distribution.values;
   const bool is_range = distribution.kind == DelayDistribution::Kind::kLogUniform;
   const bool is_constant = distribution.kind == DelayDistribution::Kind::kConstant;
-  if (values.empty() || (is_constant && values.size() != 1) || (is_range && values.size() != 2)) {
+  if (values.empty() != distribution.shared_samples.has_value() || (is_constant && values.size() != 1) ||
+      (is_range && values.size() != 2)) {
     throw Error("malformed record: a delay distribution of kind {} has {} values", static_cast<int>(distribution.kind),
                 values.size());
   }

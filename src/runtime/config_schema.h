@@ -7,6 +7,10 @@
 namespace lomond {
 
 // clang-format off
+template <> struct Schema<SharedInput> : StructSchema<Positional{0},
+    Field<1, &SharedInput::hash>,
+    Field<2, &SharedInput::size>> {};
+
 template <> struct Schema<DelayDistribution::Kind> : EnumSchema<
     DelayDistribution::Kind::kConstant,
     DelayDistribution::Kind::kLogUniform,
@@ -14,7 +18,8 @@ template <> struct Schema<DelayDistribution::Kind> : EnumSchema<
 
 template <> struct Schema<DelayDistribution> : StructSchema<Positional{2},
     Field<1, &DelayDistribution::kind>,
-    Field<2, &DelayDistribution::values>> {
+    Field<2, &DelayDistribution::values>,
+    Field<3, &DelayDistribution::shared_samples>> {
   static void check_value(const DelayDistribution& distribution);
 };
 
@@ -32,7 +37,8 @@ template <> struct Schema<EnvironmentConfig> : StructSchema<Positional{7},
 template <> struct Schema<Parameter> : StructSchema<Positional{3},
     Field<1, &Parameter::name>,
     Field<2, &Parameter::value>,
-    Field<3, &Parameter::file_content>> {};
+    Field<3, &Parameter::file_content>,
+    Field<4, &Parameter::shared_file>> {};
 
 template <> struct Schema<StartingPosition> : StructSchema<Positional{2},
     Field<1, &StartingPosition::symbol>,

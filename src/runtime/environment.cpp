@@ -1,5 +1,7 @@
 #include "runtime/environment.h"
 
+#include "runtime/shared_inputs.h"
+
 namespace lomond {
 namespace {
 
@@ -24,6 +26,7 @@ std::uint64_t derive_source_key(const SessionConfig& config, std::string_view so
 
 DelaySampler::DelaySampler(const DelayDistribution& distribution, std::uint64_t key)
     : kind_(distribution.kind), key_(key), values_(distribution.values) {
+  if (kind_ == DelayDistribution::Kind::kEmpirical) samples_ = read_delay_samples(distribution);
   if (kind_ != DelayDistribution::Kind::kLogUniform) return;
   constexpr std::size_t kIntervalCount = 1 << kQuantileBits;
   values_.assign(kIntervalCount + 1, distribution.values.at(0) << kFractionBits);

@@ -13,7 +13,7 @@ class DelaySampler {
   Duration draw_delay(std::uint64_t sequence) const {
     if (kind_ == DelayDistribution::Kind::kConstant) return values_[0];
     const std::uint64_t bits = draw_random(key_, sequence);
-    if (kind_ == DelayDistribution::Kind::kEmpirical) return values_[scale_random(bits, values_.size())];
+    if (kind_ == DelayDistribution::Kind::kEmpirical) return samples_[scale_random(bits, samples_.size())];
     const Duration* quantile = &values_[bits >> (64 - kQuantileBits)];
     const auto offset = static_cast<Duration>(scale_random(bits << kQuantileBits, quantile[1] - quantile[0]));
     return (quantile[0] + offset + (1 << (kFractionBits - 1))) >> kFractionBits;
@@ -25,7 +25,8 @@ class DelaySampler {
 
   DelayDistribution::Kind kind_;
   std::uint64_t key_;
-  std::vector<Duration> values_;  // For kLogUniform: fixed-point quantiles, between which draws interpolate.
+  std::vector<Duration> values_;       // For kLogUniform: fixed-point quantiles, between which draws interpolate.
+  std::span<const Duration> samples_;  // For kEmpirical.
 };
 
 class Environment {

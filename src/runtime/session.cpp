@@ -8,16 +8,15 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kCheckpointFormatVersion = 2;
+constexpr std::uint32_t kCheckpointFormatVersion = 3;
 
-// A record of the session's checkpoint stream, after kCheckpointFormatVersion. From version 2 on, the queue's delivery
-// stamps follow it.
+// A record of the session's checkpoint stream, after kCheckpointFormatVersion. The queue's delivery stamps follow it.
 struct Checkpoint {
   std::uint64_t record_count = 0;  // Of the session stream.
   Mark mark;
   std::vector<ReportInput> pending_reports;
   Bytes driver_entry;
-  Bytes runner_state;
+  StoredState runner_state;
 };
 
 std::string get_checkpoint_stream(const SessionSetup& setup) { return "checkpoint/" + setup.stream; }
@@ -84,15 +83,14 @@ std::uint64_t Session::restore_checkpoint(SliceSource& slices) {
   const Bytes record = read_last_record(store_, get_checkpoint_stream(setup_), *checkpoint_sink_);
   Decoder decoder(record);
   decoder.read_into(version);
-  LOMOND_CHECK(version == 1 || version == kCheckpointFormatVersion, "checkpoint version={}", version);
-  decoder.read_into(checkpoint);
-  if (version > 1) decoder.read_into(stamps);
+  LOMOND_CHECK(version == kCheckpointFormatVersion, "checkpoint version={}", version);
+  decoder.read_into(checkpoint, stamps);
   input_count_ = checkpoint.mark.position.input_count;
   input_digest_ = checkpoint.mark.input_digest;
   output_digest_ = checkpoint.mark.output_digest;
   queue_.emplace(setup_.header, slices, checkpoint.mark.position);
   for (const ReportInput& report : checkpoint.pending_reports) queue_->add_report(report);
-  runner_->restore_state(checkpoint.runner_state);
+  runner_->restore_state(states_.read_state(checkpoint.runner_state));
   driver_.attach_session(*this);
   driver_.recover_entry(decode_value<SessionEntry>(checkpoint.driver_entry));
   for (const DeliveryStamp& stamp : stamps) {
@@ -216,8 +214,9 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
   if (setup_.checkpoint_slices == 0) return;
   const SliceIndex period_index = journal_slice / setup_.checkpoint_slices;
   if (std::exchange(checkpoint_period_index_, period_index) == period_index) return;
+  if (!states_.admit_checkpoint()) return;
   auto runner_state = runner_->save_state();
-  if (!runner_state || runner_state->size() > kMaxRecordSize / 2) return;
+  if (!runner_state) return;
   // A checkpoint must never refer to records that a crash can lose.
   writer_.append_record(input_count_, input_digest_);
   sink_->wait_for_commit();
@@ -226,7 +225,7 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
                               make_mark(),
                               {reports.begin(), reports.end()},
                               encode_value(driver_entry),
-                              std::move(*runner_state)};
+                              states_.write_state(std::move(*runner_state))};
   if (!checkpoint_sink_) checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
   const std::vector<DeliveryStamp> stamps(queue_->get_stamps().begin(), queue_->get_stamps().end());
   checkpoint_sink_->append_record(encode_value(kCheckpointFormatVersion, checkpoint, stamps));

@@ -6,6 +6,7 @@
 
 #include "runtime/input_queue.h"
 #include "runtime/session_writer.h"
+#include "runtime/state_store.h"
 #include "runtime/strategy_runner.h"
 
 namespace lomond {
@@ -81,6 +82,7 @@ class Session {
   std::unique_ptr<RecordSink> sink_;
   std::unique_ptr<RecordSink> checkpoint_sink_;
   SessionWriter writer_;
+  StateStore states_{store_, setup_.stream};
   std::optional<InputQueue> queue_;
   std::optional<StrategyRunner> runner_;
   std::uint64_t input_count_ = 0;  // Inputs whose callbacks have returned.

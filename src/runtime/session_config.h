@@ -13,12 +13,21 @@ namespace lomond {
 
 inline constexpr Duration kMaxDelay = 60 * kSecond;
 
+// Identifies content that is stored once for the whole run; see shared_inputs.h.
+struct SharedInput {
+  std::uint64_t hash = 0;
+  std::uint64_t size = 0;
+
+  auto operator<=>(const SharedInput&) const = default;
+};
+
 struct DelayDistribution {
   enum class Kind : std::uint8_t { kConstant, kLogUniform, kEmpirical };
 
   Kind kind = Kind::kConstant;
   // kConstant: the delay. kLogUniform: minimum (>= 1) and maximum. kEmpirical: equally likely samples, sorted.
   std::vector<Duration> values{0};
+  std::optional<SharedInput> shared_samples;  // Replaces `values` if they are many.
 
   static DelayDistribution make_constant(Duration delay) { return {Kind::kConstant, {delay}}; }
   bool operator==(const DelayDistribution&) const = default;
@@ -40,6 +49,7 @@ struct Parameter {
   std::string name;
   std::variant<bool, std::int64_t, double, std::string> value;
   std::optional<std::string> file_content;  // Present if `name` ends in `_file`.
+  std::optional<SharedInput> shared_file;   // Replaces file_content if that is large.
 
   bool operator==(const Parameter&) const = default;
 };

@@ -2,6 +2,7 @@
 
 #include "format/tagged_codec.h"
 #include "runtime/entry_schema.h"
+#include "runtime/shared_inputs.h"
 
 namespace lomond {
 namespace {
@@ -81,9 +82,11 @@ SessionHeader decode_session_header(ByteSpan record) {
   if (version == 0 || version > kSessionFormatVersion) {
     throw Error("the session stream has format version {}; this program reads 1 to {}", version, kSessionFormatVersion);
   }
-  if (version > kLastPositionalHeaderVersion) return decode_tagged<SessionHeader>(decoder.get_remainder());
-  auto header = decode_positional<SessionHeader>(decoder.get_remainder());
-  header.rules = RuleVersions();
+  const bool is_tagged = version > kLastPositionalHeaderVersion;
+  const ByteSpan body = decoder.get_remainder();
+  SessionHeader header = is_tagged ? decode_tagged<SessionHeader>(body) : decode_positional<SessionHeader>(body);
+  if (!is_tagged) header.rules = RuleVersions();
+  share_large_inputs(header.config);
   return header;
 }
 

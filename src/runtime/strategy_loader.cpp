@@ -7,6 +7,7 @@
 #include "base/suggestion.h"
 #include "base/units.h"
 #include "runtime/python_build.h"
+#include "runtime/shared_inputs.h"
 #include "strategies/bundled.h"
 
 namespace lomond {
@@ -47,10 +48,9 @@ class SpecParameters final : public Parameters {
 
   std::string get_file_content(std::string_view name) const override {
     const Parameter* parameter = find_parameter(name);
-    if (parameter == nullptr || !parameter->file_content) {
-      throw InputError("parameter '{}' must be given, with a file name", name);
-    }
-    return *parameter->file_content;
+    const auto content = parameter != nullptr ? read_parameter_file(*parameter) : std::nullopt;
+    if (!content) throw InputError("parameter '{}' must be given, with a file name", name);
+    return std::string(*content);
   }
 
   void check_all_used() const {

@@ -6,12 +6,13 @@
 #include "base/csv.h"
 #include "base/text.h"
 #include "base/units.h"
+#include "runtime/shared_inputs.h"
 
 namespace lomond {
 namespace {
 
 constexpr std::size_t kMaxSampleFileSize = 64 << 20;
-constexpr std::size_t kMaxSampleCount = 10'000;  // Every session's configuration holds a copy.
+constexpr std::size_t kMaxSampleCount = 10'000;
 
 const std::vector<std::string> kSampleUnits = {"ns", "us", "ms", "s"};
 
@@ -139,7 +140,9 @@ DelayDistribution parse_empirical_distribution(const TomlValue& table, const Tom
   std::vector<Duration> samples;
   const auto read_rows = [&](CsvReader& reader) { samples = read_samples(reader, column, unit, minimum); };
   table.locate_errors([&] { read_csv(content, file.get_string(), read_rows); });
-  return {DelayDistribution::Kind::kEmpirical, compute_quantiles(std::move(samples))};
+  DelayDistribution distribution{DelayDistribution::Kind::kEmpirical, compute_quantiles(std::move(samples))};
+  share_large_inputs(distribution);
+  return distribution;
 }
 
 DelayDistribution parse_distribution(const TomlValue& value, Duration minimum) {

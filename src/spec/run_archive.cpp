@@ -104,6 +104,7 @@ RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::abso
     throw InputError("{} is not the output directory of a run: it has no {}", directory.string(), kRunRecordFile);
   }
   record_ = decode_run_record(to_bytes(read_file(directory / kRunRecordFile)), directory / kRunRecordFile);
+  add_shared_inputs_of_run(directory_);
   open_store_ = [journal = get_journal_directory()] { return open_journal_directory(journal); };
 }
 
@@ -151,6 +152,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   replace_file(directory / "spec.toml", spec.text);
   RunArchive archive(directory);
   archive_builds(archive.get_builds_directory(), spec);
+  write_shared_inputs(list_shared_inputs(spec), directory);
   archive.lock_ = std::move(lock);
   return archive;
 }

@@ -30,7 +30,13 @@ RunRecord decode_run_record(ByteSpan content, const Path& path) {
     const auto checksum = decoder.read<std::uint64_t>();
     const ByteSpan body = decoder.get_remainder();
     if (checksum != hash_bytes(body)) throw Error("it is damaged: its checksum does not match");
-    return version == kPositionalRunVersion ? decode_positional<RunRecord>(body) : decode_tagged<RunRecord>(body);
+    RunRecord record =
+        version == kPositionalRunVersion ? decode_positional<RunRecord>(body) : decode_tagged<RunRecord>(body);
+    for (StrategySpec& strategy : record.spec.strategies) {
+      share_large_inputs(strategy.sim);
+      share_large_inputs(strategy.live);
+    }
+    return record;
   } catch (const InputError&) {
     throw;
   } catch (const Error& error) {

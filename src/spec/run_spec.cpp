@@ -140,6 +140,15 @@ void select_strategies(std::vector<StrategySpec>& strategies, const std::vector<
 
 }  // namespace
 
+SharedInputSet list_shared_inputs(const RunSpec& spec) {
+  SharedInputSet inputs;
+  for (const StrategySpec& strategy : spec.strategies) {
+    inputs.merge(list_shared_inputs(strategy.sim));
+    inputs.merge(list_shared_inputs(strategy.live));
+  }
+  return inputs;
+}
+
 RunSpec load_run_spec(const Path& path, const SpecOverrides& overrides) {
   const TomlValue root = TomlValue::load_file(path);
   RunSpec spec;

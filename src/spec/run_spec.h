@@ -2,7 +2,7 @@
 #pragma once
 
 #include "io/file.h"
-#include "runtime/session_config.h"
+#include "runtime/shared_inputs.h"
 
 namespace lomond {
 
@@ -103,6 +103,8 @@ struct RunSpec {
   std::vector<StrategySpec> strategies;
   std::vector<OutsideSession> sessions;
 };
+
+SharedInputSet list_shared_inputs(const RunSpec& spec);
 
 // Command-line values that replace the spec's.
 struct SpecOverrides {

@@ -100,6 +100,7 @@ SymbolSelection parse_symbols(const TomlValue& value) {
 Parameter parse_parameter(const TomlValue& value) {
   Parameter parameter{value.get_key(), value.get_scalar()};
   if (parameter.name.ends_with("_file")) parameter.file_content = value.get_file_content(kMaxParameterFileSize);
+  share_large_inputs(parameter);
   return parameter;
 }
 

@@ -75,9 +75,10 @@ class TapeRequirements {
 
   void add_order_script(const StrategyConfig& config, const std::string& origin) {
     for (const Parameter& parameter : config.parameters) {
-      if (!parameter.file_content) continue;
+      const auto content = read_parameter_file(parameter);
+      if (!content) continue;
       const auto& file_name = std::get<std::string>(parameter.value);
-      for (const ScriptRow& row : parse_order_script(*parameter.file_content, file_name)) {
+      for (const ScriptRow& row : parse_order_script(*content, file_name)) {
         add_script_row(row, config, fmt::format("{}: {}:{}", origin, file_name, row.line_number));
       }
     }

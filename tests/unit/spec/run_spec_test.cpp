@@ -63,7 +63,8 @@ class RunSpecTest : public testing::Test {
   std::vector<Duration> load_samples(const std::string& content, const std::string& options = "") {
     replace_file(directory_ / "delays.csv", content);
     const RunSpec spec = load_spec(kMinimalSpec + "environment.order_delay = { csv = 'delays.csv'" + options + " }");
-    return spec.strategies.at(0).live.environment.order_delay.values;
+    const auto samples = read_delay_samples(spec.strategies.at(0).live.environment.order_delay);
+    return {samples.begin(), samples.end()};
   }
 
   const TemporaryDirectory temporary_directory_;
