@@ -151,6 +151,9 @@ SharedInputSet list_shared_inputs(const RunSpec& spec) {
 
 RunSpec load_run_spec(const Path& path, const SpecOverrides& overrides) {
   const TomlValue root = TomlValue::load_file(path);
+  // A strategy's parameters may have any name.
+  for (const char* key : {"tape", "clock"}) root.check_misplaced_key(key, "parameters");
+  if (!overrides.tape && root.find_value("tape") == nullptr) root.check_misplaced_key("tape");
   RunSpec spec;
   spec.text = decode_text_file(read_file(path));
   root.read_integer("seed", spec.seed, 0, INT64_MAX);

@@ -104,13 +104,22 @@ Parameter parse_parameter(const TomlValue& value) {
   return parameter;
 }
 
+// TOML reads an unquoted BRK.B as the table BRK with the key B.
+Symbol parse_symbol_key(const TomlValue& entry) {
+  if (entry.is_table() && !entry.get_entries().empty()) {
+    throw entry.make_error("a symbol with a dot needs quotes; write \"{}.{}\"", entry.get_key(),
+                           entry.get_entries().front().get_key());
+  }
+  return entry.locate_errors([&] { return parse_symbol(entry.get_key()); });
+}
+
 std::vector<StartingPosition> parse_starting_positions(const TomlValue& table, const SymbolSelection& selection) {
   std::unordered_set<std::uint64_t> selected_symbols;
   std::unordered_set<std::uint64_t> seen_symbols;
   for (const Symbol symbol : selection.symbols) selected_symbols.insert(symbol.get_bits());
   std::vector<StartingPosition> positions;
   for (const TomlValue& entry : table.get_entries()) {
-    const Symbol symbol = entry.locate_errors([&] { return parse_symbol(entry.get_key()); });
+    const Symbol symbol = parse_symbol_key(entry);
     if (!selection.is_all && !selected_symbols.contains(symbol.get_bits())) {
       throw entry.make_error("'starting_positions' has '{}'; add it to 'symbols'", symbol.get_text());
     }

@@ -60,6 +60,17 @@ std::span<const TomlValue> TomlValue::get_elements() const {
   return is_array() ? std::span<const TomlValue>(children_) : std::span<const TomlValue>(this, 1);
 }
 
+void TomlValue::check_misplaced_key(std::string_view key, std::string_view ignored_table) const {
+  for (const TomlValue& child : children_) {
+    if (is_table() && !get_key().empty() && child.get_key() == key) {
+      throw child.make_error(
+          "'{}' is a top-level key, but here it belongs to the table '{}'; move it above the first table header", key,
+          get_key());
+    }
+    if (child.get_key() != ignored_table) child.check_misplaced_key(key, ignored_table);
+  }
+}
+
 void TomlValue::check_unknown_keys() const {
   for (const TomlValue& child : children_) {
     if (const std::string& key = child.get_key(); is_table() && !is_known_key(key)) {

@@ -33,6 +33,8 @@ class TomlValue {
   std::span<const TomlValue> get_entries() const;
   // Returns the elements of an array. Any other value counts as an array of one element.
   std::span<const TomlValue> get_elements() const;
+  // Throws if the top-level `key` is in any nested table that is not named ignored_table.
+  void check_misplaced_key(std::string_view key, std::string_view ignored_table = "") const;
   // Throws if this value or any below it has a key that was never requested. Call it after reading everything.
   void check_unknown_keys() const;
 

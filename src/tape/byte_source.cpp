@@ -10,53 +10,73 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "tape/capture_source.h"
+#include "tape/packet_capture.h"
 
 namespace lomond {
 namespace {
 
 constexpr std::size_t kSourceBufferSize = 128 << 10;
 
-class FileSource final : public ByteSource {
+class PeekableSource : public ByteSource {
  public:
-  explicit FileSource(const Path& path) : file_(open_file(path, O_RDONLY)) {}
-
-  // Returns the first 4 bytes as a little-endian number, without consuming them.
+  // Returns the first 4 bytes as a little-endian number, without consuming them. A failure is left to read_bytes,
+  // whose caller knows the position.
   std::uint32_t peek_magic_number() {
-    std::uint32_t magic_number = 0;
-    for (std::uint8_t byte = 0; peeked_bytes_.size() < sizeof(magic_number) && read_from_file({&byte, 1}) == 1;) {
-      magic_number |= std::uint32_t{byte} << 8 * peeked_bytes_.size();
-      peeked_bytes_.push_back(byte);
+    try {
+      for (std::uint8_t byte = 0; peeked_size_ < sizeof(peeked_bytes_) && read_content({&byte, 1}) == 1;
+           ++peeked_size_) {
+        peeked_bytes_ |= std::uint32_t{byte} << 8 * peeked_size_;
+      }
+    } catch (const Error&) {
+      peek_error_ = std::current_exception();
     }
-    return magic_number;
+    return peeked_bytes_;
   }
 
-  void seek_to(std::uint64_t offset) {
-    peeked_bytes_.clear();
-    check_system_call(::lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET), "lseek");
-  }
-
-  std::size_t read_bytes(std::span<std::uint8_t> buffer) override {
-    if (peeked_bytes_.empty()) return read_from_file(buffer);
-    buffer[0] = peeked_bytes_.front();
-    peeked_bytes_.erase(peeked_bytes_.begin());
+  std::size_t read_bytes(std::span<std::uint8_t> buffer) final {
+    if (peek_error_) std::rethrow_exception(peek_error_);
+    if (peeked_size_ == 0) return read_content(buffer);
+    buffer[0] = static_cast<std::uint8_t>(peeked_bytes_);
+    peeked_bytes_ >>= 8;
+    --peeked_size_;
     return 1;
   }
 
+ protected:
+  virtual std::size_t read_content(std::span<std::uint8_t> buffer) = 0;
+  void discard_peeked_bytes() { peeked_size_ = 0; }
+
  private:
-  std::size_t read_from_file(std::span<std::uint8_t> buffer) {
+  std::uint32_t peeked_bytes_ = 0;
+  std::size_t peeked_size_ = 0;
+  std::exception_ptr peek_error_;
+};
+
+class FileSource final : public PeekableSource {
+ public:
+  explicit FileSource(const Path& path) : file_(open_file(path, O_RDONLY)) {}
+
+  void seek_to(std::uint64_t offset) {
+    discard_peeked_bytes();
+    check_system_call(::lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET), "lseek");
+  }
+
+ private:
+  std::size_t read_content(std::span<std::uint8_t> buffer) override {
     return check_system_call(TEMP_FAILURE_RETRY(::read(file_.get(), buffer.data(), buffer.size())), "read");
   }
 
   FileDescriptor file_;
-  Bytes peeked_bytes_;
 };
 
-class DecompressingSource : public ByteSource {
+class DecompressingSource : public PeekableSource {
  public:
   DecompressingSource(FileSource file, std::string_view format_name)
       : file_(std::move(file)), format_name_(format_name) {}
 
-  std::size_t read_bytes(std::span<std::uint8_t> buffer) final {
+ protected:
+  std::size_t read_content(std::span<std::uint8_t> buffer) final {
     while (true) {
       if (input_.empty()) input_ = {input_buffer_.data(), file_.read_bytes(input_buffer_)};
       const bool is_end_of_file = input_.empty();
@@ -69,7 +89,6 @@ class DecompressingSource : public ByteSource {
     }
   }
 
- protected:
   struct Progress {
     std::size_t input_size = 0;
     std::size_t output_size = 0;
@@ -95,6 +114,13 @@ class GzipSource final : public DecompressingSource {
 
  private:
   Progress decompress_input(ByteSpan input, std::span<std::uint8_t> output) override {
+    // Block devices and archivers pad a file with zeros. Zeros before further data have overwritten a member.
+    if (stream_.total_in == 0 && !input.empty() && input[0] == 0) is_in_padding_ = true;
+    if (is_in_padding_) {
+      if (std::ranges::count(input, 0) != std::ssize(input))
+        throw Error("the gzip data is damaged: data follows zero padding");
+      return {input.size(), 0, true};
+    }
     stream_.next_in = input.data();
     stream_.avail_in = static_cast<uInt>(input.size());
     stream_.next_out = output.data();
@@ -109,12 +135,15 @@ class GzipSource final : public DecompressingSource {
   }
 
   z_stream stream_{};
+  bool is_in_padding_ = false;
 };
 
 class ZstdSource final : public DecompressingSource {
  public:
   explicit ZstdSource(FileSource file) : DecompressingSource(std::move(file), "zstd") {
     if (context_ == nullptr) throw std::bad_alloc();
+    // The default limit refuses the larger windows of `zstd --long`.
+    ZSTD_DCtx_setParameter(context_, ZSTD_d_windowLogMax, ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
   }
   ~ZstdSource() override { ZSTD_freeDCtx(context_); }
 
@@ -146,18 +175,23 @@ std::unique_ptr<ByteSource> open_byte_source(const Path& path, std::uint64_t sta
   constexpr std::uint16_t kGzipMagicNumber = 0x8B1F;
   FileSource file(path);
   const std::uint32_t magic_number = file.peek_magic_number();
-  std::unique_ptr<ByteSource> source;
+  std::unique_ptr<PeekableSource> content;
   if (static_cast<std::uint16_t>(magic_number) == kGzipMagicNumber) {
-    source = std::make_unique<GzipSource>(std::move(file));
+    content = std::make_unique<GzipSource>(std::move(file));
   } else if (magic_number == ZSTD_MAGICNUMBER ||
              (magic_number & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START) {
-    source = std::make_unique<ZstdSource>(std::move(file));
+    content = std::make_unique<ZstdSource>(std::move(file));
   } else {
-    if (std::filesystem::is_regular_file(path) && start_offset <= std::filesystem::file_size(path)) {
-      file.seek_to(std::exchange(start_offset, 0));
+    if (!is_packet_capture(magic_number) && std::filesystem::is_regular_file(path) &&
+        start_offset <= std::filesystem::file_size(path)) {
+      file.seek_to(start_offset);
+      return std::make_unique<FileSource>(std::move(file));
     }
-    source = std::make_unique<FileSource>(std::move(file));
+    content = std::make_unique<FileSource>(std::move(file));
   }
+  const bool is_capture = is_packet_capture(content->peek_magic_number());
+  std::unique_ptr<ByteSource> source = std::move(content);
+  if (is_capture) source = open_capture_source(std::move(source));
   discard_bytes(*source, start_offset);
   return source;
 }

@@ -17,6 +17,7 @@ class ByteSource {
 };
 
 // Detects gzip and zstd by content and accepts concatenated members or frames. `path` may name a pipe.
+// A packet capture is converted to BinaryFILE framing, to which start_offset then refers.
 // Reading starts at uncompressed byte start_offset; throws Error if the content is shorter.
 std::unique_ptr<ByteSource> open_byte_source(const Path& path, std::uint64_t start_offset);
 

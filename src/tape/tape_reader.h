@@ -1,4 +1,4 @@
-// Streams an ITCH 5.0 BinaryFILE that is plain, gzip or zstd.
+// Streams an ITCH 5.0 BinaryFILE or packet capture that is plain, gzip or zstd.
 #pragma once
 
 #include <memory>

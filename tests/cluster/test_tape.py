@@ -90,6 +90,17 @@ def test_gzip_output_is_standard(tmp_path, tape_content):
     assert gzip.decompress((tmp_path / "day.gz").read_bytes()) == tape_content
 
 
+def test_long_window_zstd_and_zero_padded_gzip_are_read(tape_content):
+    long_window = subprocess.check_output(["zstd", "--long=31", "--single-thread"], input=tape_content)
+    for content in (long_window, gzip.compress(tape_content) + bytes(1), gzip.compress(tape_content) + bytes(300_000)):
+        assert read_summary("/dev/stdin", input=content) == compute_summary(tape_content)
+
+
+def test_zeros_between_gzip_members_are_damage(tape_content):
+    content = gzip.compress(tape_content[:14]) + bytes(512) + gzip.compress(tape_content[14:])
+    assert b"data follows zero pad" in run_tape_command("info", "/dev/stdin", input=content, expected_status=2).stderr
+
+
 def test_text_summary_reports_incomplete_day(tape_content):
     assert b"Complete day      yes" in run_tape_command("info", "/dev/stdin", input=tape_content).stdout
     assert b"system event C is missing" in run_tape_command("info", "/dev/stdin", input=tape_content[:-14]).stdout
