@@ -47,3 +47,15 @@ cancels in 10 s, in two runs:
   nondeterminism. Their market data is not recorded, so the verdict is `incomplete`.
 - **Fuzzing.** About 12 s per parser found one defect: toml++ 3.3 has undefined behaviour on an accented letter outside a string,
   such as `é = 1`. `toml_file.cpp` works around it.
+
+## Snapshot content that books omit
+
+Snapshots lacked `Y`, `N`, `h` and the MPIDs of orders, because one snapshot format serves GLIMPSE, book checkpoints and
+strategies that join late.
+
+- **Keeping them in the books** would grow the 32-byte order record or add a lookup to every delete. It would also change
+  stored checkpoints and the inputs of late strategies, for data that only outside clients read.
+- **Following the published slices in the engine** loses the state in a restart from a checkpoint.
+- **Reading the partition's journal stream on request** was chosen. It changes no stored byte and costs a parity run nothing.
+  A thread does it, so the publisher never waits for the journal. The first request reads the whole day so far, which was
+  not timed on a full day. If it takes over a second, the snapshot is taken again, so that re-requests still reach back to it.

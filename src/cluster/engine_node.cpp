@@ -35,6 +35,9 @@ class SlicePublisher {
     FeedServerConfig config{make_feed_network(context_, clock_), context_.get_node().role_index,
                             context_.get_launch().key};
     config.has_port_per_session = context_.get_record().kind == RunKind::kServe;
+    if (context_.get_record().kind == RunKind::kServe) {
+      config.open_journal = [this] { return context_.get_directory().open_journal(); };
+    }
     config.check_credentials = [this](const std::string& username, const std::string& password) {
       return can_fetch_snapshots(context_.get_launch(), username, password);
     };

@@ -38,7 +38,7 @@ class FeedServer::Implementation final : PublisherOutput {
         channels_(loop, std::move(sockets.control), config_.key, std::bind_front(&Implementation::handle_frame, this),
                   std::bind_front(&FeedPublisher::remove_subscriber, &publisher_)),
         glimpse_(loop, std::move(sockets.glimpse), config_.network.run_tag, partitions_, config_.check_credentials,
-                 std::bind_front(&Implementation::take_snapshot, this)) {
+                 std::bind_front(&Implementation::take_snapshot, this), config_.open_journal) {
     if (config_.network.multicast) {
       socket_.configure_multicast_output(config_.network.interface_address, config_.network.multicast->ttl);
     }
@@ -104,7 +104,8 @@ class FeedServer::Implementation final : PublisherOutput {
     const std::optional<SnapshotPosition> position = log_.find_snapshot_position(partition, time);
     if (!position) return std::nullopt;
     if (position->next_sequence == 1) return GlimpseSnapshot{{}, 1};
-    return GlimpseSnapshot{config_.write_snapshot(partition, position->slice, position->time), position->next_sequence};
+    return GlimpseSnapshot{config_.write_snapshot(partition, position->slice, position->time), position->next_sequence,
+                           position->time};
   }
 
   EventLoop& loop_;

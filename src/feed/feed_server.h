@@ -22,6 +22,7 @@ struct FeedServerConfig {
   std::function<Bytes(PartitionId partition, SliceIndex slice, Timestamp time)> write_snapshot;
   // Standard MoldUDP64 clients expect one session per port. Hosts read all of an engine's sessions from one.
   bool has_port_per_session = false;
+  GlimpseServer::JournalOpener open_journal;  // Set only if the snapshots are for outside clients.
 };
 
 // Returns a session's multicast destination if FeedServerConfig::has_port_per_session is set.

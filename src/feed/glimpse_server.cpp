@@ -14,6 +14,17 @@ constexpr std::size_t kMaxSessionCount = 512;
 constexpr Duration kHeartbeatPeriod = kSecond;
 constexpr Duration kIdleTimeout = 30 * kSecond;
 constexpr Duration kSnapshotRetryDelay = 10 * kMillisecond;
+constexpr Duration kMaxSnapshotAge = kSecond;
+
+bool is_running(const std::shared_future<GlimpseSnapshot>& task) {
+  return task.valid() && task.wait_for(std::chrono::seconds(0)) == std::future_status::timeout;
+}
+
+PartitionId find_first_partition(const PartitionSet& partitions) {
+  PartitionId partition = 0;
+  while (partition < kPartitionCount - 1 && !partitions[partition]) ++partition;
+  return partition;
+}
 
 }  // namespace
 
@@ -60,7 +71,8 @@ class GlimpseServer::Session {
 
   void handle_login(const soupbintcp::LoginRequest& login) {
     if (!server_.check_credentials_(login.username, login.password)) return reject_login(soupbintcp::kNotAuthorized);
-    const auto partition = login.session.empty() ? PartitionId{0} : parse_session_name(server_.run_tag_, login.session);
+    const auto partition = login.session.empty() ? find_first_partition(server_.partitions_)
+                                                 : parse_session_name(server_.run_tag_, login.session);
     if (!partition || !server_.partitions_[*partition]) return reject_login(soupbintcp::kSessionUnavailable);
     partition_ = *partition;
     soupbintcp::append_login_accepted(connection_.get_output(), {get_session_name(server_.run_tag_, partition_), 1});
@@ -75,10 +87,23 @@ class GlimpseServer::Session {
     connection_.close("login rejected");
   }
 
+  std::optional<GlimpseSnapshot> poll_snapshot() {
+    if (!task_.valid()) {
+      task_ = server_.start_snapshot(partition_, time_);
+      task_start_time_ = get_monotonic_time();
+    }
+    if (!task_.valid() || is_running(task_)) return std::nullopt;
+    const std::shared_future<GlimpseSnapshot> task = std::exchange(task_, {});
+    if (is_retaken_ || get_monotonic_time() - task_start_time_ < kMaxSnapshotAge || time_) return task.get();
+    // Re-requests may no longer reach back to this snapshot. The next one reads little of the journal.
+    is_retaken_ = true;
+    return std::nullopt;
+  }
+
   void serve_snapshot() {
     std::optional<GlimpseSnapshot> snapshot;
     try {
-      snapshot = server_.take_snapshot_(partition_, time_);
+      snapshot = poll_snapshot();
     } catch (const Error& error) {
       send_packet(PacketType::kDebug, to_bytes(error.what()));
       send_packet(PacketType::kEndOfSession);
@@ -101,23 +126,45 @@ class GlimpseServer::Session {
   Timer heartbeat_timer_;
   Timer snapshot_timer_;
   std::optional<Timestamp> time_;
+  std::shared_future<GlimpseSnapshot> task_;
+  Timestamp task_start_time_ = 0;
+  bool is_retaken_ = false;
   PartitionId partition_ = 0;
   bool is_accepted_ = false;
 };
 
 GlimpseServer::GlimpseServer(EventLoop& loop, FileDescriptor listening_socket, std::string run_tag,
-                             PartitionSet partitions, CredentialCheck check_credentials, SnapshotProvider take_snapshot)
+                             PartitionSet partitions, CredentialCheck check_credentials, SnapshotProvider take_snapshot,
+                             JournalOpener open_journal)
     : loop_(loop),
       run_tag_(std::move(run_tag)),
       partitions_(partitions),
       check_credentials_(std::move(check_credentials)),
       take_snapshot_(std::move(take_snapshot)),
+      open_journal_(std::move(open_journal)),
       listener_(loop, std::move(listening_socket), [this](FileDescriptor socket) {
         if (sessions_.size() < kMaxSessionCount)
           sessions_.push_back(std::make_unique<Session>(*this, std::move(socket)));
       }) {}
 
 GlimpseServer::~GlimpseServer() = default;
+
+std::shared_future<GlimpseSnapshot> GlimpseServer::start_snapshot(PartitionId partition,
+                                                                  std::optional<Timestamp> time) {
+  if (is_running(details_task_)) return {};
+  std::optional<GlimpseSnapshot> books = take_snapshot_(partition, time);
+  if (!books) return {};
+  if (!open_journal_ || books->chunk.empty()) {
+    std::promise<GlimpseSnapshot> result;
+    result.set_value(std::move(*books));
+    return result.get_future();
+  }
+  details_task_ = std::async(std::launch::async, [this, partition, snapshot = std::move(*books)]() mutable {
+    snapshot.chunk = details_[partition].complete_snapshot(*open_journal_(), partition, snapshot.time, snapshot.chunk);
+    return std::move(snapshot);
+  });
+  return details_task_;
+}
 
 bool GlimpseServer::has_login_from(std::uint32_t address) const {
   return std::ranges::any_of(sessions_, [&](const auto& session) { return session->is_logged_in_from(address); });

@@ -1,9 +1,11 @@
 // Serves GLIMPSE snapshots over SoupBinTCP.
 #pragma once
 
+#include <future>
 #include <list>
 
 #include "feed/feed_config.h"
+#include "feed/snapshot_details.h"
 #include "io/login_throttle.h"
 
 namespace lomond {
@@ -14,6 +16,7 @@ inline constexpr std::string_view kSnapshotTimePrefix = "time=";
 struct GlimpseSnapshot {
   Bytes chunk;
   FeedSequence next_sequence = 0;  // The first MoldUDP64 message that the snapshot excludes.
+  Timestamp time = 0;              // Not sent to the client.
 };
 
 using CredentialCheck = std::function<bool(const std::string& username, const std::string& password)>;
@@ -24,8 +27,11 @@ class GlimpseServer {
   // cannot be served.
   using SnapshotProvider = std::function<std::optional<GlimpseSnapshot>(PartitionId, std::optional<Timestamp>)>;
 
+  using JournalOpener = std::function<std::unique_ptr<JournalStore>()>;
+
+  // With open_journal, which another thread calls, snapshots include SnapshotDetails.
   GlimpseServer(EventLoop& loop, FileDescriptor listening_socket, std::string run_tag, PartitionSet partitions,
-                CredentialCheck check_credentials, SnapshotProvider take_snapshot);
+                CredentialCheck check_credentials, SnapshotProvider take_snapshot, JournalOpener open_journal);
   ~GlimpseServer();
 
   bool has_login_from(std::uint32_t address) const;
@@ -33,11 +39,17 @@ class GlimpseServer {
  private:
   class Session;
 
+  // Returns an invalid future if the request must wait. The future throws Error if the journal cannot be read.
+  std::shared_future<GlimpseSnapshot> start_snapshot(PartitionId partition, std::optional<Timestamp> time);
+
   EventLoop& loop_;
   std::string run_tag_;
   PartitionSet partitions_;
   CredentialCheck check_credentials_;
   SnapshotProvider take_snapshot_;
+  JournalOpener open_journal_;
+  std::map<PartitionId, SnapshotDetails> details_;
+  std::shared_future<GlimpseSnapshot> details_task_;  // The only user of details_.
   LoginThrottle login_throttle_;
   std::list<std::unique_ptr<Session>> sessions_;
   Listener listener_;
