@@ -1,10 +1,26 @@
 #!/bin/bash
-# Usage: sbatch --nodelist='node[01-40]' night.sbatch CLUSTER_FILE SPEC OUTPUT_DIRECTORY
+# Usage: sbatch --nodes=40 --nodelist='node[01-40]' night.sbatch CLUSTER_FILE SPEC OUTPUT_DIRECTORY
 # The cluster file must name the nodes of the allocation, and give the sequencer role to one that has the tape.
 #SBATCH --job-name=lomond
 #SBATCH --exclusive
 #SBATCH --ntasks-per-node=1
+# Requests all memory of each node, which --exclusive does not.
+#SBATCH --mem=0
+# The run survives the loss of a node, so the job and its step must too.
+#SBATCH --no-kill
 set -eu
-srun bash -c 'exec lomond node --cluster "$0" --name "$SLURMD_NODENAME" --data-directory /var/tmp/lomond' "$1" &
-trap "kill $!" EXIT
-lomond run "$2" --cluster "$1" --output "$3"
+cluster_file=$1 spec=$2 output_directory=$3
+data_directory=${LOMOND_DATA_DIRECTORY:-/var/tmp/lomond-$(id -u)}
+
+srun --no-kill --kill-on-bad-exit=0 --wait=0 bash -ec '
+  mkdir -p -m 700 "$1"
+  [[ -O $1 && ! -L $1 ]] || { echo "$1 is not a directory that this user owns" >&2; exit 2; }
+  exec lomond node --cluster "$0" --name "$SLURMD_NODENAME" --data-directory "$1"' "$cluster_file" "$data_directory" &
+step_pid=$!
+trap 'kill $step_pid || true' EXIT
+
+# Statuses 1 and 3 also leave a journal to examine, and the nodes end with the job.
+status=0
+lomond run "$spec" --cluster "$cluster_file" --output "$output_directory" || status=$?
+if ((status != 2)) && ! lomond collect "$output_directory" && ((status == 0)); then status=3; fi
+exit $status

@@ -1,5 +1,7 @@
 #include "adapters/ring_writer.h"
 
+#include <sys/resource.h>
+
 #include "base/codec.h"
 
 namespace lomond {
@@ -12,20 +14,39 @@ constexpr std::size_t align_size(std::size_t size, std::size_t alignment) {
   return (size + alignment - 1) & -alignment;
 }
 
-Error make_full_ring_error(std::size_t slice_count) {
+// The ring is a file, so `ulimit -f` bounds it. A host maps it twice, and needs most of `ulimit -v` for its books.
+std::size_t compute_ring_size() {
+  constexpr std::size_t kMinRingSize = 2 * align_size(sizeof(RingHeader), kHugePageSize);
+  constexpr std::size_t kAddressSpaceDivisor = 6;
+  rlimit file_size{};
+  rlimit address_space{};
+  check_system_call(getrlimit(RLIMIT_FSIZE, &file_size), "getrlimit");
+  check_system_call(getrlimit(RLIMIT_AS, &address_space), "getrlimit");
+  const std::size_t size = std::min({kMaxRingSize, file_size.rlim_cur, address_space.rlim_cur / kAddressSpaceDivisor});
+  if (size < kMinRingSize) {
+    throw InputError("a host needs `ulimit -f` of at least {} MiB and `ulimit -v` of at least {} MiB",
+                     kMinRingSize >> 20, kMinRingSize * kAddressSpaceDivisor >> 20);
+  }
+  return size - size % kHugePageSize;
+}
+
+Error make_full_ring_error(std::size_t slice_count, std::size_t ring_size) {
   return Error(
-      "the {} slices that the strategies need at once do not fit in {} MiB; lower cluster.window_slices or the delays",
-      slice_count, kRingSize >> 20);
+      "the {} slices that the strategies need at once do not fit in {} MiB; lower cluster.window_slices or the "
+      "delays{}",
+      slice_count, ring_size >> 20,
+      ring_size + kHugePageSize < kMaxRingSize ? ", or raise `ulimit -v` and `ulimit -f`" : "");
 }
 
 }  // namespace
 
 RingWriter::RingWriter(std::size_t shard_count)
-    : file_(create_memory_file(kRingSize)),
+    : size_(compute_ring_size()),
+      file_(create_memory_file(size_)),
       mapping_(file_.get(), true),
       shards_(shard_count),
       allocated_end_(align_size(sizeof(RingHeader), kHugePageSize)) {
-  free_ranges_[allocated_end_] = kRingSize - allocated_end_;
+  free_ranges_[allocated_end_] = size_ - allocated_end_;
 }
 
 std::span<std::uint8_t> RingWriter::allocate_memory(std::size_t shard_index, std::size_t size) {
@@ -44,7 +65,7 @@ std::span<std::uint8_t> RingWriter::allocate_block(std::size_t size) {
   const std::scoped_lock lock(mutex_);
   const auto range =
       std::ranges::find_if(free_ranges_, [&](const auto& entry) { return entry.second >= aligned_size; });
-  if (range == free_ranges_.end()) throw make_full_ring_error(slices_.size() + 1);
+  if (range == free_ranges_.end()) throw make_full_ring_error(slices_.size() + 1, size_);
   const auto [offset, free_size] = *range;
   free_ranges_.erase(range);
   if (free_size > aligned_size) free_ranges_[offset + aligned_size] = free_size - aligned_size;
@@ -58,7 +79,7 @@ bool RingWriter::publish_part(std::size_t shard_index, const BuiltSlice& part) {
   const SliceView& view = part.view;
   std::unique_lock lock(mutex_);
   StoredSlice& slice = slices_[view.info.index];
-  if (slices_.size() > kMaxRetainedSlices) throw make_full_ring_error(slices_.size());
+  if (slices_.size() > kMaxRetainedSlices) throw make_full_ring_error(slices_.size(), size_);
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
     if (!view.partitions[partition].empty()) slice.images[partition] = get_extent(view.partitions[partition]);
   }

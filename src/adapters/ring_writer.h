@@ -48,6 +48,7 @@ class RingWriter {
   Extent get_extent(ByteSpan bytes) const;
   Extent store_bytes(std::size_t shard_index, ByteSpan bytes);
 
+  std::size_t size_;
   FileDescriptor file_;
   SharedMapping mapping_;
   std::vector<ShardMemory> shards_;

@@ -7,8 +7,8 @@
 
 namespace lomond {
 
-// Address space; only the pages of retained slices use memory.
-inline constexpr std::size_t kRingSize = std::size_t{5} << 29;
+// Address space; only the pages of retained slices use memory. Resource limits can make a ring smaller.
+inline constexpr std::size_t kMaxRingSize = UINT32_MAX;
 inline constexpr SliceIndex kMaxRetainedSlices = 1 << 16;
 inline constexpr SliceIndex kMaxSliceCount = 1 << 22;
 

@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/cpu_quota.h"
 #include "base/error.h"
 
 namespace lomond {
@@ -15,7 +16,8 @@ namespace lomond {
 std::size_t get_core_count() {
   cpu_set_t cores;
   check_system_call(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
-  return CPU_COUNT(&cores);
+  static const std::size_t quota = read_cpu_quota("/").value_or(CPU_SETSIZE);
+  return std::min<std::size_t>(CPU_COUNT(&cores), quota);
 }
 
 void run_in_parallel(std::size_t task_count, std::size_t thread_count, const std::function<void(std::size_t)>& task) {

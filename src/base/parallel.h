@@ -6,7 +6,7 @@
 
 namespace lomond {
 
-// Returns the number of processors on which this process may run.
+// Returns the number of processors on which this process may run, or its cgroup CPU quota if that is lower.
 std::size_t get_core_count();
 
 // Calls `task` for each index in [0, task_count) on up to thread_count threads, the caller's included. If tasks

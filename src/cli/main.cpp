@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <charconv>
 
+#include "base/allocator.h"
 #include "base/error.h"
 #include "cli/command.h"
 
@@ -92,6 +93,7 @@ std::optional<std::uint64_t> Arguments::get_integer(const std::string& name, std
 }  // namespace lomond
 
 int main(int argument_count, char** argument_values) {
+  lomond::limit_allocator_arenas();
   try {
     const lomond::ExitStatus status = lomond::run_command_line(argument_count, argument_values);
     lomond::flush_standard_output();

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/suggestion.h"
+#include "cluster/metric_set.h"
 #include "cluster/metrics_server.h"
 #include "cluster/supervisor.h"
 
@@ -100,22 +101,17 @@ class Agent {
   }
 
   std::string format_metrics() const {
-    std::vector<std::string> lines{fmt::format("lomond_runs {}\n", runs_.size())};
+    MetricSet metrics;
+    metrics.set_value("runs", {}, static_cast<double>(runs_.size()));
     for (const auto& [id, run] : runs_) {
       for (const auto& [index, status] : run.statuses) {
-        const std::string labels = fmt::format(R"({{run="{:016x}",node="{}"}})", run.run_id, run.topology[index].name);
-        lines.push_back(fmt::format("lomond_ready{} {:d}\n", labels, status.is_ready));
-        lines.push_back(fmt::format("lomond_progress{} {}\n", labels, status.progress));
-        for (const auto& [name, value] : status.counters) {
-          lines.push_back(fmt::format("lomond_{}{} {}\n", name.substr(0, name.find('.')), labels, value));
-        }
+        const MetricSet::Labels labels{{"run", fmt::format("{:016x}", run.run_id)}, {"node", run.topology[index].name}};
+        metrics.set_value("ready", labels, status.is_ready ? 1 : 0);
+        metrics.set_value("progress", labels, status.progress);
+        for (const auto& [name, value] : status.counters) metrics.set_value(name, labels, static_cast<double>(value));
       }
     }
-    // The format requires the samples of one metric to be adjacent.
-    std::ranges::sort(lines);
-    std::string text;
-    for (const std::string& line : lines) text += line;
-    return text;
+    return metrics.format_text();
   }
 
   EventLoop& loop_;
@@ -141,7 +137,7 @@ void run_agent(const ClusterFile& cluster, const std::string& machine_name, cons
   EventLoop loop;
   bool is_stopping = false;
   const FileDescriptor signals = watch_signals(loop, {SIGINT, SIGTERM}, [&] { is_stopping = true; });
-  const Endpoint endpoint = resolve_machine(*machine);
+  const Endpoint endpoint = resolve_listening_endpoint(cluster, *machine);
   Agent agent(loop, cluster.secret, endpoint, std::filesystem::absolute(data_directory));
   log_info("listening on {}", format_endpoint(endpoint));
   while (!is_stopping) loop.run_once();

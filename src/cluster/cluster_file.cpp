@@ -116,4 +116,22 @@ Endpoint resolve_machine(const MachineSpec& machine) {
   return endpoint;
 }
 
+// Debian's /etc/hosts maps a machine's own name to 127.0.1.1.
+Endpoint resolve_listening_endpoint(const ClusterFile& cluster, const MachineSpec& machine) {
+  const auto names_loopback = [](const MachineSpec& spec) {
+    return spec.host == "localhost" || spec.host.starts_with("127.");
+  };
+  const auto is_on_this_host = [&](const MachineSpec& spec) {
+    return spec.host == machine.host || names_loopback(spec);
+  };
+  const bool is_local_cluster = cluster.machines.size() > 1 && std::ranges::all_of(cluster.machines, is_on_this_host);
+  const Endpoint endpoint = resolve_machine(machine);
+  if (endpoint.address >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET || names_loopback(machine) || is_local_cluster)
+    return endpoint;
+  throw InputError(
+      "'{}' resolves to the loopback address {}, which other machines cannot reach; set the 'address' of machine {} in "
+      "the cluster file to its IPv4 address, or correct /etc/hosts",
+      machine.host, format_endpoint(endpoint), machine.name);
+}
+
 }  // namespace lomond

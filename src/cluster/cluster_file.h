@@ -24,6 +24,8 @@ struct ClusterFile {
 // Throws InputError with the file and line.
 ClusterFile load_cluster_file(const Path& path);
 Endpoint resolve_machine(const MachineSpec& machine);
+// For the machine's own use. Throws InputError if its host name gives an address that the others cannot reach.
+Endpoint resolve_listening_endpoint(const ClusterFile& cluster, const MachineSpec& machine);
 
 // The key that the nodes of one run prove to each other.
 inline SecretKey derive_run_key(const SecretKey& secret, std::uint64_t run_id) {

@@ -28,6 +28,12 @@ constexpr Duration kChangeReportDelay = 10 * kMillisecond;
   std::abort();
 }
 
+// Under a lower CPU quota the cores are shared with other jobs, and polling would consume the quota.
+CoreList get_pinnable_cores() {
+  const CoreList cores = get_thread_cores();
+  return get_core_count() < cores.size() ? CoreList() : cores;
+}
+
 void record_resource_usage(const std::string& stage) {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
@@ -45,7 +51,7 @@ std::size_t get_bulk_thread_count() { return std::clamp<std::size_t>(get_core_co
 NodeContext::NodeContext(NodeLaunch launch)
     : launch_(std::move(launch)),
       topology_(build_topology(get_record())),
-      core_layout_(plan_core_layout(get_record(), get_thread_cores())),
+      core_layout_(plan_core_layout(get_record(), get_pinnable_cores())),
       directory_(get_spec().cluster, launch_.key, launch_.node_index),
       signals_(watch_signals(loop_, {SIGTERM}, [this] { on_termination_(); })),
       supervisor_(

@@ -34,6 +34,7 @@ def test_packages_and_direct_installation_have_the_same_files(tmp_path, package_
     (archive_prefix,) = tmp_path.iterdir()
     run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", tmp_path / "prefix")
     assert list_files(archive_prefix) == list_files(package_directory / "usr") == list_files(tmp_path / "prefix")
+    assert "=/usr/bin/lomond " in (package_directory / "usr/lib/systemd/system/lomond-node.service").read_text()
     assert run_command(archive_prefix / "bin/lomond", "--version").startswith("lomond ")
 
 

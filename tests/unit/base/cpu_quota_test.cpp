@@ -1,0 +1,48 @@
+#include "base/cpu_quota.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <map>
+
+#include "io/temporary_directory.h"
+
+namespace lomond {
+namespace {
+
+std::optional<std::size_t> read_quota_of(const std::string& membership,
+                                         const std::map<std::string, std::string>& group_files) {
+  const TemporaryDirectory root;
+  const auto write_file = [&](const Path& path, const std::string& content) {
+    std::filesystem::create_directories((root.get_path() / path).parent_path());
+    std::ofstream(root.get_path() / path) << content << '\n';
+  };
+  write_file("proc/self/cgroup", membership);
+  for (const auto& [path, content] : group_files) write_file("sys/fs/cgroup/" + path, content);
+  return read_cpu_quota(root.get_path());
+}
+
+TEST(CpuQuota, TakesTheLowestAncestorAndRoundsUp) {
+  EXPECT_EQ(read_quota_of("0::/a/b/c", {{"a/cpu.max", "250000 100000"},
+                                        {"a/b/cpu.max", "400000 50000"},
+                                        {"a/b/c/cpu.max", "max 100000"},
+                                        {"other/cpu.max", "1000 100000"}}),
+            3U);
+  EXPECT_EQ(read_quota_of("0::/", {{"cpu.max", "50000 100000"}}), 1U);
+}
+
+TEST(CpuQuota, ReadsVersion1InAContainerWithoutACgroupNamespace) {
+  EXPECT_EQ(read_quota_of("3:cpuset:/\n2:cpu,cpuacct:/docker/1\n0::/",
+                          {{"cpu,cpuacct/cpu.cfs_quota_us", "400000"}, {"cpu,cpuacct/cpu.cfs_period_us", "100000"}}),
+            4U);
+}
+
+TEST(CpuQuota, IsAbsentWithoutALimit) {
+  EXPECT_EQ(read_quota_of("", {}), std::nullopt);
+  EXPECT_EQ(read_quota_of("0::/", {{"cpu.max", "max 100000"}}), std::nullopt);
+  EXPECT_EQ(read_quota_of("1:cpu:/", {{"cpu/cpu.cfs_quota_us", "-1"}, {"cpu/cpu.cfs_period_us", "100000"}}),
+            std::nullopt);
+}
+
+}  // namespace
+}  // namespace lomond
