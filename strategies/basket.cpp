@@ -48,7 +48,8 @@ class Basket final : public MarketStrategy {
       }
       const Price best_price = get_prices(instrument_id).get_price(side);
       for (std::int64_t level = 0; level < std::min(level_count_, capacity / quantity_); ++level) {
-        context.submit_order({instrument_id, side, offset_price(best_price, side, -level), quantity_});
+        context.submit_order(
+            {instrument_id, side, offset_price(best_price, side, -level), quantity_, get_time_in_force()});
       }
     }
   }

@@ -128,7 +128,8 @@ class MarketMaker : public MarketStrategy {
     }
     if (target.capacity <= 0) return;
     const Quantity quantity = std::min(quantity_, target.capacity);
-    order_id = submit_quote(context, {instrument_id, target.side, target.price, quantity}, ++order_count_);
+    order_id = submit_quote(context, {instrument_id, target.side, target.price, quantity, get_time_in_force()},
+                            ++order_count_);
   }
 
   const Quantity quantity_;

@@ -8,6 +8,14 @@ constexpr Price kMaxLimitPrice = 200'000 * kDollar - kCent;
 constexpr Duration kMinBackoff = kMillisecond;
 constexpr Duration kMaxBackoff = 30 * kSecond;
 
+TimeInForce read_time_in_force_parameter(const Parameters& parameters) {
+  const std::string name = parameters.get_string("time_in_force", "system_hours");
+  if (name != "day" && name != "system_hours") {
+    throw InputError("parameter 'time_in_force' must be 'system_hours' or 'day', not '{}'", name);
+  }
+  return name == "day" ? kDay : kSystemHours;
+}
+
 }  // namespace
 
 Price offset_price(Price price, Side side, std::int64_t tick_count) {
@@ -17,7 +25,8 @@ Price offset_price(Price price, Side side, std::int64_t tick_count) {
 }
 
 MarketStrategy::MarketStrategy(const Parameters& parameters, Duration default_timer_period)
-    : timer_period_(read_duration_parameter(parameters, "timer_period", default_timer_period, kMicrosecond)) {}
+    : timer_period_(read_duration_parameter(parameters, "timer_period", default_timer_period, kMicrosecond)),
+      time_in_force_(read_time_in_force_parameter(parameters)) {}
 
 void MarketStrategy::on_book_update(StrategyContext& context, const MarketEvent& event) {
   BestPrices& prices = prices_[event.instrument_id];
@@ -37,6 +46,7 @@ void MarketStrategy::on_market_status(StrategyContext& context, const MarketEven
   if (event.type == MarketEventType::kSystemEvent && (event.get_code() == 'M' || event.get_code() == 'E')) {
     is_market_closed_ = true;
     if (periodic_timer_id_) context.cancel_timer(*periodic_timer_id_);
+    if (time_in_force_ != kDay) context.cancel_all_orders();
   } else if (event.type == MarketEventType::kTradingAction) {
     const bool is_halted = event.get_code() != 'T';
     if (is_halted == statuses_[event.instrument_id].is_halted) return;

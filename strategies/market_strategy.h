@@ -42,7 +42,8 @@ struct BestPrices {
 };
 
 // Tracks best prices, halts and rejections, runs the timers and saves the state. The periodic timer (parameter
-// `timer_period`) runs from the first quote until the market closes. A halt cancels the instrument's orders.
+// `timer_period`) runs from the first quote until the market closes. A halt cancels the instrument's orders, and
+// the close cancels all that do not expire with it.
 class MarketStrategy : public Strategy {
  public:
   void on_book_update(StrategyContext& context, const MarketEvent& event) override;
@@ -69,6 +70,8 @@ class MarketStrategy : public Strategy {
   // False after the close, in a halt, with a one-sided, locked or crossed book, and during the exponential backoff
   // that follows an order that the venue rejected or cancelled.
   bool is_tradable(const StrategyContext& context, InstrumentId instrument_id);
+  // Of the orders that rest (parameter `time_in_force`).
+  TimeInForce get_time_in_force() const { return time_in_force_; }
   // Sends an immediate-or-cancel order, limited to one tick through the best opposite price.
   ClientOrderId take_liquidity(StrategyContext& context, InstrumentId instrument_id, Side side, Quantity quantity);
   // Calls on_one_shot_timer with `instrument_id` at `deadline`, unless the market has closed by then.
@@ -93,6 +96,7 @@ class MarketStrategy : public Strategy {
   std::optional<TimerId> periodic_timer_id_;
   bool is_market_closed_ = false;
   const Duration timer_period_;
+  const TimeInForce time_in_force_;
 };
 
 }  // namespace lomond

@@ -58,7 +58,7 @@ class Twap final : public MarketStrategy {
     const Order* child = context.get_order(parent.child_order_id);
     const Quantity quantity = std::min((child ? child->filled_quantity : 0) + due_quantity, kMaxStrategyOrderQuantity);
     if (child == nullptr) {
-      parent.child_order_id = context.submit_order({instrument_id, side, price, quantity});
+      parent.child_order_id = context.submit_order({instrument_id, side, price, quantity, get_time_in_force()});
     } else if (!child->is_pending && (child->price != price || child->quantity != quantity)) {
       context.modify_order(parent.child_order_id, price, quantity);
     }

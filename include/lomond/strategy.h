@@ -109,7 +109,7 @@ class StrategyContext {
   virtual Quantity get_position(InstrumentId instrument_id) const = 0;
   // Proceeds of sales, less purchases and fees.
   virtual Money get_cash() const = 0;
-  // Cash plus the day's change in each position, valued at its last midpoint.
+  // Cash plus the value of the positions, less that of the starting positions. docs/matching.md gives the prices.
   virtual Money get_profit() const = 0;
 
   // Fires at `deadline` on the strategy's clock, and then every `period` if that is positive.
@@ -138,9 +138,9 @@ class Strategy {
 
   // Every change of the book, executions included.
   virtual void on_book_update(StrategyContext& /*context*/, const MarketEvent& /*event*/) {}
-  // Every printable trade, after its on_book_update if it has one.
+  // Every printable trade with shares and a price, after its on_book_update if it has one.
   virtual void on_trade(StrategyContext& /*context*/, const MarketEvent& /*event*/) {}
-  // Listings, trading actions and system events.
+  // Listings, trading actions, operational halts and system events.
   virtual void on_market_status(StrategyContext& /*context*/, const MarketEvent& /*event*/) {}
 
   virtual void on_order_accepted(StrategyContext& /*context*/, const OrderEvent& /*event*/) {}

@@ -70,7 +70,7 @@ enum class MarketEventType : std::uint8_t {
   kHiddenTrade,       // ITCH P
   kAuctionTrade,      // ITCH Q
   kListing,           // ITCH R
-  kTradingAction,     // ITCH H
+  kTradingAction,     // ITCH H, and h for the Nasdaq market
   kSystemEvent,       // ITCH S
   kOther,
 };
@@ -96,7 +96,8 @@ struct MarketEvent {
   constexpr Timestamp get_exchange_timestamp() const { return get_key_time(key); }
   // The ticker of a kListing, which is stored in order_reference.
   constexpr Symbol get_symbol() const { return std::bit_cast<Symbol>(order_reference); }
-  // The state of a kTradingAction, the code of a kSystemEvent or the ITCH type of a kOther, stored likewise.
+  // The state after a kTradingAction, the cross type of a kAuctionTrade, the code of a kSystemEvent or the ITCH type of
+  // a kOther, stored likewise. The state is H throughout an operational halt.
   constexpr char get_code() const { return static_cast<char>(order_reference); }
   bool operator==(const MarketEvent&) const = default;
 };
@@ -105,7 +106,7 @@ static_assert(sizeof(MarketEvent) == 64);
 // OUCH time in force: seconds to live, or one of these values.
 using TimeInForce = std::uint32_t;
 inline constexpr TimeInForce kImmediateOrCancel = 0;
-inline constexpr TimeInForce kDay = 99'998;
+inline constexpr TimeInForce kDay = 99'998;  // Trades from the opening cross through the closing cross.
 inline constexpr TimeInForce kSystemHours = 99'999;
 
 enum class ReportType : std::uint8_t { kAccepted, kRejected, kReplaced, kFilled, kCanceled, kSystem };

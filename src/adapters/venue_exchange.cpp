@@ -6,8 +6,9 @@ namespace lomond {
 
 void VenueExchange::begin_exchange(const ExchangeRequest& request) {
   if (const VenueCheckpoint* checkpoint = request.checkpoint) {
-    venue_.emplace(checkpoint->state.empty() ? SessionVenue(limits_, checkpoint->promise, checkpoint->slice_index)
-                                             : SessionVenue::restore_state(checkpoint->state));
+    venue_.emplace(checkpoint->state.empty()
+                       ? SessionVenue(limits_, checkpoint->promise, checkpoint->slice_index, starting_positions_)
+                       : SessionVenue::restore_state(checkpoint->state));
     reply_.slice_index = checkpoint->slice_index;
   }
   if (!venue_) throw Error("the first exchange of a session has no checkpoint");

@@ -12,7 +12,9 @@ class VenueExchange {
  public:
   // A session may trade only the symbols that it receives.
   explicit VenueExchange(const SessionConfig& config)
-      : limits_(config.limits), listing_filter_(config.strategy.symbols) {}
+      : limits_(config.limits),
+        starting_positions_(config.strategy.starting_positions),
+        listing_filter_(config.strategy.symbols) {}
 
   void begin_exchange(const ExchangeRequest& request);
   SessionVenue& get_venue() { return *venue_; }
@@ -28,6 +30,7 @@ class VenueExchange {
 
  private:
   VenueLimits limits_;
+  std::vector<StartingPosition> starting_positions_;
   ListingFilter listing_filter_;
   std::optional<SessionVenue> venue_;
   ExchangeReply reply_;

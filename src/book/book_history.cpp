@@ -1,6 +1,7 @@
 #include "book/book_history.h"
 
 #include "base/error.h"
+#include "book/event_rules.h"
 
 namespace lomond {
 namespace {
@@ -16,7 +17,10 @@ const InstrumentSections& get_indexed_sections(ByteSpan image, Locate locate) {
   return *sections;
 }
 
-// A hidden trade can fill the other side as well.
+bool can_fill_either_side(const MarketEvent& event) {
+  return event.type == MarketEventType::kHiddenTrade || event.type == MarketEventType::kAuctionTrade;
+}
+
 Side get_filled_side(const MarketEvent& event) {
   return static_cast<Side>(get_side_index(event.side) ^ static_cast<std::uint32_t>(is_order_added(event)));
 }
@@ -38,7 +42,29 @@ std::span<const StatusMessage> BookHistory::get_statuses(TapeKey last_key) const
 bool BookHistory::is_halted(TapeKey last_key) const {
   if (sections_.has_halt == 0) return false;
   const std::span<const StatusMessage> statuses = get_statuses(last_key);
-  return !statuses.empty() && statuses.back().is_halt();
+  const auto get_type = [](const StatusMessage& status) { return status.get_view().get_type(); };
+  return std::ranges::any_of(std::array{itch::kTradingAction, itch::kOperationalHalt}, [&](char type) {
+    const auto last = std::ranges::find(statuses.rbegin(), statuses.rend(), type, get_type);
+    return last != statuses.rend() && last->is_halt();
+  });
+}
+
+std::uint32_t BookHistory::find_cross(std::uint32_t first_index) const {
+  const std::span<const std::uint32_t> indices = sections_.cross_indices.get_elements(image_);
+  const auto position = std::ranges::lower_bound(indices, first_index);
+  return position == indices.end() ? get_last_version() : *position;
+}
+
+// The initial orders are unsorted, but their keys are less than those of the added orders, which ascend.
+OrderIndex BookHistory::find_added_order(TapeKey key) const {
+  const std::span<const BookOrder> orders = get_orders();
+  return static_cast<OrderIndex>(std::ranges::lower_bound(orders, key, {}, &BookOrder::key) - orders.begin());
+}
+
+std::uint32_t BookHistory::get_remaining_shares(std::uint32_t event_index) const {
+  const std::span<const OrderReduction> reductions = sections_.reductions.get_elements(image_);
+  const auto position = std::ranges::lower_bound(reductions, event_index, {}, &OrderReduction::event_index);
+  return position != reductions.end() && position->event_index == event_index ? position->shares : 0;
 }
 
 void BookHistory::prefetch_version(BookVersion version) const {
@@ -87,11 +113,13 @@ inline Priority BookHistory::get_fill_threshold(Side side, std::uint32_t event_i
   const bool is_execution = event.type == MarketEventType::kExecution;
   const bool is_one_sided = is_order_added(event) | is_execution | (event.type == MarketEventType::kPricedExecution);
   const bool can_fill =
-      (is_one_sided & (get_filled_side(event) == side)) | (event.type == MarketEventType::kHiddenTrade);
+      (is_one_sided & (get_filled_side(event) == side)) | static_cast<int>(can_fill_either_side(event));
   const Priority price_threshold{is_execution ? 0 : get_price_rank(side, event.price), -kNever};
   // One branch for all conditions: each alone is unpredictable.
   if (!(can_fill & (price_threshold.price_rank <= limit.price_rank))) return limit;
-  if (event.quantity == 0 || is_locked_or_crossed(event_index) || is_halted(event.key)) return limit;
+  if (!is_order_added(event) && !has_traded_shares(event)) return limit;
+  if (event.type == MarketEventType::kAuctionTrade) return price_threshold;
+  if (is_locked_or_crossed(event_index) || is_halted(event.key)) return limit;
 
   const std::uint32_t best_price = get_best_price(side, event_index);
   if (best_price == 0 || get_price_rank(side, best_price) < price_threshold.price_rank) return price_threshold;
@@ -138,7 +166,7 @@ SideThresholds BookHistory::compute_block_thresholds(std::uint32_t first_index) 
     };
     const Side side = get_filled_side(events_[index]);
     lower_threshold(side);
-    if (events_[index].type == MarketEventType::kHiddenTrade) lower_threshold(get_opposite_side(side));
+    if (can_fill_either_side(events_[index])) lower_threshold(get_opposite_side(side));
   }
   return thresholds;
 }

@@ -32,9 +32,9 @@ class BookHistory {
   BookVersion get_last_version() const { return static_cast<BookVersion>(events_.size()); }
   // Requires a locate other than 0.
   Symbol get_symbol() const { return sections_.symbol; }
-  // Returns the stored S, R and H messages with keys <= last_key.
+  // Returns the stored S, R, H and h messages with keys <= last_key.
   std::span<const StatusMessage> get_statuses(TapeKey last_key) const;
-  // Returns whether there is a trading action with a key <= last_key and the last one is not T.
+  // Returns whether a trading action or an operational halt stops trading after the messages with keys <= last_key.
   bool is_halted(TapeKey last_key) const;
   bool is_locked_or_crossed(BookVersion version) const;
   // Returns 0 if the side is empty.
@@ -43,15 +43,28 @@ class BookHistory {
     return side == Side::kBuy ? events_[version - 1].bid_price : events_[version - 1].ask_price;
   }
 
+  // Returns the least index >= first_index of a cross, with or without shares, or the event count.
+  std::uint32_t find_cross(std::uint32_t first_index) const;
+
   // Starts loading what searches from `version` read first.
   void prefetch_version(BookVersion version) const;
   // Returns the version after the events with keys <= last_key, or min_version if that is greater. The cost is
   // logarithmic in the distance from min_version.
   BookVersion find_version(TapeKey last_key, BookVersion min_version = 0) const;
-  // Returns whether the event would fill a resting order. It ignores consumed shares and the end of system hours.
+  // Returns whether the event would fill a resting order. It ignores consumed shares, the end of system hours, and the
+  // tape orders that share a cross.
   bool is_fill_event(Side side, Priority priority, std::uint32_t event_index) const;
   // Returns the least index >= first_index of a fill event, or the event count.
   std::uint32_t find_fill_event(Side side, Priority priority, std::uint32_t first_index) const;
+
+  // By OrderIndex. Only key, reference and price hold for every version. They are 0 in a sentinel.
+  std::span<const BookOrder> get_orders() const { return sections_.orders.get_elements(image_); }
+  // Requires a sentinel or an order that is live in `version`.
+  BookOrder get_order(OrderIndex index, BookVersion version) const;
+  // Requires the key of an add or a replace in this slice.
+  OrderIndex find_added_order(TapeKey key) const;
+  // Returns what an event leaves of the order from which it removes shares.
+  std::uint32_t get_remaining_shares(std::uint32_t event_index) const;
 
   // Calls visit_order(const BookOrder&) in price-time priority until it returns false.
   template <typename Visitor>
@@ -68,7 +81,6 @@ class BookHistory {
   void write_threshold_tree(std::span<SideThresholds> tree) const;
 
  private:
-  BookOrder get_order(OrderIndex index, BookVersion version) const;
   // Only key, reference and price are as of `version`. They are 0 if the side is empty.
   const BookOrder& get_first_order(Side side, BookVersion version) const;
   Priority get_fill_threshold(Side side, std::uint32_t event_index, Priority limit) const;

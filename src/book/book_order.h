@@ -30,4 +30,10 @@ struct OrderChange {
   OrderIndex next;
 };
 
+// An event that left `shares` of its order in the book.
+struct OrderReduction {
+  std::uint32_t event_index = std::numeric_limits<std::uint32_t>::max();
+  std::uint32_t shares = 0;
+};
+
 }  // namespace lomond

@@ -25,6 +25,9 @@ void HistoryWriter::write_history(OrderBook& book, MessageBatch messages, const 
 
   const auto log = std::make_unique_for_overwrite<LoggedChange[]>(sections.changes.count);
   log_end_ = log.get();
+  const std::span<OrderReduction> reductions = sections.reductions.get_elements(image);
+  std::ranges::fill(reductions, OrderReduction{});
+  reductions_end_ = reductions.data();
   order_count_ = static_cast<OrderIndex>(initial_orders.size());
   event_index_ = 0;
   book.apply_messages(messages, sections.events.get_elements(image).data(), *this);

@@ -10,7 +10,7 @@ namespace lomond {
 
 class HistoryWriter {
  public:
-  // Applies `messages` to `book`, and writes the sections events, orders, change_offsets and changes.
+  // Applies `messages` to `book`, and writes the sections events, orders, change_offsets, changes and reductions.
   void write_history(OrderBook& book, MessageBatch messages, const InstrumentSections& sections,
                      std::span<std::uint8_t> image);
   // Required after the book has changed without this writer.
@@ -53,6 +53,7 @@ class HistoryWriter {
   [[gnu::always_inline]] void reduce_order(OrderSlot slot, const BookOrder& order) {
     Link& link = links_[slot];
     link.shares = order.shares;
+    *reductions_end_++ = {event_index_, order.shares};
     log_change(link, links_[link.next].index);
   }
 
@@ -92,6 +93,7 @@ class HistoryWriter {
   // Valid during write_history.
   BookOrder* orders_ = nullptr;
   LoggedChange* log_end_ = nullptr;
+  OrderReduction* reductions_end_ = nullptr;
   OrderIndex order_count_ = 0;
   std::uint32_t event_index_ = 0;
 };

@@ -1,8 +1,21 @@
 #include "book/image_format.h"
 
+#include <bitset>
+
 #include "base/error.h"
 
 namespace lomond {
+
+void erase_superseded_statuses(std::vector<StatusMessage>& statuses) {
+  std::bitset<256> has_later_message;
+  auto first_kept = statuses.end();
+  for (auto status = statuses.rbegin(); status != statuses.rend(); ++status) {
+    const auto type = static_cast<std::uint8_t>(status->get_view().get_type());
+    if (type == itch::kSystemEvent || !has_later_message[type]) *--first_kept = *status;
+    has_later_message[type] = true;
+  }
+  statuses.erase(statuses.begin(), first_kept);
+}
 
 const ImageHeader& get_image_header(ByteSpan image) {
   static constexpr ImageHeader kEmptyHeader{.has_book_index = 1};

@@ -9,7 +9,7 @@
 
 namespace lomond {
 
-inline constexpr std::uint32_t kImageVersion = 3;
+inline constexpr std::uint32_t kImageVersion = 4;
 
 // An array at a byte offset from the start of the image.
 template <typename Element>
@@ -27,15 +27,20 @@ struct Section {
   }
 };
 
-// A copy of a framed S, R or H message.
+// A copy of a framed S, R, H or h message.
 struct StatusMessage {
   std::array<std::uint8_t, 48> frame{};
 
   itch::MessageView get_view() const { return *itch::MessageRange(frame).begin(); }
   bool is_halt() const {
-    return get_view().get_type() == itch::kTradingAction && get_view().get_trading_state() != itch::kTrading;
+    const itch::MessageView message = get_view();
+    if (message.get_type() == itch::kOperationalHalt) return message.get_halt_action() != itch::kTrading;
+    return message.get_type() == itch::kTradingAction && message.get_trading_state() != itch::kTrading;
   }
 };
+
+// Keeps every system event, and the last message of each other type.
+void erase_superseded_statuses(std::vector<StatusMessage>& statuses);
 
 // A position in the queue of one side. Greater is nearer to the front.
 struct Priority {
@@ -50,11 +55,13 @@ using SideThresholds = std::array<Priority, 2>;  // Indexed by Side.
 // In an image without a book index, only `events` has elements.
 struct InstrumentSections {
   Section<MarketEvent> events;
-  // In key order. Locate 0: every S. Others: the first R, the last H before the slice, and every H in it.
+  // In key order. Locate 0: every S. Others: the first R, the last H and h before the slice, and every H and h in it.
   Section<StatusMessage> statuses;
   Section<BookOrder> orders;               // By OrderIndex, as of the start of the slice or as added.
   Section<std::uint32_t> change_offsets;   // The changes of order n are [change_offsets[n], change_offsets[n + 1]).
   Section<OrderChange> changes;            // By order, then event index.
+  Section<OrderReduction> reductions;      // By event index. Unused entries at the end have the default value.
+  Section<std::uint32_t> cross_indices;    // Of the kAuctionTrade events, ascending.
   Section<SideThresholds> threshold_tree;  // See BookHistory.
   // Derived from `statuses`, so that matching rarely loads them.
   Symbol symbol;

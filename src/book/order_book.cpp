@@ -54,7 +54,8 @@ std::uint64_t guess_reference(itch::MessageView message) {
 std::uint8_t hash_price(std::uint32_t price) { return price * 0x9DBDFEA84145DD5C >> 56; }
 
 // Describes a message that leaves the book unchanged.
-[[gnu::always_inline]] inline void describe_message(itch::MessageView message, MarketEvent& event) {
+[[gnu::always_inline]] inline void describe_message(itch::MessageView message, TradingState& state,
+                                                    MarketEvent& event) {
   const char type = message.get_type();
   const auto set_code = [&event](MarketEventType event_type, char code) {
     event.type = event_type;
@@ -72,7 +73,7 @@ std::uint8_t hash_price(std::uint32_t price) { return price * 0x9DBDFEA84145DD5C
       event.quantity = message.get_shares();
       return;
     case itch::kCrossTrade:
-      event.type = MarketEventType::kAuctionTrade;
+      set_code(MarketEventType::kAuctionTrade, message.get_cross_type());
       event.price = message.get_price();
       event.quantity = saturate_quantity(message.get_cross_shares());
       return;
@@ -80,8 +81,13 @@ std::uint8_t hash_price(std::uint32_t price) { return price * 0x9DBDFEA84145DD5C
       event.type = MarketEventType::kListing;
       event.order_reference = message.get_symbol().get_bits();
       return;
+    case itch::kOperationalHalt:
+      if (!message.is_nasdaq_operational_halt()) return set_code(MarketEventType::kOther, type);
+      [[fallthrough]];
     case itch::kTradingAction:
-      return set_code(MarketEventType::kTradingAction, message.get_trading_state());
+      event.type = MarketEventType::kTradingAction;
+      event.order_reference = state.apply_message(message);
+      return;
     default:
       return set_code(MarketEventType::kOther, type);
   }
@@ -227,7 +233,7 @@ template <typename History>
     remove_shares<false>(message, event, history);
     event.price = message.get_price();
   } else {
-    describe_message(message, event);
+    describe_message(message, trading_state_, event);
   }
   history.end_event();
 }

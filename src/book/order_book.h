@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "book/event_rules.h"
 #include "book/price_ladder.h"
 #include "book/reference_table.h"
 #include "protocol/itch.h"
@@ -70,6 +71,7 @@ class OrderBook {
   // A direct-mapped cache from side and price to level, which spares most adds the search of a ladder. An entry may be
   // stale or truncated, so the level's own side and price confirm it.
   std::array<std::uint16_t, 256> level_cache_{};
+  TradingState trading_state_;
 };
 
 }  // namespace lomond

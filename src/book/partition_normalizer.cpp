@@ -15,13 +15,14 @@ constexpr std::size_t kScanPrefetchDistance = 2048;  // Bytes.
 struct IndexGrowth {
   std::uint32_t add_count = 0;
   std::uint32_t change_count = 0;
+  std::uint32_t max_reduction_count = 0;
 };
 
 constexpr std::array<IndexGrowth, 256> kIndexGrowthByType = [] {
   std::array<IndexGrowth, 256> growth{};
   growth[itch::kAddOrder] = growth[itch::kAttributedAddOrder] = {1, 1};
-  growth[itch::kOrderExecuted] = growth[itch::kOrderExecutedWithPrice] = {0, 1};
-  growth[itch::kOrderCancel] = growth[itch::kOrderDelete] = {0, 1};
+  growth[itch::kOrderExecuted] = growth[itch::kOrderExecutedWithPrice] = growth[itch::kOrderCancel] = {0, 1, 1};
+  growth[itch::kOrderDelete] = {0, 1};
   growth[itch::kOrderReplace] = {1, 2};
   return growth;
 }();
@@ -32,6 +33,7 @@ bool is_order_message(itch::MessageView message) { return get_index_growth(messa
 struct Instrument {
   std::vector<std::uint32_t> frame_offsets;  // Of its messages in the current chunk.
   IndexGrowth growth;                        // Of those messages.
+  std::vector<std::uint32_t> cross_indices;  // Among those messages.
   Locate locate = 0;
   std::vector<StatusMessage> statuses;
   OrderBook book;
@@ -72,6 +74,7 @@ class ImageLayout {
 void write_indexed_sections(Instrument& instrument, MessageBatch messages, std::span<std::uint8_t> image) {
   const InstrumentSections& sections = instrument.sections;
   std::ranges::copy(instrument.statuses, sections.statuses.get_elements(image).begin());
+  std::ranges::copy(instrument.cross_indices, sections.cross_indices.get_elements(image).begin());
   instrument.history.write_history(instrument.book, messages, sections, image);
   BookHistory(image, instrument.locate).write_threshold_tree(sections.threshold_tree.get_elements(image));
 }
@@ -124,8 +127,8 @@ class PartitionNormalizer::Implementation {
       if (instrument->frame_offsets.empty()) continue;
       instrument->frame_offsets.clear();
       instrument->growth = {};
-      std::vector<StatusMessage>& statuses = instrument->statuses;
-      if (instrument->locate != 0 && statuses.size() > 2) statuses.erase(statuses.begin() + 1, statuses.end() - 1);
+      instrument->cross_indices.clear();
+      erase_superseded_statuses(instrument->statuses);
     }
   }
 
@@ -144,20 +147,26 @@ class PartitionNormalizer::Implementation {
         const IndexGrowth growth = get_index_growth(*position);
         instrument->growth.add_count += growth.add_count;
         instrument->growth.change_count += growth.change_count;
+        instrument->growth.max_reduction_count += growth.max_reduction_count;
         instrument->frame_offsets.push_back(static_cast<std::uint32_t>(offset));
       }
       offset += frame_size;
     }
   }
 
-  // Returns the message's instrument if it is selected. Records listings and statuses.
+  // Returns the message's instrument if it is selected. Records listings, statuses and crosses.
   Instrument* route_message(ByteSpan chunk, itch::MessageView message) {
     const Locate locate = message.get_stock_locate();
     if (locate >= directory_.size() || directory_[locate] == 0) [[unlikely]] {
       return route_unlisted_message(chunk, message);
     }
     Instrument* instrument = instruments_[directory_[locate]].get();
-    if (instrument != nullptr && message.get_type() == itch::kTradingAction) store_status(*instrument, message);
+    if (instrument == nullptr) return nullptr;
+    if (message.get_type() == itch::kTradingAction || message.is_nasdaq_operational_halt()) [[unlikely]] {
+      store_status(*instrument, message);
+    } else if (message.get_type() == itch::kCrossTrade) [[unlikely]] {
+      instrument->cross_indices.push_back(static_cast<std::uint32_t>(instrument->frame_offsets.size()));
+    }
     return instrument;
   }
 
@@ -222,6 +231,8 @@ class PartitionNormalizer::Implementation {
     sections.orders = layout.add_section<BookOrder>(instrument.book.get_orders().size() + instrument.growth.add_count);
     sections.change_offsets = layout.add_section<std::uint32_t>(sections.orders.count + 1);
     sections.changes = layout.add_section<OrderChange>(instrument.growth.change_count);
+    sections.reductions = layout.add_section<OrderReduction>(instrument.growth.max_reduction_count);
+    sections.cross_indices = layout.add_section<std::uint32_t>(instrument.cross_indices.size());
     sections.threshold_tree = layout.add_section<SideThresholds>(BookHistory::get_threshold_tree_size(event_count));
     sections.has_halt = std::ranges::any_of(instrument.statuses, &StatusMessage::is_halt);
   }

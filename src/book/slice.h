@@ -36,6 +36,12 @@ struct SliceInfo {
   TapeKey market_close_key = kMaxTapeKey;  // System event M, if it is in this slice or an earlier one.
   TapeKey system_close_key = kMaxTapeKey;  // System event E, likewise.
   bool is_last = false;
+  TapeKey start_of_messages_key = kMaxTapeKey;  // System event O, likewise.
+  TapeKey system_open_key = kMaxTapeKey;        // System event S, likewise.
+  TapeKey market_open_key = kMaxTapeKey;        // System event Q, likewise.
+
+  // Only the first event with each code counts.
+  void record_system_event(char code, TapeKey key);
 };
 
 // A view of one normalized slice. It owns nothing.

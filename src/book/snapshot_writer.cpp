@@ -6,9 +6,10 @@
 namespace lomond {
 
 void SnapshotWriter::add_statuses(std::span<const StatusMessage> statuses) {
-  for (const StatusMessage& status : statuses) {
+  std::vector<StatusMessage> current_statuses(statuses.begin(), statuses.end());
+  erase_superseded_statuses(current_statuses);
+  for (const StatusMessage& status : current_statuses) {
     const itch::MessageView message = status.get_view();
-    if (message.get_type() == itch::kTradingAction && &status != &statuses.back()) continue;
     if (message.get_type() == itch::kStockDirectory) {
       locate_ = message.get_stock_locate();
       symbol_ = message.get_symbol();

@@ -16,8 +16,17 @@ std::vector<ChunkInfo> SliceManifest::select_chunks(const PartitionSet& partitio
 Bytes encode_manifest(const SliceManifest& manifest) { return encode_value(manifest); }
 
 SliceManifest decode_manifest(ByteSpan record) {
-  if (const auto version = decode_value<std::uint8_t>(record); version != kFeedFormatVersion) {
-    throw Error("a feed manifest has format version {}; expected {}", version, kFeedFormatVersion);
+  Decoder decoder(record);
+  const auto version = decoder.read<std::uint8_t>();
+  if (version == 1) {
+    SliceInfo info;
+    decoder.read_into(info.index, info.end_time, info.market_close_key, info.system_close_key, info.is_last);
+    Bytes converted_record = encode_value(kManifestFormatVersion, info);
+    append_bytes(converted_record, decoder.get_remainder());
+    return decode_manifest(converted_record);
+  }
+  if (version != kManifestFormatVersion) {
+    throw Error("a feed manifest has format version {}; expected 1 to {}", version, kManifestFormatVersion);
   }
   auto manifest = Decoder(record).read_last<SliceManifest>();
   const auto check_partitions = [&](const auto& entries) {
@@ -39,7 +48,10 @@ SliceManifest make_tick_manifest(const SliceManifest& slice, std::size_t tick_in
                                   .end_time = tick.end_time,
                                   .market_close_key = hide_future_key(slice.info.market_close_key),
                                   .system_close_key = hide_future_key(slice.info.system_close_key),
-                                  .is_last = slice.info.is_last && tick_index + 1 == slice.ticks.size()},
+                                  .is_last = slice.info.is_last && tick_index + 1 == slice.ticks.size(),
+                                  .start_of_messages_key = hide_future_key(slice.info.start_of_messages_key),
+                                  .system_open_key = hide_future_key(slice.info.system_open_key),
+                                  .market_open_key = hide_future_key(slice.info.market_open_key)},
                          .start_time = tick_index == 0 ? slice.start_time : slice.ticks[tick_index - 1].end_time,
                          .chunks = tick.chunks,
                          .message_count = slice.message_count,

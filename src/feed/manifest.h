@@ -14,6 +14,8 @@ using ChunkArray = std::array<Bytes, kPartitionCount>;
 using FeedSequence = std::uint64_t;  // The MoldUDP64 number of a message within its partition, from 1.
 
 inline constexpr std::uint8_t kFeedFormatVersion = 1;
+// In version 1, SliceInfo ends with is_last.
+inline constexpr std::uint8_t kManifestFormatVersion = 2;
 
 // A chunk that is not empty.
 struct ChunkInfo {
@@ -42,7 +44,7 @@ struct SnapshotInfo {
 };
 
 struct SliceManifest {
-  std::uint8_t version = kFeedFormatVersion;
+  std::uint8_t version = kManifestFormatVersion;
   SliceInfo info;
   Timestamp start_time = 0;  // The previous slice's end_time.
   std::vector<Listing> new_listings;
@@ -62,7 +64,7 @@ struct SliceManifest {
 };
 
 Bytes encode_manifest(const SliceManifest& manifest);
-// Throws Error if the record is malformed or has another version.
+// Throws Error if the record is malformed or has an unknown version.
 SliceManifest decode_manifest(ByteSpan record);
 
 // Returns a manifest that presents one tick of `slice` as a slice with the given index. It keeps the totals of `slice`.

@@ -210,9 +210,7 @@ void SliceCutter::record_system_event(ByteSpan bytes, TapeKey key, TapePosition 
     throw_tape_error(config_.tape_path, position,
                      fmt::format("a system event has stock locate {}; expected 0", message.get_stock_locate()));
   }
-  const char code = message.get_event_code();
-  if (code == itch::kEndOfMarketHours) info_.market_close_key = std::min(info_.market_close_key, key);
-  if (code == itch::kEndOfSystemHours) info_.system_close_key = std::min(info_.system_close_key, key);
+  info_.record_system_event(message.get_event_code(), key);
 }
 
 // Describes what has been cut since `start`.

@@ -10,7 +10,7 @@ namespace lomond {
 // Version 1 of each rule is that of the runs which did not record it.
 struct RuleVersions {
   std::uint32_t matching = 1;       // The reports that the venue produces from a tape and a session's orders.
-  std::uint32_t normalization = 1;  // The market events that a tape produces, including those of a snapshot.
+  std::uint32_t normalization = 1;  // The market events of a tape and of a snapshot, and their callbacks.
   std::uint32_t delay = 1;          // The delays and losses that an environment and its seed produce.
   std::uint32_t digest = 1;         // The digests of inputs and outputs.
   std::uint32_t valuation = 1;      // The prices at which P&L values positions.
@@ -22,16 +22,16 @@ struct RuleVersions {
 // stored session's inputs with its normalization, delay and digest rules, so keep the older versions of those three and
 // select them by SessionHeader::rules.
 inline constexpr RuleVersions kCurrentRules{
-    .matching = 1,
-    .normalization = 1,
+    .matching = 2,
+    .normalization = 2,
     .delay = 1,
     .digest = 1,
-    .valuation = 1,
+    .valuation = 2,
 };
 
 // Covers the state that only a resumed run reads: checkpoints of sessions, trading contexts, bundled strategies and the
 // venue. Increment it in each release that changes one of their layouts. A run with another version does not resume.
-inline constexpr std::uint32_t kRecoveryStateVersion = 2;
+inline constexpr std::uint32_t kRecoveryStateVersion = 3;
 
 enum class Rule : std::uint8_t { kMatching, kNormalization, kDelay, kDigest, kValuation };
 

@@ -22,6 +22,10 @@ std::unique_ptr<Strategy> load_build(const SessionScan& session, const Path& bui
     strategy.kind = is_python_build(build_path) ? StrategyKind::kPython : StrategyKind::kLibrary;
     strategy.build = std::filesystem::absolute(build_path);
   }
+  if (strategy.kind == StrategyKind::kBundled && strategy.build != "scripted" && session.header->rules.matching == 1) {
+    // The default of those runs, in which day orders traded before the open.
+    strategy.parameters.push_back({"time_in_force", std::string("day")});
+  }
   return load_strategy(strategy, session.run->get_location().builds_directory);
 }
 
@@ -31,7 +35,7 @@ class Replayer {
       : session_(session),
         stop_index_(options.stop_index),
         reader_(session),
-        runner_(session.get_config(), load_build(session, options.build_path), monitor_) {}
+        runner_(*session.header, load_build(session, options.build_path), monitor_) {}
 
   ReplayResult replay_session() {
     try {

@@ -55,7 +55,9 @@ void fill_feed_cells(const MarketEvent& event, EventRow& row) {
   row[kSideColumn] = get_name(kSideNames, event.side);
   row[kPriceColumn] = Dollars{event.price};
   row[kQuantityColumn] = Quantity{event.quantity};
-  row[kReferenceColumn] = event.order_reference;
+  const bool is_cross = event.type == MarketEventType::kAuctionTrade;
+  if (is_cross && event.get_code() != 0) row[kCodeColumn] = make_code_cell(event.get_code());
+  row[kReferenceColumn] = is_cross ? 0 : event.order_reference;
   row[kOrderTimestampColumn] = get_key_time(event.order_key);
   row[kOrderOrdinalColumn] = event.order_key & 0xFFFF;
   row[kOrderPriceColumn] = Dollars{event.order_price};

@@ -17,6 +17,7 @@ inline constexpr std::size_t kHeaderSize = 11;
 inline constexpr char kSystemEvent = 'S';
 inline constexpr char kStockDirectory = 'R';
 inline constexpr char kTradingAction = 'H';
+inline constexpr char kOperationalHalt = 'h';
 inline constexpr char kAddOrder = 'A';
 inline constexpr char kAttributedAddOrder = 'F';
 inline constexpr char kOrderExecuted = 'E';
@@ -39,6 +40,13 @@ inline constexpr char kEndOfMessages = 'C';
 // Trading states.
 inline constexpr char kTrading = 'T';
 inline constexpr char kHalted = 'H';
+
+// Cross types.
+inline constexpr char kOpeningCross = 'O';
+inline constexpr char kClosingCross = 'C';
+
+inline constexpr char kNasdaqMarket = 'Q';
+inline constexpr std::uint32_t kMaxPrice = 2'000'000'000;
 
 inline constexpr std::array<std::uint8_t, 256> kLengthsByType = [] {
   constexpr std::pair<std::uint8_t, std::uint8_t> kKnownTypes[] = {
@@ -80,6 +88,12 @@ class MessageView {
 
   char get_event_code() const { return load_field<char>(11); }     // S
   char get_trading_state() const { return load_field<char>(19); }  // H
+  char get_market_code() const { return load_field<char>(19); }    // h
+  char get_halt_action() const { return load_field<char>(20); }    // h
+  // An operational halt of BX or PSX does not concern this book.
+  bool is_nasdaq_operational_halt() const {
+    return get_type() == kOperationalHalt && get_market_code() == kNasdaqMarket;
+  }
   // A F E C X D P; the old reference of U.
   std::uint64_t get_order_reference() const { return load_field<std::uint64_t>(11); }
   std::uint64_t get_new_order_reference() const { return load_field<std::uint64_t>(19); }  // U
@@ -189,6 +203,11 @@ inline void append_stock_directory(Bytes& output, TapeKey key, StockLocate locat
 inline void append_trading_action(Bytes& output, TapeKey key, StockLocate locate, Symbol symbol, char trading_state,
                                   std::string_view reason = "") {
   append_message(output, kTradingAction, key, locate, symbol, trading_state, ' ', wire::pad_right<4>(reason));
+}
+
+inline void append_operational_halt(Bytes& output, TapeKey key, StockLocate locate, Symbol symbol, char market_code,
+                                    char action) {
+  append_message(output, kOperationalHalt, key, locate, symbol, market_code, action);
 }
 
 inline void append_add_order(Bytes& output, TapeKey key, StockLocate locate, std::uint64_t reference, Side side,

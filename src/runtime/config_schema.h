@@ -42,7 +42,8 @@ template <> struct Schema<Parameter> : StructSchema<Positional{3},
 
 template <> struct Schema<StartingPosition> : StructSchema<Positional{2},
     Field<1, &StartingPosition::symbol>,
-    Field<2, &StartingPosition::quantity>> {};
+    Field<2, &StartingPosition::quantity>,
+    Field<3, &StartingPosition::price>> {};
 
 template <> struct Schema<SymbolSelection> : StructSchema<Positional{2},
     Field<1, &SymbolSelection::is_all>,

@@ -27,15 +27,33 @@ class DepthBook {
 
     auto operator<=>(const LevelKey&) const = default;
   };
-  struct Level {
-    Quantity quantity = 0;
-    std::map<TapeKey, Quantity> orders;
+  // The orders at one price in key order, which is also the order in which they are added.
+  class Level {
+   public:
+    struct Entry {
+      TapeKey key;
+      Quantity quantity;  // 0 after the order has left, until the level is compacted.
+      // A Fenwick tree: the entry with number n, counted from 1, sums the entries after n & (n - 1) up to itself.
+      Quantity partial_sum;
+    };
+
+    void add_order(TapeKey key, Quantity quantity);
+    void remove_shares(TapeKey key, Quantity quantity);
+    Quantity get_quantity() const { return quantity_; }
+    Quantity sum_quantities(TapeKey last_key) const;
+    const std::vector<Entry>& get_entries() const { return entries_; }
+
+   private:
+    std::size_t count_entries(TapeKey last_key) const;
+
+    Quantity quantity_ = 0;
+    std::size_t order_count_ = 0;
+    std::vector<Entry> entries_;
   };
 
   static LevelKey make_key(InstrumentId instrument_id, Side side, Price price) {
     return {instrument_id, side, side == Side::kBuy ? -price : price};
   }
-  void change_order(const LevelKey& level_key, TapeKey order_key, Quantity change);
 
   std::map<LevelKey, Level> levels_;
 };

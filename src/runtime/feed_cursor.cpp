@@ -3,13 +3,18 @@
 #include <map>
 #include <utility>
 
+#include "book/event_rules.h"
 #include "book/partition_normalizer.h"
 #include "runtime/halt_error.h"
 
 namespace lomond {
 
-FeedCursor::FeedCursor(const StrategyConfig& strategy, SliceSource& source, TapeKey next_key)
-    : start_time_(strategy.start_time), selection_(strategy.symbols), listing_filter_(selection_), next_key_(next_key) {
+FeedCursor::FeedCursor(const StrategyConfig& strategy, SliceSource& source, TapeKey next_key, const RuleVersions& rules)
+    : start_time_(strategy.start_time),
+      selection_(strategy.symbols),
+      listing_filter_(selection_),
+      next_key_(next_key),
+      has_normalization_v1_(rules.normalization == 1) {
   switch_source(source);
 }
 
@@ -61,6 +66,10 @@ void FeedCursor::load_snapshot() {
     }
   }
   std::ranges::sort(snapshot_events_, {}, &MarketEvent::key);
+  std::erase_if(snapshot_events_, [this](const MarketEvent& event) {
+    return has_normalization_v1_ && convert_to_normalization_v1(event).type == MarketEventType::kOther;
+  });
+  if (!snapshot_events_.empty()) last_snapshot_key_ = snapshot_events_.back().key;
   merge_streams({snapshot_events_});
   next_slice_time_ = start_time_ + 1;
 }
@@ -72,7 +81,13 @@ void FeedCursor::select_listings(std::span<const Listing> listings) {
 }
 
 void FeedCursor::merge_streams(std::vector<std::span<const MarketEvent>> streams) {
+  converted_streams_.clear();
   for (auto& events : streams) {
+    if (has_normalization_v1_ && !std::ranges::equal(events, events, {}, convert_to_normalization_v1)) {
+      std::vector<MarketEvent>& converted = converted_streams_.emplace_back(events.size());
+      std::ranges::transform(events, converted.begin(), convert_to_normalization_v1);
+      events = converted;
+    }
     if (events.empty() || events.front().key >= next_key_) continue;
     events = {std::ranges::lower_bound(events, next_key_, {}, &MarketEvent::key), events.end()};
   }

@@ -1,6 +1,7 @@
 // A strategy's feed: the events of its instruments in tape order, after a snapshot if it joins late.
 #pragma once
 
+#include "format/rule_versions.h"
 #include "runtime/event_merger.h"
 #include "runtime/listing_filter.h"
 #include "runtime/session_config.h"
@@ -10,7 +11,7 @@ namespace lomond {
 class FeedCursor {
  public:
   // Starts at the first event with a key >= next_key.
-  FeedCursor(const StrategyConfig& strategy, SliceSource& source, TapeKey next_key);
+  FeedCursor(const StrategyConfig& strategy, SliceSource& source, TapeKey next_key, const RuleVersions& rules);
 
   bool has_event() const { return merger_.get_next_key() != kMaxTapeKey; }
   // The timestamp of the next event if the loaded slice has one; otherwise a lower bound, or kNever at the end.
@@ -25,6 +26,8 @@ class FeedCursor {
     next_key_ = event->key + 1;
     return event;
   }
+
+  bool ends_snapshot(const MarketEvent& event) const { return event.key == last_snapshot_key_; }
 
   // Requires !has_event and a next time below kNever. It may block.
   void load_next_slice();
@@ -50,6 +53,8 @@ class FeedCursor {
   ListingFilter listing_filter_;
   std::vector<Listing> instruments_{Listing{}};  // Starts with the market-wide locate.
   std::vector<MarketEvent> snapshot_events_;
+  TapeKey last_snapshot_key_ = kMaxTapeKey;
+  std::vector<std::vector<MarketEvent>> converted_streams_;  // Of the loaded slice, for an older normalization.
   EventMerger merger_;
   TapeKey next_key_;
   Timestamp next_slice_time_ = 0;
@@ -57,6 +62,7 @@ class FeedCursor {
   SliceIndex next_slice_ = 0;
   SliceIndex retained_slice_ = UINT64_MAX;
   bool is_snapshot_needed_ = false;
+  bool has_normalization_v1_;
 };
 
 }  // namespace lomond

@@ -16,6 +16,7 @@ struct Input {
   const MarketEvent* event = nullptr;  // Its instrument_id is the stock locate.
   const ReportInput* report = nullptr;
   TimerId timer_id = 0;
+  bool ends_snapshot = false;  // `event` is the last of a late joiner's snapshot.
 };
 
 constexpr bool is_end_of_day(const Report& report) { return report.type == ReportType::kSystem && report.code == 'E'; }

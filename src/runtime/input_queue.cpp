@@ -10,7 +10,7 @@ InputQueue::InputQueue(const SessionHeader& header, SliceSource& slices, QueuePo
       is_stamped_(header.config.clock == ClockMode::kWall),
       is_replay_(header.is_replay),
       position_(std::move(position)),
-      feed_(header.config.strategy, slices, position_.next_key) {
+      feed_(header.config.strategy, slices, position_.next_key, header.rules) {
   position_.time = std::max(position_.time, header.config.strategy.start_time);
   position_.last_feed_time = std::max(position_.last_feed_time, header.config.strategy.start_time);
   for (const auto& timer : std::exchange(position_.timers, {})) {

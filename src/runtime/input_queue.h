@@ -67,7 +67,8 @@ class InputQueue {
   [[gnu::always_inline]] Input take_feed_event(Timestamp time) {
     ++position_.feed_count;
     position_.last_feed_time = time;
-    return count_input({InputSource::kFeed, time, feed_.take_event()});
+    const MarketEvent* event = feed_.take_event();
+    return count_input({.delivery_time = time, .event = event, .ends_snapshot = feed_.ends_snapshot(*event)});
   }
 
   Input count_input(const Input& input) {

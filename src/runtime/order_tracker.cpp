@@ -116,18 +116,22 @@ Timestamp OrderTracker::get_priority_time(ClientOrderId client_order_id) const {
   return tracked.order.is_pending ? kNever : tracked.priority_time;
 }
 
-std::vector<ClientOrderId> OrderTracker::get_open_ids(InstrumentId instrument_id) const {
-  if (instrument_id < ids_by_instrument_.size()) return ids_by_instrument_[instrument_id];
-  std::vector<ClientOrderId> ids;
-  if (instrument_id != kNoInstrument) return ids;
-  for (const auto& [id, tracked] : orders_) ids.push_back(id);
-  std::ranges::sort(ids);
-  return ids;
+std::vector<Order> OrderTracker::get_open_orders(InstrumentId instrument_id) const {
+  std::vector<Order> orders;
+  if (instrument_id < ids_by_instrument_.size()) {
+    orders.reserve(ids_by_instrument_[instrument_id].size());
+    for (const ClientOrderId id : ids_by_instrument_[instrument_id]) orders.push_back(orders_.at(id).order);
+  } else if (instrument_id == kNoInstrument && !orders_.empty()) {
+    orders.reserve(orders_.size());
+    for (const auto& [id, tracked] : orders_) orders.push_back(tracked.order);
+    std::ranges::sort(orders, {}, &Order::client_order_id);
+  }
+  return orders;
 }
 
 Bytes OrderTracker::save_state() const {
   std::vector<TrackedOrder> orders;
-  for (const ClientOrderId id : get_open_ids(kNoInstrument)) orders.push_back(orders_.at(id));
+  for (const Order& order : get_open_orders(kNoInstrument)) orders.push_back(orders_.at(order.client_order_id));
   return encode_value(orders, highest_id_, last_token_, in_flight_count_, totals_);
 }
 
@@ -150,7 +154,7 @@ OrderTracker::TrackedOrder& OrderTracker::insert_order(const TrackedOrder& track
   const Order& order = tracked.order;
   if (order.instrument_id >= ids_by_instrument_.size()) ids_by_instrument_.resize(order.instrument_id + 1);
   auto& ids = ids_by_instrument_[order.instrument_id];
-  ids.insert(std::ranges::upper_bound(ids, order.client_order_id), order.client_order_id);
+  ids.insert(ids.end(), order.client_order_id);
   return orders_[order.client_order_id] = tracked;
 }
 
@@ -160,8 +164,7 @@ void OrderTracker::erase_order(const TrackedOrder& tracked) {
   for (const Token token : tracked.pending_tokens) ids_by_token_.erase(token);
   in_flight_count_ -= tracked.pending_tokens.size();
   ids_by_token_.erase(tracked.live_token);
-  auto& ids = ids_by_instrument_[tracked.order.instrument_id];
-  ids.erase(std::ranges::lower_bound(ids, id));
+  ids_by_instrument_[tracked.order.instrument_id].erase(id);
   orders_.erase(id);
 }
 

@@ -3,6 +3,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
 #include "lomond/strategy.h"
 #include "runtime/session_entries.h"
@@ -24,8 +25,8 @@ class OrderTracker {
   const Order* find_order(ClientOrderId client_order_id) const;
   // Returns the venue time from which an open order has priority, or kNever while it is pending.
   Timestamp get_priority_time(ClientOrderId client_order_id) const;
-  // In ascending order.
-  std::vector<ClientOrderId> get_open_ids(InstrumentId instrument_id) const;
+  // In ascending client_order_id.
+  std::vector<Order> get_open_orders(InstrumentId instrument_id) const;
   const TradingTotals& get_totals() const { return totals_; }
 
   Bytes save_state() const;
@@ -52,7 +53,7 @@ class OrderTracker {
 
   boost::unordered_flat_map<ClientOrderId, TrackedOrder> orders_;
   boost::unordered_flat_map<Token, ClientOrderId> ids_by_token_;
-  std::vector<std::vector<ClientOrderId>> ids_by_instrument_;
+  std::vector<std::set<ClientOrderId>> ids_by_instrument_;
   ClientOrderId highest_id_ = 0;
   Token last_token_ = 0;
   std::uint64_t in_flight_count_ = 0;

@@ -1,57 +1,78 @@
-// Positions, cash and profit.
+// Positions, cash and profit. docs/matching.md states the valuation rules.
 #pragma once
 
+#include <optional>
 #include <tuple>
-#include <vector>
 
 #include "lomond/types.h"
 
 namespace lomond {
 
+// From least to most reliable. The first price of the best source values a starting position, and the last one values
+// the current position.
+enum class PriceSource : std::uint8_t { kNone, kFill, kWideQuote, kExtendedHoursQuote, kMarketHoursQuote, kOfficial };
+
+struct Valuation {
+  std::uint32_t price = 0;
+  PriceSource source = PriceSource::kNone;
+};
+
+// One instrument's part of a Portfolio. Its owner keeps it beside the other state that each market event updates.
+struct PortfolioEntry {
+  Quantity position = 0;
+  Quantity starting_position = 0;
+  Valuation current;
+  Valuation opening;
+};
+
 class Portfolio {
  public:
-  void add_instrument(Quantity starting_position) { holdings_.push_back({starting_position, starting_position}); }
+  // A price of 0 selects the opening price.
+  void set_starting_position(PortfolioEntry& entry, Quantity quantity, Price price);
 
-  void set_valuation_price(InstrumentId instrument_id, Price price) {
-    Holding& holding = holdings_[instrument_id];
-    if (holding.price == 0) holding.starting_price = price;
-    holding.price = price;
-  }
-
-  // `fee` is in millionths of a dollar per share.
-  void apply_fill(InstrumentId instrument_id, Side side, Price price, Quantity quantity, std::int64_t fee) {
-    const Quantity change = side == Side::kBuy ? quantity : -quantity;
-    if (holdings_[instrument_id].price == 0) set_valuation_price(instrument_id, price);
-    holdings_[instrument_id].position += change;
-    proceeds_ -= change * price;
-    fees_ += quantity * fee;
-  }
-
-  Quantity get_position(InstrumentId instrument_id) const { return holdings_[instrument_id].position; }
-  Money get_cash() const { return proceeds_ - fees_ / (1'000'000 / kDollar); }
-
-  // get_midpoint(instrument_id) replaces the valuation price unless it returns 0.
-  Money get_profit(const auto& get_midpoint) const {
-    Money profit = get_cash();
-    for (std::size_t id = 0; id < holdings_.size(); ++id) {
-      const Holding& holding = holdings_[id];
-      const Price price = get_midpoint(id) != 0 ? get_midpoint(id) : holding.price;
-      profit += holding.position * price - holding.starting_position * holding.starting_price;
+  // Returns whether market hours began. The caller then passes each entry to begin_market_hours and apply_quote.
+  bool apply_system_event(char code);
+  static void begin_market_hours(PortfolioEntry& entry);
+  // Requires that the instrument is not halted.
+  [[gnu::always_inline]] void apply_quote(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price) {
+    if (entry.current.source == followed_source_ && is_narrow_quote(bid_price, ask_price)) [[likely]] {
+      const std::uint32_t price = get_midpoint(bid_price, ask_price);
+      value_change_ += entry.position * (Price{price} - entry.current.price);
+      entry.current.price = price;
+    } else {
+      apply_any_quote(entry, bid_price, ask_price);
     }
-    return profit;
   }
+  // Version 1 of the valuation rules, which took the midpoint of every two-sided book.
+  void apply_quote_v1(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price);
+  void apply_cross(PortfolioEntry& entry, const MarketEvent& cross);
+  // `fee` is in millionths of a dollar per share.
+  void apply_fill(PortfolioEntry& entry, Side side, Price price, Quantity quantity, std::int64_t fee);
 
-  auto get_fields() { return std::tie(holdings_, proceeds_, fees_); }
+  Money get_cash() const { return proceeds_ - fees_ / (1'000'000 / kDollar); }
+  Money get_profit() const { return get_cash() + value_change_; }
+
+  auto get_fields() { return std::tie(followed_source_, has_opened_, value_change_, proceeds_, fees_); }
 
  private:
-  struct Holding {
-    Quantity position = 0;
-    Quantity starting_position = 0;
-    Price price = 0;
-    Price starting_price = 0;
-  };
+  static constexpr Price kMinNarrowSpreadLimit = 5 * kCent;
 
-  std::vector<Holding> holdings_;
+  static std::uint32_t get_midpoint(Price bid_price, Price ask_price) {
+    return static_cast<std::uint32_t>((bid_price + ask_price) / 2);
+  }
+  static bool is_narrow_quote(Price bid_price, Price ask_price) {
+    return bid_price != 0 && bid_price <= ask_price &&
+           10 * (ask_price - bid_price) <= std::max(bid_price, 10 * kMinNarrowSpreadLimit);
+  }
+
+  void apply_any_quote(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price);
+  // opening_source and current_source rank `price` for the two valuations.
+  void offer_price(PortfolioEntry& entry, std::uint32_t price, PriceSource opening_source, PriceSource current_source);
+
+  // The source of a narrow quote. After market hours there is none, because quotes no longer move a valuation.
+  std::optional<PriceSource> followed_source_ = PriceSource::kMarketHoursQuote;
+  bool has_opened_ = false;
+  Money value_change_ = 0;  // The value of the positions less that of the starting positions.
   Money proceeds_ = 0;
   std::int64_t fees_ = 0;
 };

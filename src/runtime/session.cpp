@@ -62,7 +62,7 @@ std::optional<SessionEnd> Session::read_end() {
 
 void Session::start_or_recover(SliceSource& slices) {
   is_recovering_ = sink_->get_record_count() > 1;
-  runner_.emplace(setup_.header.config, construct_strategy(setup_.create_strategy, monitor_), monitor_);
+  runner_.emplace(setup_.header, construct_strategy(setup_.create_strategy, monitor_), monitor_);
   const std::uint64_t first_record_index = is_recovering_ ? restore_checkpoint(slices) : 1;
   if (!queue_) {
     queue_.emplace(setup_.header, slices, QueuePosition{});

@@ -54,13 +54,6 @@ struct Parameter {
   bool operator==(const Parameter&) const = default;
 };
 
-struct StartingPosition {
-  Symbol symbol;
-  Quantity quantity = 0;
-
-  bool operator==(const StartingPosition&) const = default;
-};
-
 enum class StrategyKind : std::uint8_t { kBundled, kLibrary, kPython };
 
 struct StrategyConfig {

@@ -71,12 +71,14 @@ void destroy_strategy(std::unique_ptr<Strategy> strategy, std::uint64_t input_co
   monitor.end_call();
 }
 
-StrategyRunner::StrategyRunner(const SessionConfig& config, std::unique_ptr<Strategy> strategy, CallMonitor& monitor)
-    : context_(config),
+StrategyRunner::StrategyRunner(const SessionHeader& header, std::unique_ptr<Strategy> strategy, CallMonitor& monitor)
+    : context_(header.config, header.rules),
       strategy_(std::move(strategy)),
       monitor_(monitor),
       fatal_event_index_(get_call_event_index(monitor.fatal_event_index)),
-      first_live_key_(config.strategy.start_time > 0 ? get_last_key_at(config.strategy.start_time) + 1 : 0) {}
+      first_live_key_(header.config.strategy.start_time > 0 ? get_last_key_at(header.config.strategy.start_time) + 1
+                                                            : 0),
+      has_normalization_v1_(header.rules.normalization == 1) {}
 
 StrategyRunner::~StrategyRunner() { destroy_strategy(std::move(strategy_), context_.get_input_count(), monitor_); }
 
@@ -132,6 +134,17 @@ void StrategyRunner::restore_state(ByteSpan state) {
   context_.restore_state(decoder.read<ByteSpan>());
   const std::string_view strategy_state = to_text(decoder.read<ByteSpan>());
   call_strategy(CallKind::kLoad, [&] { strategy_->on_load(strategy_state); });
+}
+
+void StrategyRunner::dispatch_snapshot_event(MarketEvent event, bool ends_snapshot) {
+  if (has_normalization_v1_) {
+    context_.apply_market_event(event);
+    if (event.type >= MarketEventType::kListing) strategy_->on_market_status(context_, event);
+    return;
+  }
+  context_.apply_snapshot_event(event);
+  if (!ends_snapshot) return;
+  for (const MarketEvent& status : context_.complete_snapshot()) strategy_->on_market_status(context_, status);
 }
 
 void StrategyRunner::dispatch_report(const ReportInput& input) {

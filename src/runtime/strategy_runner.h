@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "book/event_rules.h"
 #include "runtime/call_monitor.h"
 #include "runtime/input.h"
 #include "runtime/timer_chain_limit.h"
@@ -19,7 +20,7 @@ void destroy_strategy(std::unique_ptr<Strategy> strategy, std::uint64_t input_co
 
 class StrategyRunner {
  public:
-  StrategyRunner(const SessionConfig& config, std::unique_ptr<Strategy> strategy, CallMonitor& monitor);
+  StrategyRunner(const SessionHeader& header, std::unique_ptr<Strategy> strategy, CallMonitor& monitor);
   ~StrategyRunner();
 
   // These throw HaltError if the strategy throws or floods. Outputs accumulate in the context.
@@ -31,7 +32,7 @@ class StrategyRunner {
     const auto dispatch_input = [&]() __attribute__((always_inline)) {
       context_.begin_input(input.delivery_time);
       if (input.source == InputSource::kFeed) {
-        dispatch_market_event(*input.event);
+        dispatch_market_event(*input.event, input.ends_snapshot);
       } else if (input.source == InputSource::kReport) {
         dispatch_report(*input.report);
       } else {
@@ -55,19 +56,24 @@ class StrategyRunner {
   TradingContext& get_context() { return context_; }
 
  private:
-  [[gnu::always_inline]] void dispatch_market_event(const MarketEvent& feed_event) {
+  [[gnu::always_inline]] void dispatch_market_event(const MarketEvent& feed_event, bool ends_snapshot) {
     using enum MarketEventType;
+    if (feed_event.key < first_live_key_) [[unlikely]] {
+      return dispatch_snapshot_event(feed_event, ends_snapshot);
+    }
     MarketEvent event = feed_event;
     const auto& instrument = context_.apply_market_event(event);
     if (feed_event.type >= kListing) [[unlikely]] {
       if (feed_event.type != kOther) strategy_->on_market_status(context_, event);
-    } else if (feed_event.key >= first_live_key_) {
+    } else if (feed_event.quantity != 0 || has_normalization_v1_) {
       // A callback can add an instrument, which invalidates the reference.
       const bool is_trade_subscribed = instrument.is_trade_subscribed;
       if (instrument.is_book_subscribed && feed_event.type <= kAuctionExecution)
         strategy_->on_book_update(context_, event);
-      if (feed_event.type >= kExecution && feed_event.type != kAuctionExecution && is_trade_subscribed)
+      if (feed_event.type >= kExecution && feed_event.type != kAuctionExecution && is_trade_subscribed &&
+          (has_traded_shares(feed_event) || has_normalization_v1_)) {
         strategy_->on_trade(context_, event);
+      }
     }
   }
 
@@ -76,6 +82,7 @@ class StrategyRunner {
   [[noreturn]] void throw_callback_failure(const Input& input);
   [[noreturn]] void throw_earlier_failure(const Input& input) const;
   void dispatch_timer(TimerId timer_id);
+  void dispatch_snapshot_event(MarketEvent event, bool ends_snapshot);
   void dispatch_report(const ReportInput& input);
 
   TradingContext context_;
@@ -84,6 +91,8 @@ class StrategyRunner {
   std::uint64_t fatal_event_index_;  // The session halts before this event, if the fatal call has not occurred by then.
   TimerChainLimit timer_chains_;
   TapeKey first_live_key_;  // Earlier events are a late joiner's snapshot.
+  // That version had callbacks for messages without shares, and during a snapshot.
+  bool has_normalization_v1_;
 };
 
 }  // namespace lomond

@@ -3,8 +3,10 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "base/units.h"
+#include "book/event_rules.h"
 #include "runtime/halt_error.h"
 #include "runtime/input.h"
+#include "venue/report_codes.h"
 
 namespace lomond {
 namespace {
@@ -12,21 +14,82 @@ constexpr std::size_t kMaxSignalNameSize = 64;
 constexpr Duration kMaxTimerValue = kNever / 4;
 }  // namespace
 
-TradingContext::TradingContext(const SessionConfig& config)
+TradingContext::TradingContext(const SessionConfig& config, const RuleVersions& rules)
     : strategy_(config.strategy),
       clock_offset_(config.environment.clock_offset),
       random_key_(hash_bytes(to_bytes(strategy_.name), strategy_.seed)),
+      has_valuation_v1_(rules.valuation == 1),
+      first_special_type_(has_valuation_v1_ ? MarketEventType::kAdd : MarketEventType::kAuctionTrade),
       state_{.time = strategy_.start_time} {
   for (const Symbol symbol : strategy_.symbols.symbols) intern_symbol(symbol);
-  for (const StartingPosition& position : strategy_.starting_positions) intern_symbol(position.symbol);
+  for (const StartingPosition& position : strategy_.starting_positions) {
+    const InstrumentId id = intern_symbol(position.symbol);
+    state_.portfolio.set_starting_position(state_.instruments[id].holding, position.quantity, position.price);
+  }
+}
+
+const TradingContext::Instrument& TradingContext::apply_special_event(MarketEvent& event) {
+  apply_status(event);
+  if (event.instrument_id == kNoInstrument) return market_wide_;
+  Instrument& instrument = update_quote(event);
+  if (event.type == MarketEventType::kAuctionTrade && !has_valuation_v1_) {
+    state_.portfolio.apply_cross(instrument.holding, event);
+  } else {
+    update_valuation(instrument);
+  }
+  if (state_.is_depth_subscribed) depth_.apply_event(event);
+  return instrument;
+}
+
+void TradingContext::apply_status(MarketEvent& event) {
+  if (event.type == MarketEventType::kListing) apply_listing(event);
+  event.instrument_id = find_instrument_id(event.instrument_id);
+  if (event.type == MarketEventType::kTradingAction && event.instrument_id != kNoInstrument) {
+    state_.instruments[event.instrument_id].is_halted = is_halting_action(event);
+  } else if (event.type == MarketEventType::kSystemEvent && state_.portfolio.apply_system_event(event.get_code())) {
+    for (Instrument& instrument : state_.instruments) {
+      Portfolio::begin_market_hours(instrument.holding);
+      update_valuation(instrument);
+    }
+  }
+}
+
+void TradingContext::update_valuation(Instrument& instrument) {
+  if (has_valuation_v1_) {
+    state_.portfolio.apply_quote_v1(instrument.holding, instrument.bid_price, instrument.ask_price);
+  } else if (!instrument.is_halted) {
+    state_.portfolio.apply_quote(instrument.holding, instrument.bid_price, instrument.ask_price);
+  }
+}
+
+void TradingContext::apply_snapshot_event(MarketEvent event) {
+  apply_status(event);
+  if (event.type >= MarketEventType::kListing) state_.snapshot_statuses.push_back(event);
+  if (event.instrument_id == kNoInstrument) return;
+  state_.snapshot_quotes.resize(state_.instruments.size());
+  state_.snapshot_quotes[event.instrument_id] = event;
+  if (state_.is_depth_subscribed) depth_.apply_event(event);
+}
+
+std::vector<MarketEvent> TradingContext::complete_snapshot() {
+  const std::vector<MarketEvent> quotes = std::exchange(state_.snapshot_quotes, {});
+  for (std::size_t id = 0; id < quotes.size(); ++id) {
+    copy_quote(quotes[id], state_.instruments[id]);
+    update_valuation(state_.instruments[id]);
+  }
+  for (MarketEvent& status : state_.snapshot_statuses) {
+    if (status.instrument_id != kNoInstrument) copy_quote(quotes[status.instrument_id], status);
+  }
+  return std::exchange(state_.snapshot_statuses, {});
 }
 
 OrderEvent TradingContext::apply_report(const ReportInput& input) {
   const OrderEvent event = orders_.apply_report(input);
   if (is_end_of_day(input.report)) state_.is_closed = true;
   if (event.type == ReportType::kFilled) {
-    state_.portfolio.apply_fill(event.instrument_id, event.side, event.price, event.quantity,
-                                event.code == 'A' ? strategy_.maker_fee : strategy_.taker_fee);
+    state_.portfolio.apply_fill(state_.instruments[event.instrument_id].holding, event.side, event.price,
+                                event.quantity,
+                                event.code == liquidity_flag::kAdded ? strategy_.maker_fee : strategy_.taker_fee);
   }
   return event;
 }
@@ -80,13 +143,15 @@ PriceLevel TradingContext::get_best_ask(InstrumentId instrument_id) const {
 }
 
 std::vector<PriceLevel> TradingContext::get_book(InstrumentId instrument_id, Side side, std::size_t level_count) const {
-  return get_depth().get_levels(check_instrument(instrument_id), side, level_count);
+  return get_depth().get_levels(check_instrument(instrument_id), side,
+                                state_.snapshot_quotes.empty() ? level_count : 0);
 }
 
 Quantity TradingContext::get_quantity_ahead(ClientOrderId client_order_id) const {
   const Order* order = orders_.find_order(client_order_id);
   if (order == nullptr) throw std::invalid_argument(fmt::format("order {} is not open", client_order_id));
-  return get_depth().get_quantity_before(*order, orders_.get_priority_time(client_order_id));
+  const Quantity quantity = get_depth().get_quantity_before(*order, orders_.get_priority_time(client_order_id));
+  return state_.snapshot_quotes.empty() ? quantity : 0;
 }
 
 ClientOrderId TradingContext::submit_order(const OrderRequest& request) {
@@ -105,22 +170,18 @@ bool TradingContext::reduce_order(ClientOrderId client_order_id, Quantity quanti
 }
 
 void TradingContext::cancel_all_orders(InstrumentId instrument_id) {
-  for (const ClientOrderId id : orders_.get_open_ids(instrument_id)) cancel_order(id);
+  for (const Order& order : orders_.get_open_orders(instrument_id)) cancel_order(order.client_order_id);
 }
 
 std::vector<Order> TradingContext::get_open_orders(InstrumentId instrument_id) const {
-  std::vector<Order> orders;
-  for (const ClientOrderId id : orders_.get_open_ids(instrument_id)) orders.push_back(*orders_.find_order(id));
-  return orders;
+  return orders_.get_open_orders(instrument_id);
 }
 
 Quantity TradingContext::get_position(InstrumentId instrument_id) const {
-  return state_.portfolio.get_position(check_instrument(instrument_id));
+  return state_.instruments[check_instrument(instrument_id)].holding.position;
 }
 
-Money TradingContext::get_profit() const {
-  return state_.portfolio.get_profit([this](std::size_t id) { return state_.instruments[id].get_midpoint(); });
-}
+Money TradingContext::get_profit() const { return state_.portfolio.get_profit(); }
 
 TimerId TradingContext::set_timer(Timestamp deadline, Duration period) {
   if (period < 0) throw std::invalid_argument(fmt::format("timer period={} is negative", period));
@@ -151,8 +212,6 @@ InstrumentId TradingContext::intern_symbol(Symbol symbol) {
   if (const auto found = ids_by_symbol_.find(symbol.get_bits()); found != ids_by_symbol_.end()) return found->second;
   const auto id = static_cast<InstrumentId>(state_.instruments.size());
   if (id == kNoInstrument) throw std::length_error(fmt::format("a strategy can name at most {} instruments", id));
-  const auto position = std::ranges::find(strategy_.starting_positions, symbol, &StartingPosition::symbol);
-  state_.portfolio.add_instrument(position == strategy_.starting_positions.end() ? 0 : position->quantity);
   state_.instruments.push_back({symbol});
   return ids_by_symbol_[symbol.get_bits()] = id;
 }

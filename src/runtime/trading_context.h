@@ -1,6 +1,7 @@
 // The state that a strategy can query, and the outputs that its commands produce.
 #pragma once
 
+#include "format/rule_versions.h"
 #include "runtime/depth_book.h"
 #include "runtime/order_tracker.h"
 #include "runtime/portfolio.h"
@@ -21,43 +22,37 @@ class TradingContext final : public StrategyContext {
     std::uint32_t ask_quantity = 0;
     bool is_book_subscribed = true;
     bool is_trade_subscribed = true;
-
-    // Returns 0 unless the book has both sides.
-    Price get_midpoint() const { return std::min(bid_price, ask_price) == 0 ? 0 : (Price{bid_price} + ask_price) / 2; }
+    bool is_halted = false;
+    PortfolioEntry holding;
   };
 
-  explicit TradingContext(const SessionConfig& config);
+  TradingContext(const SessionConfig& config, const RuleVersions& rules);
 
-  // Each input starts with begin_input and one of the three apply functions.
+  // Each input starts with begin_input and one of the four apply functions.
   void begin_input(Timestamp delivery_time) {
     ++state_.input_count;
     state_.time = delivery_time;
   }
   // Replaces the event's stock locate with the strategy's instrument id.
   [[gnu::always_inline]] const Instrument& apply_market_event(MarketEvent& event) {
-    if (event.type == MarketEventType::kListing) [[unlikely]] {
-      apply_listing(event);
+    if (event.type >= first_special_type_) [[unlikely]] {
+      return apply_special_event(event);
     }
-    event.instrument_id =
-        event.instrument_id < state_.ids_by_locate.size() ? state_.ids_by_locate[event.instrument_id] : kNoInstrument;
+    event.instrument_id = find_instrument_id(event.instrument_id);
     if (event.instrument_id == kNoInstrument) [[unlikely]] {
       return market_wide_;
     }
-    Instrument& instrument = state_.instruments[event.instrument_id];
-    const Price previous_midpoint = instrument.get_midpoint();
-    instrument.bid_price = event.bid_price;
-    instrument.ask_price = event.ask_price;
-    instrument.bid_quantity = event.bid_quantity;
-    instrument.ask_quantity = event.ask_quantity;
-    // The portfolio needs only the first midpoint, and the last one before the book loses a side.
-    if ((previous_midpoint == 0) != (instrument.get_midpoint() == 0)) [[unlikely]] {
-      state_.portfolio.set_valuation_price(event.instrument_id, std::max(previous_midpoint, instrument.get_midpoint()));
-    }
+    Instrument& instrument = update_quote(event);
+    if (!instrument.is_halted) state_.portfolio.apply_quote(instrument.holding, event.bid_price, event.ask_price);
     if (state_.is_depth_subscribed) depth_.apply_event(event);
     return instrument;
   }
+  // Takes an event of a late joiner's snapshot. Every book appears empty until complete_snapshot.
+  void apply_snapshot_event(MarketEvent event);
   OrderEvent apply_report(const ReportInput& input);
   void apply_timer_event();
+  // Returns the snapshot's listings, trading actions and system events, with the quotes of the complete books.
+  std::vector<MarketEvent> complete_snapshot();
 
   // The commands since the caller last cleared this.
   std::vector<Output>& get_outputs() { return outputs_; }
@@ -110,8 +105,29 @@ class TradingContext final : public StrategyContext {
     std::vector<Instrument> instruments;
     std::vector<InstrumentId> ids_by_locate;
     Portfolio portfolio;
+    // Of an incomplete snapshot: its status events, and by instrument id its last event.
+    std::vector<MarketEvent> snapshot_statuses;
+    std::vector<MarketEvent> snapshot_quotes;
   };
 
+  InstrumentId find_instrument_id(Locate locate) const {
+    return locate < state_.ids_by_locate.size() ? state_.ids_by_locate[locate] : kNoInstrument;
+  }
+  [[gnu::always_inline]] Instrument& update_quote(const MarketEvent& event) {
+    Instrument& instrument = state_.instruments[event.instrument_id];
+    copy_quote(event, instrument);
+    return instrument;
+  }
+  [[gnu::always_inline]] static void copy_quote(const auto& source, auto& target) {
+    target.bid_price = source.bid_price;
+    target.ask_price = source.ask_price;
+    target.bid_quantity = source.bid_quantity;
+    target.ask_quantity = source.ask_quantity;
+  }
+  const Instrument& apply_special_event(MarketEvent& event);
+  // Applies listings, halts and system events, and replaces the event's stock locate.
+  void apply_status(MarketEvent& event);
+  void update_valuation(Instrument& instrument);
   InstrumentId intern_symbol(Symbol symbol);
   void apply_listing(const MarketEvent& event);
   InstrumentId check_instrument(InstrumentId instrument_id) const;
@@ -123,6 +139,8 @@ class TradingContext final : public StrategyContext {
   StrategyConfig strategy_;
   Duration clock_offset_;
   std::uint64_t random_key_;
+  bool has_valuation_v1_;
+  MarketEventType first_special_type_;  // Events of this and later types do more than change a book.
   State state_;
   Instrument market_wide_{.is_book_subscribed = false, .is_trade_subscribed = false};
   boost::unordered_flat_map<std::uint64_t, InstrumentId> ids_by_symbol_;

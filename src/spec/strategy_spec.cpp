@@ -131,6 +131,18 @@ std::vector<StartingPosition> parse_starting_positions(const TomlValue& table, c
   return positions;
 }
 
+void parse_starting_prices(const TomlValue& table, std::vector<StartingPosition>& positions) {
+  for (const TomlValue& entry : table.get_entries()) {
+    const Symbol symbol = entry.locate_errors([&] { return parse_symbol(entry.get_key()); });
+    const auto position = std::ranges::find(positions, symbol, &StartingPosition::symbol);
+    if (position == positions.end()) {
+      throw entry.make_error("'starting_prices' has '{}'; add it to 'starting_positions'", symbol.get_text());
+    }
+    if (position->price != 0) throw entry.make_error("'starting_prices' lists '{}' twice", symbol.get_text());
+    position->price = parse_dollars(entry, kDollar, 0.0001, 200'000);
+  }
+}
+
 // A setting with one or more alternative values. An entry expands to the Cartesian product of its dimensions.
 struct Dimension {
   const TomlValue* value;
@@ -225,6 +237,9 @@ class StrategyExpander {
     }
     if (const TomlValue* positions = entry.find_value("starting_positions")) {
       config.starting_positions = parse_starting_positions(*positions, config.symbols);
+    }
+    if (const TomlValue* prices = entry.find_value("starting_prices")) {
+      parse_starting_prices(*prices, config.starting_positions);
     }
     strategy.live.strategy = config;
     total_size_ = compute_total_size(entry, strategy);

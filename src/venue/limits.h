@@ -15,4 +15,12 @@ struct VenueLimits {
   bool operator==(const VenueLimits&) const = default;
 };
 
+struct StartingPosition {
+  Symbol symbol;
+  Quantity quantity = 0;
+  Price price = 0;  // At which the position is valued; 0 selects the opening price.
+
+  bool operator==(const StartingPosition&) const = default;
+};
+
 }  // namespace lomond

@@ -1,42 +1,31 @@
 #include "venue/matcher.h"
 
-#include <optional>
-
 #include "base/error.h"
 #include "book/book_history.h"
+#include "book/event_rules.h"
 #include "venue/consumed_orders.h"
+#include "venue/order_rules.h"
 
 namespace lomond {
 namespace {
 
 constexpr std::array kSides{Side::kBuy, Side::kSell};
 
-Side get_side(const RestingOrder& order) { return order.side_code == 'B' ? Side::kBuy : Side::kSell; }
-
-Priority get_order_priority(const RestingOrder& order) {
-  return get_priority(get_side(order), order.price, order.arrival_time);
+char get_liquidity_flag(const MarketEvent& cross) {
+  if (cross.get_code() == itch::kOpeningCross) return liquidity_flag::kOpeningCross;
+  return cross.get_code() == itch::kClosingCross ? liquidity_flag::kClosingCross : liquidity_flag::kHaltCross;
 }
 
-bool is_marketable(const RestingOrder& order, std::uint32_t opposite_price) {
-  return get_price_rank(get_side(order), order.price) >= get_price_rank(get_side(order), opposite_price);
-}
-
-Timestamp get_close_time(TapeKey close_key) { return close_key == kMaxTapeKey ? kNever : get_key_time(close_key); }
-
-// Serves one request by updating result.overlay in place.
+// Serves one request by updating `overlay` in place.
 class Matcher {
  public:
-  Matcher(ByteSpan image, const MatchRequest& request, MatchResult& result)
-      : history_(image, request.locate),
-        request_(request),
-        overlay_(result.overlay),
-        consumed_orders_(overlay_.consumed_orders),
-        reports_(result.reports) {
+  Matcher(const BookHistory& history, const MatchRequest& request, Overlay& overlay, std::vector<MatchReport>& reports)
+      : history_(history), request_(request), overlay_(overlay), consumed_orders_(history, overlay), reports_(reports) {
     if (overlay_.applied_event_count > history_.get_last_version()) {
       throw Error("the overlay has applied_event_count={}, but stock locate {} has {} events in slice {}",
                   overlay_.applied_event_count, request.locate, history_.get_last_version(), request.slice_index);
     }
-    min_expiry_time_ = find_next_expiry_time();
+    min_deadline_ = find_next_deadline();
     // The previous request ended with a search for each side's first order.
     for (const Side side : kSides) {
       if (get_orders(side).empty()) continue;
@@ -44,12 +33,12 @@ class Matcher {
     }
   }
 
-  // Applies the tape messages and expiries up to and including `time`.
+  // Applies the tape messages and deadlines up to and including `time`.
   void advance_time(Timestamp time) {
-    while (min_expiry_time_ <= std::min(time, request_.end_time)) {
-      apply_tape(min_expiry_time_);
-      expire_orders(min_expiry_time_);
-      min_expiry_time_ = find_next_expiry_time();
+    while (min_deadline_ <= std::min(time, request_.end_time)) {
+      apply_tape(min_deadline_);
+      apply_deadlines(min_deadline_);
+      min_deadline_ = find_next_deadline();
     }
     apply_tape(time);
   }
@@ -57,6 +46,7 @@ class Matcher {
   void apply_command(const MatchCommand& command) {
     advance_time(command.order.arrival_time);
     cause_ = {command.order.arrival_time, ReportPhase::kInbound, command.inbound_index};
+    is_before_open_ = command.is_before_open;
     const OrderMessage& message = command.order.message;
     switch (message.action) {
       case OrderAction::kEnter:
@@ -70,11 +60,14 @@ class Matcher {
     }
   }
 
+  // Required before the overlay serves another request.
+  void update_consumed_orders() { consumed_orders_.advance_version(overlay_.applied_event_count); }
+
   Timestamp find_next_report_time() {
-    const std::uint32_t index = find_next_fill().event_index;
+    const std::uint32_t index = std::min(find_next_fill().event_index, find_awaited_cross());
     const std::span<const MarketEvent> events = history_.get_events();
     return std::min(index == events.size() ? kNever : events[index].get_exchange_timestamp(),
-                    min_expiry_time_ == kNever ? kNever : find_next_expiry_time());
+                    min_deadline_ == kNever ? kNever : find_next_deadline());
   }
 
  private:
@@ -91,19 +84,19 @@ class Matcher {
   };
 
   OverlaySide& get_overlay_side(Side side) const { return overlay_.sides[get_side_index(side)]; }
-  std::vector<RestingOrder>& get_orders(Side side) const { return get_overlay_side(side).orders; }
+  OrderQueue& get_orders(Side side) const { return get_overlay_side(side).orders; }
+  OrderQueue& get_held_orders(Side side) const { return get_overlay_side(side).held_orders; }
+  std::array<OrderQueue*, 2> get_queues(Side side) const { return {&get_orders(side), &get_held_orders(side)}; }
 
-  RestingOrder* find_order(Token token) const {
+  // The queue is nullptr unless the order is open.
+  std::pair<OrderQueue*, OrderQueue::iterator> find_order(Token token) const {
     for (const Side side : kSides) {
-      const auto order = std::ranges::find(get_orders(side), token, &RestingOrder::token);
-      if (order != get_orders(side).end()) return &*order;
+      for (OrderQueue* queue : get_queues(side)) {
+        const auto order = std::ranges::find(*queue, token, &RestingOrder::token);
+        if (order != queue->end()) return {queue, order};
+      }
     }
-    return nullptr;
-  }
-
-  void erase_order(const RestingOrder& order) {
-    std::vector<RestingOrder>& orders = get_orders(get_side(order));
-    orders.erase(orders.begin() + (&order - orders.data()));
+    return {};
   }
 
   void add_report(const RestingOrder& order, Report report) {
@@ -115,7 +108,7 @@ class Matcher {
   void fill_shares(RestingOrder& order, std::uint32_t shares, std::uint32_t price, char flag) {
     order.open_shares -= shares;
     order.filled_shares += shares;
-    if (request_.max_position != 0) overlay_.position += get_side(order) == Side::kBuy ? shares : -Quantity{shares};
+    if (request_.max_position != 0) overlay_.position += order.get_side() == Side::kBuy ? shares : -Quantity{shares};
     add_report(order, {.type = ReportType::kFilled, .shares = shares, .price = price, .code = flag});
   }
 
@@ -128,7 +121,7 @@ class Matcher {
   TapeFill find_next_fill() {
     TapeFill fill{history_.get_last_version(), Side::kBuy};
     for (const Side side : kSides) {
-      auto& [orders, search_index] = get_overlay_side(side);
+      auto& [orders, held_orders, search_index] = get_overlay_side(side);
       if (orders.empty()) continue;
       const Priority priority = get_order_priority(orders.front());
       const bool is_searched = std::exchange(searched_priorities_[get_side_index(side)], priority) == priority;
@@ -149,27 +142,90 @@ class Matcher {
     });
   }
 
+  bool is_after_close(Timestamp time) const { return time > get_event_time(request_.market_close_key); }
+
+  // Returns the index of the cross for which orders are held, or the event count.
+  std::uint32_t find_awaited_cross() const {
+    const std::uint32_t end_index = history_.get_last_version();
+    if (overlay_.get_held_count() == 0) return end_index;
+    for (std::uint32_t index = history_.find_cross(overlay_.applied_event_count); index < end_index;
+         index = history_.find_cross(index + 1)) {
+      const MarketEvent& cross = history_.get_events()[index];
+      const bool is_awaited = is_after_close(cross.get_exchange_timestamp())
+                                  ? cross.get_code() == itch::kClosingCross
+                                  : cross.get_code() == itch::kOpeningCross || cross.key > request_.market_open_key;
+      if (is_awaited && cross.key < request_.system_close_key) return index;
+    }
+    return end_index;
+  }
+
   void apply_tape(Timestamp time) {
     const BookVersion version = history_.find_version(get_last_key_at(time), overlay_.applied_event_count);
+    if (const std::uint32_t index = find_awaited_cross(); index < version) {
+      apply_events(index);
+      apply_awaited_cross(begin_event(index));
+    }
+    apply_events(version);
+  }
+
+  void apply_events(BookVersion version) {
     while (may_fill_before(version)) {
       const TapeFill fill = find_next_fill();
       if (fill.event_index >= version) break;
-      advance_version(fill.event_index + 1);
       fill_resting_orders(fill);
     }
-    advance_version(version);
-  }
-
-  void advance_version(BookVersion version) {
-    consumed_orders_.apply_events(history_.get_events().first(version).subspan(overlay_.applied_event_count));
     overlay_.applied_event_count = version;
   }
 
-  void fill_resting_orders(TapeFill fill) {
-    const MarketEvent& event = history_.get_events()[fill.event_index];
+  const MarketEvent& begin_event(std::uint32_t index) {
+    const MarketEvent& event = history_.get_events()[index];
+    overlay_.applied_event_count = index + 1;
     cause_ = {event.get_exchange_timestamp(), ReportPhase::kTape, static_cast<std::uint16_t>(event.key)};
-    std::uint32_t available_shares = consumed_orders_.get_available_shares(event.key, event.quantity);
-    std::vector<RestingOrder>& orders = get_orders(fill.side);
+    return event;
+  }
+
+  void apply_awaited_cross(const MarketEvent& cross) {
+    for (const Side side : kSides) fill_in_cross(cross, side, /*includes_held_orders=*/true);
+    if (!is_after_close(cause_.time)) return release_held_orders(cross.key);
+    const auto first_report_index = std::ssize(reports_);
+    cancel_held_orders(cancel_reason::kExpired);
+    sort_reports_by_token(first_report_index);
+  }
+
+  // A limit better than the cross price has priority over the whole cross. An equal one follows the tape orders that
+  // are ahead of it.
+  void fill_in_cross(const MarketEvent& cross, Side side, bool includes_held_orders) {
+    if (!has_traded_shares(cross)) return;
+    std::vector<RestingOrder*> orders;
+    for (RestingOrder& order : get_orders(side)) orders.push_back(&order);
+    if (includes_held_orders) {
+      for (RestingOrder& order : get_held_orders(side)) orders.push_back(&order);
+      std::ranges::sort(orders, [](const auto* left, const auto* right) { return is_ahead(*left, *right); });
+    }
+    const BookVersion version = overlay_.applied_event_count;
+    BookOrder tape_order = history_.get_order(history_.get_order(get_side_index(side), version).next, version);
+    Quantity available_shares = cross.quantity;
+    for (RestingOrder* order : orders) {
+      while (order->price == cross.price && tape_order.shares != 0 &&
+             get_priority(side, tape_order.price, get_key_time(tape_order.key)) >= get_order_priority(*order)) {
+        available_shares -= tape_order.shares;
+        tape_order = history_.get_order(tape_order.next, version);
+      }
+      if (available_shares <= 0 || !is_marketable(*order, cross.price)) break;
+      const auto shares = static_cast<std::uint32_t>(std::min<Quantity>(available_shares, order->open_shares));
+      available_shares -= shares;
+      fill_shares(*order, shares, cross.price, get_liquidity_flag(cross));
+    }
+    for (OrderQueue* queue : get_queues(side)) std::erase_if(*queue, is_final);
+  }
+
+  void fill_resting_orders(TapeFill fill) {
+    const MarketEvent& event = begin_event(fill.event_index);
+    if (event.type == MarketEventType::kAuctionTrade)
+      return fill_in_cross(event, fill.side, /*includes_held_orders=*/false);
+    std::uint32_t available_shares =
+        is_order_added(event) ? consumed_orders_.get_added_shares(fill.event_index) : event.quantity;
+    OrderQueue& orders = get_orders(fill.side);
     auto order = orders.begin();
     while (available_shares != 0 && order != orders.end() &&
            history_.is_fill_event(fill.side, get_order_priority(*order), fill.event_index)) {
@@ -182,42 +238,78 @@ class Matcher {
     orders.erase(orders.begin(), order);
   }
 
-  Timestamp get_expiry_time(const RestingOrder& order) const {
-    if (order.time_in_force == kDay) return get_close_time(request_.market_close_key);
-    if (order.time_in_force == kSystemHours) return get_close_time(request_.system_close_key);
-    return order.arrival_time + order.time_in_force * kSecond;
+  // Returns when held orders stop waiting for their cross.
+  Timestamp get_hold_deadline() const {
+    const Timestamp open_deadline = get_event_time(request_.market_open_key) + kMaxCrossDelay;
+    const Timestamp close_time = get_event_time(request_.market_close_key);
+    return !overlay_.is_after_close && open_deadline < close_time ? open_deadline : close_time + kMaxCrossDelay;
   }
 
-  // Counts the end of the tape as an expiry. Returns kNever if the order outlasts this slice.
-  Timestamp get_expiry_time_in_slice(const RestingOrder& order) const {
-    const Timestamp time = get_expiry_time(order);
-    if (time < request_.end_time) return time;
-    return request_.is_last_slice ? request_.end_time : kNever;
-  }
-
-  Timestamp find_next_expiry_time() const {
+  Timestamp find_next_deadline() const {
     Timestamp time = kNever;
     for (const OverlaySide& side : overlay_.sides) {
-      for (const RestingOrder& order : side.orders) time = std::min(time, get_expiry_time_in_slice(order));
+      for (const RestingOrder& order : side.orders) time = std::min(time, get_deadline(request_, order));
     }
-    return time;
+    if (overlay_.get_held_count() != 0) {
+      // A cross may release the orders before the close, which holds them again.
+      const Timestamp close_time = get_event_time(request_.market_close_key);
+      const std::uint32_t index = find_awaited_cross();
+      const bool is_released =
+          index < history_.get_last_version() && !is_after_close(history_.get_events()[index].get_exchange_timestamp());
+      time = std::min({time, get_hold_deadline(), is_released ? close_time : kNever});
+    }
+    return overlay_.get_order_count() == 0 ? kNever : limit_to_slice(request_, time);
   }
 
-  void expire_orders(Timestamp time) {
+  void apply_deadlines(Timestamp time) {
     cause_ = {time, ReportPhase::kExpiry};
     const auto first_report_index = std::ssize(reports_);
+    const bool has_tape_ended = time == request_.end_time;
     for (OverlaySide& side : overlay_.sides) {
       for (RestingOrder& order : side.orders) {
-        if (get_expiry_time(order) <= time) {
+        if (get_deadline(request_, order) > time) {
+          if (has_tape_ended) cancel_shares(order, cancel_reason::kClosed);
+        } else if (order.time_in_force == kDay) {
+          insert_order(side.held_orders, order);
+          order.open_shares = 0;
+        } else {
           cancel_shares(order, cancel_reason::kExpired);
-        } else if (time == request_.end_time) {
-          cancel_shares(order, cancel_reason::kClosed);
         }
       }
-      std::erase_if(side.orders, [](const RestingOrder& order) { return order.open_shares == 0; });
+      std::erase_if(side.orders, is_final);
     }
-    std::ranges::sort(reports_.begin() + first_report_index, reports_.end(), {},
+    overlay_.is_after_close = time >= get_event_time(request_.market_close_key);
+    const bool is_hold_over = has_tape_ended || time >= get_hold_deadline();
+    if (is_hold_over && overlay_.is_after_close) cancel_held_orders(cancel_reason::kExpired);
+    if (has_tape_ended) cancel_held_orders(cancel_reason::kClosed);
+    sort_reports_by_token(first_report_index);
+    if (is_hold_over) release_held_orders(get_last_key_at(time));
+  }
+
+  void sort_reports_by_token(std::ptrdiff_t first_index) {
+    std::ranges::sort(reports_.begin() + first_index, reports_.end(), {},
                       [](const MatchReport& entry) { return entry.report.token; });
+  }
+
+  void cancel_held_orders(char reason) {
+    for (OverlaySide& side : overlay_.sides) {
+      for (RestingOrder& order : side.held_orders) cancel_shares(order, reason);
+      side.held_orders.clear();
+    }
+  }
+
+  // Starts continuous trading for the held orders after the tape message last_key. They keep their time priority.
+  void release_held_orders(TapeKey last_key) {
+    const bool can_trade = !history_.is_halted(last_key) &&
+                           !history_.is_locked_or_crossed(overlay_.applied_event_count) &&
+                           last_key < request_.system_close_key;
+    for (OverlaySide& side : overlay_.sides) {
+      for (RestingOrder& order : side.held_orders) {
+        if (can_trade) take_liquidity(order);
+        if (!is_final(order)) insert_order(side.orders, order);
+      }
+      side.held_orders.clear();
+    }
   }
 
   // Requires that `order` is not in the overlay.
@@ -225,25 +317,29 @@ class Matcher {
     if (history_.is_halted(get_last_key_at(cause_.time))) return reject_reason::kHalted;
     if (history_.is_locked_or_crossed(overlay_.applied_event_count)) return reject_reason::kCrossedMarket;
     if (overlay_.get_order_count() >= request_.max_open_orders) return reject_reason::kOpenOrderLimit;
-    return exceeds_position_limit(get_side(order), order.open_shares) ? reject_reason::kPositionLimit
-                                                                      : reject_reason::kNone;
+    return exceeds_position_limit(order.get_side(), order.open_shares) ? reject_reason::kPositionLimit
+                                                                       : reject_reason::kNone;
   }
 
   bool exceeds_position_limit(Side side, std::uint32_t added_shares) const {
     if (request_.max_position == 0) return false;
     Quantity exposure = added_shares + (side == Side::kBuy ? overlay_.position : -overlay_.position);
-    for (const RestingOrder& order : get_orders(side)) exposure += order.open_shares;
-    return exposure > request_.max_position;
+    for (const OrderQueue* queue : get_queues(side)) {
+      for (const RestingOrder& order : *queue) exposure += order.open_shares;
+    }
+    return exposure + request_.omitted_shares[get_side_index(side)] > request_.max_position;
   }
 
   RestingOrder create_order(const OrderMessage& message, char side_code, std::uint32_t filled_shares) const {
     return {.token = message.token,
             .arrival_time = cause_.time,
+            .inbound_index = cause_.sequence,
             .price = message.price,
             .open_shares = message.shares - std::min(message.shares, filled_shares),
             .filled_shares = filled_shares,
             .time_in_force = std::min(message.time_in_force, kSystemHours),
-            .side_code = side_code};
+            .side_code = side_code,
+            .is_post_only = message.display == 'P' || message.display == 'L'};
   }
 
   void enter_order(const OrderMessage& message) {
@@ -255,10 +351,10 @@ class Matcher {
   }
 
   void replace_order(const OrderMessage& message, char reason) {
-    const RestingOrder* resting_order = find_order(message.existing_token);
-    if (resting_order == nullptr) return;
+    const auto [queue, resting_order] = find_order(message.existing_token);
+    if (queue == nullptr) return;
     RestingOrder old_order = *resting_order;
-    erase_order(*resting_order);
+    queue->erase(resting_order);
     RestingOrder order = create_order(message, old_order.side_code, old_order.filled_shares);
     if (reason == reject_reason::kNone) reason = find_reject_reason(order);
     if (reason != reject_reason::kNone) return cancel_shares(old_order, get_cancel_reason(reason));
@@ -266,24 +362,24 @@ class Matcher {
   }
 
   void cancel_order(const OrderMessage& message) {
-    RestingOrder* order = find_order(message.token);
-    if (order == nullptr) return;
+    const auto [queue, order] = find_order(message.token);
+    if (queue == nullptr) return;
     const std::uint32_t kept_shares = message.shares - std::min(message.shares, order->filled_shares);
     if (kept_shares >= order->open_shares) return;
     cancel_shares(*order, cancel_reason::kUserRequest, kept_shares);
-    if (kept_shares == 0) erase_order(*order);
+    if (kept_shares == 0) queue->erase(order);
   }
 
   // The reply states the resulting order, also if the change is refused. `reason` refuses only an increase.
   void modify_order(const OrderMessage& message, char reason) {
-    RestingOrder* resting_order = find_order(message.token);
-    if (resting_order == nullptr) return;
+    const auto [queue, resting_order] = find_order(message.token);
+    if (queue == nullptr) return;
     RestingOrder order = *resting_order;
     const std::uint32_t shares = message.shares - std::min(message.shares, order.filled_shares);
-    const std::string_view valid_sides = get_side(order) == Side::kBuy ? "B" : "STE";
+    const std::string_view valid_sides = order.get_side() == Side::kBuy ? "B" : "STE";
     if (valid_sides.find(message.side) != std::string_view::npos &&
         (shares <= order.open_shares ||
-         (reason == reject_reason::kNone && !exceeds_position_limit(get_side(order), shares - order.open_shares)))) {
+         (reason == reject_reason::kNone && !exceeds_position_limit(order.get_side(), shares - order.open_shares)))) {
       order.side_code = message.side;
       order.open_shares = shares;
     }
@@ -291,14 +387,15 @@ class Matcher {
                        .previous_token = order.token,
                        .side = order.side_code,
                        .shares = order.open_shares});
-    if (order.open_shares == 0) return erase_order(*resting_order);
-    if (order.open_shares <= std::exchange(*resting_order, order).open_shares) return;
-    erase_order(*resting_order);
-    order.arrival_time = cause_.time;
-    insert_order(order);
+    if (order.open_shares > resting_order->open_shares) {
+      order.arrival_time = cause_.time;
+      order.inbound_index = cause_.sequence;
+    }
+    queue->erase(resting_order);
+    if (!is_final(order)) insert_order(*queue, order);
   }
 
-  // Acknowledges an Enter or a Replace, matches the order, and rests or cancels the remainder.
+  // Acknowledges an Enter or a Replace, matches the order, and rests, holds or cancels the remainder.
   void accept_order(RestingOrder& order, const OrderMessage& message) {
     const bool is_replace = message.action == OrderAction::kReplace;
     add_report(order, {.type = is_replace ? ReportType::kReplaced : ReportType::kAccepted,
@@ -311,68 +408,72 @@ class Matcher {
                        .display = message.display,
                        .code = order.open_shares == 0 ? order_state::kDead : order_state::kLive});
     if (order.open_shares == 0) return;
-    const std::vector<RestingOrder>& opposite_orders = get_orders(get_opposite_side(get_side(order)));
-    if (!opposite_orders.empty() && is_marketable(order, opposite_orders.front().price)) {
-      return cancel_shares(order, cancel_reason::kSelfMatch);
+    for (const OrderQueue* queue : get_queues(get_opposite_side(order.get_side()))) {
+      if (!queue->empty() && is_marketable(order, queue->front().price)) {
+        return cancel_shares(order, cancel_reason::kSelfMatch);
+      }
     }
-    take_liquidity(order, /*is_post_only=*/message.display == 'P' || message.display == 'L');
+    if (is_before_open_ && order.time_in_force == kDay) {
+      insert_order(get_held_orders(order.get_side()), order);
+      min_deadline_ = find_next_deadline();
+      return;
+    }
+    take_liquidity(order);
     if (order.open_shares == 0) return;
     if (order.time_in_force == kImmediateOrCancel) return cancel_shares(order, cancel_reason::kImmediateOrCancel);
-    insert_order(order);
+    insert_order(get_orders(order.get_side()), order);
   }
 
-  void take_liquidity(RestingOrder& order, bool is_post_only) {
-    const Side tape_side = get_opposite_side(get_side(order));
+  void take_liquidity(RestingOrder& order) {
+    const Side tape_side = get_opposite_side(order.get_side());
     const BookVersion version = overlay_.applied_event_count;
     if (!is_marketable(order, history_.get_best_price(tape_side, version))) return;
-    history_.visit_orders(tape_side, version, [&](const BookOrder& tape_order) {
-      if (!is_marketable(order, tape_order.price)) return false;
-      const std::uint32_t shares =
-          std::min(order.open_shares, consumed_orders_.get_available_shares(tape_order.key, tape_order.shares));
-      if (shares == 0) return true;
-      if (is_post_only) {
+    const auto take_order = [&](const BookOrder& tape_order, std::uint32_t available_shares) {
+      if (order.is_post_only) {
         cancel_shares(order, cancel_reason::kPostOnly);
       } else {
+        const std::uint32_t shares = std::min(order.open_shares, available_shares);
         consumed_orders_.consume_shares(tape_order.key, tape_order.shares, shares);
         fill_shares(order, shares, tape_order.price, liquidity_flag::kRemoved);
       }
-      return order.open_shares != 0;
-    });
+      return !is_final(order);
+    };
+    consumed_orders_.visit_available_orders(tape_side, order.price, version, take_order);
   }
 
-  void insert_order(const RestingOrder& order) {
-    auto& [orders, search_index] = get_overlay_side(get_side(order));
-    const auto position =
-        std::ranges::upper_bound(orders, get_order_priority(order), std::greater(), get_order_priority);
-    if (position == orders.begin()) search_index = 0;
-    orders.insert(position, order);
-    min_expiry_time_ = std::min(min_expiry_time_, get_expiry_time_in_slice(order));
+  void insert_order(OrderQueue& queue, const RestingOrder& order) {
+    OverlaySide& side = get_overlay_side(order.get_side());
+    const auto position = std::ranges::upper_bound(queue, order, is_ahead);
+    if (&queue == &side.orders && position == queue.begin()) side.search_index = 0;
+    queue.insert(position, order);
+    min_deadline_ = std::min(min_deadline_, get_deadline_in_slice(request_, order));
   }
 
-  const BookHistory history_;
+  const BookHistory& history_;
   const MatchRequest& request_;
   Overlay& overlay_;
   ConsumedOrders consumed_orders_;
   std::vector<MatchReport>& reports_;
   Cause cause_;
+  bool is_before_open_ = false;  // Of the current command.
   // By side. For this priority, a search_index above applied_event_count is the next fill event or the event count.
   std::array<Priority, 2> searched_priorities_;
-  Timestamp min_expiry_time_ = kNever;  // A lower bound: the order that set it may be gone.
+  Timestamp min_deadline_ = kNever;  // A lower bound: the order that set it may be gone.
 };
 
-void forecast_reports(ByteSpan partition_image, const MatchRequest& request, MatchResult& result) {
+void forecast_reports(const BookHistory& history, const MatchRequest& request, MatchResult& result) {
   constexpr std::size_t kMaxForecastSize = 6;
   auto& [reports, end_time] = result.forecast;
   reports.clear();
   end_time = result.next_report_time;
   if (end_time > request.forecast_time) return;
-  MatchResult future{result.overlay, std::move(reports)};
-  Matcher matcher(partition_image, request, future);
-  while (end_time <= request.forecast_time && future.reports.size() < kMaxForecastSize) {
+  thread_local Overlay future_overlay;  // Keeps its buffers.
+  future_overlay = result.overlay;
+  Matcher matcher(history, request, future_overlay, reports);
+  while (end_time <= request.forecast_time && reports.size() < kMaxForecastSize) {
     matcher.advance_time(end_time);
     end_time = matcher.find_next_report_time();
   }
-  reports = std::move(future.reports);
 }
 
 }  // namespace
@@ -385,11 +486,13 @@ void prefetch_request(ByteSpan partition_image, const MatchRequest& request) {
 void match_orders(ByteSpan partition_image, MatchRequest& request, MatchResult& result) {
   result.overlay.take_state(request.overlay);
   result.reports.clear();
-  Matcher matcher(partition_image, request, result);
+  const BookHistory history(partition_image, request.locate);
+  Matcher matcher(history, request, result.overlay, result.reports);
   for (const MatchCommand& command : request.commands) matcher.apply_command(command);
   matcher.advance_time(request.target_time);
+  matcher.update_consumed_orders();
   result.next_report_time = matcher.find_next_report_time();
-  forecast_reports(partition_image, request, result);
+  forecast_reports(history, request, result);
 }
 
 }  // namespace lomond

@@ -7,11 +7,19 @@
 
 namespace lomond {
 
+// Nasdaq reports each instrument's opening and closing cross after the system event. Held orders wait this long for it.
+inline constexpr Duration kMaxCrossDelay = 5 * kSecond;
+
 struct MatchCommand {
   TimedOrder order;
-  std::uint32_t inbound_index = 0;  // Orders the commands of one exchange across instruments.
+  std::uint32_t inbound_index = 0;  // Counts the session's earlier messages with this arrival time.
   // Set on a Replace that failed the session's checks, which cancels the existing order.
   char reject_reason = reject_reason::kNone;
+  bool is_before_open = false;
+
+  Token get_amended_token() const {
+    return order.message.action == OrderAction::kReplace ? order.message.existing_token : order.message.token;
+  }
 };
 
 struct MatchRequest {
@@ -22,6 +30,7 @@ struct MatchRequest {
   Timestamp forecast_time = -kNever;  // Of the last report that the result may forecast. Less than end_time.
   // From SliceInfo.
   Timestamp end_time = 0;
+  TapeKey market_open_key = kMaxTapeKey;
   TapeKey market_close_key = kMaxTapeKey;
   TapeKey system_close_key = kMaxTapeKey;
   bool is_last_slice = false;
@@ -30,7 +39,8 @@ struct MatchRequest {
   Quantity max_position = 0;
 
   Overlay overlay;
-  std::vector<MatchCommand> commands;  // In arrival order; arrival times are <= target_time and < end_time.
+  std::array<Quantity, 2> omitted_shares{};  // By side: of the open orders that `overlay` lacks. See OrderStore.
+  std::vector<MatchCommand> commands;        // In arrival order; arrival times are <= target_time and < end_time.
 };
 
 enum class ReportPhase : std::uint8_t { kTape, kExpiry, kInbound };
@@ -54,7 +64,7 @@ struct MatchResult {
   Overlay overlay;
   std::vector<MatchReport> reports;  // All up to target_time, in merge key order.
   // Without further commands, this slice causes no report before this time; kNever if it causes none. It is exact,
-  // except that it may name a tape replace whose shares the session has already consumed.
+  // except that it may name a tape replace or a cross with no shares for the session, or the start or end of a hold.
   Timestamp next_report_time = kNever;
   InstrumentForecast forecast;
 };

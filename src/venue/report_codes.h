@@ -55,6 +55,9 @@ inline constexpr char kDead = 'D';
 namespace liquidity_flag {
 inline constexpr char kAdded = 'A';
 inline constexpr char kRemoved = 'R';
+inline constexpr char kOpeningCross = 'O';
+inline constexpr char kClosingCross = 'C';
+inline constexpr char kHaltCross = 'H';
 }  // namespace liquidity_flag
 
 namespace system_event {

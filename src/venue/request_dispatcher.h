@@ -2,17 +2,20 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
 #include <optional>
 
 #include "venue/limits.h"
-#include "venue/matcher.h"
+#include "venue/order_store.h"
 
 namespace lomond {
 
 struct SessionInstrument {
   Locate locate = 0;
   Overlay overlay;
-  Timestamp due_time = kNever;  // A round with this target time or a later one needs a request.
+  Timestamp due_time = kNever;  // A round with this target time or a later one may have reports.
+  // The next reports of `overlay` that rounds have already taken from its forecast.
+  std::uint32_t published_report_count = 0;
 };
 
 struct MergedReport {
@@ -28,7 +31,8 @@ inline Report create_reject(const TimedOrder& order, char reason) {
 }
 
 // Owns the session's overlays. A round is begin_round(), the commands in arrival order, add_due_requests(), matching
-// and finish_round(). Unless it reaches the end of its slice, it touches only the instruments that get a request.
+// and check_results() until no request remains, and finish_round(). Unless it reaches the end of its slice, it touches
+// only the instruments that have commands or reports.
 class RequestDispatcher {
  public:
   // `instruments` comes from save_instruments().
@@ -39,17 +43,25 @@ class RequestDispatcher {
   void save_instruments(Bytes& output) const;
   // Requires that the last round reached the end of the previous slice.
   void begin_slice();
+  void set_starting_position(Locate locate, Quantity position);
 
-  void begin_round(const SliceInfo& slice, const VenueLimits& limits, Timestamp target_time,
-                   Duration forecast_duration);
+  void begin_round(const SliceInfo& slice, const VenueLimits& limits);
+  // Matching a command is linear in the orders of its request, so a burst in one instrument takes several rounds.
+  bool is_round_full() const { return is_round_full_; }
   void add_enter(const MatchCommand& command, Locate locate);
   // Adds a Replace or a Cancel, unless its order is known not to be live.
   void add_amendment(const MatchCommand& command);
   // Answers an Enter without a request.
   void add_reject(const MatchCommand& command, char reason);
-  void add_due_requests();
-  std::span<MatchRequest> get_requests() { return std::span(requests_).first(requested_instruments_.size()); }
-  std::span<MatchResult> get_results() { return std::span(results_).first(requested_instruments_.size()); }
+  void add_due_requests(Timestamp target_time, Duration forecast_duration);
+  std::span<MatchRequest> get_requests() {
+    return std::span(requests_).first(requested_instruments_.size()).subspan(checked_count_);
+  }
+  std::span<MatchResult> get_results() {
+    return std::span(results_).first(requested_instruments_.size()).subspan(checked_count_);
+  }
+  // Leaves the requests that need more orders of their OrderStore and must be matched again.
+  void check_results();
   // Returns the round's reports in canonical order; valid until the next round begins.
   std::span<const MergedReport> finish_round();
 
@@ -65,6 +77,7 @@ class RequestDispatcher {
   struct Instrument : SessionInstrument {
     std::optional<std::uint16_t> request_index;  // In the current round.
     InstrumentForecast forecast;
+    std::unique_ptr<OrderStore> order_store;  // If present, it has the orders instead of `overlay`.
   };
 
   struct DueEntry {
@@ -76,6 +89,11 @@ class RequestDispatcher {
 
   InstrumentIndex find_or_add_instrument(Locate locate);
   MatchRequest& find_or_add_request(InstrumentIndex index);
+  void add_command(InstrumentIndex index, const MatchCommand& command);
+  void complete_request(Instrument& instrument, MatchRequest& request) const;
+  void publish_forecast(InstrumentIndex index);
+  static void take_overlay(Instrument& instrument, const MatchRequest& request, MatchResult& result);
+  void collect_forecasts(std::size_t heap_index, Timestamp& end_time);
   void set_due_time(InstrumentIndex index, Timestamp time);
   void update_routes(InstrumentIndex index, const MatchReport& entry);
   void merge_report(const MatchReport& entry, Locate locate);
@@ -91,6 +109,9 @@ class RequestDispatcher {
   VenueLimits limits_;
   Timestamp target_time_ = 0;
   Timestamp forecast_time_ = 0;
+  bool is_round_full_ = false;
+  std::size_t front_size_ = 0;     // For OrderStore::select_orders.
+  std::size_t checked_count_ = 0;  // The requests before this index have their final results.
   std::vector<InstrumentIndex> requested_instruments_;
   std::vector<MatchRequest> requests_;
   std::vector<MatchResult> results_;

@@ -11,8 +11,9 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint8_t kStateVersion = 1;
+constexpr std::uint8_t kStateVersion = 2;
 constexpr std::uint32_t kMaxPrice = 1'999'999'900;
+constexpr Timestamp kScheduledOpenTime = 34'200 * kSecond;  // 09:30.
 constexpr Duration kMaxForecastDuration = 60 * kSecond;
 constexpr std::uint64_t kPlantedBugMatchNumber = 3;
 
@@ -31,11 +32,28 @@ struct SessionState {
   Throttle throttle;
   std::uint64_t last_order_reference = 0;
   std::uint64_t last_match_number = 0;
+  Timestamp last_arrival_time = -kNever;
+  std::uint32_t last_inbound_index = 0;
+  std::vector<StartingPosition> unlisted_positions;  // Empty without a position limit.
 };
+
+bool has_passed(TapeKey key, Timestamp time) { return key != kMaxTapeKey && get_key_time(key) <= time; }
+
+// A tape whose only system event is the start of messages counts as open from the scheduled time on.
+bool is_outside_system_hours(const SliceInfo& slice, Timestamp time) {
+  if (has_passed(slice.system_close_key, time)) return true;
+  return time < kScheduledOpenTime && has_passed(slice.start_of_messages_key, time) &&
+         !has_passed(std::min(slice.system_open_key, slice.market_open_key), time);
+}
+
+// Regulation NMS rule 612 allows fractions of a cent only below $1.
+bool is_valid_price(std::uint32_t price) {
+  return price != 0 && price <= kMaxPrice && (price < kDollar || price % kCent == 0);
+}
 
 }  // namespace
 
-// An exchange takes one round of requests per slice that it touches.
+// An exchange takes at least one round of requests per slice that it touches.
 class SessionVenue::Implementation {
  public:
   explicit Implementation(const SessionState& state) : state_(state) {}
@@ -64,14 +82,17 @@ class SessionVenue::Implementation {
     }
     while (state_.phase == DayPhase::kOpen) {
       if (!slice_) return Step::kNeedSlice;
-      if (!std::exchange(is_awaiting_results_, false)) {
+      if (is_awaiting_results_) {
+        dispatcher_.check_results();
+      } else {
         begin_round();
-        is_awaiting_results_ = !dispatcher_.get_requests().empty();
-        if (is_awaiting_results_) return Step::kNeedResults;
       }
+      is_awaiting_results_ = !dispatcher_.get_requests().empty();
+      if (is_awaiting_results_) return Step::kNeedResults;
       for (const MergedReport& entry : dispatcher_.finish_round()) {
         publish_report(*entry.report, reports_, state_.last_match_number);
       }
+      if (dispatcher_.is_round_full()) continue;
       if (state_.promise < slice_->end_time) {
         state_.next_report_time = std::min(dispatcher_.find_next_due_time(), slice_->end_time);
         return Step::kDone;
@@ -102,18 +123,31 @@ class SessionVenue::Implementation {
       listings_.try_emplace(listing.symbol.get_bits(), listing);
     }
     listing_count_ = listings.size();
+    std::erase_if(state_.unlisted_positions, [this](const StartingPosition& position) {
+      const auto listing = listings_.find(position.symbol.get_bits());
+      if (listing != listings_.end()) dispatcher_.set_starting_position(listing->second.locate, position.quantity);
+      return listing != listings_.end();
+    });
   }
 
  private:
   friend class SessionVenue;
 
   void begin_round() {
-    dispatcher_.begin_round(*slice_, state_.limits, std::min(state_.promise, slice_->end_time), forecast_duration_);
-    for (; next_order_index_ < orders_.size() && orders_[next_order_index_].arrival_time < slice_->end_time;
-         ++next_order_index_) {
-      route_command({orders_[next_order_index_], next_order_index_});
+    dispatcher_.begin_round(*slice_, state_.limits);
+    for (; next_order_index_ < orders_.size() && !dispatcher_.is_round_full(); ++next_order_index_) {
+      const Timestamp time = orders_[next_order_index_].arrival_time;
+      if (time >= slice_->end_time) break;
+      state_.last_inbound_index = time == state_.last_arrival_time ? state_.last_inbound_index + 1 : 0;
+      state_.last_arrival_time = time;
+      route_command(
+          {.order = orders_[next_order_index_],
+           .inbound_index = state_.last_inbound_index,
+           .is_before_open = has_passed(slice_->system_open_key, time) && !has_passed(slice_->market_open_key, time)});
     }
-    dispatcher_.add_due_requests();
+    const Timestamp target_time =
+        dispatcher_.is_round_full() ? state_.last_arrival_time : std::min(state_.promise, slice_->end_time);
+    dispatcher_.add_due_requests(target_time, forecast_duration_);
   }
 
   // Nothing here may depend on whether an order is still live: that is known only per round, so it varies with
@@ -144,18 +178,17 @@ class SessionVenue::Implementation {
   // Charges the throttle for an Enter, a Replace or a Modify, and returns its reject reason.
   char check_order(const TimedOrder& order) {
     const OrderMessage& message = order.message;
-    const auto has_passed = [&order](TapeKey key) {
-      return key != kMaxTapeKey && get_key_time(key) <= order.arrival_time;
-    };
     const bool is_admitted = state_.throttle.admit_message(state_.limits, order.arrival_time);
-    if (has_passed(slice_->system_close_key)) return reject_reason::kClosed;
-    if (message.time_in_force == kDay && has_passed(slice_->market_close_key)) return reject_reason::kClosed;
+    if (is_outside_system_hours(*slice_, order.arrival_time)) return reject_reason::kClosed;
+    if (message.time_in_force == kDay && has_passed(slice_->market_close_key, order.arrival_time)) {
+      return reject_reason::kClosed;
+    }
     if (!is_admitted) return reject_reason::kThrottled;
     if (const std::optional<char> reason = ouch::get_unsupported_option_reason(message)) return *reason;
     if (message.shares == 0 || message.shares > state_.limits.max_order_quantity)
       return reject_reason::kInvalidQuantity;
     if (message.action == OrderAction::kModify) return reject_reason::kNone;
-    if (message.price == 0 || message.price > kMaxPrice) return reject_reason::kInvalidPrice;
+    if (!is_valid_price(message.price)) return reject_reason::kInvalidPrice;
     const bool is_side_valid = message.side == 'B' || message.side == 'S' || message.side == 'T' || message.side == 'E';
     return is_side_valid || message.action == OrderAction::kReplace ? reject_reason::kNone
                                                                     : reject_reason::kInvalidSide;
@@ -215,9 +248,14 @@ class SessionVenue::Implementation {
   const bool has_missing_fill_bug_ = is_bug_planted("missing_fill");
 };
 
-SessionVenue::SessionVenue(const VenueLimits& limits, Timestamp start_time, SliceIndex first_slice)
+SessionVenue::SessionVenue(const VenueLimits& limits, Timestamp start_time, SliceIndex first_slice,
+                           std::span<const StartingPosition> starting_positions)
     : implementation_(std::make_unique<Implementation>(SessionState{
-          .limits = limits, .start_time = start_time, .slice_index = first_slice, .next_report_time = start_time})) {}
+          .limits = limits, .start_time = start_time, .slice_index = first_slice, .next_report_time = start_time})) {
+  if (limits.max_position == 0) return;
+  implementation_->state_.unlisted_positions.assign(starting_positions.begin(), starting_positions.end());
+}
+
 SessionVenue::SessionVenue(SessionVenue&&) noexcept = default;
 SessionVenue& SessionVenue::operator=(SessionVenue&&) noexcept = default;
 SessionVenue::~SessionVenue() = default;

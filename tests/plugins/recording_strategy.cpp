@@ -199,7 +199,8 @@ class RecordingStrategy final : public Strategy {
     const TimeInForce time_in_force =
         std::array{is_aggressive ? kImmediateOrCancel : kDay, TimeInForce{1}}[context.draw_random() % 2];
     if (const ClientOrderId id = context.submit_order({instrument_id, side, price, quantity, time_in_force})) {
-      record_row(context, RowKind::kSubmit, id, price, quantity, context.get_symbol(instrument_id).get_bits(), side);
+      record_row(context, RowKind::kSubmit, id, price, quantity, context.get_symbol(instrument_id).get_bits(), side,
+                 time_in_force);
     }
   }
 

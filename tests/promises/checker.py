@@ -34,7 +34,8 @@ def remove_signals(rows: Iterable[Row]) -> list[Row]:
 
 def compute_event_index(rows: list[Row], tape: Tape, strategy: Strategy) -> int:
     """Returns the index of the last input in `rows`. Feed events without a callback count too."""
-    last_key = max((row.key for row in rows if isinstance(row, Feed)), default=-1)
+    last_snapshot_key = strategy.start_time << 16 | 0xFFFF
+    last_key = max((max(row.key, last_snapshot_key) for row in rows if isinstance(row, Feed)), default=-1)
     feed_count = sum(event.key <= last_key for event in tape.select_inputs(strategy.symbols, strategy.start_time))
     return feed_count + sum(isinstance(row, (Report, Timer)) for row in rows) - 1
 
@@ -93,7 +94,8 @@ class Checker:
                 yield f"P3: {stream} ended before on_stop"
                 continue
             checks = [order_checks.check_order_states(rows), order_checks.check_fills(rows, tape),
-                      order_checks.check_timers(rows), order_checks.check_answer_order(rows)]
+                      order_checks.check_market_hours(rows, tape), order_checks.check_timers(rows),
+                      order_checks.check_answer_order(rows)]
             if strategy.parameters.get("use_replace") is False:
                 checks.append(order_checks.check_throttle(rows, strategy, tape))
             yield from (f"{violation} ({stream})" for check in checks for violation in check)

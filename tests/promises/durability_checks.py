@@ -40,10 +40,11 @@ def check_saved_feed(records: dict[str, list[bytes]], tape: Tape, last_key: int)
 
 
 def find_callback_indices(tape: Tape, strategy: Strategy) -> list[int]:
-    """Returns the indices, among a strategy's feed inputs, of those with a callback."""
+    """Returns the index, among a strategy's feed inputs, of each callback. A snapshot has them at its last input."""
     keys = {event.key for event in tape.select_callbacks(strategy.symbols, strategy.start_time)}
     inputs = tape.select_inputs(strategy.symbols, strategy.start_time)
-    return [index for index, event in enumerate(inputs) if event.key in keys]
+    snapshot_size = sum(event.key >> 16 <= strategy.start_time for event in inputs)
+    return [max(index, snapshot_size - 1) for index, event in enumerate(inputs) if event.key in keys]
 
 
 def check_saved_session(rows: list[Row], saved: SavedSession, has_stamps: bool,

@@ -12,6 +12,7 @@ from promises.recording import NO_LIMIT, encode_symbol
 (ADD, CANCEL, REPLACE, EXECUTION, PRICED_EXECUTION, AUCTION_EXECUTION, HIDDEN_TRADE, AUCTION_TRADE, LISTING,
  TRADING_ACTION, SYSTEM_EVENT, OTHER) = range(12)
 MARKET_WIDE = encode_symbol("")
+MAX_PRICE = 2_000_000_000
 
 
 class Event(NamedTuple):
@@ -23,6 +24,11 @@ class Event(NamedTuple):
     quantity: int
     bid: int
     ask: int
+
+    def has_callback(self) -> bool:
+        if self.event_type >= LISTING:
+            return self.event_type != OTHER
+        return self.quantity > 0 and (self.event_type < HIDDEN_TRADE or 0 < self.price <= MAX_PRICE)
 
 
 class Book:
@@ -50,6 +56,8 @@ class Book:
             return HIDDEN_TRADE if message_type == "P" else AUCTION_TRADE, price, quantity
         if message_type == "R":
             self.symbol = int.from_bytes(body[:8], "little")
+        if message_type == "h" and body[8:9] == b"Q":
+            return TRADING_ACTION, 0, 0
         return {"R": LISTING, "H": TRADING_ACTION, "S": SYSTEM_EVENT}.get(message_type, OTHER), 0, 0
 
     def _change_order(self, message_type: str, reference: int, fields: bytes) -> tuple[int, int, int]:
@@ -96,7 +104,7 @@ class Tape:
         self.frames: list[bytes] = []  # As sequenced: tracking_number is the ordinal within the timestamp.
         # For the key of each event that a snapshot can hold, the key of the event that removes it from the state.
         self._expiry_keys: dict[int, int] = {}
-        self._state_keys: dict[bytes, int] = {}  # By order reference, or by locate for a trading action.
+        self._state_keys: dict[bytes, int] = {}  # By order reference, or by type and locate for a trading action.
         books: dict[bytes, Book] = defaultdict(Book)
         key = -1
         for frame in split_frames(path.read_bytes()):
@@ -106,12 +114,14 @@ class Tape:
             self.events.append(Event(key, event_type, book.symbol, price, quantity, *book.get_quotes()))
             self.frames.append(frame[:5] + (key & 0xFFFF).to_bytes(2, "big") + frame[7:])
             self._track_state(frame, book)
-        self.market_close_time = next(
-            event.key >> 16 for event, frame in zip(self.events, self.frames) if frame[2:3] + frame[13:] == b"SM")
+        event_times = {frame[13:]: event.key >> 16 for event, frame in zip(self.events, self.frames)
+                       if event.event_type == SYSTEM_EVENT}
+        self.system_open_time, self.market_open_time = event_times[b"S"], event_times[b"Q"]
+        self.market_close_time = event_times[b"M"]
 
     def _track_state(self, frame: bytes, book: Book) -> None:
         key, event_type, *_ = self.events[-1]
-        identifier = frame[3:5] if event_type == TRADING_ACTION else frame[13:21]
+        identifier = frame[2:5] if event_type == TRADING_ACTION else frame[13:21]
         ends_order = CANCEL <= event_type <= AUCTION_EXECUTION and int.from_bytes(identifier, "big") not in book.orders
         if (ends_order or event_type == TRADING_ACTION) and identifier in self._state_keys:
             self._expiry_keys[self._state_keys.pop(identifier)] = key
@@ -137,6 +147,9 @@ class Tape:
                 and self._expiry_keys.get(event.key, event.key) >= start_key]
 
     def select_callbacks(self, symbols: list[str], start_time: int) -> list[Event]:
-        """Returns the inputs for which the strategy is called."""
-        return [event for event in self.select_inputs(symbols, start_time)
-                if event.event_type != OTHER and (event.event_type >= LISTING or event.key >> 16 > start_time)]
+        """Returns the events for which the strategy is called. Those of the snapshot have its final quotes."""
+        inputs = self.select_inputs(symbols, start_time)
+        snapshot = [event for event in inputs if event.key >> 16 <= start_time]
+        quotes = {event.symbol: {"bid": event.bid, "ask": event.ask} for event in snapshot}
+        return [*(event._replace(**quotes[event.symbol]) for event in snapshot if event.event_type >= LISTING),
+                *filter(Event.has_callback, inputs[len(snapshot):])]

@@ -3,15 +3,17 @@
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 
-from promises.itch_tape import ADD, EXECUTION, HIDDEN_TRADE, PRICED_EXECUTION, REPLACE, Tape
+from promises.itch_tape import ADD, AUCTION_TRADE, EXECUTION, HIDDEN_TRADE, PRICED_EXECUTION, REPLACE, Tape
 from promises.recording import (ACCEPTED, CANCELED, FILLED, REJECTED, SYSTEM, CancelTimer, Modify, Report, Row,
                                 SetTimer, Stop, Submit, Timer)
 from promises.scenario import SECOND, Strategy
 
 DEAD_ORDER_CODE = ord("D")
 ADDED_LIQUIDITY_CODE = ord("A")
+CROSS_CODES = b"OCH"
+DAY = 99_998
 THROTTLE_CODE = ord("t")
-CLOSED_CODE = ord("C")  # After the close, this reject reason takes precedence.
+CLOSED_CODE = ord("C")  # While the market is closed, this reject reason takes precedence.
 
 
 def check_order_states(rows: list[Row]) -> Iterator[str]:
@@ -65,6 +67,25 @@ def check_fills(rows: list[Row], tape: Tape) -> Iterator[str]:
         yield f"P3: {rows[-1]} has expected cash={cash}"
 
 
+def check_market_hours(rows: list[Row], tape: Tape) -> Iterator[str]:
+    """A fill in a cross has the time and price of one. A day order has other fills only in market hours."""
+    orders = {row.order_id: row for row in rows if isinstance(row, Submit)}
+    cross_quantities: Counter[tuple[int, int, int]] = Counter()
+    for row in rows:
+        if not isinstance(row, Report) or row.report_type != FILLED:
+            continue
+        order = orders[row.order_id]
+        if row.code in CROSS_CODES:
+            cross_quantities[row.exchange_time, order.symbol, row.price] += row.quantity
+        elif order.time_in_force == DAY and not tape.market_open_time <= row.exchange_time <= tape.market_close_time:
+            yield f"P3: {row} fills a day order outside market hours"
+    for (time, symbol, price), quantity in cross_quantities.items():
+        tape_quantity = sum(event.quantity for event in tape.find_events(time)
+                            if (event.event_type, event.symbol, event.price) == (AUCTION_TRADE, symbol, price))
+        if quantity > tape_quantity:
+            yield f"P3: cross fills at time={time} have {quantity} shares, and the cross has {tape_quantity}"
+
+
 def check_timers(rows: list[Row]) -> Iterator[str]:
     """No timer fires early, after its cancellation, or twice for one deadline."""
     timers: dict[int, SetTimer] = {}
@@ -113,7 +134,7 @@ def check_throttle(rows: list[Row], strategy: Strategy, tape: Tape) -> Iterator[
             arrival_time = row.exchange_time
             is_throttled = (row.report_type, row.code) == (REJECTED, THROTTLE_CODE)
             if (row.report_type, row.code) == (REJECTED, CLOSED_CODE):
-                if arrival_time < tape.market_close_time:
+                if tape.system_open_time <= arrival_time < tape.market_close_time:
                     yield f"P5: {row} has reason C before market_close_time={tape.market_close_time}"
             elif is_throttled != (credit < SECOND):
                 yield f"P5: {row} arrived when the bucket held {credit / SECOND} tokens"

@@ -48,6 +48,7 @@ class Submit(NamedTuple):
     quantity: int
     symbol: int
     is_sell: int
+    time_in_force: int
 
 
 class Modify(NamedTuple):

@@ -109,7 +109,7 @@ def decode_session(records: list[bytes]) -> SavedSession:
 
 def decode_manifest(record: bytes) -> SliceManifest:
     decoder = Decoder(record)
-    decoder.read_fields("1usuu1s")  # Version, SliceInfo and start time.
+    decoder.read_fields("1usuu1uuus")  # Version, SliceInfo and start time.
     decoder.read_vector("u8u")  # Listings.
     decoder.read_vector("u")  # Unlisted locates.
     chunks = decoder.read_vector(CHUNK_INFO_LAYOUT)

@@ -28,6 +28,8 @@ def test_run_without_faults_keeps_every_promise(reference_run):
     (lambda row: isinstance(row, Feed), lambda row: [], "differs from the tape"),
     (lambda row: isinstance(row, Timer), lambda row: [row, row], "is a duplicate"),
     (match_report(FILLED, ADDED_LIQUIDITY_CODE), lambda row: [row._replace(exchange_time=1)], "the tape has 0"),
+    (match_report(FILLED), lambda row: [row._replace(exchange_time=1)], "outside market hours"),
+    (match_report(FILLED), lambda row: [row._replace(code=ord("O"))], "the cross has 0"),
     (match_report(FILLED), lambda row: [row._replace(price=1)], "expected cash"),
     (match_report(FILLED), lambda row: [row._replace(price=1)], "is not saved"),
     (match_report(CANCELED), lambda row: [], "no final state"),

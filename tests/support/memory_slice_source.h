@@ -87,9 +87,7 @@ class MemorySliceSource : public SliceSource {
         is_listed[locate] = true;
         listings_.push_back({key, message.get_symbol(), locate});
       } else if (message.get_type() == itch::kSystemEvent) {
-        const char code = message.get_event_code();
-        if (code == itch::kEndOfMarketHours) info.market_close_key = std::min(info.market_close_key, key);
-        if (code == itch::kEndOfSystemHours) info.system_close_key = std::min(info.system_close_key, key);
+        info.record_system_event(message.get_event_code(), key);
       }
       info.end_time = message.get_timestamp() + 1;
       Slice& slice = slices_.back();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdlib>
+#include <map>
 #include <utility>
 
 #include "base/error.h"
@@ -37,19 +38,27 @@ inline Bytes generate_whole_tape(const TapeOptions& options) {
   return tape;
 }
 
-// Writes a consistent tape with a narrow price range, many equal timestamps, halts, crossed books, late listings and
-// both closes. Timestamps are multiples of time_step. Two of its three instruments share a partition.
+// Writes a consistent tape with a narrow price range, many equal timestamps, halts, crossed books, late listings,
+// crosses and system events. Timestamps are multiples of time_step. Two of its three instruments share a partition.
 class DenseTapeWriter {
  public:
-  DenseTapeWriter(Random& random, Duration time_step) : random_(random), time_step_(time_step) {}
+  // A book holds at most max_order_count orders. A deep one is never crossed, because it would stay so.
+  DenseTapeWriter(Random& random, Duration time_step, std::uint32_t max_order_count = kShallowOrderCount)
+      : random_(random), time_step_(time_step), max_order_count_(max_order_count) {}
 
   Bytes write_tape(std::uint32_t message_count) {
     const std::uint32_t market_close_index = message_count * 3 / 4 + draw_below(message_count / 4);
     const std::uint32_t system_close_index = market_close_index + 1 + draw_below(message_count / 4);
+    std::map<std::uint32_t, char> event_codes{{market_close_index, 'M'}, {system_close_index, 'E'}};
+    std::uint32_t event_index = 0;
+    for (const char code : {'O', 'S', 'Q'}) {
+      event_index += 1 + draw_below(1 + message_count / (code == 'Q' ? 2 : 30));
+      if (draw_below(5) != 0) event_codes.emplace(event_index, code);
+    }
     for (std::uint32_t index = 0; index < message_count; ++index) {
       if (draw_below(3) == 0) key_ += static_cast<TapeKey>(time_step_ * (1 + draw_below(2))) << 16;
-      if (index == market_close_index || index == system_close_index) {
-        itch::append_system_event(tape_, key_, index == market_close_index ? 'M' : 'E');
+      if (event_codes.contains(index)) {
+        itch::append_system_event(tape_, key_, event_codes[index]);
       } else {
         write_message(instruments_[draw_below(index < message_count / 8 ? 2 : 3)]);
       }
@@ -58,6 +67,8 @@ class DenseTapeWriter {
   }
 
  private:
+  static constexpr std::uint32_t kShallowOrderCount = 20;
+
   struct Order {
     std::uint64_t reference;
     Side side;
@@ -69,14 +80,20 @@ class DenseTapeWriter {
     Symbol symbol;
     bool is_listed = false;
     bool is_halted = false;
+    bool is_operationally_halted = false;
     std::vector<Order> orders;
   };
 
   std::uint32_t draw_below(std::size_t bound) { return static_cast<std::uint32_t>(random_.draw_below(bound)); }
 
   std::uint32_t draw_price(Side side) {
-    const std::uint32_t depth = draw_below(25) == 0 ? draw_below(2) : 2 + draw_below(3);
+    const std::uint32_t depth =
+        max_order_count_ == kShallowOrderCount && draw_below(25) == 0 ? draw_below(2) : 2 + draw_below(3);
     return 100 * (side == Side::kBuy ? 101 - depth : 99 + depth);
+  }
+
+  std::uint32_t draw_trade_price(std::uint32_t price) {
+    return draw_below(12) != 0 ? price : draw_below(2) * 0x7FFFFFFF;
   }
 
   void write_message(Instrument& instrument) {
@@ -90,13 +107,21 @@ class DenseTapeWriter {
     } else if (choice < (instrument.is_halted ? 25U : 2U)) {
       instrument.is_halted = !instrument.is_halted;
       itch::append_trading_action(tape_, key_, locate, symbol, instrument.is_halted ? "HPQ"[draw_below(3)] : 'T');
-    } else if (choice < 4) {
-      itch::append_cross_trade(tape_, key_, locate, order.shares - 1, symbol, price, 1, 'O');
+    } else if (choice >= (instrument.is_operationally_halted ? 70U : 98U)) {
+      const char market_code = "QQBX"[draw_below(4)];
+      itch::append_operational_halt(tape_, key_, locate, symbol, market_code,
+                                    instrument.is_operationally_halted ? 'T' : 'H');
+      instrument.is_operationally_halted ^= market_code == 'Q';
+    } else if (choice < 5) {
+      const std::uint32_t shares = (order.shares - 1) * (1 + draw_below(8));
+      const char cross_type = "OCH"[draw_below(3)];
+      itch::append_cross_trade(tape_, key_, locate, shares, symbol, draw_trade_price(price), 1, cross_type);
     } else if (choice < 6) {
       itch::append_message(tape_, 'z', key_, locate);
     } else if (choice < 14) {
-      itch::append_trade(tape_, key_, locate, order.shares - 1, symbol, price + 50 * draw_below(2), 1);
-    } else if (draw_below(20) >= instrument.orders.size()) {
+      itch::append_trade(tape_, key_, locate, order.shares - 1, symbol, draw_trade_price(price + 50 * draw_below(2)),
+                         1);
+    } else if (draw_below(max_order_count_) >= instrument.orders.size()) {
       instrument.orders.push_back(order);
       itch::append_add_order(tape_, key_, locate, order.reference, order.side, order.shares, symbol, price);
     } else {
@@ -110,6 +135,7 @@ class DenseTapeWriter {
     const std::uint64_t reference = order.reference;
     const std::uint32_t price = draw_price(order.side);
     const std::uint32_t shares = draw_below(order.shares + 1);
+    const std::uint32_t trade_price = draw_trade_price(price);
     order.shares -= shares;
     switch (draw_below(6)) {
       case 0:
@@ -119,7 +145,8 @@ class DenseTapeWriter {
         itch::append_order_executed(tape_, key_, locate, reference, shares, 1);
         break;
       case 2:
-        itch::append_order_executed_with_price(tape_, key_, locate, reference, shares, 1, draw_below(2) == 0, price);
+        itch::append_order_executed_with_price(tape_, key_, locate, reference, shares, 1, draw_below(2) == 0,
+                                               trade_price);
         break;
       case 3:
         order = {random_.draw_bits(), order.side, 1 + draw_below(8)};
@@ -134,6 +161,7 @@ class DenseTapeWriter {
 
   Random& random_;
   Duration time_step_;
+  std::uint32_t max_order_count_;
   TapeKey key_ = 0;
   std::array<Instrument, 3> instruments_{{{256, Symbol("AAA")}, {2, Symbol("BBB")}, {1, Symbol("CCC")}}};
   Bytes tape_;

@@ -29,6 +29,7 @@ class NaiveBook {
       if (type == 'C') event.price = message.get_price();
     } else if (type == 'P' || type == 'Q') {
       event.type = type == 'P' ? kHiddenTrade : kAuctionTrade;
+      if (type == 'Q') event.order_reference = message.get_cross_type();
       event.price = message.get_price();
       event.quantity = type == 'P' ? message.get_shares() : static_cast<std::uint32_t>(message.get_cross_shares());
     } else if (type == 'R') {
@@ -39,10 +40,13 @@ class NaiveBook {
       event.type = kSystemEvent;
       event.order_reference = message.get_event_code();
       permanent_messages_.push_back(message);
-    } else if (type == 'H') {
+    } else if (type == 'H' || (type == 'h' && message.get_market_code() == 'Q')) {
       event.type = kTradingAction;
-      event.order_reference = message.get_trading_state();
-      trading_action_ = message;
+      (type == 'H' ? trading_action_ : operational_halt_) = message;
+      char state = trading_action_ ? trading_action_->get_trading_state() : 'T';
+      if (operational_halt_ && operational_halt_->get_halt_action() != 'T') state = 'H';
+      const char own_state = type == 'H' ? message.get_trading_state() : message.get_halt_action();
+      event.order_reference = type == 'H' && own_state == state ? state : state | type << 8 | own_state << 16;
     } else {
       event.order_reference = type;
     }
@@ -55,6 +59,7 @@ class NaiveBook {
     for (const itch::MessageView message : permanent_messages_)
       append_bytes(frames[message.get_key()], message.get_frame());
     if (trading_action_) append_bytes(frames[trading_action_->get_key()], trading_action_->get_frame());
+    if (operational_halt_) append_bytes(frames[operational_halt_->get_key()], operational_halt_->get_frame());
     for (const auto& [reference, order] : orders_) {
       itch::append_add_order(frames[order.key], order.key, order.instrument_id, reference, order.side, order.quantity,
                              permanent_messages_[0].get_symbol(), order.price);
@@ -89,7 +94,7 @@ class NaiveBook {
   std::map<std::uint64_t, MarketEvent> orders_;  // The event that added each, with its remaining quantity.
   Levels bids_, asks_;
   std::vector<itch::MessageView> permanent_messages_;
-  std::optional<itch::MessageView> trading_action_;
+  std::optional<itch::MessageView> trading_action_, operational_halt_;
 };
 
 Bytes write_naive_snapshot(const std::map<Locate, NaiveBook>& books, PartitionId partition) {

@@ -228,7 +228,7 @@ TestTape::TestTape(std::uint64_t seed, std::uint64_t message_count, std::uint32_
                 {.tape_path = directory.get_path() / "tape", .slice_messages = slice_messages, .checkpoint_slices = 3});
   const StrategyConfig observer{.symbols = {.is_all = true}};
   JournalSliceSource slices(feed, ReadMode::kCommitted, observer.symbols, false);
-  for (FeedCursor cursor(observer, slices, 0); cursor.get_next_time() != kNever;) {
+  for (FeedCursor cursor(observer, slices, 0, kCurrentRules); cursor.get_next_time() != kNever;) {
     for (cursor.load_next_slice(); cursor.has_event();) events.push_back(*cursor.take_event());
   }
 }

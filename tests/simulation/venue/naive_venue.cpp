@@ -20,11 +20,12 @@ struct TapeOrder {
 
 struct Stock {
   Symbol symbol;
-  char trading_state = 'T';
+  char trading_state = 'T', operational_state = 'T';
   std::int64_t position = 0;
   std::map<std::uint64_t, TapeOrder> orders;
   std::map<QueuePosition, TapeOrder*> queues[2];  // Indexed by is_buy.
 
+  bool is_halted() const { return trading_state != 'T' || operational_state != 'T'; }
   bool is_crossed() const {
     return !queues[0].empty() && !queues[1].empty() &&
            queues[1].begin()->second->price >= queues[0].begin()->second->price;
@@ -38,13 +39,17 @@ struct SessionOrder {
   std::int64_t open_shares, filled_shares;
   Timestamp arrival_time;
   QueuePosition position;
+  char awaited_cross = 0;  // O or C while the order is held.
 
   bool accepts_price(std::int64_t price) const { return is_buy ? price <= message.price : price >= message.price; }
 };
 
 class NaiveVenue {
  public:
-  NaiveVenue(const VenueLimits& limits, Timestamp start_time) : limits_(limits), start_time_(start_time) {
+  NaiveVenue(const VenueLimits& limits, Timestamp start_time, const std::vector<StartingPosition>& positions)
+      : limits_(limits), start_time_(start_time) {
+    for (const StartingPosition& position : positions)
+      starting_positions_[position.symbol.get_bits()] = position.quantity;
     reports_.push_back({.timestamp = start_time, .code = 'S'});
   }
 
@@ -100,6 +105,7 @@ class NaiveVenue {
     const auto& queue = stocks_[locate].queues[is_buy];
     std::map<QueuePosition, SessionOrder*> candidates;
     for (SessionOrder& order : orders_) {
+      if (order.awaited_cross != 0) continue;
       if (order.locate != locate || order.is_buy != is_buy || (price && !order.accepts_price(*price))) continue;
       if (queue.empty() || order.position < queue.begin()->first) candidates[order.position] = &order;
     }
@@ -112,6 +118,56 @@ class NaiveVenue {
     }
     remove_closed_orders();
     return total;
+  }
+
+  static bool has_valid_price(itch::MessageView message) {
+    return message.get_price() >= 1 && message.get_price() <= 2'000'000'000;
+  }
+
+  // Buys first, and each side in priority.
+  std::vector<SessionOrder*> get_sorted_orders(Locate locate) {
+    std::vector<SessionOrder*> orders;
+    for (SessionOrder& order : orders_) {
+      if (order.locate == locate && order.open_shares > 0) orders.push_back(&order);
+    }
+    std::ranges::sort(orders, {}, &SessionOrder::position);
+    return orders;
+  }
+
+  void release_orders(Locate locate) {
+    const Stock& stock = stocks_[locate];
+    for (SessionOrder* order : get_sorted_orders(locate)) {
+      if (order->awaited_cross != 'O') continue;
+      order->awaited_cross = 0;
+      if (!stock.is_halted() && !stock.is_crossed() && system_close_time_ == kNever) take_shares(*order);
+    }
+  }
+
+  void apply_cross(itch::MessageView message) {
+    if (system_close_time_ != kNever) return;
+    const Locate locate = message.get_stock_locate();
+    const bool opens = message.get_cross_type() == 'O' || market_open_time_ != kNever;
+    const bool closes = message.get_cross_type() == 'C';
+    std::int64_t volume = has_valid_price(message) ? static_cast<std::int64_t>(message.get_cross_shares()) : 0;
+    for (SessionOrder* order : get_sorted_orders(locate)) {
+      if ((order->awaited_cross == 'O' && !opens) || (order->awaited_cross == 'C' && !closes)) continue;
+      if (!order->accepts_price(message.get_price())) continue;
+      std::int64_t shares = volume;
+      for (const auto& [position, tape_order] : stocks_[locate].queues[order->is_buy]) {
+        if (order->message.price == message.get_price() && position < order->position) shares -= tape_order->shares;
+      }
+      shares = std::min(shares, order->open_shares);
+      if (shares <= 0) continue;
+      volume -= shares;
+      report_fill(*order, shares, message.get_price(), closes ? 'C' : message.get_cross_type() == 'O' ? 'O' : 'H');
+    }
+    if (opens) release_orders(locate);
+    std::vector<SessionOrder*> orders = get_sorted_orders(locate);
+    std::ranges::sort(orders, {}, [](const SessionOrder* order) { return order->message.token; });
+    for (SessionOrder* order : orders) {
+      if (closes && order->awaited_cross == 'C') report_cancel(*order, order->open_shares, 'T');
+    }
+    remove_closed_orders();
   }
 
   void add_tape_order(itch::MessageView message, std::uint64_t reference, bool is_buy, std::int64_t consumed_shares) {
@@ -128,7 +184,7 @@ class NaiveVenue {
     const Locate locate = message.get_stock_locate();
     TapeOrder& order = stock.orders.at(message.get_order_reference());
     if (type == 'E') fill_front(locate, order.is_buy, message.get_shares(), std::nullopt);
-    if (type == 'C' && message.is_printable())
+    if (type == 'C' && message.is_printable() && has_valid_price(message))
       fill_front(locate, order.is_buy, message.get_shares(), message.get_price());
     order.shares -= type == 'D' || type == 'U' ? order.shares : message.get_shares();
     if (order.shares > 0) return;
@@ -143,16 +199,23 @@ class NaiveVenue {
     const char type = message.get_type();
     const Locate locate = message.get_stock_locate();
     Stock& stock = stocks_[locate];
-    can_fill_ = stock.trading_state == 'T' && !stock.is_crossed() && system_close_time_ == kNever;
+    can_fill_ = !stock.is_halted() && !stock.is_crossed() && system_close_time_ == kNever;
     if (type == 'S') {
+      system_events_ += message.get_event_code();
+      if (message.get_event_code() == 'Q') market_open_time_ = std::min(market_open_time_, now_);
       if (message.get_event_code() == 'M') market_close_time_ = std::min(market_close_time_, now_);
       if (message.get_event_code() == 'E') system_close_time_ = std::min(system_close_time_, now_);
     } else if (type == 'R') {
       stock.symbol = message.get_symbol();
-      locates_.emplace(stock.symbol.get_bits(), locate);
+      if (locates_.emplace(stock.symbol.get_bits(), locate).second)
+        stock.position = starting_positions_[stock.symbol.get_bits()];
     } else if (type == 'H') {
       stock.trading_state = message.get_trading_state();
-    } else if (type == 'P') {
+    } else if (type == 'h' && message.get_market_code() == 'Q') {
+      stock.operational_state = message.get_halt_action();
+    } else if (type == 'Q') {
+      apply_cross(message);
+    } else if (type == 'P' && has_valid_price(message)) {
       for (const bool is_buy : {false, true}) fill_front(locate, is_buy, message.get_shares(), message.get_price());
     } else if (type == 'A' || type == 'F') {
       add_tape_order(message, message.get_order_reference(), message.get_side_code() == 'B', 0);
@@ -161,7 +224,12 @@ class NaiveVenue {
     }
   }
 
+  bool has_seen(char event_code) const { return system_events_.find(event_code) != std::string::npos; }
+
+  // Also returns when an order's hold begins or ends.
   Timestamp get_expiry_time(const SessionOrder& order) const {
+    if (order.awaited_cross == 'O') return std::min(market_open_time_ + 5 * kSecond, market_close_time_);
+    if (order.awaited_cross == 'C') return market_close_time_ + 5 * kSecond;
     const TimeInForce seconds = order.message.time_in_force;
     return seconds == 99'998  ? market_close_time_
            : seconds > 99'998 ? system_close_time_
@@ -169,12 +237,21 @@ class NaiveVenue {
   }
 
   void expire_orders(bool is_end_of_tape) {
-    std::map<std::pair<Locate, Token>, SessionOrder*> expired;
+    std::map<Locate, std::map<Token, SessionOrder*>> expired;
     for (SessionOrder& order : orders_) {
-      if (is_end_of_tape || get_expiry_time(order) == now_) expired[{order.locate, order.message.token}] = &order;
+      if (order.message.time_in_force == 99'998 && now_ == market_close_time_) order.awaited_cross = 'C';
+      if (is_end_of_tape || get_expiry_time(order) == now_) expired[order.locate][order.message.token] = &order;
     }
-    for (const auto& [key, order] : expired)
-      report_cancel(*order, order->open_shares, get_expiry_time(*order) == now_ ? 'T' : 'E');
+    for (const auto& [locate, orders] : expired) {
+      for (const auto& [token, order] : orders) {
+        if (order->awaited_cross == 'C' || (order->awaited_cross == 0 && get_expiry_time(*order) == now_)) {
+          report_cancel(*order, order->open_shares, 'T');
+        } else if (is_end_of_tape) {
+          report_cancel(*order, order->open_shares, 'E');
+        }
+      }
+      if (now_ == market_open_time_ + 5 * kSecond) release_orders(locate);
+    }
     remove_closed_orders();
     if (is_end_of_tape) reports_.push_back({.timestamp = std::max(now_, start_time_), .code = 'E'});
     has_ended_ |= is_end_of_tape;
@@ -188,12 +265,14 @@ class NaiveVenue {
     if (!is_throttled) credit_ -= kSecond;
     if (has_ended_ || now_ >= system_close_time_ || (message.time_in_force == 99'998 && now_ >= market_close_time_))
       return 'C';
+    if (has_seen('O') && !has_seen('S') && !has_seen('Q') && now_ < (9 * 3600 + 30 * 60) * kSecond) return 'C';
     if (is_throttled) return 't';
     if (message.action == OrderAction::kModify) return message.shares > limits_.max_order_quantity ? 'Z' : 0;
     if ((message.display & 0x80) != 0) return static_cast<char>(message.display & 0x7F);
     if (std::string_view("YAPL").find(message.display) == std::string_view::npos) return 'D';
     if (message.shares < 1 || message.shares > limits_.max_order_quantity) return 'Z';
     if (message.price < 1 || message.price > 1'999'999'900) return 'X';
+    if (message.price >= 10'000 && message.price % 100 != 0) return 'X';
     if (message.action == OrderAction::kReplace) return 0;
     if (std::string_view("BSTE").find(message.side) == std::string_view::npos) return 'O';
     return locates_.contains(message.symbol.get_bits()) ? 0 : 'S';
@@ -201,7 +280,7 @@ class NaiveVenue {
 
   char check_market(const SessionOrder& order) {
     const Stock& stock = stocks_[order.locate];
-    if (stock.trading_state != 'T') return 'H';
+    if (stock.is_halted()) return 'H';
     if (stock.is_crossed()) return 'q';
     if (std::ranges::count(orders_, order.locate, &SessionOrder::locate) >= limits_.max_open_orders) return 'n';
     return exceeds_position_limit(order, order.open_shares) ? 'm' : 0;
@@ -283,6 +362,18 @@ class NaiveVenue {
     order.position = assign_position(order.is_buy, order.message.price);
   }
 
+  void take_shares(SessionOrder& order) {
+    for (const auto& [position, tape_order] : stocks_[order.locate].queues[!order.is_buy]) {
+      if (!order.accepts_price(tape_order->price)) break;
+      const std::int64_t shares = std::min(order.open_shares, tape_order->shares - tape_order->consumed_shares);
+      if (shares <= 0) continue;
+      if (order.message.display == 'P' || order.message.display == 'L')
+        return report_cancel(order, order.open_shares, 'G');
+      tape_order->consumed_shares += shares;
+      report_fill(order, shares, tape_order->price, 'R');
+    }
+  }
+
   void match_order(SessionOrder order, ReportType type) {
     const OrderMessage& message = order.message;
     Stock& stock = stocks_[order.locate];
@@ -296,14 +387,8 @@ class NaiveVenue {
         return report_cancel(order, order.open_shares, 'Q');
       }
     }
-    for (const auto& [position, tape_order] : stock.queues[!order.is_buy]) {
-      if (!order.accepts_price(tape_order->price)) break;
-      const std::int64_t shares = std::min(order.open_shares, tape_order->shares - tape_order->consumed_shares);
-      if (shares <= 0) continue;
-      if (message.display == 'P' || message.display == 'L') return report_cancel(order, order.open_shares, 'G');
-      tape_order->consumed_shares += shares;
-      report_fill(order, shares, tape_order->price, 'R');
-    }
+    order.awaited_cross = message.time_in_force == 99'998 && has_seen('S') && !has_seen('Q') ? 'O' : 0;
+    if (order.awaited_cross == 0) take_shares(order);
     if (order.open_shares == 0) return;
     if (message.time_in_force == 0) return report_cancel(order, order.open_shares, 'I');
     move_to_back_of_queue(order);
@@ -313,6 +398,9 @@ class NaiveVenue {
   VenueLimits limits_;
   Timestamp start_time_;
   Timestamp now_ = 0, market_close_time_ = kNever, system_close_time_ = kNever, credit_time_ = 0;
+  Timestamp market_open_time_ = kNever;
+  std::string system_events_;
+  std::map<std::uint64_t, std::int64_t> starting_positions_;
   bool has_ended_ = false, can_fill_ = false;
   std::int64_t sequence_ = 0, credit_ = limits_.throttle_burst * kSecond;
   std::uint64_t highest_token_ = 0, order_count_ = 0, fill_count_ = 0;
@@ -325,8 +413,8 @@ class NaiveVenue {
 }  // namespace
 
 std::vector<Report> run_naive_venue(ByteSpan tape, const std::vector<TimedOrder>& orders, const VenueLimits& limits,
-                                    Timestamp start_time) {
-  return NaiveVenue(limits, start_time).run_day(tape, orders);
+                                    Timestamp start_time, const std::vector<StartingPosition>& positions) {
+  return NaiveVenue(limits, start_time, positions).run_day(tape, orders);
 }
 
 }  // namespace lomond

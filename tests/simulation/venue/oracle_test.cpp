@@ -17,6 +17,7 @@ struct Session {
   VenueLimits limits;
   Timestamp start_time = 0;
   std::vector<TimedOrder> orders;
+  std::vector<StartingPosition> positions;
 };
 
 template <typename Value>
@@ -43,7 +44,7 @@ OrderMessage draw_message(Random& random, itch::MessageView add, std::uint32_t m
   if (random.draw_boolean(0.015)) message.symbol = Symbol("CCC");
   if (random.draw_boolean(0.015)) message.side = '?';
   if (random.draw_boolean(0.015)) message.shares = draw_element(random, {0U, 1'000'000U});
-  if (random.draw_boolean(0.015)) message.price = draw_element(random, {0U, 0x7FFFFFFFU});
+  if (random.draw_boolean(0.015)) message.price = draw_element(random, {0U, 0x7FFFFFFFU, message.price + 1});
   if (random.draw_boolean(0.015)) message.display = draw_element(random, {'M', static_cast<char>(0x80 | 'N')});
   switch (random.draw_below(5)) {
     case 0:
@@ -83,6 +84,7 @@ Session draw_session(Random& random, ByteSpan tape, std::size_t order_count, std
     session.limits.throttle_rate = std::min(session.limits.throttle_rate, 50'000U);
   if (random.draw_boolean(0.2)) session.limits.max_open_orders = draw_count(random, 5);
   if (random.draw_boolean(0.2)) session.limits.max_position = draw_count(random, 4 * max_shares);
+  session.positions = {{adds.back().get_symbol(), Quantity{draw_count(random, 6 * max_shares)} - 3 * max_shares}};
   Token last_token = 1;
   for (const auto& [time, add] : arrivals) {
     if (time >= session.start_time) session.orders.push_back({time, draw_message(random, add, max_shares, last_token)});
@@ -111,17 +113,20 @@ class OracleTest : public testing::Test {
   // Returns the first violation, or an empty string.
   std::string check_session(Random& random, MemorySliceSource& slices, const Session& session) {
     const std::vector<Report> all_reports =
-        run_naive_venue(slices.get_keyed_tape(), session.orders, session.limits, session.start_time);
+        run_naive_venue(slices.get_keyed_tape(), session.orders, session.limits, session.start_time, session.positions);
     for (const Report& report : all_reports) codes_[report.type].insert(report.code);
-    std::set<Timestamp> replace_times;
+    std::set<Timestamp> inexact_times;  // At which MatchResult::next_report_time may be early.
     for (const itch::MessageView message : itch::MessageRange(slices.get_keyed_tape())) {
-      if (message.get_type() == itch::kOrderReplace) replace_times.insert(message.get_timestamp());
+      const char type = message.get_type();
+      const char event_code = type == 'S' ? message.get_event_code() : ' ';
+      if (type == 'U' || type == 'Q' || event_code == 'M') inexact_times.insert(message.get_timestamp());
+      if (event_code == 'Q') inexact_times.insert(message.get_timestamp() + 5 * kSecond);
     }
 
     slices.restore_slices();
-    SessionVenue venue(session.limits, session.start_time,
-                       random.draw_below(2) * slices.find_slice(session.start_time));
-    const std::size_t max_batch_size = draw_element(random, {1, 1, 4, 100});
+    SessionVenue venue(session.limits, session.start_time, random.draw_below(2) * slices.find_slice(session.start_time),
+                       session.positions);
+    const std::size_t max_batch_size = draw_element(random, {1, 1, 4, 100, 1000});
     std::span<const Report> expected = all_reports;
     std::span<const TimedOrder> orders = session.orders;
     std::string forecast_violation;  // A wrong report takes precedence over its forecast.
@@ -159,7 +164,7 @@ class OracleTest : public testing::Test {
       // Only what precedes the next order is comparable.
       const Timestamp expected_time = std::min(next_arrival_time, expected.empty() ? kNever : expected[0].timestamp);
       const bool may_be_early =
-          actual_time == slices.get_slice(venue.get_slice_index()).info.end_time || replace_times.contains(actual_time);
+          actual_time == slices.get_slice(venue.get_slice_index()).info.end_time || inexact_times.contains(actual_time);
       const Timestamp bounded_time = std::min(actual_time, next_arrival_time);
       if (bounded_time > expected_time || (bounded_time < expected_time && !may_be_early)) {
         return fmt::format("next_report_time={} at promise={}; expected {}", actual_time, promise, expected_time);
@@ -193,6 +198,17 @@ class OracleTest : public testing::Test {
     return check_session(random, slices, draw_session(random, slices.get_keyed_tape(), 60, 12));
   }
 
+  // Long tape queues and many open orders, which requests carry only in part.
+  std::string check_deep_queues(Random& random) {
+    Bytes tape = DenseTapeWriter(random, draw_element<Duration>(random, {1, kSecond / 100}), 600).write_tape(2'500);
+    MemorySliceSource slices(std::move(tape), draw_element(random, {40, 700, 2'500}));
+    const std::uint32_t max_shares = draw_element(random, {2, 12, 100});
+    Session session = draw_session(random, slices.get_keyed_tape(), max_shares == 100 ? 300 : 2'000, max_shares);
+    session.limits.max_open_orders *= 20;
+    session.limits.max_position *= 10;
+    return check_session(random, slices, session);
+  }
+
   void check_large_tape(Random& random, const Bytes& tape) {
     MemorySliceSource slices(tape, draw_element(random, {3'000, 40'000, 500'000}));
     EXPECT_EQ(check_session(random, slices, draw_session(random, slices.get_keyed_tape(), 3'000, 400)), "");
@@ -219,7 +235,11 @@ TEST_F(OracleTest, AgreesOnDenseTapesWithEveryReportCode) {
   EXPECT_EQ(get_codes(ReportType::kRejected), "CDHNOSXZmnqt");
   EXPECT_EQ(get_codes(ReportType::kCanceled), "EGHIQSTUZt");
   EXPECT_EQ(get_codes(ReportType::kReplaced), " DL");  // Order Modified has no order state.
-  EXPECT_EQ(get_codes(ReportType::kFilled), "AR");
+  EXPECT_EQ(get_codes(ReportType::kFilled), "ACHOR");
+}
+
+TEST_F(OracleTest, AgreesOnDeepQueues) {
+  run_for_each_seed(200, [&](Random& random) { EXPECT_EQ(check_deep_queues(random), ""); });
 }
 
 TEST_F(OracleTest, AgreesOnGeneratedTapes) {
@@ -227,7 +247,7 @@ TEST_F(OracleTest, AgreesOnGeneratedTapes) {
     const auto instrument_count = draw_element<std::uint16_t>(random, {1, 10, 500});
     check_large_tape(random, generate_whole_tape({100'000, instrument_count, random.draw_bits()}));
   });
-  EXPECT_EQ(get_codes(ReportType::kFilled), "AR");
+  EXPECT_TRUE(get_codes(ReportType::kFilled).starts_with('A') && get_codes(ReportType::kFilled).ends_with('R'));
 }
 
 TEST_F(OracleTest, AgreesOnRealTapes) {

@@ -189,6 +189,8 @@ TEST_F(RunSpecTest, NamesTheLineAndTheFix) {
       {kMinimalSpec + "name = 'a/b'", "try 'a_b'"},
       {kMinimalSpec + "symbols = ['A', 'a']", ":4: 'symbols' lists 'a' twice"},
       {kMinimalSpec + "symbols = ['A']\nstarting_positions.B = 1", ":5: 'starting_positions' has 'B'"},
+      {kMinimalSpec + "starting_positions.A = 1\nstarting_prices.B = 1", ":5: 'starting_prices' has 'B'"},
+      {kMinimalSpec + "starting_positions.A = 1\nstarting_prices.A = 1.00001", "must be a multiple of 0.0001"},
       {kMinimalSpec + "[[strategy]]\ntype = 'twap'", ":4: the strategy name 'twap' is already used"},
       {kMinimalSpec + "[environment]\nfeed_delay = 20", ":5: 'feed_delay' must be a duration with a unit"},
       {kMinimalSpec + "[environment]\nfeed_delay = 20us", "put text and durations in quotes"},

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "tests/support/memory_slice_source.h"
 #include "tests/support/report_text.h"
 
@@ -25,6 +26,16 @@ class SessionVenueTest : public testing::Test {
   }
   void add_trade(Timestamp time, std::uint32_t shares, std::uint32_t price, Locate locate = 1) {
     itch::append_trade(tape_, get_key(time), locate, shares, get_symbol(locate), price, 1);
+  }
+  void add_cross(Timestamp time, std::uint32_t shares, std::uint32_t price, char cross_type) {
+    itch::append_cross_trade(tape_, get_key(time), 1, shares, get_symbol(1), price, 1, cross_type);
+  }
+  void add_system_event(Timestamp time, char code) { itch::append_system_event(tape_, get_key(time), code); }
+  void add_trading_action(Timestamp time, char state) {
+    itch::append_trading_action(tape_, get_key(time), 1, get_symbol(1), state);
+  }
+  void add_operational_halt(Timestamp time, char market_code, char action) {
+    itch::append_operational_halt(tape_, get_key(time), 1, get_symbol(1), market_code, action);
   }
 
   OrderMessage& enter_order(Timestamp time, Token token, char side, std::uint32_t shares, std::uint32_t price,
@@ -56,7 +67,7 @@ class SessionVenueTest : public testing::Test {
     expected.push_back(fmt::format("{} system E", end_time_));
     for (const bool is_batched : {true, false}) {
       MemorySliceSource slices = create_slices(is_batched ? 1000 : 1);
-      SessionVenue venue(limits_, 0, 0);
+      SessionVenue venue(limits_, 0, 0, positions_);
       Lines actual;
       std::span<const TimedOrder> orders = orders_;
       for (; !is_batched && !orders.empty(); orders = orders.subspan(1)) {
@@ -73,6 +84,7 @@ class SessionVenueTest : public testing::Test {
   Bytes tape_;
   std::vector<TimedOrder> orders_;
   VenueLimits limits_;
+  std::vector<StartingPosition> positions_;
   Timestamp end_time_ = 1000;
 };
 
@@ -206,7 +218,135 @@ TEST_F(SessionVenueTest, ExpiresOrdersAfterTheTapeMessagesOfTheirLastTimestamp) 
   itch::append_system_event(tape_, get_key(30), itch::kEndOfSystemHours);
   add_trade(30, 1, 400);
   expect_reports({"10 accepted #1 5@500 L", "10 accepted #2 5@400 L", "10 accepted #3 5@400 L", "20 filled #1 1@500 A",
-                  "20 canceled #1 4 T", "20 rejected #4 C", "30 canceled #3 5 T", "1000000010 canceled #2 5 T"});
+                  "20 rejected #4 C", "30 canceled #3 5 T", "1000000010 canceled #2 5 T",
+                  "2000000000 canceled #1 4 T"});
+}
+
+TEST_F(SessionVenueTest, RestingOrdersShareAReopeningCrossAtItsPrice) {
+  add_tape_order(5, 1, Side::kBuy, 100, 400);
+  enter_order(10, 1, 'B', 100, 500);
+  enter_order(10, 2, 'B', 100, 400);
+  enter_order(10, 3, 'B', 100, 300);
+  add_tape_order(15, 2, Side::kBuy, 100, 400);
+  add_trading_action(20, 'H');
+  add_cross(30, 230, 400, 'H');
+  expect_reports({"10 accepted #1 100@500 L", "10 accepted #2 100@400 L", "10 accepted #3 100@300 L",
+                  "30 filled #1 100@400 H", "30 filled #2 30@400 H", "1000 canceled #2 70 E",
+                  "1000 canceled #3 100 E"});
+}
+
+TEST_F(SessionVenueTest, DayOrderWaitsForTheOpeningCrossAndThenTakesTheRest) {
+  add_system_event(1, 'O');
+  enter_order(2, 1, 'B', 1, 600);
+  add_system_event(3, 'S');
+  add_tape_order(5, 1, Side::kSell, 100, 500);
+  enter_order(10, 2, 'B', 50, 600);
+  enter_order(11, 3, 'B', 7, 600).time_in_force = kSystemHours;
+  add_cross(15, 100, 400, 'H');
+  add_system_event(20, 'Q');
+  add_trade(25, 100, 450);
+  add_cross(30, 20, 480, 'O');
+  expect_reports({"2 rejected #1 C", "10 accepted #2 50@600 L", "11 accepted #3 7@600 L", "11 filled #3 7@500 R",
+                  "30 filled #2 20@480 O", "30 filled #2 30@500 R"});
+}
+
+TEST_F(SessionVenueTest, DayOrderTradesOnlyInTheClosingCrossAfterMarketHours) {
+  enter_order(10, 1, 'S', 50, 400);
+  add_system_event(20, 'M');
+  add_trade(25, 100, 450);
+  add_cross(30, 20, 480, 'C');
+  expect_reports({"10 accepted #1 50@400 L", "30 filled #1 20@480 C", "30 canceled #1 30 T"});
+}
+
+TEST_F(SessionVenueTest, HeldOrdersStopWaitingForAMissingCross) {
+  end_time_ = 20 * kSecond;
+  add_system_event(3, 'S');
+  add_tape_order(5, 1, Side::kSell, 10, 500);
+  enter_order(10, 1, 'B', 50, 600);
+  add_system_event(20, 'Q');
+  add_system_event(10 * kSecond, 'M');
+  expect_reports({"10 accepted #1 50@600 L", "5000000020 filled #1 10@500 R", "15000000000 canceled #1 40 T"});
+}
+
+TEST_F(SessionVenueTest, TradesOnlyWithoutATradingHaltAndWithoutAnOperationalHaltOfNasdaq) {
+  enter_order(10, 1, 'B', 2, 500);
+  add_operational_halt(20, 'B', 'H');
+  add_trade(21, 1, 500);
+  add_operational_halt(30, 'Q', 'H');
+  add_trading_action(31, 'T');
+  add_trade(32, 1, 500);
+  enter_order(33, 2, 'B', 1, 500);
+  add_trading_action(40, 'H');
+  add_operational_halt(41, 'Q', 'T');
+  add_trade(42, 1, 500);
+  add_trading_action(50, 'T');
+  add_trade(51, 1, 500);
+  expect_reports({"10 accepted #1 2@500 L", "21 filled #1 1@500 A", "33 rejected #2 H", "51 filled #1 1@500 A"});
+}
+
+TEST_F(SessionVenueTest, TradesWithoutSharesOrAValidPriceFillNothing) {
+  enter_order(10, 1, 'B', 1, 400);
+  enter_order(10, 2, 'S', 1, 500);
+  add_cross(20, 0, 300, 'O');
+  for (const std::uint32_t price : {0, 0x7FFFFFFF}) {
+    add_trade(20, 1, price);
+    add_cross(20, 1, price, 'H');
+  }
+  expect_reports({"10 accepted #1 1@400 L", "10 accepted #2 1@500 L", "1000 canceled #1 1 E", "1000 canceled #2 1 E"});
+}
+
+TEST_F(SessionVenueTest, AcceptsFractionsOfACentOnlyBelowOneDollar) {
+  enter_order(10, 1, 'B', 1, 9'999);
+  enter_order(10, 2, 'B', 1, 10'001);
+  replace_order(11, 1, 3, 1, 10'100);
+  replace_order(12, 3, 4, 1, 10'150);
+  expect_reports({"10 accepted #1 1@9999 L", "10 rejected #2 X", "11 replaced #3 1@10100 L", "12 canceled #3 1 Z"});
+}
+
+TEST_F(SessionVenueTest, PositionLimitCountsTheStartingPosition) {
+  limits_.max_position = 100;
+  positions_ = {{get_symbol(1), 90}};
+  enter_order(10, 1, 'B', 11, 400);
+  enter_order(11, 2, 'B', 10, 400);
+  enter_order(12, 3, 'S', 191, 500);
+  enter_order(13, 4, 'S', 190, 500);
+  expect_reports({"10 rejected #1 m", "11 accepted #2 10@400 L", "12 rejected #3 m", "13 accepted #4 190@500 L",
+                  "1000 canceled #2 10 E", "1000 canceled #4 190 E"});
+}
+
+TEST_F(SessionVenueTest, RequestSizeIsIndependentOfOpenOrdersAndConsumedDepth) {
+  constexpr Token kOrderCount = 1'000;
+  for (Token token = 1; token <= kOrderCount; ++token) {
+    add_tape_order(5, token, Side::kSell, 1, 5'000);
+    enter_order(10, 2 * token, 'B', 1, static_cast<std::uint32_t>(token));
+    enter_order(10, 2 * token + 1, 'B', 1, 5'000);
+  }
+  MemorySliceSource slices = create_slices(10'000);
+  SessionVenue venue(limits_, 0, 0);
+  venue.run_exchange(orders_, 10, slices);
+  EXPECT_EQ(venue.get_reports().size(), 1 + 3 * kOrderCount);
+  orders_.clear();
+  cancel_order(20, kOrderCount);
+  venue.begin_exchange(orders_, 20);
+  ASSERT_EQ(venue.advance_exchange(), SessionVenue::Step::kNeedResults);
+  EXPECT_LT(encode_value(venue.get_requests()[0]).size(), 300U);
+}
+
+TEST_F(SessionVenueTest, ServesForecastReportsWithoutARequest) {
+  enter_order(10, 1, 'B', 2, 500);
+  add_trade(20, 1, 500);
+  MemorySliceSource slices = create_slices(1000);
+  SessionVenue venue(limits_, 0, 0);
+  venue.set_forecast_duration(100);
+  venue.run_exchange(orders_, 10, slices);
+  venue.begin_exchange({}, 20);
+  ASSERT_EQ(venue.advance_exchange(), SessionVenue::Step::kDone);
+  Lines actual;
+  append_lines(actual, venue);
+  venue = SessionVenue::restore_state(venue.save_state());
+  venue.run_exchange({}, end_time_, slices);
+  append_lines(actual, venue);
+  EXPECT_EQ(actual, Lines({"20 filled #1 1@500 A", "1000 canceled #1 1 E", "1000 system E"}));
 }
 
 TEST_F(SessionVenueTest, RequestsOnlyInstrumentsWithCommandsOrDueReports) {

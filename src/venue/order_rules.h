@@ -1,0 +1,43 @@
+// The priority and the deadline of a session's order.
+#pragma once
+
+#include "book/book_history.h"
+#include "venue/matcher.h"
+
+namespace lomond {
+
+inline Priority get_order_priority(const RestingOrder& order) {
+  return get_priority(order.get_side(), order.price, order.arrival_time);
+}
+
+inline bool is_ahead(const RestingOrder& left, const RestingOrder& right) {
+  return std::pair(get_order_priority(left), right.inbound_index) >
+         std::pair(get_order_priority(right), left.inbound_index);
+}
+
+inline bool is_final(const RestingOrder& order) { return order.open_shares == 0; }
+
+inline bool is_marketable(const RestingOrder& order, std::uint32_t opposite_price) {
+  return get_price_rank(order.get_side(), order.price) >= get_price_rank(order.get_side(), opposite_price);
+}
+
+inline Timestamp get_event_time(TapeKey key) { return key == kMaxTapeKey ? kNever : get_key_time(key); }
+
+// When a day order is held for the closing cross, and when another order expires.
+inline Timestamp get_deadline(const MatchRequest& request, const RestingOrder& order) {
+  if (order.time_in_force == kDay) return get_event_time(request.market_close_key);
+  if (order.time_in_force == kSystemHours) return get_event_time(request.system_close_key);
+  return order.arrival_time + order.time_in_force * kSecond;
+}
+
+// Counts the end of the tape as a deadline. Returns kNever for a time after the request's slice.
+inline Timestamp limit_to_slice(const MatchRequest& request, Timestamp deadline) {
+  if (deadline < request.end_time) return deadline;
+  return request.is_last_slice ? request.end_time : kNever;
+}
+
+inline Timestamp get_deadline_in_slice(const MatchRequest& request, const RestingOrder& order) {
+  return limit_to_slice(request, get_deadline(request, order));
+}
+
+}  // namespace lomond

@@ -1,0 +1,115 @@
+"""Valuation, starting positions, and the callbacks of halts, degenerate trades and snapshots."""
+
+import pytest
+from handmade_tape import (encode_cross, encode_deletes, encode_hidden_trade, encode_listing, encode_operational_halt,
+                           encode_quote, encode_system_event, encode_trading_action)
+from harness import export_rows, read_summary, read_verdicts, run_spec
+
+START = encode_system_event("03:00:00", "O") + encode_listing("03:10:00") + encode_system_event("04:00:00", "S")
+OPEN = encode_system_event("09:30:00", "Q")
+CLOSE = encode_system_event("16:00:00", "M")
+PRE_MARKET_QUOTE = encode_quote("05:00:00", 91, 30.00, 30.02) + encode_deletes("09:00:00", 91, 92)
+OPENING_QUOTE = encode_quote("09:30:02", 1, 49.90, 50.10)
+LATER_QUOTE = encode_deletes("12:00:00", 1, 2) + encode_quote("12:00:00", 3, 50.99, 51.01)
+DEEP_QUOTE = encode_quote("12:00:01", 5, 49.00, 52.00)
+DAY = OPEN + OPENING_QUOTE + LATER_QUOTE
+POSITION = "starting_positions = { ACME = 10 }\n"
+
+LISTENER = """
+from lomond import *
+
+class Listener(Strategy):
+    def on_start(self, context):
+        context.subscribe_depth()
+        context.set_timer(context.get_time())
+
+    def record_book(self, context, name):
+        depth = sum(level.quantity for level in context.get_book(0, Side.BUY, 9))
+        context.record_signal(f"{name} bid={context.get_best_bid(0).price} depth={depth}", 0)
+
+    def on_timer(self, context, timer_id):
+        self.record_book(context, "timer")
+
+    def on_trade(self, context, event):
+        context.record_signal(f"trade {event.quantity}", 0)
+
+    def on_market_status(self, context, event):
+        if event.type == MarketEventType.TRADING_ACTION:
+            assert event.bid_price == context.get_best_bid(0).price
+            self.record_book(context, event.get_code())
+"""
+
+
+def run_strategy(directory, tape, settings, command="backtest", **options):
+    (directory / "day.itch").write_bytes(tape)
+    (directory / "listener.py").write_text(LISTENER)
+    text = f'[[strategy]]\nname = "subject"\nsymbols = ["ACME"]\n{settings}'
+    return run_spec(directory, directory / "day.itch", text, command=command, **options)
+
+
+def read_signal_names(output_directory, path="sim"):
+    return [row["name"] for row in export_rows(output_directory, path, "outputs") if row["type"] == "signal"]
+
+
+VALUATION_CASES = {
+    "quotes_of_market_hours": (START + PRE_MARKET_QUOTE + DAY + CLOSE, "", 10),
+    "no_system_events": (encode_listing("03:10:00") + OPENING_QUOTE + LATER_QUOTE, "", 10),
+    "no_start_of_system_hours": (encode_listing("03:10:00") + PRE_MARKET_QUOTE + DAY, "", 10),
+    "pre_market_only": (START + OPENING_QUOTE + LATER_QUOTE, "", 10),
+    "quote_that_stands_at_the_open": (START + encode_quote("09:00:00", 1, 47.99, 48.01) + OPEN + LATER_QUOTE, "", 30),
+    "book_empties_after_the_close": (START + DAY + DEEP_QUOTE + CLOSE + encode_deletes("16:00:01", 3, 4, 5, 6), "", 10),
+    "stub_quote_before_the_close": (
+        START + DAY + encode_quote("13:00:00", 5, 0.01, 199_999.99) + encode_deletes("15:00:00", 4) + CLOSE, "", 10),
+    "crossed_quote": (START + DAY + encode_quote("13:00:00", 5, 53.00, 53.01), "", 10),
+    "quote_in_a_halt": (
+        START + DAY + DEEP_QUOTE + encode_trading_action("13:00:00", "H") + encode_deletes("14:00:00", 3), "", 10),
+    "wide_quotes_only": (
+        START + OPEN + encode_quote("10:00:00", 1, 40, 60) + encode_quote("11:00:00", 3, 44, 60), "", 20),
+    "official_crosses": (START + OPEN + encode_cross("09:30:01", 900, 48, "O") + OPENING_QUOTE + LATER_QUOTE + CLOSE
+                         + encode_cross("16:00:01", 900, 55, "C"), "", 70),
+    "crosses_without_shares": (START + OPEN + encode_cross("09:30:01", 0, 48, "O") + OPENING_QUOTE + LATER_QUOTE + CLOSE
+                               + encode_cross("16:00:01", 0, 0, "C"), "", 10),
+    "halt_cross_after_the_close": (START + DAY + CLOSE + encode_cross("17:00:00", 900, 70, "H"), "", 10),
+    "starting_price": (
+        START + OPEN + encode_cross("09:30:01", 900, 48, "O") + OPENING_QUOTE, "starting_prices.ACME = 45.05", 49.5),
+    "starting_price_without_a_market": (START + OPEN, "starting_prices.ACME = 45", 0),
+    "late_joiner": (START + OPEN + encode_quote("10:00:00", 5, 47, 51) + encode_quote("10:00:01", 1, 49.99, 50.01)
+                    + encode_deletes("11:30:00", 5, 6) + LATER_QUOTE, 'start_time = "11:00:00"', 10),
+}
+
+
+@pytest.mark.parametrize("tape, settings, expected", VALUATION_CASES.values(), ids=VALUATION_CASES)
+def test_values_a_starting_position(tmp_path, tape, settings, expected):
+    entry = f'type = "observer"\nparameters.timer_period = "3600s"\n{POSITION}{settings}'
+    assert read_summary(run_strategy(tmp_path, tape, entry))["strategies"][0]["sim"]["pnl"] == expected
+
+
+def test_every_path_counts_the_starting_position_and_fills_in_the_closing_cross(tmp_path):
+    (tmp_path / "orders.csv").write_text("time,action,client_order_id,symbol,side,price,quantity\n"
+                                         "13:00:00,submit,1,ACME,buy,50.50,6\n13:00:00,submit,2,ACME,buy,50.50,5\n")
+    settings = f'type = "scripted"\nparameters.orders_file = "orders.csv"\n{POSITION}venue.max_position = 15'
+    output_directory = run_strategy(tmp_path, START + DAY + CLOSE + encode_cross("16:00:01", 900, 49, "C"), settings,
+                                    command="run")
+    assert read_verdicts(output_directory) == {"subject": ("identical", "identical")}
+    reports = [row for row in export_rows(output_directory, "live", "reports") if row["type"] != "system"]
+    assert [(row["type"], row["code"]) for row in reports] == [("rejected", "m"), ("accepted", "L"), ("filled", "C")]
+    assert read_summary(output_directory)["strategies"][0]["live"]["pnl"] == -10
+
+
+def test_callbacks_report_operational_halts_and_omit_empty_trades(tmp_path):
+    tape = (START + OPEN + encode_cross("09:30:01", 0, 0, "O") + encode_hidden_trade("10:00:00", 0, 50)
+            + encode_hidden_trade("10:00:00", 3, 0) + encode_hidden_trade("10:00:00", 4, 50)
+            + encode_operational_halt("11:00:00", "X", "H") + encode_operational_halt("11:01:00", "Q", "H")
+            + encode_trading_action("11:02:00", "T") + encode_trading_action("11:03:00", "P")
+            + encode_operational_halt("11:04:00", "Q", "T") + encode_trading_action("11:05:00", "T"))
+    names = read_signal_names(run_strategy(tmp_path, tape, 'python = "listener.py"'))
+    assert names[1:] == ["trade 4", *(f"{state} bid=0 depth=0" for state in "HHHPT")]
+
+
+def test_late_joiner_sees_its_whole_snapshot_or_none_of_it(tmp_path):
+    """The feed delay puts the timer before the snapshot's last two orders."""
+    tape = (START + OPEN + OPENING_QUOTE + encode_operational_halt("10:00:00", "Q", "H")
+            + encode_quote("11:00:00", 3, 49.99, 50.01) + CLOSE)
+    output_directory = run_strategy(tmp_path, tape, 'python = "listener.py"\nstart_time = "11:00:00"', command="run")
+    assert read_verdicts(output_directory) == {"subject": ("identical", "identical")}
+    assert read_signal_names(output_directory, "live") == ["timer bid=0 depth=0", "H bid=499900 depth=600"]
