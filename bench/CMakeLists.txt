@@ -8,3 +8,6 @@ foreach(source ${sources})
   target_link_libraries(${name} PRIVATE lomond_${module})
   add_dependencies(benchmarks ${name})
 endforeach()
+
+add_library(context_probe MODULE plugins/context_probe.cpp)
+add_dependencies(benchmarks context_probe)
