@@ -1,17 +1,9 @@
 #include "adapters/replay_driver.h"
 
-#include "io/event_loop.h"
+#include "adapters/paced_source.h"
 #include "runtime/halt_error.h"
 
 namespace lomond {
-namespace {
-
-// A replay that has caught up pauses, because 300 followers of every batch would keep the replicas busy. The pause
-// grows with the run, so that it delays the last verdict by 5% at most.
-constexpr Duration kCaughtUpWait = 15 * kMillisecond;
-constexpr Duration kMaxPause = kSecond;
-
-}  // namespace
 
 void ReplayDriver::recover_entry(const SessionEntry& entry) {
   if (const auto* position = std::get_if<ReplayPosition>(&entry)) position_ = *position;
@@ -20,8 +12,8 @@ void ReplayDriver::recover_entry(const SessionEntry& entry) {
 void ReplayDriver::drive_session() {
   // After a recovery, the last consumed record is read again for its frontier and end; its inputs are present.
   bool is_consumed = position_.record_count > 1;
-  const auto source = store_.open_source(original_stream_, position_.record_count - (is_consumed ? 1 : 0), mode_);
-  const Timestamp start_time = get_monotonic_time();
+  const auto source =
+      open_paced_source(store_, original_stream_, position_.record_count - (is_consumed ? 1 : 0), mode_);
   std::uint64_t frontier = 0;
   std::optional<SessionEnd> end;
   SessionEntry entry;
@@ -29,10 +21,7 @@ void ReplayDriver::drive_session() {
     if (!is_consumed) session_->add_entry(input);
   };
   while (!end) {
-    const Timestamp read_time = get_monotonic_time();
     const auto record = source->read_record();
-    if (mode_ == ReadMode::kFollow && get_monotonic_time() - read_time > kCaughtUpWait)
-      sleep_for(std::min(kMaxPause, (read_time - start_time) / 20));
     if (!record) throw HaltError(HaltCause::kAdapter, "stream {} is unfinished", original_stream_);
     for (Decoder decoder(*record); !decoder.is_at_end();) {
       decode_session_entry(decoder, entry);
@@ -51,6 +40,8 @@ void ReplayDriver::drive_session() {
     session_->write_checkpoint_if_due(session_->get_queue().get_feed().get_slice_index(), position_);
   }
   if (end->halt) throw HaltError(end->halt->cause, "{}", end->halt->reason);
+  if (session_->get_queue().take_input(kNever) != nullptr)
+    throw HaltError(HaltCause::kMisdelivery, "stream {} ends before its last input", original_stream_);
 }
 
 }  // namespace lomond

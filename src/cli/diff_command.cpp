@@ -1,6 +1,6 @@
 #include "base/parallel.h"
 #include "cli/run_argument.h"
-#include "parity/child_simulator.h"
+#include "parity/child_replayer.h"
 #include "parity/comparison_output.h"
 
 namespace lomond {
@@ -51,7 +51,7 @@ ExitStatus run_diff(const Arguments& arguments) {
       sessions[side] = scan_session(*argument.run, argument.path, names[index]);
       if (left.run != right.run) sessions[side].label = texts[side];
     });
-    comparisons[index] = compare_sessions({&sessions[0], &sessions[1]}, simulate_in_child_process);
+    comparisons[index] = compare_sessions({&sessions[0], &sessions[1]}, {replay_in_child_process});
     verdicts[index] = comparisons[index].verdict;
   });
 
@@ -78,10 +78,10 @@ const CommandRegistration kDiffRegistration({
     .run = run_diff,
 });
 
-const CommandRegistration kSimulationRegistration({.name = kSimulationCommand, .run = [](const Arguments&) {
-                                                     serve_simulation_request();
-                                                     return ExitStatus::kSuccess;
-                                                   }});
+const CommandRegistration kReplayCheckRegistration({.name = kReplayCheckCommand, .run = [](const Arguments&) {
+                                                      serve_replay_request();
+                                                      return ExitStatus::kSuccess;
+                                                    }});
 
 }  // namespace
 }  // namespace lomond

@@ -4,7 +4,7 @@
 #include "cluster/launcher.h"
 #include "cluster/open_run.h"
 #include "io/network_namespace.h"
-#include "parity/run_verdicts.h"
+#include "parity/run_judge.h"
 #include "spec/tape_check.h"
 
 namespace lomond {
@@ -22,10 +22,13 @@ ExitStatus run_parity_job(const Arguments& arguments) {
   const auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file);
   // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
   if (cluster_file.empty()) enter_private_network();
-  RunStatus status = run_cluster(archive);
+  RunJudge judge(archive, [&] { return open_run(archive.get_directory()); });
+  RunStatus status =
+      run_cluster(archive, {.on_strategy_sealed = std::bind_front(&RunJudge::start_strategy, &judge),
+                            .needs_replicas = [&] { return !cluster_file.empty() && judge.is_reading_journal(); }});
   const RunArchive finished_run = open_run(archive.get_directory());
   check_against_journalled_tape(spec, *finished_run.open_store());
-  const RunOutcome outcome = judge_run(finished_run, status.counters);
+  const RunOutcome outcome = judge.finish_run(finished_run, status.counters);
   status.state = "finished";
   write_run_status(archive.get_directory(), status);
   print_verdict_table(outcome);

@@ -23,7 +23,8 @@ ExitStatus serve_venue(const Arguments& arguments) {
   check_cluster(spec, RunKind::kServe, cluster_file);
   const auto archive = create_or_resume_run(arguments, RunKind::kServe, spec, cluster_file);
   EndpointPublisher publisher(archive);
-  RunStatus status = run_cluster(archive, std::bind_front(&EndpointPublisher::publish_endpoints, &publisher));
+  RunStatus status =
+      run_cluster(archive, {.on_ready = std::bind_front(&EndpointPublisher::publish_endpoints, &publisher)});
   const bool is_interrupted = status.state == "interrupted";
   if (!is_interrupted) status.state = "finished";
   write_run_status(archive.get_directory(), status);

@@ -56,6 +56,8 @@ struct NodeStatus {
   std::vector<Annotation> annotations;         // Since the previous status.
   std::vector<SessionTiming> session_timings;  // Likewise.
   std::vector<std::string> warnings;           // Likewise. The launcher prints them.
+
+  std::vector<SessionAssignment> sealed_sessions;  // Since the previous status.
 };
 
 // Binds the nodes' ports. They start with the next SetAddresses.

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "cluster/fault_schedule.h"
+#include "cluster/seal_tracker.h"
 #include "cluster/session_counters.h"
 #include "io/process.h"
 
@@ -18,8 +19,9 @@ constexpr Duration kLoggedProgressInterval = 10 * kSecond;
 
 class Launcher {
  public:
-  explicit Launcher(const RunArchive& archive)
+  Launcher(const RunArchive& archive, const RunObserver& observer)
       : archive_(archive),
+        observer_(observer),
         signals_(watch_signals(loop_, {SIGINT, SIGTERM}, [this] { is_interrupted_ = true; })),
         deployment_(loop_, archive, Deployment::Scope::kAllNodes,
                     [this](const MachineEvent& event) { handle_event(event); }),
@@ -32,7 +34,7 @@ class Launcher {
     }
   }
 
-  RunStatus run_to_end(const std::function<void(const Deployment&)>& on_ready) {
+  RunStatus run_to_end() {
     Timer poll_timer(loop_, [this] { poll_progress(); });
     Timer status_timer(loop_, [this] { publish_status(); });
     poll_timer.schedule_periodic(kLauncherPollInterval);
@@ -45,9 +47,9 @@ class Launcher {
       if (unready_nodes_.empty() && !std::exchange(has_started, true)) {
         get_counter("startup_ms") = (get_monotonic_time() - start_time_) / kMillisecond;
       }
-      if (has_started && std::exchange(has_new_address_, false) && on_ready) {
+      if (has_started && std::exchange(has_new_address_, false) && observer_.on_ready) {
         publish_status();
-        on_ready(deployment_);
+        observer_.on_ready(deployment_);
       }
     }
     poll_timer.cancel();
@@ -90,6 +92,7 @@ class Launcher {
       fmt::print(stderr, "{}warning: {}\n", is_terminal_ ? "\r\33[K" : "", warning);
       archive_.append_annotation({report.status.tape_time, warning});
     }
+    for (const SessionAssignment& session : report.status.sealed_sessions) seals_.add_seal(session);
     NodeStatus& status = statuses_[report.node_index];
     // A restarted host repeats work, but what it has saved stays saved.
     if (report.status.progress >= status.progress && !status.is_done) status = report.status;
@@ -150,13 +153,24 @@ class Launcher {
     }
     slowest_ = *slowest;
     live_ = *slowest_live;
-    if (!deployment_.is_bound() || is_done_) return;
+    announce_sealed_strategies();
+    if (is_done_) {
+      is_done_ = !observer_.needs_replicas || !observer_.needs_replicas();
+      return;
+    }
+    if (!deployment_.is_bound()) return;
     for (const InjectFault& fault : faults_.take_due_faults(live_.progress, live_.tape_time, get_monotonic_time())) {
       ++get_counter("faults_injected");
       archive_.append_annotation({live_.tape_time, fmt::format("injected {} of {}", describe_fault(fault.action),
                                                                status_.nodes[fault.node_index].name)});
       deployment_.inject_fault(fault);
     }
+  }
+
+  void announce_sealed_strategies() {
+    const bool is_feed_sealed = statuses_[get_node_index(archive_.get_spec().cluster, Role::kSequencer, 0)].is_done;
+    if (!is_feed_sealed || !observer_.on_strategy_sealed) return;
+    for (const std::uint32_t index : seals_.take_sealed_strategies()) observer_.on_strategy_sealed(index);
   }
 
   void publish_status() {
@@ -187,12 +201,14 @@ class Launcher {
   }
 
   const RunArchive& archive_;
+  const RunObserver& observer_;
   const Timestamp start_time_ = get_monotonic_time();
   const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
   EventLoop loop_;
   FileDescriptor signals_;
   Deployment deployment_;
   FaultSchedule faults_;
+  SealTracker seals_{deployment_.get_topology()};
   std::vector<NodeStatus> statuses_;
   std::set<NodeIndex> unready_nodes_;
   NodeStatus slowest_;
@@ -211,10 +227,10 @@ class Launcher {
 
 }  // namespace
 
-RunStatus run_cluster(const RunArchive& archive, const std::function<void(const Deployment&)>& on_ready) {
+RunStatus run_cluster(const RunArchive& archive, const RunObserver& observer) {
   sigset_t mask;
   pthread_sigmask(SIG_SETMASK, nullptr, &mask);
-  RunStatus status = Launcher(archive).run_to_end(on_ready);
+  RunStatus status = Launcher(archive, observer).run_to_end();
   pthread_sigmask(SIG_SETMASK, &mask, nullptr);
   return status;
 }

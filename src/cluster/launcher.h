@@ -6,9 +6,19 @@
 
 namespace lomond {
 
+// Each member is optional, and is called on the launcher's thread.
+struct RunObserver {
+  // When every node has been ready, and again whenever a node has moved.
+  std::function<void(const Deployment&)> on_ready;
+  // At most once per strategy, after its sessions, its checks and the feed are sealed.
+  std::function<void(std::size_t strategy_index)> on_strategy_sealed;
+  // The nodes of a finished run keep running while this returns true.
+  std::function<bool()> needs_replicas;
+};
+
 // Returns after every stream is sealed and the nodes have stopped. Throws Error if the run is interrupted or a node
 // keeps failing; the same call then resumes it. An interrupt is the normal end of `lomond serve`, so it returns then
-// too. on_ready is called when every node has been ready, and again whenever a node has moved.
-RunStatus run_cluster(const RunArchive& archive, const std::function<void(const Deployment&)>& on_ready = {});
+// too.
+RunStatus run_cluster(const RunArchive& archive, const RunObserver& observer);
 
 }  // namespace lomond

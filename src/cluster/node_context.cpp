@@ -105,6 +105,7 @@ void NodeContext::send_status() {
   supervisor_.send_message(status_);
   status_.annotations.clear();
   status_.warnings.clear();
+  status_.sealed_sessions.clear();
 }
 
 void run_node_process() {

@@ -20,8 +20,8 @@ class RemoteJournal {
   explicit RemoteJournal(const RunArchive& archive)
       : key_(derive_run_key(load_cluster_file(archive.get_record().cluster_file).secret, archive.get_record().run_id)),
         endpoints_(3 * std::size_t{archive.get_spec().cluster.journal_groups}) {
-    if (const RunStatus status = read_run_status(archive.get_directory()); status.state == "running") {
-      for (std::size_t index = 0; index < endpoints_.size(); ++index) endpoints_[index] = status.nodes[index].endpoint;
+    if (read_run_status(archive.get_directory()).state == "running") {
+      running_directory_ = archive.get_directory();
       return;
     }
     // A replica's directory serves one launcher at a time, so readers take turns.
@@ -45,12 +45,18 @@ class RemoteJournal {
   std::unique_ptr<JournalStore> open_store() {
     std::vector<std::array<EndpointResolver, 3>> groups(endpoints_.size() / 3);
     for (std::size_t index = 0; index < endpoints_.size(); ++index) {
-      groups[index / 3][index % 3] = [this, index] { return endpoints_[index].load(); };
+      groups[index / 3][index % 3] = [this, index] { return resolve_replica(index); };
     }
     return connect_journal(std::move(groups), key_);
   }
 
  private:
+  // A launcher can move a replica at any time.
+  Endpoint resolve_replica(std::size_t index) const {
+    return running_directory_ ? read_run_status(*running_directory_).nodes.at(index).endpoint
+                              : endpoints_[index].load();
+  }
+
   void serve_deployment() {
     loop_.run_once();
     deployment_->check_health();
@@ -60,6 +66,7 @@ class RemoteJournal {
 
   SecretKey key_;
   std::vector<std::atomic<Endpoint>> endpoints_;
+  std::optional<Path> running_directory_;
   FileDescriptor lock_;
   EventLoop loop_;
   std::optional<Deployment> deployment_;

@@ -24,11 +24,9 @@ void add_hosts(const RunSpec& spec, SessionPath path, std::vector<NodeSpec>& nod
     for (std::uint32_t index = host; index < spec.strategies.size(); index += host_count) {
       const StrategySpec& strategy = spec.strategies[index];
       node.sessions.push_back({path, index});
-      // A wall-clock environment is known only after the run, so it is reconciled then.
-      if (path == SessionPath::kSim && spec.clock == ClockMode::kVirtual && strategy.sim != strategy.live) {
-        node.sessions.push_back({SessionPath::kRecheck, index});
-        node.sessions.push_back({SessionPath::kReconcile, index});
-      }
+      if (path != SessionPath::kReplay || strategy.sim == strategy.live) continue;
+      for (const auto check : {SessionPath::kReplaySim, SessionPath::kAuditSim, SessionPath::kAuditLive})
+        node.sessions.push_back({check, index});
     }
     nodes.push_back(std::move(node));
   }

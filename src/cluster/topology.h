@@ -13,12 +13,23 @@ enum class Role : std::uint8_t { kJournal, kCoordinator, kSequencer, kEngine, kG
 inline constexpr std::array<std::string_view, 6> kRoleNames{"journal", "coordinator", "sequencer",
                                                             "engine",  "gateway",     "host"};
 
-// kRecheck and kReconcile run on `sim` hosts.
-enum class SessionPath : std::uint8_t { kLive, kSim, kReplay, kRecheck, kReconcile };
-inline constexpr std::array<std::string_view, 5> kSessionPathNames{"live", "sim", "replay", "recheck", "reconcile"};
+// The last three are the checks of reconciliation. They follow the `sim` and `live` streams, on `replay` hosts.
+enum class SessionPath : std::uint8_t { kLive, kSim, kReplay, kReplaySim, kAuditSim, kAuditLive };
+inline constexpr std::array<std::string_view, 6> kSessionPathNames{"live",       "sim",       "replay",
+                                                                   "replay-sim", "audit-sim", "audit-live"};
 
 constexpr std::string_view get_name(Role role) { return kRoleNames[static_cast<std::size_t>(role)]; }
 constexpr std::string_view get_name(SessionPath path) { return kSessionPathNames[static_cast<std::size_t>(path)]; }
+
+constexpr bool is_audit(SessionPath path) { return path == SessionPath::kAuditSim || path == SessionPath::kAuditLive; }
+// Returns whether the path's workers match orders themselves.
+constexpr bool needs_book_index(SessionPath path) { return path == SessionPath::kSim || is_audit(path); }
+
+// Returns kSim or kLive: the path itself, or the one that it follows.
+constexpr SessionPath get_original_path(SessionPath path) {
+  const bool is_sim = path == SessionPath::kSim || path == SessionPath::kReplaySim || path == SessionPath::kAuditSim;
+  return is_sim ? SessionPath::kSim : SessionPath::kLive;
+}
 
 // Returns whether the path's hosts pass the feed to their workers in ticks, instead of in the journal's slices.
 constexpr bool uses_ticks(SessionPath path, ClockMode clock) {

@@ -54,7 +54,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
                                     context.get_node().sessions.size() >= kSessionsPerCriticalSession;
   for (const SessionAssignment assignment : context.get_node().sessions) {
     const StrategySpec& strategy = context.get_spec().strategies[assignment.strategy_index];
-    const bool has_sim_environment = assignment.path == SessionPath::kSim || assignment.path == SessionPath::kRecheck;
+    const bool has_sim_environment = get_original_path(assignment.path) == SessionPath::kSim;
     start_worker(workers_.emplace_back(
         *this, WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster,
                             launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
@@ -150,7 +150,10 @@ void WorkerPool::start_worker(Worker& worker) {
 
 void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
   worker.update_usage_counters();
-  if (worker.get_page().is_finished) return on_demand_change_();
+  if (worker.get_page().is_finished) {
+    context_.update_status([&](NodeStatus& status) { status.sealed_sessions.push_back(worker.launch.assignment); });
+    return on_demand_change_();
+  }
   worker.failures.record_exit(process_exit);
   ++worker.counters.get_counter("worker_restarts");
   start_worker(worker);

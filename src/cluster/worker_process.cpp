@@ -1,10 +1,13 @@
-// A worker: one strategy on one path.
+// A worker: one strategy on one path, or one check of such a session.
 #include <sys/prctl.h>
 
 #include "adapters/order_loop.h"
+#include "adapters/paced_source.h"
 #include "adapters/remote_venue.h"
 #include "adapters/replay_driver.h"
+#include "adapters/session_replay.h"
 #include "adapters/simulation.h"
+#include "adapters/venue_audit.h"
 #include "adapters/wall_clock_loop.h"
 #include "base/log.h"
 #include "base/planted_bug.h"
@@ -31,8 +34,7 @@ class Worker {
         journal_(directory_.open_journal()),
         store_(*journal_, stream_, kMailboxDescriptor, kRelayWakeupDescriptor),
         login_(make_strategy_login(launch_.key, launch_.assignment.strategy_index)),
-        journal_slices_(store_, ReadMode::kFollow, launch_.config.strategy.symbols,
-                        path_ != SessionPath::kLive && path_ != SessionPath::kReplay,
+        journal_slices_(store_, ReadMode::kFollow, launch_.config.strategy.symbols, needs_book_index(path_),
                         // A recovering worker holds the window of the whole live path.
                         path_ == SessionPath::kLive ? get_bulk_thread_count() : 1),
         slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, journal_slices_,
@@ -53,11 +55,12 @@ class Worker {
     if (path_ == SessionPath::kLive) {
       run_live_session(setup);
     } else if (path_ == SessionPath::kReplay) {
-      ReplayDriver driver(store_, get_session_stream(get_name(SessionPath::kLive), config.strategy.name),
-                          ReadMode::kFollow);
+      ReplayDriver driver(store_, get_original_stream(), ReadMode::kFollow);
       run_session(setup, store_, slices_, driver, get_page().monitor);
-    } else {
+    } else if (path_ == SessionPath::kSim) {
       run_simulation(setup, store_, slices_, get_page().monitor);
+    } else if (CheckWriter writer(store_, stream_); !writer.has_result()) {
+      writer.write_result(run_check(setup, writer));
     }
     get_page().is_finished = true;
   }
@@ -95,6 +98,23 @@ class Worker {
       if (is_bug_planted("late_report")) loop.plant_late_report(5);
       run_session(setup, store_, slices_, loop, get_page().monitor);
     }
+  }
+
+  std::string get_original_stream() const {
+    return get_session_stream(get_name(get_original_path(path_)), launch_.config.strategy.name);
+  }
+
+  // A restarted replay begins at on_start again, so that it never depends on the strategy's on_save.
+  CheckResult run_check(const SessionSetup& setup, CheckWriter& writer) {
+    CallMonitor& monitor = get_page().monitor;
+    if (monitor.fatal_event_index == CallMonitor::kFirstCall) return CheckAborted{monitor.fatal_reason.data()};
+    if (is_audit(path_)) {
+      return run_venue_audit(
+          {launch_.config, get_original_stream(), ReadMode::kFollow, &writer, setup.checkpoint_slices}, store_,
+          slices_);
+    }
+    return run_replay_check({launch_.config.strategy, setup.create_strategy},
+                            *open_paced_source(store_, get_original_stream(), 0, ReadMode::kFollow), slices_, monitor);
   }
 
   WorkerLaunch launch_;

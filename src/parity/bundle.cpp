@@ -223,6 +223,8 @@ void write_bundle(const RunReader& run, const StrategyConfig& strategy, std::spa
   BundleWriter writer(partial_path);
   try {
     for (const std::string& path : paths) copy_stream(run.get_store(), get_session_stream(path, strategy.name), writer);
+    for (const char* path : kCheckPathNames)
+      copy_stream(run.get_store(), get_session_stream(path, strategy.name), writer);
     copy_feed(run, strategy.symbols, writer);
     writer.finish_bundle(std::move(index));
     std::filesystem::rename(partial_path, bundle_path);

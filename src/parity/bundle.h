@@ -8,7 +8,8 @@
 
 namespace lomond {
 
-// Includes the sessions of `paths`. An unfinished stream stays unsealed, and a damaged one throws Error.
+// Includes the sessions of `paths` and the run's checks. An unfinished stream stays unsealed, and a damaged one throws
+// Error.
 void write_bundle(const RunReader& run, const StrategyConfig& strategy, std::span<const std::string> paths,
                   const Path& bundle_path);
 

@@ -73,6 +73,7 @@ void add_divergence_context(const SessionPair& sessions, Comparison& comparison)
     for (const std::size_t side : {0, 1}) trading.timelines[side] = read_timeline(*sessions[side], trading.split_time);
   } catch (const Error& error) {
     comparison.context_error = error.what();
+    comparison.has_read_error = true;
   }
 }
 

@@ -2,6 +2,17 @@
 
 namespace lomond {
 
+SessionEvent make_input_event(const Input& input, RecordedSession& session) {
+  SessionEvent event{TimerInput{input.timer_id}, input.delivery_time, session.get_input_count() - 1};
+  if (input.source == InputSource::kFeed) {
+    event.content = *input.event;
+    event.feed_symbol = session.get_symbol(input.event->instrument_id);
+  } else if (input.source == InputSource::kReport) {
+    event.content = *input.report;
+  }
+  return event;
+}
+
 EventReader::EventReader(const SessionScan& session, const Mark& start, std::unique_ptr<SliceSource> slices)
     : source_(session.open_records()),
       slices_(slices ? std::move(slices) : session.run->open_slices(session.get_config().strategy.symbols)),
@@ -18,23 +29,9 @@ const SessionEvent* EventReader::convert_event(RecordedSession::Event event) {
   return &event_;
 }
 
-const SessionEvent* EventReader::read_undelivered_input() {
-  const Input* input = session_.read_undelivered_input();
-  if (input == nullptr) return nullptr;
-  set_input(*input);
-  return &event_;
-}
-
 void EventReader::set_input(const Input& input) {
-  input_ = &input;
-  event_ = {TimerInput{input.timer_id}, input.delivery_time, get_input_count() - 1};
-  if (input.source == InputSource::kFeed) {
-    event_.content = *input.event;
-    event_.feed_symbol = session_.get_symbol(input.event->instrument_id);
-  } else if (input.source == InputSource::kReport) {
-    event_.content = *input.report;
-    event_.report_sequence = ++report_count_;
-  }
+  event_ = make_input_event(input, session_);
+  if (input.source == InputSource::kReport) event_.report_sequence = ++report_count_;
 }
 
 void EventReader::set_output(const Output& output) {

@@ -7,6 +7,9 @@
 
 namespace lomond {
 
+// `input` is the last one that `session` returned. A report's sequence is not set.
+SessionEvent make_input_event(const Input& input, RecordedSession& session);
+
 class EventReader {
  public:
   // Requires that `session` has a header. By default it builds its own slices.
@@ -26,10 +29,6 @@ class EventReader {
       event_.time = (*input)->delivery_time;
     }
   }
-  // After the last event of a halted session: returns the input that was next, or nullptr.
-  const SessionEvent* read_undelivered_input();
-  // The last input, in the form that a StrategyRunner takes.
-  const Input& get_input() const { return *input_; }
   std::uint64_t get_input_count() const { return session_.get_input_count(); }
   std::uint64_t get_verified_count() const { return session_.get_verified_count(); }
   std::uint64_t get_report_count() const { return report_count_; }
@@ -43,7 +42,6 @@ class EventReader {
   std::unique_ptr<SliceSource> slices_;
   RecordedSession session_;
   std::uint64_t report_count_;
-  const Input* input_ = nullptr;
   SessionEvent event_;
 };
 

@@ -14,9 +14,10 @@ Quantity FillSeries::get_position(Symbol symbol) const {
 FillSeriesBuilder::FillSeriesBuilder(const StrategyConfig& strategy, FillSeries& series)
     : strategy_(strategy), series_(series) {
   for (const StartingPosition& start : strategy.starting_positions) {
-    series_.holdings[start.symbol.get_bits()].position = start.quantity;
+    series_.holdings[start.symbol.get_bits()] = {start.quantity, start.price};
     position_ += start.quantity;
   }
+  series_.starting_position = position_;
 }
 
 void FillSeriesBuilder::add_fill(const ReportInput& fill) {
@@ -28,7 +29,8 @@ void FillSeriesBuilder::add_fill(const ReportInput& fill) {
   holding = {holding.position + change, report.price};
   position_ += change;
   fees_ += shares * (report.code == liquidity_flag::kAdded ? strategy_.maker_fee : strategy_.taker_fee);
-  add_sample({report.timestamp, position_, gross_profit_ - fees_ / (1'000'000 / kDollar)});
+  series_.fees = fees_ / (1'000'000 / kDollar);
+  add_sample({report.timestamp, position_, gross_profit_ - series_.fees});
   while (series_.samples.size() > FillSeries::kMaxSampleCount) {
     ++interval_bits_;
     for (const FillSample& sample : std::exchange(series_.samples, {})) add_sample(sample);

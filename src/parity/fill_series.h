@@ -21,6 +21,8 @@ struct Holding {
 struct FillSeries {
   static constexpr std::size_t kMaxSampleCount = 200;
 
+  Quantity starting_position = 0;  // Summed over symbols.
+  Money fees = 0;
   std::vector<FillSample> samples;  // After the first fill, and after the last fill of each time interval.
   std::unordered_map<std::uint64_t, Holding> holdings;  // By Symbol::get_bits.
 

@@ -7,11 +7,42 @@ namespace {
 
 constexpr std::size_t kPrecedingEventCount = 8;
 
-// Returns the mark before the last equal one, so that events precede any difference.
+// Returns the last but one of the first mark_count marks, so that events precede a difference after them.
+Mark get_context_mark(const SessionScan& session, std::ptrdiff_t mark_count) {
+  return mark_count < 2 ? Mark() : session.marks[mark_count - 2].mark;
+}
+
 Mark select_start_mark(const SessionScan& session, const SessionScan& other) {
   const auto equal_count = std::ranges::mismatch(session.marks, other.marks).in1 - session.marks.begin();
-  return equal_count < 2 ? Mark() : session.marks[equal_count - 2].mark;
+  return get_context_mark(session, equal_count);
 }
+
+// The events that were compared are references. The next digest shows whether they were delivered.
+void verify_delivery(EventReader& reader) {
+  const std::uint64_t compared_count = reader.get_input_count();
+  try {
+    while (reader.get_verified_count() < compared_count && reader.read_event() != nullptr) {
+    }
+  } catch (const DigestMismatchError& error) {
+    if (error.first_event_index < compared_count) throw;
+  }
+}
+
+class RecentEvents {
+ public:
+  void add_event(const SessionEvent& event) { events_[count_++ % kPrecedingEventCount] = event; }
+
+  std::vector<SessionEvent> list_events() const {
+    std::vector<SessionEvent> events;
+    for (std::size_t index = count_ - std::min(count_, kPrecedingEventCount); index < count_; ++index)
+      events.push_back(events_[index % kPrecedingEventCount]);
+    return events;
+  }
+
+ private:
+  std::array<SessionEvent, kPrecedingEventCount> events_;
+  std::size_t count_ = 0;
+};
 
 class SessionAligner {
  public:
@@ -25,7 +56,10 @@ class SessionAligner {
       find_difference();
       for (side_ = 0; side_ < 2; ++side_) verify_delivery(*readers_[side_]);
     } catch (const DigestMismatchError& error) {
-      set_misdelivery(error.first_event_index, readers_[side_]->get_input_count());
+      alignment_ = {
+          error.first_event_index,
+          locate_range({*sessions_[side_], side_, get_labels()}, error.first_event_index, error.last_event_index),
+          side_};
     } catch (const Error& error) {
       alignment_.read_error = fmt::format("{} cannot be read: {}.", sessions_[side_]->label, error.what());
     }
@@ -38,7 +72,7 @@ class SessionAligner {
       for (side_ = 0; side_ < 2; ++side_) events[side_] = readers_[side_]->read_event();
       if (events[0] == nullptr || events[1] == nullptr || *events[0] != *events[1]) return end_agreement(events);
       alignment_.agreed_event_count = *events[0]->event_index;
-      recent_events_[event_count_++ % kPrecedingEventCount] = *events[0];
+      recent_events_.add_event(*events[0]);
     }
   }
 
@@ -56,9 +90,7 @@ class SessionAligner {
     const bool is_report = events[0] != nullptr && events[0]->get_report() != nullptr;
     alignment_.report_count = readers_[0]->get_report_count() - (is_report ? 1 : 0);
     if (!is_proven) return;
-    for (auto index = event_count_ - std::min(event_count_, kPrecedingEventCount); index < event_count_; ++index) {
-      difference.preceding_events.push_back(recent_events_[index % kPrecedingEventCount]);
-    }
+    difference.preceding_events = recent_events_.list_events();
     alignment_.difference = std::move(difference);
   }
 
@@ -74,30 +106,12 @@ class SessionAligner {
     return output->input_count > 0 || (shorter.get_halt() != nullptr && shorter.get_halt()->cause == HaltCause::kVenue);
   }
 
-  // The events that were compared are references. The next digest shows whether they were delivered.
-  static void verify_delivery(EventReader& reader) {
-    const std::uint64_t compared_count = reader.get_input_count();
-    try {
-      while (reader.get_verified_count() < compared_count && reader.read_event() != nullptr) {
-      }
-    } catch (const DigestMismatchError& error) {
-      if (error.first_event_index < compared_count) throw;
-    }
-  }
-
-  void set_misdelivery(std::uint64_t first_index, std::uint64_t last_index) {
-    const std::uint64_t mark_count = first_index / kMarkInterval;
-    const Timestamp time = mark_count == 0 ? 0 : sessions_[side_]->marks.at(mark_count - 1).mark.position.time;
-    alignment_ = {first_index, Difference{first_index, last_index, time, get_labels()}, side_};
-  }
-
   Sides<std::string> get_labels() const { return {sessions_[0]->label, sessions_[1]->label}; }
 
   const SessionPair& sessions_;
   Sides<std::optional<EventReader>> readers_;
   std::size_t side_ = 0;  // The side that is being read, to which an exception belongs.
-  std::array<SessionEvent, kPrecedingEventCount> recent_events_;
-  std::size_t event_count_ = 0;
+  RecentEvents recent_events_;
   Alignment alignment_;
 };
 
@@ -107,6 +121,39 @@ Alignment align_sessions(const SessionPair& sessions) {
   if (are_identical(*sessions[0], *sessions[1])) return {sessions[0]->input_count};
   if (!sessions[0]->header || !sessions[1]->header) return {};
   return SessionAligner(sessions).align_sessions();
+}
+
+Mark find_mark_before(const SessionScan& session, std::uint64_t QueuePosition::* counter, std::uint64_t count) {
+  const auto earlier_count = std::ranges::count_if(
+      session.marks, [&](const ScannedMark& scanned) { return scanned.mark.position.*counter < count; });
+  return get_context_mark(session, earlier_count);
+}
+
+Difference locate_event(const ComparedSession& compared, const Mark& start,
+                        const std::function<bool(const SessionEvent&)>& is_target) {
+  EventReader reader(compared.session, start);
+  RecentEvents recent_events;
+  const SessionEvent* event = reader.read_event();
+  for (; event != nullptr && !is_target(*event); event = reader.read_event()) recent_events.add_event(*event);
+  Difference difference{.event_index = reader.get_input_count(),
+                        .time = compared.session.get_config().strategy.start_time,
+                        .labels = compared.labels,
+                        .preceding_events = recent_events.list_events()};
+  if (event != nullptr) {
+    difference.event_index = *event->event_index;
+    difference.time = event->time;
+    difference.events[compared.side] = *event;
+  } else if (!difference.preceding_events.empty()) {
+    difference.time = difference.preceding_events.back().time;
+  }
+  verify_delivery(reader);
+  return difference;
+}
+
+Difference locate_range(const ComparedSession& compared, std::uint64_t first_index, std::uint64_t last_index) {
+  const std::uint64_t mark_count = first_index / kMarkInterval;
+  const Timestamp time = mark_count == 0 ? 0 : compared.session.marks.at(mark_count - 1).mark.position.time;
+  return {first_index, last_index, time, compared.labels};
 }
 
 }  // namespace lomond

@@ -29,4 +29,20 @@ struct Alignment {
 // The end of a halted, unsealed or damaged session is not a difference. Reads the feed only near the last equal mark.
 Alignment align_sessions(const SessionPair& sessions);
 
+// A session as one side of a difference. The other side need not be a stored session.
+struct ComparedSession {
+  const SessionScan& session;
+  std::size_t side = 0;
+  Sides<std::string> labels;
+};
+
+// Returns a mark that precedes, by enough events for context, the point at which `counter` reaches `count`.
+Mark find_mark_before(const SessionScan& session, std::uint64_t QueuePosition::* counter, std::uint64_t count);
+// Returns a difference at the first event after `start` that satisfies is_target, or after the last event. The other
+// side's event is empty. Throws like EventReader, also if the next digest shows that those events were not delivered.
+Difference locate_event(const ComparedSession& compared, const Mark& start,
+                        const std::function<bool(const SessionEvent&)>& is_target);
+// Returns a difference that only a digest shows.
+Difference locate_range(const ComparedSession& compared, std::uint64_t first_index, std::uint64_t last_index);
+
 }  // namespace lomond

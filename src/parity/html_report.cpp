@@ -50,8 +50,9 @@ std::string format_report_section(const StrategyVerdicts& strategy, std::string_
   // A strategy name has no characters that HTML treats specially.
   return format_data_element("strategy-" + strategy.outcome.name, [&](JsonWriter& json) {
     json.write_json("summary", summary);
+    json.write_value("starting_position", strategy.sim_and_live.sessions[0].fills.starting_position);
     json.write_object("series", [&] {
-      for (const SessionScan& session : std::span(strategy.sessions).first(2)) write_series(json, session);
+      for (const SessionScan& session : strategy.sim_and_live.sessions) write_series(json, session);
     });
     json.write_object("timelines", [&] {
       json.write_object("sim_vs_live", [&] { write_timelines(json, strategy.sim_vs_live.trading); });
@@ -60,7 +61,7 @@ std::string format_report_section(const StrategyVerdicts& strategy, std::string_
   });
 }
 
-void write_html_report(const RunArchive& archive, const RunOutcome& outcome, std::span<const std::string> sections) {
+void write_html_report(const RunArchive& archive, const RunOutcome& outcome, std::span<const StrategyResult> results) {
   std::string data = format_data_element("run", [&](JsonWriter& json) {
     json.write_value("directory", archive.get_directory().string());
     json.write_value("tape", Path(archive.get_spec().tape_path).filename().string());
@@ -72,7 +73,7 @@ void write_html_report(const RunArchive& archive, const RunOutcome& outcome, std
     json.write_objects("strategies", outcome.strategies,
                        [&](const StrategyOutcome& row) { write_overview_row(json, row); });
   });
-  for (const std::string& section : sections) data += section;
+  for (const StrategyResult& result : results) data += result.report_section;
   replace_file(archive.get_directory() / "report.html", fill_report_template(data));
 }
 

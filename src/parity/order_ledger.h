@@ -1,7 +1,7 @@
 // Follows a session's open orders and checks promise P3. It shares no code with the runtime's order tracker.
 #pragma once
 
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "parity/session_event.h"
 
@@ -12,6 +12,7 @@ class OrderLedger {
   // Both return the order's terms before the event, or nullopt if it is not open.
   std::optional<OrderTerms> apply_order(const OrderOutput& order);
   std::optional<OrderTerms> apply_report(const ReportInput& input);
+  std::size_t get_open_order_count() const { return orders_.size(); }
 
   // Returns the first violation, or an empty string. In a finished session, an open order is one.
   std::string find_violation(bool is_session_finished) const;
@@ -31,7 +32,7 @@ class OrderLedger {
 
   void check_order(bool condition, ClientOrderId id, std::string_view violation);
 
-  std::unordered_map<ClientOrderId, OpenOrder> orders_;
+  boost::unordered_flat_map<ClientOrderId, OpenOrder> orders_;
   // The orders that ended at the last report's delivery time. An input with the same time can precede that report.
   std::vector<std::pair<ClientOrderId, OrderTerms>> closed_orders_;
   Timestamp last_delivery_time_ = 0;

@@ -31,8 +31,7 @@ using PriceLevelKey = std::optional<std::tuple<Symbol, Side, Price>>;
 PriceLevelKey get_level(const SessionEvent& event) {
   const OrderMessage& message = event.get_order()->message;
   if (!message.has_new_token()) return std::nullopt;
-  const bool is_buy = event.terms ? event.terms->side == Side::kBuy : message.side == 'B';
-  return PriceLevelKey({event.get_symbol(), is_buy ? Side::kBuy : Side::kSell, message.price});
+  return PriceLevelKey({event.get_symbol(), event.get_order_side(), message.price});
 }
 
 void visit_orders(const SessionScan& session, Timestamp end_time, auto visit_order) {
@@ -40,6 +39,14 @@ void visit_orders(const SessionScan& session, Timestamp end_time, auto visit_ord
   for (const SessionEvent* event; (event = reader.read_event()) != nullptr && event->time <= end_time;) {
     if (event->get_order() != nullptr) visit_order(*event);
   }
+}
+
+// A client order identifier can be reused, and a Cancel can leave shares open.
+bool is_withdrawal(const SessionEvent& event, const SessionEvent& placement) {
+  const OrderMessage& message = event.get_order()->message;
+  const Token token = placement.get_order()->message.token;
+  if (message.action == OrderAction::kReplace) return message.existing_token == token;
+  return message.action == OrderAction::kCancel && message.token == token && message.shares == 0;
 }
 
 // The messages that put an order at a price level and that removed it.
@@ -54,7 +61,7 @@ OrderLifetime find_filled_order(const SessionScan& session, const ReportInput& f
     const OrderMessage& message = event.get_order()->message;
     if (message.has_new_token() && message.token == fill.report.token) {
       order.placement = event;
-    } else if (order.placement && !order.withdrawal && get_order_id(event) == fill.client_order_id &&
+    } else if (order.placement && !order.withdrawal && is_withdrawal(event, *order.placement) &&
                event.arrival_time >= fill.report.timestamp) {
       order.withdrawal = event;
     }
@@ -74,7 +81,7 @@ OrderLifetime find_counterpart(const SessionScan& session, const SessionEvent& p
     if (get_level(event) == level &&
         get_distance(event) < (order.placement ? get_distance(*order.placement) : kMaxRaceDuration)) {
       order = {event};
-    } else if (order.placement && !order.withdrawal && get_order_id(event) == get_order_id(*order.placement) &&
+    } else if (order.placement && !order.withdrawal && is_withdrawal(event, *order.placement) &&
                event.arrival_time < fill_time) {
       order.withdrawal = event;
     }
@@ -97,20 +104,21 @@ std::optional<Race> find_fill_race(const SessionPair& sessions, const UnequalPai
   const bool is_concurrent = other.withdrawal && other.withdrawal->arrival_time >= order.placement->arrival_time;
   if (get_order_id(*other.placement) != id && !is_concurrent) return std::nullopt;
   const std::string& label = sessions[side]->label;
-  std::string other_label = sessions[1 - side]->label;
-  if (get_order_id(*other.placement) != id)
-    other_label += fmt::format(" (as order {})", get_order_id(*other.placement));
+  const std::string& other_label = sessions[1 - side]->label;
+  const ClientOrderId other_id = get_order_id(*other.placement);
   if (other.withdrawal) {
     const std::string_view action = get_action(*other.withdrawal) == OrderAction::kCancel ? "cancel" : "replace";
     const std::string lead = format_distance(*other.withdrawal->arrival_time, time);
-    if (order.withdrawal && get_action(*order.withdrawal) == get_action(*other.withdrawal)) {
+    if (other_id == id && order.withdrawal && get_action(*order.withdrawal) == get_action(*other.withdrawal)) {
       return Race{fmt::format("The {} of order {} arrived {} after its fill in {} and {} before it in {}.", action, id,
                               format_distance(*order.withdrawal->arrival_time, time), label, lead, other_label),
                   time};
     }
-    return Race{fmt::format("Order {} filled in {}, but its {} arrived {} before that in {}.", id, label, action, lead,
-                            other_label),
-                time};
+    return Race{
+        fmt::format(
+            "Order {} at {} filled in {}, {} after the {} that {} sent for its order {} at that price had arrived.", id,
+            format_price(order.placement->get_order()->message.price), label, lead, action, other_label, other_id),
+        time};
   }
   const Timestamp arrival_time = *order.placement->arrival_time;
   const Timestamp other_arrival_time = *other.placement->arrival_time;
@@ -139,11 +147,15 @@ Race find_order_race(const SessionPair& sessions, const UnequalPair& orders) {
     const std::size_t early = is_delivered(reports[0]) ? 0 : 1;
     const SessionEvent* late_report = reports[1 - early];
     const std::string report = describe_event(*reports[early]);
-    const std::string state = late_report != nullptr && describe_event(*late_report) == report
-                                  ? fmt::format("was still {} away", format_distance(late_report->time, time))
-                                  : "not";
-    return {fmt::format("{}, the report \"{}\" had arrived in {} but {} in {}.", decision, report,
-                        sessions[early]->label, state, sessions[1 - early]->label),
+    const std::string& early_label = sessions[early]->label;
+    const std::string& late_label = sessions[1 - early]->label;
+    if (late_report != nullptr && describe_event(*late_report) == report) {
+      return {fmt::format("{}, the report \"{}\" had arrived in {} but was still {} away in {}.", decision, report,
+                          early_label, format_distance(late_report->time, time), late_label),
+              time};
+    }
+    return {fmt::format("{}, {} had received more reports than {}, starting with \"{}\".", decision, early_label,
+                        late_label, report),
             time};
   }
 }

@@ -1,6 +1,8 @@
 #include "parity/report_cause.h"
 
 #include "base/units.h"
+#include "parity/changed_settings.h"
+#include "parity/trading_reader.h"
 #include "runtime/session_reader.h"
 #include "venue/report_codes.h"
 
@@ -8,7 +10,7 @@ namespace lomond {
 namespace {
 
 // How far a repeated or reordered report is searched for, in each direction.
-constexpr std::size_t kSearchDistance = 1024;
+constexpr std::size_t kSearchDistance = ReportMismatch::kMaxReportCount;
 
 // A session's reports around the first that can differ.
 struct ReportWindow {
@@ -88,6 +90,48 @@ Finding explain_windows(const Sides<ReportWindow>& windows, const Sides<std::str
   return {Verdict::kVenue, "Equal orders at equal arrival times produced different reports."};
 }
 
+// `sessions` supplies the two venues' settings.
+Finding explain_windows_and_limits(const Sides<ReportWindow>& windows, const Sides<std::string>& labels,
+                                   const SessionPair& sessions) {
+  Finding finding = explain_windows(windows, labels);
+  const bool is_same_report =
+      windows[0].next_event && windows[1].next_event && windows[0].upcoming[0] == windows[1].upcoming[0];
+  finding.rules = {Rule::kDelay};
+  if (is_same_report) return finding;
+  finding.rules = {Rule::kMatching, Rule::kNormalization, Rule::kDelay};
+  if (const std::string keys = list_venue_changes(sessions); !keys.empty()) {
+    // An order that one venue rejects also lacks its later answers there.
+    finding.verdict = Verdict::kVenue;
+    finding.explanation += fmt::format(" The venue limits differ: {}.", keys);
+  }
+  return finding;
+}
+
+// An audit knows a report's token, but not the strategy's order.
+ReportInput identify_audit_report(const SessionScan& session, ReportInput input) {
+  if (input.report.type == ReportType::kSystem) return input;
+  TradingReader reader(session);
+  const SessionEvent* event = reader.find_event([&](const SessionEvent& candidate) {
+    return candidate.get_order() != nullptr && candidate.get_order()->message.token == input.report.token;
+  });
+  if (event == nullptr) return input;
+  input.client_order_id = event->get_order()->client_order_id;
+  input.symbol = event->get_symbol();
+  input.side = event->get_order_side();
+  return input;
+}
+
+ReportWindow make_audit_window(const SessionScan& session, const ReportMismatch& mismatch, const ReportWindow& saved) {
+  ReportWindow window{.delivered = saved.delivered};
+  std::ranges::transform(mismatch.reports, std::back_inserter(window.upcoming), &ReportInput::report);
+  if (mismatch.reports.empty()) return window;
+  ReportInput next = identify_audit_report(session, mismatch.reports[0]);
+  if (session.get_config().clock == ClockMode::kWall && saved.next_event)
+    next.delay = std::max<Duration>(1, saved.next_event->time - next.report.timestamp);
+  window.next_event = {next, next.get_delivery_time(), std::nullopt, mismatch.report_count + 1};
+  return window;
+}
+
 }  // namespace
 
 std::optional<Finding> explain_reports(const SessionPair& sessions, std::uint64_t report_count, bool is_report_due) {
@@ -96,12 +140,43 @@ std::optional<Finding> explain_reports(const SessionPair& sessions, std::uint64_
   const auto& right = windows[1].next_event;
   if (left == right || (!is_report_due && !(left && right))) return std::nullopt;
   const Sides<std::string> labels{sessions[0]->label, sessions[1]->label};
-  Finding finding = explain_windows(windows, labels);
-  if (sessions[0]->get_config().limits != sessions[1]->get_config().limits)
-    finding.explanation += " The venue limits differ.";
+  Finding finding = explain_windows_and_limits(windows, labels, sessions);
   finding.difference = {.time = std::min(left ? left->time : kNever, right ? right->time : kNever),
                         .labels = labels,
                         .events = {left, right}};
+  return finding;
+}
+
+std::optional<Finding> explain_audit(const ComparedSession& checked, const SessionScan& settings_owner,
+                                     const ReportMismatch& mismatch) {
+  const SessionScan& session = checked.session;
+  const ReportWindow saved = read_window(session, mismatch.report_count);
+  const ReportWindow expected = make_audit_window(session, mismatch, saved);
+  const bool may_be_in_flight = !saved.next_event && !session.is_finished();
+  // On the wall clock no delay is too long.
+  if (may_be_in_flight && session.get_config().clock == ClockMode::kWall) return std::nullopt;
+
+  const Mark start = find_mark_before(session, &QueuePosition::report_count, mismatch.report_count + 1);
+  Difference difference = locate_event(checked, start, [&](const SessionEvent& event) {
+    if (event.get_output() != nullptr) return false;
+    return event.report_sequence > mismatch.report_count ||
+           (expected.next_event && event.get_input_key() > expected.next_event->get_input_key());
+  });
+  if (!difference.events[checked.side]) {
+    if (may_be_in_flight) return std::nullopt;
+    // The report on which a session halts is saved, but it is not one of the delivered events.
+    difference.events[checked.side] = saved.next_event;
+    difference.time = saved.next_event ? saved.next_event->time : kNever;
+  }
+  if (expected.next_event) {
+    difference.events[1 - checked.side].emplace(*expected.next_event).event_index = difference.event_index;
+    difference.time = std::min(difference.time, expected.next_event->time);
+  }
+  const SessionPair settings{&session, &settings_owner};
+  Finding finding = explain_windows_and_limits(arrange_sides(checked.side, saved, expected), checked.labels, settings);
+  if (&settings_owner != &session && list_venue_changes(settings).empty())
+    finding.explanation += have_same_program(settings) ? " The tapes differ." : " The builds of lomond differ.";
+  finding.difference = std::move(difference);
   return finding;
 }
 

@@ -1,5 +1,6 @@
 #include "parity/run_reader.h"
 
+#include "base/hash.h"
 #include "feed/journal_slice_source.h"
 #include "io/process.h"
 #include "runtime/listing_filter.h"
@@ -58,6 +59,11 @@ bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {
          std::ranges::all_of(filter.select_listings(listings_), is_partition_sealed);
 }
 
+std::uint64_t RunReader::get_feed_digest() const {
+  check_feed_stream(manifest_check_, kManifestStream);
+  return feed_digest_;
+}
+
 bool RunReader::check_feed_stream(FeedCheck& check, const std::string& stream) const {
   std::call_once(check.once, [&] {
     try {
@@ -67,7 +73,11 @@ bool RunReader::check_feed_stream(FeedCheck& check, const std::string& stream) c
         if (&check != &manifest_check_) continue;
         const SliceManifest manifest = decode_manifest(*record);
         std::ranges::copy(manifest.new_listings, std::back_inserter(listings_));
-        for (const ChunkInfo& chunk : manifest.chunks) used_partitions_.set(chunk.partition);
+        feed_digest_ = mix_bits(feed_digest_ ^ static_cast<std::uint64_t>(manifest.info.end_time));
+        for (const ChunkInfo& chunk : manifest.chunks) {
+          used_partitions_.set(chunk.partition);
+          feed_digest_ = mix_bits(feed_digest_ ^ chunk.hash);
+        }
       }
       check.is_sealed = source->is_sealed();
     } catch (const Error& error) {

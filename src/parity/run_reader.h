@@ -11,7 +11,9 @@
 namespace lomond {
 
 inline constexpr std::array kPathNames{"sim", "live", "replay"};
-// The two runs of a reconciliation: `sim` under the environment of `live`, and `sim` again.
+// The checks that a run stores if its environments differ. The `replay` path is the replay of `live`.
+inline constexpr std::array kCheckPathNames{"replay-sim", "audit-sim", "audit-live"};
+// Runs with session format 1 or 2 store two simulations instead: of `live`, and of `sim`.
 inline constexpr const char* kReconcilePath = "reconcile";
 inline constexpr const char* kRecheckPath = "recheck";
 
@@ -51,6 +53,8 @@ class RunReader {
   std::unique_ptr<SliceSource> open_slices(const SymbolSelection& selection, bool has_book_index = false) const;
   // Reads the feed of these symbols to its end, each stream only once. Throws Error if it is damaged.
   bool is_feed_sealed(const SymbolSelection& selection) const;
+  // Covers the content and the boundaries of all slices. Throws Error if the manifests are damaged.
+  std::uint64_t get_feed_digest() const;
 
  private:
   struct FeedCheck {
@@ -69,6 +73,7 @@ class RunReader {
   mutable FeedCheck manifest_check_;
   mutable std::array<FeedCheck, kPartitionCount> partition_checks_;
   mutable std::vector<Listing> listings_;
+  mutable std::uint64_t feed_digest_ = 0;
   mutable std::bitset<kPartitionCount> used_partitions_;  // The others have no stream.
 };
 

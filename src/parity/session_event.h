@@ -37,7 +37,14 @@ struct SessionEvent {
   const OrderOutput* get_order() const {
     return get_output() == nullptr ? nullptr : std::get_if<OrderOutput>(&get_output()->command);
   }
+  // Requires an order message, and `terms` unless it is a submission.
+  Side get_order_side() const {
+    if (terms) return terms->side;
+    return get_order()->message.side == 'B' ? Side::kBuy : Side::kSell;
+  }
   bool is_fill() const { return get_report() != nullptr && get_report()->report.type == ReportType::kFilled; }
+  // Inputs are delivered in the order of this key.
+  std::pair<Timestamp, std::size_t> get_input_key() const { return {time, content.index()}; }
   // Blank if the event has none.
   const Symbol& get_symbol() const;
 

@@ -1,9 +1,11 @@
 // One pass over a session stream without the feed. Its result decides whether two sessions are identical.
 #pragma once
 
+#include "parity/exposure.h"
 #include "parity/fill_series.h"
 #include "parity/run_reader.h"
 #include "runtime/order_timing.h"
+#include "runtime/session_reader.h"
 
 namespace lomond {
 
@@ -15,8 +17,7 @@ struct ScannedMark {
 };
 
 struct SessionScan {
-  const RunReader* run = nullptr;               // Supplies the feed and the strategy's build.
-  std::shared_ptr<JournalStore> private_store;  // Holds the stream, if the run's journal does not.
+  const RunReader* run = nullptr;  // Supplies the feed and the strategy's build.
   std::string path;
   std::string strategy_name;
   std::string label;  // Names the session in explanations.
@@ -29,8 +30,12 @@ struct SessionScan {
   bool is_sealed = false;  // The stream and its feed are sealed and intact.
   std::string damage;      // Why the rest of the stream, or its feed, is unreadable.
   FillSeries fills;
+  // Only a scan with limits measures these.
+  Peak peak_position;  // In one instrument.
+  Peak peak_open_orders;
 
   const SessionConfig& get_config() const { return header->config; }
+  std::string get_stream() const { return get_session_stream(path, strategy_name); }
   const Halt* get_halt() const { return end && end->halt ? &*end->halt : nullptr; }
   // Whether the strategy received all inputs and on_stop.
   bool is_finished() const { return end && !end->halt; }
@@ -42,9 +47,9 @@ struct SessionScan {
   std::unique_ptr<RecordSource> open_records(std::uint64_t first_index = 1) const;
 };
 
-// Reads the stream from private_store if it is given, and otherwise from the run's journal. Damage throws nothing.
+// Damage throws nothing.
 SessionScan scan_session(const RunReader& run, const std::string& path, const std::string& strategy_name,
-                         std::shared_ptr<JournalStore> private_store = nullptr);
+                         const DivergenceLimits* limits = nullptr);
 
 // Throws Error if the session has not started.
 SessionConfig read_config(const RunReader& run, const std::string& path, const std::string& strategy_name);
@@ -57,6 +62,21 @@ std::string_view get_halt_cause_name(HaltCause cause);
 template <typename Type>
 using Sides = std::array<Type, 2>;
 using SessionPair = Sides<const SessionScan*>;
+
+struct PairScan {
+  Sides<SessionScan> sessions;    // `sim` and `live`.
+  Peak peak_position_difference;  // In one instrument, at one time of the venue.
+};
+
+// Reads each of the two streams once, in the order of their fills.
+PairScan scan_sim_and_live(const RunReader& run, const std::string& strategy_name, const DivergenceLimits& limits);
+
+// Returns `value` at index `side`, and `other` at the other index.
+template <typename Type>
+Sides<Type> arrange_sides(std::size_t side, Type value, Type other) {
+  if (side == 1) std::swap(value, other);
+  return {std::move(value), std::move(other)};
+}
 
 inline bool have_same_program(const SessionPair& sessions) {
   return sessions[0]->run->get_contents().program_hash == sessions[1]->run->get_contents().program_hash;

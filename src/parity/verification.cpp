@@ -1,5 +1,6 @@
 #include "parity/verification.h"
 
+#include "adapters/check_stream.h"
 #include "base/parallel.h"
 #include "book/partition_normalizer.h"
 #include "feed/journal_chunk_source.h"
@@ -109,6 +110,10 @@ std::vector<SessionCheck> verify_strategy(const RunReader& run, const std::strin
       if (check == checks.end()) check = checks.insert(check, {session, {}, find_order_violation(session)});
       check->streams.push_back(get_session_stream(path, name));
     });
+  }
+  for (const char* path : kCheckPathNames) {
+    const std::string stream = get_session_stream(path, name);
+    run_check(stream, result, [&] { read_check_result(run.get_store(), stream); });
   }
   return checks;
 }

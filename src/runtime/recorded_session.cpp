@@ -44,6 +44,7 @@ bool RecordedSession::read_to_frontier() {
       return true;
     } else if (const auto* end = std::get_if<SessionEnd>(entry)) {
       marks_.push_back(end->mark);
+      is_finished_ = !end->halt;
       return true;
     }
   }

@@ -11,9 +11,11 @@ class DigestMismatchError : public Error {
  public:
   DigestMismatchError(std::uint64_t first_index, std::uint64_t end_index)
       : Error("inputs {} to {} as delivered differ from those that the journal references", first_index, end_index),
-        first_event_index(first_index) {}
+        first_event_index(first_index),
+        last_event_index(end_index) {}
 
   std::uint64_t first_event_index;
+  std::uint64_t last_event_index;
 };
 
 class RecordedSession {
@@ -26,7 +28,21 @@ class RecordedSession {
 
   // The event is valid until the next call. Throws DigestMismatchError at a digest, or Error for a damaged journal.
   Event read_event();
-  // After the last event of a halted session: returns the input that was next, or nullptr.
+  // A faster read_event for after an input: passes the next events to `consume` while it returns true and they are
+  // known to be feed events. It may pass none.
+  template <typename Consumer>
+  [[gnu::always_inline]] void read_feed_run(Consumer consume) {
+    const std::uint64_t end_count = std::min({frontier_, outputs_.empty() ? frontier_ : outputs_.front().input_count,
+                                              marks_.empty() ? frontier_ : marks_.front().position.input_count});
+    if (get_input_count() >= end_count) return;
+    queue_.take_feed_run(kNever, [&](const Input& input) __attribute__((always_inline)) {
+      input_digest_ = extend_digest(input_digest_, input);
+      return consume(input) && get_input_count() < end_count;
+    });
+  }
+  // After the last event: whether the session ended with on_stop.
+  bool is_finished() const { return is_finished_; }
+  // After the last event: returns the input that was next, or nullptr.
   const Input* read_undelivered_input() { return queue_.take_input(kNever); }
 
   // The event index of the last input + 1.
@@ -51,6 +67,7 @@ class RecordedSession {
   std::deque<Output> outputs_;
   std::deque<Mark> marks_;
   Output current_output_;
+  bool is_finished_ = false;
 };
 
 }  // namespace lomond

@@ -7,7 +7,7 @@
 
 namespace lomond {
 
-// `path` is sim, live or replay, or one of the two reconciliation runs: recheck and reconcile.
+// `path` is sim, live or replay, or that of a check, such as audit-live.
 std::string get_session_stream(std::string_view path, std::string_view strategy_name);
 
 Bytes encode_session_header(const SessionHeader& header);

@@ -67,7 +67,10 @@ template <> struct Schema<OutsideSession> : StructSchema<Positional{2},
 
 template <> struct Schema<DivergenceLimits> : StructSchema<Positional{2},
     Field<1, &DivergenceLimits::max_position_difference>,
-    Field<2, &DivergenceLimits::max_pnl_difference>> {};
+    Field<2, &DivergenceLimits::max_pnl_difference>,
+    Field<3, &DivergenceLimits::max_peak_position>,
+    Field<4, &DivergenceLimits::max_peak_open_orders>,
+    Field<5, &DivergenceLimits::max_peak_position_difference>> {};
 
 template <> struct Schema<StrategySpec> : StructSchema<Positional{5},
     Field<1, &StrategySpec::sim>,

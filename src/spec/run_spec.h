@@ -76,10 +76,13 @@ struct OutsideSession {
   std::string password_file;  // Absolute path; empty if the password is generated.
 };
 
-// An `environment` verdict fails the run if a difference exceeds its limit.
+// [limits]. A value above its limit fails the run.
 struct DivergenceLimits {
   std::optional<Quantity> max_position_difference;
   std::optional<Money> max_pnl_difference;
+  std::optional<Quantity> max_peak_position;
+  std::optional<Quantity> max_peak_open_orders;
+  std::optional<Quantity> max_peak_position_difference;
 };
 
 struct StrategySpec {

@@ -279,6 +279,9 @@ void apply_inherited_tables(const TomlValue& parent, StrategySpec& strategy) {
   }
   if (const TomlValue* table = parent.find_value("limits")) {
     table->read_integer("max_position_difference", strategy.limits.max_position_difference, 0, kMaxPosition);
+    table->read_integer("max_peak_position", strategy.limits.max_peak_position, 0, kMaxPosition);
+    table->read_integer("max_peak_open_orders", strategy.limits.max_peak_open_orders, 0, kMaxPosition);
+    table->read_integer("max_peak_position_difference", strategy.limits.max_peak_position_difference, 0, kMaxPosition);
     if (const TomlValue* value = table->find_value("max_pnl_difference")) {
       strategy.limits.max_pnl_difference = parse_dollars(*value, kDollar, 0, 1e11);
     }

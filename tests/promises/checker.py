@@ -77,9 +77,8 @@ class Checker:
 
     def _check_strategy(self, strategy: Strategy) -> Iterator[str]:
         equal_paths = [("replay", "live")]
-        if self._run.scenario.clock == "virtual":
-            reconciled_paths = [("recheck", "sim"), ("reconcile", "live")]
-            equal_paths += reconciled_paths if strategy.has_own_sim_environment else [("sim", "live")]
+        is_reconciled = strategy.has_own_sim_environment or self._run.scenario.clock == "wall"
+        equal_paths.append(("replay-sim", "sim") if is_reconciled else ("sim", "live"))
         for paths in equal_paths:
             left, right = (remove_signals(self.sessions.get(f"{path}/{strategy.name}", [])) for path in paths)
             yield from compare_sequences(f"P1: {strategy.name} differs between {paths}", left, right)

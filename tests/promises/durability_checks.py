@@ -12,8 +12,8 @@ from promises.scenario import Scenario, Strategy
 from promises.stream_formats import SavedSession, decode_manifest, decode_session
 
 MANIFEST_STREAM = "feed/manifests"
-# The path whose stream saves the inputs of each path. Reconciliation sessions are outside P2.
-SOURCE_PATHS = {"sim": "sim", "live": "live", "replay": "live"}
+# The path whose stream saves the inputs of each path.
+SOURCE_PATHS = {"sim": "sim", "live": "live", "replay": "live", "replay-sim": "sim"}
 
 
 def get_chunk_stream(partition: int) -> str:
@@ -80,7 +80,7 @@ def check_saved_inputs(sessions: dict[str, list[Row]], journal_directory: Path, 
                        copy_count: int) -> Iterator[str]:
     """Every input in `sessions`, which must have been read before this call, is intact on copy_count disks."""
     sources = {stream: stream.replace(path, source_path, 1) for stream in sessions
-               for path, source_path in SOURCE_PATHS.items() if stream.startswith(path)}
+               for path, source_path in SOURCE_PATHS.items() if stream.startswith(f"{path}/")}
     feed_streams = {MANIFEST_STREAM, *map(get_chunk_stream, set(map(get_partition, tape.frames)))}
     records = read_saved_records(journal_directory, {*sources.values(), *feed_streams}, copy_count)
     last_keys = [next((row.key for row in reversed(rows) if isinstance(row, Feed)), 0) for rows in sessions.values()]

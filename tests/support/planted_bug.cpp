@@ -7,12 +7,12 @@
 namespace lomond {
 namespace {
 
-// Returns whether this process runs strategies, and so calls the venue only for the `sim` path or a reconciliation.
+// Returns whether this process runs strategies, and so calls the venue only for the `sim` path or an audit.
 bool is_strategy_process() {
   std::ifstream command_line("/proc/self/cmdline");
   std::string subcommand;
   for (int index = 0; index < 2; ++index) std::getline(command_line, subcommand, '\0');
-  return subcommand == "internal-worker" || subcommand == "internal-backtest" || subcommand == "reconcile";
+  return subcommand == "internal-worker" || subcommand == "internal-backtest";
 }
 
 }  // namespace

@@ -51,15 +51,15 @@ const drawSplit = (x, bottom, text) =>
 const CLOCK_STEPS_MS = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 14400, 86400].map((step) => step * 1e3);
 
 // Each series is a flat array of (milliseconds, position, P&L); valueOffset selects one of the last two.
-function drawStepChart(seriesList, valueOffset, splitTime) {
+function drawStepChart(seriesList, valueOffset, startingValue, splitTime) {
   const [width, height, left, right, top, bottom] = [460, 170, 44, 436, 18, 148];
   const selectValues = (series, offset) => series.filter((_, index) => index % 3 === offset);
   const times = seriesList.flatMap((series) => selectValues(series, 0)).concat(splitTime ? [splitTime / 1e6] : []);
   const x = createScale(times, 1e3, left, right, 5, CLOCK_STEPS_MS);
-  const y = createScale([0, ...seriesList.flatMap((series) => selectValues(series, valueOffset))], 1, bottom, top, 5);
+  const y = createScale([0, startingValue, ...seriesList.flatMap((series) => selectValues(series, valueOffset))], 1, bottom, top, 5);
   const drawSeries = (series, side) => {
     const steps = selectValues(series, valueOffset).map((value, index) => `H${x.toPixel(series[3 * index])}V${y.toPixel(value)}`);
-    return createSvg("path", { class: `series side-${side}`, d: `M${left} ${y.toPixel(0)}${steps.join("")}H${right}` });
+    return createSvg("path", { class: `series side-${side}`, d: `M${left} ${y.toPixel(startingValue)}${steps.join("")}H${right}` });
   };
   return createSvg("svg", { viewBox: `0 0 ${width} ${height}`, role: "img" },
     y.ticks.map((tick) => [

@@ -31,26 +31,35 @@ function createExplanation(summary, comparison, labels) {
     ["P&L difference", formatSigned(comparison.pnl_difference, formatMoney)],
     ["Position difference", `${formatSigned(comparison.position_difference, formatNumber)} ${comparison.position_symbol ?? ""}`],
     [`P&L, ${labels.join(" / ")}`, formatPair("pnl", formatMoney)],
+    ["Peak position", formatPair("peak_position", formatNumber)],
+    ["Peak open orders", formatPair("peak_open_orders", formatNumber)],
     ["Order messages", formatPair("order_messages", formatNumber)],
     ["Fills", formatPair("fills", formatNumber)],
     ["Events", formatPair("event_count", formatNumber)],
   ];
-  const isLimitExceeded = summary.is_limit_exceeded && comparison === summary.sim_vs_live;
+  if (comparison === summary.sim_vs_live) figures.splice(2, 0, ["Peak position difference", formatNumber(summary.peak_position_difference)]);
   return createHtml("section", { class: `wide explanation ${comparison.verdict}` },
     [comparison.race, ...comparison.explanation.split(/\n(.*)/s)].map((text) => text && createHtml("p", {}, text)),
-    isLimitExceeded && createHtml("p", { class: "exceeded" }, "The position or P&L difference exceeds the spec's limit."),
     comparison.context_error && createHtml("p", {}, `Some context is missing: ${comparison.context_error}`),
     createHtml("div", { class: "figures" },
       figures.map(([name, value]) => createHtml("div", {}, createHtml("small", {}, name), createHtml("b", {}, value)))));
 }
 
-function createPlots(series, splitTime) {
+const formatReplayCommand = (name, path, eventIndex) =>
+  `lomond replay ${quoteForShell(`${run.directory}:${path}`)} --strategy ${name} --until ${eventIndex}`;
+
+function createLimitBreach(name, { key, description, path, first_event: event }) {
+  return createSection("wide", "Limit exceeded", key, createHtml("p", { class: "exceeded" }, description),
+    event?.event_index !== undefined && createHtml("code", {}, formatReplayCommand(name, path, event.event_index)));
+}
+
+function createPlots(series, startingPosition, splitTime) {
   const seriesList = Object.values(series);
   if (seriesList.every((samples) => samples.length === 0)) return null;
   const createLegend = (note) => [createSideLabels(Object.keys(series)).map((label) => [label, " · "]), note];
   return [
-    createSection("", "Position", createLegend("net shares"), drawStepChart(seriesList, 1, splitTime)),
-    createSection("", "P&L", createLegend("dollars, at last fill prices"), drawStepChart(seriesList, 2, splitTime)),
+    createSection("", "Position", createLegend("net shares"), drawStepChart(seriesList, 1, startingPosition, splitTime)),
+    createSection("", "P&L", createLegend("dollars, at last fill prices"), drawStepChart(seriesList, 2, 0, splitTime)),
   ];
 }
 
@@ -108,7 +117,7 @@ function createDivergence(name, comparison, labels) {
   const divergence = comparison.first_divergence;
   // The event index counts the inputs of `live`, unless `sim` failed to reproduce itself.
   const path = divergence.labels.includes("live") ? "live" : "sim";
-  const command = `lomond replay ${quoteForShell(`${run.directory}:${path}`)} --strategy ${name} --until ${divergence.event_index}`;
+  const command = formatReplayCommand(name, path, divergence.event_index);
   return [
     createEventPair("First differing order", comparison.first_differing_order, labels),
     createEventPair("First differing fill", comparison.first_differing_fill, labels),
@@ -129,7 +138,7 @@ function createRecordedDelays(delays, labels) {
 }
 
 function showComparison(name, key) {
-  const { summary, series, timelines } = readData(`strategy-${name}`);
+  const { summary, series, timelines, starting_position: startingPosition } = readData(`strategy-${name}`);
   const comparison = summary[key];
   const labels = key.split("_vs_");
   const createTab = (tabKey) =>
@@ -138,8 +147,9 @@ function showComparison(name, key) {
   getElement("detail").replaceChildren();
   fillElement(getElement("detail"), {}, [
     createHtml("div", { class: "wide title" }, createHtml("h2", {}, name), COMPARISON_KEYS.map(createTab)),
+    summary.limit_breaches.map((breach) => createLimitBreach(name, breach)),
     createExplanation(summary, comparison, labels),
-    createPlots(series, timelines[key].split_time),
+    createPlots(series, startingPosition, timelines[key].split_time),
     createTimelines(timelines[key], labels),
     comparison.first_divergence && createDivergence(name, comparison, labels),
     comparison.recorded_delays && createRecordedDelays(comparison.recorded_delays, labels),

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/counters.h"
 #include "io/temporary_directory.h"
 #include "parity/bundle.h"
 #include "parity/verification.h"
@@ -22,16 +23,18 @@ class ComparisonTest : public testing::Test {
   }
 
   Comparison compare_paths(const std::string& left_path, const std::string& right_path,
-                           const Simulator& simulate = make_simulator()) {
+                           const Replayer& replayer = make_replayer()) {
     const SessionScan left = run_.scan_path(left_path);
     const SessionScan right = run_.scan_path(right_path);
-    return compare_sessions({&left, &right}, simulate);
+    return compare_sessions({&left, &right}, {replayer});
   }
 
   static Comparison compare_runs(const TestRun& left_run, const TestRun& right_run) {
     const SessionScan left = left_run.scan_path("live");
     const SessionScan right = right_run.scan_path("live");
-    return compare_sessions({&left, &right}, make_simulator());
+    Comparison comparison = compare_sessions({&left, &right}, {make_replayer()});
+    EXPECT_EQ(compare_sessions({&right, &left}, {make_replayer()}).verdict, comparison.verdict);
+    return comparison;
   }
 
   static std::string find_violation(Plant plant) {
@@ -46,7 +49,7 @@ class ComparisonTest : public testing::Test {
 
   static inline const SessionConfig kConfig{
       .strategy = {.name = kStrategyName, .symbols = {.symbols = {Symbol("S0001"), Symbol("S0002")}}}};
-  static inline const Simulator kFailingSimulator = [](const auto&...) -> std::shared_ptr<JournalStore> {
+  static inline const Replayer kFailingReplayer = [](const auto&...) -> CheckResult {
     throw Error("the build is missing");
   };
   TestRun run_{get_tape()};
@@ -61,23 +64,23 @@ TEST_F(ComparisonTest, CertifiesRunsWithDifferentSliceSizes) {
   other_run.run_path("live", make_noisy_config());
   const SessionScan left = run_.scan_path("sim");
   const SessionScan right = other_run.scan_path("live");
-  EXPECT_EQ(compare_sessions({&left, &right}, kFailingSimulator).verdict, Verdict::kIdentical);
+  EXPECT_EQ(compare_sessions({&left, &right}, {kFailingReplayer}).verdict, Verdict::kIdentical);
 }
 
 TEST_F(ComparisonTest, LeavesTheCauseUnprovenIfReconciliationCannotRun) {
   run_.run_path("sim", kConfig);
   run_.run_path("live", make_noisy_config());
-  const Comparison comparison = compare_paths("sim", "live", kFailingSimulator);
+  const Comparison comparison = compare_paths("sim", "live", kFailingReplayer);
   EXPECT_EQ(comparison.verdict, Verdict::kIncomplete);
   EXPECT_EQ(comparison.divergence.value().event_index, compare_paths("sim", "live").divergence.value().event_index);
   EXPECT_CONTAINS(comparison.explanation, "the build is missing");
 }
 
-TEST_F(ComparisonTest, UsesStoredReconciliationRunsInBothDirections) {
+TEST_F(ComparisonTest, UsesTheStoredSimulationsOfOlderFormatsInBothDirections) {
   for (const char* path : {"sim", kRecheckPath}) run_.run_path(path, kConfig);
   for (const char* path : {"live", kReconcilePath}) run_.run_path(path, make_noisy_config());
-  EXPECT_EQ(compare_paths("sim", "live", kFailingSimulator).verdict, Verdict::kEnvironment);
-  EXPECT_EQ(compare_paths("live", "sim", kFailingSimulator).verdict, Verdict::kEnvironment);
+  EXPECT_EQ(compare_paths("sim", "live", kFailingReplayer).verdict, Verdict::kEnvironment);
+  EXPECT_EQ(compare_paths("live", "sim", kFailingReplayer).verdict, Verdict::kEnvironment);
 }
 
 TEST_F(ComparisonTest, FindsADefectOfTheLeftRunAfterNoise) {
@@ -86,15 +89,130 @@ TEST_F(ComparisonTest, FindsADefectOfTheLeftRunAfterNoise) {
   EXPECT_EQ(compare_paths("sim", "live").verdict, Verdict::kVenue);
 }
 
-TEST_F(ComparisonTest, LeavesTheCauseUnprovenIfThisBuildDoesNotReproduceTheLeftBuild) {
-  TestRun other_build_run(get_tape(), get_program_hash() + 1);
-  other_build_run.run_path("live", kConfig, {Defect::kFillPrice, 100});
+TEST_F(ComparisonTest, UsesStoredChecksInBothDirections) {
+  run_.run_path("sim", kConfig);
   run_.run_path("live", make_noisy_config());
-  const Comparison comparison = compare_runs(other_build_run, run_);
+  run_.run_replay(make_noisy_config());
+  EXPECT_EQ(compare_paths("sim", "live", kFailingReplayer).verdict, Verdict::kIncomplete);
+  run_.store_replay_check("sim");
+  run_.store_audit("sim", "audit-sim");
+  EXPECT_EQ(compare_paths("sim", "live", kFailingReplayer).verdict, Verdict::kEnvironment);
+  EXPECT_EQ(compare_paths("replay", "sim", kFailingReplayer).verdict, Verdict::kEnvironment);
+}
+
+TEST_F(ComparisonTest, AuditResumesFromEachCheckpointWithTheSameResult) {
+  for (const ClockMode clock : {ClockMode::kVirtual, ClockMode::kWall}) {
+    for (const Defect defect : {Defect::kNone, Defect::kFillPrice}) {
+      SessionConfig config = make_noisy_config();
+      config.clock = clock;
+      TestRun run(get_tape());
+      const auto changed_sequence = run.run_path("live", config, {defect, 100}).logged_report_sequence;
+      const CheckResult result = run.store_audit("live", "audit-live");
+      ASSERT_EQ(std::holds_alternative<CheckPassed>(result), defect == Defect::kNone);
+      const auto* mismatch = std::get_if<ReportMismatch>(&result);
+      EXPECT_EQ(mismatch != nullptr ? std::optional(mismatch->report_count + 1) : std::nullopt, changed_sequence);
+      constexpr std::uint64_t kCheckpointCount = 8;
+      const std::uint64_t resumed_count = get_counter("audits_resumed");
+      for (std::uint64_t count = 1; count <= kCheckpointCount; ++count) {
+        const std::string path = fmt::format("resumed-{}", count);
+        run.copy_unfinished_stream("audit-live", path, count);
+        EXPECT_EQ(encode_value(run.store_audit("live", path)), encode_value(result));
+      }
+      EXPECT_EQ(get_counter("audits_resumed") - resumed_count, kCheckpointCount);
+    }
+  }
+}
+
+// The session's digests match the inputs that it references, so only the rest of the tape shows the loss.
+TEST_F(ComparisonTest, FindsAFeedThatEndsEarlyAfterNoise) {
+  SessionConfig config = make_noisy_config();
+  config.environment.feed_delay = DelayDistribution::make_constant(kSecond);
+  run_.run_path("sim", kConfig);
+  const Plant plant{Defect::kDroppedLastFeedEvent, get_tape().events.size() - 1};
+  const std::uint64_t input_count = run_.run_path("live", config, plant).end.mark.position.input_count;
+  const Comparison comparison = compare_paths("sim", "live");
+  EXPECT_EQ(comparison.verdict, Verdict::kAdapter);
+  EXPECT_EQ(comparison.divergence.value().event_index, input_count);
+  run_.run_replay(config);
+  EXPECT_EQ(compare_paths("sim", "live").verdict, Verdict::kAdapter);
+}
+
+TEST_F(ComparisonTest, KeepsTheEventAndContextOfADivergenceThatARestartRepeats) {
+  constexpr Plant kPlant{Defect::kUnseededRandom, 20};
+  run_.run_path("sim", kConfig);
+  const auto event_index = run_.run_path("first", make_noisy_config(), kPlant).logged_event_index;
+  const Difference expected = compare_paths("sim", "first").divergence.value();
+  run_.copy_unfinished_stream("first", "live");
+  ASSERT_EQ(run_.run_path("live", make_noisy_config(), kPlant).end.halt.value().cause, HaltCause::kNondeterminism);
+  // Against "first", whose events are equal, the halt is the only evidence. It shows the input, but not the output.
+  const SessionEvent input = *std::ranges::find(expected.preceding_events, event_index, &SessionEvent::event_index);
+  for (const auto& [path, event] : {std::pair("sim", expected.events[1].value()), std::pair("first", input)}) {
+    const Comparison comparison = compare_paths(path, "live");
+    EXPECT_EQ(comparison.verdict, Verdict::kStrategy);
+    EXPECT_EQ(comparison.divergence.value().event_index, event_index);
+    EXPECT_EQ(comparison.divergence->time, expected.time);
+    EXPECT_EQ(comparison.divergence->events[1], event);
+    EXPECT_EQ(comparison.divergence->preceding_events.size(), 8U);
+    EXPECT_TRUE(comparison.book);
+  }
+}
+
+TEST_F(ComparisonTest, LeavesTheCauseUnprovenIfThisBuildWroteAndReproducesNeitherRun) {
+  TestRun other_build_run(get_tape(), get_program_hash() + 1);
+  TestRun third_build_run(get_tape(), get_program_hash() + 2);
+  other_build_run.run_path("live", kConfig, {Defect::kFillPrice, 100});
+  third_build_run.run_path("live", make_noisy_config());
+  run_.run_path("live", make_noisy_config());
+  const Comparison comparison = compare_runs(other_build_run, third_build_run);
   EXPECT_EQ(comparison.verdict, Verdict::kIncomplete);
   EXPECT_EQ(comparison.divergence.value().event_index, comparison.agreed_event_count);
   EXPECT_CONTAINS(comparison.explanation, "different builds of lomond");
   EXPECT_EQ(compare_runs(run_, other_build_run).verdict, Verdict::kVenue);
+}
+
+TEST_F(ComparisonTest, NamesAChangedRuleOnlyIfItCouldExplainTheDifference) {
+  RuleVersions rules = kCurrentRules;
+  ++rules.matching;
+  run_.run_path("live", kConfig);
+  for (const SessionConfig& config : {kConfig, make_noisy_config()}) {
+    const auto compare_with_other_rules = [&](const SessionConfig& other_config, Plant plant) {
+      TestRun other_run(get_tape(), get_program_hash() + 1, rules);
+      other_run.run_path("live", other_config, plant);
+      return compare_runs(run_, other_run);
+    };
+    const Comparison comparison = compare_with_other_rules(config, {Defect::kFillPrice, 100});
+    EXPECT_EQ(comparison.verdict, Verdict::kIncomplete);
+    EXPECT_CONTAINS(comparison.explanation, "different rules: matching");
+    EXPECT_EQ(compare_with_other_rules(config, {}).verdict,
+              config == kConfig ? Verdict::kIdentical : Verdict::kEnvironment);
+    SessionConfig changed_config = config;
+    changed_config.strategy.parameters = {{"quantity", std::int64_t{101}}};
+    EXPECT_EQ(compare_with_other_rules(changed_config, {}).verdict, Verdict::kStrategy);
+  }
+}
+
+TEST_F(ComparisonTest, ReorderedSymbolsLeaveAVenueDifferenceWithTheVenue) {
+  run_.run_path("live", kConfig);
+  for (SessionConfig config : {kConfig, make_noisy_config()}) {
+    std::ranges::reverse(config.strategy.symbols.symbols);
+    TestRun reordered_run(get_tape());
+    reordered_run.run_path("live", config, {Defect::kFillPrice, 100});
+    EXPECT_EQ(compare_runs(run_, reordered_run).verdict, Verdict::kVenue);
+  }
+}
+
+TEST_F(ComparisonTest, CountsStartingPositionsInThePositionDifferenceAndThePlot) {
+  SessionConfig config = kConfig;
+  // The strategy's orders depend only on the position modulo 7 and its sign.
+  config.strategy.starting_positions = {{Symbol("S0002"), 700'000}};
+  run_.run_path("sim", config);
+  config.strategy.starting_positions[0].quantity += 700;
+  run_.run_path("live", config);
+  const Comparison comparison = compare_paths("sim", "live");
+  EXPECT_EQ(comparison.verdict, Verdict::kStrategy);
+  EXPECT_CONTAINS(comparison.explanation, "starting_positions");
+  EXPECT_EQ(comparison.trading.position.value().quantity, 700);
+  EXPECT_EQ(run_.scan_path("live").fills.starting_position, 700'700);
 }
 
 TEST_F(ComparisonTest, ReconcilesAnotherBuildThatThisBuildReproduces) {
@@ -137,7 +255,7 @@ TEST_F(ComparisonTest, BlamesAnAlteredFeedOnTheAdapterWithoutAMark) {
     const auto get_verdict = [&] {
       const SessionScan left = run_.scan_path("sim");
       const SessionScan right = run.scan_path("crashed");
-      return compare_sessions({&left, &right}, make_simulator()).verdict;
+      return compare_sessions({&left, &right}, {make_replayer()}).verdict;
     };
     run.run_path("live", kConfig, first_plant);
     run.copy_unfinished_stream("live", "crashed");
@@ -181,7 +299,7 @@ TEST_F(ComparisonTest, ComparesAReplayOnBothClocks) {
       run.run_replay(config, {defect, 20});
       const SessionScan live = run.scan_path("live");
       const SessionScan replay = run.scan_path("replay");
-      const Comparison comparison = compare_sessions({&live, &replay}, kFailingSimulator);
+      const Comparison comparison = compare_sessions({&live, &replay}, {kFailingReplayer});
       EXPECT_EQ(comparison.verdict, logged_index ? Verdict::kStrategy : Verdict::kIdentical);
       EXPECT_EQ(comparison.agreed_event_count, logged_index.value_or(live.input_count));
     }
@@ -228,7 +346,7 @@ TEST_F(ComparisonTest, BundleHasOnlyTheStrategysFeedAndReconciles) {
   const auto bundle = open_bundle(directory.get_path() / "bundle");
   const SessionScan sim = scan_session(*bundle, "sim", kStrategyName);
   const SessionScan live = scan_session(*bundle, "live", kStrategyName);
-  EXPECT_EQ(compare_sessions({&sim, &live}, make_simulator()).verdict, Verdict::kEnvironment);
+  EXPECT_EQ(compare_sessions({&sim, &live}, {make_replayer()}).verdict, Verdict::kEnvironment);
   const Verification verification = verify_run(*bundle);
   EXPECT_TRUE(verification.messages.empty());
   EXPECT_LT(verification.feed_message_count, get_tape().events.size() * 2 / 3);

@@ -28,6 +28,8 @@ constexpr auto kCauses = std::to_array<PlantedCause>({
     {kFileState, "State in a file", kStrategy},
     {kChangedParameter, "Changed parameter", kStrategy},
     {kLastOrderShare, "One share on the last order", kStrategy},
+    {kSlowAcknowledgement, "New build, with a defect that only its own delays trigger", kStrategy},
+    {kFastAcknowledgement, "New build, with a defect that only the other delays trigger", kStrategy},
     {kFillPrice, "Wrong fill price", kVenue},
     {kMissingFill, "Missing fill", kVenue},
     {kDuplicatedFill, "Fill applied twice", kVenue},
@@ -61,6 +63,17 @@ enum Noise : std::uint8_t {
   kWallClock,
   kNoiseCount
 };
+
+constexpr bool needs_round_trip_noise(Defect defect) {
+  return defect == kSlowAcknowledgement || defect == kFastAcknowledgement;
+}
+
+Noise select_noise(Defect defect, std::uint64_t index) {
+  constexpr std::array kRoundTripNoises{kOrderDelay, kReportDelay, kAllNoise, kWallClock};
+  if (needs_round_trip_noise(defect)) return kRoundTripNoises[index % kRoundTripNoises.size()];
+  const bool needs_stamps = defect == kEarlyArrivalStamp || defect == kEarlyFeedStamp;
+  return needs_stamps ? kWallClock : static_cast<Noise>(index % kNoiseCount);
+}
 
 // One tape in 29 spans several marks.
 const TestTape& get_tape(std::uint64_t seed, std::uint32_t variant) {
@@ -140,6 +153,10 @@ TapeKey read_last_feed_key(const SessionScan& session) {
   return key;
 }
 
+std::optional<std::uint64_t> get_divergence_index(const Comparison& comparison) {
+  return comparison.divergence ? std::optional(comparison.divergence->event_index) : std::nullopt;
+}
+
 Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
   const Defect defect = cause.defect;
   Random random(seed);
@@ -154,6 +171,7 @@ Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
   const Plant plant = draw_plant(defect, clean_run, clean_end, random);
   const Plant sim_plant = is_nondeterministic(defect) || defect == kException ? plant : Plant();
   if (defect == kChangedParameter) live_config.strategy.parameters = {{"quantity", std::int64_t{101}}};
+  if (needs_round_trip_noise(defect)) live_config.strategy.build = kChangedBuild;
 
   TestRun run(tape);
   std::optional<TestRun> other_run;
@@ -167,11 +185,16 @@ Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
   live_run.damage_journal(plant);
   const SessionScan sim = run.scan_path("sim");
   const SessionScan live = live_run.scan_path("live");
-  const Comparison comparison = compare_sessions({&sim, &live}, make_simulator(sim_plant));
+  const Comparison comparison = compare_sessions({&sim, &live}, {make_replayer(sim_plant, plant)});
   SCOPED_TRACE(comparison.explanation);
   EXPECT_EQ(get_verdict_name(comparison.verdict), get_verdict_name(is_only_noise ? kEnvironment : cause.verdict));
 
-  const auto event_index = comparison.divergence ? std::optional(comparison.divergence->event_index) : std::nullopt;
+  const auto event_index = get_divergence_index(comparison);
+  const Comparison swapped = compare_sessions({&live, &sim}, {make_replayer(sim_plant, plant)});
+  EXPECT_EQ(get_verdict_name(swapped.verdict), get_verdict_name(comparison.verdict)) << swapped.explanation;
+  EXPECT_EQ(get_divergence_index(swapped), event_index);
+  EXPECT_EQ(swapped.agreed_event_count, comparison.agreed_event_count);
+
   if (defect == kNone || is_only_noise) {
     EXPECT_EQ(event_index, noise_index);
     if (noise == kWallClock) {
@@ -185,6 +208,16 @@ Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
         defect != kCorruptedFeed && noise_index && *noise_index < std::min(sim.input_count, live.input_count);
     EXPECT_EQ(event_index, event_index || is_readable ? noise_index : std::nullopt);
     EXPECT_LE(comparison.agreed_event_count, std::min(live.input_count, noise_index.value_or(UINT64_MAX)));
+  } else if (defect == kChangedParameter || defect == kOtherTape || needs_round_trip_noise(defect)) {
+    // The change can show under the delays of either side, and the lower index counts.
+    TestRun changed_sim_run(defect == kOtherTape ? get_tape(seed, 1) : tape);
+    sim_config.strategy = live_config.strategy;
+    changed_sim_run.run_path("live", sim_config, plant);
+    const auto sim_index = compare_exports(run, "sim", changed_sim_run);
+    const auto live_index = compare_exports(clean_run, "live", live_run);
+    EXPECT_EQ(sim_index.has_value(), defect != kSlowAcknowledgement);
+    EXPECT_EQ(live_index.has_value(), defect != kFastAcknowledgement);
+    EXPECT_EQ(event_index, std::min(sim_index.value_or(UINT64_MAX), live_index.value_or(UINT64_MAX)));
   } else if (live_result.logged_event_index) {
     EXPECT_EQ(event_index,
               std::min(*live_result.logged_event_index, sim_result.logged_event_index.value_or(UINT64_MAX)));
@@ -216,8 +249,7 @@ TEST(Corpus, ReportsEachPlantedCauseAtItsEvent) {
   std::array<std::array<int, kVerdictNames.size()>, kCauses.size()> counts{};
   for (const std::uint64_t seed : get_test_seeds(kCauses.size() * kNoiseCount)) {
     const PlantedCause& cause = kCauses[seed % kCauses.size()];
-    const bool needs_stamps = cause.defect == kEarlyArrivalStamp || cause.defect == kEarlyFeedStamp;
-    const auto noise = needs_stamps ? kWallClock : static_cast<Noise>(seed / kCauses.size() % kNoiseCount);
+    const Noise noise = select_noise(cause.defect, seed / kCauses.size());
     SCOPED_TRACE(fmt::format("LOMOND_FIRST_SEED={} LOMOND_SEED_COUNT=1: {}, noise={}", seed, cause.name,
                              static_cast<int>(noise)));
     ++counts[seed % kCauses.size()][static_cast<std::size_t>(check_pair(seed, cause, noise))];

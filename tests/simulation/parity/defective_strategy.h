@@ -35,12 +35,23 @@ class DefectiveStrategy final : public Strategy {
     context.set_timer(context.get_time() + kQuoteInterval / 2);
   }
 
+  void on_order_accepted(StrategyContext& context, const OrderEvent& event) override {
+    const bool is_slow = context.get_time() - submission_times_.at(event.client_order_id - 1) > kDefaultRoundTrip;
+    const Defect triggered_defect = is_slow ? Defect::kSlowAcknowledgement : Defect::kFastAcknowledgement;
+    if (plant_.defect != triggered_defect || event.client_order_id <= plant_.ordinal) return;
+    plant_.defect = Defect::kNone;
+    log_defect_();
+    submit_order(context, {event.instrument_id, event.side, event.price, quantity_});
+  }
+
   void on_timer(StrategyContext& context, TimerId) override { context.cancel_all_orders(); }
 
  private:
   static constexpr Duration kQuoteInterval = 100 * kMillisecond;
+  static constexpr Duration kDefaultRoundTrip = 50 * kMicrosecond;
 
   void submit_order(StrategyContext& context, OrderRequest request) {
+    submission_times_.push_back(context.get_time());
     if (order_count_++ == plant_.ordinal) {
       if (is_nondeterministic(plant_.defect)) {
         log_defect_();
@@ -102,6 +113,7 @@ class DefectiveStrategy final : public Strategy {
   std::function<void()> log_defect_;
   Timestamp next_quote_time_ = 0;
   std::uint64_t order_count_ = 0;
+  std::vector<Timestamp> submission_times_;
 };
 
 }  // namespace lomond::test

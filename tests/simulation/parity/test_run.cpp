@@ -7,7 +7,8 @@
 #include "adapters/local_venue.h"
 #include "adapters/order_loop.h"
 #include "adapters/replay_driver.h"
-#include "adapters/simulation.h"
+#include "adapters/session_replay.h"
+#include "adapters/venue_audit.h"
 #include "defective_strategy.h"
 #include "feed/journal_slice_source.h"
 #include "feed/sequencer.h"
@@ -125,6 +126,7 @@ class DefectiveSlices final : public SliceSource {
     const auto constant_events = get_instrument_events(image, target_.instrument_id);
     const std::span events(const_cast<MarketEvent*>(constant_events.data()), constant_events.size());
     const auto event = std::ranges::lower_bound(events, target_.key, {}, &MarketEvent::key);
+    if (defect_ == kDroppedLastFeedEvent && event != events.end()) event->key = kMaxTapeKey;
     if (events.end() - event < 2) return view_;
     changed_key_ = event->key;
     if (defect_ == kDuplicatedFeedEvent) event[1] = event[0];
@@ -233,7 +235,8 @@ TestTape::TestTape(std::uint64_t seed, std::uint64_t message_count, std::uint32_
   }
 }
 
-TestRun::TestRun(const TestTape& tape, std::uint64_t program_hash) : tape_(tape), program_hash_(program_hash) {
+TestRun::TestRun(const TestTape& tape, std::uint64_t program_hash, RuleVersions rules)
+    : tape_(tape), program_hash_(program_hash), rules_(rules) {
   damage_journal({});
 }
 
@@ -245,8 +248,8 @@ void TestRun::damage_journal(Plant plant) {
 SessionResult TestRun::run_path(const std::string& path, const SessionConfig& config, Plant plant) {
   SessionResult result;
   CallMonitor monitor;
-  const SessionSetup setup =
-      make_setup(path, {config}, plant, [&] { result.logged_event_index = monitor.current_call; });
+  const SessionSetup setup = make_setup(path, {.config = config, .rules = rules_}, plant,
+                                        [&] { result.logged_event_index = monitor.current_call; });
   const auto slices = reader_->open_slices(config.strategy.symbols, true);
   DefectiveSlices strategy_slices(*slices, plant.defect, tape_.events[plant.ordinal % tape_.events.size()]);
   LocalVenue local_venue(config, *slices);
@@ -275,6 +278,20 @@ void TestRun::run_replay(const SessionConfig& config, Plant plant) {
               *reader_->open_slices(config.strategy.symbols), driver, monitor);
 }
 
+void TestRun::store_replay_check(const std::string& path) {
+  const SessionScan session = scan_path(path);
+  CheckWriter(sessions_, "replay-" + session.get_stream()).write_result(make_replayer()(session, session));
+}
+
+CheckResult TestRun::store_audit(const std::string& path, const std::string& audit_path) {
+  const SessionScan session = scan_path(path);
+  CheckWriter writer(sessions_, get_session_stream(audit_path, kStrategyName));
+  CheckResult result = run_venue_audit({session.get_config(), session.get_stream(), ReadMode::kCommitted, &writer},
+                                       sessions_, *reader_->open_slices(session.get_config().strategy.symbols, true));
+  writer.write_result(result);
+  return result;
+}
+
 std::uint64_t TestRun::find_digest_before(const std::string& path, std::uint64_t event_index) {
   std::uint64_t input_count = event_index / kMarkInterval * kMarkInterval;
   const auto source = sessions_.open_source(get_session_stream(path, kStrategyName), 1, ReadMode::kCommitted);
@@ -287,11 +304,13 @@ std::uint64_t TestRun::find_digest_before(const std::string& path, std::uint64_t
   return input_count;
 }
 
-void TestRun::copy_unfinished_stream(const std::string& original_path, const std::string& path) {
+void TestRun::copy_unfinished_stream(const std::string& original_path, const std::string& path,
+                                     std::uint64_t max_record_count) {
   const auto source = sessions_.open_source(get_session_stream(original_path, kStrategyName), 0, ReadMode::kCommitted);
   const auto sink = sessions_.open_sink(get_session_stream(path, kStrategyName), StreamClass::kDependent);
   while (const auto record = source->read_record()) {
     sink->wait_for_commit();
+    if (sink->get_record_count() == max_record_count) return;
     sink->append_record(*record);
   }
 }
@@ -307,13 +326,16 @@ std::vector<std::string> TestRun::export_rows(const std::string& path, ExportStr
   return rows;
 }
 
-Simulator make_simulator(Plant plant) {
-  return [=](const RunReader& run, const SessionConfig& config, const std::optional<RecordedEnvironment>& stamps) {
-    const auto store = std::make_shared<MemoryStore>();
+Replayer make_replayer(Plant plant, Plant changed_plant) {
+  return [=](const SessionScan& session, const SessionScan& strategy_owner) {
+    const StrategyConfig& strategy = strategy_owner.get_config().strategy;
+    const auto create_strategy = [&] {
+      return std::make_unique<DefectiveStrategy>(strategy, strategy.build == kChangedBuild ? changed_plant : plant,
+                                                 [] {});
+    };
     CallMonitor monitor;
-    run_simulation(make_setup(kReconcilePath, {config}, plant, [] {}), *store,
-                   *run.open_slices(config.strategy.symbols, true), monitor, stamps ? &*stamps : nullptr);
-    return store;
+    return run_replay_check({strategy, create_strategy}, *session.open_records(0),
+                            *session.run->open_slices(session.get_config().strategy.symbols), monitor);
   };
 }
 

@@ -8,6 +8,7 @@
 namespace lomond::test {
 
 inline constexpr const char* kStrategyName = "quoter";
+inline constexpr const char* kChangedBuild = "changed";
 
 enum class Defect : std::uint8_t {
   kNone,
@@ -18,6 +19,8 @@ enum class Defect : std::uint8_t {
   kFileState,
   kChangedParameter,
   kLastOrderShare,
+  kSlowAcknowledgement,
+  kFastAcknowledgement,
   kFillPrice,
   kMissingFill,
   kDuplicatedFill,
@@ -27,6 +30,7 @@ enum class Defect : std::uint8_t {
   kReorderedReports,
   kLateReport,
   kDroppedFeedEvent,
+  kDroppedLastFeedEvent,
   kAlteredFeedEvents,
   kDuplicatedFeedEvent,
   kReorderedFeedEvents,
@@ -68,11 +72,15 @@ struct SessionResult {
 
 class TestRun {
  public:
-  explicit TestRun(const TestTape& tape, std::uint64_t program_hash = get_program_hash());
+  explicit TestRun(const TestTape& tape, std::uint64_t program_hash = get_program_hash(),
+                   RuleVersions rules = kCurrentRules);
 
   // On the wall clock, `config` does not reveal the seed from which the stamps are drawn.
   SessionResult run_path(const std::string& path, const SessionConfig& config, Plant plant = {});
   void run_replay(const SessionConfig& config, Plant plant = {});
+  // These store the checks of `path`, as the workers of a run do. An audit resumes from the stream's last checkpoint.
+  void store_replay_check(const std::string& path);
+  CheckResult store_audit(const std::string& path, const std::string& audit_path);
   // Opens a new reader, for which the `live` stream or the feed fails or ends early if `plant` says so.
   void damage_journal(Plant plant);
 
@@ -80,19 +88,22 @@ class TestRun {
   SessionScan scan_path(const std::string& path) const { return scan_session(*reader_, path, kStrategyName); }
   // Returns the greatest input count <= event_index for which the stream of `path` has a digest.
   std::uint64_t find_digest_before(const std::string& path, std::uint64_t event_index);
-  // Starts the stream of `path` as that of `original_path` was before its last record, as after a crash.
-  void copy_unfinished_stream(const std::string& original_path, const std::string& path);
+  // Starts the stream of `path` as that of `original_path` was after a crash: without its last record, and with at most
+  // max_record_count.
+  void copy_unfinished_stream(const std::string& original_path, const std::string& path,
+                              std::uint64_t max_record_count = UINT64_MAX);
   // Returns the CSV rows without the header.
   std::vector<std::string> export_rows(const std::string& path, ExportStream stream) const;
 
  private:
   const TestTape& tape_;
   std::uint64_t program_hash_;
+  RuleVersions rules_;
   MemoryStore sessions_;
   std::optional<RunReader> reader_;
 };
 
-// Runs the test strategy, with this defect, in the calling process.
-Simulator make_simulator(Plant plant = {});
+// Runs the test strategy in the calling process: with changed_plant for the build kChangedBuild, else with `plant`.
+Replayer make_replayer(Plant plant = {}, Plant changed_plant = {});
 
 }  // namespace lomond::test

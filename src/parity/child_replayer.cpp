@@ -1,0 +1,91 @@
+#include "parity/child_replayer.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "adapters/hang_detector.h"
+#include "adapters/session_replay.h"
+#include "adapters/strategy_process.h"
+#include "base/text.h"
+#include "base/units.h"
+#include "io/process.h"
+#include "io/temporary_directory.h"
+#include "parity/bundle.h"
+#include "parity/replay.h"
+#include "runtime/heap_fill.h"
+#include "runtime/shared_inputs.h"
+#include "runtime/strategy_loader.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::size_t kMaxQuotedLogSize = 300;
+
+struct ReplayRequest {
+  std::string run_path;
+  std::string stream;
+  SymbolSelection session_symbols;
+  StrategyConfig strategy;
+  std::vector<Bytes> shared_inputs;  // Of `strategy`.
+  std::string builds_directory;
+  std::string result_path;
+};
+
+// Returns how the child failed, or an empty string.
+std::string run_child(const ChildOptions& options, const CallMonitor& monitor, Duration callback_timeout) {
+  EventLoop loop;
+  std::optional<int> status;
+  const ChildProcess child(loop, options, [&](int wait_status) { status = wait_status; });
+  for (HangDetector detector(monitor, callback_timeout); !status; loop.run_once(HangDetector::kCheckInterval)) {
+    if (detector.check_for_hang(child.get_pid()))
+      return fmt::format("a callback took more than {}", format_duration(callback_timeout));
+  }
+  return *status == 0 ? "" : "the process ended with " + describe_wait_status(*status);
+}
+
+}  // namespace
+
+CheckResult replay_in_child_process(const SessionScan& session, const SessionScan& strategy_owner) {
+  const TemporaryDirectory directory;
+  ReplayRequest request{session.run->get_location().path,
+                        session.get_stream(),
+                        session.get_config().strategy.symbols,
+                        apply_defaults_of_rules(strategy_owner.get_config().strategy, session.header->rules),
+                        export_shared_inputs(list_shared_inputs(strategy_owner.get_config().strategy)),
+                        strategy_owner.run->get_location().builds_directory,
+                        directory.get_path() / "result"};
+  if (session.run->get_location().is_journal_remote) {
+    request.run_path = directory.get_path() / "session.bundle";
+    write_bundle(*session.run, session.get_config().strategy, {&session.path, 1}, request.run_path);
+  }
+  const Path log_path = directory.get_path() / "log";
+  const FileDescriptor log = open_file(log_path, O_WRONLY | O_CREAT);
+  const FileDescriptor monitor_file = create_memory_file(sizeof(CallMonitor));
+  const SharedMapping mapping(monitor_file.get(), true);
+  const CallMonitor& monitor = *std::construct_at(mapping.get_data<CallMonitor>());
+  const ChildOptions options{{kReplayCheckCommand}, encode_value(request), {monitor_file.get()}, log.get()};
+
+  const std::string failure = run_child(options, monitor, strategy_owner.run->get_contents().callback_timeout);
+  if (failure.empty()) return decode_value<CheckResult>(to_bytes(read_file(request.result_path)));
+  const std::string text = read_file(log_path);
+  return CheckAborted{fmt::format(
+      "{}: {}", failure, trim_whitespace(text.substr(text.size() - std::min(text.size(), kMaxQuotedLogSize))))};
+}
+
+void serve_replay_request() {
+  const auto request = decode_value<ReplayRequest>(to_bytes(read_all(STDIN_FILENO)));
+  import_shared_inputs(request.shared_inputs);
+  configure_strategy_process();
+  const SharedMapping monitor(kFirstInheritedDescriptor, true);
+  const HeapFill heap_fill(*monitor.get_data<CallMonitor>(), "replay");
+  const auto run = std::filesystem::is_directory(request.run_path)
+                       ? std::make_unique<RunReader>(RunArchive(request.run_path))
+                       : open_bundle(request.run_path);
+  const ReplayCheck check{request.strategy, [&] { return load_strategy(request.strategy, request.builds_directory); }};
+  const CheckResult result =
+      run_replay_check(check, *run->get_store().open_source(request.stream, 0, ReadMode::kCommitted),
+                       *run->open_slices(request.session_symbols), *monitor.get_data<CallMonitor>());
+  replace_file(request.result_path, to_text(encode_value(result)));
+}
+
+}  // namespace lomond
