@@ -101,7 +101,8 @@ void measure_run(MemorySliceSource& slices, const std::vector<TimedOrder>& order
   const auto count = static_cast<double>(orders.size());
   fmt::print("  {}: {:.0f} ns per exchange; {} fills, {} forecast reports", is_encoded ? "encoded" : "in process",
              1e9 * (std::clock() - start_time) / CLOCKS_PER_SEC / count, fill_count, forecast_count);
-  if (is_encoded) fmt::print("; {:.2f} requests, {:.0f} bytes", encoded.request_count / count, encoded.byte_count / count);
+  if (is_encoded)
+    fmt::print("; {:.2f} requests, {:.0f} bytes", encoded.request_count / count, encoded.byte_count / count);
   fmt::print("\n");
 }
 

@@ -3,7 +3,8 @@
 // Integers and enums are LEB128 (zigzag if signed), and one-byte types and doubles are verbatim. Strings, vectors
 // and ByteSpans have a count prefix, optionals a presence byte and variants an index. An aggregate is the members that
 // the Layout visits: all of them here, and those of a schema in format/schema.h. A class takes part by defining
-// `auto get_fields() { return std::tie(...); }`.
+// `auto get_fields() { return std::tie(...); }`, or has its own encoding by defining append_encoding(Bytes&) and
+// read_encoding(ByteSpan), which returns the unread bytes.
 #pragma once
 
 #include <array>
@@ -127,6 +128,10 @@ class BasicEncoder {
       return value ? write_fields(true, *value) : write_fields(false);
     } else if constexpr (kIsInstanceOf<Type, std::variant>) {
       return std::visit([&](const auto& alternative) { return write_fields(value.index(), alternative); }, value);
+    } else if constexpr (requires { value.append_encoding(output_); }) {
+      cursor = flush_buffer(cursor);
+      value.append_encoding(output_);
+      return cursor;
     } else if constexpr (requires(Type object) { object.get_fields(); }) {
       return std::apply(write_fields, const_cast<Type&>(value).get_fields());
     } else {
@@ -242,6 +247,8 @@ class BasicDecoder {
       if (read<bool>()) read_value(value.emplace());
     } else if constexpr (kIsInstanceOf<Type, std::variant>) {
       read_alternative(value, read_varint());
+    } else if constexpr (requires { value.read_encoding(input_); }) {
+      input_ = value.read_encoding(input_);
     } else if constexpr (requires { value.get_fields(); }) {
       std::apply([this](auto&... fields) { this->read_into(fields...); }, value.get_fields());
     } else {

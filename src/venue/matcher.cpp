@@ -146,8 +146,11 @@ class Matcher {
 
   // Returns the index of the cross for which orders are held, or the event count.
   std::uint32_t find_awaited_cross() const {
+    return overlay_.get_held_count() == 0 ? history_.get_last_version() : search_crosses();
+  }
+
+  [[gnu::cold]] std::uint32_t search_crosses() const {
     const std::uint32_t end_index = history_.get_last_version();
-    if (overlay_.get_held_count() == 0) return end_index;
     for (std::uint32_t index = history_.find_cross(overlay_.applied_event_count); index < end_index;
          index = history_.find_cross(index + 1)) {
       const MarketEvent& cross = history_.get_events()[index];
@@ -160,6 +163,8 @@ class Matcher {
   }
 
   void apply_tape(Timestamp time) {
+    if (time == applied_time_) return;
+    applied_time_ = time;
     const BookVersion version = history_.find_version(get_last_key_at(time), overlay_.applied_event_count);
     if (const std::uint32_t index = find_awaited_cross(); index < version) {
       apply_events(index);
@@ -454,6 +459,7 @@ class Matcher {
   Overlay& overlay_;
   ConsumedOrders consumed_orders_;
   std::vector<MatchReport>& reports_;
+  Timestamp applied_time_ = -kNever;  // Of the last apply_tape.
   Cause cause_;
   bool is_before_open_ = false;  // Of the current command.
   // By side. For this priority, a search_index above applied_event_count is the next fill event or the event count.

@@ -41,6 +41,9 @@ struct MatchRequest {
   Overlay overlay;
   std::array<Quantity, 2> omitted_shares{};  // By side: of the open orders that `overlay` lacks. See OrderStore.
   std::vector<MatchCommand> commands;        // In arrival order; arrival times are <= target_time and < end_time.
+
+  void append_encoding(Bytes& output) const;
+  ByteSpan read_encoding(ByteSpan input);
 };
 
 enum class ReportPhase : std::uint8_t { kTape, kExpiry, kInbound };
@@ -67,6 +70,9 @@ struct MatchResult {
   // except that it may name a tape replace or a cross with no shares for the session, or the start or end of a hold.
   Timestamp next_report_time = kNever;
   InstrumentForecast forecast;
+
+  void append_encoding(Bytes& output) const;
+  ByteSpan read_encoding(ByteSpan input);
 };
 
 // Overwrites `result` with a function of the other arguments. Moves from request.overlay, so a request can be matched

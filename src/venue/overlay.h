@@ -73,14 +73,18 @@ struct Overlay {
   void take_state(Overlay& source) {
     for (std::size_t index = 0; index < sides.size(); ++index) {
       sides[index].orders.swap(source.sides[index].orders);
-      sides[index].held_orders.swap(source.sides[index].held_orders);
+      take_rare_elements(sides[index].held_orders, source.sides[index].held_orders);
       sides[index].search_index = source.sides[index].search_index;
     }
     consumed_orders.swap(source.consumed_orders);
-    consumed_levels.swap(source.consumed_levels);
+    take_rare_elements(consumed_levels, source.consumed_levels);
     position = source.position;
     is_after_close = source.is_after_close;
     applied_event_count = source.applied_event_count;
+  }
+
+  static void take_rare_elements(auto& target, auto& source) {
+    if (!target.empty() || !source.empty()) target.swap(source);
   }
 };
 
