@@ -21,5 +21,16 @@ TEST(EncoderTest, WritesEveryVarintLengthAtEveryOffsetOfItsBuffer) {
   }
 }
 
+TEST(DecoderTest, RejectsValuesOutsideTheRangeOfTheirType) {
+  EXPECT_EQ(decode_value<std::uint64_t>(encode_value(UINT64_MAX)), UINT64_MAX);
+  EXPECT_EQ(decode_value<std::int32_t>(encode_value(INT32_MIN)), INT32_MIN);
+  EXPECT_THROW(decode_value<std::uint32_t>(encode_value(std::uint64_t{UINT32_MAX} + 1)), Error);
+  EXPECT_THROW(decode_value<std::int32_t>(encode_value(std::int64_t{INT32_MIN} - 1)), Error);
+  EXPECT_THROW(decode_value<bool>(Bytes{2}), Error);
+  Bytes overflowing_varint = encode_value(UINT64_MAX);
+  overflowing_varint.back() = 2;
+  EXPECT_THROW(decode_value<std::uint64_t>(overflowing_varint), Error);
+}
+
 }  // namespace
 }  // namespace lomond
