@@ -23,7 +23,8 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 from promises.checker import Checker  # noqa: E402
 from promises.cluster import BUILD_DIRECTORY, PROGRAM, send_signal  # noqa: E402
 from promises.recorded_run import RecordedRun, generate_tape  # noqa: E402
-from promises.scenario import Scenario, draw_large_scenario, draw_scenario  # noqa: E402
+from promises.scenario import (Scenario, draw_large_scenario, draw_scenario,  # noqa: E402
+                               draw_scenario_without_replica_restarts)
 
 COUNTERS = ["faults_injected", "node_restarts", "worker_restarts"]
 
@@ -51,10 +52,15 @@ def interrupt_workers(run: RecordedRun, generator: random.Random) -> None:
 
 
 def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, totals: Counter[str]) -> list[str]:
-    """Returns the violations. A third of the seeds use the wall clock, and half also lose power once."""
+    """Returns the violations.
+
+    A third of the seeds use the wall clock. Half lose power once. Without --large, a quarter lose a replica for good.
+    """
     tape = generate_tape(directory / "day.itch", seed)
     clock = "wall" if seed % 3 == 0 else "virtual"
-    scenario = replace((draw_large_scenario if arguments.large else draw_scenario)(seed, clock), seed=seed)
+    loses_replica = seed % 4 == 1 and not arguments.large
+    draw_small_scenario = draw_scenario_without_replica_restarts if loses_replica else draw_scenario
+    scenario = replace((draw_large_scenario if arguments.large else draw_small_scenario)(seed, clock), seed=seed)
     totals[f"{clock}_clock_runs"] += 1
     generator = random.Random(seed)
     with RecordedRun(directory / "faults", tape, scenario) as run:
@@ -66,6 +72,9 @@ def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, to
                 if violations := Checker(run).check_interrupted_run():
                     return violations
                 run.start_cluster()
+            elif loses_replica and step == seed % 7:
+                run.break_replica(f"journal-{generator.randrange(3)}")
+                totals["replicas_lost"] += 1
             elif arguments.large:
                 interrupt_workers(run, generator)
         run.finish_run()

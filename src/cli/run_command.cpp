@@ -17,15 +17,16 @@ ExitStatus get_exit_status(const RunOutcome& outcome) {
 
 ExitStatus run_parity_job(const Arguments& arguments) {
   const RunSpec spec = load_checked_spec(arguments);
-  const Path cluster_file = arguments.has_option("--cluster") ? arguments.get_text("--cluster") : "";
-  check_cluster(spec, RunKind::kParity, cluster_file);
-  const auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file);
+  const Path cluster_file = get_checked_cluster_file(arguments, RunKind::kParity, spec);
   // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
   if (cluster_file.empty()) enter_private_network();
+  auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file);
+  const std::optional<RunStatus> finished_status = report_earlier_run(archive);
   RunJudge judge(archive, [&] { return open_run(archive.get_directory()); });
+  const RunObserver observer{.on_strategy_sealed = std::bind_front(&RunJudge::start_strategy, &judge)};
   RunStatus status =
-      run_cluster(archive, {.on_strategy_sealed = std::bind_front(&RunJudge::start_strategy, &judge),
-                            .needs_replicas = [&] { return !cluster_file.empty() && judge.is_reading_journal(); }});
+      finished_status ? *finished_status : run_cluster(archive, arguments.values.at("--abandon-disk"), observer);
+  archive.confirm_tape();
   const RunArchive finished_run = open_run(archive.get_directory());
   check_against_journalled_tape(spec, *finished_run.open_store());
   const RunOutcome outcome = judge.finish_run(finished_run, status.counters);
@@ -37,8 +38,9 @@ ExitStatus run_parity_job(const Arguments& arguments) {
 }
 
 ExitStatus run_backtest_job(const Arguments& arguments) {
-  const auto archive = create_or_resume_run(arguments, RunKind::kBacktest, load_checked_spec(arguments));
+  auto archive = create_or_resume_run(arguments, RunKind::kBacktest, load_checked_spec(arguments));
   run_backtest(archive);
+  archive.confirm_tape();
   check_against_journalled_tape(archive.get_spec(), *archive.open_store());
   write_run_status(archive.get_directory(), {.state = "finished", .progress = 1});
   return get_exit_status(write_backtest_summary(archive));
@@ -48,8 +50,7 @@ const CommandRegistration kRun({
     .name = "run",
     .description = "Run each strategy on the sim, live and replay paths and compare them. Resumes an interrupted run",
     .example = "lomond run night.toml --output runs/monday",
-    .options = add_spec_options({{"--cluster", OptionKind::kOptional, "FILE",
-                                  "Use these machines instead of a local cluster"}}),
+    .options = add_spec_options(get_cluster_options()),
     .run = run_parity_job,
 });
 

@@ -19,12 +19,12 @@ ExitStatus serve_venue(const Arguments& arguments) {
   for (const OutsideSession& session : spec.sessions) {
     if (!session.password_file.empty()) read_password(session.password_file);
   }
-  const Path cluster_file = arguments.has_option("--cluster") ? arguments.get_text("--cluster") : "";
-  check_cluster(spec, RunKind::kServe, cluster_file);
+  const Path cluster_file = get_checked_cluster_file(arguments, RunKind::kServe, spec);
   const auto archive = create_or_resume_run(arguments, RunKind::kServe, spec, cluster_file);
+  if (report_earlier_run(archive)) return ExitStatus::kSuccess;
   EndpointPublisher publisher(archive);
-  RunStatus status =
-      run_cluster(archive, {.on_ready = std::bind_front(&EndpointPublisher::publish_endpoints, &publisher)});
+  RunStatus status = run_cluster(archive, arguments.values.at("--abandon-disk"),
+                                 {.on_ready = std::bind_front(&EndpointPublisher::publish_endpoints, &publisher)});
   const bool is_interrupted = status.state == "interrupted";
   if (!is_interrupted) status.state = "finished";
   write_run_status(archive.get_directory(), status);
@@ -36,8 +36,7 @@ const CommandRegistration kServe({
     .name = "serve",
     .description = "Run the venue on the wall clock for outside clients, until the tape ends or SIGINT or SIGTERM",
     .example = "lomond serve venue.toml --output runs/venue",
-    .options = add_spec_options({{"--cluster", OptionKind::kOptional, "FILE",
-                                  "Use these machines instead of a local cluster"}}),
+    .options = add_spec_options(get_cluster_options()),
     .run = serve_venue,
 });
 

@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "cluster/preflight.h"
+#include "cluster/run_status.h"
 #include "cluster/topology.h"
 
 namespace lomond {
@@ -20,6 +21,12 @@ inline std::vector<CommandOption> add_spec_options(std::vector<CommandOption> op
   return options;
 }
 
+inline std::vector<CommandOption> get_cluster_options() {
+  return {{"--cluster", OptionKind::kOptional, "FILE", "Use these machines instead of a local cluster"},
+          {"--abandon-disk", OptionKind::kRepeated, "NAME",
+           "Resume without the journal files of this machine, or of this replica of a local run"}};
+}
+
 inline RunSpec load_checked_spec(const Arguments& arguments, bool is_strategy_required = true) {
   SpecOverrides overrides{.seed = arguments.get_integer("--seed"),
                           .engines = arguments.get_integer("--engines", 1, kPartitionCount),
@@ -32,10 +39,33 @@ inline RunSpec load_checked_spec(const Arguments& arguments, bool is_strategy_re
   return spec;
 }
 
+// Returns the value of --cluster, or an empty path.
+inline Path get_checked_cluster_file(const Arguments& arguments, RunKind kind, const RunSpec& spec) {
+  Path cluster_file = arguments.has_option("--cluster") ? arguments.get_text("--cluster") : "";
+  // A run that has started can continue on fewer journal machines than a new one needs.
+  const bool has_started = std::filesystem::exists(Path(arguments.get_text("--output")) / kRunRecordFile);
+  check_cluster(spec, kind, has_started ? Path() : cluster_file);
+  return cluster_file;
+}
+
 inline RunArchive create_or_resume_run(const Arguments& arguments, RunKind kind, const RunSpec& spec,
                                        const Path& cluster_file = {}) {
   return RunArchive::create_or_resume(arguments.get_text("--output"), kind, spec, cluster_file,
                                       arguments.has_option("--allow-different-build"));
+}
+
+// Tells the user if the output directory held the run already. Returns its status if nothing remains to run.
+inline std::optional<RunStatus> report_earlier_run(const RunArchive& archive) {
+  if (!archive.is_resumed()) return std::nullopt;
+  const std::string directory = archive.get_directory();
+  RunStatus status = read_run_status(directory);
+  if (status.state != "finished") {
+    fmt::print(stderr, "Resuming the run in {}. Sessions that have ended do not run again.\n", directory);
+    return std::nullopt;
+  }
+  fmt::print("Nothing ran: {} already holds the finished run of this spec. To run it again, choose another --output.\n",
+             directory);
+  return status;
 }
 
 }  // namespace lomond

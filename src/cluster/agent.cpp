@@ -33,6 +33,7 @@ class Agent {
 
   struct Run {
     std::uint64_t run_id = 0;
+    bool is_read_only = false;  // Any number of readers may share a run with its launcher.
     Duration lease = 0;
     // The nodes stop when the launcher is silent for the lease, which is before it moves them to another machine.
     std::optional<Timer> lease_timer;
@@ -79,9 +80,10 @@ class Agent {
 
   void open_run(ChannelId id, const OpenRun& request) {
     const RunRecord& record = request.plan.record;
-    const auto previous =
-        std::ranges::find(runs_, record.run_id, [](const auto& entry) { return entry.second.run_id; });
-    if (previous != runs_.end()) close_run(previous->first, "its launcher has reconnected");
+    const auto previous = std::ranges::find_if(
+        runs_, [&](const auto& entry) { return entry.second.run_id == record.run_id && !entry.second.is_read_only; });
+    if (previous != runs_.end() && !request.plan.is_read_only)
+      close_run(previous->first, "its launcher has reconnected");
     const Path directory = get_run_directory(record.run_id);
     write_archived_files(directory / "builds", request.builds);
     write_archived_files(directory / kInputsDirectoryName, request.inputs);
@@ -90,12 +92,14 @@ class Agent {
     log_info("opening run {:016x}", record.run_id);
     Run& run = runs_[id];
     run.run_id = record.run_id;
+    run.is_read_only = request.plan.is_read_only;
     run.lease = record.spec.cluster.failure_timeout;
     run.lease_timer.emplace(loop_, [this, id] { close_run(id, "its launcher is silent"); });
     run.topology = build_topology(record);
     NodeLaunch launch{request.plan, derive_run_key(secret_, record.run_id), directory};
     run.supervisor.emplace(loop_, std::move(launch), get_endpoint(2), [this, id, &run](const MachineEvent& event) {
-      if (const auto* report = std::get_if<NodeReport>(&event)) run.statuses[report->node_index] = report->status;
+      const auto* report = std::get_if<NodeReport>(&event);
+      if (report != nullptr && !run.is_read_only) run.statuses[report->node_index] = report->status;
       send_reply(id, event);
     });
   }

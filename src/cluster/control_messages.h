@@ -21,6 +21,7 @@ struct ClusterPlan {
   Endpoint multicast_group;
   int multicast_ttl = 0;
   std::vector<SecretKey> login_digests;  // Of the spec's outside sessions.
+  bool is_read_only = false;             // A reader's plan: its journal nodes only serve the replicas' files.
 };
 
 // The standard input of a node process.
@@ -84,7 +85,17 @@ struct StopNodes {
   bool is_graceful = true;  // Replicas first move their logs to segments.
 };
 
-using MachineCommand = std::variant<BindNodes, SetAddresses, InjectFault, StopNodes>;
+// Kills the node, and answers with a final NodeExited.
+struct RetireNode {
+  NodeIndex node_index = 0;
+};
+
+// Starts a node again after its final NodeExited.
+struct RestartNode {
+  NodeIndex node_index = 0;
+};
+
+using MachineCommand = std::variant<BindNodes, SetAddresses, InjectFault, StopNodes, RetireNode, RestartNode>;
 
 struct NodesBound {
   std::vector<NodeBinding> bindings;

@@ -1,5 +1,6 @@
-// A journal replica.
+// A journal replica, or the server of its files for a reader.
 #include "cluster/node_context.h"
+#include "journal/directory_server.h"
 #include "journal/replica_server.h"
 
 namespace lomond {
@@ -10,13 +11,26 @@ bool can_lose_power(const FaultConfig& faults) {
          std::ranges::count(faults.events, FaultAction::kPowerLoss, &FaultEvent::action) > 0;
 }
 
+Path get_replica_directory(const NodeContext& context) {
+  return Path(context.get_launch().directory) / "journal" / context.get_node().name;
+}
+
+[[noreturn]] void serve_replica_files(NodeContext& context) {
+  set_thread_class(ThreadClass::kBulk);
+  EventLoop loop;
+  DirectoryServer server(loop, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
+                         get_replica_directory(context));
+  loop.run_forever();
+}
+
 }  // namespace
 
 void run_journal_node(NodeContext& context) {
+  if (context.get_launch().plan.is_read_only) serve_replica_files(context);
   const NodeSpec& node = context.get_node();
   EventLoop loop;
   ReplicaServer server(loop, NodeContext::take_socket(Service::kInternal),
-                       {.directory = Path(context.get_launch().directory) / "journal" / node.name,
+                       {.directory = get_replica_directory(context),
                         .replica_index = static_cast<int>(node.role_index % 3),
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,

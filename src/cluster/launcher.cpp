@@ -19,12 +19,11 @@ constexpr Duration kLoggedProgressInterval = 10 * kSecond;
 
 class Launcher {
  public:
-  Launcher(const RunArchive& archive, const RunObserver& observer)
+  Launcher(const RunArchive& archive, std::span<const std::string> abandoned_disks, const RunObserver& observer)
       : archive_(archive),
         observer_(observer),
         signals_(watch_signals(loop_, {SIGINT, SIGTERM}, [this] { is_interrupted_ = true; })),
-        deployment_(loop_, archive, Deployment::Scope::kAllNodes,
-                    [this](const MachineEvent& event) { handle_event(event); }),
+        deployment_(loop_, archive, abandoned_disks, [this](const MachineEvent& event) { handle_event(event); }),
         faults_(archive.get_spec().faults, deployment_.get_topology()),
         statuses_(deployment_.get_topology().size()) {
     status_.launcher_pid = getpid();
@@ -76,9 +75,13 @@ class Launcher {
     if (std::exchange(node.pid, event.pid) != 0) {
       ++node.restart_count;
       ++get_counter("node_restarts");
-      archive_.append_annotation({live_.tape_time, node.name + " restarted"});
+      if (node.state != "failed") archive_.append_annotation({live_.tape_time, node.name + " restarted"});
     }
-    node.machine = deployment_.get_machine_name(event.node_index);
+    const std::string& machine = deployment_.get_machine_name(event.node_index);
+    // The run waits for a replica that has moved. One that retries its own disk stays "failed" until it is ready.
+    if (node.restart_count > 0 && (node.state != "failed" || node.machine != machine)) node.state = "restarting";
+    node.machine = machine;
+    stopped_replicas_.erase(event.node_index);
     const Endpoint endpoint = deployment_.get_address(event.node_index)[0];
     has_new_address_ |= std::exchange(node.endpoint, endpoint) != endpoint;
     add_counters(ended_counters_, std::exchange(statuses_[event.node_index].counters, {}));
@@ -105,14 +108,16 @@ class Launcher {
 
   void handle_exit(const NodeExited& event) {
     NodeSummary& node = status_.nodes[event.node_index];
-    node.state = event.is_final ? "failed" : "restarting";
+    const bool had_failed = node.state == "failed";
+    node.state = event.is_final || had_failed ? "failed" : "restarting";
     if (!event.is_final || failure_) return;
     if (event.is_input_error) {
       failure_ = std::make_exception_ptr(InputError("{}", event.reason));
     } else if (node.role == Role::kJournal && count_failed_replicas(node) == 1) {
-      log_error("{} has failed, and its group continues with two replicas: {}", node.name, event.reason);
+      if (!had_failed)
+        log_error("{} has failed, and its group continues with two replicas: {}", node.name, event.reason);
       unready_nodes_.erase(event.node_index);
-      replica_failure_ = fmt::format("{} has failed: {}", node.name, event.reason);
+      stopped_replicas_[event.node_index] = event.reason;
     } else {
       failure_ = std::make_exception_ptr(Error("{} keeps failing: {}", node.name, event.reason));
     }
@@ -132,9 +137,20 @@ class Launcher {
         status_.nodes, [&](const NodeSummary& node) { return is_recovering(node) && count_failed_replicas(node) > 0; });
     blocked_duration_ = blocked != status_.nodes.end() ? blocked_duration_ + kLauncherPollInterval : 0;
     if (blocked_duration_ > archive_.get_spec().cluster.failure_timeout && !failure_) {
-      failure_ = std::make_exception_ptr(Error("{} cannot recover, because {}", blocked->name, replica_failure_));
+      fail_if_peer_is_stopped(static_cast<NodeIndex>(blocked - status_.nodes.begin()));
     }
     return std::ranges::any_of(status_.nodes, is_recovering);
+  }
+
+  void fail_if_peer_is_stopped(NodeIndex replica) {
+    for (const NodeIndex peer : get_peers(replica)) {
+      if (!stopped_replicas_.contains(peer)) continue;
+      failure_ =
+          std::make_exception_ptr(Error("{} cannot recover, because {} has failed: {}. Repair it and repeat the "
+                                        "command, or repeat the command with --abandon-disk {}",
+                                        status_.nodes[replica].name, status_.nodes[peer].name,
+                                        stopped_replicas_.at(peer), deployment_.get_disk_name(peer)));
+    }
   }
 
   void poll_progress() {
@@ -154,11 +170,7 @@ class Launcher {
     slowest_ = *slowest;
     live_ = *slowest_live;
     announce_sealed_strategies();
-    if (is_done_) {
-      is_done_ = !observer_.needs_replicas || !observer_.needs_replicas();
-      return;
-    }
-    if (!deployment_.is_bound()) return;
+    if (!deployment_.is_bound() || is_done_) return;
     for (const InjectFault& fault : faults_.take_due_faults(live_.progress, live_.tape_time, get_monotonic_time())) {
       ++get_counter("faults_injected");
       archive_.append_annotation({live_.tape_time, fmt::format("injected {} of {}", describe_fault(fault.action),
@@ -218,7 +230,7 @@ class Launcher {
   CounterTotals ended_counters_{{"packets_dropped", 0}, {"gap_requests", 0}, {"node_restarts", 0}};
   Timestamp last_logged_time_ = start_time_;
   std::exception_ptr failure_;
-  std::string replica_failure_;
+  std::map<NodeIndex, std::string> stopped_replicas_;  // The failed replicas that have no process, with the reasons.
   Duration blocked_duration_ = 0;
   bool has_new_address_ = false;
   bool is_interrupted_ = false;
@@ -227,10 +239,11 @@ class Launcher {
 
 }  // namespace
 
-RunStatus run_cluster(const RunArchive& archive, const RunObserver& observer) {
+RunStatus run_cluster(const RunArchive& archive, std::span<const std::string> abandoned_disks,
+                      const RunObserver& observer) {
   sigset_t mask;
   pthread_sigmask(SIG_SETMASK, nullptr, &mask);
-  RunStatus status = Launcher(archive, observer).run_to_end();
+  RunStatus status = Launcher(archive, abandoned_disks, observer).run_to_end();
   pthread_sigmask(SIG_SETMASK, &mask, nullptr);
   return status;
 }

@@ -12,13 +12,12 @@ struct RunObserver {
   std::function<void(const Deployment&)> on_ready;
   // At most once per strategy, after its sessions, its checks and the feed are sealed.
   std::function<void(std::size_t strategy_index)> on_strategy_sealed;
-  // The nodes of a finished run keep running while this returns true.
-  std::function<bool()> needs_replicas;
 };
 
 // Returns after every stream is sealed and the nodes have stopped. Throws Error if the run is interrupted or a node
 // keeps failing; the same call then resumes it. An interrupt is the normal end of `lomond serve`, so it returns then
-// too.
-RunStatus run_cluster(const RunArchive& archive, const RunObserver& observer);
+// too. abandoned_disks holds the values of --abandon-disk.
+RunStatus run_cluster(const RunArchive& archive, std::span<const std::string> abandoned_disks,
+                      const RunObserver& observer);
 
 }  // namespace lomond

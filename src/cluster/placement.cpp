@@ -3,34 +3,43 @@
 namespace lomond {
 namespace {
 
+constexpr std::uint32_t kPlacementFormatVersion = 2;
+
 std::size_t estimate_load(const NodeSpec& node) { return 4 + node.sessions.size(); }
 
-// Journal nodes come first, so a group's replicas have consecutive indices.
-bool has_replica_of_group(const std::vector<MachineIndex>& placement, NodeIndex replica, MachineIndex machine) {
-  return std::ranges::count(std::span(placement).subspan(replica - replica % 3, 3), machine) > 0;
+std::vector<std::size_t> sum_loads(const std::vector<NodeSpec>& topology, const std::vector<MachineIndex>& placement,
+                                   std::size_t machine_count) {
+  std::vector<std::size_t> loads(machine_count);
+  for (NodeIndex index = 0; index < topology.size(); ++index) {
+    if (placement[index] != kNoMachine) loads[placement[index]] += estimate_load(topology[index]);
+  }
+  return loads;
+}
+
+bool has_role(const MachineSpec& machine, Role role) { return std::ranges::count(machine.roles, role) > 0; }
+
+bool has_peer(const std::vector<MachineIndex>& placement, NodeIndex replica, MachineIndex machine) {
+  return std::ranges::any_of(get_peers(replica), [&](NodeIndex peer) { return placement[peer] == machine; });
 }
 
 }  // namespace
 
 std::vector<NodeIndex> place_nodes(const std::vector<NodeSpec>& topology, const std::vector<MachineSpec>& machines,
-                                   const std::vector<bool>& is_lost, std::vector<MachineIndex>& placement) {
+                                   const std::vector<bool>& is_lost, std::vector<MachineIndex>& placement,
+                                   NodeIndex first_index) {
   placement.resize(topology.size(), kNoMachine);
-  std::vector<std::size_t> loads(machines.size());
+  std::vector<std::size_t> loads = sum_loads(topology, placement, machines.size());
   std::vector<NodeIndex> nodes;
-  for (NodeIndex index = 0; index < topology.size(); ++index) {
-    if (placement[index] == kNoMachine || is_lost[placement[index]]) {
-      nodes.push_back(index);
-    } else {
-      loads[placement[index]] += estimate_load(topology[index]);
-    }
+  for (NodeIndex index = first_index; index < topology.size(); ++index) {
+    if (placement[index] == kNoMachine || is_lost[placement[index]]) nodes.push_back(index);
   }
   for (const NodeIndex index : nodes) {
     const NodeSpec& node = topology[index];
     const bool prefer_spare = placement[index] != kNoMachine;
     std::optional<std::tuple<bool, std::size_t, MachineIndex>> best;
     for (MachineIndex machine = 0; machine < machines.size(); ++machine) {
-      if (is_lost[machine] || std::ranges::count(machines[machine].roles, node.role) == 0) continue;
-      if (node.role == Role::kJournal && has_replica_of_group(placement, index, machine)) continue;
+      if (is_lost[machine] || !has_role(machines[machine], node.role)) continue;
+      if (node.role == Role::kJournal && has_peer(placement, index, machine)) continue;
       const std::tuple rank{machines[machine].is_spare != prefer_spare, loads[machine], machine};
       if (!best || rank < *best) best = rank;
     }
@@ -42,6 +51,55 @@ std::vector<NodeIndex> place_nodes(const std::vector<NodeSpec>& topology, const 
     loads[placement[index]] += estimate_load(node);
   }
   return nodes;
+}
+
+std::optional<MachineIndex> find_replica_machine(const std::vector<NodeSpec>& topology,
+                                                 const std::vector<MachineSpec>& machines,
+                                                 const std::vector<bool>& is_excluded,
+                                                 const std::vector<MachineIndex>& placement, NodeIndex replica,
+                                                 bool accepts_any_machine) {
+  const std::vector<std::size_t> loads = sum_loads(topology, placement, machines.size());
+  std::vector<std::tuple<bool, bool, bool, std::size_t, MachineIndex>> ranks;
+  for (MachineIndex machine = 0; machine < machines.size(); ++machine) {
+    const bool is_shared = has_peer(placement, replica, machine);
+    const bool lacks_role = !has_role(machines[machine], Role::kJournal);
+    if (is_excluded[machine] || (!accepts_any_machine && (is_shared || lacks_role))) continue;
+    ranks.emplace_back(is_shared, lacks_role, !machines[machine].is_spare, loads[machine], machine);
+  }
+  if (ranks.empty()) return std::nullopt;
+  return std::get<MachineIndex>(std::ranges::min(ranks));
+}
+
+void write_placement(const Path& run_directory, const std::vector<MachineSpec>& machines,
+                     const StoredPlacement& placement) {
+  std::vector<std::string> names(placement.machines.size());
+  std::ranges::transform(placement.machines, names.begin(),
+                         [&](MachineIndex machine) { return machines[machine].name; });
+  replace_file_durably(run_directory / kPlacementFile,
+                       to_text(encode_value(kPlacementFormatVersion, names, placement.unrecovered_replicas)));
+}
+
+std::optional<StoredPlacement> read_placement(const Path& run_directory, const std::vector<MachineSpec>& machines,
+                                              std::size_t replica_count) {
+  const Path path = run_directory / kPlacementFile;
+  if (!std::filesystem::exists(path)) return std::nullopt;
+  const std::string content = read_file(path);
+  Decoder decoder(to_bytes(content));
+  const auto version = decoder.read<std::uint32_t>();
+  if (version == 0 || version > kPlacementFormatVersion) {
+    throw Error("{} has format version {}; this program reads 1 to {}", path.string(), version,
+                kPlacementFormatVersion);
+  }
+  StoredPlacement placement;
+  for (const std::string& name : decoder.read<std::vector<std::string>>()) {
+    const auto machine = std::ranges::find(machines, name, &MachineSpec::name);
+    placement.machines.push_back(machine == machines.end() ? kNoMachine : machine - machines.begin());
+  }
+  if (version >= 2) decoder.read_into(placement.unrecovered_replicas);
+  if (placement.machines.size() != replica_count || !decoder.is_at_end()) {
+    throw Error("{} is damaged: it does not describe exactly {} replicas", path.string(), replica_count);
+  }
+  return placement;
 }
 
 }  // namespace lomond

@@ -7,11 +7,41 @@ namespace lomond {
 
 using MachineIndex = std::uint32_t;
 inline constexpr MachineIndex kNoMachine = UINT32_MAX;
+// Journal nodes come first, so the replicas of group g have the indices 3g to 3g + 2.
+inline constexpr NodeIndex kGroupSize = 3;
+inline constexpr std::string_view kPlacementFile = "placement.bin";
+
+constexpr std::array<NodeIndex, 2> get_peers(NodeIndex replica) {
+  const NodeIndex first = replica - replica % kGroupSize;
+  return {first + (replica + 1) % kGroupSize, first + (replica + 2) % kGroupSize};
+}
 
 // Gives each node whose entry in `placement` is kNoMachine or a lost machine the least loaded machine that may run
 // it, and keeps a group's replicas on three machines. Spares take only nodes of lost machines, or nodes that no other
-// machine can run. Returns the nodes that it placed. Throws Error if a node has no machine.
+// machine can run. Returns the nodes that it placed. Throws Error if a node has no machine. It skips the nodes below
+// first_index.
 std::vector<NodeIndex> place_nodes(const std::vector<NodeSpec>& topology, const std::vector<MachineSpec>& machines,
-                                   const std::vector<bool>& is_lost, std::vector<MachineIndex>& placement);
+                                   const std::vector<bool>& is_lost, std::vector<MachineIndex>& placement,
+                                   NodeIndex first_index = 0);
+
+// Returns the machine to which a replica should move: one with the role `journal` and no replica of its group. If there
+// is none and accepts_any_machine is set, returns one without that role, or else one that has a peer.
+std::optional<MachineIndex> find_replica_machine(const std::vector<NodeSpec>& topology,
+                                                 const std::vector<MachineSpec>& machines,
+                                                 const std::vector<bool>& is_excluded,
+                                                 const std::vector<MachineIndex>& placement, NodeIndex replica,
+                                                 bool accepts_any_machine);
+
+// Where the replicas' disks are, for a resumed run and for readers.
+struct StoredPlacement {
+  std::vector<MachineIndex> machines;           // By replica; kNoMachine if the machine has left the cluster file.
+  std::vector<NodeIndex> unrecovered_replicas;  // Moved to another disk, and not ready since.
+};
+
+void write_placement(const Path& run_directory, const std::vector<MachineSpec>& machines,
+                     const StoredPlacement& placement);
+// Returns nullopt if the run has no placement file.
+std::optional<StoredPlacement> read_placement(const Path& run_directory, const std::vector<MachineSpec>& machines,
+                                              std::size_t replica_count);
 
 }  // namespace lomond

@@ -23,7 +23,9 @@ RemoteMachine::RemoteMachine(EventLoop& loop, const MachineSpec& spec, const Sec
           }),
       heartbeat_timer_(loop, [this] {
         send_request(Heartbeat{});
-        if (++missed_heartbeat_count_ == kHeartbeatsPerTimeout) EventLoop::Callback(handlers_.on_loss)();
+        if (++missed_heartbeat_count_ % kHeartbeatsPerTimeout != 0) return;
+        if (Channel* channel = channel_.get_channel()) channel->close("the machine does not answer");
+        EventLoop::Callback(handlers_.on_loss)();
       }) {
   heartbeat_timer_.schedule_periodic(loss_timeout / kHeartbeatsPerTimeout);
 }

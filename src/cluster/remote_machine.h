@@ -14,7 +14,8 @@ class RemoteMachine final : public Machine {
     EventLoop::Callback on_loss;  // It may destroy this object.
   };
 
-  // Sends `greeting` on every connection. The machine is lost after loss_timeout without a reply.
+  // Sends `greeting` on every connection. The machine is lost after loss_timeout without a reply. Each loss closes the
+  // connection, and further connection attempts follow.
   RemoteMachine(EventLoop& loop, const MachineSpec& spec, const SecretKey& secret, const AgentRequest& greeting,
                 Duration loss_timeout, Handlers handlers);
 

@@ -1,9 +1,7 @@
 #include "cluster/run_status.h"
 
-#include <csignal>
-
 #include "base/units.h"
-#include "spec/run_archive.h"
+#include "spec/run_lock.h"
 
 namespace lomond {
 namespace {
@@ -37,8 +35,8 @@ RunStatus read_run_status(const Path& directory) {
   Decoder decoder(to_bytes(content));
   if (decoder.read<std::uint32_t>() != kStatusFormatVersion) throw Error("{} has an unknown version", kStatusFile);
   auto status = decoder.read<RunStatus>();
-  // Another process may have reused launcher_pid, and a new launcher takes the lock before it replaces the status.
-  const bool has_exited = !is_run_directory_locked(directory) || (kill(status.launcher_pid, 0) != 0 && errno == ESRCH);
+  // A new launcher takes the lock before it replaces the status.
+  const bool has_exited = find_run_lock_holder(directory) != status.launcher_pid;
   if (status.state != "finished" && has_exited) status.state = "interrupted";
   if (status.state != "running") {
     for (NodeSummary& node : status.nodes) node.state = "stopped";

@@ -3,6 +3,7 @@
 
 #include "cluster/window_client.h"
 #include "feed/sequencer.h"
+#include "spec/tape_identity.h"
 
 namespace lomond {
 namespace {
@@ -44,6 +45,11 @@ void run_sequencer_node(NodeContext& context) {
   start_thread([&] {
     set_thread_class(ThreadClass::kBulk);
     SequencerConfig config = make_sequencer_config(context.get_spec());
+    // On a cluster, this machine has its own copy of the launcher's tape.
+    if (!is_tape_of_run(config.tape_path, context.get_record()).value_or(true)) {
+      throw InputError("the sequencer's tape {} differs from the one with which the run started",
+                       config.tape_path.string());
+    }
     if (context.get_spec().clock == ClockMode::kVirtual) {
       config.wait_for_window = [&](SliceIndex index) {
         std::unique_lock lock(mutex);

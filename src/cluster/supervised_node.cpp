@@ -33,6 +33,7 @@ SupervisedNode::SupervisedNode(MachineContext& machine, NodeIndex index, const N
 }
 
 void SupervisedNode::start_process() {
+  on_stopped_ = nullptr;
   std::array<int, 2> pair{};
   check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, pair.data()), "socketpair");
   const FileDescriptor node_end(pair[1]);

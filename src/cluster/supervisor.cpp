@@ -32,7 +32,9 @@ void Supervisor::handle_command(const MachineCommand& command) {
                         [&](const InjectFault& fault) {
                           nodes_.at(fault.node_index).inject_fault(fault.action, fault.duration);
                         },
-                        [&](const StopNodes& stop) { stop_nodes(stop); }},
+                        [&](const StopNodes& stop) { stop_nodes(stop); },
+                        [&](const RetireNode& retire) { retire_node(retire.node_index); },
+                        [&](const RestartNode& restart) { nodes_.at(restart.node_index).start_process(); }},
              command);
 }
 
@@ -49,6 +51,7 @@ void Supervisor::bind_nodes(const BindNodes& command) {
       binding.address[service] = get_local_endpoint(sockets.back().get());
     }
     if (request_socket.is_open()) sockets.push_back(std::move(request_socket));
+    nodes_.erase(index);  // A replica can return to a machine that it has left.
     nodes_.try_emplace(index, context_, index, spec, std::move(sockets));
     unstarted_nodes_.push_back(index);
   }
@@ -69,6 +72,12 @@ void Supervisor::stop_nodes(const StopNodes& command) {
       if (++stopped_count_ == nodes_.size()) context_.on_event(NodesStopped{stopped_count_});
     });
   }
+}
+
+void Supervisor::retire_node(NodeIndex index) {
+  nodes_.at(index).stop_process(false, [this, index] {
+    context_.on_event(NodeExited{index, "it was stopped to move to a machine of its own", true});
+  });
 }
 
 FileDescriptor Supervisor::bind_next_port(FileDescriptor* udp_socket) {

@@ -16,6 +16,7 @@ class Supervisor final : public Machine {
   void bind_nodes(const BindNodes& command);
   void set_addresses(const SetAddresses& command);
   void stop_nodes(const StopNodes& command);
+  void retire_node(NodeIndex index);
   // Returns a TCP socket, and binds udp_socket, if given, to the same port.
   FileDescriptor bind_next_port(FileDescriptor* udp_socket);
 

@@ -27,7 +27,7 @@ class DirectoryStore final : public JournalStore {
     if (groups_.empty()) groups_ = find_replica_groups(directory_);
     if (groups_.empty()) return std::nullopt;
     ReplicaGroup& group = groups_[get_group_index(stream, groups_.size())];
-    if (group.back().disk && !is_rescan_forced) {
+    if (!is_rescan_forced) {
       if (StreamCopies copies(group, stream); copies.is_sealed()) return copies;
     }
     scan_group(group);

@@ -8,13 +8,14 @@
 namespace lomond {
 
 // Returns a read-only store that yields only provably committed records, whether the cluster has finished, was killed
-// or is running. It tolerates one damaged, truncated or missing replica per group. Throws InputError if
-// journal_directory is not a directory.
+// or is running. It tolerates one damaged, truncated, unreadable or missing replica per group, and a sealed stream
+// needs only one intact copy. Throws InputError if journal_directory is not a directory.
 std::unique_ptr<JournalStore> open_journal_directory(const Path& journal_directory);
 
 // Returns the single-copy store. wait_for_commit does nothing: records are visible to readers after seal_stream, and
 // flushed when every open sink of the store is sealed. Several stores or processes may write different streams.
 std::unique_ptr<JournalStore> create_local_journal(const Path& journal_directory);
+bool has_local_journal(const Path& journal_directory);
 
 struct JournalVerification {
   std::uint64_t replica_count = 0;

@@ -26,7 +26,7 @@ void DiskScanner::scan_files(const Disk& disk) {
   const std::optional<Frame> frame = read_frame(disk, kManifestFile, 0);
   const bool is_manifest_unchanged = frame && frame->header.checksum == manifest_checksum_;
   if (index_offset_ ? !is_manifest_unchanged : !segment_cursor_.is_valid(disk, kSegmentFile)) {
-    *this = DiskScanner(payload_check_);
+    reset_scan();
   }
   if (frame && frame->header.checksum != manifest_checksum_) {
     const auto manifest = decode_value<Manifest>(frame->metadata);

@@ -20,6 +20,8 @@ class DiskScanner {
 
   // Reads what has been written since the last call.
   void scan_files(const Disk& disk);
+  // Forgets everything that has been read.
+  void reset_scan() { *this = DiskScanner(payload_check_); }
 
   std::vector<std::string> list_streams() const;
   // Returns the longest intact prefix of the stream's changes.
@@ -29,6 +31,8 @@ class DiskScanner {
   // Returns the offset at which the scan of the segment file ended.
   std::uint64_t get_segment_file_size() const { return segment_cursor_.offset; }
   std::uint64_t get_last_segment_checksum() const { return segment_cursor_.last_frame_checksum; }
+  // Only an orderly shutdown writes the index.
+  bool is_shut_down() const { return index_offset_.has_value(); }
   // Describes damage that an interrupted write cannot explain, or returns nullopt.
   std::optional<std::string> find_damage(const Disk& disk) const;
 

@@ -19,18 +19,42 @@ std::optional<std::uint16_t> parse_replica_number(const std::string& name) {
   return result.ec == std::errc{} && result.ptr == end ? std::optional(number) : std::nullopt;
 }
 
-bool is_vote(const StreamState& state) { return state.get_position().epoch == state.promised_epoch; }
-
 }  // namespace
 
 void ReplicaDirectory::scan_files() {
-  const std::uint64_t scanned_size = scanner.get_segment_file_size();
-  const auto files = std::make_shared<FileDisk>(path);
-  disk = files;
-  scanner.scan_files(*disk);
-  if (scanner.get_segment_file_size() != scanned_size && path.filename() != kLocalDirectoryName) {
-    files->flush_segments();
+  try {
+    if (std::error_code error; !std::filesystem::exists(path, error) && !error)
+      throw Error("{} is missing", path.string());
+    const std::uint64_t scanned_size = scanner.get_segment_file_size();
+    const auto files = std::make_shared<FileDisk>(path);
+    scanner.scan_files(*files);
+    if (scanner.get_segment_file_size() != scanned_size && path.filename() != kLocalDirectoryName) {
+      files->flush_segments();
+    }
+    disk = files;
+    failure.clear();
+  } catch (const InputError&) {
+    throw;
+  } catch (const Error& error) {
+    scanner.reset_scan();
+    disk.reset();
+    failure = error.what();
   }
+}
+
+StreamLog ReplicaDirectory::load_stream(const std::string& stream) const {
+  return disk ? scanner.load_stream(*disk, stream) : StreamLog(stream);
+}
+
+RecordBuffer ReplicaDirectory::read_records(const StreamLog& log, std::uint64_t first_index,
+                                            std::size_t max_size) const {
+  if (!disk) throw Error("{}", failure);
+  const std::uint64_t end_index = log.state.get_committed_record_count();
+  if (first_index >= end_index)
+    throw Error("{} lacks records of stream {} from index {}", path.string(), log.name, end_index);
+  if (first_index >= log.get_tail_index()) return RecordBuffer(log.read_tail(first_index, end_index));
+  const StreamLog::BlockRange range = log.find_blocks(first_index, end_index, max_size);
+  return read_blocks(*disk, log.name, range.blocks, first_index, range.end_index);
 }
 
 std::vector<ReplicaGroup> find_replica_groups(const Path& journal_directory) {
@@ -55,51 +79,25 @@ std::vector<ReplicaGroup> find_replica_groups(const Path& journal_directory) {
 }
 
 void scan_group(ReplicaGroup& group) {
-  if (std::ranges::none_of(group, [](const auto& replica) { return std::filesystem::exists(replica.path); })) {
-    throw Error("{} and every other replica of its group are missing", group.front().path.string());
+  std::string failures;
+  for (ReplicaDirectory& replica : group) {
+    replica.scan_files();
+    failures += "; " + replica.failure;
   }
-  for (ReplicaDirectory& replica : group) replica.scan_files();
+  if (std::ranges::none_of(group, [](const ReplicaDirectory& replica) { return replica.disk != nullptr; })) {
+    throw Error("every replica of a group is missing or unreadable{}", failures);
+  }
 }
 
 StreamCopies::StreamCopies(const ReplicaGroup& group, const std::string& stream) : group_(&group) {
-  for (const ReplicaDirectory& replica : group) logs_.push_back(replica.scanner.load_stream(*replica.disk, stream));
-  for (StreamLog& log : logs_) {
-    StreamState& state = log.state;
-    for (const StreamLog& other : logs_) {
-      if (&other != &log && is_vote(state) && is_vote(other.state) &&
-          state.promised_epoch == other.state.promised_epoch) {
-        state.commit_length = std::max(state.commit_length, get_common_length(state, other.state));
-      }
-    }
-  }
-  // A writer seals only committed records.
-  StreamState& greatest =
-      std::ranges::max_element(logs_, {}, [](const StreamLog& log) { return log.state.get_position(); })->state;
-  if (greatest.is_sealed) greatest.commit_length = greatest.get_length();
-
-  std::uint64_t length = 0;
-  for (StreamLog& log : logs_) {
-    for (const StreamLog& other : logs_) merge_commit_length(log.state, other.state);
-    length = std::max({length, log.state.commit_length, log.state.expected_length});
-  }
-  is_sealed_ = greatest.is_sealed && greatest.get_length() == length;
-  record_count_ = is_sealed_ ? length - 1 : length;
+  for (const ReplicaDirectory& replica : group) logs_.push_back(replica.load_stream(stream));
+  std::vector<StreamState*> states(logs_.size());
+  std::ranges::transform(logs_, states.begin(), [](StreamLog& log) { return &log.state; });
+  prefix_ = prove_commits(states);
 }
 
 RecordBuffer StreamCopies::read_copy(std::size_t copy_index, std::uint64_t first_index) const {
-  const ReplicaDirectory& replica = (*group_)[copy_index];
-  const StreamLog& log = logs_[copy_index];
-  const std::uint64_t end_index = log.state.get_committed_record_count();
-  if (first_index >= end_index) {
-    throw Error("{} lacks records [{}, {}) of stream {}", replica.path.string(), end_index, record_count_, log.name);
-  }
-  RecordBuffer records;
-  if (first_index >= log.get_tail_index()) {
-    records = RecordBuffer(log.read_tail(first_index, end_index));
-  } else {
-    const StreamLog::BlockRange range = log.find_blocks(first_index, end_index, 1);
-    records = read_blocks(*replica.disk, log.name, range.blocks, first_index, range.end_index);
-  }
+  RecordBuffer records = (*group_)[copy_index].read_records(logs_[copy_index], first_index, 1);
   verify_batch(records.get_batch());
   return records;
 }

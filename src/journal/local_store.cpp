@@ -180,4 +180,8 @@ std::unique_ptr<JournalStore> create_local_journal(const Path& journal_directory
   return std::make_unique<LocalStore>(journal_directory);
 }
 
+bool has_local_journal(const Path& journal_directory) {
+  return std::filesystem::exists(journal_directory / kLocalDirectoryName);
+}
+
 }  // namespace lomond

@@ -1,5 +1,7 @@
 #include "journal/stream_state.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/text.h"
@@ -10,6 +12,8 @@ namespace {
 std::uint64_t get_epoch_end(const StreamState& state, std::size_t history_index) {
   return history_index + 1 < state.history.size() ? state.history[history_index + 1].length : state.get_length();
 }
+
+bool is_vote(const StreamState& state) { return state.get_position().epoch == state.promised_epoch; }
 
 }  // namespace
 
@@ -26,6 +30,27 @@ std::uint64_t get_common_length(const StreamState& left, const StreamState& righ
 void merge_commit_length(StreamState& state, const StreamState& other) {
   if (other.commit_length <= state.commit_length) return;
   state.commit_length = std::max(state.commit_length, std::min(other.commit_length, get_common_length(state, other)));
+}
+
+CommittedPrefix prove_commits(std::span<StreamState* const> copies) {
+  for (StreamState* state : copies) {
+    for (const StreamState* other : copies) {
+      if (other != state && is_vote(*state) && is_vote(*other) && state->promised_epoch == other->promised_epoch) {
+        state->commit_length = std::max(state->commit_length, get_common_length(*state, *other));
+      }
+    }
+  }
+  // A writer seals only committed records.
+  StreamState& greatest = **std::ranges::max_element(copies, {}, &StreamState::get_position);
+  if (greatest.is_sealed) greatest.commit_length = greatest.get_length();
+
+  std::uint64_t length = 0;
+  for (StreamState* state : copies) {
+    for (const StreamState* other : copies) merge_commit_length(*state, *other);
+    length = std::max({length, state->commit_length, state->expected_length});
+  }
+  const bool is_sealed = greatest.is_sealed && greatest.get_length() == length;
+  return {is_sealed ? length - 1 : length, is_sealed};
 }
 
 void validate_stream_name(const std::string& stream) {

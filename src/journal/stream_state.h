@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,15 @@ struct StreamState {
 std::uint64_t get_common_length(const StreamState& left, const StreamState& right);
 // Raises state.commit_length to cover the committed prefix that it shares with `other`.
 void merge_commit_length(StreamState& state, const StreamState& other);
+
+struct CommittedPrefix {
+  std::uint64_t record_count = 0;
+  bool is_sealed = false;
+};
+
+// Raises the commit_length of each stored copy to what all of them prove together. Returns what is provably committed,
+// whether or not a copy still holds it.
+CommittedPrefix prove_commits(std::span<StreamState* const> copies);
 
 // Throws Error unless `stream` is a valid name.
 void validate_stream_name(const std::string& stream);

@@ -77,7 +77,7 @@ StreamVerification verify_stream(const ReplicaGroup& group, const std::string& s
 
 // Unlike a scan that uses the index, this one also covers the frames that hold no committed record.
 std::optional<std::string> find_file_damage(const ReplicaDirectory& replica) {
-  if (!std::filesystem::exists(replica.path)) return fmt::format("{} is missing", replica.path.string());
+  if (!replica.disk) return replica.failure;
   DiskScanner scanner(PayloadCheck::kAll);
   scanner.scan_files(*replica.disk);
   const std::optional<std::string> damage = scanner.find_damage(*replica.disk);
@@ -107,7 +107,8 @@ void verify_group(ReplicaGroup& group, JournalVerification& totals) {
   for (std::size_t index = 0; index < group.size(); ++index) {
     const ReplicaDirectory& replica = group[index];
     if (damages[index]) (has_intact_replica ? totals.warnings : totals.errors).push_back(*damages[index]);
-    totals.replica_count += std::filesystem::exists(replica.path);
+    if (!replica.disk) continue;
+    ++totals.replica_count;
     for (const FileId file : kAllFiles) totals.disk_bytes += replica.disk->get_size(file);
   }
   for (const StreamVerification& result : results) {

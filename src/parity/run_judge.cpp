@@ -21,11 +21,8 @@ class RunJudge::Queue {
   void add_strategy(std::size_t index) {
     const std::scoped_lock lock(mutex_);
     waiting_indices_.push_back(index);
-    ++unfinished_count_;
     changed_.notify_one();
   }
-
-  bool is_busy() const { return unfinished_count_ > 0; }
 
   // judge_waiting_strategies returns once none is waiting.
   void close_queue(bool discard_waiting) {
@@ -44,7 +41,6 @@ class RunJudge::Queue {
       } catch (const std::exception& error) {
         log_error("the verdicts of {} are postponed: {}", strategies_[*index].sim.strategy.name, error.what());
       }
-      --unfinished_count_;
     }
   }
 
@@ -79,7 +75,6 @@ class RunJudge::Queue {
   }
 
   const std::vector<StrategySpec> strategies_;
-  std::atomic<std::size_t> unfinished_count_ = 0;
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable changed_;
   FileDescriptor file_;
@@ -91,12 +86,7 @@ class RunJudge::Queue {
 RunJudge::RunJudge(const RunArchive& archive, std::function<RunArchive()> open_archive)
     : archive_(archive), open_archive_(std::move(open_archive)), queue_(std::make_shared<Queue>(archive)) {}
 
-RunJudge::~RunJudge() {
-  queue_->close_queue(true);
-  if (archive_.get_record().cluster_file.empty()) return;
-  // After a failed distributed run, a thread may wait for replicas that will not return.
-  for (std::jthread& thread : threads_) thread.detach();
-}
+RunJudge::~RunJudge() { queue_->close_queue(true); }
 
 void RunJudge::start_strategy(std::size_t strategy_index) {
   if (!running_reader_) running_reader_ = std::make_shared<const RunReader>(open_archive_());
@@ -104,8 +94,6 @@ void RunJudge::start_strategy(std::size_t strategy_index) {
   if (threads_.size() < get_core_count())
     threads_.emplace_back([queue = queue_, run = running_reader_] { queue->judge_waiting_strategies(*run); });
 }
-
-bool RunJudge::is_reading_journal() const { return queue_->is_busy(); }
 
 RunOutcome RunJudge::finish_run(const RunArchive& finished_run, std::span<const CounterValue> physical_counters) {
   queue_->close_queue(false);

@@ -15,7 +15,6 @@ class RunJudge {
 
   // Judges the strategy on another thread, and appends the result to verdicts.jsonl. Requires that the feed is sealed.
   void start_strategy(std::size_t strategy_index);
-  bool is_reading_journal() const;
   // After the run has ended: judges the remaining strategies, and writes summary.json and report.html.
   RunOutcome finish_run(const RunArchive& finished_run, std::span<const CounterValue> physical_counters);
 

@@ -35,7 +35,7 @@ RunReader::RunReader(RunContents contents, RunLocation location, RunArchive::Sto
 
 RunReader::RunReader(const RunArchive& archive)
     : RunReader(describe_archive(archive),
-                {archive.get_directory(), archive.get_builds_directory(), !archive.get_record().cluster_file.empty()},
+                {archive.get_directory(), archive.get_builds_directory(), archive.is_journal_remote()},
                 [archive] { return archive.open_store(); }) {}
 
 JournalStore& RunReader::get_store() const {

@@ -1,38 +1,49 @@
 #include "spec/run_archive.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-#include <unistd.h>
-
+#include <csignal>
 #include <fstream>
+#include <future>
 
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "io/channel.h"
 #include "journal/directory_store.h"
+#include "spec/run_lock.h"
 #include "spec/strategy_spec.h"
+#include "spec/tape_identity.h"
 
 namespace lomond {
 namespace {
 
 constexpr std::string_view kAnnotationFile = "annotations.txt";
 
-// Hashes small tapes whole and samples large ones. The sequencer checks its own position when it resumes.
-std::uint64_t fingerprint_tape(const Path& path) {
-  constexpr std::uint64_t kSampleSize = 1 << 20;
-  constexpr std::uint64_t kSampleCount = 64;
-  if (!std::filesystem::is_regular_file(path)) throw InputError("the tape {} is not a file", path.string());
-  const FileDescriptor file = open_file(path, O_RDONLY);
-  const std::uint64_t size = std::filesystem::file_size(path);
-  const bool is_sampled = size > kSampleSize * kSampleCount;
-  std::uint64_t hash =
-      is_sampled ? size ^ mix_bits(std::filesystem::last_write_time(path).time_since_epoch().count()) : 0;
-  Bytes sample(kSampleSize);
-  for (std::uint64_t offset = 0; offset < size; offset += std::max(kSampleSize, size / kSampleCount)) {
-    const ssize_t count =
-        check_system_call(pread(file.get(), sample.data(), sample.size(), static_cast<off_t>(offset)), "pread");
-    hash = hash_bytes(ByteSpan(sample).first(count), hash);
+// A larger tape is hashed in the background.
+constexpr std::uint64_t kMaxForegroundHashSize = 256 << 20;
+constexpr std::size_t kBackgroundHashThreadCount = 2;
+
+void write_run_record(const Path& directory, const RunRecord& record) {
+  replace_file_durably(directory / kRunRecordFile, to_text(encode_run_record(record)));
+}
+
+// A launcher that was killed at its start leaves a lock file and a temporary file.
+void check_directory_is_unused(const Path& directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    if (name == kRunLockFile || name == fmt::format("{}.tmp", kRunRecordFile)) continue;
+    throw InputError("{} is not empty and holds no run; choose another --output", directory.string());
   }
-  return hash;
+}
+
+void check_resumed_tape(const RunRecord& stored, const Path& tape_path, const Path& directory) {
+  const std::optional<bool> is_same_tape = is_tape_of_run(tape_path, stored);
+  if (!is_same_tape.has_value()) {
+    throw InputError(
+        "the tape {} was modified or replaced, and the run in {} stopped before it had hashed the original; choose "
+        "another --output or delete it",
+        tape_path.string(), directory.string());
+  }
+  if (!*is_same_tape)
+    throw InputError("{} holds a run with a different tape; choose another --output or delete it", directory.string());
 }
 
 // Returns what makes the results of two runs differ, or an empty string.
@@ -41,7 +52,6 @@ std::string find_difference(const RunRecord& stored, const RunRecord& requested)
     return left.sim == right.sim && left.live == right.live;
   };
   if (stored.kind != requested.kind) return "command";
-  if (stored.tape_fingerprint != requested.tape_fingerprint) return "tape";
   if (stored.spec.seed != requested.spec.seed) return "seed";
   if (stored.cluster_file != requested.cluster_file) return "cluster file";
   const bool is_same_spec = std::ranges::equal(stored.spec.strategies, requested.spec.strategies, is_same_strategy) &&
@@ -81,23 +91,37 @@ std::uint64_t get_program_hash() {
   return hash;
 }
 
-FileDescriptor lock_run_directory(const Path& directory) {
-  FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return {};
-  // Testing a flock takes it, which could refuse a launcher. A record lock has a query, but on a directory it cannot be
-  // exclusive.
-  struct flock record_lock{};
-  record_lock.l_type = F_RDLCK;
-  check_system_call(fcntl(lock.get(), F_OFD_SETLK, &record_lock), "F_OFD_SETLK");
-  return lock;
-}
+// Adds the tape's hash to run.bin while the run proceeds. Destroying it stops the work.
+class RunArchive::TapeHasher {
+ public:
+  TapeHasher(const Path& directory, const RunRecord& record) {
+    // The thread inherits this mask, so that signals reach the launcher's event loop.
+    sigset_t all_signals;
+    sigset_t previous_mask;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+    hash_ = std::async(std::launch::async, record_hash, directory, record, stop_source_.get_token());
+    pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+  }
+  TapeHasher(const TapeHasher&) = delete;
+  TapeHasher& operator=(const TapeHasher&) = delete;
+  ~TapeHasher() { stop_source_.request_stop(); }
 
-bool is_run_directory_locked(const Path& directory) {
-  struct flock record_lock{};
-  record_lock.l_type = F_WRLCK;
-  check_system_call(fcntl(open_file(directory, O_RDONLY).get(), F_OFD_GETLK, &record_lock), "F_OFD_GETLK");
-  return record_lock.l_type != F_UNLCK;
-}
+  // Returns nullopt if the tape changed while it was read.
+  std::optional<std::uint64_t> wait_for_hash() const { return hash_.get(); }
+
+ private:
+  static std::optional<std::uint64_t> record_hash(const Path& directory, RunRecord record,
+                                                  const std::stop_token& stop_token) {
+    record.tape_hash = hash_tape(record.spec.tape_path, kBackgroundHashThreadCount, stop_token);
+    if (!record.tape_hash || fingerprint_tape(record.spec.tape_path) != record.tape_fingerprint) return std::nullopt;
+    write_run_record(directory, record);
+    return record.tape_hash;
+  }
+
+  std::stop_source stop_source_;
+  std::shared_future<std::optional<std::uint64_t>> hash_;
+};
 
 RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::absolute(directory)) {
   if (!std::filesystem::is_regular_file(directory / kRunRecordFile)) {
@@ -121,10 +145,12 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   if (std::error_code error; !std::filesystem::create_directories(directory, error) && error) {
     throw InputError("cannot create the output directory {}: {}", directory.string(), error.message());
   }
+  if (!std::filesystem::exists(directory / kRunRecordFile)) check_directory_is_unused(directory);
   auto lock = std::make_shared<FileDescriptor>(lock_run_directory(directory));
   if (!lock->is_open()) throw InputError("another run is writing to {}", directory.string());
 
-  if (std::filesystem::exists(directory / kRunRecordFile)) {
+  const bool is_resumed = std::filesystem::exists(directory / kRunRecordFile);
+  if (is_resumed) {
     const RunRecord stored = RunArchive(directory).record_;
     check_resumable_versions(stored, directory);
     if (const std::string difference = find_difference(stored, record); !difference.empty()) {
@@ -135,26 +161,41 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
       throw InputError("{} holds a run of a different build of lomond; resume it with that build or add {}",
                        directory.string(), "--allow-different-build");
     }
+    check_resumed_tape(stored, spec.tape_path, directory);
+    record.tape_hash = stored.tape_hash;
     record.program_hash = stored.program_hash;
     // The stored streams depend on these values.
     record.run_id = stored.run_id;
     record.spec.cluster.journal_groups = stored.spec.cluster.journal_groups;
     record.spec.cluster.slice_messages = stored.spec.cluster.slice_messages;
     record.spec.cluster.checkpoint_slices = stored.spec.cluster.checkpoint_slices;
-  } else {
-    std::filesystem::remove(directory / (std::string(kRunRecordFile) + ".tmp"));
-    if (!std::filesystem::is_empty(directory)) {
-      throw InputError("{} is not empty and holds no run; choose another --output", directory.string());
-    }
   }
-  replace_file_durably(directory / kRunRecordFile, to_text(encode_run_record(record)));
+  if (!record.tape_hash && std::filesystem::file_size(spec.tape_path) <= kMaxForegroundHashSize) {
+    record.tape_hash = hash_tape(spec.tape_path, get_core_count());
+  }
+  write_run_record(directory, record);
   flush_directory(directory / "..");
   replace_file(directory / "spec.toml", spec.text);
   RunArchive archive(directory);
   archive_builds(archive.get_builds_directory(), spec);
   write_shared_inputs(list_shared_inputs(spec), directory);
   archive.lock_ = std::move(lock);
+  archive.is_resumed_ = is_resumed;
+  if (!record.tape_hash) archive.tape_hasher_ = std::make_shared<TapeHasher>(archive.directory_, record);
   return archive;
+}
+
+void RunArchive::confirm_tape() {
+  if (tape_hasher_) record_.tape_hash = tape_hasher_->wait_for_hash();
+  // A tape that was deleted after the sequencer had read it has changed no result.
+  const Path tape_path = record_.spec.tape_path;
+  if (!std::filesystem::exists(tape_path) || is_tape_of_run(tape_path, record_).value_or(false)) return;
+  throw InputError("the tape {} changed during the run; restore it and repeat the command, or choose another --output",
+                   tape_path.string());
+}
+
+bool RunArchive::is_journal_remote() const {
+  return !record_.cluster_file.empty() && !has_local_journal(get_journal_directory());
 }
 
 void RunArchive::append_annotation(const Annotation& annotation) const {

@@ -17,10 +17,6 @@ struct Annotation {
   std::string text;
 };
 
-// Returns a descriptor that holds the writer's lock, or a closed one if another process holds it.
-FileDescriptor lock_run_directory(const Path& directory);
-bool is_run_directory_locked(const Path& directory);
-
 class RunArchive {
  public:
   using StoreOpener = std::function<std::unique_ptr<JournalStore>()>;
@@ -32,12 +28,19 @@ class RunArchive {
   static RunArchive create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec, const Path& cluster_file,
                                      bool allow_different_build);
 
+  // After create_or_resume: whether the directory held the run already.
+  bool is_resumed() const { return is_resumed_; }
+  // Waits until run.bin has the tape's hash. Throws InputError if the tape has changed since create_or_resume.
+  void confirm_tape();
+
   const Path& get_directory() const { return directory_; }
   Path get_builds_directory() const { return directory_ / "builds"; }
   Path get_journal_directory() const { return directory_ / "journal"; }
   const RunRecord& get_record() const { return record_; }
   const RunSpec& get_spec() const { return record_.spec; }
 
+  // True for a run on a cluster, until `lomond collect` has copied its journal.
+  bool is_journal_remote() const;
   // Returns a store for reading. Any thread may call it.
   std::unique_ptr<JournalStore> open_store() const { return open_store_(); }
   // For a journal that is on other machines.
@@ -48,10 +51,14 @@ class RunArchive {
   std::vector<Annotation> read_annotations() const;
 
  private:
+  class TapeHasher;
+
   Path directory_;
   RunRecord record_;
   StoreOpener open_store_;
   std::shared_ptr<FileDescriptor> lock_;
+  std::shared_ptr<TapeHasher> tape_hasher_;  // It writes run.bin, so it ends before lock_.
+  bool is_resumed_ = false;
 };
 
 }  // namespace lomond

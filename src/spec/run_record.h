@@ -15,11 +15,12 @@ struct RunRecord {
   RunKind kind = RunKind::kParity;
   std::uint64_t run_id = 0;  // Random; tells this run's packets and files from those of others.
   std::uint64_t program_hash = 0;
-  std::uint64_t tape_fingerprint = 0;
-  std::string cluster_file;  // Absolute path; empty for a local run.
+  std::uint64_t tape_fingerprint = 0;  // Of the file, not its content; see tape_identity.h.
+  std::string cluster_file;            // Absolute path; empty for a local run.
   RunSpec spec;
   RuleVersions rules;
   std::uint32_t recovery_state_version = 1;
+  std::optional<std::uint64_t> tape_hash;  // A large tape is hashed while the run starts.
 };
 
 Bytes encode_run_record(const RunRecord& record);

@@ -105,7 +105,8 @@ template <> struct Schema<RunRecord> : StructSchema<Positional{6},
     Field<5, &RunRecord::cluster_file>,
     Field<6, &RunRecord::spec>,
     Field<7, &RunRecord::rules>,
-    Field<8, &RunRecord::recovery_state_version>> {};
+    Field<8, &RunRecord::recovery_state_version>,
+    Field<9, &RunRecord::tape_hash>> {};
 // clang-format on
 
 }  // namespace lomond

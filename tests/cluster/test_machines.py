@@ -1,8 +1,10 @@
 """`lomond node` and `lomond run --cluster`, with each machine in its own network namespace on a bridge."""
 
+import os
 import random
 import secrets
 import shutil
+import signal
 import socket
 import subprocess
 import time
@@ -11,8 +13,8 @@ from http.client import HTTPConnection
 
 import pytest
 from harness import (NOISY_ENVIRONMENT, PROGRAM, digest_exports, finish_program, generate_tape, get_plugin_path,
-                     read_status, read_summary, run_program, run_spec, start_program, wait_for_progress, wait_until,
-                     write_spec)
+                     read_status, read_summary, read_verdicts, run_program, run_spec, start_program, wait_for_progress,
+                     wait_until, write_spec)
 from machine_network import run_shell
 
 SPEC = NOISY_ENVIRONMENT + f"""
@@ -53,6 +55,10 @@ def tape(tmp_path_factory):
 @pytest.fixture(scope="module")
 def expected_digests(tmp_path_factory, tape):
     return digest_exports(run_spec(tmp_path_factory.mktemp("local"), tape, SPEC))
+
+
+def start_agents_without_spares(network):
+    network.start_machines(5, MACHINES[:MACHINES.rindex("[[machine]]")])
 
 
 def start_agents(network, feed):
@@ -117,6 +123,112 @@ def test_work_of_lost_machines_moves_to_spares(network, tape, expected_digests):
     placement = (output_directory / "placement.bin").read_bytes()
     assert (placement[0], placement[-1]) == (2, 0)
     (output_directory / "placement.bin").write_bytes(b"\1" + placement[1:-1])
+    assert digest_exports(output_directory) == expected_digests
+
+
+def read_replica(output_directory, index):
+    node = read_status(output_directory)["nodes"][index]
+    return node["machine"], node["state"]
+
+
+def wait_for_replica(launcher, output_directory, index, machine, state):
+    wait_until(lambda: read_replica(output_directory, index) == (machine, state) or launcher.poll() is not None)
+    assert launcher.poll() is None, launcher.communicate()
+
+
+def wait_for_all_replicas(launcher, output_directory):
+    for index in range(3):
+        wait_for_replica(launcher, output_directory, index, f"machine{index + 1}", "running")
+
+
+def kill_replica(output_directory, index):
+    os.kill(read_status(output_directory)["nodes"][index]["pid"], signal.SIGKILL)
+
+
+def test_run_finishes_on_two_journal_machines_and_is_collected_from_one(network, tape, expected_digests):
+    start_agents_without_spares(network)
+    with start_held_run(network, tape) as (launcher, output_directory):
+        wait_for_all_replicas(launcher, output_directory)
+        # A reader of the running run does not disturb it.
+        run_program("diff", f"{output_directory}:sim", f"{output_directory}:live", expected_status=3)
+        assert "is writing" in run_program("collect", output_directory, expected_status=2).stderr
+        assert read_status(output_directory)["counters"]["node_restarts"] == 0
+        network.power_off_machine(1)
+    finish_program(launcher)
+    assert set(read_verdicts(output_directory).values()) == {("identical", "identical")}
+    placement = (output_directory / "placement.bin").read_bytes()
+
+    # The only reachable replica is the one that stopped early.
+    network.start_machine(1)
+    for number in (2, 3):
+        network.power_off_machine(number)
+    assert "machine3: it does not answer" in run_program("collect", output_directory, expected_status=3).stderr
+    assert not list(output_directory.glob("journal*"))
+
+    network.power_off_machine(1)
+    network.start_machine(3)
+    assert digest_exports(output_directory) == expected_digests
+    run_program("collect", output_directory)
+    assert (output_directory / "placement.bin").read_bytes() == placement
+
+    network.power_off_machine(3)
+    network.cluster_file.unlink()
+    assert digest_exports(output_directory) == expected_digests
+    run_program("verify", output_directory)
+    run_program("replay", f"{output_directory}:live", "--strategy", "momentum")
+    assert b"Nothing was copied" in run_program("collect", output_directory).stdout
+    run_program("runs", network.directory, "--delete-older-than", 0)
+    assert not output_directory.exists()
+
+
+def test_returning_machine_restores_the_third_copy(network, tape, expected_digests):
+    start_agents_without_spares(network)
+    with start_held_run(network, tape) as (launcher, output_directory):
+        wait_for_all_replicas(launcher, output_directory)
+        network.power_off_machine(1)
+        wait_for_replica(launcher, output_directory, 0, "machine1", "failed")
+        shutil.rmtree(network.directory / "data1")
+        network.start_machine(1)
+        wait_for_all_replicas(launcher, output_directory)
+        kill_replica(output_directory, 1)
+    finish_program(launcher)
+    run_program("collect", output_directory, "--delete-replicas")
+    assert not list(network.directory.glob("data*/run-*"))
+    assert digest_exports(output_directory) == expected_digests
+
+
+def test_replica_with_an_unreadable_directory_moves_to_a_spare(network, tape, expected_digests):
+    start_agents(network, "unicast")
+    with start_held_run(network, tape) as (launcher, output_directory):
+        wait_for_all_replicas(launcher, output_directory)
+        [disk] = network.directory.glob("data2/run-*/journal/journal-1")
+        disk.rename(network.directory / "detached")
+        disk.touch()
+        kill_replica(output_directory, 1)
+        wait_for_replica(launcher, output_directory, 1, "machine6", "running")
+        kill_replica(output_directory, 0)
+    finish_program(launcher)
+    assert digest_exports(output_directory) == expected_digests
+
+
+def test_abandoned_machine_resumes_on_two_machines_until_a_spare_appears(network, tape, expected_digests):
+    network.start_machines(3, """machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]" },
+                                            { name = "machine4", address = "192.0.2.4", spare = true }]""")
+    with start_held_run(network, tape) as (launcher, output_directory):
+        launcher.kill()
+        finish_program(launcher, -signal.SIGKILL)
+        network.power_off_machine(1)
+        assert "has not finished" in run_program("collect", output_directory, expected_status=2).stderr
+        command = launcher.args[1:]
+        assert run_program(*command, expected_status=3).stderr.endswith("with --abandon-disk machine1\n")
+        assert "machine1" in run_program(*command, "--abandon-disk", "machin1", expected_status=2).stderr
+
+        launcher = start_program(*command, "--abandon-disk", "machine1")
+        wait_until(lambda: read_replica(output_directory, 0)[1] == "running" or launcher.poll() is not None)
+        assert read_replica(output_directory, 0)[0] in ("machine2", "machine3")
+        network.start_machine(4)
+        wait_for_replica(launcher, output_directory, 0, "machine4", "running")
+    finish_program(launcher)
     assert digest_exports(output_directory) == expected_digests
 
 

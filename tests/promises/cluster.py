@@ -158,3 +158,11 @@ class Cluster:
             node["pid"] for node in self.read_status()["nodes"]
             if (node["name"], node["state"]) == (name, "running") and node["pid"] in self.list_processes()])[0]
         return pid
+
+    def break_replica(self, name: str) -> None:
+        """Waits until every replica serves, then replaces this one's directory with a file, which it cannot open."""
+        pids = {node: self.find_running_node(node) for node in self.read_node_states() if node.startswith("journal")}
+        pause_processes([pids[name]])
+        (self.journal_directory / name).rename(self.output_directory.parent / f"lost-{name}")
+        (self.journal_directory / name).touch()
+        send_signal([pids[name]], signal.SIGKILL)

@@ -1,6 +1,7 @@
 """The binary encoding of docs/formats.md, XXH3 and zstd."""
 
 import ctypes
+from collections.abc import Callable
 
 XXHASH = ctypes.CDLL("libxxhash.so.0")
 XXHASH.XXH3_64bits_withSeed.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
@@ -29,6 +30,9 @@ class Decoder:
     def is_at_end(self) -> bool:
         return self._offset >= len(self._content)
 
+    def get_remainder(self) -> bytes:
+        return self._content[self._offset:]
+
     def read_unsigned(self) -> int:
         value = shift = 0
         while True:
@@ -49,6 +53,16 @@ class Decoder:
 
     def read_vector(self, layout: str) -> list[list[int]]:
         return [self.read_fields(layout) for _ in range(self.read_unsigned())]
+
+    def read_message(self) -> dict[int, list[int | bytes]]:
+        """Reads the rest as a tagged record, and returns its values by tag. Nested records stay bytes."""
+        readers: dict[int, Callable[[], int | bytes]] = {
+            0: self.read_unsigned, 1: lambda: self._read_bytes(8), 2: self.read_string}  # By wire type.
+        fields: dict[int, list[int | bytes]] = {}
+        while not self.is_at_end():
+            tag, wire_type = divmod(self.read_unsigned(), 8)
+            fields.setdefault(tag, []).append(readers[wire_type]())
+        return fields
 
     def _read_signed(self) -> int:
         value = self.read_unsigned()

@@ -99,6 +99,20 @@ def draw_scenario(seed: int, clock: str) -> Scenario:
                     random_event_count=generator.randint(10, 40))
 
 
+def draw_scenario_without_replica_restarts(seed: int, clock: str) -> Scenario:
+    """For a run that loses a replica for good. A restart of one of its peers would stop the group, by design."""
+    generator = random.Random(seed)
+    scenario = draw_scenario(seed, clock)
+    for _ in range(scenario.random_event_count):
+        role = generator.choice(["journal", "journal", "coordinator", "sequencer", "engine", "gateway", "host"])
+        actions = ["pause", "partition", "block_send", "block_receive", "reset"]
+        actions += {"journal": ["slow_disk"], "host": ["kill", "kill_worker"] * 2}.get(role, ["kill"] * 3)
+        scenario.events.append({"action": generator.choice(actions), "node": role,
+                                "progress": round(generator.uniform(0, 0.9), 3),
+                                "duration": f"{generator.randint(1, 1000)}ms"})
+    return replace(scenario, random_event_count=0)
+
+
 def draw_large_scenario(seed: int, clock: str) -> Scenario:
     """Has the strategy count and shape that enable the reserved gateway and, on 24 cores, the core layout."""
     generator = random.Random(seed)

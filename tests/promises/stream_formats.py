@@ -1,14 +1,16 @@
-"""Decodes session streams (docs/formats.md) and feed manifests (docs/feed.md)."""
+"""Decodes run.bin, session streams (docs/formats.md) and feed manifests (docs/feed.md)."""
 
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import NamedTuple
 
-from promises.encoding import Decoder
+from promises.encoding import Decoder, hash_bytes
 
 (FRONTIER, OUTPUT, REPORT_INPUT, INHERITED_TIMER, DELIVERY_STAMP, ARRIVAL_STAMP, MARK, VENUE_CHECKPOINT,
  REPLAY_POSITION, POSITIONAL_SESSION_END, CLIENT_TOKEN, FRONTIER_DIGEST, SAVED_FORECAST, SESSION_END) = range(14)
 ORDER_COMMAND, TIMER_COMMAND, SIGNAL_COMMAND = range(3)
 CHUNK_INFO_LAYOUT = "uuuuu"
+TAPE_HASH_TAG = 9
 
 
 class SavedReport(NamedTuple):
@@ -35,6 +37,13 @@ class SavedSession:
 class SliceManifest(NamedTuple):
     chunk_hashes: dict[int, int]  # By partition.
     end_index: int  # In the tape's messages.
+
+
+def read_run_record(output_directory: Path) -> dict[int, list[int | bytes]]:
+    decoder = Decoder((output_directory / "run.bin").read_bytes())
+    version, checksum = decoder.read_fields("uu")
+    assert (version, checksum) == (2, hash_bytes(decoder.get_remainder()))
+    return decoder.read_message()
 
 
 def read_output(decoder: Decoder, session: SavedSession) -> int:

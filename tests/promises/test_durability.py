@@ -122,7 +122,7 @@ def test_empty_and_stale_replicas_do_not_form_a_quorum(tmp_path, tape, finish_an
             finish_and_check(run)
 
 
-def test_restart_while_a_peer_has_failed_ends_the_run_with_an_error(tmp_path, tape):
+def test_restart_while_a_peer_has_failed_ends_the_run_with_an_error(tmp_path, tape, finish_and_check):
     with RecordedRun(tmp_path, tape, Scenario(cluster={"failure_timeout": "3s"})) as run:
         run.advance_to(0)
         find_replicas(run)
@@ -131,7 +131,26 @@ def test_restart_while_a_peer_has_failed_ends_the_run_with_an_error(tmp_path, ta
         (run.journal_directory / "journal-0").touch()
         run.start_cluster()
         assert run.finish_run() == 3
-    assert "cannot recover, because journal-0 has failed" in run.log_path.read_text()
+        assert "cannot recover, because journal-0 has failed" in run.log_path.read_text()
+        assert run.log_path.read_text().endswith("repeat the command with --abandon-disk journal-0\n")
+
+        run.launcher_arguments = ["--abandon-disk", "journal-0", "--abandon-disk", "journal-1"]
+        run.start_cluster()
+        assert run.wait_for_exit() == 2 and "could lose commits" in run.log_path.read_text()
+        run.launcher_arguments = ["--abandon-disk", "journal-0"]
+        run.start_cluster()
+        assert finish_and_check(run).check_interrupted_run(copy_count=3) == []
+
+
+def test_repaired_replica_rejoins_so_that_a_peer_can_restart(tmp_path, tape, finish_and_check):
+    with RecordedRun(tmp_path, tape, Scenario()) as run:
+        run.advance_to(0.1, margin=0.1)
+        run.break_replica("journal-1")
+        run.wait_until(lambda: run.read_node_states()["journal-1"] == "failed")
+        run.advance_to(0.4, margin=0.1)
+        (run.journal_directory / "journal-1").unlink()
+        send_signal(find_replicas(run)[:1], signal.SIGKILL)
+        assert finish_and_check(run).check_interrupted_run(copy_count=3) == []
 
 
 def tear_files(directory):

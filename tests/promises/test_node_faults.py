@@ -9,7 +9,7 @@ import pytest
 from promises.cluster import send_signal
 from promises.recorded_run import RecordedRun
 from promises.scenario import (MARKET_OPEN, MARKET_SECONDS, PACKET_FAULTS, SECOND, Scenario, draw_scenario,
-                               format_time_of_day)
+                               draw_scenario_without_replica_restarts, format_time_of_day)
 
 # The hosts are those of the live, sim and replay paths.
 HOSTS = ["host-0", "host-1", "host-2"]
@@ -101,3 +101,14 @@ def test_random_schedule(tmp_path, tape, finish_and_check, seed, clock):
     with RecordedRun(tmp_path, tape, draw_scenario(seed, clock)) as run:
         finish_and_check(run)
     assert run.read_counters()["node_restarts"] > 0
+
+
+@pytest.mark.parametrize("seed, clock", [(4, "virtual"), (5, "wall")])
+def test_random_schedule_with_a_replica_that_never_returns(tmp_path, tape, finish_and_check, seed, clock):
+    generator = random.Random(seed)
+    replica = f"journal-{generator.randrange(3)}"
+    with RecordedRun(tmp_path, tape, draw_scenario_without_replica_restarts(seed, clock)) as run:
+        run.advance_to(generator.uniform(0.1, 0.6), margin=0.2)
+        run.break_replica(replica)
+        finish_and_check(run)
+    assert (run.journal_directory / replica).is_file()

@@ -93,9 +93,12 @@ def test_outage_of_all_journal_machines_abandons_no_disk(network):
     assert list(check_history(*read_history(client))) == []
     assert result.returncode == 3 and "could lose commits" in result.stderr
 
-    # With journal-0 listed as unrecovered, not even a reader may move another replica.
+    # With journal-0 listed as unrecovered, neither a reader nor a launcher may move another replica.
     placement = venue.output_directory / "placement.bin"
     placement.write_bytes(placement.read_bytes()[:-1] + b"\1\0")
+    expected_placement = placement.read_bytes()
     network.power_off_machine(2)
-    result = run_program("verify", venue.output_directory, expected_status=3)
+    assert b"No promise is violated so far" in run_program("verify", venue.output_directory, expected_status=3).stdout
+    result = run_program(*venue.process.args[1:], expected_status=3)
     assert "journal-0 on machine1 has not recovered" in result.stderr
+    assert placement.read_bytes() == expected_placement

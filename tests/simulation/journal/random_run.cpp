@@ -37,6 +37,22 @@ class RandomRun {
     return hash_bytes(encode_value(simulator_.get_time(), random_.draw_bits(), oracles_[0].record_count));
   }
 
+  void run_phases_with_lost_replica() {
+    run_fault_phase();
+    for (ReplicaNode& replica : cluster_.replicas) replica.disk->changes_until_power_loss.reset();
+    wait_until("every replica serves",
+               [this] { return std::ranges::all_of(cluster_.replicas, &ReplicaNode::is_serving); });
+    faults_ = {&RandomRun::lose_replica, &RandomRun::pause_node,       &RandomRun::block_direction,
+               &RandomRun::isolate_node, &RandomRun::reset_connection, &RandomRun::change_disk_speed};
+    run_fault_phase();
+    lose_replica();
+    wait_for_writers();
+    seal_streams();
+    for (StreamOracle& oracle : oracles_) {
+      wait_until("two replicas have every record", [&] { return disk_reader_.check_copies(oracle) >= 2; });
+    }
+  }
+
  private:
   using Action = void (RandomRun::*)();
 
@@ -61,13 +77,15 @@ class RandomRun {
       if (random_.draw_boolean(0.01)) disk_reader_.check_copies(draw_element(oracles_));
       if (random_.draw_boolean(0.01)) save_disk_image();
       if (!writers_.empty()) append_records(draw_element(writers_));
-      if (ReplicaNode& replica = draw_element(cluster_.replicas); !replica.is_running()) replica.start();
+      restart_replica(draw_element(cluster_.replicas));
     }
   }
 
-  void run_recovery_phase() {
+  void wait_for_writers() {
     wait_until("the writers commit", [this] { return std::ranges::all_of(writers_, &CheckedWriter::check_progress); });
-    abandon_takeover();
+  }
+
+  void seal_streams() {
     for (StreamOracle& oracle : oracles_) {
       CheckedReader reader(cluster_.clients[0], oracle, 0, ReadMode::kCommitted);
       wait_until("a reader ends without a writer", [&] { return reader.check_progress(); });
@@ -81,6 +99,12 @@ class RandomRun {
       wait_until("the seal commits", [&] { return writer.check_progress(); });
     }
     wait_until("the followers end", [this] { return followers_.empty(); });
+  }
+
+  void run_recovery_phase() {
+    wait_for_writers();
+    abandon_takeover();
+    seal_streams();
     for (StreamOracle& oracle : oracles_) {
       wait_until("every replica has every record", [&] { return disk_reader_.check_copies(oracle) == kReplicaCount; });
     }
@@ -107,9 +131,7 @@ class RandomRun {
     const Timestamp deadline = simulator_.get_time() + kProgressTimeout;
     for (check_clients(); !is_done(); check_clients()) {
       if (simulator_.get_time() > deadline) throw Error("timeout while waiting until {}", condition);
-      for (ReplicaNode& replica : cluster_.replicas) {
-        if (!replica.is_running()) replica.start();
-      }
+      for (ReplicaNode& replica : cluster_.replicas) restart_replica(replica);
       simulator_.run_for(10 * kMillisecond);
     }
   }
@@ -151,6 +173,14 @@ class RandomRun {
     for (; count > 0; --count) writer.append_random_record();
   }
 
+  void restart_replica(ReplicaNode& replica) {
+    if (!replica.is_running() && &replica != lost_replica_) replica.start();
+  }
+  void lose_replica() {
+    if (lost_replica_ != nullptr) return;
+    lost_replica_ = &draw_element(cluster_.replicas);
+    lost_replica_->crash();
+  }
   void crash_replica() { draw_element(cluster_.replicas).crash(); }
   void crash_all_replicas() {
     for (ReplicaNode& replica : cluster_.replicas) replica.crash();
@@ -227,12 +257,17 @@ class RandomRun {
   CheckedDiskReader disk_reader_{cluster_};
   std::array<SimulatedDisk::Files, kReplicaCount> disk_images_;
   ReplicaNode* damaged_replica_ = nullptr;
+  ReplicaNode* lost_replica_ = nullptr;
 };
 
 }  // namespace
 
 std::uint64_t simulate_random_run(std::uint64_t seed, AppendMode append_mode) {
   return RandomRun(seed, append_mode).run_phases();
+}
+
+void simulate_permanent_replica_loss(std::uint64_t seed, AppendMode append_mode) {
+  RandomRun(seed, append_mode).run_phases_with_lost_replica();
 }
 
 }  // namespace lomond::journal

@@ -11,4 +11,8 @@ enum class AppendMode : std::uint8_t { kSingleRecords, kBatches };
 // invariant or a lack of progress.
 std::uint64_t simulate_random_run(std::uint64_t seed, AppendMode append_mode = AppendMode::kSingleRecords);
 
+// The same faults, after which one replica stops for good. The other two must then keep every commit and finish the
+// streams, under all faults except a restart, which needs both peers.
+void simulate_permanent_replica_loss(std::uint64_t seed, AppendMode append_mode);
+
 }  // namespace lomond::journal

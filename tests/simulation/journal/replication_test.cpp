@@ -40,6 +40,13 @@ TEST(RandomRunTest, KeepsBatchedCommitsAndMakesProgress) {
   }
 }
 
+TEST(RandomRunTest, FinishesWithAReplicaThatNeverReturns) {
+  for (const std::uint64_t seed : get_test_seeds(kDefaultSeedCount / 2, 0)) {
+    const AppendMode mode = seed % 2 == 0 ? AppendMode::kSingleRecords : AppendMode::kBatches;
+    EXPECT_NO_THROW(simulate_permanent_replica_loss(seed, mode)) << "LOMOND_FIRST_SEED=" << seed;
+  }
+}
+
 TEST(RandomRunTest, IsDeterministic) {
   EXPECT_EQ(simulate_random_run(1), simulate_random_run(1));
   EXPECT_NE(simulate_random_run(1), simulate_random_run(2));

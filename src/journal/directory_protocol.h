@@ -1,0 +1,43 @@
+// Messages between a RemoteDirectoryStore and a DirectoryServer. Each follows a request ID, which the reply repeats.
+#pragma once
+
+#include <variant>
+
+#include "journal/record_batch.h"
+#include "journal/stream_state.h"
+
+namespace lomond::journal {
+
+struct CopyStateRequest {
+  std::string stream;
+};
+
+struct CopyStateReply {
+  StreamState state;
+  bool is_shut_down = false;  // The replica stopped in an orderly way, so its files no longer change.
+};
+
+// Answered by a RecordBatch with at least one record.
+struct CopyRecordsRequest {
+  std::string stream;
+  StreamState proven_state;  // The replica serves the prefix that it shares with the committed part of this log.
+  std::uint64_t first_index = 0;
+  std::uint64_t max_size = 0;  // The reply ends with the segment that reaches this size.
+};
+
+struct StreamNamesRequest {
+  std::string excluded_prefix;
+};
+
+struct StreamNamesReply {
+  std::vector<std::string> names;
+};
+
+struct FailureReply {
+  std::string reason;
+};
+
+using DirectoryRequest = std::variant<CopyStateRequest, CopyRecordsRequest, StreamNamesRequest>;
+using DirectoryReply = std::variant<FailureReply, CopyStateReply, RecordBatch, StreamNamesReply>;
+
+}  // namespace lomond::journal

@@ -1,0 +1,180 @@
+#include "journal/remote_directory_store.h"
+
+#include <bitset>
+
+#include "journal/batch_source.h"
+
+namespace lomond {
+namespace {
+
+using namespace journal;
+
+constexpr Duration kServerStatusPollPeriod = 5 * kMillisecond;
+constexpr Duration kReadHedgingDelay = 200 * kMillisecond;
+// The open sources of a store divide this among them.
+constexpr std::size_t kTotalReadSize = 32 << 20;
+constexpr std::size_t kMinReadSize = 32 << 10;
+constexpr std::size_t kMaxReadSize = 1 << 20;
+constexpr int kReadQuorumSize = 2;
+
+}  // namespace
+
+class RemoteDirectoryStore::Source final : public BatchSource {
+ public:
+  Source(RemoteDirectoryStore& store, const std::string& stream, std::uint64_t first_index)
+      : store_(store), group_index_(get_group_index(stream, store.group_count_)), request_{stream, {}, first_index} {
+    query_copies();
+    ++store_.source_count_;
+  }
+  Source(const Source&) = delete;
+  Source& operator=(const Source&) = delete;
+  ~Source() override { --store_.source_count_; }
+
+  bool is_sealed() const override { return prefix_.is_sealed; }
+  bool is_bulk() const { return request_.proven_state.is_bulk; }
+
+ private:
+  void query_copies() {
+    std::array<StreamState, kReplicaCount> stored_states;
+    std::array<StreamState, kReplicaCount> states;  // With the commits that they prove together.
+    int reply_count = 0;
+    int shut_down_count = 0;
+    const auto add_state = [&](int replica_index, const DirectoryReply& reply) {
+      const auto& copy = std::get<CopyStateReply>(reply);
+      ++reply_count;
+      shut_down_count += copy.is_shut_down;
+      stored_states[replica_index] = copy.state;
+      states = stored_states;
+      prefix_ = prove_commits(std::array{&states[0], &states[1], &states[2]});
+      if (prefix_.is_sealed) return copy.state.is_seal_committed() || reply_count >= kReadQuorumSize;
+      // Two replicas that were shut down hold every commit. A third could only prove records that they hold.
+      const auto is_decided = [](const StreamState& state) {
+        return state.commit_length >= std::max(state.get_length(), state.expected_length);
+      };
+      return shut_down_count >= kReadQuorumSize && std::ranges::all_of(states, is_decided);
+    };
+    const auto failures = store_.query_group(group_index_, CopyStateRequest{request_.stream}, {}, add_state);
+    // A single replica that was not shut down may have failed long before the others.
+    if (failures && !prefix_.is_sealed && reply_count < kReadQuorumSize && shut_down_count == 0) {
+      throw Error("stream {} has neither a sealed copy nor two readable replicas{}", request_.stream, *failures);
+    }
+    const auto longest = std::ranges::max_element(states, {}, &StreamState::commit_length);
+    request_.proven_state = *longest;
+    replica_index_ = static_cast<int>(longest - states.begin());
+  }
+
+  std::optional<RecordBuffer> read_batch() override {
+    if (request_.first_index >= prefix_.record_count) return std::nullopt;
+    request_.max_size = std::clamp(kTotalReadSize / store_.source_count_, kMinReadSize, kMaxReadSize);
+    RecordBatch batch;
+    const auto accept_batch = [&](int replica_index, const DirectoryReply& reply) {
+      batch = std::get<RecordBatch>(reply);
+      verify_batch(batch);
+      if (batch.first_index != request_.first_index || digest_.value_or(batch.first_digest) != batch.first_digest) {
+        throw Error("copy {} breaks the hash chain", replica_index);
+      }
+      replica_index_ = replica_index;
+      return true;
+    };
+    if (const auto failures =
+            store_.query_group(group_index_, request_, {replica_index_, kReadHedgingDelay}, accept_batch)) {
+      throw Error("{}{}", make_lost_record_error(request_.stream, request_.first_index).what(), *failures);
+    }
+    request_.first_index = batch.end_index;
+    digest_ = batch.end_digest;
+    return RecordBuffer(batch);
+  }
+
+  RemoteDirectoryStore& store_;
+  std::size_t group_index_;
+  CopyRecordsRequest request_;
+  CommittedPrefix prefix_;
+  int replica_index_ = 0;
+  std::optional<std::uint64_t> digest_;
+};
+
+RemoteDirectoryStore::RemoteDirectoryStore(std::size_t group_count, const SecretKey& key, StatusGetter get_status)
+    : group_count_(group_count), key_(key), get_status_(std::move(get_status)), links_(group_count * kReplicaCount) {}
+
+std::unique_ptr<RecordSource> RemoteDirectoryStore::open_source(const std::string& stream, std::uint64_t first_index,
+                                                                ReadMode mode) {
+  LOMOND_CHECK(mode == ReadMode::kCommitted, "stream={} was opened in mode={}", stream, static_cast<int>(mode));
+  return std::make_unique<Source>(*this, stream, first_index);
+}
+
+std::unique_ptr<RecordSink> RemoteDirectoryStore::open_sink(const std::string& stream, StreamClass) {
+  throw Error("cannot write stream {}: the journal is open for reading only", stream);
+}
+
+std::set<std::string> RemoteDirectoryStore::list_streams(const std::string& excluded_prefix) {
+  std::set<std::string> names;
+  for (std::size_t group_index = 0; group_index < group_count_; ++group_index) {
+    int reply_count = 0;
+    const auto add_names = [&](int, const DirectoryReply& reply) {
+      std::ranges::copy(std::get<StreamNamesReply>(reply).names, std::inserter(names, names.end()));
+      return ++reply_count == kReadQuorumSize;
+    };
+    const auto failures = query_group(group_index, StreamNamesRequest{excluded_prefix}, {}, add_names);
+    if (failures && reply_count == 0) throw Error("journal group {} has no readable replica{}", group_index, *failures);
+  }
+  return names;
+}
+
+StreamClass RemoteDirectoryStore::get_stream_class(const std::string& stream) {
+  return Source(*this, stream, 0).is_bulk() ? StreamClass::kBulk : StreamClass::kDependent;
+}
+
+std::optional<std::string> RemoteDirectoryStore::query_group(std::size_t group_index, const DirectoryRequest& request,
+                                                             RequestSchedule schedule,
+                                                             const ReplyHandler& handle_reply) {
+  ++request_id_;
+  for (ServerLink& link : links_) link.reply.reset();
+  const Timestamp start_time = get_monotonic_time();
+  std::bitset<kReplicaCount> is_settled;  // In the order of the schedule.
+  std::string failures;
+  for (;;) {
+    for (int rank = 0; rank < kReplicaCount; ++rank) {
+      if (is_settled[rank]) continue;
+      const bool is_due = get_monotonic_time() >= start_time + rank * schedule.interval;
+      if (!is_due && static_cast<int>(is_settled.count()) < rank) break;
+      const int replica_index = (schedule.first_replica_index + rank) % kReplicaCount;
+      try {
+        const auto reply = poll_server(group_index * kReplicaCount + replica_index, request);
+        if (!reply) continue;
+        if (const auto* failure = std::get_if<FailureReply>(&*reply)) throw Error("{}", failure->reason);
+        if (handle_reply(replica_index, *reply)) return std::nullopt;
+      } catch (const Error& error) {
+        failures += fmt::format("; {}", error.what());
+      }
+      is_settled.set(rank);
+    }
+    if (is_settled.all()) return failures;
+    loop_.run_once(kServerStatusPollPeriod);
+  }
+}
+
+std::optional<DirectoryReply> RemoteDirectoryStore::poll_server(std::size_t replica_number,
+                                                                const DirectoryRequest& request) {
+  ServerLink& link = links_[replica_number];
+  if (link.reply) return Decoder(*link.reply).read_last<DirectoryReply>();
+  const DirectoryServerStatus status = get_status_(replica_number);
+  if (!status.failure.empty()) return FailureReply{status.failure};
+  if (!status.endpoint) return std::nullopt;
+  if (!link.channel) {
+    const auto resolve_endpoint = [this, replica_number, first_endpoint = *status.endpoint] {
+      return get_status_(replica_number).endpoint.value_or(first_endpoint);
+    };
+    const auto store_reply = [this, &link](ByteSpan frame) {
+      Decoder decoder(frame);
+      if (decoder.read<std::uint64_t>() != request_id_) return;
+      const ByteSpan reply = decoder.get_remainder();
+      link.reply.emplace(reply.begin(), reply.end());
+    };
+    link.channel.emplace(loop_, resolve_endpoint, key_, [&link] { link.sent_request_id = 0; }, store_reply);
+  }
+  if (link.sent_request_id != request_id_) link.channel->send_message(request_id_, request);
+  link.sent_request_id = request_id_;
+  return std::nullopt;
+}
+
+}  // namespace lomond

@@ -1,0 +1,62 @@
+#include "spec/tape_identity.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "base/parallel.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::size_t kTapeBlockSize = 1 << 20;
+// A task reads consecutive blocks, so that the kernel reads ahead.
+constexpr std::size_t kTapeBlocksPerTask = 32;
+
+ByteSpan read_tape_block(const FileDescriptor& file, std::size_t block_index, Bytes& buffer) {
+  std::size_t size = 0;
+  while (size < buffer.size()) {
+    const auto offset = static_cast<off_t>(block_index * kTapeBlockSize + size);
+    const ssize_t count = TEMP_FAILURE_RETRY(pread(file.get(), &buffer[size], buffer.size() - size, offset));
+    if (check_system_call(count, "cannot read the tape") == 0) break;
+    size += count;
+  }
+  return ByteSpan(buffer).first(size);
+}
+
+}  // namespace
+
+std::uint64_t fingerprint_tape(const Path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) {
+    throw InputError("the tape {} is not a file", path.string());
+  }
+  return hash_bytes(encode_value(status.st_ino, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
+                                 status.st_ctim.tv_sec, status.st_ctim.tv_nsec));
+}
+
+std::optional<std::uint64_t> hash_tape(const Path& path, std::size_t thread_count, const std::stop_token& stop_token) {
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  std::vector<std::uint64_t> hashes((std::filesystem::file_size(path) + kTapeBlockSize - 1) / kTapeBlockSize);
+  const std::size_t task_count = (hashes.size() + kTapeBlocksPerTask - 1) / kTapeBlocksPerTask;
+  run_in_parallel(task_count, thread_count, [&](std::size_t task_index) {
+    if (stop_token.stop_requested()) return;
+    Bytes buffer(kTapeBlockSize);
+    const std::size_t end_index = std::min(hashes.size(), (task_index + 1) * kTapeBlocksPerTask);
+    for (std::size_t index = task_index * kTapeBlocksPerTask; index < end_index; ++index) {
+      hashes[index] = hash_bytes(read_tape_block(file, index, buffer));
+    }
+  });
+  if (stop_token.stop_requested()) return std::nullopt;
+  return hash_bytes({reinterpret_cast<const std::uint8_t*>(hashes.data()), hashes.size() * sizeof(std::uint64_t)});
+}
+
+std::optional<bool> is_tape_of_run(const Path& path, const RunRecord& record) {
+  if (fingerprint_tape(path) == record.tape_fingerprint) return true;
+  if (!record.tape_hash) return std::nullopt;
+  return hash_tape(path, get_core_count()) == record.tape_hash;
+}
+
+}  // namespace lomond

@@ -1,0 +1,118 @@
+"""Repeating a command on its output directory, and the directory's lock."""
+
+import fcntl
+import os
+import shutil
+import signal
+
+import pytest
+from harness import (finish_program, generate_tape, get_plugin_path, read_status, read_verdicts, run_program,
+                     start_program, wait_for_progress, wait_until, write_spec)
+
+from promises.stream_formats import TAPE_HASH_TAG, read_run_record
+
+SPEC = '[[strategy]]\ntype = "twap"\n[cluster]\nslice_messages = 50\n'
+PARTITION = '[[faults.event]]\naction = "partition"\nnode = "gateway"\nprogress = 0.05\nduration = "500s"\n'
+PYTHON_STRATEGY = "import lomond\nimport settings\n\n\nclass Idle(lomond.Strategy):\n    pass\n"
+
+
+@pytest.fixture
+def tape(tmp_path):
+    return generate_tape(tmp_path / "day.itch", 10_000, 2)
+
+
+def make_command(directory, tape, text):
+    spec, output_directory = write_spec(directory, tape, text)
+    return "run", spec, "--output", output_directory
+
+
+def kill_launcher(launcher):
+    launcher.kill()
+    finish_program(launcher, -signal.SIGKILL)
+
+
+def flip_bit(path, offset):
+    """Keeps the file's size and modification time. A negative offset counts from the end."""
+    status = path.stat()
+    with path.open("r+b") as file:
+        position = offset % status.st_size
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, position)[0] ^ 1]), position)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def test_repeated_command_says_that_nothing_ran_and_refuses_any_edit(tmp_path, tape):
+    (tmp_path / "idle.py").write_text(PYTHON_STRATEGY)
+    (tmp_path / "settings.py").write_text("QUANTITY = 100\n")
+    command = make_command(tmp_path, tape, '[[strategy]]\npython = "idle.py"\n')
+    first_output = run_program(*command).stdout
+    status = read_status(command[-1])
+    notice, repeated_output = run_program(*command).stdout.split(b"\n", 1)
+    assert notice.startswith(b"Nothing ran") and repeated_output == first_output
+    assert read_status(command[-1]) == status
+
+    for name, line in (("settings.py", "QUANTITY = 700"), ("idle.py", "LIMIT = 1"), ("run.toml", "taker_fee = 0.001")):
+        original = (tmp_path / name).read_text()
+        (tmp_path / name).write_text(f"{original}{line}\n")
+        result = run_program(*command, expected_status=2)
+        assert "different spec or strategy build" in result.stderr and not result.stdout
+        (tmp_path / name).write_text(original)
+
+
+def make_large_tape(tape):
+    """Returns a zstd tape that ends with a sparse skippable frame, so that it is hashed in the background."""
+    path = generate_tape(tape.with_suffix(".itch.zst"), 10_000, 2)
+    frame_size = 257 << 20
+    with path.open("ab") as file:
+        file.write(b"\x50\x2a\x4d\x18" + frame_size.to_bytes(4, "little"))
+        file.truncate(file.tell() + frame_size)
+    return path
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_tape_is_identified_by_its_content(tmp_path, tape, is_large):
+    tape = make_large_tape(tape) if is_large else tape
+    # In the small tape, this is the tracking number of the last message.
+    edited_offset = -(3 << 20) if is_large else -8
+    command = make_command(tmp_path, tape, SPEC + PARTITION)
+    launcher = start_program(*command)
+    wait_for_progress(command[-1], 0.05)
+    wait_until(lambda: TAPE_HASH_TAG in read_run_record(command[-1]))
+    kill_launcher(launcher)
+
+    flip_bit(tape, edited_offset)
+    assert "different tape" in run_program(*make_command(tmp_path, tape, SPEC), expected_status=2).stderr
+    flip_bit(tape, edited_offset)
+    moved_tape = shutil.move(tape, tmp_path / f"moved-{tape.name}")
+    os.utime(moved_tape, (0, 0))
+    assert "Resuming" in run_program(*make_command(tmp_path, moved_tape, SPEC)).stderr
+    assert read_verdicts(command[-1]) == {"twap": ("identical", "identical")}
+
+
+def test_tape_that_changes_during_the_run_gives_no_verdict(tmp_path, tape):
+    hold_file = tmp_path / "hold"
+    hold_file.touch()
+    command = make_command(tmp_path, tape, f'[[strategy]]\nlibrary = "{get_plugin_path("failing_strategy")}"\n'
+                                           f'parameters.hold_file = "{hold_file}"\n{SPEC}')
+    launcher = start_program(*command)
+    wait_for_progress(command[-1], 0.05)
+    flip_bit(tape, -8)
+    hold_file.unlink()
+    assert str(tape) in finish_program(launcher, expected_status=2).stderr
+    assert not (command[-1] / "summary.json").exists()
+
+
+def test_lock_is_a_record_lock_on_a_regular_file(tmp_path, tape):
+    """NFS shares only such locks among its clients."""
+    command = make_command(tmp_path, tape, SPEC + PARTITION)
+    launcher = start_program(*command)
+    wait_for_progress(command[-1], 0.05)
+    with (command[-1] / "lock").open("r+b") as file:
+        with pytest.raises(BlockingIOError):
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        assert b"running" in run_program("runs", tmp_path, "--delete-older-than", 0).stdout
+        kill_launcher(launcher)
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        assert b"deleted" not in run_program("runs", tmp_path, "--delete-older-than", 0).stdout
+        assert "another run" in run_program(*command, expected_status=2).stderr
+    run_program("runs", tmp_path, "--delete-older-than", 0)
+    assert not command[-1].exists()
