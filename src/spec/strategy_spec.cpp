@@ -133,7 +133,7 @@ std::vector<StartingPosition> parse_starting_positions(const TomlValue& table, c
 
 void parse_starting_prices(const TomlValue& table, std::vector<StartingPosition>& positions) {
   for (const TomlValue& entry : table.get_entries()) {
-    const Symbol symbol = entry.locate_errors([&] { return parse_symbol(entry.get_key()); });
+    const Symbol symbol = parse_symbol_key(entry);
     const auto position = std::ranges::find(positions, symbol, &StartingPosition::symbol);
     if (position == positions.end()) {
       throw entry.make_error("'starting_prices' has '{}'; add it to 'starting_positions'", symbol.get_text());

@@ -1,17 +1,26 @@
 """The files in deploy/, monitoring, and the limits and name resolution of the machine."""
 
 import json
+import os
 import re
 import subprocess
 from contextlib import closing, suppress
 from http.client import HTTPConnection
 
 import pytest
-from harness import (BUILD_DIRECTORY, ROOT, finish_program, generate_tape, get_plugin_path,
+from harness import (BUILD_DIRECTORY, ROOT, TIMEOUT_SECONDS, finish_program, generate_tape, get_plugin_path,
                      read_verdicts, run_program, run_spec, start_program, wait_for_progress, wait_until, write_spec)
 
 TWAP = '[[strategy]]\ntype = "twap"\n'
 JOB_SCRIPT = ROOT / "deploy/night.sbatch"
+
+# Runs the step's command once for each of three nodes on this machine.
+SRUN_STUB = """#!/bin/bash
+while [[ $1 == --* ]]; do shift; done
+trap 'kill $(jobs -p)' TERM
+for number in 1 2 3; do SLURMD_NODENAME=node$number "$@" & done
+wait
+"""
 
 
 @pytest.fixture(scope="module")
@@ -88,6 +97,20 @@ def test_slurm_accepts_the_options_of_the_job(tmp_path, private_network):
         prefix = ["env", f"SLURM_CONF={tmp_path}/slurm.conf", *command]
         assert subprocess.run([*prefix, "--version"]).returncode == 0
         assert subprocess.run([*prefix, "--mem=all", "--version"]).returncode != 0
+
+
+@pytest.mark.parametrize("strategy, expected_status", [("twap", 0), ("clock_reader", 1)])
+def test_run_of_the_slurm_job_opens_after_its_nodes_end(tmp_path, private_network, tape, strategy, expected_status):
+    (tmp_path / "srun").write_text(SRUN_STUB)
+    (tmp_path / "srun").chmod(0o755)
+    cluster_file = write_cluster_file(tmp_path, 'name = "node[1-3]"\naddress = "127.0.0.[1-3]"')
+    spec, output_directory = write_spec(tmp_path, tape, f'[[strategy]]\ntype = "{strategy}"')
+    environment = {"PATH": f"{tmp_path}:{BUILD_DIRECTORY}:{os.defpath}", "LOMOND_DATA_DIRECTORY": tmp_path / "data"}
+    result = subprocess.run(["bash", JOB_SCRIPT, cluster_file, spec, output_directory], env=environment,
+                            capture_output=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == expected_status, result.stderr
+    assert (tmp_path / "data").stat().st_mode & 0o777 == 0o700
+    run_program("diff", f"{output_directory}:sim", f"{output_directory}:live", expected_status=expected_status)
 
 
 def test_machine_whose_name_resolves_to_loopback_is_refused(tmp_path, private_network):
