@@ -119,12 +119,17 @@ Timestamp OrderTracker::get_priority_time(ClientOrderId client_order_id) const {
 std::vector<Order> OrderTracker::get_open_orders(InstrumentId instrument_id) const {
   std::vector<Order> orders;
   if (instrument_id < ids_by_instrument_.size()) {
-    orders.reserve(ids_by_instrument_[instrument_id].size());
-    for (const ClientOrderId id : ids_by_instrument_[instrument_id]) orders.push_back(orders_.at(id).order);
+    orders.reserve(ids_by_instrument_[instrument_id].open_count);
+    for (const auto& [id, is_open] : ids_by_instrument_[instrument_id].entries) {
+      if (is_open) orders.push_back(orders_.at(id).order);
+    }
   } else if (instrument_id == kNoInstrument && !orders_.empty()) {
-    orders.reserve(orders_.size());
-    for (const auto& [id, tracked] : orders_) orders.push_back(tracked.order);
-    std::ranges::sort(orders, {}, &Order::client_order_id);
+    std::vector<std::pair<ClientOrderId, const Order*>> entries;
+    entries.reserve(orders_.size());
+    for (const auto& [id, tracked] : orders_) entries.emplace_back(id, &tracked.order);
+    std::ranges::sort(entries, {}, [](const auto& entry) { return entry.first; });
+    orders.reserve(entries.size());
+    for (const auto& [id, order] : entries) orders.push_back(*order);
   }
   return orders;
 }
@@ -153,8 +158,7 @@ OrderTracker::TrackedOrder* OrderTracker::find_changeable_order(ClientOrderId cl
 OrderTracker::TrackedOrder& OrderTracker::insert_order(const TrackedOrder& tracked) {
   const Order& order = tracked.order;
   if (order.instrument_id >= ids_by_instrument_.size()) ids_by_instrument_.resize(order.instrument_id + 1);
-  auto& ids = ids_by_instrument_[order.instrument_id];
-  ids.insert(ids.end(), order.client_order_id);
+  ids_by_instrument_[order.instrument_id].insert_id(order.client_order_id);
   return orders_[order.client_order_id] = tracked;
 }
 
@@ -164,8 +168,21 @@ void OrderTracker::erase_order(const TrackedOrder& tracked) {
   for (const Token token : tracked.pending_tokens) ids_by_token_.erase(token);
   in_flight_count_ -= tracked.pending_tokens.size();
   ids_by_token_.erase(tracked.live_token);
-  ids_by_instrument_[tracked.order.instrument_id].erase(id);
+  ids_by_instrument_[tracked.order.instrument_id].erase_id(id);
   orders_.erase(id);
+}
+
+void OrderTracker::IdList::insert_id(ClientOrderId id) {
+  auto entry = std::ranges::lower_bound(entries, id, {}, &Entry::id);
+  if (entry == entries.end() || entry->id != id) entry = entries.insert(entry, {id});
+  entry->is_open = true;
+  ++open_count;
+}
+
+void OrderTracker::IdList::erase_id(ClientOrderId id) {
+  std::ranges::lower_bound(entries, id, {}, &Entry::id)->is_open = false;
+  --open_count;
+  if (entries.size() > 2 * open_count) std::erase_if(entries, [](const Entry& entry) { return !entry.is_open; });
 }
 
 Token OrderTracker::assign_token(TrackedOrder& tracked) {

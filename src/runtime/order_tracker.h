@@ -3,7 +3,6 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <set>
 
 #include "lomond/strategy.h"
 #include "runtime/session_entries.h"
@@ -45,6 +44,20 @@ class OrderTracker {
     Token get_last_token() const { return pending_tokens.empty() ? live_token : pending_tokens.back(); }
   };
 
+  // Ascending ids. Those of final orders stay until they are the majority, so that erasing one moves no others.
+  struct IdList {
+    struct Entry {
+      ClientOrderId id;
+      bool is_open;
+    };
+
+    std::vector<Entry> entries;
+    std::size_t open_count = 0;
+
+    void insert_id(ClientOrderId id);
+    void erase_id(ClientOrderId id);
+  };
+
   TrackedOrder* find_changeable_order(ClientOrderId client_order_id);
   TrackedOrder& insert_order(const TrackedOrder& tracked);
   void erase_order(const TrackedOrder& tracked);
@@ -53,7 +66,7 @@ class OrderTracker {
 
   boost::unordered_flat_map<ClientOrderId, TrackedOrder> orders_;
   boost::unordered_flat_map<Token, ClientOrderId> ids_by_token_;
-  std::vector<std::set<ClientOrderId>> ids_by_instrument_;
+  std::vector<IdList> ids_by_instrument_;
   ClientOrderId highest_id_ = 0;
   Token last_token_ = 0;
   std::uint64_t in_flight_count_ = 0;

@@ -100,10 +100,9 @@ void RequestDispatcher::add_due_requests(Timestamp target_time, Duration forecas
       publish_forecast(index);
     }
   }
-  // The next slice's image cannot tell what became of an order in this one.
+  // The next slice's image cannot tell what became of a consumed order in this one.
   for (InstrumentIndex index = 0; is_slice_end && index < instruments_.size(); ++index) {
-    const Instrument& instrument = instruments_[index];
-    if (instrument.overlay.has_consumed_shares() || instrument.published_report_count != 0) find_or_add_request(index);
+    if (instruments_[index].overlay.has_consumed_shares()) find_or_add_request(index);
   }
   for (std::size_t index = 0; index < requested_instruments_.size(); ++index) {
     complete_request(instruments_[requested_instruments_[index]], requests_[index]);
@@ -239,7 +238,8 @@ void RequestDispatcher::complete_request(Instrument& instrument, MatchRequest& r
   instrument.order_store->select_orders(request, front_size_);
 }
 
-// Serves the round from the instrument's forecast. Its overlay catches up in its next request.
+// Serves the round from the instrument's forecast. Its overlay catches up in its next request, which must be in this
+// slice even without a report, because a hold may have begun or ended.
 void RequestDispatcher::publish_forecast(InstrumentIndex index) {
   Instrument& instrument = instruments_[index];
   const auto& [reports, end_time] = instrument.forecast;
@@ -248,7 +248,8 @@ void RequestDispatcher::publish_forecast(InstrumentIndex index) {
     update_routes(index, reports[count]);
     merge_report(reports[count], instrument.locate);
   }
-  set_due_time(index, count < reports.size() ? std::min(reports[count].report.timestamp, end_time) : end_time);
+  const Timestamp report_time = count < reports.size() ? reports[count].report.timestamp : kNever;
+  set_due_time(index, std::min({report_time, end_time, slice_.end_time}));
 }
 
 void RequestDispatcher::take_overlay(Instrument& instrument, const MatchRequest& request, MatchResult& result) {

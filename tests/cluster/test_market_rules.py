@@ -1,9 +1,9 @@
-"""Valuation, starting positions, and the callbacks of halts, degenerate trades and snapshots."""
+"""Valuation, starting positions, queue positions, and the callbacks of halts, degenerate trades and snapshots."""
 
 import pytest
 from handmade_tape import (encode_cross, encode_deletes, encode_hidden_trade, encode_listing, encode_operational_halt,
                            encode_quote, encode_system_event, encode_trading_action)
-from harness import export_rows, read_summary, read_verdicts, run_spec
+from harness import export_rows, generate_tape, read_summary, read_verdicts, run_spec
 
 START = encode_system_event("03:00:00", "O") + encode_listing("03:10:00") + encode_system_event("04:00:00", "S")
 OPEN = encode_system_event("09:30:00", "Q")
@@ -37,6 +37,46 @@ class Listener(Strategy):
         if event.type == MarketEventType.TRADING_ACTION:
             assert event.bid_price == context.get_best_bid(0).price
             self.record_book(context, event.get_code())
+"""
+
+# Its assertions halt it. It reuses client order ids, in random order.
+QUEUE_MODEL = """
+from lomond import *
+
+class Model(Strategy):
+    def on_start(self, context):
+        context.subscribe_depth()
+        self.levels, self.priority_times, self.check_count = {}, {}, 0
+
+    def on_book_update(self, context, event):
+        if event.side != Side.BUY:
+            return
+        if event.removed_quantity:
+            self.levels[event.order_price][event.order_key] -= event.removed_quantity
+        if event.type in (MarketEventType.ADD, MarketEventType.REPLACE):
+            self.levels.setdefault(event.price, {})[event.key] = event.quantity
+        order_id = 1 + context.draw_random() % 30
+        if order := context.get_order(order_id):
+            expected = sum(quantity for key, quantity in self.levels[order.price].items()
+                           if order.is_pending or key >> 16 <= self.priority_times[order_id])
+            assert context.get_quantity_ahead(order_id) == expected
+            self.check_count += expected > 0
+            if context.draw_random() % 4 == 0:
+                context.cancel_order(order_id)
+        elif context.submit_order(0, Side.BUY, event.price, 1, SYSTEM_HOURS, client_order_id=order_id):
+            self.priority_times[order_id] = None
+
+    def on_order_event(self, context, event):
+        if event.leaves_quantity == 0:
+            self.priority_times.pop(event.client_order_id, None)
+        else:
+            self.priority_times[event.client_order_id] = event.exchange_timestamp
+        for orders in (context.get_open_orders(0), context.get_open_orders()):
+            assert [order.client_order_id for order in orders] == sorted(self.priority_times)
+
+    def on_stop(self, context):
+        assert self.check_count > 1000
+        context.record_signal("checked", 0)
 """
 
 
@@ -113,3 +153,10 @@ def test_late_joiner_sees_its_whole_snapshot_or_none_of_it(tmp_path):
     output_directory = run_strategy(tmp_path, tape, 'python = "listener.py"\nstart_time = "11:00:00"', command="run")
     assert read_verdicts(output_directory) == {"subject": ("identical", "identical")}
     assert read_signal_names(output_directory, "live") == ["timer bid=0 depth=0", "H bid=499900 depth=600"]
+
+
+def test_queue_position_and_open_orders_match_a_plain_model(tmp_path):
+    (tmp_path / "model.py").write_text(QUEUE_MODEL)
+    tape = generate_tape(tmp_path / "day.itch", 20_000, 1)
+    output_directory = run_spec(tmp_path, tape, '[[strategy]]\npython = "model.py"', command="backtest")
+    assert read_signal_names(output_directory) == ["checked"]

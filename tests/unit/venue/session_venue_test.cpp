@@ -349,6 +349,21 @@ TEST_F(SessionVenueTest, ServesForecastReportsWithoutARequest) {
   EXPECT_EQ(actual, Lines({"20 filled #1 1@500 A", "1000 canceled #1 1 E", "1000 system E"}));
 }
 
+TEST_F(SessionVenueTest, KeepsTheEndOfAHoldThatOnlyAForecastHasSeen) {
+  add_system_event(3, 'S');
+  enter_order(10, 1, 'B', 1, 500);
+  add_cross(20, 0, 0, 'O');
+  add_trade(40, 1, 500);
+  MemorySliceSource slices = create_slices(4);
+  SessionVenue venue(limits_, 0, 0);
+  venue.set_forecast_duration(100);
+  venue.run_exchange(orders_, 10, slices);
+  for (const Timestamp promise : {30, 40}) venue.run_exchange({}, promise, slices);
+  Lines actual;
+  append_lines(actual, venue);
+  EXPECT_EQ(actual, Lines({"40 filled #1 1@500 A"}));
+}
+
 TEST_F(SessionVenueTest, RequestsOnlyInstrumentsWithCommandsOrDueReports) {
   enter_order(10, 1, 'B', 1, 500, 1);
   enter_order(10, 2, 'B', 1, 500, 2);
