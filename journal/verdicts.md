@@ -34,9 +34,8 @@ also shrinks to the inputs between two commits.
 
 ## Noise
 
-Tolerances cannot tell a 4 ms delay from a 4 ms bug, so `environment` needs two exact reproductions. Without the second,
-of the left run under its own environment, a defect in the left run would pass. Each runs in a child process, because a
-strategy can crash, hang or keep static state.
+Tolerances cannot tell a 4 ms delay from a 4 ms bug, so `environment` needs exact reproductions.
+[reconciliation.md](reconciliation.md) describes them.
 
 ## Wrong guesses
 

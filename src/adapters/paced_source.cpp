@@ -9,6 +9,8 @@ namespace {
 // the last verdict by 5% at most.
 constexpr Duration kCaughtUpWait = 15 * kMillisecond;
 constexpr Duration kMaxPause = kSecond;
+// A follower that gets this much between two waits is reading a backlog.
+constexpr std::size_t kBacklogSize = 256 << 10;
 
 class PacedSource final : public RecordSource {
  public:
@@ -17,16 +19,27 @@ class PacedSource final : public RecordSource {
   std::optional<ByteSpan> read_record() override {
     const Timestamp read_time = get_monotonic_time();
     const auto record = source_->read_record();
-    if (get_monotonic_time() - read_time > kCaughtUpWait && !source_->is_sealed())
-      sleep_for(std::min(kMaxPause, (read_time - start_time_) / 20));
+    const Duration wait_duration = get_monotonic_time() - read_time;
+    if (wait_duration > kCaughtUpWait) pause_if_caught_up(read_time, wait_duration);
+    size_since_wait_ += record ? record->size() : 0;
     return record;
   }
 
   bool is_sealed() const override { return source_->is_sealed(); }
 
  private:
+  // One slow read can also be a wait for a core, and a pause would then hold the window of a host that is behind.
+  void pause_if_caught_up(Timestamp read_time, Duration wait_duration) {
+    const bool is_caught_up = read_time - last_wait_end_time_ < wait_duration && size_since_wait_ < kBacklogSize;
+    last_wait_end_time_ = read_time + wait_duration;
+    size_since_wait_ = 0;
+    if (is_caught_up && !source_->is_sealed()) sleep_for(std::min(kMaxPause, (read_time - start_time_) / 20));
+  }
+
   std::unique_ptr<RecordSource> source_;
   const Timestamp start_time_ = get_monotonic_time();
+  Timestamp last_wait_end_time_ = 0;
+  std::size_t size_since_wait_ = 0;
 };
 
 }  // namespace

@@ -103,7 +103,8 @@ def test_without_limits_the_greatest_peak_difference_is_listed_first(directory):
 
 def test_starting_position_counts_towards_the_peak_of_a_backtest(directory):
     text = '[limits]\nmax_peak_position = 699\n[[strategy]]\ntype = "observer"\nstarting_positions = { S0002 = -700 }\n'
-    [strategy] = read_summary(run_spec(directory, "day.itch", text, command="backtest", expected_status=1))["strategies"]
+    run = run_spec(directory, "day.itch", text, command="backtest", expected_status=1)
+    [strategy] = read_summary(run)["strategies"]
     assert strategy["limit_breaches"][0]["description"] == \
         "The position of sim in S0002 exceeded max_peak_position = 699 at the start, and peaked at 700."
 

@@ -1,6 +1,7 @@
 """Verdicts of real cluster runs, and the commands diff, replay, verify and bundle."""
 
 import json
+import re
 import shutil
 import struct
 
@@ -46,7 +47,15 @@ def test_noise_is_environment_and_passes_the_run_but_not_the_diff(noisy_run):
     assert diff_runs(f"{noisy_run}:live", f"{noisy_run}:replay", 0)["first_divergence"] is None
 
 
-def test_cancel_that_crosses_a_fill_is_named_and_exceeds_a_limit(tmp_path):
+@pytest.mark.parametrize("live_delays, expected_race", [
+    ('order_delay = "5.1ms"',
+     "The cancel of order 812 arrived 4.1ms after its fill in live and 300us before it in sim."),
+    # The fill precedes the late timer, so live sends no cancel.
+    ('timer_delay = "5ms"',
+     "Order 812 at 100.01 filled in live, 300us after the cancel that sim sent for its order 812 at that price had "
+     "arrived."),
+], ids=["both_cancel", "sim_cancels"])
+def test_cancel_that_crosses_a_fill_is_named_and_exceeds_a_limit(tmp_path, live_delays, expected_race):
     def encode_message(message_type, milliseconds, body):
         timestamp = (12 * 3600_000 + milliseconds) * 10**6
         return struct.pack(">HcHH", 11 + len(body), message_type, 1, 0) + timestamp.to_bytes(6, "big") + body
@@ -60,14 +69,13 @@ def test_cancel_that_crosses_a_fill_is_named_and_exceeds_a_limit(tmp_path):
         + encode_message(b"X", 3000, struct.pack(">QI", 1, 100)))
     (tmp_path / "orders.csv").write_text("time,action,client_order_id,symbol,side,price,quantity,time_in_force\n"
                                          "12:00:01,submit,812,AAPL,buy,100.01,100,day\n12:00:02,cancel,812,,,,,\n")
-    text = '[environment]\norder_delay = "5.1ms"\n[environment.sim]\norder_delay = "0.7ms"\n' \
+    text = f'[environment.live]\n{live_delays}\n[environment.sim]\norder_delay = "0.7ms"\n' \
            '[limits]\nmax_position_difference = 99\n' \
            '[[strategy]]\ntype = "scripted"\nparameters = { orders_file = "orders.csv" }\n'
     strategy = read_summary(run_spec(tmp_path, "race.itch", text, expected_status=1))["strategies"][0]
     comparison = strategy["sim_vs_live"]
     assert (comparison["verdict"], strategy["is_limit_exceeded"]) == ("environment", True)
-    assert comparison["race"] == \
-        "The cancel of order 812 arrived 4.1ms after its fill in live and 300us before it in sim."
+    assert comparison["race"] == expected_race
     assert (comparison["position_difference"], comparison["pnl_difference"]) == (100, 4)
 
 
@@ -78,6 +86,20 @@ def test_planted_bug_is_found_after_noise(tmp_path, tape, noisy_run, bug, expect
     comparison = read_summary(run)["strategies"][0]["sim_vs_live"]
     assert comparison["verdict"] == expected_verdict
     assert comparison["first_divergence"]["event_index"] == compare_exports((noisy_run, "live"), (run, "live"))
+
+
+def test_checks_survive_kills_of_their_host_and_workers(tmp_path, tape, noisy_run):
+    """Each kill of a worker selects the next of the four on the replay host."""
+    faults = [("kill_worker", progress) for progress in (0.3, 0.35, 0.4, 0.45)] + [("kill", 0.8)]
+    text = NOISY_ENVIRONMENT + QUIET_SIM + QUOTER + "[cluster]\nslice_messages = 1000\ncheckpoint_slices = 2\n"
+    for action, progress in faults:
+        text += f'[[faults.event]]\naction = "{action}"\nnode = "host-2"\nprogress = {progress}\n'
+    summary = read_summary(run_spec(tmp_path, tape, text))
+    assert summary["counters"]["audits_resumed"] > 0
+    [actual], expected = summary["strategies"], read_summary(noisy_run)["strategies"][1]
+    for strategy in (actual, expected):
+        del strategy["sim_vs_live"]["first_divergence"]["annotations"]
+    assert actual == expected
 
 
 @pytest.mark.parametrize("bug", ["drop_report", "duplicate_report", "skip_gap"])
@@ -189,8 +211,11 @@ def test_bundle_replaces_the_run_directory(tmp_path, tape, noisy_run):
 
     run_program("diff", f"{bundle}:live", f"{bundle}:replay")
     content = bundle.read_bytes()
-    bundle.write_bytes(content[:20] + bytes([content[20] ^ 1]) + content[21:])
-    run_program("diff", f"{bundle}:live", f"{bundle}:replay", expected_status=3)
+    # The blocks are zstd frames in the order of their streams' names: two audits, and then the feed's manifests.
+    block_offsets = [match.start() for match in re.finditer(re.escape(b"\x28\xb5\x2f\xfd"), content)]
+    for offset, path in [(block_offsets[0] + 11, "sim"), (block_offsets[2] + 11, "replay")]:
+        bundle.write_bytes(content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1:])
+        run_program("diff", f"{bundle}:live", f"{bundle}:{path}", expected_status=3)
     bundle.write_bytes(content[:-1])
     assert "damaged" in run_program("verify", bundle, expected_status=3).stderr
     bundle.write_bytes(content[:8] + b"\x02" + content[9:])
