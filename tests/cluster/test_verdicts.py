@@ -218,8 +218,8 @@ def test_bundle_replaces_the_run_directory(tmp_path, tape, noisy_run):
         run_program("diff", f"{bundle}:live", f"{bundle}:{path}", expected_status=3)
     bundle.write_bytes(content[:-1])
     assert "damaged" in run_program("verify", bundle, expected_status=3).stderr
-    bundle.write_bytes(content[:8] + b"\x02" + content[9:])
-    assert "format version 2" in run_program("verify", bundle, expected_status=2).stderr
+    bundle.write_bytes(content[:8] + b"\x7f" + content[9:])
+    assert "format version 127" in run_program("verify", bundle, expected_status=2).stderr
 
 
 def test_usage_errors_name_the_fix(noisy_run, tape):
