@@ -52,3 +52,12 @@ Tolerances cannot tell a 4 ms delay from a 4 ms bug, so `environment` needs exac
 
 The corpus of 1,215 pairs takes 77 CPU seconds on a loaded 2-core machine, including the runs themselves and their
 exports. The cost at the scale of a full night has not been measured.
+
+## Publishing verdicts early
+
+Hosts tell the launcher which sessions are sealed, and its threads judge a strategy as soon as all of its streams are.
+Polling the journal instead would rescan the replicas' directories for each open stream. A replica can lose or repair its
+disk during such a read, so a result that met a read error is not published, and is computed again after the run.
+
+The peaks come from the scan that the verdicts need anyway. The position difference needs the fills of `sim` and `live` in
+one order. Keeping a day's fills in memory would be unbounded, so the two scans advance in turn, by the time of their next fills.
