@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <array>
-#include <cstdio>
 
 #include "base/error.h"
 
@@ -15,13 +14,13 @@ namespace {
 constexpr std::size_t kLogPipeCapacity = 64 << 10;
 constexpr std::size_t kMaxDiscardedTailSize = 2 << 10;
 
-// A log that cannot be written is no reason to stop.
-void write_to_standard_error(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stderr); }
-
 }  // namespace
 
-BoundedLog::BoundedLog(EventLoop& loop, std::size_t max_size, EventLoop::Callback on_overflow)
-    : loop_(loop), remaining_size_(max_size), on_overflow_(std::move(on_overflow)) {
+BoundedLog::BoundedLog(EventLoop& loop, int target_descriptor, std::size_t max_size, EventLoop::Callback on_overflow)
+    : loop_(loop),
+      target_descriptor_(target_descriptor),
+      remaining_size_(max_size),
+      on_overflow_(std::move(on_overflow)) {
   std::array<int, 2> descriptors{};
   check_system_call(pipe2(descriptors.data(), O_CLOEXEC), "pipe2");
   read_end_ = FileDescriptor(descriptors[0]);
@@ -35,7 +34,7 @@ BoundedLog::~BoundedLog() { loop_.unwatch_descriptor(read_end_.get()); }
 void BoundedLog::flush_output() {
   copy_output();
   if (!discarded_tail_.empty() && !discarded_tail_.ends_with('\n')) discarded_tail_ += '\n';
-  write_to_standard_error(discarded_tail_);
+  write_text(discarded_tail_);
   discarded_tail_.clear();
 }
 
@@ -45,7 +44,7 @@ void BoundedLog::copy_output() {
   if (read_size <= 0) return;
   const std::string_view text(buffer.data(), read_size);
   const std::size_t copied_size = std::min(text.size(), remaining_size_);
-  write_to_standard_error(text.substr(0, copied_size));
+  write_text(text.substr(0, copied_size));
   remaining_size_ -= copied_size;
   if (copied_size == text.size()) return;
 
@@ -53,8 +52,16 @@ void BoundedLog::copy_output() {
   discarded_tail_.erase(0, discarded_tail_.size() - std::min(discarded_tail_.size(), kMaxDiscardedTailSize));
   if (has_overflowed_) return;
   has_overflowed_ = true;
-  write_to_standard_error("\n");
+  write_text("\n");
   on_overflow_();
+}
+
+void BoundedLog::write_text(std::string_view text) const {
+  try {
+    write_all(target_descriptor_, to_bytes(text));
+  } catch (const Error&) {
+    // A log that cannot be written is no reason to stop.
+  }
 }
 
 }  // namespace lomond

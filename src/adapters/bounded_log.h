@@ -1,4 +1,4 @@
-// Copies the standard output and error of a strategy's processes to this process's standard error, up to a limit.
+// Copies the standard output and error of a strategy's processes to another descriptor, up to a limit.
 #pragma once
 
 #include "io/event_loop.h"
@@ -8,7 +8,7 @@ namespace lomond {
 class BoundedLog {
  public:
   // on_overflow is called once, when the output first exceeds max_size bytes.
-  BoundedLog(EventLoop& loop, std::size_t max_size, EventLoop::Callback on_overflow);
+  BoundedLog(EventLoop& loop, int target_descriptor, std::size_t max_size, EventLoop::Callback on_overflow);
   BoundedLog(const BoundedLog&) = delete;
   BoundedLog& operator=(const BoundedLog&) = delete;
   ~BoundedLog();
@@ -19,8 +19,10 @@ class BoundedLog {
 
  private:
   void copy_output();
+  void write_text(std::string_view text) const;
 
   EventLoop& loop_;
+  int target_descriptor_;
   std::size_t remaining_size_;
   EventLoop::Callback on_overflow_;
   FileDescriptor read_end_;

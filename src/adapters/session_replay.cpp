@@ -23,6 +23,23 @@ CheckResult replay_to_end(RecordedSession& session, StrategyRunner& runner) {
   return result;
 }
 
+CheckResult construct_and_replay(const ReplayCheck& check, RecordSource& source, SliceSource& slices,
+                                 CallMonitor& monitor, std::optional<StrategyRunner>& runner) {
+  const std::optional<SessionHeader> header = read_session_header(source);
+  if (!header) return CheckAborted{"the session has not started"};
+  SessionHeader runner_header = *header;
+  runner_header.config.strategy = check.strategy;
+  try {
+    runner.emplace(runner_header, construct_strategy(check.create_strategy, monitor), monitor);
+    RecordedSession session(*header, source, slices);
+    return replay_to_end(session, *runner);
+  } catch (const DigestMismatchError& error) {
+    return InputMismatch{error.first_event_index, error.last_event_index};
+  } catch (const HaltError& error) {
+    return CheckAborted{error.what()};
+  }
+}
+
 }  // namespace
 
 std::optional<OutputMismatch> SessionReplay::replay_inputs(std::uint64_t input_limit) {
@@ -73,19 +90,10 @@ std::optional<OutputMismatch> SessionReplay::compare_outputs() {
 
 CheckResult run_replay_check(const ReplayCheck& check, RecordSource& source, SliceSource& slices,
                              CallMonitor& monitor) {
-  const std::optional<SessionHeader> header = read_session_header(source);
-  if (!header) return CheckAborted{"the session has not started"};
-  SessionHeader runner_header = *header;
-  runner_header.config.strategy = check.strategy;
-  try {
-    StrategyRunner runner(runner_header, construct_strategy(check.create_strategy, monitor), monitor);
-    RecordedSession session(*header, source, slices);
-    return replay_to_end(session, runner);
-  } catch (const DigestMismatchError& error) {
-    return InputMismatch{error.first_event_index, error.last_event_index};
-  } catch (const HaltError& error) {
-    return CheckAborted{error.what()};
-  }
+  std::optional<StrategyRunner> runner;
+  CheckResult result = construct_and_replay(check, source, slices, monitor, runner);
+  if (check.save_result) check.save_result(result);
+  return result;
 }
 
 }  // namespace lomond

@@ -40,6 +40,8 @@ class SessionReplay {
 struct ReplayCheck {
   StrategyConfig strategy;  // May differ from the session's, which still selects the inputs.
   std::function<std::unique_ptr<Strategy>()> create_strategy;
+  // If present, it receives the result before the strategy's destructor runs, which may crash or never return.
+  std::function<void(const CheckResult&)> save_result;
 };
 
 // `source` is positioned at the session's header. Throws Error for a damaged journal.

@@ -28,13 +28,13 @@ void configure_strategy_process() {
 }
 
 StrategyProcess::StrategyProcess(EventLoop& loop, CallMonitor& monitor, StrategyLimits limits,
-                                 WarningHandler on_warning)
+                                 WarningHandler on_warning, int log_descriptor)
     : loop_(loop),
       monitor_(monitor),
       limits_(limits),
       on_warning_(std::move(on_warning)),
       hang_detector_(monitor, limits.callback_timeout),
-      log_(loop, std::size_t{limits.log_mib} << 20, [this] {
+      log_(loop, log_descriptor, std::size_t{limits.log_mib} << 20, [this] {
         on_warning_(fmt::format("the strategy's output exceeded cluster.strategy_log_mib = {}; the rest is discarded",
                                 limits_.log_mib));
       }) {}
@@ -43,6 +43,15 @@ void StrategyProcess::start_process(ChildOptions options, std::function<void(con
   options.log_descriptor = log_.get_write_descriptor();
   process_.emplace(loop_, options,
                    [this, on_exit = std::move(on_exit)](int wait_status) { on_exit(finish_process(wait_status)); });
+}
+
+ProcessExit StrategyProcess::run_to_exit(const ChildOptions& options) {
+  Timer limit_check(loop_, [this] { enforce_limits(); });
+  limit_check.schedule_periodic(HangDetector::kCheckInterval);
+  ProcessExit result;
+  start_process(options, [&](const ProcessExit& process_exit) { result = process_exit; });
+  while (is_running()) loop_.run_once();
+  return result;
 }
 
 void StrategyProcess::enforce_limits() {
@@ -76,7 +85,7 @@ std::optional<ProcessExit> StrategyProcess::find_violation() {
   // A process may use twice the limit until a check finds it in a call, which gives the halt an event index. So may the
   // next process, which must reach that call again to halt there.
   const CallId call = monitor_.current_call;
-  const bool has_allowance = call == CallMonitor::kNoCall || monitor_.fatal_event_index != CallMonitor::kNoCall;
+  const bool has_allowance = call == CallMonitor::kNoCall || monitor_.fatal_call != CallMonitor::kNoCall;
   if (usage.private_memory_size <= (std::size_t{limits_.memory_mib} << 20) * (has_allowance ? 2 : 1))
     return std::nullopt;
   return ProcessExit{kMemoryLimit, call,
@@ -91,7 +100,6 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   ProcessExit result = violation_.value_or(ProcessExit{is_termination_request(wait_status) ? kOutsideKill : kOwnExit,
                                                        monitor_.current_call,
                                                        "the worker ended with " + describe_wait_status(wait_status)});
-  result.wait_status = wait_status;
   // The destructor follows the seal, so no verdict reports its failure.
   if (result.kind != kOutsideKill && get_call_kind(result.call) == CallKind::kDestructor) {
     on_warning_(fmt::format("{}, in {}", result.reason, describe_call(result.call)));

@@ -1,6 +1,8 @@
 // The successive child processes that run one strategy, with limits on their calls, memory and output.
 #pragma once
 
+#include <unistd.h>
+
 #include "adapters/bounded_log.h"
 #include "adapters/hang_detector.h"
 #include "io/process.h"
@@ -25,7 +27,6 @@ struct ProcessExit {
   Kind kind = Kind::kOwnExit;
   CallId call = CallMonitor::kNoCall;
   std::string reason;
-  int wait_status = 0;
 };
 
 // Prepares the calling process for a strategy's code.
@@ -35,10 +36,13 @@ class StrategyProcess {
  public:
   using WarningHandler = std::function<void(const std::string&)>;
 
-  StrategyProcess(EventLoop& loop, CallMonitor& monitor, StrategyLimits limits, WarningHandler on_warning);
+  StrategyProcess(EventLoop& loop, CallMonitor& monitor, StrategyLimits limits, WarningHandler on_warning,
+                  int log_descriptor = STDERR_FILENO);
 
   // on_exit may start the next process.
   void start_process(ChildOptions options, std::function<void(const ProcessExit&)> on_exit);
+  // Starts a process, and runs the loop and enforces the limits until it has ended.
+  ProcessExit run_to_exit(const ChildOptions& options);
   bool is_running() const { return process_.has_value(); }
   // These two require a running process.
   pid_t get_pid() const { return process_->get_pid(); }

@@ -26,7 +26,7 @@ void FailureTracker::record_outside_kill(const ProcessExit& process_exit) {
 
 void FailureTracker::record_worker_failure(const ProcessExit& process_exit) {
   if (++worker_failure_count_ < kMaxFailureCount) return;
-  if (monitor_.fatal_event_index == CallMonitor::kFirstCall) {
+  if (monitor_.fatal_call == CallMonitor::kFirstCall) {
     throw Error("{} cannot be sealed: {}", name_, process_exit.reason);
   }
   schedule_halt(HaltCause::kWorkerFailure, process_exit.call, process_exit.reason);
@@ -39,7 +39,8 @@ void FailureTracker::record_strategy_failure(const ProcessExit& process_exit) {
       process_exit.call == failed_call_ || (kind != CallKind::kInput && kind == get_call_kind(failed_call_));
   failed_call_ = process_exit.call;
   ++strategy_failure_count_;
-  if (is_repeated || strategy_failure_count_ >= kMaxFailureCount ||
+  const bool was_halting = monitor_.fatal_call != CallMonitor::kNoCall;
+  if (is_repeated || was_halting || strategy_failure_count_ >= kMaxFailureCount ||
       process_exit.kind == ProcessExit::Kind::kMemoryLimit) {
     schedule_halt(HaltCause::kStrategyFailure, process_exit.call, process_exit.reason);
   }
@@ -47,7 +48,7 @@ void FailureTracker::record_strategy_failure(const ProcessExit& process_exit) {
 
 // One process may try to reach the call, which saves the events before it.
 void FailureTracker::schedule_halt(HaltCause cause, CallId call, const std::string& reason) {
-  if (call != CallMonitor::kNoCall && monitor_.fatal_event_index == CallMonitor::kNoCall) {
+  if (call != CallMonitor::kNoCall && monitor_.fatal_call == CallMonitor::kNoCall) {
     monitor_.set_fatal_call(call, cause, reason);
   } else {
     monitor_.set_fatal_call(CallMonitor::kFirstCall, cause, fmt::format("{}, in {}", reason, describe_call(call)));

@@ -39,7 +39,7 @@ void record_resource_usage(const std::string& stage) {
   getrusage(RUSAGE_SELF, &usage);
   get_counter("cpu_ms." + stage) =
       (usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1000 + (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1000;
-  get_counter("peak_memory_kib." + stage) = usage.ru_maxrss;
+  get_counter("peak_memory_kib." + stage) = read_peak_memory_size() >> 10;
 }
 
 }  // namespace

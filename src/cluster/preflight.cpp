@@ -38,12 +38,9 @@ void check_strategies(const RunSpec& spec) {
       encode_value(CheckRequest{spec.strategies, export_shared_inputs(list_shared_inputs(spec))}),
       {message.get(), page_file.get()}};
   StrategyProcess process(loop, page.monitor, get_strategy_limits(spec.cluster), [](const std::string&) {});
-  Timer limit_check(loop, [&] { process.enforce_limits(); });
-  limit_check.schedule_periodic(HangDetector::kCheckInterval);
   while (page.next_strategy_index < spec.strategies.size()) {
     const std::size_t first_index = page.next_strategy_index;
-    process.start_process(options, [](const ProcessExit&) {});
-    while (process.is_running()) loop.run_once();
+    process.run_to_exit(options);
     // The entries that follow with the same build would each cost another timeout.
     std::size_t& index = page.next_strategy_index;
     index = std::clamp(index, first_index + 1, spec.strategies.size());

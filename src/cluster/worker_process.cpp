@@ -60,7 +60,7 @@ class Worker {
     } else if (path_ == SessionPath::kSim) {
       run_simulation(setup, store_, slices_, get_page().monitor);
     } else if (CheckWriter writer(store_, stream_); !writer.has_result()) {
-      writer.write_result(run_check(setup, writer));
+      run_check(setup, writer);
     }
     get_page().is_finished = true;
   }
@@ -105,16 +105,19 @@ class Worker {
   }
 
   // A restarted replay begins at on_start again, so that it never depends on the strategy's on_save.
-  CheckResult run_check(const SessionSetup& setup, CheckWriter& writer) {
+  void run_check(const SessionSetup& setup, CheckWriter& writer) {
     CallMonitor& monitor = get_page().monitor;
-    if (monitor.fatal_event_index == CallMonitor::kFirstCall) return CheckAborted{monitor.fatal_reason.data()};
-    if (is_audit(path_)) {
-      return run_venue_audit(
-          {launch_.config, get_original_stream(), ReadMode::kFollow, &writer, setup.checkpoint_slices}, store_,
-          slices_);
+    const auto save_result = [&](const CheckResult& result) { writer.write_result(result); };
+    if (monitor.fatal_call == CallMonitor::kFirstCall) {
+      save_result(CheckAborted{monitor.fatal_reason.data()});
+    } else if (is_audit(path_)) {
+      save_result(
+          run_venue_audit({launch_.config, get_original_stream(), ReadMode::kFollow, &writer, setup.checkpoint_slices},
+                          store_, slices_));
+    } else {
+      run_replay_check({launch_.config.strategy, setup.create_strategy, save_result},
+                       *open_paced_source(store_, get_original_stream(), 0, ReadMode::kFollow), slices_, monitor);
     }
-    return run_replay_check({launch_.config.strategy, setup.create_strategy},
-                            *open_paced_source(store_, get_original_stream(), 0, ReadMode::kFollow), slices_, monitor);
   }
 
   WorkerLaunch launch_;

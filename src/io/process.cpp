@@ -14,6 +14,7 @@
 #include <array>
 #include <cstdio>
 #include <cstring>
+#include <fstream>
 
 #include "base/error.h"
 
@@ -70,6 +71,15 @@ void SharedMapping::allocate_huge_page(std::size_t offset) const {
   madvise(get_data() + offset, kHugePageSize, MADV_COLLAPSE);
 }
 
+std::size_t read_peak_memory_size() {
+  std::ifstream status("/proc/self/status");
+  std::size_t size_kib = 0;
+  for (std::string word; size_kib == 0 && status >> word;) {
+    if (word == "VmHWM:") status >> size_kib;
+  }
+  return size_kib << 10;
+}
+
 ChildProcess::ChildProcess(EventLoop& loop, const ChildOptions& options, std::function<void(int)> on_exit)
     : loop_(loop), is_group_leader_(options.is_group_leader) {
   const FileDescriptor input = create_memory_file(0);
@@ -124,9 +134,11 @@ int ChildProcess::reap_child() {
   int status = 0;
   rusage usage{};
   TEMP_FAILURE_RETRY(wait4(pid_, &status, 0, &usage));
+  // A child inherits this process's peak, so a value that does not exceed it says nothing about the child.
+  const std::size_t peak_memory_size = static_cast<std::size_t>(usage.ru_maxrss) << 10;
   final_usage_ = {(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * kSecond +
                       (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) * kMicrosecond,
-                  static_cast<std::size_t>(usage.ru_maxrss) << 10};
+                  peak_memory_size > read_peak_memory_size() ? peak_memory_size : 0};
   loop_.unwatch_descriptor(pid_descriptor_.get());
   pid_descriptor_ = {};
   return status;

@@ -49,9 +49,12 @@ struct ChildOptions {
 
 struct ProcessUsage {
   Duration cpu_time = 0;
-  std::size_t memory_size = 0;          // Resident bytes; for a process that has ended, their peak.
+  std::size_t memory_size = 0;          // Resident bytes; for a process that has ended, their peak or 0.
   std::size_t private_memory_size = 0;  // Resident bytes that belong to no file or shared mapping.
 };
+
+// Of this process. Unlike ru_maxrss, it excludes the memory of the process that started it.
+std::size_t read_peak_memory_size();
 
 // Runs this program again. Destroying the object kills and reaps the child.
 class ChildProcess {

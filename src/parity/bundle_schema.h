@@ -42,7 +42,8 @@ template <> struct Schema<RunContents> : StructSchema<Positional{5},
     Field<3, &RunContents::annotations>,
     Field<4, &RunContents::callback_timeout>,
     Field<5, &RunContents::program_hash>,
-    Field<6, &RunContents::rules>> {};
+    Field<6, &RunContents::rules>,
+    Field<7, &RunContents::strategy_memory_mib>> {};
 
 template <> struct Schema<BlockExtent> : StructSchema<Positional{3},
     Field<1, &BlockExtent::offset>,

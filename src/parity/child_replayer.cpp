@@ -3,11 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "adapters/hang_detector.h"
 #include "adapters/session_replay.h"
 #include "adapters/strategy_process.h"
 #include "base/text.h"
-#include "base/units.h"
 #include "io/process.h"
 #include "io/temporary_directory.h"
 #include "parity/bundle.h"
@@ -20,6 +18,7 @@ namespace lomond {
 namespace {
 
 constexpr std::size_t kMaxQuotedLogSize = 300;
+constexpr int kMaxReplayAttempts = 8;
 
 struct ReplayRequest {
   std::string run_path;
@@ -31,16 +30,16 @@ struct ReplayRequest {
   std::string result_path;
 };
 
-// Returns how the child failed, or an empty string.
-std::string run_child(const ChildOptions& options, const CallMonitor& monitor, Duration callback_timeout) {
+// Repeats a child that was killed from outside.
+ProcessExit run_child(const ChildOptions& options, CallMonitor& monitor, const RunContents& run) {
   EventLoop loop;
-  std::optional<int> status;
-  const ChildProcess child(loop, options, [&](int wait_status) { status = wait_status; });
-  for (HangDetector detector(monitor, callback_timeout); !status; loop.run_once(HangDetector::kCheckInterval)) {
-    if (detector.check_for_hang(child.get_pid()))
-      return fmt::format("a callback took more than {}", format_duration(callback_timeout));
+  StrategyProcess process(
+      loop, monitor, {.callback_timeout = run.callback_timeout, .memory_mib = run.strategy_memory_mib},
+      [](const std::string&) {}, options.log_descriptor);
+  for (int attempt = 1;; ++attempt) {
+    ProcessExit result = process.run_to_exit(options);
+    if (result.kind != ProcessExit::Kind::kOutsideKill || attempt == kMaxReplayAttempts) return result;
   }
-  return *status == 0 ? "" : "the process ended with " + describe_wait_status(*status);
 }
 
 }  // namespace
@@ -62,14 +61,16 @@ CheckResult replay_in_child_process(const SessionScan& session, const SessionSca
   const FileDescriptor log = open_file(log_path, O_WRONLY | O_CREAT);
   const FileDescriptor monitor_file = create_memory_file(sizeof(CallMonitor));
   const SharedMapping mapping(monitor_file.get(), true);
-  const CallMonitor& monitor = *std::construct_at(mapping.get_data<CallMonitor>());
+  CallMonitor& monitor = *std::construct_at(mapping.get_data<CallMonitor>());
   const ChildOptions options{{kReplayCheckCommand}, encode_value(request), {monitor_file.get()}, log.get()};
 
-  const std::string failure = run_child(options, monitor, strategy_owner.run->get_contents().callback_timeout);
-  if (failure.empty()) return decode_value<CheckResult>(to_bytes(read_file(request.result_path)));
+  const ProcessExit child_exit = run_child(options, monitor, strategy_owner.run->get_contents());
+  if (std::filesystem::exists(request.result_path))
+    return decode_value<CheckResult>(to_bytes(read_file(request.result_path)));
   const std::string text = read_file(log_path);
-  return CheckAborted{fmt::format(
-      "{}: {}", failure, trim_whitespace(text.substr(text.size() - std::min(text.size(), kMaxQuotedLogSize))))};
+  return CheckAborted{
+      fmt::format("{}, in {}: {}", child_exit.reason, describe_call(child_exit.call),
+                  trim_whitespace(text.substr(text.size() - std::min(text.size(), kMaxQuotedLogSize))))};
 }
 
 void serve_replay_request() {
@@ -81,11 +82,12 @@ void serve_replay_request() {
   const auto run = std::filesystem::is_directory(request.run_path)
                        ? std::make_unique<RunReader>(RunArchive(request.run_path))
                        : open_bundle(request.run_path);
-  const ReplayCheck check{request.strategy, [&] { return load_strategy(request.strategy, request.builds_directory); }};
-  const CheckResult result =
-      run_replay_check(check, *run->get_store().open_source(request.stream, 0, ReadMode::kCommitted),
-                       *run->open_slices(request.session_symbols), *monitor.get_data<CallMonitor>());
-  replace_file(request.result_path, to_text(encode_value(result)));
+  const ReplayCheck check{
+      request.strategy, [&] { return load_strategy(request.strategy, request.builds_directory); },
+      [&](const CheckResult& result) { replace_file(request.result_path, to_text(encode_value(result))); }};
+  run_replay_check(check, *run->get_store().open_source(request.stream, 0, ReadMode::kCommitted),
+                   *run->open_slices(request.session_symbols), *monitor.get_data<CallMonitor>());
+  _exit(0);  // No limit applies to a plugin's static destructors.
 }
 
 }  // namespace lomond

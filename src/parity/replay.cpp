@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "parity/event_reader.h"
 #include "runtime/halt_error.h"
+#include "runtime/heap_fill.h"
 #include "runtime/python_build.h"
 #include "runtime/strategy_loader.h"
 #include "runtime/strategy_runner.h"
@@ -35,6 +36,8 @@ class InteractiveReplay {
         source_(session.open_records()),
         slices_(session.run->open_slices(session.get_config().strategy.symbols)),
         recorded_(*session.header, *source_, *slices_),
+        // A halt may recur only with the fill byte of its own path.
+        heap_fill_(monitor_, session.get_halt() != nullptr ? session.path : "replay"),
         runner_(*session.header, load_build(session, options.build_path), monitor_) {}
 
   ReplayResult replay_session() {
@@ -107,7 +110,8 @@ class InteractiveReplay {
   std::unique_ptr<RecordSource> source_;
   std::unique_ptr<SliceSource> slices_;
   RecordedSession recorded_;
-  CallMonitor monitor_;
+  CallMonitor monitor_{.current_call = make_call_id(CallKind::kConstructor, 0)};
+  HeapFill heap_fill_;
   StrategyRunner runner_;
   SessionReplay replay_{recorded_, runner_};
 };

@@ -13,7 +13,8 @@ RunContents describe_archive(const RunArchive& archive) {
                        .annotations = archive.read_annotations(),
                        .callback_timeout = archive.get_spec().cluster.callback_timeout,
                        .program_hash = archive.get_record().program_hash,
-                       .rules = archive.get_record().rules};
+                       .rules = archive.get_record().rules,
+                       .strategy_memory_mib = archive.get_spec().cluster.strategy_memory_mib};
   if (archive.get_record().kind == RunKind::kBacktest) contents.paths = {"sim"};
   for (const StrategySpec& strategy : archive.get_spec().strategies)
     contents.strategy_names.push_back(strategy.sim.strategy.name);

@@ -31,6 +31,7 @@ struct RunContents {
   Duration callback_timeout = 0;
   std::uint64_t program_hash = 0;  // Of the build that wrote the run.
   RuleVersions rules;
+  std::uint32_t strategy_memory_mib = ClusterShape().strategy_memory_mib;
 };
 
 // Any thread may call any member.

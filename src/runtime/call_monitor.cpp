@@ -26,7 +26,7 @@ std::string describe_call(CallId call) {
 }
 
 void CallMonitor::set_fatal_call(CallId call, HaltCause cause, std::string_view reason) {
-  fatal_event_index = call;
+  fatal_call = call;
   fatal_cause = cause;
   fatal_reason = {};
   reason.copy(fatal_reason.data(), fatal_reason.size() - 1);

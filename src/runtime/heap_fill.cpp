@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <cstring>
 
@@ -47,6 +48,13 @@ Function* find_next_definition(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
+constinit std::atomic<void* (*)(std::size_t) noexcept> next_malloc = nullptr;
+
+[[maybe_unused, gnu::noinline]] void* allocate_and_fill(std::size_t size) noexcept {
+  if (next_malloc == nullptr) next_malloc = find_next_definition<void*(std::size_t) noexcept>("malloc");
+  return fill_block(next_malloc.load()(size), 0, size);
+}
+
 }  // namespace
 
 HeapFill::HeapFill(const CallMonitor& monitor, std::string_view path) {
@@ -63,8 +71,9 @@ HeapFill::~HeapFill() { fill_state = {}; }
 extern "C" {
 
 void* malloc(std::size_t size) noexcept {
-  static const auto allocate = lomond::find_next_definition<void*(std::size_t)>("malloc");
-  return lomond::fill_block(allocate(size), 0, size);
+  // The harness's own allocations pay for two tests and a jump.
+  const auto allocate = lomond::next_malloc.load(std::memory_order_relaxed);
+  return allocate != nullptr && !lomond::is_fill_active() ? allocate(size) : lomond::allocate_and_fill(size);
 }
 
 void* realloc(void* block, std::size_t size) noexcept {

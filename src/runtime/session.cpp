@@ -53,7 +53,7 @@ std::optional<SessionEnd> Session::read_end() {
   for (Decoder decoder(record); !decoder.is_at_end();) decode_session_entry(decoder, entry);
   if (const auto* frontier = std::get_if<Frontier>(&entry)) {
     // This process halts without recovery, at the first event that the stream lacks.
-    if (monitor_.fatal_event_index == CallMonitor::kFirstCall) input_count_ = frontier->input_count;
+    if (monitor_.fatal_call == CallMonitor::kFirstCall) input_count_ = frontier->input_count;
   }
   if (!std::holds_alternative<SessionEnd>(entry)) return std::nullopt;
   sink_->seal_stream();

@@ -48,10 +48,10 @@ std::string truncate_exception_text(std::string_view text) {
 std::unique_ptr<Strategy> construct_strategy(const std::function<std::unique_ptr<Strategy>()>& create_strategy,
                                              CallMonitor& monitor) {
   constexpr CallId kCall = make_call_id(CallKind::kConstructor, 0);
-  if (monitor.fatal_event_index == CallMonitor::kFirstCall) {
+  if (monitor.fatal_call == CallMonitor::kFirstCall) {
     throw HaltError(monitor.fatal_cause, "{}", monitor.fatal_reason.data());
   }
-  if (monitor.fatal_event_index == kCall) throw_fatal_call(monitor, describe_call(kCall));
+  if (monitor.fatal_call == kCall) throw_fatal_call(monitor, describe_call(kCall));
   monitor.begin_call(kCall);
   try {
     std::unique_ptr<Strategy> strategy = create_strategy();
@@ -75,7 +75,7 @@ StrategyRunner::StrategyRunner(const SessionHeader& header, std::unique_ptr<Stra
     : context_(header.config, header.rules),
       strategy_(std::move(strategy)),
       monitor_(monitor),
-      fatal_event_index_(get_call_event_index(monitor.fatal_event_index)),
+      fatal_event_index_(get_call_event_index(monitor.fatal_call)),
       first_live_key_(header.config.strategy.start_time > 0 ? get_last_key_at(header.config.strategy.start_time) + 1
                                                             : 0),
       has_normalization_v1_(header.rules.normalization == 1) {}
@@ -85,8 +85,8 @@ StrategyRunner::~StrategyRunner() { destroy_strategy(std::move(strategy_), conte
 void StrategyRunner::call_strategy(CallKind kind, const std::function<void()>& call) {
   const std::uint64_t event_index = context_.get_input_count();
   const CallId call_id = make_call_id(kind, event_index);
-  if (call_id == monitor_.fatal_event_index || (kind == CallKind::kStop && event_index >= fatal_event_index_)) {
-    throw_fatal_call(monitor_, describe_call(monitor_.fatal_event_index));
+  if (call_id == monitor_.fatal_call || (kind == CallKind::kStop && event_index >= fatal_event_index_)) {
+    throw_fatal_call(monitor_, describe_call(monitor_.fatal_call));
   }
   monitor_.begin_call(call_id);
   try {
@@ -102,7 +102,7 @@ void StrategyRunner::throw_callback_failure(const Input& input) {
 }
 
 void StrategyRunner::throw_earlier_failure(const Input& input) const {
-  const CallId call = monitor_.fatal_event_index;
+  const CallId call = monitor_.fatal_call;
   throw_fatal_call(monitor_, get_call_kind(call) == CallKind::kInput ? "the callback for " + describe_input(input)
                                                                      : describe_call(call));
 }
@@ -122,7 +122,7 @@ void StrategyRunner::stop_strategy() {
 }
 
 std::optional<Bytes> StrategyRunner::save_state() {
-  if (monitor_.fatal_event_index != CallMonitor::kNoCall || timer_chains_.has_open_chain(context_.get_time()))
+  if (monitor_.fatal_call != CallMonitor::kNoCall || timer_chains_.has_open_chain(context_.get_time()))
     return std::nullopt;
   std::optional<std::string> state;
   call_strategy(CallKind::kSave, [&] { state = strategy_->on_save(); });

@@ -27,14 +27,15 @@ def write_strategies(directory, class_bodies):
     return "".join(f'[[strategy]]\npython = "{name}.py"\n' for name in class_bodies)
 
 
-def run_strategies(directory, tape, command, class_bodies, cluster_keys="", expected_status=3):
+def run_strategies(directory, tape, command, class_bodies, cluster_keys="", expected_status=3,
+                   correct_verdict="identical"):
     """Runs them beside a correct strategy. Returns the halts of their `sim` sessions by name, and standard error."""
     text = f"[cluster]\n{cluster_keys}\n{CORRECT_STRATEGY}{write_strategies(directory, class_bodies)}"
     spec, output_directory = write_spec(directory, tape, text)
     result = run_program(command, spec, "--output", output_directory, expected_status=expected_status)
     halts = {strategy["name"]: strategy["sim"].get("halt") for strategy in read_summary(output_directory)["strategies"]}
     assert halts.pop("correct") is None
-    assert command == "backtest" or read_verdicts(output_directory)["correct"] == IDENTICAL
+    assert command == "backtest" or read_verdicts(output_directory)["correct"] == (correct_verdict, "identical")
     return halts, result.stderr
 
 
@@ -44,6 +45,7 @@ def test_uninitialized_heap_memory_is_a_divergence(tmp_path, tape):
                    f'parameters = {{ source = "{source}" }}\n' for source in [*sources, "calloc"])
     assert read_verdicts(run_spec(tmp_path, tape, text, expected_status=1)) == \
         {"calloc": IDENTICAL, **dict.fromkeys(sources, ("strategy", "strategy"))}
+    assert b"differ" in run_program("replay", f"{tmp_path}/run:sim", "--strategy", "member", expected_status=1).stdout
 
 
 @each_command
@@ -112,6 +114,16 @@ def test_constructor_and_destructor_have_the_timeout(tmp_path, tape, command):
     assert halts == {"constructor": {"cause": "strategy_failure", "event_index": 0, "reason": reason + "constructor"},
                      "destructor": None}
     assert f"warning: sim/destructor: {reason}destructor" in errors
+
+
+def test_failing_destructor_changes_no_reconciliation(tmp_path, tape):
+    halts, _ = run_strategies(tmp_path, tape, "run", {"crashing": "def __del__(self):\n    os.abort()"},
+                              '[environment.sim]\nfeed_delay = "1ms"', expected_status=0, correct_verdict="environment")
+    assert halts == {"crashing": None} and read_verdicts(tmp_path / "run")["crashing"] == ("environment", "identical")
+    backtest = run_spec(tmp_path, tape, '[environment]\nfeed_delay = "2ms"\n[[strategy]]\npython = "crashing.py"',
+                        name="backtest", command="backtest")
+    result = run_program("diff", f"{backtest}:sim", f"{tmp_path}/run:live", "--strategy", "crashing", expected_status=1)
+    assert b"crashing: environment" in result.stdout
 
 
 def test_crashing_constructor_hides_no_later_input_error(tmp_path, tape):

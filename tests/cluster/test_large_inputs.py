@@ -21,7 +21,7 @@ class ModelReader(lomond.Strategy):
     def on_trade(self, context, event):
         context.record_signal("checksum", self.checksum)
 """
-SPEC = '[environment]\nfeed_delay = { csv = "delays.csv" }\n' + "".join(
+SPEC = '[environment]\nfeed_delay = { csv = "delays.csv" }\norder_delay = { csv = "delays.csv" }\n' + "".join(
     f'[[strategy]]\nname = "reader-{index}"\npython = "reader.py"\nparameters = {{ model_file = "model.bin" }}\n'
     for index in range(4))
 # Each path kills itself once, at the end, and then resumes from a checkpoint.
@@ -77,8 +77,15 @@ def test_shared_inputs_reach_every_session_and_are_stored_once(run):
     assert first_event["delivery_timestamp"] - first_event["exchange_timestamp"] in SAMPLES
     assert len(MODEL) < measure_size(run) < 2 * len(MODEL)
     counters = read_summary(run)["counters"]
-    assert all(counters[f"peak_memory_kib.{role}"] << 10 < 8 * len(MODEL) for role in ("engine", "gateway", "sim_host"))
+    assert all(counters[f"peak_memory_kib.{role}"] << 10 < 3 * len(MODEL) for role in ("engine", "gateway", "sim_host"))
     run_program("verify", run)
+
+
+def test_shared_inputs_reach_other_machines(network, tape, run):
+    write_inputs(network.directory)
+    network.start_machines(3, 'feed = "unicast"\n[[machine]]\nname = "machine[1-3]"\naddress = "192.0.2.[1-3]"\n')
+    distributed_run = run_spec(network.directory, tape, SPEC, "--cluster", network.cluster_file)
+    run_program("diff", f"{distributed_run}:live", f"{run}:live")
 
 
 def test_bundle_holds_its_shared_inputs(tmp_path, run):

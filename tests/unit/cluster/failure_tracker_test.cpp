@@ -11,9 +11,9 @@ using enum ProcessExit::Kind;
 
 class FailureTrackerTest : public testing::Test {
  protected:
-  static constexpr int kMaxExitCount = 1000;
+  static constexpr int kMaxExitCount = 2 * FailureTracker::kMaxKillCount;
 
-  bool is_halting() const { return monitor_.fatal_event_index != CallMonitor::kNoCall; }
+  bool is_halting() const { return monitor_.fatal_call != CallMonitor::kNoCall; }
 
   int count_exits_until_halt(ProcessExit::Kind kind, CallId call) {
     int exit_count = 0;
@@ -34,7 +34,7 @@ TEST_F(FailureTrackerTest, NeverAttributesOutsideKillsToTheStrategy) {
 TEST_F(FailureTrackerTest, DoesNotCountAKillAsTheFirstCrash) {
   tracker_.record_exit({kOutsideKill, 7, "reason"});
   EXPECT_EQ(count_exits_until_halt(kOwnExit, 7), 2);
-  EXPECT_EQ(monitor_.fatal_event_index, 7U);
+  EXPECT_EQ(monitor_.fatal_call, 7U);
   EXPECT_EQ(monitor_.fatal_cause, HaltCause::kStrategyFailure);
 }
 
@@ -47,7 +47,7 @@ TEST_F(FailureTrackerTest, AttributesFailuresOutsideCallsToTheWorker) {
 TEST_F(FailureTrackerTest, RunsNoStrategyCodeAfterTheFatalCallWasNotReached) {
   EXPECT_EQ(count_exits_until_halt(kMemoryLimit, 900), 1);
   tracker_.record_exit({kOwnExit, 812, "reason"});
-  EXPECT_EQ(monitor_.fatal_event_index, CallMonitor::kFirstCall);
+  EXPECT_EQ(monitor_.fatal_call, CallMonitor::kFirstCall);
   EXPECT_STREQ(monitor_.fatal_reason.data(), "reason, in the callback for event 812");
 }
 

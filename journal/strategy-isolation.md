@@ -1,0 +1,69 @@
+# Strategy isolation
+
+A process per strategy kept one strategy's crash from the others, but not its use of time, memory and disk. Some failures of the harness
+were also attributed to the strategy. All figures are from a virtual machine with 2 cores that was shared with builds.
+
+## Whose failure it is
+
+The monitor showed one value for every call without an input. Successive `on_save` calls looked like one long call, four kills in any of them
+looked like a repeated failure, and the halting process knew no event index. A call's id now holds its kind and event index, and a counter
+separates equal ids. An input still costs the same two stores.
+
+| Repeated kills from outside | Why not |
+|---|---|
+| Never halt | A call that exhausts the machine's memory, or kills its own process, repeats forever |
+| Fail the host | One strategy then stops the run |
+| Halt after 32 in one call, with the new cause `worker_failure` | Chosen |
+
+The destructor runs after the seal. Destroying the strategy first would put a blocking destructor into the verdict, but would discard a complete
+day's result and cost a second timeout and a recovery. It gets a warning instead. The first version missed that replay checks destroyed the strategy before
+they saved their result.
+
+## Uninitialized memory
+
+| Option | Result |
+|---|---|
+| `mallopt(M_PERTURB)` | A reused 64-byte block kept its zeros, because the thread cache of glibc 2.36 bypasses it. It would also fill every slice |
+| Wrap `malloc`, with a function-local static and one shared path | `malloc(64)` and `free` took 17 ns instead of 9 ns, in one noisy run |
+| Wrap `malloc` with a tail call, and fill only while the monitor shows a call | 9.3-9.5 ns against 9.0-9.2 ns outside calls, and 11.5-11.8 ns inside. Chosen |
+
+Filling commits memory that a strategy has only reserved, so only 64 KiB of each block and 16 MiB beyond that are filled. The customary
+`0xA5` is about -2.5e-127 as a double, which vanishes in a sum. `0x5B` and `0xC5` are large in every type. `sim` keeps zeros, which a backtest usually had.
+
+## Timers
+
+A timer that rearms at the current time reached the flood limit after 400,000 commits, or over 330 s. A limit on all timer events in a shorter
+window would halt a strategy that sets one timer for each message of a burst. So only chains count, in which `on_timer` sets the next timer. A chain that
+catches up on overdue deadlines advances them and is exempt. `scripted` chains its rows, so chains with small steps get 50,000 links instead of 2,000.
+A chain with steps of 10 us is legal, and remains as slow as its commits.
+
+## Memory and logs
+
+`RLIMIT_DATA` counts reserved address space, such as thread stacks, and `RLIMIT_FSIZE` would also limit a backtest's journal. The parent therefore reads
+resident memory in its existing 100 ms check, and copies the output from a pipe.
+
+## Shared inputs and checkpoints
+
+The table gives the peak of the sum of all processes' anonymous memory, sampled every 100 ms, and the size of the run. The tape has 2,000 messages,
+and the checkpoint runs have a checkpoint every 200. Each is one run; the later build was not optimized.
+
+| Run | a2904a6: memory, disk | After: memory, disk |
+|---|---|---|
+| 30 strategies, 40 engines | 66 MiB, 1 MiB | 68 MiB, 1 MiB |
+| The same with a 70 KB file for three delays | 1,355 MiB, 14 MiB | 75 MiB, 1 MiB |
+| One strategy with a 32 MiB parameter file | 2,992 MiB, 353 MiB | 171 MiB, 33 MiB |
+| A random state of 17 MiB | 2,531 MiB, 1,378 MiB | 261 MiB, 460 MiB |
+| A random state of 70 MiB | 572 MiB, dropped | 566 MiB, 631 MiB |
+
+Shared pointers would have left one copy in every node and needed a table in every encoding. A configuration now holds a hash, and a process maps the
+file on first use, so an engine maps none. The price is that session headers are no longer self-contained: bundles carry their inputs, and `verify` checks the files.
+Older runs are converted when they are decoded, so they compare equal to new ones.
+
+The replicas caused most of a checkpoint's memory: one reached 1,223 MiB, because the state passed through the write-ahead log as one record. With one
+part of 1 MiB in flight on a bulk stream, none exceeds 39 MiB. These runs also showed the same peak for every node, because `ru_maxrss` survives `exec`.
+
+## Counters
+
+Workers reported their counters when they finished, so a kill lost them. Reporting periodically from the host would still lose the last interval at each host
+kill. The supervisor now owns a table for each session, in which the worker counts directly. A killed host loses only up to 100 ms of its workers' CPU
+time and its own counters since its last status.
