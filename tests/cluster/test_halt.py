@@ -7,14 +7,15 @@ from harness import export_rows, export_stream, generate_tape, read_summary, run
 
 # It throws with order 1 filled, order 2 replaced, order 3 awaiting the answer to a replace, and order 4 unanswered.
 STRATEGY = """
-from lomond import DOLLAR, Side, Strategy
+from lomond import DOLLAR, SECOND, Side, Strategy
 
 class Halting(Strategy):
     def __init__(self, parameters):
         self.has_submitted = False
 
     def on_book_update(self, context, event):
-        if 0 < event.bid_price < event.ask_price and not self.has_submitted:
+        is_market_open = context.get_time() > 34_201 * SECOND
+        if is_market_open and 0 < event.bid_price < event.ask_price and not self.has_submitted:
             self.has_submitted = True
             context.submit_order(0, Side.BUY, 2 * event.ask_price, 1)
             context.submit_order(0, Side.BUY, 100, 200)
