@@ -7,7 +7,8 @@ were also attributed to the strategy. All figures are from a virtual machine wit
 
 The monitor showed one value for every call without an input. Successive `on_save` calls looked like one long call, four kills in any of them
 looked like a repeated failure, and the halting process knew no event index. A call's id now holds its kind and event index, and a counter
-separates equal ids. An input still costs the same two stores.
+separates equal ids. An input still costs the same two stores. In seven alternating runs of `adapters_delivery`, the best time for 20 instruments was 29.2 ns
+with either runner, and for one instrument 22.4 ns before and 27.7 ns after. Both builds varied by a factor of two on this machine, and were equal in its slow periods.
 
 | Repeated kills from outside | Why not |
 |---|---|
