@@ -94,18 +94,23 @@ void OrderStore::apply_result(const MatchRequest& request, MatchResult& result) 
     if (!first_omitted_[queue_index]) continue;
     // Held orders may leave their queue without a report.
     if (is_held_queue(queue_index)) end_time = result.next_report_time;
-    const Token token = find_last_front_order(result, queue_index)->token;
+    const RestingOrder& order = *find_last_front_order(result, queue_index);
+    end_time = std::min(end_time, get_deadline_in_slice(request, order));
     for (const MatchReport& entry : result.forecast.reports) {
-      if (entry.is_final && entry.report.token == token) end_time = std::min(end_time, entry.report.timestamp);
+      if (entry.is_final && entry.report.token == order.token) end_time = std::min(end_time, entry.report.timestamp);
+    }
+  }
+  for (const Deadlines& deadlines : deadlines_) {
+    for (const auto& [sort_time, token] : deadlines) {
+      const Entry& entry = orders_by_token_.at(token)->second;
+      if (entry.is_selected) continue;
+      const Timestamp time = get_deadline_in_slice(request, entry.order);
+      result.next_report_time = std::min(result.next_report_time, time);
+      end_time = std::min(end_time, time);
+      break;
     }
   }
   take_orders(result.overlay);
-  for (const Deadlines& deadlines : deadlines_) {
-    if (deadlines.empty()) continue;
-    const Timestamp time = get_deadline_in_slice(request, orders_by_token_.at(deadlines.begin()->second)->second.order);
-    result.next_report_time = std::min(result.next_report_time, time);
-    end_time = std::min(end_time, time);
-  }
 }
 
 OrderStore::QueuePosition OrderStore::get_position(std::uint32_t queue_index, const RestingOrder& order) {

@@ -3,7 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include "base/codec.h"
 #include "tests/support/memory_slice_source.h"
 #include "tests/support/report_text.h"
 
@@ -329,7 +328,9 @@ TEST_F(SessionVenueTest, RequestSizeIsIndependentOfOpenOrdersAndConsumedDepth) {
   cancel_order(20, kOrderCount);
   venue.begin_exchange(orders_, 20);
   ASSERT_EQ(venue.advance_exchange(), SessionVenue::Step::kNeedResults);
-  EXPECT_LT(encode_value(venue.get_requests()[0]).size(), 300U);
+  const Overlay& overlay = venue.get_requests()[0].overlay;
+  EXPECT_EQ(overlay.get_order_count(), 5U);
+  EXPECT_LT(overlay.consumed_orders.size() + overlay.consumed_levels.size(), 10U);
 }
 
 TEST_F(SessionVenueTest, ServesForecastReportsWithoutARequest) {
