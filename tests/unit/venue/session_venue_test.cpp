@@ -333,6 +333,20 @@ TEST_F(SessionVenueTest, RequestSizeIsIndependentOfOpenOrdersAndConsumedDepth) {
   EXPECT_LT(overlay.consumed_orders.size() + overlay.consumed_levels.size(), 10U);
 }
 
+TEST_F(SessionVenueTest, OrderOfAConsumedLevelKeepsItsConsumedSharesThroughACancelAndAReplace) {
+  Lines expected{"10 accepted #1 200@500 L"};
+  for (std::uint64_t reference = 1; reference <= 10; ++reference) {
+    add_tape_order(5, reference, Side::kSell, 10, 500);
+    expected.push_back("10 filled #1 10@500 R");
+  }
+  enter_order(10, 1, 'B', 200, 500);
+  itch::append_order_cancel(tape_, get_key(20), 1, 3, 6);
+  itch::append_order_replace(tape_, get_key(30), 1, 3, 11, 13, 500);
+  itch::append_order_replace(tape_, get_key(40), 1, 4, 12, 15, 500);
+  expected.insert(expected.end(), {"30 filled #1 3@500 A", "40 filled #1 5@500 A", "1000 canceled #1 92 E"});
+  expect_reports(expected);
+}
+
 TEST_F(SessionVenueTest, ServesForecastReportsWithoutARequest) {
   enter_order(10, 1, 'B', 2, 500);
   add_trade(20, 1, 500);
