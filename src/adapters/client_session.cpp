@@ -1,6 +1,5 @@
 #include "adapters/client_session.h"
 
-#include "adapters/promise_protocol.h"
 #include "base/counters.h"
 #include "protocol/soupbintcp.h"
 #include "runtime/input.h"
@@ -22,20 +21,11 @@ ClientSession::ClientSession(const SessionConfig& config, const Path& spill_dire
     : exchange_(config),
       tokens_(spill_directory),
       messages_(spill_directory),
-      checkpoint_{.promise = config.strategy.start_time},
+      log_(config.strategy.start_time),
       time_(config.strategy.start_time) {}
 
 void ClientSession::recover_entry(const SessionEntry& entry) {
   tokens_.recover_entry(entry);
-  std::visit(Overloaded{[&](const Output& output) { orders_.push_back({0, get_message(output)}); },
-                        [&](const ArrivalStamp& stamp) { time_ = orders_.back().arrival_time = stamp.time; },
-                        [&](const ReportInput& input) { time_ = std::max(time_, input.report.timestamp); },
-                        [&](const VenueCheckpoint& checkpoint) {
-                          time_ = checkpoint.promise;
-                          orders_.clear();
-                        },
-                        [](const auto&) {}},
-             entry);
   apply_entry(entry);
 }
 
@@ -61,40 +51,38 @@ void ClientSession::receive_message(ByteSpan message) {
 }
 
 VenueExchange& ClientSession::begin_first_exchange(SliceIndex first_slice) {
-  if (checkpoint_.state.empty()) checkpoint_.slice_index = first_slice;
-  exchange_.begin_exchange({&checkpoint_, orders_, time_});
+  if (log_.get_checkpoint().state.empty()) log_.set_first_slice(first_slice);
+  const ExchangeRequest request = log_.make_request(time_);
+  time_ = request.promise;
+  exchange_.begin_exchange(request);
   return exchange_;
 }
 
 VenueExchange& ClientSession::begin_exchange(Timestamp time, bool has_orders) {
   // An order follows every earlier report, even if the real clock steps back.
-  time_ = std::max({time, time_ + 1, last_delivery_time_ + 1});
-  orders_.clear();
+  time_ = std::max({time, time_ + 1, get_last_delivery_time() + 1});
   if (has_orders) {
-    for (const OrderMessage& order : queue_) orders_.push_back({time_, order});
+    for (const OrderMessage& order : queue_) write_order({time_, order});
     queue_.clear();
   }
-  exchange_.begin_exchange({nullptr, orders_, time_});
+  exchange_.begin_exchange(log_.make_request(time_));
   return exchange_;
 }
 
 Bytes ClientSession::finish_exchange(const ExchangeReply& reply) {
-  std::span<const Report> reports = reply.reports;
-  if (std::exchange(is_restored_, true)) {
-    for (const TimedOrder& order : orders_) write_order(order);
-  } else {
-    reports = skip_repeated_reports(reports);
-  }
-  for (const Report& report : reports) write_report(report);
+  const auto reports = log_.find_new_reports(reply);
+  LOMOND_CHECK(reports, "after a restart, the same orders did not reproduce reports {} to {}",
+               log_.get_checkpoint().report_count + 1, messages_.size());
+  for (const Report& report : *reports) write_report(report);
+  log_.finish_exchange(reply);
   next_report_time_ = reply.next_report_time;
 
-  const bool is_last_record = std::ranges::any_of(reports, is_end_of_day);
+  const bool is_last_record = std::ranges::any_of(*reports, is_end_of_day);
   const bool is_checkpoint_due =
-      !reply.state.empty() || totals_.order_messages - checkpoint_.order_count >= kCheckpointOrderCount;
+      !reply.state.empty() || totals_.order_messages - log_.get_checkpoint().order_count >= kCheckpointOrderCount;
   if (is_checkpoint_due && !is_last_record) {
-    write_entry(VenueCheckpoint{reply.slice_index, time_, time_, last_delivery_time_, totals_.order_messages,
-                                messages_.size(),
-                                reply.state.empty() ? exchange_.get_venue().save_state() : reply.state});
+    write_entry(log_.make_checkpoint(reply.slice_index,
+                                     reply.state.empty() ? exchange_.get_venue().save_state() : reply.state));
   }
   if (!record_.empty()) write_entry(Frontier{messages_.size()});
   if (is_last_record) write_entry(SessionEnd{std::nullopt, make_mark(), totals_});
@@ -111,7 +99,7 @@ void ClientSession::write_order(const TimedOrder& order) {
   const ClientTokens::Record record = tokens_.get_record(order.message.token);
   if (order.message.has_new_token()) write_entry(record.token);
   // The stream attributes an order to the last report before it.
-  write_entry(Output{messages_.size(), last_delivery_time_, OrderOutput{record.client_order_id, order.message}});
+  write_entry(Output{messages_.size(), get_last_delivery_time(), OrderOutput{record.client_order_id, order.message}});
   write_entry(ArrivalStamp{order.arrival_time});
   ++order_count;
 }
@@ -131,10 +119,8 @@ void ClientSession::write_entry(const SessionEntry& entry) {
 void ClientSession::apply_entry(const SessionEntry& entry) {
   std::visit(Overloaded{[&](const Output& output) { apply_order(output); },
                         [&](const ReportInput& input) { apply_report(input); },
-                        [&](const VenueCheckpoint& checkpoint) {
-                          checkpoint_ = checkpoint;
-                          checkpoint_report_digest_ = 0;
-                        },
+                        [&](const ArrivalStamp& stamp) { log_.stamp_next_order(stamp.time); },
+                        [&](const VenueCheckpoint& checkpoint) { log_.set_checkpoint(checkpoint); },
                         [&](const Frontier&) {
                           // A replace that was ignored or only cancelled its order does not consume its token.
                           for (const Token token : std::exchange(unanswered_replacements_, {}))
@@ -149,13 +135,13 @@ void ClientSession::apply_order(const Output& output) {
   Encoder(scratch_).write(output);
   output_digest_ = mix_bits(output_digest_ ^ hash_bytes(scratch_));
   ++totals_.order_messages;
+  log_.add_order({kNever, get_message(output)});
   if (get_message(output).action == OrderAction::kReplace) unanswered_replacements_.insert(get_message(output).token);
 }
 
 void ClientSession::apply_report(const ReportInput& input) {
-  last_delivery_time_ = input.get_delivery_time();
-  input_digest_ = extend_digest(input_digest_, Input{InputSource::kReport, last_delivery_time_, nullptr, &input});
-  checkpoint_report_digest_ = extend_digest(checkpoint_report_digest_, input.report);
+  log_.add_report(input);
+  input_digest_ = extend_digest(input_digest_, Input{InputSource::kReport, get_last_delivery_time(), nullptr, &input});
   totals_.fills += input.report.type == ReportType::kFilled ? 1 : 0;
   unanswered_replacements_.erase(input.report.token);
 
@@ -167,16 +153,8 @@ void ClientSession::apply_report(const ReportInput& input) {
   messages_.append_element(message);
 }
 
-std::span<const Report> ClientSession::skip_repeated_reports(std::span<const Report> reports) const {
-  const std::size_t count = std::min(messages_.size() - checkpoint_.report_count, reports.size());
-  LOMOND_CHECK(digest_reports(0, reports.first(count)) == checkpoint_report_digest_,
-               "after a restart, the same orders did not reproduce reports {} to {}", checkpoint_.report_count + 1,
-               messages_.size());
-  return reports.subspan(count);
-}
-
 Mark ClientSession::make_mark() const {
-  return {{.input_count = messages_.size(), .report_count = messages_.size(), .time = last_delivery_time_},
+  return {{.input_count = messages_.size(), .report_count = messages_.size(), .time = get_last_delivery_time()},
           input_digest_,
           output_digest_};
 }

@@ -6,6 +6,7 @@
 
 #include "adapters/client_tokens.h"
 #include "adapters/venue_exchange.h"
+#include "adapters/venue_log.h"
 
 namespace lomond {
 
@@ -35,7 +36,7 @@ class ClientSession {
   Timestamp get_time() const { return time_; }
   Timestamp get_next_report_time() const { return next_report_time_; }
   // A recovery from the records so far needs no earlier slice.
-  SliceIndex get_checkpoint_slice() const { return checkpoint_.slice_index; }
+  SliceIndex get_checkpoint_slice() const { return log_.get_checkpoint().slice_index; }
   bool is_ended() const { return is_ended_; }
   std::uint64_t get_message_count() const { return messages_.size(); }
   // Appends a sequenced packet. `sequence` counts from 1.
@@ -54,27 +55,22 @@ class ClientSession {
   void apply_entry(const SessionEntry& entry);
   void apply_order(const Output& output);
   void apply_report(const ReportInput& input);
-  std::span<const Report> skip_repeated_reports(std::span<const Report> reports) const;
+  Timestamp get_last_delivery_time() const { return log_.get_position().last_delivery_time; }
   Mark make_mark() const;
 
   VenueExchange exchange_;
   ClientTokens tokens_;
   SpillLog<OutboundMessage> messages_;
   std::vector<OrderMessage> queue_;
-  // Of the current exchange. Until the first has finished: the orders since the checkpoint.
-  std::vector<TimedOrder> orders_;
-  VenueCheckpoint checkpoint_;
-  std::uint64_t checkpoint_report_digest_ = 0;  // Of the reports since the checkpoint.
-  std::set<Token> unanswered_replacements_;     // Of the current record.
+  VenueLog log_;
+  std::set<Token> unanswered_replacements_;  // Of the current record.
   Timestamp time_;
   Timestamp next_report_time_ = 0;
-  Timestamp last_delivery_time_ = 0;
   std::uint64_t input_digest_ = 0;
   std::uint64_t output_digest_ = 0;
   TradingTotals totals_;
   Bytes record_;
   Bytes scratch_;
-  bool is_restored_ = false;
   bool is_ended_ = false;
 };
 

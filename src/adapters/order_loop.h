@@ -18,10 +18,12 @@ class OrderLoop final : public VenueClient {
 
  private:
   Timestamp get_arrival_time(Timestamp send_time) const override;
-  Timestamp get_delivery_time(Timestamp venue_time) const override;
+  Timestamp get_delivery_time(std::uint64_t sequence, Timestamp venue_time,
+                              Timestamp previous_delivery_time) const override;
   SliceIndex get_first_slice() const override { return get_feed_slice(); }
   SliceIndex get_feed_slice() const override { return session_->get_queue().get_feed().get_slice_index(); }
   void retain_slices(SliceIndex index) override { session_->get_queue().get_feed().retain_slices(index); }
+  bool advance_session();
   Timestamp get_barrier() const;
   Duration update_forecast_duration(Timestamp time);
 

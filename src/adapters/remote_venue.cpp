@@ -9,17 +9,26 @@ namespace {
 constexpr Duration kReconnectDelay = 20 * kMillisecond;
 }
 
+void RemoteVenue::start_exchange(const ExchangeRequest& request) {
+  is_request_sent_ = true;
+  has_reply_ = false;
+  parser_.clear_reply();
+  if (request.checkpoint != nullptr) connect_gateway(request.checkpoint->report_count + 1);
+  if (resolve_gateway_() != endpoint_) return connection_.reset();
+  append_request(connection_->get_output(), request);
+  loop_.run_due_timers();
+}
+
 const ExchangeReply* RemoteVenue::exchange_orders(const ExchangeRequest& request) {
   static Counter& exchange_count = get_counter("venue_exchanges");
   static Counter& exchange_time = get_counter("exchange_wait_ns");
   static Counter& longest_time = get_counter("peak_exchange_wait_ns");
   const Timestamp start_time = get_monotonic_time();
-  if (request.checkpoint != nullptr) connect_gateway(request.checkpoint->report_count + 1);
-  if (resolve_gateway_() != endpoint_) return nullptr;
-  parser_.clear_reply();
-  has_reply_ = false;
-  append_request(connection_->get_output(), request);
-  loop_.run_due_timers();
+  if (!is_request_sent_) start_exchange(request);
+  is_request_sent_ = false;
+  if (!connection_) return nullptr;
+  // After a commit, the reply has usually arrived.
+  connection_->poll_input();
   while (!has_reply_ && connection_->is_open() && resolve_gateway_() == endpoint_) loop_.run_once(kSecond);
   if (!has_reply_) {
     if (!connection_->is_open()) sleep_for(kReconnectDelay);

@@ -10,6 +10,7 @@ class RemoteVenue final : public VenueLink {
   RemoteVenue(EndpointResolver resolve_gateway, soupbintcp::LoginRequest login)
       : resolve_gateway_(std::move(resolve_gateway)), login_(std::move(login)) {}
 
+  void start_exchange(const ExchangeRequest& request) override;
   // Throws HaltError if the two ends disagree on what was sent.
   const ExchangeReply* exchange_orders(const ExchangeRequest& request) override;
 
@@ -23,6 +24,7 @@ class RemoteVenue final : public VenueLink {
   Endpoint endpoint_;
   std::optional<Connection> connection_;
   ReplyParser parser_;
+  bool is_request_sent_ = false;
   bool has_reply_ = false;
 };
 

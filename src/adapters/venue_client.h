@@ -1,11 +1,18 @@
-// The part of a session's driver that talks to the venue: numbering, checkpoints, and resending after a failure.
+// A strategy session's exchanges with the venue, as a state machine: begin_exchange and the handlers change the
+// pending step, and only complete_steps waits. See journal/overlapped-commit.md.
 #pragma once
 
-#include "adapters/venue_link.h"
+#include "adapters/venue_log.h"
 #include "base/planted_bug.h"
 #include "runtime/session.h"
 
 namespace lomond {
+
+// What a session waits for. A commit and an exchange can be in flight together, and complete in either order.
+struct SessionStep {
+  bool needs_commit = false;
+  std::optional<ExchangeRequest> request;
+};
 
 class VenueClient : public SessionDriver {
  public:
@@ -13,14 +20,17 @@ class VenueClient : public SessionDriver {
   void recover_entry(const SessionEntry& entry) override;
   void handle_order(Timestamp send_time, const OrderMessage& message) override;
 
+  // Each exchange first runs on `predictor`, whose reports commit while the orders travel. Only the venue's own
+  // reports are delivered; those that differ from the prediction need another commit. Requires virtual time.
+  void set_predictor(VenueLink& predictor) { predictor_ = &predictor; }
+
  protected:
   VenueClient(const SessionConfig& config, VenueLink& link);
 
   // Of the next order; kNever if the venue stamps it.
   virtual Timestamp get_arrival_time(Timestamp send_time) const = 0;
-  // Of the next report.
-  virtual Timestamp get_delivery_time(Timestamp venue_time) const = 0;
-
+  virtual Timestamp get_delivery_time(std::uint64_t sequence, Timestamp venue_time,
+                                      Timestamp previous_delivery_time) const = 0;
   // The slice at which the session's venue starts.
   virtual SliceIndex get_first_slice() const = 0;
   // The journal slice that contains the feed's position.
@@ -28,41 +38,44 @@ class VenueClient : public SessionDriver {
   // Keeps the venue's slices from `index` on.
   virtual void retain_slices(SliceIndex index) = 0;
 
-  // Sends the unanswered orders and adds the new reports to the session.
-  void exchange_orders(Timestamp promise, Duration forecast_duration = 0);
-  // Takes the report at next_report_time_ from the last exchange's forecast, or returns false if that has ended.
-  // Requires that no order has been sent since, and that none can arrive by next_report_time_.
+  // Makes the pending step send the unanswered orders. Its reply adds the new reports to the session.
+  void begin_exchange(Timestamp promise, Duration forecast_duration = 0);
+  void request_commit() { step_.needs_commit = true; }
+  // Performs the pending step and those that follow from it.
+  void complete_steps();
+  // Takes the report at next_report_time_ from the last reply's forecast, or returns false if that has ended or an
+  // order has voided it. Requires that no order can arrive by next_report_time_.
   bool confirm_forecast_report();
-  const TimedOrder* get_first_unanswered_order() const {
-    return answered_count_ < orders_.size() ? &orders_[answered_count_] : nullptr;
-  }
 
   Session* session_ = nullptr;
-  VenueCheckpoint position_;  // Current counts and times, without a state.
+  VenueLog log_;
   Timestamp next_report_time_;
 
  private:
-  struct ReportPosition {
-    std::uint64_t count = 0;
-    std::uint64_t digest = 0;  // Since the checkpoint.
-  };
-
-  void count_report(const ReportInput& input);
-  ReportInput identify_next_report(const Report& report) const;
-  void save_forecast(const ReportForecast& forecast);
-  void stamp_next_order(Timestamp arrival_time);
-  void set_checkpoint(VenueCheckpoint checkpoint);
-  std::span<const Report> skip_repeated_reports(std::span<const Report> reports, ReportPosition start) const;
+  void handle_reply(const ExchangeReply& reply);
+  void handle_lost_session(const ExchangeRequest& request);
+  void handle_commit();
+  void save_prediction(const ExchangeRequest& request);
+  bool save_reports(std::span<const Report> reports);
+  std::size_t count_saved_reports(std::span<const Report> reports) const;
+  void add_saved_report();
+  void clear_saved_reports();
 
   VenueLink& link_;
-  VenueCheckpoint checkpoint_;
-  std::vector<TimedOrder> orders_;  // Since the checkpoint.
-  std::size_t answered_count_ = 0;
-  std::uint64_t report_digest_ = 0;  // Since the checkpoint.
-  ReportPosition last_reply_end_;
-  std::vector<ReportInput> forecast_;  // Unconfirmed reports, latest first.
+  VenueLink* predictor_ = nullptr;
+  SessionStep step_;
+  std::optional<SessionEntry> uncommitted_checkpoint_;
+
+  // The reports after the log's last one that the stream holds in a SavedForecast, latest first.
+  std::vector<ReportInput> saved_reports_;
+  std::uint64_t recovered_report_count_ = 0;  // An earlier worker may have delivered this many reports.
+  std::size_t forecast_count_ = 0;            // Of saved_reports_, those that the venue itself has forecast.
   Timestamp forecast_end_time_ = 0;
-  bool is_synchronized_ = false;
+
+  // Kept for their capacity.
+  std::vector<Report> predicted_reports_;
+  SessionEntry forecast_entry_ = SavedForecast{};
+
   const bool has_unsaved_forecast_bug_ = is_bug_planted("unsaved_forecast");
 };
 

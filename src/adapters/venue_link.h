@@ -29,6 +29,8 @@ class VenueLink {
  public:
   virtual ~VenueLink() = default;
 
+  // May send the request without waiting. exchange_orders must follow, with the same request.
+  virtual void start_exchange(const ExchangeRequest& /*request*/) {}
   // Blocks for the reply, which is valid until the next call. Returns nullptr if the venue has lost the session;
   // the next request must then carry a checkpoint, as must the first.
   virtual const ExchangeReply* exchange_orders(const ExchangeRequest& request) = 0;

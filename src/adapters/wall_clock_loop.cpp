@@ -34,26 +34,28 @@ void WallClockLoop::drive_session() {
   // A late joiner's first tick can come before its start time.
   while (clock_.get_time() < last_stamp_.time) ticks_.poll_feed_end_time(clock_.get_wait(last_stamp_.time));
   for (;;) {
-    if (get_first_unanswered_order() != nullptr || next_report_time_ <= clock_.get_time()) {
-      exchange_orders(queue.get_time() + 1);
+    if (log_.get_first_unanswered_order() != nullptr || next_report_time_ <= clock_.get_time()) {
+      begin_exchange(queue.get_time() + 1);
+      complete_steps();
     }
     const Timestamp feed_end_time = std::max(last_stamp_.feed_end_time, ticks_.poll_feed_end_time(0));
     // Ticks without an event for this strategy need no stamp, but the end of the feed does.
     const bool has_feed_input = skip_idle_ticks(queue.get_feed(), feed_end_time) || feed_end_time == kNever;
-    const Timestamp now = std::max(read_clock(), position_.last_delivery_time + 1);
+    const Timestamp now = std::max(read_clock(), log_.get_position().last_delivery_time + 1);
     if ((has_feed_input && feed_end_time > last_stamp_.feed_end_time) || queue.get_timer_due_time() <= now) {
       session_->add_entry(last_stamp_ = {now, feed_end_time});
     }
     while (session_->deliver_inputs(kNever)) {
     }
-    if (get_first_unanswered_order() != nullptr) continue;
+    if (log_.get_first_unanswered_order() != nullptr) continue;
     if (queue.is_drained()) return;
     ticks_.poll_feed_end_time(clock_.get_wait(std::min(next_report_time_, queue.get_timer_due_time())));
   }
 }
 
-Timestamp WallClockLoop::get_delivery_time(Timestamp venue_time) const {
-  return std::max({read_clock(), venue_time + 1, position_.last_delivery_time});
+Timestamp WallClockLoop::get_delivery_time(std::uint64_t /*sequence*/, Timestamp venue_time,
+                                           Timestamp previous_delivery_time) const {
+  return std::max({read_clock(), venue_time + 1, previous_delivery_time});
 }
 
 SliceIndex WallClockLoop::get_feed_slice() const {

@@ -16,7 +16,8 @@ class WallClockLoop final : public VenueClient {
 
  private:
   Timestamp get_arrival_time(Timestamp /*send_time*/) const override { return kNever; }
-  Timestamp get_delivery_time(Timestamp venue_time) const override;
+  Timestamp get_delivery_time(std::uint64_t sequence, Timestamp venue_time,
+                              Timestamp previous_delivery_time) const override;
   SliceIndex get_first_slice() const override { return first_slice_; }
   SliceIndex get_feed_slice() const override;
   void retain_slices(SliceIndex index) override { ticks_.retain_venue_slices(index); }

@@ -1,6 +1,8 @@
 // Buffered stream sockets on an event loop.
 #pragma once
 
+#include <sys/epoll.h>
+
 #include "io/event_loop.h"
 #include "io/injected_faults.h"
 #include "io/socket.h"
@@ -28,6 +30,10 @@ class Connection {
   void flush_output();
   // Bytes that the socket has not accepted yet.
   std::size_t get_backlog_size() const { return output_.size() - sent_size_; }
+  // Reads what has arrived, without asking the loop whether there is any.
+  void poll_input() {
+    if (is_open()) handle_readiness(EPOLLIN);
+  }
   // Stops or resumes reading, for back pressure. Resuming offers unconsumed input again, from the loop.
   void pause_input(bool is_paused);
   // Sends what the socket accepts and closes it.

@@ -157,6 +157,15 @@ void Session::add_saved_report(const ReportInput& report) {
 }
 
 bool Session::deliver_inputs(Timestamp barrier, std::uint64_t input_limit) {
+  for (;;) {
+    const DeliveryStop stop = deliver_saved_inputs(barrier, input_limit);
+    if (stop != DeliveryStop::kUnsavedInput) return stop == DeliveryStop::kOutputs;
+    start_commit();
+    finish_commit();
+  }
+}
+
+DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t input_limit) {
   InputQueue& queue = *queue_;
   StrategyRunner& runner = *runner_;
   const std::vector<Output>& outputs = runner.get_context().get_outputs();
@@ -167,10 +176,13 @@ bool Session::deliver_inputs(Timestamp barrier, std::uint64_t input_limit) {
     ++input_count_;
   };
   while (input_count_ < input_limit) {
-    const Input* input = queue.take_input(barrier);
+    const Input* input = unsaved_input_ != nullptr ? std::exchange(unsaved_input_, nullptr) : queue.take_input(barrier);
     if (input == nullptr) break;
     const bool is_unsaved_timer = input->timer_id > saved_timer_id_ && last_timer_id_ > saved_timer_id_;
-    if (has_unsaved_inputs_ || is_unsaved_timer) commit_entries();
+    if (has_unsaved_inputs_ || is_unsaved_timer) {
+      unsaved_input_ = input;
+      return DeliveryStop::kUnsavedInput;
+    }
     // A run of feed events ends at the first input that needs more than delivery.
     const std::uint64_t run_end =
         std::min({input_limit, (input_count_ / kMarkInterval + 1) * kMarkInterval,
@@ -189,25 +201,28 @@ bool Session::deliver_inputs(Timestamp barrier, std::uint64_t input_limit) {
       collect_outputs();
       if (input_count_ % kMarkInterval == 0) writer_.write_entry(make_mark());
       if (writer_.is_record_full()) writer_.append_record(input_count_, input_digest_);
-      return true;
+      return DeliveryStop::kOutputs;
     }
   }
-  return false;
+  return DeliveryStop::kLimit;
 }
 
-void Session::commit_entries() {
-  static Counter& commit_count = get_counter("dependent_commits");
-  static Counter& commit_time = get_counter("commit_wait_ns");
-  if (setup_.wait_for_commits) {
-    const Timestamp start_time = get_monotonic_time();
-    monitor_.commit_time.store(queue_->get_time(), std::memory_order_relaxed);
-    writer_.append_record(input_count_, input_digest_);
-    sink_->wait_for_commit();
-    ++commit_count;
-    commit_time += get_monotonic_time() - start_time;
-  }
+void Session::start_commit() {
   has_unsaved_inputs_ = false;
   saved_timer_id_ = last_timer_id_;
+  if (!setup_.wait_for_commits) return;
+  commit_start_time_ = get_monotonic_time();
+  monitor_.commit_time.store(queue_->get_time(), std::memory_order_relaxed);
+  writer_.append_record(input_count_, input_digest_);
+}
+
+void Session::finish_commit() {
+  static Counter& commit_count = get_counter("dependent_commits");
+  static Counter& commit_time = get_counter("commit_wait_ns");
+  if (!setup_.wait_for_commits) return;
+  sink_->wait_for_commit();
+  ++commit_count;
+  commit_time += get_monotonic_time() - commit_start_time_;
 }
 
 void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEntry& driver_entry) {

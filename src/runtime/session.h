@@ -40,6 +40,12 @@ struct SessionSetup {
 SessionEnd run_session(const SessionSetup& setup, JournalStore& store, SliceSource& slices, SessionDriver& driver,
                        CallMonitor& monitor);
 
+enum class DeliveryStop : std::uint8_t {
+  kLimit,         // A report at the barrier would be next, or the input limit is reached.
+  kOutputs,       // They may have moved the barrier.
+  kUnsavedInput,  // The next input needs a commit first.
+};
+
 class Session {
  public:
   // Adds an entry of the driver to the stream. It commits before any further input is delivered.
@@ -47,9 +53,12 @@ class Session {
   // Adds a report of an earlier SavedForecast, which therefore needs no commit of its own.
   void add_saved_report(const ReportInput& report);
   // Delivers inputs until a report at `barrier` would be next, or until input_limit inputs have been delivered.
-  // Returns true if it stopped earlier, after outputs that may have moved the barrier.
+  DeliveryStop deliver_saved_inputs(Timestamp barrier, std::uint64_t input_limit = UINT64_MAX);
+  // As deliver_saved_inputs, but waits for the commits itself. Returns true for kOutputs.
   bool deliver_inputs(Timestamp barrier, std::uint64_t input_limit = UINT64_MAX);
-  void commit_entries();
+  // Starts replicating all entries so far. No input may be delivered before finish_commit, which waits for them.
+  void start_commit();
+  void finish_commit();
   // Saves the strategy, if it has on_save. driver_entry must hold the driver's whole current state. journal_slice
   // contains the feed's position, so that checkpoints closely follow those of the books.
   void write_checkpoint_if_due(SliceIndex journal_slice, const SessionEntry& driver_entry);
@@ -91,6 +100,8 @@ class Session {
   SliceIndex checkpoint_period_index_ = 0;
   TimerId last_timer_id_ = 0;
   TimerId saved_timer_id_ = 0;
+  const Input* unsaved_input_ = nullptr;  // It has left the queue, and waits for a commit.
+  Timestamp commit_start_time_ = 0;
   bool has_unsaved_inputs_ = false;
   bool is_recovering_ = false;
   std::deque<Output> expected_outputs_;

@@ -152,6 +152,65 @@ class WrongForecastVenue final : public VenueLink {
   ExchangeReply reply_;
 };
 
+enum class Prediction : std::uint8_t { kNone, kCorrect, kSometimesWrong };
+
+// Changes, drops or repeats a report in some of its replies.
+class WrongPredictor final : public VenueLink {
+ public:
+  WrongPredictor(VenueLink& venue, Random& random) : venue_(venue), random_(random) {}
+
+  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
+    reply_ = *venue_.exchange_orders(request);
+    std::vector<Report>& reports = random_.draw_boolean(0.5) ? reply_.reports : reply_.forecast.reports;
+    if (reports.empty()) return &reply_;
+    const std::uint64_t defect_index = random_.draw_below(10);
+    if (defect_index == 0) reports.back().price += kCent;
+    if (defect_index == 1) reports.pop_back();
+    if (defect_index == 2) reports.push_back(reports.back());
+    return &reply_;
+  }
+
+ private:
+  VenueLink& venue_;
+  Random& random_;
+  ExchangeReply reply_;
+};
+
+// Answers each order a nanosecond later than the venue that an earlier worker used.
+class ChangedVenue final : public VenueLink {
+ public:
+  ChangedVenue(const SessionConfig& config, SliceSource& slices) : venue_(config, slices) {}
+
+  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
+    reply_ = *venue_.exchange_orders(request);
+    for (Report& report : reply_.reports) report.timestamp += report.type == ReportType::kSystem ? 0 : 1;
+    return &reply_;
+  }
+
+ private:
+  LocalVenue venue_;
+  ExchangeReply reply_;
+};
+
+// Crashes after the prediction of the first orders has committed, when their reports could have been delivered.
+class CrashingVenue final : public VenueLink {
+ public:
+  CrashingVenue(const SessionConfig& config, SliceSource& slices) : venue_(config, slices) {}
+
+  void start_exchange(const ExchangeRequest& /*request*/) override { commit_count_ = get_counter("dependent_commits"); }
+  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
+    if (request.orders.empty()) return venue_.exchange_orders(request);
+    is_prediction_saved = get_counter("dependent_commits") > commit_count_;
+    throw SimulatedCrash{};
+  }
+
+  bool is_prediction_saved = false;
+
+ private:
+  LocalVenue venue_;
+  std::uint64_t commit_count_ = 0;
+};
+
 SessionConfig draw_config(Random& random) {
   const auto draw_delay = [&](Duration maximum) {
     const auto limit = static_cast<Duration>(1 + random.draw_below(maximum));
@@ -196,12 +255,17 @@ class Simulation {
     return run_session(setup, reference_store_, slices, loop, monitor_);
   }
 
-  SessionEnd run_with_faults(bool wait_for_commits = true) {
+  SessionEnd run_with_faults(bool wait_for_commits = true, Prediction prediction = Prediction::kNone) {
     SessionSetup setup = make_setup("faulty");
     setup.wait_for_commits = wait_for_commits;
-    return retry_after_crashes(0.01, [&](SliceSource& slices) {
+    // A recovery cannot tell a saved misprediction from a delivered report, and halts at it.
+    return retry_after_crashes(prediction == Prediction::kSometimesWrong ? 0 : 0.01, [&](SliceSource& slices) {
       UnreliableVenue venue(config_, slices, random_);
       OrderLoop loop(config_, venue);
+      LocalVenue predictor(config_, slices);
+      WrongPredictor wrong_predictor(predictor, random_);
+      if (prediction == Prediction::kCorrect) loop.set_predictor(predictor);
+      if (prediction == Prediction::kSometimesWrong) loop.set_predictor(wrong_predictor);
       return run_session(setup, faulty_store_, slices, loop, monitor_);
     });
   }
@@ -211,6 +275,24 @@ class Simulation {
     WrongForecastVenue venue(config_, slices);
     OrderLoop loop(config_, venue);
     return run_session(make_setup("wrong_forecasts"), store_, slices, loop, monitor_);
+  }
+
+  // Returns nullopt if the first orders had no prediction.
+  std::optional<SessionEnd> recover_with_changed_venue() {
+    const SessionSetup setup = make_setup("changed_venue");
+    {
+      JournalSliceSource slices(store_, ReadMode::kCommitted, config_.strategy.symbols, true);
+      CrashingVenue venue(config_, slices);
+      LocalVenue predictor(config_, slices);
+      OrderLoop loop(config_, venue);
+      loop.set_predictor(predictor);
+      EXPECT_THROW(run_session(setup, store_, slices, loop, monitor_), SimulatedCrash);
+      if (!venue.is_prediction_saved) return std::nullopt;
+    }
+    JournalSliceSource slices(store_, ReadMode::kCommitted, config_.strategy.symbols, true);
+    ChangedVenue venue(config_, slices);
+    OrderLoop loop(config_, venue);
+    return run_session(setup, store_, slices, loop, monitor_);
   }
 
   SessionEnd run_with_stamps(const std::string& stream, double crash_probability) {
@@ -295,6 +377,42 @@ TEST(SessionSimulation, FaultsAndSliceBoundariesChangeNoInputOrOutput) {
     fmt::print("{}: {}\n", branch, get_counter(branch).load());
     EXPECT_GT(get_counter(branch), 0U);
   }
+}
+
+TEST(SessionSimulation, PredictionsChangeNoInputOrOutput) {
+  for (const Prediction prediction : {Prediction::kCorrect, Prediction::kSometimesWrong}) {
+    const std::uint64_t misprediction_count = get_counter("mispredicted_replies");
+    for (const std::uint64_t seed : get_test_seeds(100)) {
+      SCOPED_TRACE(fmt::format("reproduce with LOMOND_FIRST_SEED={} LOMOND_SEED_COUNT=1", seed));
+      Simulation simulation(seed);
+      const SessionEnd expected = simulation.run_reference();
+      ASSERT_EQ(describe_result(simulation.run_with_faults(true, prediction)), describe_result(expected));
+      ASSERT_EQ(describe_result(simulation.replay_with_faults()), describe_result(expected));
+      ASSERT_EQ(simulation.unsaved_input_count, 0);
+    }
+    EXPECT_EQ(get_counter("mispredicted_replies") > misprediction_count, prediction == Prediction::kSometimesWrong);
+  }
+}
+
+TEST(SessionSimulation, DetectsDeliveryFromAnUnsavedPrediction) {
+  setenv("LOMOND_PLANTED_BUG", "unsaved_forecast", 1);
+  Simulation simulation(1);
+  simulation.run_with_faults(true, Prediction::kCorrect);
+  unsetenv("LOMOND_PLANTED_BUG");
+  EXPECT_GT(simulation.unsaved_input_count, 0);
+}
+
+TEST(SessionSimulation, RecoveryHaltsIfTheVenueContradictsASavedPrediction) {
+  int recovery_count = 0;
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    const std::optional<SessionEnd> end = Simulation(seed).recover_with_changed_venue();
+    if (!end) continue;
+    ++recovery_count;
+    ASSERT_TRUE(end->halt) << "seed=" << seed;
+    EXPECT_EQ(end->halt->cause, HaltCause::kVenue);
+    EXPECT_NE(end->halt->reason.find("saved report"), std::string::npos) << end->halt->reason;
+  }
+  EXPECT_GT(recovery_count, 0);
 }
 
 TEST(SessionSimulation, CheckpointsKeepDeliveryStamps) {
