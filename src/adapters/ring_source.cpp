@@ -6,7 +6,6 @@
 #include "base/counters.h"
 #include "feed/chunk_source.h"
 #include "io/event_loop.h"
-#include "io/scheduling.h"
 #include "runtime/halt_error.h"
 
 namespace lomond {
@@ -51,10 +50,7 @@ void RingSource::release_slices(SliceIndex index) {
   if (first_ring_slice_ > 0 && !options_.has_ticks) journal_slices_.release_slices(index);
   views_.erase(views_.begin(), views_.lower_bound(index));
   if (index <= page_.low) return;
-  if (options_.has_dependent_steps && !options_.has_ticks) {
-    set_thread_class(page_.is_urgent ? ThreadClass::kUrgent : ThreadClass::kNormal);
-    set_thread_spinning(page_.may_spin);
-  }
+  if (options_.on_release) options_.on_release();
   page_.low = index;
   if (!options_.has_ticks) wake_host();
 }

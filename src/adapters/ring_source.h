@@ -19,7 +19,7 @@ class RingSource final : public SliceSource {
   struct Options {
     SymbolSelection selection;
     bool has_ticks = false;            // The ring holds the wall clock's ticks instead of the journal's slices.
-    bool has_dependent_steps = false;  // The worker's scheduling class then follows WorkerPage::is_urgent.
+    std::function<void()> on_release;  // Optional.
     std::function<Bytes(PartitionId, Timestamp)> fetch_live_snapshot;  // Live path only.
   };
 

@@ -49,8 +49,8 @@ struct WorkerPage {
   // On the wall clock the ring holds ticks, and this is the journal slice that the session's venue needs.
   std::atomic<SliceIndex> venue_slice;
   std::atomic<bool> is_urgent;    // Set by the host: the other workers are ahead, and will have to wait for this one.
-  std::atomic<bool> is_critical;  // Set by the host: it is one of the few slowest.
-  std::atomic<bool> may_spin;     // Set by the host: it is the slowest, and a core is free for it.
+  std::atomic<std::uint32_t> lane_index;  // Set by the host.
+  std::atomic<Duration> lane_cpu_time;  // Spent on a lane since the host last took it.
   std::atomic<bool> is_ready;
   std::atomic<bool> is_finished;
   CallMonitor monitor;

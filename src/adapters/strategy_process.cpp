@@ -1,5 +1,7 @@
 #include "adapters/strategy_process.h"
 
+#include <fmt/core.h>
+
 #include <sys/resource.h>
 
 #include <cstdio>

@@ -82,7 +82,7 @@ class Engine {
       : context_(context),
         publisher_(feed_loop_, context),
         matcher_(match_loop_, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
-                 context.get_core_layout().gateway_cores, [this](SliceIndex index) { raise_demand({0, index + 1}); }),
+                 context.get_gateway_cores(), [this](SliceIndex index) { raise_demand({0, index + 1}); }),
         window_client_(match_loop_, context, [this](const FlowWindow& window) { handle_window(window); }) {}
 
   [[noreturn]] void run_threads() {

@@ -7,7 +7,8 @@ namespace lomond {
 
 void run_gateway_node(NodeContext& context) {
   const std::uint32_t index = context.get_node().role_index;
-  (index == 0 ? dedicate_cores : set_thread_cores)(context.get_core_layout().get_gateway_cores(index));
+  // An engine selects its thread by the core from which the gateway connects.
+  if (const CoreList cores = context.get_gateway_cores(); index < cores.size()) join_lane(cores[index]);
   EventLoop loop;
   TapeClock clock;
   WindowClient window_client(loop, context, [&](const FlowWindow& window) { clock = window.clock; });

@@ -97,8 +97,7 @@ class Host {
     SliceBuilder builder(*store, *source,
                          {.selection = merge_selections(),
                           .excluded_partitions = ~partitions,
-                          .build_book_index = std::ranges::any_of(context_.get_node().sessions, needs_book_index,
-                                                                  &SessionAssignment::path),
+.build_book_index = !has_ticks_ && std::ranges::any_of(context_.get_node().sessions, needs_book_index, &SessionAssignment::path),
                           .thread_count = has_ticks_ ? 1 : get_bulk_thread_count(),
                           .first_slice = first_slice});
     for (SliceIndex index = has_ticks_ ? 0 : first_slice; window_.wait_for_space(index); ++index) {

@@ -28,14 +28,16 @@ Path get_replica_directory(const NodeContext& context) {
 void run_journal_node(NodeContext& context) {
   if (context.get_launch().plan.is_read_only) serve_replica_files(context);
   const NodeSpec& node = context.get_node();
+  const CoreList& cores = context.get_lane_layout().replica_cores[node.role_index % 3];
   EventLoop loop;
   ReplicaServer server(loop, NodeContext::take_socket(Service::kInternal),
                        {.directory = get_replica_directory(context),
                         .replica_index = static_cast<int>(node.role_index % 3),
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,
-                        .drop_unflushed_writes = can_lose_power(context.get_spec().faults)});
-  dedicate_cores(context.get_core_layout().replica_cores[node.role_index % 3]);
+                        .drop_unflushed_writes = can_lose_power(context.get_spec().faults),
+ .log_cores = get_tuning("LOG_THREAD", 1) ? cores : CoreList()});
+  dedicate_cores(cores);
   // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
   int remaining_poll_count = 200;
   Timer shutdown_poll(loop, [&] {

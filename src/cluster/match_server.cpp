@@ -69,7 +69,8 @@ MatchServer::MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey
       listener_(loop, std::move(socket), [this](FileDescriptor client) { assign_connection(std::move(client)); }) {
   for (std::size_t index = 0; index < std::max<std::size_t>(gateway_cores.size(), 1); ++index) {
     start_thread([this, index, &thread = *threads_.emplace_back(std::make_unique<MatchThread>(key, request_slice))] {
-      if (!gateway_cores_.empty()) set_thread_cores({gateway_cores_[index]});
+      if (!gateway_cores_.empty()) join_lane(gateway_cores_[index]);
+      pthread_setname_np(pthread_self(), "lomond-match");
       thread.loop.run_forever();
     });
   }

@@ -1,5 +1,5 @@
 // Answers gateways' match requests from an engine's slices. Matching is a pure function of immutable slices, so each
-// gateway can be served by a thread on its own core. See journal/core-layout.md.
+// gateway can be served by a thread on its own core. See journal/lanes.md.
 #pragma once
 
 #include "cluster/match_protocol.h"

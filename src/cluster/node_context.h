@@ -1,7 +1,7 @@
 // What every node process has: its launch, its place in the topology, and its link to the supervisor.
 #pragma once
 
-#include "cluster/core_layout.h"
+#include "cluster/lane_layout.h"
 #include "cluster/supervised_node.h"
 #include "io/scheduling.h"
 
@@ -19,7 +19,10 @@ class NodeContext {
 
   const NodeLaunch& get_launch() const { return launch_; }
   const RunRecord& get_record() const { return launch_.plan.record; }
-  const CoreLayout& get_core_layout() const { return core_layout_; }
+  const LaneLayout& get_lane_layout() const { return lane_layout_; }
+  CoreList get_gateway_cores() const {
+    return lane_layout_.get_gateway_cores(get_spec().cluster.gateways, get_spec().strategies.size());
+  }
   const RunSpec& get_spec() const { return get_record().spec; }
   const std::vector<NodeSpec>& get_topology() const { return topology_; }
   const NodeSpec& get_node() const { return topology_[launch_.node_index]; }
@@ -40,7 +43,7 @@ class NodeContext {
 
   NodeLaunch launch_;
   std::vector<NodeSpec> topology_;
-  CoreLayout core_layout_;
+  LaneLayout lane_layout_;
   ClusterDirectory directory_;
   EventLoop loop_;
   FileDescriptor signals_;

@@ -9,9 +9,6 @@
 #include "runtime/session_reader.h"
 
 namespace lomond {
-namespace {
-constexpr std::size_t kSessionsPerCriticalSession = 32;
-}
 
 WorkerPool::Worker::Worker(WorkerPool& pool, WorkerLaunch worker_launch)
     : launch(std::move(worker_launch)),
@@ -41,6 +38,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
       ring_(read_only_ring_.get(), false),
       wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       on_demand_change_(std::move(on_demand_change)),
+      lane_count_(context.get_lane_layout().lane_cores.empty() ? context.get_spec().cluster.gateways : context.get_lane_layout().lane_cores.size()),
       limit_check_(loop, [this] { enforce_limits(); }) {
   loop.watch_descriptor(wakeup_.get(), EPOLLIN, [this](std::uint32_t) {
     eventfd_t count = 0;
@@ -49,16 +47,16 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
   });
   start_relays();
   const NodeLaunch& launch = context.get_launch();
-  const bool has_reserved_gateway = context.get_spec().cluster.gateways > 1 &&
-                                    context.get_spec().clock == ClockMode::kVirtual &&
-                                    context.get_node().sessions.size() >= kSessionsPerCriticalSession;
   for (const SessionAssignment assignment : context.get_node().sessions) {
     const StrategySpec& strategy = context.get_spec().strategies[assignment.strategy_index];
     const bool has_sim_environment = get_original_path(assignment.path) == SessionPath::kSim;
+    // With few strategies, `sim` starts on the lanes that `live` leaves free.
+    const std::size_t lane_offset = assignment.path == SessionPath::kLive ? 0 : context.get_spec().strategies.size();
+    session_loads_.push_back({(lane_offset + assignment.strategy_index) % lane_count_});
     start_worker(workers_.emplace_back(
         *this, WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster,
                             launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
-                            has_reserved_gateway, context.get_core_layout().class_cores, workers_.size()}));
+                            context.get_lane_layout().lane_cores, workers_.size()}));
   }
   limit_check_.schedule_periodic(HangDetector::kCheckInterval);
 }
@@ -70,9 +68,13 @@ void WorkerPool::start_relays() {
   const bool has_ticks = uses_ticks(path, context_.get_spec().clock);
   while (relays_.size() < std::clamp<std::size_t>(has_ticks ? get_core_count() / 8 : 1, 1, 4)) {
     relays_.emplace_back(context_.get_directory().get_journal_groups(), context_.get_launch().key, max_lead);
-    start_thread([path, &layout = context_.get_core_layout(), &relay = relays_.back()] {
-      if (path == SessionPath::kLive) dedicate_cores(layout.live_relay_cores);
-      if (path == SessionPath::kSim) dedicate_cores(layout.sim_relay_cores);
+    start_thread([path, &layout = context_.get_lane_layout(), &relay = relays_.back()] {
+      const CoreList& cores = path == SessionPath::kLive ? layout.live_relay_cores : layout.sim_relay_cores;
+      pthread_setname_np(pthread_self(), "lomond-relay");
+      if (path != SessionPath::kReplay && !cores.empty()) {
+        set_thread_cores(cores);
+        relay.enable_polling(layout.lane_cores);
+      }
       for (;;) relay.run_once();
     });
   }
@@ -94,22 +96,21 @@ PoolDemand WorkerPool::update_demand() {
     if (const bool is_urgent = page.low - demand.slices.low < 2; is_urgent != page.is_urgent)
       page.is_urgent = is_urgent;
   }
-  if (std::exchange(selection_slice_, demand.slices.low) != demand.slices.low) select_critical_workers();
+  if (demand.slices.low != assignment_slice_) assign_lanes();
+  assignment_slice_ = demand.slices.low;
   return demand;
 }
 
-void WorkerPool::select_critical_workers() {
-  std::vector<std::pair<double, WorkerPage*>> positions;
+void WorkerPool::assign_lanes() {
+  // A worker reports its time once per slice, so a load must cover many of them.
+  constexpr double kLoadDecay = 0.9;
   for (const Worker& worker : workers_) {
-    if (worker.process.is_running() && worker.launch.has_reserved_gateway)
-      positions.emplace_back(read_position(worker), &worker.get_page());
+    double& load = session_loads_[worker.launch.session_index].load;
+    load = kLoadDecay * load + static_cast<double>(std::max<Duration>(worker.get_page().lane_cpu_time.exchange(0), 0));
   }
-  std::ranges::sort(positions);
-  for (std::size_t rank = 0; rank < positions.size(); ++rank) {
-    WorkerPage& page = *positions[rank].second;
-    page.is_critical = rank < workers_.size() / kSessionsPerCriticalSession && page.is_urgent;
-    page.may_spin = rank == 0 && !context_.get_core_layout().class_cores.urgent.empty();
-  }
+  if (get_tuning("BALANCE", 1)) balance_lanes(session_loads_, lane_count_);
+  for (const Worker& worker : workers_)
+    worker.get_page().lane_index = session_loads_[worker.launch.session_index].lane_index;
 }
 
 void WorkerPool::kill_one_worker() {
@@ -135,6 +136,7 @@ double WorkerPool::read_position(const Worker& worker) const {
 }
 
 void WorkerPool::start_worker(Worker& worker) {
+  worker.get_page().lane_index = session_loads_[worker.launch.session_index].lane_index;
   CommitRelay::WriterPolicy policy{.is_dependent = worker.launch.has_dependent_steps()};
   if (policy.is_dependent && !worker.launch.has_ticks()) {
     policy.read_position = [this, &worker] { return read_position(worker); };

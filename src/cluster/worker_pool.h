@@ -21,8 +21,7 @@ struct WorkerLaunch {
   std::uint64_t run_id = 0;
   std::string builds_directory;
   NodeIndex host_index = 0;
-  bool has_reserved_gateway = false;  // Gateway 0 serves only the critical sessions.
-  ClassCores class_cores;
+  CoreList lane_cores;
   std::size_t session_index = 0;  // Among the host's sessions.
 
   bool has_dependent_steps() const {
@@ -51,7 +50,7 @@ class WorkerPool {
  public:
   WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change);
 
-  // Also marks the slowest workers as urgent and critical.
+  // Also marks the slowest workers as urgent, and balances the lanes.
   PoolDemand update_demand();
   void kill_one_worker();
 
@@ -73,7 +72,7 @@ class WorkerPool {
   };
 
   double read_position(const Worker& worker) const;
-  void select_critical_workers();
+  void assign_lanes();
   void start_relays();
   void start_worker(Worker& worker);
   void handle_exit(Worker& worker, const ProcessExit& process_exit);
@@ -88,7 +87,9 @@ class WorkerPool {
   EventLoop::Callback on_demand_change_;
   std::deque<CommitRelay> relays_;
   std::list<Worker> workers_;
-  SliceIndex selection_slice_ = 0;
+  const std::size_t lane_count_;
+  std::vector<SessionLoad> session_loads_;  // By session index.
+  SliceIndex assignment_slice_ = 0;
   Timer limit_check_;
 };
 

@@ -1,6 +1,9 @@
 // A worker: one strategy on one path, or one check of such a session.
+#include <malloc.h> // TEMP
+#include <sys/mman.h> // TEMP
 #include <sys/prctl.h>
 
+#include "adapters/local_venue.h"
 #include "adapters/order_loop.h"
 #include "adapters/paced_source.h"
 #include "adapters/remote_venue.h"
@@ -13,6 +16,7 @@
 #include "base/planted_bug.h"
 #include "cluster/feed_network.h"
 #include "cluster/worker_pool.h"
+#include "cluster/worker_scheduler.h"
 #include "feed/glimpse_client.h"
 #include "feed/journal_slice_source.h"
 #include "journal/relayed_store.h"
@@ -34,7 +38,7 @@ class Worker {
         journal_(directory_.open_journal()),
         store_(*journal_, stream_, kMailboxDescriptor, kRelayWakeupDescriptor),
         login_(make_strategy_login(launch_.key, launch_.assignment.strategy_index)),
-        journal_slices_(store_, ReadMode::kFollow, launch_.config.strategy.symbols, needs_book_index(path_),
+        journal_slices_(store_, ReadMode::kFollow, launch_.config.strategy.symbols, !launch_.has_ticks() && needs_book_index(path_),
                         // A recovering worker holds the window of the whole live path.
                         path_ == SessionPath::kLive ? get_bulk_thread_count() : 1),
         slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, journal_slices_,
@@ -49,7 +53,6 @@ class Worker {
                        .checkpoint_slices = launch_.shape.checkpoint_slices};
     set_log_name(setup.stream);
     const HeapFill heap_fill(get_page().monitor, get_name(path_));
-    set_class_cores(launch_.class_cores);
     prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());
     if (!setup.wait_for_commits) set_thread_class(ThreadClass::kBulk);
     if (path_ == SessionPath::kLive) {
@@ -68,8 +71,9 @@ class Worker {
  private:
   WorkerPage& get_page() const { return *page_.get_data<WorkerPage>(); }
 
-  RingSource::Options make_ring_options() const {
-    RingSource::Options options{launch_.config.strategy.symbols, launch_.has_ticks(), launch_.has_dependent_steps()};
+  RingSource::Options make_ring_options() {
+    RingSource::Options options{launch_.config.strategy.symbols, launch_.has_ticks()};
+    if (launch_.has_dependent_steps() && !launch_.has_ticks()) options.on_release = [this] { scheduler_.update_schedule(); };
     if (path_ != SessionPath::kLive) return options;
     options.fetch_live_snapshot = [this](PartitionId partition, Timestamp time) {
       return fetch_glimpse_snapshot(
@@ -80,21 +84,17 @@ class Worker {
     return options;
   }
 
-  // A gateway stores nothing, so a session can move to another at any time.
-  std::uint32_t select_gateway() const {
-    const std::uint32_t first_index = launch_.has_reserved_gateway ? 1 : 0;
-    if (get_page().is_critical) return 0;
-    return first_index + launch_.assignment.strategy_index % (launch_.shape.gateways - first_index);
-  }
-
   void run_live_session(const SessionSetup& setup) {
-    RemoteVenue venue([this] { return directory_.get_resolver(Role::kGateway, select_gateway())(); }, login_);
+    // A gateway stores nothing, so a session can move to another at any time.
+    RemoteVenue venue([this] { return directory_.get_resolver(Role::kGateway, scheduler_.get_lane_index() % launch_.shape.gateways)(); }, login_);
     if (launch_.has_ticks()) {
       // Recovery reads the journal's slices; the loop then switches to ticks.
       WallClockLoop loop(launch_.config, venue, slices_);
       run_session(setup, store_, journal_slices_, loop, get_page().monitor);
     } else {
       OrderLoop loop(launch_.config, venue);
+      LocalVenue predictor(launch_.config, slices_);
+      if (get_tuning("OVERLAP", 1)) loop.set_predictor(predictor);
       if (is_bug_planted("late_report")) loop.plant_late_report(5);
       run_session(setup, store_, slices_, loop, get_page().monitor);
     }
@@ -125,6 +125,7 @@ class Worker {
   ClusterDirectory directory_;
   SharedMapping ring_;
   SharedMapping page_;
+  WorkerScheduler scheduler_{get_page(), launch_.lane_cores};
   std::string stream_;
   std::unique_ptr<JournalStore> journal_;
   RelayedStore store_;
@@ -142,6 +143,13 @@ void run_worker_process() {
   check_shared_inputs(launch.config);  // In the constructor, the error would be attributed to the strategy.
   const SharedMapping counter_tables(kCountersDescriptor, true);
   use_counter_table(counter_tables.get_data<CounterTable>()[launch.session_index]);
+  if (launch.has_dependent_steps() && get_tuning("HEAP", 0)) { // TEMP
+    mallopt(M_MMAP_THRESHOLD, 8 << 20); mallopt(M_TRIM_THRESHOLD, 16 << 20); // TEMP
+    char* block = static_cast<char*>(malloc(4 << 20)); // TEMP
+    const std::size_t prefix = -reinterpret_cast<std::uintptr_t>(block) & ((2 << 20) - 1); // TEMP
+    madvise(block + prefix, 2 << 20, MADV_HUGEPAGE); // TEMP
+    static void* volatile kept; kept = realloc(block, prefix); (void)kept; // TEMP
+  } // TEMP
   Worker worker(std::move(launch));
   worker.run_to_end();
   std::fflush(nullptr);

@@ -16,9 +16,13 @@ namespace lomond {
 class Futex {
  public:
   void notify_all() {
-    ++change_count_;
-    syscall(SYS_futex, &change_count_, FUTEX_WAKE, INT_MAX);
+    count_change();
+    wake_waiters(this);
   }
+
+  // The two halves of notify_all. The second does not access `futex`, which may therefore have been unmapped.
+  void count_change() { ++change_count_; }
+  static void wake_waiters(const Futex* futex) { syscall(SYS_futex, futex, FUTEX_WAKE, INT_MAX); }
 
   // Returns is_satisfied(), after sleeping for at most one notification or `timeout` if it was false.
   template <typename Predicate>
@@ -26,13 +30,13 @@ class Futex {
     const std::uint32_t count = change_count_;
     if (is_satisfied()) return true;
     const timespec wait_time{timeout / kSecond, timeout % kSecond};
-    syscall(SYS_futex, &change_count_, FUTEX_WAIT, count, &wait_time);
+    syscall(SYS_futex, &change_count_, FUTEX_WAIT, count, timeout == kNever ? nullptr : &wait_time);
     return is_satisfied();
   }
 
   template <typename Predicate>
   void wait_until(Predicate is_satisfied) const {
-    while (!wait_for(3600 * kSecond, is_satisfied)) {
+    while (!wait_for(kNever, is_satisfied)) {
     }
   }
 

@@ -15,11 +15,6 @@ namespace {
 
 thread_local bool is_spinning_enabled = false;
 
-ClassCores& get_class_cores() {
-  static ClassCores cores;
-  return cores;
-}
-
 }  // namespace
 
 CoreList get_thread_cores() {
@@ -38,7 +33,16 @@ void set_thread_cores(const CoreList& cores) {
   if (!cores.empty()) sched_setaffinity(0, sizeof(set), &set);
 }
 
-void set_class_cores(ClassCores cores) { get_class_cores() = std::move(cores); }
+long get_tuning(const char* name, long default_value) {
+  const char* text = getenv((std::string("LX_") + name).c_str());
+  return text ? atol(text) : default_value;
+}
+
+std::int64_t get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * std::nano::den + time.tv_nsec;
+}
 
 void set_thread_class(ThreadClass thread_class) {
   constexpr int kBulkNiceness = 5;
@@ -53,9 +57,8 @@ void set_thread_class(ThreadClass thread_class) {
   } attributes{.size = sizeof(attributes),
                .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : SCHED_BATCH),
                .niceness = thread_class == ThreadClass::kBulk ? std::max(niceness, kBulkNiceness) : niceness,
-               .runtime_ns = is_urgent ? 100'000U : 0U};
+               .runtime_ns = thread_class <= ThreadClass::kChained ? 100'000U : 0U};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
-  set_thread_cores(is_urgent ? get_class_cores().urgent : get_class_cores().other);
 }
 
 void set_thread_spinning(bool is_enabled) { is_spinning_enabled = is_enabled; }
@@ -71,6 +74,8 @@ bool spin_until(const std::function<bool()>& is_done) {
   // The yield lets an engine's thread run on its gateway's core.
   for (const auto deadline = Clock::now() + std::chrono::milliseconds(2); Clock::now() < deadline; sched_yield()) {
     if (is_done()) return true;
+    static const long pause_count = get_tuning("PAUSE", 0);
+    for (long index = 0; index < pause_count; ++index) __builtin_ia32_pause();
   }
   return false;
 }

@@ -10,23 +10,21 @@ namespace lomond {
 
 enum class ThreadClass : std::uint8_t {
   kUrgent,  // On a dependent step. A short time slice makes Linux 6.12 and later run it as soon as it wakes.
+  kChained, // As kUrgent, but lets the thread that wakes it on the same core finish first.
   kNormal,  // Does not preempt other threads when it wakes.
   kBulk,    // As kNormal, with a lower weight for good.
 };
 
 using CoreList = std::vector<int>;
 
-struct ClassCores {
-  CoreList urgent;
-  CoreList other;
-};
-
+long get_tuning(const char* name, long default_value);
 CoreList get_thread_cores();
 // Does nothing if `cores` is empty.
 void set_thread_cores(const CoreList& cores);
-// Makes set_thread_class also move threads to these cores, in the whole process. It must precede the first such call.
-void set_class_cores(ClassCores cores);
 void set_thread_class(ThreadClass thread_class);
+
+// In nanoseconds.
+std::int64_t get_thread_cpu_time();
 
 // Makes only the calling thread poll briefly before it sleeps, because waking a halted core takes 30 to 80 us.
 void set_thread_spinning(bool is_enabled);

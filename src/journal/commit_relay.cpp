@@ -3,6 +3,10 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
+#include <deque>
+
+#include "base/counters.h"
+#include "io/core_waker.h"
 #include "io/process.h"
 #include "journal/journal_connections.h"
 #include "journal/relay_mailbox.h"
@@ -21,6 +25,8 @@ constexpr std::size_t kMaxRepliesPerPass = 8;
 // The longest times for which a dependent request, and any other, waits for an urgent one to share its flush.
 constexpr Duration kRelayPollPeriod = 2 * kMillisecond;
 constexpr Duration kMaxDeferral = 8 * kMillisecond;
+// A CoreWaker gets no turn while a long computation has its core. A direct wake-up preempts that.
+const Duration kMaxDelegatedWakeupDelay = get_tuning("FALLBACK", 250) * kMicrosecond;
 
 }  // namespace
 
@@ -50,12 +56,24 @@ class CommitRelay::Implementation {
         });
   }
 
+  void enable_polling(const CoreList& lane_cores) {
+    may_poll_ = true;
+    for (const int core : lane_cores) {
+      if (!get_tuning("WAKERS", 1)) break;
+      wakers_.resize(std::max<std::size_t>(wakers_.size(), core + 1));
+      wakers_[core] = std::make_unique<CoreWaker>(core);
+    }
+  }
+
   void run_once() {
-    connections_.run_loop(has_due_reply() ? 0 : round_time_);
+    const Timestamp now = get_monotonic_time();
+    if (may_poll_) poll_mailboxes(now);
+    wake_overdue_writer(now);
+    connections_.run_loop(is_polling_ || has_due_reply() || !delegated_wakeups_.empty() ? 0 : round_time_);
     if (round_time_ <= get_monotonic_time()) start_round();
     collect_commits();
     for (std::size_t count = 0; count < kMaxRepliesPerPass && has_due_reply(); ++count) send_next_reply();
-    if (round_time_ == kNever && (polled_count_ > 0 || !committed_.empty())) {
+    if (round_time_ == kNever && (deferred_count_ > 0 || !committed_.empty())) {
       round_time_ = get_monotonic_time() + kRelayPollPeriod;
     }
   }
@@ -70,7 +88,9 @@ class CommitRelay::Implementation {
     RelayMailbox& mailbox = *mapping.get_data<RelayMailbox>();
     double position = kUnpaced;
     double reply_rank = 0;
-    bool is_polled = false;
+    bool is_deferred = false;  // Its request waits for an urgent one.
+    Timestamp wakeup_deadline = 0;
+    Timestamp request_time = 0; // TEMP
     std::string stream;
     WriterPolicy policy;
     std::optional<StreamWriter> writer;
@@ -80,11 +100,23 @@ class CommitRelay::Implementation {
 
   static double get_reply_rank(const std::shared_ptr<Client>& client) { return client->reply_rank; }
 
-  void schedule_round() {
-    const bool is_urgent = std::ranges::any_of(running_, [](const auto& client) {
-      return client->policy.is_dependent && !client->is_polled && client->mailbox.request != RelayRequest::kNone;
+  bool has_urgent_request() const {
+    return std::ranges::any_of(running_, [](const auto& client) {
+      return client->policy.is_dependent && !client->is_deferred && client->mailbox.request != RelayRequest::kNone;
     });
-    round_time_ = is_urgent ? 0 : std::min(round_time_, get_monotonic_time() + kMaxDeferral);
+  }
+
+  void schedule_round() {
+    round_time_ = has_urgent_request() ? 0 : std::min(round_time_, get_monotonic_time() + kMaxDeferral);
+  }
+
+  void poll_mailboxes(Timestamp now) {
+    const bool was_polling = is_polling_;
+    is_polling_ = now < last_reply_time_ + kRelayPollPeriod;
+    if (was_polling && !is_polling_) {
+      for (const auto& client : running_) client->mailbox.is_polled = client->is_deferred;
+    }
+    if (has_urgent_request()) round_time_ = 0;
   }
 
   void start_round() {
@@ -96,11 +128,11 @@ class CommitRelay::Implementation {
     });
     connections_.send_output();
     min_position_ = kUnpaced;
-    polled_count_ = 0;
+    deferred_count_ = 0;
     for (const auto& client : running_) {
       // The slowest writer may have moved on without a request, and now wait for the others.
       if (request_count == 0) client->update_position();
-      polled_count_ += client->is_polled ? 1 : 0;
+      deferred_count_ += client->is_deferred ? 1 : 0;
     }
     for (const Clients* clients : {&running_, &committing_, &committed_}) {
       for (const auto& client : *clients) min_position_ = std::min(min_position_, client->position);
@@ -113,6 +145,7 @@ class CommitRelay::Implementation {
     RelayMailbox& mailbox = client.mailbox;
     const RelayRequest request = mailbox.request;
     if (request == RelayRequest::kNone) return false;
+    if (may_poll_ && !client.is_deferred && client.wakeup_deadline) { static Counter& c = get_counter("x_turn_n"); static Counter& t = get_counter("x_turn_ns"); static Counter& u = get_counter("x_turncap_ns"); client.request_time = get_monotonic_time(); const auto d = client.request_time - client.wakeup_deadline + kMaxDelegatedWakeupDelay; ++c; t += std::min(d, 20 * kMillisecond); u += std::min(d, 400 * kMicrosecond); } // TEMP
     client.update_position();
     auto& writer = client.writer;
     const ByteSpan payload = ByteSpan(mailbox.payload).first(mailbox.payload_size);
@@ -139,6 +172,7 @@ class CommitRelay::Implementation {
       const StreamWriter::Phase phase = writer ? writer->get_phase() : StreamWriter::Phase::kFenced;
       if (phase < StreamWriter::Phase::kWriting || (phase == StreamWriter::Phase::kWriting && !writer->is_committed()))
         return false;
+      if (client->request_time) { static Counter& t = get_counter("x_commit_ns"); static Counter& u = get_counter("x_commitcap_ns"); const auto d = get_monotonic_time() - std::exchange(client->request_time, 0); t += d; u += std::min(d, kMillisecond); } // TEMP
       client->reply_rank = client->position == kUnpaced ? ++last_unpaced_rank_ : client->position;
       committed_.push_back(client);
       std::ranges::push_heap(committed_, std::greater(), get_reply_rank);
@@ -157,15 +191,43 @@ class CommitRelay::Implementation {
     const auto& writer = client->writer;
     RelayMailbox& mailbox = client->mailbox;
     const bool is_sealed = writer && writer->is_sealed();
-    client->is_polled = get_reply_rank(client) > min_position_ + max_lead_ / 2;
-    polled_count_ += client->is_polled ? 1 : 0;
-    mailbox.is_polled = client->is_polled;
+    client->is_deferred = get_reply_rank(client) > min_position_ + max_lead_ / 2;
+    deferred_count_ += client->is_deferred ? 1 : 0;
+    mailbox.is_polled.store(client->is_deferred || (is_polling_ && client->policy.is_dependent), std::memory_order_relaxed);
     mailbox.phase = writer ? writer->get_phase() : StreamWriter::Phase::kFenced;
     mailbox.record_count = writer ? writer->get_record_count() : 0;
     mailbox.is_sealed = is_sealed;
     mailbox.request = RelayRequest::kNone;
-    mailbox.reply_signal.notify_all();
-    if (!is_sealed) running_.push_back(std::move(client));
+    // A sealed client's mailbox is unmapped before a CoreWaker could use it.
+    if (is_sealed) return mailbox.reply_signal.notify_all();
+    wake_writer(client);
+    running_.push_back(std::move(client));
+  }
+
+  void wake_writer(const std::shared_ptr<Client>& client) {
+    last_reply_time_ = get_monotonic_time();
+    Futex& signal = client->mailbox.reply_signal;
+    signal.count_change();
+    const int core = client->mailbox.waiting_core;
+    if (core == RelayMailbox::kNotWaiting) return;
+    CoreWaker* waker = static_cast<std::size_t>(core) < wakers_.size() ? wakers_[core].get() : nullptr;
+    if (waker == nullptr || !waker->request_wakeup(&signal, !client->is_deferred)) return Futex::wake_waiters(&signal);
+    client->wakeup_deadline = last_reply_time_ + kMaxDelegatedWakeupDelay;
+    if (!client->is_deferred) delegated_wakeups_.emplace_back(client->wakeup_deadline, client);
+  }
+
+  void wake_overdue_writer(Timestamp now) {
+    while (!delegated_wakeups_.empty() && delegated_wakeups_.front().first <= now) {
+      const auto [deadline, client] = std::move(delegated_wakeups_.front());
+      delegated_wakeups_.pop_front();
+      const RelayMailbox& mailbox = client->mailbox;
+      if (deadline != client->wakeup_deadline || mailbox.request != RelayRequest::kNone ||
+          mailbox.waiting_core == RelayMailbox::kNotWaiting) {
+        continue;
+      }
+      ++overdue_count_;
+      return Futex::wake_waiters(&mailbox.reply_signal);
+    }
   }
 
   journal::JournalConnections connections_;
@@ -176,9 +238,16 @@ class CommitRelay::Implementation {
   Clients committing_;
   Clients committed_;
   double min_position_ = kUnpaced;  // As of the last round.
-  std::size_t polled_count_ = 0;    // Of the running clients.
+  std::size_t deferred_count_ = 0;    // Of the running clients.
   Timestamp round_time_ = kNever;
   double last_unpaced_rank_ = -0x1p53;  // Unpaced clients are answered first, in the order of their commits.
+
+  bool may_poll_ = false;
+  bool is_polling_ = false;
+  Timestamp last_reply_time_ = 0;
+  std::vector<std::unique_ptr<CoreWaker>> wakers_;  // By core.
+  std::deque<std::pair<Timestamp, std::shared_ptr<Client>>> delegated_wakeups_;  // Urgent ones, by deadline.
+  Counter& overdue_count_ = get_counter("overdue_lane_wakeups");
 };
 
 CommitRelay::CommitRelay(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key, double max_lead)
@@ -193,6 +262,8 @@ FileDescriptor CommitRelay::connect_stream(const std::string& stream, WriterPoli
 }
 
 int CommitRelay::get_wakeup_descriptor() const { return implementation_->get_wakeup_descriptor(); }
+
+void CommitRelay::enable_polling(const CoreList& lane_cores) { implementation_->enable_polling(lane_cores); }
 
 void CommitRelay::run_once() { implementation_->run_once(); }
 

@@ -10,8 +10,11 @@ namespace lomond::journal {
 enum class RelayRequest : std::uint8_t { kNone, kOpen, kRecordPart, kRecordEnd, kSeal };
 
 struct RelayMailbox {
+  static constexpr int kNotWaiting = -1;
+
   std::atomic<RelayRequest> request;  // The writer sets it after the payload, and the relay clears it after the reply.
   std::atomic<bool> is_polled;        // The relay will find the next request without a wake-up.
+  std::atomic<int> waiting_core;  // On which the writer sleeps until the reply, or kNotWaiting.
   Futex reply_signal;
 
   StreamWriter::Phase phase;

@@ -1,9 +1,9 @@
 #include "journal/relayed_store.h"
 
+#include <sched.h>
 #include <sys/eventfd.h>
 
 #include "io/process.h"
-#include "io/scheduling.h"
 #include "journal/batch_source.h"
 #include "journal/relay_mailbox.h"
 
@@ -55,7 +55,11 @@ class RelayedSink final : public RecordSink {
   const RelayMailbox& wait_for_reply() const {
     using Phase = journal::StreamWriter::Phase;
     const auto has_reply = [this] { return mailbox_.request == RelayRequest::kNone; };
-    if (!spin_until(has_reply)) mailbox_.reply_signal.wait_until(has_reply);
+    if (!has_reply()) {
+      mailbox_.waiting_core = std::max(sched_getcpu(), 0);
+      mailbox_.reply_signal.wait_until(has_reply);
+      mailbox_.waiting_core.store(RelayMailbox::kNotWaiting, std::memory_order_relaxed);
+    }
     if (mailbox_.phase == Phase::kFenced) throw FencedError("stream {} has another writer", stream_);
     if (mailbox_.phase == Phase::kLost) throw journal::make_lost_record_error(stream_, mailbox_.record_count);
     return mailbox_;

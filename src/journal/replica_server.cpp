@@ -25,7 +25,9 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     // Verifying a large disk takes seconds, during which the loop's other users must keep running.
     tasks_.start_task(kWriteQueue, [this] {
       disk_.open_for_writing(config_.drop_unflushed_writes);
-      storage_.emplace(disk_, tasks_, StorageLimits{});
+      StorageLimits limits;
+      if (!config_.log_cores.empty()) limits.max_blocking_write_size = 0;
+      storage_.emplace(disk_, tasks_, limits);
       return [this] { start_replica(); };
     });
   }
@@ -51,6 +53,10 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   void start_replica() {
     if (const auto& damage = storage_->get_damage()) log_error("{}; recovering from the peers", *damage);
     replica_.emplace(config_.replica_index, get_wall_clock_time(), *storage_, static_cast<ReplicaNetwork&>(*this));
+    tasks_.start_task(kLogQueue, [this] {
+      set_thread_cores(config_.log_cores);
+      return [] {};
+    });
     server_.emplace(
         loop_, std::move(listening_socket_), config_.key,
         [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "io/channel.h"
+#include "io/scheduling.h"
 
 namespace lomond {
 
@@ -14,6 +15,9 @@ struct ReplicaConfig {
   // This switch keeps them there during an injected flush delay too; otherwise that delay follows the write. It
   // matters only to fault tests (journal/journal-storage.md).
   bool drop_unflushed_writes = false;
+  // The core that the loop's thread has to itself, if any. All log writes then run on a second thread there, so that
+  // the replica handles requests during a flush.
+  CoreList log_cores;
 };
 
 // A full disk or a failed flush is never acknowledged. EventLoop::run_once then throws an exception that names the
