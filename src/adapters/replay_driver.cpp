@@ -37,7 +37,6 @@ void ReplayDriver::drive_session() {
     if (!std::exchange(is_consumed, false)) session_->add_entry(position_ = {position_.record_count + 1});
     while (session_->deliver_inputs(kNever, frontier)) {
     }
-    session_->write_checkpoint_if_due(session_->get_queue().get_feed().get_slice_index(), position_);
   }
   if (end->halt) throw HaltError(end->halt->cause, "{}", end->halt->reason);
   if (session_->get_queue().take_input(kNever) != nullptr)

@@ -48,9 +48,9 @@ struct WorkerPage {
   std::atomic<SliceIndex> end;  // It needs the slices below this index.
   // On the wall clock the ring holds ticks, and this is the journal slice that the session's venue needs.
   std::atomic<SliceIndex> venue_slice;
-  std::atomic<bool> is_urgent;    // Set by the host: the other workers are ahead, and will have to wait for this one.
+  std::atomic<bool> is_urgent;  // Set by the host: the other workers are ahead, and will have to wait for this one.
   std::atomic<std::uint32_t> lane_index;  // Set by the host.
-  std::atomic<Duration> lane_cpu_time;  // Spent on a lane since the host last took it.
+  std::atomic<Duration> lane_cpu_time;    // Spent on a lane since the host last took it.
   std::atomic<bool> is_ready;
   std::atomic<bool> is_finished;
   CallMonitor monitor;

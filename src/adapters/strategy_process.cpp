@@ -1,7 +1,6 @@
 #include "adapters/strategy_process.h"
 
 #include <fmt/core.h>
-
 #include <sys/resource.h>
 
 #include <cstdio>

@@ -94,12 +94,14 @@ class Host {
     }
     const auto store = context_.get_directory().open_journal();
     const auto source = feed_.open_source(*store, first_slice, ring_.get_header().first_live_slice);
-    SliceBuilder builder(*store, *source,
-                         {.selection = merge_selections(),
-                          .excluded_partitions = ~partitions,
-.build_book_index = !has_ticks_ && std::ranges::any_of(context_.get_node().sessions, needs_book_index, &SessionAssignment::path),
-                          .thread_count = has_ticks_ ? 1 : get_bulk_thread_count(),
-                          .first_slice = first_slice});
+    SliceBuilder builder(
+        *store, *source,
+        {.selection = merge_selections(),
+         .excluded_partitions = ~partitions,
+         .build_book_index = !has_ticks_ && std::ranges::any_of(context_.get_node().sessions, needs_book_index,
+                                                                &SessionAssignment::path),
+         .thread_count = has_ticks_ ? 1 : get_bulk_thread_count(),
+         .first_slice = first_slice});
     for (SliceIndex index = has_ticks_ ? 0 : first_slice; window_.wait_for_space(index); ++index) {
       const auto slice =
           builder.build_slice([&](PartitionId, std::size_t size) { return ring_.allocate_memory(shard_index, size); });

@@ -36,7 +36,7 @@ void run_journal_node(NodeContext& context) {
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,
                         .drop_unflushed_writes = can_lose_power(context.get_spec().faults),
- .log_cores = get_tuning("LOG_THREAD", 1) ? cores : CoreList()});
+                        .log_cores = get_tuning("LOG_THREAD", 1) ? cores : CoreList()});
   dedicate_cores(cores);
   // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
   int remaining_poll_count = 200;

@@ -26,9 +26,12 @@ std::size_t count_lanes(std::size_t core_count, std::size_t strategy_count) {
 
 LaneLayout plan_lane_layout(const RunRecord& record, CoreList cores) {
   const RunSpec& spec = record.spec;
-  if (cores.empty() || !record.cluster_file.empty() || record.kind != RunKind::kParity || spec.clock != ClockMode::kVirtual) return {};
+  if (cores.empty() || !record.cluster_file.empty() || record.kind != RunKind::kParity ||
+      spec.clock != ClockMode::kVirtual)
+    return {};
   // Simultaneous small runs get different cores. The last core, which a disk with one queue interrupts, stays last.
-  std::rotate(cores.begin(), cores.begin() + static_cast<std::ptrdiff_t>(record.run_id % cores.size()), cores.end() - 1);
+  std::rotate(cores.begin(), cores.begin() + static_cast<std::ptrdiff_t>(record.run_id % cores.size()),
+              cores.end() - 1);
   LaneLayout layout;
   auto core = cores.begin();
   if (has_commit_cores(cores.size()) && spec.cluster.hosts == 1 && spec.cluster.journal_groups == 1) {

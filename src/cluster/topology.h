@@ -23,7 +23,9 @@ constexpr std::string_view get_name(SessionPath path) { return kSessionPathNames
 
 constexpr bool is_audit(SessionPath path) { return path == SessionPath::kAuditSim || path == SessionPath::kAuditLive; }
 // Returns whether the path's workers match orders themselves.
-constexpr bool needs_book_index(SessionPath path) { return path == SessionPath::kSim || path == SessionPath::kLive || is_audit(path); }
+constexpr bool needs_book_index(SessionPath path) {
+  return path == SessionPath::kSim || path == SessionPath::kLive || is_audit(path);
+}
 
 // Returns kSim or kLive: the path itself, or the one that it follows.
 constexpr SessionPath get_original_path(SessionPath path) {

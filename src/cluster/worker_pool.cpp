@@ -38,7 +38,8 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
       ring_(read_only_ring_.get(), false),
       wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       on_demand_change_(std::move(on_demand_change)),
-      lane_count_(context.get_lane_layout().lane_cores.empty() ? context.get_spec().cluster.gateways : context.get_lane_layout().lane_cores.size()),
+      lane_count_(context.get_lane_layout().lane_cores.empty() ? context.get_spec().cluster.gateways
+                                                               : context.get_lane_layout().lane_cores.size()),
       limit_check_(loop, [this] { enforce_limits(); }) {
   loop.watch_descriptor(wakeup_.get(), EPOLLIN, [this](std::uint32_t) {
     eventfd_t count = 0;

@@ -50,7 +50,8 @@ class Worker {
                        .stream = stream_,
                        .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory); },
                        .wait_for_commits = launch_.has_dependent_steps(),
-                       .checkpoint_slices = launch_.shape.checkpoint_slices};
+                       // A replay always starts at on_start, so that it checks the checkpoints of the other paths.
+.checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0};
     set_log_name(setup.stream);
     const HeapFill heap_fill(get_page().monitor, get_name(path_));
     prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());
@@ -112,7 +113,7 @@ class Worker {
       save_result(CheckAborted{monitor.fatal_reason.data()});
     } else if (is_audit(path_)) {
       save_result(
-          run_venue_audit({launch_.config, get_original_stream(), ReadMode::kFollow, &writer, setup.checkpoint_slices},
+          run_venue_audit({launch_.config, get_original_stream(), ReadMode::kFollow, &writer, launch_.shape.checkpoint_slices},
                           store_, slices_));
     } else {
       run_replay_check({launch_.config.strategy, setup.create_strategy, save_result},

@@ -20,7 +20,9 @@ void WorkerScheduler::update_schedule() {
   last_step_count_ = step_count;
   if (is_pinned_) page_.lane_cpu_time += cpu_duration;
 
-  const bool is_pinned = !lane_cores_.empty() && static_cast<double>(recent_cpu_time_) < recent_step_count_ * get_tuning("STEP_LIMIT", kMaxLaneStepDuration);
+  const bool is_pinned =
+      !lane_cores_.empty() &&
+      static_cast<double>(recent_cpu_time_) < recent_step_count_ * get_tuning("STEP_LIMIT", kMaxLaneStepDuration);
   if (is_pinned != is_pinned_ || lane_index_ != page_.lane_index) {
     is_pinned_ = is_pinned;
     lane_index_ = page_.lane_index;
@@ -28,7 +30,8 @@ void WorkerScheduler::update_schedule() {
   }
   if (is_urgent_ != page_.is_urgent) {
     is_urgent_ = !is_urgent_;
-    set_thread_class(static_cast<ThreadClass>(is_urgent_ ? get_tuning("URGENT_CLASS", 0) : get_tuning("OTHER_CLASS", 2)));
+    set_thread_class(
+        static_cast<ThreadClass>(is_urgent_ ? get_tuning("URGENT_CLASS", 0) : get_tuning("OTHER_CLASS", 2)));
   }
 }
 

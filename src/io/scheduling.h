@@ -9,10 +9,10 @@
 namespace lomond {
 
 enum class ThreadClass : std::uint8_t {
-  kUrgent,  // On a dependent step. A short time slice makes Linux 6.12 and later run it as soon as it wakes.
-  kChained, // As kUrgent, but lets the thread that wakes it on the same core finish first.
-  kNormal,  // Does not preempt other threads when it wakes.
-  kBulk,    // As kNormal, with a lower weight for good.
+  kUrgent,   // On a dependent step. A short time slice makes Linux 6.12 and later run it as soon as it wakes.
+  kChained,  // As kUrgent, but lets the thread that wakes it on the same core finish first.
+  kNormal,   // Does not preempt other threads when it wakes.
+  kBulk,     // As kNormal, with a lower weight for good.
 };
 
 using CoreList = std::vector<int>;

@@ -25,8 +25,8 @@ class CommitRelay {
   // thread may call it.
   FileDescriptor connect_stream(const std::string& stream, WriterPolicy policy);
   int get_wakeup_descriptor() const;
-  // Makes the relay poll while it has traffic, and wake the writers on lane_cores through a polling thread on each. Only
-  // the relay's thread may call it, which must have a core to itself.
+  // Makes the relay poll while it has traffic, and wake the writers on lane_cores through a polling thread on each.
+  // Only the relay's thread may call it, which must have a core to itself.
   void enable_polling(const CoreList& lane_cores);
   // Relays what is pending, after waiting for it.
   void run_once();

@@ -14,7 +14,7 @@ struct RelayMailbox {
 
   std::atomic<RelayRequest> request;  // The writer sets it after the payload, and the relay clears it after the reply.
   std::atomic<bool> is_polled;        // The relay will find the next request without a wake-up.
-  std::atomic<int> waiting_core;  // On which the writer sleeps until the reply, or kNotWaiting.
+  std::atomic<int> waiting_core;      // On which the writer sleeps until the reply, or kNotWaiting.
   Futex reply_signal;
 
   StreamWriter::Phase phase;

@@ -2,6 +2,7 @@
 
 #include "adapters/client_tokens.h"
 #include "parity/changed_settings.h"
+#include "parity/checkpoint_cause.h"
 #include "parity/divergence_context.h"
 
 namespace lomond {
@@ -31,12 +32,17 @@ Comparison judge_sessions(const SessionPair& sessions, const ReconciliationOptio
       comparison.delays = reconcile_sessions(sessions, options, evidence);
     }
   }
+  check_resumed_sessions(sessions, options, evidence);
   comparison.has_read_error = evidence.has_read_error() || !sessions[0]->is_sealed || !sessions[1]->is_sealed;
 
   if (finding && !is_finding_void) {
     comparison.verdict = finding->verdict;
     comparison.explanation = finding->explanation;
     comparison.divergence = finding->difference;
+    if (finding->verdict == Verdict::kStrategy) {
+      comparison.explanation = explain_checkpoint(sessions, finding->difference.event_index, options.replay_session)
+                                   .value_or(finding->explanation);
+    }
   } else if (const std::string& obstacle = evidence.get_obstacle(); !obstacle.empty()) {
     const std::uint64_t count = alignment.agreed_event_count;
     comparison.explanation =

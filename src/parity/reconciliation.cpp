@@ -201,4 +201,11 @@ Sides<std::optional<RecordedDelays>> reconcile_sessions(const SessionPair& sessi
   return delays;
 }
 
+void check_resumed_sessions(const SessionPair& sessions, const ReconciliationOptions& options, Evidence& evidence) {
+  if (!std::ranges::all_of(sessions, &SessionScan::is_resumed) || !are_identical(*sessions[0], *sessions[1])) return;
+  // One replay covers both, and the run has made that of `live` already.
+  SessionChecker checker(sessions, sessions[0]->path == "live" ? 0 : 1, options, evidence);
+  run_step(evidence, [&] { checker.run_checks(CheckKind::kReplay); });
+}
+
 }  // namespace lomond

@@ -21,4 +21,8 @@ struct ReconciliationOptions {
 Sides<std::optional<RecordedDelays>> reconcile_sessions(const SessionPair& sessions,
                                                         const ReconciliationOptions& options, Evidence& evidence);
 
+// Two identical sessions that both resumed from checkpoints may have lost the same state. For those, adds a finding or
+// an obstacle unless a replay from on_start reproduces them.
+void check_resumed_sessions(const SessionPair& sessions, const ReconciliationOptions& options, Evidence& evidence);
+
 }  // namespace lomond

@@ -39,6 +39,7 @@ struct SessionScan {
   const Halt* get_halt() const { return end && end->halt ? &*end->halt : nullptr; }
   // Whether the strategy received all inputs and on_stop.
   bool is_finished() const { return end && !end->halt; }
+  bool is_resumed() const { return end && !end->restored_event_indices.empty(); }
   bool is_complete() const { return is_finished() && is_sealed; }
   std::optional<Money> get_profit() const { return is_finished() ? std::optional(end->profit) : std::nullopt; }
   // Returns one sentence that says why the session is not complete.

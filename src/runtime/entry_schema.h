@@ -166,7 +166,8 @@ template <> struct Schema<SessionEnd> : StructSchema<Positional{4},
     Field<1, &SessionEnd::halt>,
     Field<2, &SessionEnd::mark>,
     Field<3, &SessionEnd::totals>,
-    Field<4, &SessionEnd::profit>> {};
+    Field<4, &SessionEnd::profit>,
+    Field<5, &SessionEnd::restored_event_indices>> {};
 // clang-format on
 
 }  // namespace lomond

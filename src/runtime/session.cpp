@@ -17,6 +17,7 @@ struct Checkpoint {
   std::vector<ReportInput> pending_reports;
   Bytes driver_entry;
   StoredState runner_state;
+  std::vector<std::uint64_t> restored_event_indices;
 };
 
 std::string get_checkpoint_stream(const SessionSetup& setup) { return "checkpoint/" + setup.stream; }
@@ -86,6 +87,8 @@ std::uint64_t Session::restore_checkpoint(SliceSource& slices) {
   LOMOND_CHECK(version == kCheckpointFormatVersion, "checkpoint version={}", version);
   decoder.read_into(checkpoint, stamps);
   input_count_ = checkpoint.mark.position.input_count;
+  restored_event_indices_ = std::move(checkpoint.restored_event_indices);
+  restored_event_indices_.push_back(input_count_);
   input_digest_ = checkpoint.mark.input_digest;
   output_digest_ = checkpoint.mark.output_digest;
   queue_.emplace(setup_.header, slices, checkpoint.mark.position);
@@ -240,7 +243,8 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
                               make_mark(),
                               {reports.begin(), reports.end()},
                               encode_value(driver_entry),
-                              states_.write_state(std::move(*runner_state))};
+                              states_.write_state(std::move(*runner_state)),
+                              restored_event_indices_};
   if (!checkpoint_sink_) checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
   const std::vector<DeliveryStamp> stamps(queue_->get_stamps().begin(), queue_->get_stamps().end());
   checkpoint_sink_->append_record(encode_value(kCheckpointFormatVersion, checkpoint, stamps));
@@ -282,7 +286,8 @@ Mark Session::make_mark() { return {queue_->get_position(), input_digest_, outpu
 SessionEnd Session::finish_session() {
   runner_->stop_strategy();
   collect_outputs();
-  const SessionEnd end{std::nullopt, make_mark(), get_orders().get_totals(), runner_->get_context().get_profit()};
+  const SessionEnd end{std::nullopt, make_mark(), get_orders().get_totals(), runner_->get_context().get_profit(),
+                       restored_event_indices_};
   // One record holds the outputs of on_stop and the end, so recovery never meets the former alone.
   writer_.write_frontier(input_count_, input_digest_);
   writer_.seal_session(end);
@@ -291,6 +296,7 @@ SessionEnd Session::finish_session() {
 
 SessionEnd Session::halt_session(HaltCause cause, const std::string& reason) {
   SessionEnd end{Halt{cause, input_count_, reason}, {}, runner_ ? get_orders().get_totals() : TradingTotals{}};
+  end.restored_event_indices = restored_event_indices_;
   if (!is_recovering_) {
     // Without the digest, an input that was lost after the last mark would be attributed to the strategy.
     end.mark = {{.input_count = input_count_}, input_digest_};

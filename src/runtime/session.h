@@ -97,6 +97,7 @@ class Session {
   std::uint64_t input_count_ = 0;  // Inputs whose callbacks have returned.
   std::uint64_t input_digest_ = 0;
   std::uint64_t output_digest_ = 0;
+  std::vector<std::uint64_t> restored_event_indices_;
   SliceIndex checkpoint_period_index_ = 0;
   TimerId last_timer_id_ = 0;
   TimerId saved_timer_id_ = 0;

@@ -179,6 +179,7 @@ struct SessionEnd {
   Mark mark;
   TradingTotals totals;
   Money profit = 0;
+  std::vector<std::uint64_t> restored_event_indices;  // Of the checkpoints from which the strategy resumed, ascending.
 };
 
 using SessionEntry =

@@ -64,7 +64,8 @@ TEST(LaneLayoutTest, BalancesUnevenSessionsOnce) {
   constexpr std::size_t kLaneCount = 18;
   Random random(1);
   std::vector<SessionLoad> sessions(300);
-  for (SessionLoad& session : sessions) session = {random.draw_below(3), random.draw_fraction() * random.draw_fraction()};
+  for (SessionLoad& session : sessions)
+    session = {random.draw_below(3), random.draw_fraction() * random.draw_fraction()};
   balance_lanes(sessions, kLaneCount);
   std::vector<double> loads(kLaneCount);
   for (const SessionLoad& session : sessions) loads[session.lane_index] += session.load;

@@ -1,0 +1,56 @@
+"""No session is certified on a checkpoint that a run from on_start has not confirmed."""
+
+import json
+
+import pytest
+from harness import generate_tape, read_summary, run_program, run_spec
+
+# Every process that starts at on_start is killed at the same trade, until each path has been killed once.
+STRATEGY = """
+import os, pathlib, pickle, signal, lomond
+class Counter(lomond.Strategy):
+    trade_count = volume = 0
+    def on_trade(self, context, event):
+        self.trade_count += 1
+        self.volume += event.quantity
+        if self.trade_count == 150:
+            path = pathlib.Path("/proc/self/comm").read_text().strip().removeprefix("lomond-")
+            marker = pathlib.Path({directory!r}, "killed-" + path)
+            if path in ("sim", "live", "replay") and not marker.exists():
+                marker.touch()
+                os.kill(os.getpid(), signal.SIGKILL)
+        if self.trade_count >= {first_signal}:
+            context.record_signal("volume", self.volume)
+            context.set_timer(context.get_time())
+    def on_save(self):
+        return pickle.dumps({{name: getattr(self, name) for name in {saved_names}}})
+    def on_load(self, state):
+        vars(self).update(pickle.loads(state))
+"""
+SPEC = ('[cluster]\nslice_messages = 2000\ncheckpoint_slices = 1\n'
+        '[[strategy]]\nname = "counter"\npython = "counter.py"\nsymbols = "all"\n')
+
+
+def run_counter(directory, saved_names, first_signal, expected_status):
+    tape = generate_tape(directory / "day.itch", 20_000, 3)
+    (directory / "counter.py").write_text(
+        STRATEGY.format(directory=str(directory), saved_names=saved_names, first_signal=first_signal))
+    run = run_spec(directory, tape, SPEC, expected_status=expected_status)
+    assert read_summary(run)["counters"]["checkpoints_restored"] == 2
+    return run
+
+
+def test_complete_checkpoint_is_certified(tmp_path):
+    run = run_counter(tmp_path, ["trade_count", "volume"], 200, expected_status=0)
+    assert (tmp_path / "killed-replay").exists()
+    run_program("diff", f"{run}:sim", f"{run}:live")
+
+
+@pytest.mark.parametrize("first_signal", [1, 200], ids=["during_recovery", "after_recovery"])
+def test_checkpoint_that_omits_a_member_is_the_cause(tmp_path, first_signal):
+    run = run_counter(tmp_path, ["trade_count"], first_signal, expected_status=1)
+    strategy = read_summary(run)["strategies"][0]
+    diff = json.loads(run_program("diff", f"{run}:live", f"{run}:sim", "--json", expected_status=1).stdout)
+    for comparison in strategy["sim_vs_live"], strategy["live_vs_replay"], diff["strategies"][0]:
+        assert comparison["verdict"] == "strategy"
+        assert "resumed from its checkpoint" in comparison["explanation"]
