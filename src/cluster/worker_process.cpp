@@ -1,6 +1,4 @@
 // A worker: one strategy on one path, or one check of such a session.
-#include <malloc.h> // TEMP
-#include <sys/mman.h> // TEMP
 #include <sys/prctl.h>
 
 #include "adapters/local_venue.h"
@@ -38,7 +36,8 @@ class Worker {
         journal_(directory_.open_journal()),
         store_(*journal_, stream_, kMailboxDescriptor, kRelayWakeupDescriptor),
         login_(make_strategy_login(launch_.key, launch_.assignment.strategy_index)),
-        journal_slices_(store_, ReadMode::kFollow, launch_.config.strategy.symbols, !launch_.has_ticks() && needs_book_index(path_),
+        journal_slices_(store_, ReadMode::kFollow, launch_.config.strategy.symbols,
+                        !launch_.has_ticks() && needs_book_index(path_),
                         // A recovering worker holds the window of the whole live path.
                         path_ == SessionPath::kLive ? get_bulk_thread_count() : 1),
         slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, journal_slices_,
@@ -51,7 +50,7 @@ class Worker {
                        .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory); },
                        .wait_for_commits = launch_.has_dependent_steps(),
                        // A replay always starts at on_start, so that it checks the checkpoints of the other paths.
-.checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0};
+                       .checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0};
     set_log_name(setup.stream);
     const HeapFill heap_fill(get_page().monitor, get_name(path_));
     prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());
@@ -74,7 +73,8 @@ class Worker {
 
   RingSource::Options make_ring_options() {
     RingSource::Options options{launch_.config.strategy.symbols, launch_.has_ticks()};
-    if (launch_.has_dependent_steps() && !launch_.has_ticks()) options.on_release = [this] { scheduler_.update_schedule(); };
+    if (launch_.has_dependent_steps() && !launch_.has_ticks())
+      options.on_release = [this] { scheduler_.update_schedule(); };
     if (path_ != SessionPath::kLive) return options;
     options.fetch_live_snapshot = [this](PartitionId partition, Timestamp time) {
       return fetch_glimpse_snapshot(
@@ -87,7 +87,11 @@ class Worker {
 
   void run_live_session(const SessionSetup& setup) {
     // A gateway stores nothing, so a session can move to another at any time.
-    RemoteVenue venue([this] { return directory_.get_resolver(Role::kGateway, scheduler_.get_lane_index() % launch_.shape.gateways)(); }, login_);
+    RemoteVenue venue(
+        [this] {
+          return directory_.get_resolver(Role::kGateway, scheduler_.get_lane_index() % launch_.shape.gateways)();
+        },
+        login_);
     if (launch_.has_ticks()) {
       // Recovery reads the journal's slices; the loop then switches to ticks.
       WallClockLoop loop(launch_.config, venue, slices_);
@@ -112,9 +116,9 @@ class Worker {
     if (monitor.fatal_call == CallMonitor::kFirstCall) {
       save_result(CheckAborted{monitor.fatal_reason.data()});
     } else if (is_audit(path_)) {
-      save_result(
-          run_venue_audit({launch_.config, get_original_stream(), ReadMode::kFollow, &writer, launch_.shape.checkpoint_slices},
-                          store_, slices_));
+      save_result(run_venue_audit(
+          {launch_.config, get_original_stream(), ReadMode::kFollow, &writer, launch_.shape.checkpoint_slices}, store_,
+          slices_));
     } else {
       run_replay_check({launch_.config.strategy, setup.create_strategy, save_result},
                        *open_paced_source(store_, get_original_stream(), 0, ReadMode::kFollow), slices_, monitor);
@@ -144,13 +148,6 @@ void run_worker_process() {
   check_shared_inputs(launch.config);  // In the constructor, the error would be attributed to the strategy.
   const SharedMapping counter_tables(kCountersDescriptor, true);
   use_counter_table(counter_tables.get_data<CounterTable>()[launch.session_index]);
-  if (launch.has_dependent_steps() && get_tuning("HEAP", 0)) { // TEMP
-    mallopt(M_MMAP_THRESHOLD, 8 << 20); mallopt(M_TRIM_THRESHOLD, 16 << 20); // TEMP
-    char* block = static_cast<char*>(malloc(4 << 20)); // TEMP
-    const std::size_t prefix = -reinterpret_cast<std::uintptr_t>(block) & ((2 << 20) - 1); // TEMP
-    madvise(block + prefix, 2 << 20, MADV_HUGEPAGE); // TEMP
-    static void* volatile kept; kept = realloc(block, prefix); (void)kept; // TEMP
-  } // TEMP
   Worker worker(std::move(launch));
   worker.run_to_end();
   std::fflush(nullptr);

@@ -90,7 +90,6 @@ class CommitRelay::Implementation {
     double reply_rank = 0;
     bool is_deferred = false;  // Its request waits for an urgent one.
     Timestamp wakeup_deadline = 0;
-    Timestamp request_time = 0; // TEMP
     std::string stream;
     WriterPolicy policy;
     std::optional<StreamWriter> writer;
@@ -145,7 +144,6 @@ class CommitRelay::Implementation {
     RelayMailbox& mailbox = client.mailbox;
     const RelayRequest request = mailbox.request;
     if (request == RelayRequest::kNone) return false;
-    if (may_poll_ && !client.is_deferred && client.wakeup_deadline) { static Counter& c = get_counter("x_turn_n"); static Counter& t = get_counter("x_turn_ns"); static Counter& u = get_counter("x_turncap_ns"); client.request_time = get_monotonic_time(); const auto d = client.request_time - client.wakeup_deadline + kMaxDelegatedWakeupDelay; ++c; t += std::min(d, 20 * kMillisecond); u += std::min(d, 400 * kMicrosecond); } // TEMP
     client.update_position();
     auto& writer = client.writer;
     const ByteSpan payload = ByteSpan(mailbox.payload).first(mailbox.payload_size);
@@ -172,7 +170,6 @@ class CommitRelay::Implementation {
       const StreamWriter::Phase phase = writer ? writer->get_phase() : StreamWriter::Phase::kFenced;
       if (phase < StreamWriter::Phase::kWriting || (phase == StreamWriter::Phase::kWriting && !writer->is_committed()))
         return false;
-      if (client->request_time) { static Counter& t = get_counter("x_commit_ns"); static Counter& u = get_counter("x_commitcap_ns"); const auto d = get_monotonic_time() - std::exchange(client->request_time, 0); t += d; u += std::min(d, kMillisecond); } // TEMP
       client->reply_rank = client->position == kUnpaced ? ++last_unpaced_rank_ : client->position;
       committed_.push_back(client);
       std::ranges::push_heap(committed_, std::greater(), get_reply_rank);
@@ -193,7 +190,8 @@ class CommitRelay::Implementation {
     const bool is_sealed = writer && writer->is_sealed();
     client->is_deferred = get_reply_rank(client) > min_position_ + max_lead_ / 2;
     deferred_count_ += client->is_deferred ? 1 : 0;
-    mailbox.is_polled.store(client->is_deferred || (is_polling_ && client->policy.is_dependent), std::memory_order_relaxed);
+    mailbox.is_polled.store(client->is_deferred || (is_polling_ && client->policy.is_dependent),
+                            std::memory_order_relaxed);
     mailbox.phase = writer ? writer->get_phase() : StreamWriter::Phase::kFenced;
     mailbox.record_count = writer ? writer->get_record_count() : 0;
     mailbox.is_sealed = is_sealed;
@@ -238,14 +236,14 @@ class CommitRelay::Implementation {
   Clients committing_;
   Clients committed_;
   double min_position_ = kUnpaced;  // As of the last round.
-  std::size_t deferred_count_ = 0;    // Of the running clients.
+  std::size_t deferred_count_ = 0;  // Of the running clients.
   Timestamp round_time_ = kNever;
   double last_unpaced_rank_ = -0x1p53;  // Unpaced clients are answered first, in the order of their commits.
 
   bool may_poll_ = false;
   bool is_polling_ = false;
   Timestamp last_reply_time_ = 0;
-  std::vector<std::unique_ptr<CoreWaker>> wakers_;  // By core.
+  std::vector<std::unique_ptr<CoreWaker>> wakers_;                               // By core.
   std::deque<std::pair<Timestamp, std::shared_ptr<Client>>> delegated_wakeups_;  // Urgent ones, by deadline.
   Counter& overdue_count_ = get_counter("overdue_lane_wakeups");
 };

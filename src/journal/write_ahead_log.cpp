@@ -62,9 +62,7 @@ TaskRunner::Completion WriteAheadLog::write_queued_updates() {
     file_sizes_[file] = end_offset + std::min(end_offset, kMaxLogGrowth);
     frame_.resize(file_sizes_[file] - offset_);
   }
-  const auto t0 = std::chrono::steady_clock::now(); // TEMP
   disk_.write_bytes(file, std::exchange(offset_, end_offset), frame_);
-  { static Counter& t = get_counter("x_write_ns"); static Counter& u = get_counter("x_writecap_ns"); static Counter& b = get_counter("x_write_bytes"); const long d = (std::chrono::steady_clock::now() - t0).count(); t += d; u += std::min(d, 600000L); b += frame_.size(); } // TEMP
   ++write_count_;
   return
       [this, end_offset, generation = writing_.generation, size = writing_.updates.size(), states = writing_.states] {
