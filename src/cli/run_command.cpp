@@ -16,8 +16,9 @@ ExitStatus get_exit_status(const RunOutcome& outcome) {
 }
 
 ExitStatus run_parity_job(const Arguments& arguments) {
-  const RunSpec spec = load_checked_spec(arguments);
-  const Path cluster_file = get_checked_cluster_file(arguments, RunKind::kParity, spec);
+  RunSpec spec = load_checked_spec(arguments);
+  const ClusterLayout layout = prepare_run_layout(arguments, RunKind::kParity, spec);
+  const Path cluster_file = get_cluster_file(arguments);
   // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
   if (cluster_file.empty()) enter_private_network();
   auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file);
@@ -25,7 +26,7 @@ ExitStatus run_parity_job(const Arguments& arguments) {
   RunJudge judge(archive, [&] { return open_run(archive.get_directory()); });
   const RunObserver observer{.on_strategy_sealed = std::bind_front(&RunJudge::start_strategy, &judge)};
   RunStatus status =
-      finished_status ? *finished_status : run_cluster(archive, arguments.values.at("--abandon-disk"), observer);
+      finished_status ? *finished_status : run_cluster(archive, layout, arguments.values.at("--abandon-disk"), observer);
   archive.confirm_tape();
   const RunArchive finished_run = open_run(archive.get_directory());
   check_against_journalled_tape(spec, *finished_run.open_store());
@@ -38,7 +39,9 @@ ExitStatus run_parity_job(const Arguments& arguments) {
 }
 
 ExitStatus run_backtest_job(const Arguments& arguments) {
-  auto archive = create_or_resume_run(arguments, RunKind::kBacktest, load_checked_spec(arguments));
+  RunSpec spec = load_checked_spec(arguments);
+  apply_default_shape(spec);
+  auto archive = create_or_resume_run(arguments, RunKind::kBacktest, spec);
   run_backtest(archive);
   archive.confirm_tape();
   check_against_journalled_tape(archive.get_spec(), *archive.open_store());

@@ -19,11 +19,11 @@ ExitStatus serve_venue(const Arguments& arguments) {
   for (const OutsideSession& session : spec.sessions) {
     if (!session.password_file.empty()) read_password(session.password_file);
   }
-  const Path cluster_file = get_checked_cluster_file(arguments, RunKind::kServe, spec);
-  const auto archive = create_or_resume_run(arguments, RunKind::kServe, spec, cluster_file);
+  const ClusterLayout layout = prepare_run_layout(arguments, RunKind::kServe, spec);
+  const auto archive = create_or_resume_run(arguments, RunKind::kServe, spec, get_cluster_file(arguments));
   if (report_earlier_run(archive)) return ExitStatus::kSuccess;
   EndpointPublisher publisher(archive);
-  RunStatus status = run_cluster(archive, arguments.values.at("--abandon-disk"),
+  RunStatus status = run_cluster(archive, layout, arguments.values.at("--abandon-disk"),
                                  {.on_ready = std::bind_front(&EndpointPublisher::publish_endpoints, &publisher)});
   const bool is_interrupted = status.state == "interrupted";
   if (!is_interrupted) status.state = "finished";

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "cli/command.h"
+#include "cluster/cluster_layout.h"
 #include "cluster/preflight.h"
 #include "cluster/run_status.h"
-#include "cluster/topology.h"
 
 namespace lomond {
 
@@ -35,17 +35,22 @@ inline RunSpec load_checked_spec(const Arguments& arguments, bool is_strategy_re
   if (arguments.has_option("--tape")) overrides.tape = arguments.get_text("--tape");
   RunSpec spec = load_run_spec(arguments.get_text("SPEC"), overrides);
   check_run_inputs(spec);
-  apply_default_shape(spec);
   return spec;
 }
 
 // Returns the value of --cluster, or an empty path.
-inline Path get_checked_cluster_file(const Arguments& arguments, RunKind kind, const RunSpec& spec) {
-  Path cluster_file = arguments.has_option("--cluster") ? arguments.get_text("--cluster") : "";
-  // A run that has started can continue on fewer journal machines than a new one needs.
-  const bool has_started = std::filesystem::exists(Path(arguments.get_text("--output")) / kRunRecordFile);
-  check_cluster(spec, kind, has_started ? Path() : cluster_file);
-  return cluster_file;
+inline Path get_cluster_file(const Arguments& arguments) {
+  return arguments.has_option("--cluster") ? arguments.get_text("--cluster") : "";
+}
+
+// Completes spec.cluster. A finished run starts no nodes, so its machines need not exist any more.
+inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind, RunSpec& spec) {
+  const Path directory = arguments.get_text("--output");
+  const bool is_finished =
+      std::filesystem::exists(directory / kRunRecordFile) && read_run_status(directory).state == "finished";
+  if (!is_finished) return prepare_layout(spec, kind, get_cluster_file(arguments), directory);
+  apply_default_shape(spec);
+  return {};
 }
 
 inline RunArchive create_or_resume_run(const Arguments& arguments, RunKind kind, const RunSpec& spec,

@@ -3,7 +3,9 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "base/parallel.h"
 #include "base/suggestion.h"
+#include "cluster/machine_lease.h"
 #include "cluster/metric_set.h"
 #include "cluster/metrics_server.h"
 #include "cluster/supervisor.h"
@@ -34,9 +36,12 @@ class Agent {
   struct Run {
     std::uint64_t run_id = 0;
     bool is_read_only = false;  // Any number of readers may share a run with its launcher.
-    Duration lease = 0;
-    // The nodes stop when the launcher is silent for the lease, which is before it moves them to another machine.
+    Duration failure_timeout = 0;
+    // The run closes when the launcher is silent for failure_timeout, which is before it moves the replicas.
+    std::optional<Timer> close_timer;
+    std::optional<MachineLease> lease;
     std::optional<Timer> lease_timer;
+    std::optional<Timestamp> suspension_time;
     std::vector<NodeSpec> topology;
     std::map<NodeIndex, NodeStatus> statuses;
     std::optional<Supervisor> supervisor;
@@ -56,20 +61,51 @@ class Agent {
     try {
       Decoder decoder(frame);
       if (decoder.read<std::uint64_t>() != get_program_hash()) throw Error("it runs a different build of lomond");
-      std::visit(Overloaded{[&](const Heartbeat&) { send_reply(id, Heartbeat{true}); },
+      std::visit(Overloaded{[&](const Heartbeat& heartbeat) { handle_heartbeat(id, heartbeat); },
                             [&](const OpenRun& request) { open_run(id, request); },
-                            [&](const MachineCommand& command) { runs_.at(id).supervisor->handle_command(command); },
+                            [&](const MachineCommand& command) { handle_command(runs_.at(id), command); },
                             [&](const DeleteRun& request) {
                               std::filesystem::remove_all(get_run_directory(request.run_id));
                               send_reply(id, NodesStopped{});
                             }},
                  decoder.read<AgentRequest>());
       if (const auto run = runs_.find(id); run != runs_.end())
-        run->second.lease_timer->schedule_once(run->second.lease);
+        run->second.close_timer->schedule_once(run->second.failure_timeout);
     } catch (const std::exception& error) {
       log_error("refused a request: {}", error.what());
       send_reply(id, error.what());
     }
+  }
+
+  // Suspends the nodes if the lease has expired. Returns whether it is valid.
+  static bool enforce_lease(Run& run) {
+    const Timestamp now = get_monotonic_time();
+    if (run.lease->is_valid(now)) {
+      run.lease_timer->schedule_once(run.lease->get_expiry_time() - now);
+      return true;
+    }
+    run.supervisor->suspend_nodes();
+    if (!run.suspension_time) run.suspension_time = now;
+    return false;
+  }
+
+  void handle_heartbeat(ChannelId id, const Heartbeat& heartbeat) {
+    send_reply(id, Heartbeat{get_monotonic_time(), core_count_});
+    if (!runs_.contains(id) || !runs_.at(id).supervisor) return;
+    Run& run = runs_.at(id);
+    enforce_lease(run);  // After a stall of this process, a heartbeat can precede the overdue timer.
+    run.lease->acknowledge_heartbeat(heartbeat.machine_time);
+    if (enforce_lease(run) && run.suspension_time)
+      send_reply(id, NodesSuspended{get_monotonic_time() - *run.suspension_time});
+  }
+
+  static void handle_command(Run& run, const MachineCommand& command) {
+    const bool has_lease = enforce_lease(run);
+    if (std::holds_alternative<ResumeNodes>(command)) {
+      if (!has_lease) return;  // The nodes may have moved since the launcher sent it.
+      run.suspension_time.reset();
+    }
+    run.supervisor->handle_command(command);
   }
 
   void close_run(ChannelId id, const std::string& reason) {
@@ -93,8 +129,10 @@ class Agent {
     Run& run = runs_[id];
     run.run_id = record.run_id;
     run.is_read_only = request.plan.is_read_only;
-    run.lease = record.spec.cluster.failure_timeout;
-    run.lease_timer.emplace(loop_, [this, id] { close_run(id, "its launcher is silent"); });
+    run.failure_timeout = record.spec.cluster.failure_timeout;
+    run.lease.emplace(record.spec.cluster, get_monotonic_time());
+    run.lease_timer.emplace(loop_, [&run] { enforce_lease(run); });
+    run.close_timer.emplace(loop_, [this, id] { close_run(id, "its launcher is silent"); });
     run.topology = build_topology(record);
     NodeLaunch launch{request.plan, derive_run_key(secret_, record.run_id), directory};
     run.supervisor.emplace(loop_, std::move(launch), get_endpoint(2), [this, id, &run](const MachineEvent& event) {
@@ -122,6 +160,7 @@ class Agent {
   SecretKey secret_;
   Endpoint endpoint_;
   Path data_directory_;
+  const std::uint32_t core_count_ = get_core_count();
   std::map<ChannelId, Run> runs_;
   ChannelServer server_;
   MetricsServer metrics_;

@@ -23,7 +23,8 @@ struct DeleteRun {
 };
 
 struct Heartbeat {
-  bool is_reply = false;
+  Timestamp machine_time = 0;    // A reply has the machine's monotonic time, and a request repeats the latest reply's.
+  std::uint32_t core_count = 0;  // Replies only.
 };
 
 // Each request follows the sender's get_program_hash.

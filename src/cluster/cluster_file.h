@@ -12,6 +12,10 @@ struct MachineSpec {
   std::uint16_t port = 0;  // Of `lomond node`. Metrics use the next port, and nodes the ones after that.
   std::vector<Role> roles;
   bool is_spare = false;  // Takes only the work of lost machines.
+
+  std::uint32_t core_count = 1;  // As the machine reports it; see fetch_core_counts.
+
+  bool has_role(Role role) const { return std::ranges::count(roles, role) > 0; }
 };
 
 struct ClusterFile {

@@ -95,7 +95,12 @@ struct RestartNode {
   NodeIndex node_index = 0;
 };
 
-using MachineCommand = std::variant<BindNodes, SetAddresses, InjectFault, StopNodes, RetireNode, RestartNode>;
+// Answers NodesSuspended with the nodes that are still placed on the machine. Its other suspended nodes are killed.
+struct ResumeNodes {
+  std::vector<NodeIndex> nodes;
+};
+
+using MachineCommand = std::variant<BindNodes, SetAddresses, InjectFault, StopNodes, RetireNode, RestartNode, ResumeNodes>;
 
 struct NodesBound {
   std::vector<NodeBinding> bindings;
@@ -122,7 +127,12 @@ struct NodesStopped {
   std::uint32_t node_count = 0;
 };
 
-using MachineEvent = std::variant<NodesBound, NodeStarted, NodeReport, NodeExited, NodesStopped>;
+// The machine's lease had expired and is valid again; see machine_lease.h. It repeats until ResumeNodes takes effect.
+struct NodesSuspended {
+  Duration duration = 0;
+};
+
+using MachineEvent = std::variant<NodesBound, NodeStarted, NodeReport, NodeExited, NodesStopped, NodesSuspended>;
 
 // A machine as the launcher sees it.
 class Machine {

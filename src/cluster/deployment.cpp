@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "cluster/credentials.h"
+#include "cluster/machine_lease.h"
 #include "cluster/remote_machine.h"
 #include "cluster/supervisor.h"
 
@@ -9,8 +10,6 @@ namespace lomond {
 namespace {
 
 constexpr Duration kReplicaCheckPeriod = 100 * kMillisecond;
-
-ClusterFile make_local_cluster() { return {generate_key(), false, 0, {{"localhost"}}}; }
 
 std::vector<ArchivedFile> read_archived_files(const Path& directory) {
   std::vector<ArchivedFile> files;
@@ -20,6 +19,13 @@ std::vector<ArchivedFile> read_archived_files(const Path& directory) {
   return files;
 }
 
+std::optional<NodeIndex> get_event_node(const MachineEvent& event) {
+  if (const auto* started = std::get_if<NodeStarted>(&event)) return started->node_index;
+  if (const auto* report = std::get_if<NodeReport>(&event)) return report->node_index;
+  if (const auto* exited = std::get_if<NodeExited>(&event)) return exited->node_index;
+  return std::nullopt;
+}
+
 }  // namespace
 
 Endpoint choose_multicast_group(std::uint64_t run_id) {
@@ -27,22 +33,22 @@ Endpoint choose_multicast_group(std::uint64_t run_id) {
           static_cast<std::uint16_t>(20'000 + (run_id >> 32) % 10'000)};
 }
 
-Deployment::Deployment(EventLoop& loop, const RunArchive& archive, std::span<const std::string> abandoned_disks,
+Deployment::Deployment(EventLoop& loop, const RunArchive& archive, const ClusterLayout& layout, std::span<const std::string> abandoned_disks,
                        Machine::EventHandler on_event)
     : loop_(loop),
       directory_(archive.get_directory()),
       on_event_(std::move(on_event)),
-      topology_(build_topology(archive.get_record())),
-      placement_(topology_.size(), archive.get_record().cluster_file.empty() ? 0 : kNoMachine),
+      cluster_(layout.cluster),
+      topology_(layout.topology),
+      placement_(layout.placement),
       replicas_(std::size_t{archive.get_spec().cluster.journal_groups} * kGroupSize),
       restore_timer_(loop, [this] {
+        if (!is_local()) fail_over_nodes();
         for (NodeIndex replica = 0; is_replica(replica); ++replica) restore_replica(replica);
       }) {
   const RunRecord& record = archive.get_record();
-  cluster_ = record.cluster_file.empty() ? make_local_cluster() : load_cluster_file(record.cluster_file);
   OpenRun& run =
       greeting_.emplace<OpenRun>(OpenRun{{record, choose_multicast_group(record.run_id), cluster_.multicast_ttl}});
-  run.plan.record.spec.cluster.is_unicast |= cluster_.is_unicast;
   run.plan.record.spec.text.clear();
   if (record.kind == RunKind::kServe) {
     const SecretKey run_key = is_local() ? cluster_.secret : derive_run_key(cluster_.secret, record.run_id);
@@ -85,6 +91,7 @@ void Deployment::stop_nodes() {
   is_stopping_ = true;
   restore_timer_.cancel();
   broadcast_command(StopNodes{});
+  std::erase_if(running_machines_, [this](MachineIndex machine) { return list_nodes(machine).empty(); });
   while (!running_machines_.empty()) loop_.run_once();
 }
 
@@ -114,6 +121,8 @@ void Deployment::handle_connection(MachineIndex machine) {
 }
 
 void Deployment::handle_event(MachineIndex machine, const MachineEvent& event) {
+  // A machine that answers again can deliver old events of nodes that have moved.
+  if (const auto node = get_event_node(event); node && placement_.at(*node) != machine) return;
   const auto* bound = std::get_if<NodesBound>(&event);
   if (bound != nullptr && is_lost_[machine]) {
     log_info("machine {} answers again", cluster_.machines[machine].name);
@@ -121,12 +130,17 @@ void Deployment::handle_event(MachineIndex machine, const MachineEvent& event) {
     handle_connection(machine);
   } else if (bound != nullptr) {
     for (const NodeBinding& binding : bound->bindings) {
-      bindings_.at(binding.node_index) = binding;
+      if (placement_.at(binding.node_index) != machine) continue;
+      bindings_[binding.node_index] = binding;
       unbound_nodes_.erase(binding.node_index);
     }
     publish_addresses();
   } else if (std::holds_alternative<NodesStopped>(event)) {
     running_machines_.erase(machine);
+  } else if (const auto* suspended = std::get_if<NodesSuspended>(&event)) {
+    if (is_stopping_ || is_lost_[machine]) return;
+    log_info("machine {} was without a lease for {} ms", cluster_.machines[machine].name, suspended->duration / kMillisecond);
+    machines_[machine]->handle_command(ResumeNodes{list_nodes(machine)});
   } else {
     track_replica(event);
     on_event_(event);
@@ -146,6 +160,33 @@ void Deployment::handle_loss(MachineIndex machine) {
   const std::vector<NodeIndex> moved_nodes = update_placement();
   for (MachineIndex target = 0; target < machines_.size(); ++target) bind_nodes(target, moved_nodes);
   publish_addresses();
+}
+
+void Deployment::fail_over_nodes() {
+  const Duration timeout = get_failover_timeout(get_plan().record.spec.cluster);
+  std::vector<bool> is_excluded(machines_.size());
+  std::vector<bool> has_expired(machines_.size());
+  for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+    const std::optional<Duration> silence = dynamic_cast<const RemoteMachine&>(*machines_[machine]).get_silence();
+    is_excluded[machine] = is_lost_[machine] || !silence || *silence >= timeout / 2;
+    has_expired[machine] = silence && *silence >= timeout;
+  }
+  std::vector<NodeIndex> nodes;
+  std::ranges::copy_if(all_nodes_, std::back_inserter(nodes), [&](NodeIndex index) {
+    return needs_lease(topology_[index].role) && has_expired[placement_[index]];
+  });
+  nodes = assign_machines(topology_, cluster_.machines, is_excluded, placement_, nodes);
+  for (const NodeIndex index : nodes) {
+    log_error("{} moves to {}, because its machine does not answer", topology_[index].name, get_machine_name(index));
+    ++get_counter("node_failovers");
+  }
+  for (MachineIndex target = 0; target < machines_.size(); ++target) bind_nodes(target, nodes);
+}
+
+std::vector<NodeIndex> Deployment::list_nodes(MachineIndex machine) const {
+  std::vector<NodeIndex> nodes;
+  std::ranges::copy_if(all_nodes_, std::back_inserter(nodes), [&](NodeIndex index) { return placement_[index] == machine; });
+  return nodes;
 }
 
 void Deployment::bind_nodes(MachineIndex machine, std::span<const NodeIndex> candidates) {

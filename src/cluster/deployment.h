@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cluster/agent.h"
-#include "cluster/placement.h"
+#include "cluster/cluster_layout.h"
 
 namespace lomond {
 
@@ -15,7 +15,7 @@ class Deployment {
  public:
   // on_event receives NodeStarted, NodeReport and NodeExited. A replica may start again after a final NodeExited.
   // abandoned_disks holds values of get_disk_name. Destroying the deployment kills the nodes.
-  Deployment(EventLoop& loop, const RunArchive& archive, std::span<const std::string> abandoned_disks,
+  Deployment(EventLoop& loop, const RunArchive& archive, const ClusterLayout& layout, std::span<const std::string> abandoned_disks,
              Machine::EventHandler on_event);
 
   // Throws if a machine refused the run or a node has no machine. Call it after each pass of the loop.
@@ -48,6 +48,9 @@ class Deployment {
   void handle_connection(MachineIndex machine);
   void handle_event(MachineIndex machine, const MachineEvent& event);
   void handle_loss(MachineIndex machine);
+  // Moves the nodes whose leases have expired, where a machine that answers can run them.
+  void fail_over_nodes();
+  std::vector<NodeIndex> list_nodes(MachineIndex machine) const;
   void bind_nodes(MachineIndex machine, std::span<const NodeIndex> candidates);
   void publish_addresses();
   void broadcast_command(const MachineCommand& command);

@@ -6,15 +6,8 @@
 
 namespace lomond {
 
-EngineRouter::EngineRouter(EventLoop& loop, const ClusterDirectory& directory) {
-  for (std::uint32_t index = 0; index < directory.get_shape().engines; ++index) {
-    const auto resend_requests = [this, index] {
-      for (const auto& [id, job] : jobs_) send_requests(id, job, engines_[index].get());
-    };
-    engines_.push_back(std::make_unique<ChannelClient>(loop, directory.get_resolver(Role::kEngine, index),
-                                                       directory.get_key(), resend_requests,
-                                                       [this](ByteSpan frame) { handle_result(frame); }));
-  }
+EngineRouter::EngineRouter(EventLoop& loop, const ClusterDirectory& directory)
+    : loop_(loop), directory_(directory), engines_(directory.get_shape().engines) {
   start_thread([this, &loop, &directory] {
     set_thread_class(ThreadClass::kNormal);
     const auto store = directory.open_journal();
@@ -30,6 +23,16 @@ EngineRouter::ExchangeId EngineRouter::run_exchange(VenueExchange& exchange, Rep
   jobs_[id] = {&exchange, std::move(on_reply)};
   advance_job(id);
   return id;
+}
+
+ChannelClient& EngineRouter::get_engine(std::uint32_t index) {
+  if (engines_[index]) return *engines_[index];
+  const auto resend_requests = [this, index] {
+    for (const auto& [id, job] : jobs_) send_requests(id, job, engines_[index].get());
+  };
+  engines_[index] = std::make_unique<ChannelClient>(loop_, directory_.get_resolver(Role::kEngine, index), directory_.get_key(),
+                                                    resend_requests, [this](ByteSpan frame) { handle_result(frame); });
+  return *engines_[index];
 }
 
 void EngineRouter::advance_job(ExchangeId id) {
@@ -56,7 +59,7 @@ void EngineRouter::send_requests(ExchangeId id, const Job& job, const ChannelCli
   for (std::uint32_t index = 0; index < job.is_pending.size(); ++index) {
     if (!job.is_pending[index]) continue;
     const MatchRequest& request = job.exchange->get_venue().get_requests()[index];
-    ChannelClient& engine = *engines_[get_partition(request.locate) % engines_.size()];
+    ChannelClient& engine = get_engine(get_partition(request.locate) % engines_.size());
     if (only_engine == nullptr || only_engine == &engine) engine.send_message(MatchAddress{id, index}, request);
   }
 }

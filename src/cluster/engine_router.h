@@ -30,12 +30,16 @@ class EngineRouter {
     std::size_t pending_count = 0;  // 0 while the job waits for a manifest.
   };
 
+  // Connects on first use, so that a gateway has connections only to the engines of its sessions' instruments.
+  ChannelClient& get_engine(std::uint32_t index);
   void advance_job(ExchangeId id);
   void finish_job(ExchangeId id, const ExchangeReply* reply);
   void send_requests(ExchangeId id, const Job& job, const ChannelClient* only_engine);
   void handle_result(ByteSpan frame);
   void add_manifest(const SliceManifest& manifest);
 
+  EventLoop& loop_;
+  const ClusterDirectory& directory_;
   Catalog catalog_;
   std::vector<std::unique_ptr<ChannelClient>> engines_;
   std::map<ExchangeId, Job> jobs_;

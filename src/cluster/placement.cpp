@@ -5,50 +5,64 @@ namespace {
 
 constexpr std::uint32_t kPlacementFormatVersion = 2;
 
-std::size_t estimate_load(const NodeSpec& node) { return 4 + node.sessions.size(); }
-
-std::vector<std::size_t> sum_loads(const std::vector<NodeSpec>& topology, const std::vector<MachineIndex>& placement,
-                                   std::size_t machine_count) {
-  std::vector<std::size_t> loads(machine_count);
-  for (NodeIndex index = 0; index < topology.size(); ++index) {
-    if (placement[index] != kNoMachine) loads[placement[index]] += estimate_load(topology[index]);
-  }
-  return loads;
-}
-
-bool has_role(const MachineSpec& machine, Role role) { return std::ranges::count(machine.roles, role) > 0; }
-
 bool has_peer(const std::vector<MachineIndex>& placement, NodeIndex replica, MachineIndex machine) {
   return std::ranges::any_of(get_peers(replica), [&](NodeIndex peer) { return placement[peer] == machine; });
 }
 
 }  // namespace
 
+std::vector<double> sum_loads(const std::vector<NodeSpec>& topology, const std::vector<MachineIndex>& placement,
+                              std::size_t machine_count) {
+  std::vector<double> loads(machine_count);
+  for (NodeIndex index = 0; index < topology.size(); ++index) {
+    if (placement[index] != kNoMachine) loads[placement[index]] += topology[index].load;
+  }
+  return loads;
+}
+
+std::vector<NodeIndex> assign_machines(const std::vector<NodeSpec>& topology, const std::vector<MachineSpec>& machines,
+                                       const std::vector<bool>& is_excluded, std::vector<MachineIndex>& placement,
+                                       std::vector<NodeIndex> nodes) {
+  std::ranges::sort(nodes, {}, [&](NodeIndex index) {
+    const NodeSpec& node = topology[index];
+    return std::tuple(node.role != Role::kJournal, node.live_host.has_value(), -node.load, index);
+  });
+  std::vector<double> loads = sum_loads(topology, placement, machines.size());
+  std::vector<NodeIndex> placed_nodes;
+  for (const NodeIndex index : nodes) {
+    const NodeSpec& node = topology[index];
+    const bool prefer_spare = placement[index] != kNoMachine;
+    const MachineIndex host_machine = node.live_host ? placement[*node.live_host] : kNoMachine;
+    std::optional<std::tuple<bool, bool, double, MachineIndex>> best;
+    for (MachineIndex machine = 0; machine < machines.size(); ++machine) {
+      if (is_excluded[machine] || !machines[machine].has_role(node.role)) continue;
+      if (node.role == Role::kJournal && has_peer(placement, index, machine)) continue;
+      const std::tuple rank{machine != host_machine, machines[machine].is_spare != prefer_spare,
+                            (loads[machine] + node.load) / machines[machine].core_count, machine};
+      if (!best || rank < *best) best = rank;
+    }
+    if (!best) continue;
+    placement[index] = std::get<MachineIndex>(*best);
+    loads[placement[index]] += node.load;
+    placed_nodes.push_back(index);
+  }
+  return placed_nodes;
+}
+
 std::vector<NodeIndex> place_nodes(const std::vector<NodeSpec>& topology, const std::vector<MachineSpec>& machines,
                                    const std::vector<bool>& is_lost, std::vector<MachineIndex>& placement,
                                    NodeIndex first_index) {
   placement.resize(topology.size(), kNoMachine);
-  std::vector<std::size_t> loads = sum_loads(topology, placement, machines.size());
+  const auto needs_machine = [&](NodeIndex index) { return placement[index] == kNoMachine || is_lost[placement[index]]; };
   std::vector<NodeIndex> nodes;
   for (NodeIndex index = first_index; index < topology.size(); ++index) {
-    if (placement[index] == kNoMachine || is_lost[placement[index]]) nodes.push_back(index);
+    if (needs_machine(index)) nodes.push_back(index);
   }
-  for (const NodeIndex index : nodes) {
-    const NodeSpec& node = topology[index];
-    const bool prefer_spare = placement[index] != kNoMachine;
-    std::optional<std::tuple<bool, std::size_t, MachineIndex>> best;
-    for (MachineIndex machine = 0; machine < machines.size(); ++machine) {
-      if (is_lost[machine] || !has_role(machines[machine], node.role)) continue;
-      if (node.role == Role::kJournal && has_peer(placement, index, machine)) continue;
-      const std::tuple rank{machines[machine].is_spare != prefer_spare, loads[machine], machine};
-      if (!best || rank < *best) best = rank;
-    }
-    if (!best) {
-      throw Error("no reachable machine can run {}{}; check the roles, that `lomond node` runs, and the secret",
-                  node.name, node.role == Role::kJournal ? " (each replica of a group needs its own machine)" : "");
-    }
-    placement[index] = std::get<2>(*best);
-    loads[placement[index]] += estimate_load(node);
+  assign_machines(topology, machines, is_lost, placement, nodes);
+  if (const auto unplaced = std::ranges::find_if(nodes, needs_machine); unplaced != nodes.end()) {
+    const NodeSpec& node = topology[*unplaced];
+    throw Error("no reachable machine can run {}{}; check the roles, that `lomond node` runs, and the secret",
+                node.name, node.role == Role::kJournal ? " (each replica of a group needs its own machine)" : "");
   }
   return nodes;
 }
@@ -58,11 +72,11 @@ std::optional<MachineIndex> find_replica_machine(const std::vector<NodeSpec>& to
                                                  const std::vector<bool>& is_excluded,
                                                  const std::vector<MachineIndex>& placement, NodeIndex replica,
                                                  bool accepts_any_machine) {
-  const std::vector<std::size_t> loads = sum_loads(topology, placement, machines.size());
-  std::vector<std::tuple<bool, bool, bool, std::size_t, MachineIndex>> ranks;
+  const std::vector<double> loads = sum_loads(topology, placement, machines.size());
+  std::vector<std::tuple<bool, bool, bool, double, MachineIndex>> ranks;
   for (MachineIndex machine = 0; machine < machines.size(); ++machine) {
     const bool is_shared = has_peer(placement, replica, machine);
-    const bool lacks_role = !has_role(machines[machine], Role::kJournal);
+    const bool lacks_role = !machines[machine].has_role(Role::kJournal);
     if (is_excluded[machine] || (!accepts_any_machine && (is_shared || lacks_role))) continue;
     ranks.emplace_back(is_shared, lacks_role, !machines[machine].is_spare, loads[machine], machine);
   }

@@ -16,10 +16,19 @@ constexpr std::array<NodeIndex, 2> get_peers(NodeIndex replica) {
   return {first + (replica + 1) % kGroupSize, first + (replica + 2) % kGroupSize};
 }
 
-// Gives each node whose entry in `placement` is kNoMachine or a lost machine the least loaded machine that may run
-// it, and keeps a group's replicas on three machines. Spares take only nodes of lost machines, or nodes that no other
-// machine can run. Returns the nodes that it placed. Throws Error if a node has no machine. It skips the nodes below
-// first_index.
+// Returns the load of each machine.
+std::vector<double> sum_loads(const std::vector<NodeSpec>& topology, const std::vector<MachineIndex>& placement,
+                              std::size_t machine_count);
+
+// Gives each of `nodes` the machine that may run it and then has the least load per core. It keeps a group's replicas on
+// three machines, and a gateway with its live host. Spares take only nodes that had a machine, or that no other machine
+// can run. Returns the nodes that it placed; the others keep their entries.
+std::vector<NodeIndex> assign_machines(const std::vector<NodeSpec>& topology, const std::vector<MachineSpec>& machines,
+                                       const std::vector<bool>& is_excluded, std::vector<MachineIndex>& placement,
+                                       std::vector<NodeIndex> nodes);
+
+// Calls assign_machines for the nodes from first_index on whose entry is kNoMachine or a lost machine. Throws Error if
+// one of them gets no machine.
 std::vector<NodeIndex> place_nodes(const std::vector<NodeSpec>& topology, const std::vector<MachineSpec>& machines,
                                    const std::vector<bool>& is_lost, std::vector<MachineIndex>& placement,
                                    NodeIndex first_index = 0);

@@ -3,8 +3,6 @@
 #include <unistd.h>
 
 #include "base/codec.h"
-#include "cluster/fault_schedule.h"
-#include "cluster/placement.h"
 #include "cluster/strategy_limits.h"
 #include "io/process.h"
 #include "runtime/halt_error.h"
@@ -56,19 +54,6 @@ void check_strategies(const RunSpec& spec) {
 void check_run_inputs(const RunSpec& spec) {
   check_strategies(spec);
   check_against_tape(spec);
-}
-
-void check_cluster(const RunSpec& spec, RunKind kind, const Path& cluster_file) {
-  const std::vector<NodeSpec> topology = build_topology({.kind = kind, .spec = spec});
-  const FaultSchedule schedule(spec.faults, topology);
-  if (cluster_file.empty()) return;
-  const std::vector<MachineSpec> machines = load_cluster_file(cluster_file).machines;
-  try {
-    std::vector<MachineIndex> placement;
-    place_nodes(topology, machines, std::vector<bool>(machines.size()), placement);
-  } catch (const Error& error) {
-    throw InputError("{}: {}", cluster_file.string(), error.what());
-  }
 }
 
 void run_strategy_check_process() {

@@ -9,9 +9,6 @@ namespace lomond {
 // load, or a parameter that its strategy rejects.
 void check_run_inputs(const RunSpec& spec);
 
-// Throws InputError if the fault schedule or the cluster file, unless that is empty, does not suit the run's nodes.
-void check_cluster(const RunSpec& spec, RunKind kind, const Path& cluster_file);
-
 // The child process of check_run_inputs: constructs the strategies on its standard input.
 void run_strategy_check_process();
 

@@ -33,6 +33,8 @@ SupervisedNode::SupervisedNode(MachineContext& machine, NodeIndex index, const N
 }
 
 void SupervisedNode::start_process() {
+  is_start_deferred_ = is_suspended_;
+  if (is_start_deferred_) return;
   on_stopped_ = nullptr;
   std::array<int, 2> pair{};
   check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, pair.data()), "socketpair");
@@ -71,8 +73,20 @@ void SupervisedNode::stop_process(bool is_graceful, EventLoop::Callback on_stopp
   std::construct_at(&machine_.board.faults[index_]);
   if (!process_) return on_stopped();
   on_stopped_ = std::move(on_stopped);
-  send_signal(is_graceful ? SIGTERM : SIGKILL);
+  send_signal(is_graceful && !is_suspended_ ? SIGTERM : SIGKILL);
   send_signal(SIGCONT);
+}
+
+void SupervisedNode::suspend_process() {
+  is_suspended_ = true;
+  send_signal(SIGSTOP);
+}
+
+void SupervisedNode::resume_process() {
+  if (!is_suspended_) return;
+  is_suspended_ = false;
+  send_signal(SIGCONT);
+  if (is_start_deferred_) start_process();
 }
 
 void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
@@ -114,7 +128,7 @@ void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
 }
 
 void SupervisedNode::add_silence(Duration interval) {
-  silence_ += interval;
+  if (!is_suspended_) silence_ += interval;
   if (silence_ > machine_.launch.plan.record.spec.cluster.failure_timeout) send_signal(SIGKILL);
 }
 
@@ -137,6 +151,7 @@ void SupervisedNode::handle_exit(int status) {
 }
 
 void SupervisedNode::send_signal(int signal) const {
+  if (is_suspended_ && signal == SIGCONT) return;  // The end of an injected pause.
   if (process_) process_->send_signal(signal);
 }
 

@@ -33,6 +33,9 @@ class SupervisedNode {
   void start_process();
   // Calls on_stopped when the process has ended.
   void stop_process(bool is_graceful, EventLoop::Callback on_stopped);
+  // Stops the process and its workers with SIGSTOP, and defers any start, until resume_process.
+  void suspend_process();
+  void resume_process();
   void inject_fault(FaultAction action, Duration duration);
   // Restarts a node that has been silent for the failure timeout. Counting calls instead of reading a clock keeps a
   // stall of the whole machine from looking like a failure.
@@ -59,6 +62,8 @@ class SupervisedNode {
   Duration silence_ = 0;
   Timestamp start_time_ = 0;
   int failure_count_ = 0;
+  bool is_suspended_ = false;
+  bool is_start_deferred_ = false;
 };
 
 }  // namespace lomond

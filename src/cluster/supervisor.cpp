@@ -1,5 +1,7 @@
 #include "cluster/supervisor.h"
 
+#include "cluster/machine_lease.h"
+
 namespace lomond {
 namespace {
 constexpr Duration kSilenceCheckInterval = 250 * kMillisecond;
@@ -33,7 +35,8 @@ void Supervisor::handle_command(const MachineCommand& command) {
                           nodes_.at(fault.node_index).inject_fault(fault.action, fault.duration);
                         },
                         [&](const StopNodes& stop) { stop_nodes(stop); },
-                        [&](const RetireNode& retire) { retire_node(retire.node_index); },
+                        [&](const ResumeNodes& resume) { resume_nodes(resume); },
+ [&](const RetireNode& retire) { retire_node(retire.node_index); },
                         [&](const RestartNode& restart) { nodes_.at(restart.node_index).start_process(); }},
              command);
 }
@@ -53,8 +56,9 @@ void Supervisor::bind_nodes(const BindNodes& command) {
     if (request_socket.is_open()) sockets.push_back(std::move(request_socket));
     nodes_.erase(index);  // A replica can return to a machine that it has left.
     nodes_.try_emplace(index, context_, index, spec, std::move(sockets));
-    unstarted_nodes_.push_back(index);
+    unstarted_nodes_.insert(index);
   }
+  if (is_suspended_) suspend_nodes();
   context_.on_event(event);
 }
 
@@ -72,6 +76,23 @@ void Supervisor::stop_nodes(const StopNodes& command) {
       if (++stopped_count_ == nodes_.size()) context_.on_event(NodesStopped{stopped_count_});
     });
   }
+}
+
+void Supervisor::suspend_nodes() {
+  is_suspended_ = true;
+  for (auto& [index, node] : nodes_) {
+    if (needs_lease(topology_[index].role)) node.suspend_process();
+  }
+}
+
+void Supervisor::resume_nodes(const ResumeNodes& command) {
+  is_suspended_ = false;
+  const auto has_moved = [&](NodeIndex index) {
+    return needs_lease(topology_[index].role) && std::ranges::count(command.nodes, index) == 0;
+  };
+  std::erase_if(unstarted_nodes_, has_moved);
+  std::erase_if(nodes_, [&](const auto& entry) { return has_moved(entry.first); });
+  for (auto& [index, node] : nodes_) node.resume_process();
 }
 
 void Supervisor::retire_node(NodeIndex index) {

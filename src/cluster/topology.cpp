@@ -13,17 +13,26 @@ std::array<std::uint32_t, 5> count_nodes(const ClusterShape& shape) {
   return {3 * shape.journal_groups, 1, 1, shape.engines, shape.gateways};
 }
 
-void set_default(std::uint32_t& field, std::uint64_t value, std::uint64_t minimum = 1,
-                 std::uint64_t maximum = UINT32_MAX) {
-  if (field == 0) field = static_cast<std::uint32_t>(std::clamp(value, minimum, maximum));
+// On one machine, all hosts share all gateways. On several, each host has its own, unless there are too few.
+std::vector<std::uint32_t> select_gateways(const RunSpec& spec, std::uint32_t host, std::uint32_t host_count) {
+  const std::uint32_t gateway_count = spec.cluster.gateways;
+  const std::uint32_t stride = spec.strategies.front().host_index ? std::min(host_count, gateway_count) : 1;
+  std::vector<std::uint32_t> indices;
+  for (std::uint32_t index = host % stride; index < gateway_count; index += stride) indices.push_back(index);
+  return indices;
 }
 
 void add_hosts(const RunSpec& spec, SessionPath path, std::vector<NodeSpec>& nodes) {
   const auto host_count = std::min<std::uint32_t>(spec.cluster.hosts, spec.strategies.size());
   for (std::uint32_t host = 0; host < host_count; ++host) {
     NodeSpec node{"", Role::kHost, static_cast<std::uint32_t>(path) * host_count + host, path};
-    for (std::uint32_t index = host; index < spec.strategies.size(); index += host_count) {
+    node.gateway_indices = select_gateways(spec, host, host_count);
+    for (const std::uint32_t index : node.gateway_indices) {
+      if (path == SessionPath::kLive) nodes[get_node_index(spec.cluster, Role::kGateway, index)].live_host = nodes.size();
+    }
+    for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
       const StrategySpec& strategy = spec.strategies[index];
+      if (strategy.host_index.value_or(index % host_count) != host) continue;
       node.sessions.push_back({path, index});
       if (path != SessionPath::kReplay || strategy.sim == strategy.live) continue;
       for (const auto check : {SessionPath::kReplaySim, SessionPath::kAuditSim, SessionPath::kAuditLive})
@@ -34,6 +43,10 @@ void add_hosts(const RunSpec& spec, SessionPath path, std::vector<NodeSpec>& nod
 }
 
 }  // namespace
+
+void set_default(std::uint32_t& field, std::uint64_t value, std::uint64_t minimum, std::uint64_t maximum) {
+  if (field == 0) field = static_cast<std::uint32_t>(std::clamp(value, minimum, maximum));
+}
 
 void apply_default_shape(RunSpec& spec) {
   constexpr std::uint64_t kBytesPerMessage = 32;
@@ -50,20 +63,20 @@ void apply_default_shape(RunSpec& spec) {
   set_default(shape.checkpoint_slices, 32);
 }
 
-std::vector<NodeSpec> build_topology(const RunRecord& record) {
+std::vector<NodeSpec> build_topology(const RunSpec& spec, RunKind kind) {
   std::vector<NodeSpec> nodes;
-  const auto counts = count_nodes(record.spec.cluster);
+  const auto counts = count_nodes(spec.cluster);
   for (std::size_t role = 0; role < counts.size(); ++role) {
     for (std::uint32_t index = 0; index < counts[role]; ++index) nodes.push_back({"", static_cast<Role>(role), index});
   }
-  if (record.kind == RunKind::kParity) {
+  if (kind == RunKind::kParity) {
     for (const auto path : {SessionPath::kLive, SessionPath::kSim, SessionPath::kReplay})
-      add_hosts(record.spec, path, nodes);
+      add_hosts(spec, path, nodes);
   }
   if (nodes.size() > kMaxNodeCount) {
     throw InputError("[cluster] asks for {} nodes; the limit is {}", nodes.size(), kMaxNodeCount);
   }
-  const Role session_role = record.kind == RunKind::kServe ? Role::kGateway : Role::kHost;
+  const Role session_role = kind == RunKind::kServe ? Role::kGateway : Role::kHost;
   for (NodeSpec& node : nodes) {
     node.name = fmt::format("{}-{}", get_name(node.role), node.role_index);
     node.holds_window = node.role == session_role && node.path == SessionPath::kLive;

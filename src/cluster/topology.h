@@ -51,13 +51,22 @@ struct NodeSpec {
   std::vector<SessionAssignment> sessions;  // Hosts only.
 
   bool holds_window = false;  // Engines keep the slices that it needs: a live host, or a gateway of `lomond serve`.
+
+  std::vector<std::uint32_t> gateway_indices;  // Hosts only: the gateways that its workers may use.
+  std::optional<NodeIndex> live_host;          // Gateways only: the node whose machine it should share.
+  double load = 1;                             // For placement; see load_model.h.
 };
+
+// Sets `field` only if it is 0.
+void set_default(std::uint32_t& field, std::uint64_t value, std::uint64_t minimum = 1,
+                 std::uint64_t maximum = UINT32_MAX);
 
 // Replaces each 0 in spec.cluster with a value for this tape and machine.
 void apply_default_shape(RunSpec& spec);
 
 // Nodes are ordered by role. Hosts are ordered by path, so host-0 is a `live` host.
-std::vector<NodeSpec> build_topology(const RunRecord& record);
+std::vector<NodeSpec> build_topology(const RunSpec& spec, RunKind kind);
+inline std::vector<NodeSpec> build_topology(const RunRecord& record) { return build_topology(record.spec, record.kind); }
 NodeIndex get_node_index(const ClusterShape& shape, Role role, std::uint32_t role_index);
 
 }  // namespace lomond

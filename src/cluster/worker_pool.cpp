@@ -38,7 +38,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
       ring_(read_only_ring_.get(), false),
       wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       on_demand_change_(std::move(on_demand_change)),
-      lane_count_(context.get_lane_layout().lane_cores.empty() ? context.get_spec().cluster.gateways
+      lane_count_(context.get_lane_layout().lane_cores.empty() ? context.get_node().gateway_indices.size()
                                                                : context.get_lane_layout().lane_cores.size()),
       limit_check_(loop, [this] { enforce_limits(); }) {
   loop.watch_descriptor(wakeup_.get(), EPOLLIN, [this](std::uint32_t) {
@@ -57,7 +57,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
     start_worker(workers_.emplace_back(
         *this, WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster,
                             launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
-                            context.get_lane_layout().lane_cores, workers_.size()}));
+                            context.get_lane_layout().lane_cores, workers_.size(), context.get_node().gateway_indices}));
   }
   limit_check_.schedule_periodic(HangDetector::kCheckInterval);
 }

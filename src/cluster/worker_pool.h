@@ -23,6 +23,7 @@ struct WorkerLaunch {
   NodeIndex host_index = 0;
   CoreList lane_cores;
   std::size_t session_index = 0;  // Among the host's sessions.
+  std::vector<std::uint32_t> gateway_indices;
 
   bool has_dependent_steps() const {
     return assignment.path == SessionPath::kLive || assignment.path == SessionPath::kSim;

@@ -89,7 +89,8 @@ class Worker {
     // A gateway stores nothing, so a session can move to another at any time.
     RemoteVenue venue(
         [this] {
-          return directory_.get_resolver(Role::kGateway, scheduler_.get_lane_index() % launch_.shape.gateways)();
+          const std::vector<std::uint32_t>& indices = launch_.gateway_indices;
+          return directory_.get_resolver(Role::kGateway, indices[scheduler_.get_lane_index() % indices.size()])();
         },
         login_);
     if (launch_.has_ticks()) {

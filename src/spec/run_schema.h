@@ -77,7 +77,8 @@ template <> struct Schema<StrategySpec> : StructSchema<Positional{5},
     Field<2, &StrategySpec::live>,
     Field<3, &StrategySpec::limits>,
     Field<4, &StrategySpec::build_path>,
-    Field<5, &StrategySpec::location>> {};
+    Field<5, &StrategySpec::location>,
+    Field<6, &StrategySpec::host_index>> {};
 
 template <> struct Schema<RunSpec> : StructSchema<Positional{11},
     Field<1, &RunSpec::text>,

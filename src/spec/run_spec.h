@@ -91,6 +91,8 @@ struct StrategySpec {
   DivergenceLimits limits;
   std::string build_path;  // Absolute path of the library or Python file.
   std::string location;    // "file:line" of the entry, for messages.
+
+  std::optional<std::uint32_t> host_index;  // On a cluster of machines: among the hosts of each path.
 };
 
 struct RunSpec {

@@ -1,0 +1,136 @@
+#include "cluster/cluster_layout.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "cluster/machine_lease.h"
+
+namespace lomond {
+namespace {
+
+class ClusterLayoutTest : public testing::Test {
+ protected:
+  static constexpr MachineIndex kFirstWorker = 4;
+
+  ClusterLayoutTest() {
+    add_machines(1, {Role::kSequencer, Role::kCoordinator});
+    add_machines(3, {Role::kJournal});
+  }
+
+  void add_machines(std::size_t count, const std::vector<Role>& roles, std::uint32_t core_count = 1) {
+    cluster.machines.insert(cluster.machines.end(), count, {.roles = roles, .core_count = core_count});
+  }
+
+  void add_workers(std::size_t count, std::uint32_t core_count = 1) {
+    add_machines(count, {Role::kEngine, Role::kGateway, Role::kHost}, core_count);
+  }
+
+  // Adds an instrument in a partition of its own, and strategies that trade only it.
+  void add_instrument(double message_share, std::size_t strategy_count) {
+    const auto partition = static_cast<PartitionId>(profile.size() + 1);
+    const std::string symbol = fmt::format("S{}", partition);
+    profile[symbol] = {partition, message_share};
+    StrategySpec strategy;
+    strategy.sim.strategy.symbols = {false, {Symbol(symbol)}};
+    spec.strategies.insert(spec.strategies.end(), strategy_count, strategy);
+  }
+
+  void plan_nodes() { layout = plan_layout(spec, RunKind::kParity, cluster, profile); }
+
+  std::size_t count_live_sessions(MachineIndex machine) const {
+    std::size_t count = 0;
+    for (NodeIndex index = 0; index < layout.topology.size(); ++index) {
+      const NodeSpec& node = layout.topology[index];
+      if (node.holds_window && layout.placement[index] == machine) count += node.sessions.size();
+    }
+    return count;
+  }
+
+  void check_local_gateways() const {
+    std::size_t session_count = 0;
+    for (NodeIndex index = 0; index < layout.topology.size(); ++index) {
+      const NodeSpec& node = layout.topology[index];
+      if (!node.holds_window) continue;
+      EXPECT_FALSE(node.sessions.empty() || node.gateway_indices.empty()) << node.name;
+      session_count += node.sessions.size();
+      for (const std::uint32_t gateway : node.gateway_indices)
+        EXPECT_EQ(layout.placement[get_node_index(spec.cluster, Role::kGateway, gateway)], layout.placement[index]);
+    }
+    EXPECT_EQ(session_count, spec.strategies.size());
+  }
+
+  ClusterFile cluster{.is_unicast = true};
+  TapeProfile profile;
+  RunSpec spec;
+  ClusterLayout layout;
+};
+
+TEST_F(ClusterLayoutTest, GivesEachHostTheStrategiesOfOneInstrument) {
+  add_workers(4);
+  for (int index = 0; index < 4; ++index) add_instrument(0.25, 6);
+  plan_nodes();
+  EXPECT_EQ(spec.cluster.hosts, 4U);
+  for (std::size_t index = 0; index < spec.strategies.size(); ++index)
+    EXPECT_EQ(spec.strategies[index].host_index, spec.strategies[index / 6 * 6].host_index);
+  check_local_gateways();
+}
+
+TEST_F(ClusterLayoutTest, DividesSessionsInProportionToCores) {
+  add_workers(1, 4);
+  add_workers(1, 12);
+  add_instrument(0.001, 80);
+  plan_nodes();
+  // The larger machine also has the instrument's engine, whose load equals that of 16 sessions.
+  EXPECT_EQ(count_live_sessions(kFirstWorker), (80U + 16) / 4);
+  EXPECT_EQ(spec.cluster.gateways, 4U);
+  check_local_gateways();
+}
+
+TEST_F(ClusterLayoutTest, GivesTheEngineOfADominantInstrumentItsOwnMachine) {
+  add_workers(16);
+  add_instrument(1, 60);
+  plan_nodes();
+  EXPECT_EQ(count_live_sessions(layout.placement[get_node_index(spec.cluster, Role::kEngine, 1)]), 0U);
+  EXPECT_EQ(spec.cluster.hosts, 15U);
+}
+
+TEST_F(ClusterLayoutTest, KeepsExplicitCounts) {
+  add_workers(2);
+  add_instrument(1, 6);
+  spec.cluster = {.engines = 7, .gateways = 6, .hosts = 5, .journal_groups = 2};
+  plan_nodes();
+  EXPECT_EQ(layout.topology.size(), 7U + 6 + 3 * 5 + 3 * 2 + 2);
+  check_local_gateways();
+}
+
+TEST_F(ClusterLayoutTest, MovesAGatewayWithItsHost) {
+  add_workers(5);
+  for (int index = 0; index < 5; ++index) add_instrument(0.2, 3);
+  plan_nodes();
+  std::vector<bool> is_lost(cluster.machines.size());
+  is_lost[kFirstWorker] = true;
+  EXPECT_EQ(place_nodes(layout.topology, cluster.machines, is_lost, layout.placement).size(), 5U);
+  check_local_gateways();
+}
+
+TEST_F(ClusterLayoutTest, BoundsEnginesAndGroupsOnAThousandMachines) {
+  add_workers(900);
+  add_machines(96, {Role::kJournal});
+  for (int index = 0; index < 20; ++index) add_instrument(0.05, 1);
+  plan_nodes();
+  EXPECT_EQ(std::tuple(spec.cluster.engines, spec.cluster.journal_groups, spec.cluster.hosts), std::tuple(64U, 8U, 20U));
+  check_local_gateways();
+}
+
+TEST(MachineLeaseTest, ExpiresBeforeTheFailoverWhateverTheDelayOfAnAcknowledgement) {
+  const ClusterShape shape;
+  MachineLease lease(shape, 0);
+  lease.acknowledge_heartbeat(10 * kSecond);
+  lease.acknowledge_heartbeat(0);
+  EXPECT_TRUE(lease.is_valid(12 * kSecond));
+  EXPECT_FALSE(lease.is_valid(10 * kSecond + get_failover_timeout(shape) - 500 * kMillisecond));
+}
+
+}  // namespace
+}  // namespace lomond
