@@ -25,8 +25,8 @@ ExitStatus run_parity_job(const Arguments& arguments) {
   const std::optional<RunStatus> finished_status = report_earlier_run(archive);
   RunJudge judge(archive, [&] { return open_run(archive.get_directory()); });
   const RunObserver observer{.on_strategy_sealed = std::bind_front(&RunJudge::start_strategy, &judge)};
-  RunStatus status =
-      finished_status ? *finished_status : run_cluster(archive, layout, arguments.values.at("--abandon-disk"), observer);
+  RunStatus status = finished_status ? *finished_status
+                                     : run_cluster(archive, layout, arguments.values.at("--abandon-disk"), observer);
   archive.confirm_tape();
   const RunArchive finished_run = open_run(archive.get_directory());
   check_against_journalled_tape(spec, *finished_run.open_store());

@@ -114,7 +114,8 @@ class LayoutPlanner {
     const std::set distinct_indices(indices.begin(), indices.end());
     std::vector used_indices(distinct_indices.begin(), distinct_indices.end());
     for (std::size_t index = 0; index < indices.size(); ++index)
-      spec_.strategies[index].host_index = std::ranges::lower_bound(used_indices, indices[index]) - used_indices.begin();
+      spec_.strategies[index].host_index =
+          std::ranges::lower_bound(used_indices, indices[index]) - used_indices.begin();
 
     const std::size_t host_count = used_indices.size();
     const std::vector<MachineIndex> host_machines = find_machines(machines_, Role::kHost);

@@ -100,7 +100,8 @@ struct ResumeNodes {
   std::vector<NodeIndex> nodes;
 };
 
-using MachineCommand = std::variant<BindNodes, SetAddresses, InjectFault, StopNodes, RetireNode, RestartNode, ResumeNodes>;
+using MachineCommand =
+    std::variant<BindNodes, SetAddresses, InjectFault, StopNodes, RetireNode, RestartNode, ResumeNodes>;
 
 struct NodesBound {
   std::vector<NodeBinding> bindings;

@@ -33,8 +33,8 @@ Endpoint choose_multicast_group(std::uint64_t run_id) {
           static_cast<std::uint16_t>(20'000 + (run_id >> 32) % 10'000)};
 }
 
-Deployment::Deployment(EventLoop& loop, const RunArchive& archive, const ClusterLayout& layout, std::span<const std::string> abandoned_disks,
-                       Machine::EventHandler on_event)
+Deployment::Deployment(EventLoop& loop, const RunArchive& archive, const ClusterLayout& layout,
+                       std::span<const std::string> abandoned_disks, Machine::EventHandler on_event)
     : loop_(loop),
       directory_(archive.get_directory()),
       on_event_(std::move(on_event)),
@@ -139,7 +139,8 @@ void Deployment::handle_event(MachineIndex machine, const MachineEvent& event) {
     running_machines_.erase(machine);
   } else if (const auto* suspended = std::get_if<NodesSuspended>(&event)) {
     if (is_stopping_ || is_lost_[machine]) return;
-    log_info("machine {} was without a lease for {} ms", cluster_.machines[machine].name, suspended->duration / kMillisecond);
+    log_info("machine {} was without a lease for {} ms", cluster_.machines[machine].name,
+             suspended->duration / kMillisecond);
     machines_[machine]->handle_command(ResumeNodes{list_nodes(machine)});
   } else {
     track_replica(event);
@@ -185,7 +186,8 @@ void Deployment::fail_over_nodes() {
 
 std::vector<NodeIndex> Deployment::list_nodes(MachineIndex machine) const {
   std::vector<NodeIndex> nodes;
-  std::ranges::copy_if(all_nodes_, std::back_inserter(nodes), [&](NodeIndex index) { return placement_[index] == machine; });
+  std::ranges::copy_if(all_nodes_, std::back_inserter(nodes),
+                       [&](NodeIndex index) { return placement_[index] == machine; });
   return nodes;
 }
 

@@ -15,8 +15,8 @@ class Deployment {
  public:
   // on_event receives NodeStarted, NodeReport and NodeExited. A replica may start again after a final NodeExited.
   // abandoned_disks holds values of get_disk_name. Destroying the deployment kills the nodes.
-  Deployment(EventLoop& loop, const RunArchive& archive, const ClusterLayout& layout, std::span<const std::string> abandoned_disks,
-             Machine::EventHandler on_event);
+  Deployment(EventLoop& loop, const RunArchive& archive, const ClusterLayout& layout,
+             std::span<const std::string> abandoned_disks, Machine::EventHandler on_event);
 
   // Throws if a machine refused the run or a node has no machine. Call it after each pass of the loop.
   void check_health() const;

@@ -30,8 +30,9 @@ ChannelClient& EngineRouter::get_engine(std::uint32_t index) {
   const auto resend_requests = [this, index] {
     for (const auto& [id, job] : jobs_) send_requests(id, job, engines_[index].get());
   };
-  engines_[index] = std::make_unique<ChannelClient>(loop_, directory_.get_resolver(Role::kEngine, index), directory_.get_key(),
-                                                    resend_requests, [this](ByteSpan frame) { handle_result(frame); });
+  engines_[index] =
+      std::make_unique<ChannelClient>(loop_, directory_.get_resolver(Role::kEngine, index), directory_.get_key(),
+                                      resend_requests, [this](ByteSpan frame) { handle_result(frame); });
   return *engines_[index];
 }
 

@@ -19,11 +19,13 @@ constexpr Duration kLoggedProgressInterval = 10 * kSecond;
 
 class Launcher {
  public:
-  Launcher(const RunArchive& archive, const ClusterLayout& layout, std::span<const std::string> abandoned_disks, const RunObserver& observer)
+  Launcher(const RunArchive& archive, const ClusterLayout& layout, std::span<const std::string> abandoned_disks,
+           const RunObserver& observer)
       : archive_(archive),
         observer_(observer),
         signals_(watch_signals(loop_, {SIGINT, SIGTERM}, [this] { is_interrupted_ = true; })),
-        deployment_(loop_, archive, layout, abandoned_disks, [this](const MachineEvent& event) { handle_event(event); }),
+        deployment_(loop_, archive, layout, abandoned_disks,
+                    [this](const MachineEvent& event) { handle_event(event); }),
         faults_(archive.get_spec().faults, deployment_.get_topology()),
         statuses_(deployment_.get_topology().size()) {
     status_.launcher_pid = getpid();
@@ -239,8 +241,8 @@ class Launcher {
 
 }  // namespace
 
-RunStatus run_cluster(const RunArchive& archive, const ClusterLayout& layout, std::span<const std::string> abandoned_disks,
-                      const RunObserver& observer) {
+RunStatus run_cluster(const RunArchive& archive, const ClusterLayout& layout,
+                      std::span<const std::string> abandoned_disks, const RunObserver& observer) {
   sigset_t mask;
   pthread_sigmask(SIG_SETMASK, nullptr, &mask);
   RunStatus status = Launcher(archive, layout, abandoned_disks, observer).run_to_end();

@@ -1,5 +1,5 @@
-// Fences a machine's nodes before the launcher starts them elsewhere. Replicas have no such lease: a group works without
-// one, and moving it abandons a disk, so that waits for two failure timeouts.
+// Fences a machine's nodes before the launcher starts them elsewhere. Replicas have no such lease: a group works
+// without one, and moving it abandons a disk, so that waits for two failure timeouts.
 #pragma once
 
 #include "cluster/topology.h"

@@ -53,7 +53,9 @@ std::vector<NodeIndex> place_nodes(const std::vector<NodeSpec>& topology, const 
                                    const std::vector<bool>& is_lost, std::vector<MachineIndex>& placement,
                                    NodeIndex first_index) {
   placement.resize(topology.size(), kNoMachine);
-  const auto needs_machine = [&](NodeIndex index) { return placement[index] == kNoMachine || is_lost[placement[index]]; };
+  const auto needs_machine = [&](NodeIndex index) {
+    return placement[index] == kNoMachine || is_lost[placement[index]];
+  };
   std::vector<NodeIndex> nodes;
   for (NodeIndex index = first_index; index < topology.size(); ++index) {
     if (needs_machine(index)) nodes.push_back(index);

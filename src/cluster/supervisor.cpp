@@ -29,16 +29,15 @@ Supervisor::Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoi
 }
 
 void Supervisor::handle_command(const MachineCommand& command) {
-  std::visit(Overloaded{[&](const BindNodes& bind) { bind_nodes(bind); },
-                        [&](const SetAddresses& addresses) { set_addresses(addresses); },
-                        [&](const InjectFault& fault) {
-                          nodes_.at(fault.node_index).inject_fault(fault.action, fault.duration);
-                        },
-                        [&](const StopNodes& stop) { stop_nodes(stop); },
-                        [&](const ResumeNodes& resume) { resume_nodes(resume); },
- [&](const RetireNode& retire) { retire_node(retire.node_index); },
-                        [&](const RestartNode& restart) { nodes_.at(restart.node_index).start_process(); }},
-             command);
+  std::visit(
+      Overloaded{
+          [&](const BindNodes& bind) { bind_nodes(bind); },
+          [&](const SetAddresses& addresses) { set_addresses(addresses); },
+          [&](const InjectFault& fault) { nodes_.at(fault.node_index).inject_fault(fault.action, fault.duration); },
+          [&](const StopNodes& stop) { stop_nodes(stop); }, [&](const ResumeNodes& resume) { resume_nodes(resume); },
+          [&](const RetireNode& retire) { retire_node(retire.node_index); },
+          [&](const RestartNode& restart) { nodes_.at(restart.node_index).start_process(); }},
+      command);
 }
 
 void Supervisor::bind_nodes(const BindNodes& command) {

@@ -28,7 +28,8 @@ void add_hosts(const RunSpec& spec, SessionPath path, std::vector<NodeSpec>& nod
     NodeSpec node{"", Role::kHost, static_cast<std::uint32_t>(path) * host_count + host, path};
     node.gateway_indices = select_gateways(spec, host, host_count);
     for (const std::uint32_t index : node.gateway_indices) {
-      if (path == SessionPath::kLive) nodes[get_node_index(spec.cluster, Role::kGateway, index)].live_host = nodes.size();
+      if (path == SessionPath::kLive)
+        nodes[get_node_index(spec.cluster, Role::kGateway, index)].live_host = nodes.size();
     }
     for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
       const StrategySpec& strategy = spec.strategies[index];
@@ -70,8 +71,7 @@ std::vector<NodeSpec> build_topology(const RunSpec& spec, RunKind kind) {
     for (std::uint32_t index = 0; index < counts[role]; ++index) nodes.push_back({"", static_cast<Role>(role), index});
   }
   if (kind == RunKind::kParity) {
-    for (const auto path : {SessionPath::kLive, SessionPath::kSim, SessionPath::kReplay})
-      add_hosts(spec, path, nodes);
+    for (const auto path : {SessionPath::kLive, SessionPath::kSim, SessionPath::kReplay}) add_hosts(spec, path, nodes);
   }
   if (nodes.size() > kMaxNodeCount) {
     throw InputError("[cluster] asks for {} nodes; the limit is {}", nodes.size(), kMaxNodeCount);

@@ -66,7 +66,9 @@ void apply_default_shape(RunSpec& spec);
 
 // Nodes are ordered by role. Hosts are ordered by path, so host-0 is a `live` host.
 std::vector<NodeSpec> build_topology(const RunSpec& spec, RunKind kind);
-inline std::vector<NodeSpec> build_topology(const RunRecord& record) { return build_topology(record.spec, record.kind); }
+inline std::vector<NodeSpec> build_topology(const RunRecord& record) {
+  return build_topology(record.spec, record.kind);
+}
 NodeIndex get_node_index(const ClusterShape& shape, Role role, std::uint32_t role_index);
 
 }  // namespace lomond

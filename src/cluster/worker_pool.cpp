@@ -55,9 +55,10 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
     const std::size_t lane_offset = assignment.path == SessionPath::kLive ? 0 : context.get_spec().strategies.size();
     session_loads_.push_back({(lane_offset + assignment.strategy_index) % lane_count_});
     start_worker(workers_.emplace_back(
-        *this, WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster,
-                            launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
-                            context.get_lane_layout().lane_cores, workers_.size(), context.get_node().gateway_indices}));
+        *this,
+        WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster,
+                     launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
+                     context.get_lane_layout().lane_cores, workers_.size(), context.get_node().gateway_indices}));
   }
   limit_check_.schedule_periodic(HangDetector::kCheckInterval);
 }

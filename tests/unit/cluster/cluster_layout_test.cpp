@@ -119,7 +119,8 @@ TEST_F(ClusterLayoutTest, BoundsEnginesAndGroupsOnAThousandMachines) {
   add_machines(96, {Role::kJournal});
   for (int index = 0; index < 20; ++index) add_instrument(0.05, 1);
   plan_nodes();
-  EXPECT_EQ(std::tuple(spec.cluster.engines, spec.cluster.journal_groups, spec.cluster.hosts), std::tuple(64U, 8U, 20U));
+  EXPECT_EQ(std::tuple(spec.cluster.engines, spec.cluster.journal_groups, spec.cluster.hosts),
+            std::tuple(64U, 8U, 20U));
   check_local_gateways();
 }
 
