@@ -60,6 +60,10 @@ was rejected. A launcher that stalled for 2 s would restart every node, and a 4 
   link that works in one direction, cannot extend it past the failover.
 - Nodes move only to machines that answer, so a launcher that is cut off moves nothing.
 
+In network namespaces, with an unoptimized build on two overloaded cores and one strategy, a live host ran elsewhere 3.3 s after its
+machine lost power, both times. Progress continued after 4.6 and 4.8 s. Larger checkpoints add their recovery time. That kernel lacks
+`netem`, so nothing was measured with added delay.
+
 The lease needs the agent to run within 0.55 s of its expiry. If it is later, as when a whole paused machine continues, an old node runs briefly
 beside its successor, and the journal's epochs reject its writes.
 
