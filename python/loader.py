@@ -122,7 +122,17 @@ def _create_memory_file(content: bytes) -> str:
         return f"/proc/self/fd/{file.fileno()}"
 
 
+def _start_pdb_on_trap() -> None:
+    """For `lomond replay --pdb`. Python runs the handler of SIGTRAP when it next enters a callback."""
+    import pdb
+    import signal
+
+    signal.signal(signal.SIGTRAP, lambda _, frame: pdb.Pdb().set_trace(frame))
+
+
 def _create_strategy(build_path: bytes, script: bytes, files: dict[bytes, bytes], parameters: object) -> Strategy:
+    if "LOMOND_PDB" in os.environ:
+        _start_pdb_on_trap()
     build = _Build(os.fsdecode(build_path), {os.fsdecode(path): content for path, content in files.items()})
     build.activate_modules()
     module = sys.modules[_SCRIPT_MODULE_NAME] = types.ModuleType(_SCRIPT_MODULE_NAME)

@@ -7,7 +7,7 @@ namespace {
 
 ExitStatus run_bundle(const Arguments& arguments) {
   const auto run = open_run_or_bundle(arguments.get_text("DIR"));
-  const std::string& name = get_strategy_name(arguments, run->get_contents().strategy_names);
+  const std::string name = get_strategy_name(arguments, *run);
   const Path output_path = arguments.get_text("--output");
   if (std::filesystem::exists(output_path)
           ? !std::filesystem::is_regular_file(output_path)

@@ -9,12 +9,12 @@ namespace {
 // With more differing strategies than this, each gets only its verdict and explanation.
 constexpr std::ptrdiff_t kMaxDetailedCount = 3;
 
-void print_json(std::span<const std::string> names, std::span<const Comparison> comparisons) {
+void print_json(std::span<const std::string> names, const auto& comparisons) {
   std::string text;
   JsonWriter json(text);
   auto name = names.begin();
   json.write_object({}, [&] {
-    json.write_objects("strategies", comparisons, [&](const Comparison& comparison) {
+    json.write_objects("strategies", comparisons, [&](const auto& comparison) {
       json.write_value("name", *name++);
       write_comparison_members(json, comparison);
     });
@@ -32,25 +32,52 @@ void print_text(std::span<const std::string> names, std::span<const Comparison> 
   fmt::print("{}{}\n", format_verdict_counts(verdicts), is_detailed ? "" : ". Add --strategy NAME for details.");
 }
 
+using PairScanner = std::function<Sides<SessionScan>(const std::string& name)>;
+
+ExitStatus diff_orders(std::span<const std::string> names, const PairScanner& scan_pair, bool is_json) {
+  std::vector<OrderComparison> comparisons(names.size());
+  run_in_parallel(names.size(), get_core_count(), [&](std::size_t index) {
+    const Sides<SessionScan> sessions = scan_pair(names[index]);
+    comparisons[index] = compare_orders({&sessions[0], &sessions[1]});
+  });
+  if (is_json) {
+    print_json(names, comparisons);
+  } else {
+    for (std::size_t index = 0; index < names.size(); ++index)
+      fmt::print("{}", format_comparison(names[index], comparisons[index]));
+  }
+  const OrderComparison::Result result = std::ranges::max_element(comparisons, {}, &OrderComparison::result)->result;
+  if (result == OrderComparison::Result::kDifferent) return ExitStatus::kDivergence;
+  return result == OrderComparison::Result::kSame ? ExitStatus::kSuccess : ExitStatus::kIncomplete;
+}
+
 ExitStatus run_diff(const Arguments& arguments) {
   const Sides<std::string> texts{arguments.get_text("LEFT"), arguments.get_text("RIGHT")};
   const PathArgument left = open_path_argument(texts[0]);
   const PathArgument right = open_path_argument(texts[1], left.run);
-  std::vector<std::string> names;
-  std::ranges::set_union(left.run->get_contents().strategy_names, right.run->get_contents().strategy_names,
-                         std::back_inserter(names));
-  if (names.empty()) throw InputError("the runs have no strategies to compare");
-  if (arguments.has_option("--strategy")) names = {get_strategy_name(arguments, names)};
+  BaseNames base_names = right.run->get_base_names();
+  for (const auto& [name, base_name] : left.run->get_base_names()) {
+    // Bundles and older runs have no base names.
+    if (base_name != name || !base_names.contains(name)) base_names[name] = base_name;
+  }
+  if (base_names.empty()) throw InputError("the runs have no strategies to compare");
+  const std::vector<std::string> names =
+      select_strategy_names(base_names, arguments.has_option("--strategy") ? arguments.get_text("--strategy") : "*");
+  const auto scan_pair = [&](const std::string& name) {
+    Sides<SessionScan> sessions;
+    run_in_parallel(sessions.size(), get_core_count() / names.size(), [&](std::size_t side) {
+      const PathArgument& argument = side == 0 ? left : right;
+      sessions[side] = scan_session(*argument.run, argument.path, name);
+      if (left.run != right.run) sessions[side].label = texts[side];
+    });
+    return sessions;
+  };
+  if (arguments.has_option("--orders")) return diff_orders(names, scan_pair, arguments.has_option("--json"));
 
   std::vector<Comparison> comparisons(names.size());
   std::vector<Verdict> verdicts(names.size());
   run_in_parallel(names.size(), get_core_count(), [&](std::size_t index) {
-    Sides<SessionScan> sessions;
-    run_in_parallel(sessions.size(), get_core_count() / names.size(), [&](std::size_t side) {
-      const PathArgument& argument = side == 0 ? left : right;
-      sessions[side] = scan_session(*argument.run, argument.path, names[index]);
-      if (left.run != right.run) sessions[side].label = texts[side];
-    });
+    const Sides<SessionScan> sessions = scan_pair(names[index]);
     comparisons[index] = compare_sessions({&sessions[0], &sessions[1]}, {replay_in_child_process});
     verdicts[index] = comparisons[index].verdict;
   });
@@ -73,7 +100,8 @@ const CommandRegistration kDiffRegistration({
     .example = "lomond diff monday:live tuesday:live --strategy aapl-quoter",
     .options = {{"LEFT", OptionKind::kRequired, "DIR:PATH", "An output directory or bundle, and sim, live or replay"},
                 {"RIGHT", OptionKind::kRequired, "DIR:PATH", "The run to compare it with"},
-                {"--strategy", OptionKind::kOptional, "NAME", "Compare only this strategy"},
+                {"--strategy", OptionKind::kOptional, "NAME", "Compare only this strategy, expansion or glob"},
+                {"--orders", OptionKind::kFlag, "", "Compare only orders and fills, without their times"},
                 {"--json", OptionKind::kFlag, "", "Print JSON"}},
     .run = run_diff,
 });

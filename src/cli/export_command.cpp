@@ -19,10 +19,15 @@ Enum get_choice(const Arguments& arguments, const std::string& option, const std
 
 ExitStatus run_export(const Arguments& arguments) {
   const auto [run, path] = open_path_argument(arguments.get_text("RUN"));
-  const ExportRequest request{
-      path, arguments.has_option("--strategy") ? get_strategy_name(arguments, run->get_contents().strategy_names) : "",
+  ExportRequest request{
+      path, "",
       get_choice<ExportStream>(arguments, "--stream", {"feed", "reports", "inputs", "outputs"}),
       get_choice<ExportFormat>(arguments, "--format", {"raw", "jsonl", "csv"})};
+  if (arguments.has_option("--strategy")) {
+    const std::string& pattern = arguments.get_text("--strategy");
+    if (run->has_strategy(pattern)) request.strategy_name = pattern;
+    request.selected_names = select_strategy_names(run->get_base_names(), pattern);
+  }
   if (request.format == ExportFormat::kRaw && isatty(STDOUT_FILENO) != 0) {
     throw InputError("--format raw is binary; redirect it to a file or a pipe");
   }
@@ -38,7 +43,7 @@ const CommandRegistration kExportCommand({
     .options = {{"RUN", OptionKind::kRequired, "DIR:PATH", "An output directory or bundle, and sim, live or replay"},
                 {"--stream", OptionKind::kRequired, "STREAM", "feed, reports, inputs or outputs"},
                 {"--strategy", OptionKind::kOptional, "NAME",
-                 "Export only this strategy, or the feed of its instruments"},
+                 "Export only this strategy, expansion or glob, or the feed of its instruments"},
                 {"--format", OptionKind::kRequired, "FORMAT",
                  "jsonl, csv, or raw for ITCH and OUCH in BinaryFILE framing"}},
     .run = run_export,

@@ -5,12 +5,22 @@
 namespace lomond {
 namespace {
 
+std::optional<std::uint64_t> get_stop_index(const Arguments& arguments, const SessionScan& session) {
+  const std::optional<std::uint64_t> index = arguments.get_integer("--until");
+  const std::optional<std::uint64_t> sequence = arguments.get_integer("--until-report", 1);
+  if (index && sequence) throw InputError("give only one of --until and --until-report");
+  if (!sequence || !session.header) return arguments.has_option("--pdb") ? index.value_or(0) : index;
+  if (const auto report_index = find_report_event_index(session, *sequence)) return report_index;
+  throw InputError("--until-report {}: the session has no readable input with that sequence", *sequence);
+}
+
 ExitStatus run_replay(const Arguments& arguments) {
   const auto [run, path] = open_path_argument(arguments.get_text("RUN"));
-  const std::string& name = get_strategy_name(arguments, run->get_contents().strategy_names);
+  const std::string name = get_strategy_name(arguments, *run);
+  const SessionScan session = scan_session(*run, path, name);
   const ReplayOptions options{arguments.has_option("--library") ? arguments.get_text("--library") : "",
-                              arguments.get_integer("--until")};
-  const ReplayResult result = replay_session(scan_session(*run, path, name), options);
+                              get_stop_index(arguments, session), arguments.has_option("--pdb")};
+  const ReplayResult result = replay_session(session, options);
   fmt::print("{}\n", make_printable(result.message));
   if (result.status == ReplayResult::Status::kMatched) return ExitStatus::kSuccess;
   return result.status == ReplayResult::Status::kDiffered ? ExitStatus::kDivergence : ExitStatus::kIncomplete;
@@ -24,7 +34,9 @@ const CommandRegistration kReplayCommand({
                 {"--strategy", OptionKind::kRequired, "NAME", "The strategy to replay"},
                 {"--library", OptionKind::kOptional, "FILE",
                  "A shared library or Python file to use instead of the archived build"},
-                {"--until", OptionKind::kOptional, "INDEX", "Stop before this event; a debugger gets SIGTRAP there"}},
+                {"--until", OptionKind::kOptional, "INDEX", "Stop before this event; a debugger gets SIGTRAP there"},
+                {"--until-report", OptionKind::kOptional, "SEQUENCE", "Like --until, at the delivery of this report"},
+                {"--pdb", OptionKind::kFlag, "", "Start pdb in a Python strategy's first callback from that event on"}},
     .run = run_replay,
 });
 

@@ -27,11 +27,11 @@ PathArgument open_path_argument(const std::string& text, const std::shared_ptr<c
   return argument;
 }
 
-const std::string& get_strategy_name(const Arguments& arguments, const std::vector<std::string>& names) {
-  const std::string& name = arguments.get_text("--strategy");
-  if (std::ranges::count(names, name) == 0)
-    throw InputError("there is no strategy '{}'{}", name, suggest_name(name, names));
-  return name;
+std::string get_strategy_name(const Arguments& arguments, const RunReader& run) {
+  const std::string& pattern = arguments.get_text("--strategy");
+  const std::vector<std::string> names = select_strategy_names(run.get_base_names(), pattern);
+  if (names.size() == 1) return names[0];
+  throw InputError("--strategy '{}' selects {} strategies; name one, such as '{}'", pattern, names.size(), names[0]);
 }
 
 }  // namespace lomond

@@ -11,19 +11,21 @@ namespace lomond {
 namespace {
 
 ExitStatus get_exit_status(const RunOutcome& outcome) {
-  if (outcome.has_divergence) return ExitStatus::kDivergence;
-  return outcome.has_incomplete ? ExitStatus::kIncomplete : ExitStatus::kSuccess;
+  if (outcome.result == RunResult::kFailed) return ExitStatus::kDivergence;
+  return outcome.result == RunResult::kIncomplete ? ExitStatus::kIncomplete : ExitStatus::kSuccess;
 }
 
 ExitStatus run_parity_job(const Arguments& arguments) {
   RunSpec spec = load_checked_spec(arguments);
+  std::optional<StoredOutcome> previous;
+  if (arguments.has_option("--previous")) previous = read_stored_outcome(arguments.get_text("--previous"));
   const ClusterLayout layout = prepare_run_layout(arguments, RunKind::kParity, spec);
   const Path cluster_file = get_cluster_file(arguments);
   // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
   if (cluster_file.empty()) enter_private_network();
   auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file);
   const std::optional<RunStatus> finished_status = report_earlier_run(archive);
-  RunJudge judge(archive, [&] { return open_run(archive.get_directory()); });
+  RunJudge judge(archive, previous ? &*previous : nullptr, [&] { return open_run(archive.get_directory()); });
   const RunObserver observer{.on_strategy_sealed = std::bind_front(&RunJudge::start_strategy, &judge)};
   RunStatus status = finished_status ? *finished_status
                                      : run_cluster(archive, layout, arguments.values.at("--abandon-disk"), observer);
@@ -49,11 +51,18 @@ ExitStatus run_backtest_job(const Arguments& arguments) {
   return get_exit_status(write_backtest_summary(archive));
 }
 
+std::vector<CommandOption> get_run_options() {
+  std::vector<CommandOption> options = add_spec_options(get_cluster_options());
+  options.push_back({"--previous", OptionKind::kOptional, "DIR",
+                     "Mark each verdict and limit breach as new, unchanged or fixed since this run"});
+  return options;
+}
+
 const CommandRegistration kRun({
     .name = "run",
     .description = "Run each strategy on the sim, live and replay paths and compare them. Resumes an interrupted run",
     .example = "lomond run night.toml --output runs/monday",
-    .options = add_spec_options(get_cluster_options()),
+    .options = get_run_options(),
     .run = run_parity_job,
 });
 

@@ -3,12 +3,25 @@
 #include "cluster/client_endpoints.h"
 #include "cluster/credentials.h"
 #include "cluster/launcher.h"
+#include "cluster/open_run.h"
+#include "parity/run_verdicts.h"
 #include "spec/tape_check.h"
 
 namespace lomond {
 namespace {
 
 constexpr const char* kDefaultUsername = "TRADER";
+
+RunStatus serve_until_stopped(const RunArchive& archive, const ClusterLayout& layout, const Arguments& arguments) {
+  EndpointPublisher publisher(archive);
+  RunStatus status = run_cluster(archive, layout, arguments.values.at("--abandon-disk"),
+                                 {.on_ready = std::bind_front(&EndpointPublisher::publish_endpoints, &publisher)});
+  const bool is_interrupted = status.state == "interrupted";
+  if (!is_interrupted) status.state = "finished";
+  write_run_status(archive.get_directory(), status);
+  fmt::print("{}\n", is_interrupted ? "Stopped. The same command resumes the sessions." : "The tape has ended.");
+  return status;
+}
 
 ExitStatus serve_venue(const Arguments& arguments) {
   RunSpec spec = load_checked_spec(arguments, false);
@@ -21,15 +34,12 @@ ExitStatus serve_venue(const Arguments& arguments) {
   }
   const ClusterLayout layout = prepare_run_layout(arguments, RunKind::kServe, spec);
   const auto archive = create_or_resume_run(arguments, RunKind::kServe, spec, get_cluster_file(arguments));
-  if (report_earlier_run(archive)) return ExitStatus::kSuccess;
-  EndpointPublisher publisher(archive);
-  RunStatus status = run_cluster(archive, layout, arguments.values.at("--abandon-disk"),
-                                 {.on_ready = std::bind_front(&EndpointPublisher::publish_endpoints, &publisher)});
-  const bool is_interrupted = status.state == "interrupted";
-  if (!is_interrupted) status.state = "finished";
-  write_run_status(archive.get_directory(), status);
-  fmt::print("{}\n", is_interrupted ? "Stopped. The same command resumes the sessions." : "The tape has ended.");
-  return ExitStatus::kSuccess;
+  const std::optional<RunStatus> finished_status = report_earlier_run(archive);
+  RunStatus status = finished_status ? *finished_status : serve_until_stopped(archive, layout, arguments);
+  const RunOutcome outcome = write_served_results(open_run(archive.get_directory()), status.counters);
+  print_verdict_table(outcome);
+  fmt::print("Report: {}\n", (Path(arguments.get_text("--output")) / "report.html").string());
+  return outcome.result == RunResult::kFailed ? ExitStatus::kDivergence : ExitStatus::kSuccess;
 }
 
 const CommandRegistration kServe({

@@ -16,7 +16,7 @@ inline std::vector<CommandOption> add_spec_options(std::vector<CommandOption> op
        {"--tape", OptionKind::kOptional, "FILE", "Replaces the spec's tape"},
        {"--seed", OptionKind::kOptional, "N", "Replaces the spec's seed"},
        {"--engines", OptionKind::kOptional, "N", "Replaces the spec's engine count"},
-       {"--strategy", OptionKind::kRepeated, "NAME", "Run only this strategy; may be repeated"},
+       {"--strategy", OptionKind::kRepeated, "NAME", "Run only this strategy, expansion or glob; may be repeated"},
        {"--allow-different-build", OptionKind::kFlag, "", "Resume a run that another build of lomond started"}});
   return options;
 }

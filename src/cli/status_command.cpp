@@ -2,6 +2,7 @@
 #include "cli/command.h"
 #include "cluster/open_run.h"
 #include "cluster/run_status.h"
+#include "parity/run_outcome.h"
 
 namespace lomond {
 namespace {
@@ -21,6 +22,15 @@ std::uint64_t measure_directory(const Path& directory) {
   return size;
 }
 
+std::string_view read_result_name(const Path& directory) {
+  if (!std::filesystem::exists(directory / kSummaryFile)) return "-";
+  try {
+    return get_result_name(read_stored_outcome(directory).result);
+  } catch (const InputError&) {
+    return "unreadable";
+  }
+}
+
 ExitStatus list_runs(const Arguments& arguments) {
   const Path parent = arguments.get_text("DIR");
   const auto max_age_days = arguments.get_integer("--delete-older-than", 0, 100'000);
@@ -31,13 +41,13 @@ ExitStatus list_runs(const Arguments& arguments) {
     if (!entry.is_symlink() && std::filesystem::is_regular_file(record))
       runs.emplace(std::filesystem::last_write_time(record), entry.path());
   }
-  fmt::print("{:<32}{:>10}{:>12}  {}\n", "RUN", "AGE (DAYS)", "LOCAL MB", "STATE");
+  fmt::print("{:<32}{:>10}{:>12}  {:<13}{}\n", "RUN", "AGE (DAYS)", "LOCAL MB", "STATE", "RESULT");
   for (const auto& [start_time, directory] : runs) {
     const std::chrono::duration<double, std::chrono::days::period> age = std::chrono::file_clock::now() - start_time;
     const std::uint64_t size = measure_directory(directory);
     const bool is_deleted = max_age_days && age.count() >= static_cast<double>(*max_age_days) && delete_run(directory);
-    fmt::print("{:<32}{:>10.1f}{:>12}  {}\n", directory.filename().string(), age.count(), size / 1'000'000,
-               is_deleted ? "deleted" : read_run_status(directory).state);
+    fmt::print("{:<32}{:>10.1f}{:>12}  {:<13}{}\n", directory.filename().string(), age.count(), size / 1'000'000,
+               is_deleted ? "deleted" : read_run_status(directory).state, read_result_name(directory));
   }
   return ExitStatus::kSuccess;
 }

@@ -113,6 +113,7 @@ class Launcher {
     const bool had_failed = node.state == "failed";
     node.state = event.is_final || had_failed ? "failed" : "restarting";
     if (!event.is_final || failure_) return;
+    if (!had_failed) archive_.append_annotation({live_.tape_time, node.name + " failed"});
     if (event.is_input_error) {
       failure_ = std::make_exception_ptr(InputError("{}", event.reason));
     } else if (node.role == Role::kJournal && count_failed_replicas(node) == 1) {

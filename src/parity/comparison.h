@@ -27,6 +27,7 @@ struct Comparison {
 
   // The rest is context, and does not affect the verdict.
   std::optional<BookSnapshot> book;
+  std::optional<BookSnapshot> trading_book;  // For `environment`: at trading.split_time.
   std::vector<Annotation> annotations;
   Sides<std::optional<RecordedDelays>> delays;  // Of a session on the wall clock.
   TradingDifference trading;

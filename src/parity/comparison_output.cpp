@@ -1,6 +1,8 @@
 #include "parity/comparison_output.h"
 
 #include "base/units.h"
+#include "parity/code_meaning.h"
+#include "parity/divergence_context.h"
 
 namespace lomond {
 namespace {
@@ -130,9 +132,35 @@ std::string format_book(const BookSnapshot& book) {
   return text;
 }
 
+bool leads_with_trading(const Comparison& comparison) {
+  return comparison.verdict == Verdict::kEnvironment && (comparison.trading.first_order || comparison.trading.first_fill);
+}
+
+std::string format_unequal_pairs(const Sides<std::string>& labels, const TradingDifference& trading) {
+  const auto format_pair = [&](std::string_view kind, const std::optional<UnequalPair>& pair) {
+    return pair ? fmt::format("  First differing {}:\n{}", kind, format_event_pair(labels, pair->events)) : "";
+  };
+  const std::string order = format_pair("order", trading.first_order);
+  const std::string fill = format_pair("fill", trading.first_fill);
+  return trading.is_fill_first ? fill + order : order + fill;
+}
+
+std::string format_trading_lead(const Comparison& comparison) {
+  const TradingDifference& trading = comparison.trading;
+  std::string text = format_unequal_pairs(comparison.labels, trading);
+  if (comparison.trading_book) text += format_book(*comparison.trading_book);
+  for (const std::size_t side : {0, 1}) {
+    const auto& event = (trading.is_fill_first ? trading.first_fill : trading.first_order)->events[side];
+    if (!event) continue;
+    text += fmt::format("  To stop there, replay {} with {} {}\n", comparison.labels[side],
+                        event->is_fill() ? "--until-report" : "--until", event->event_index.value_or(event->report_sequence));
+  }
+  return text;
+}
+
 std::string format_details(const Comparison& comparison) {
   const Difference& divergence = *comparison.divergence;
-  std::string text;
+  std::string text = leads_with_trading(comparison) ? format_trading_lead(comparison) : "";
   if (divergence.events[0] || divergence.events[1]) {
     text += "  First divergent event:\n" + format_event_pair(divergence.labels, divergence.events);
   }
@@ -146,12 +174,7 @@ std::string format_details(const Comparison& comparison) {
     text += fmt::format("    {:>10}  {}\n", *event.event_index, format_event(event));
   }
   if (comparison.book) text += format_book(*comparison.book);
-  if (const auto& pair = comparison.trading.first_order) {
-    text += "  First differing order:\n" + format_event_pair(comparison.labels, pair->events);
-  }
-  if (const auto& pair = comparison.trading.first_fill) {
-    text += "  First differing fill:\n" + format_event_pair(comparison.labels, pair->events);
-  }
+  if (!leads_with_trading(comparison)) text += format_unequal_pairs(comparison.labels, comparison.trading);
   if (!comparison.annotations.empty()) text += "  Physical events nearby, which change no result:\n";
   for (const Annotation& annotation : comparison.annotations) {
     text += fmt::format("    {}  {}\n", format_time_of_day(annotation.time), annotation.text);
@@ -167,6 +190,7 @@ void write_event_members(JsonWriter& json, const SessionEvent& event) {
   EventRow row;
   fill_event_row(event, row);
   json.write_value("description", describe_event(event));
+  if (const std::string_view meaning = describe_code(event); !meaning.empty()) json.write_value("code_meaning", meaning);
   for (std::uint8_t column = 0; column < kColumnCount; ++column) {
     if (row[column] != Cell()) json.write_value(get_column_name(Column{column}), row[column]);
   }
@@ -178,6 +202,29 @@ void write_halt_members(JsonWriter& json, const Halt& halt) {
   json.write_value("reason", halt.reason);
 }
 
+void write_halt_context_members(JsonWriter& json, const SessionScan& session) {
+  try {
+    const Difference position = locate_halt(session);
+    if (const auto& input = position.events[0]) json.write_object("input", [&] { write_event_members(json, *input); });
+    json.write_objects("preceding_events", position.preceding_events,
+                       [&](const SessionEvent& event) { write_event_members(json, event); });
+    if (const auto book = read_book_at(*session.run, position)) json.write_object("book", [&] { write_book(json, *book); });
+  } catch (const Error& error) {
+    json.write_value("context_error", error.what());
+  }
+}
+
+void write_comparison_members(JsonWriter& json, const OrderComparison& comparison) {
+  json.write_value("verdict", comparison.get_result_name());
+  json.write_value("explanation", comparison.explanation);
+  write_trading_members(json, comparison.trading);
+}
+
+std::string format_comparison(std::string_view strategy_name, const OrderComparison& comparison) {
+  return make_printable(fmt::format("{}: {}\n  {}\n{}", strategy_name, comparison.get_result_name(), comparison.explanation,
+                                    format_unequal_pairs(comparison.labels, comparison.trading)));
+}
+
 void write_comparison_members(JsonWriter& json, const Comparison& comparison) {
   json.write_value("verdict", get_verdict_name(comparison.verdict));
   json.write_value("explanation", comparison.explanation);
@@ -186,6 +233,13 @@ void write_comparison_members(JsonWriter& json, const Comparison& comparison) {
     json.write_object("first_divergence", [&] { write_divergence(json, comparison); });
   } else {
     json.write_value("first_divergence", {});
+  }
+  if (leads_with_trading(comparison)) {
+    json.write_object("first_trading_difference", [&] {
+      json.write_value("kind", comparison.trading.is_fill_first ? "fill" : "order");
+      json.write_value("timestamp", comparison.trading.split_time);
+      if (comparison.trading_book) json.write_object("book", [&] { write_book(json, *comparison.trading_book); });
+    });
   }
   write_trading_members(json, comparison.trading);
   write_sides(json, "halts", comparison.halts, write_halt_members);
@@ -197,7 +251,11 @@ std::string format_comparison(std::string_view strategy_name, const Comparison& 
   std::string text = fmt::format("{}: {}", strategy_name, get_verdict_name(comparison.verdict));
   if (comparison.verdict == Verdict::kIdentical)
     return text + fmt::format(" ({} events)\n", comparison.agreed_event_count);
-  if (comparison.divergence) text += fmt::format(", from event {}", comparison.divergence->event_index);
+  if (leads_with_trading(comparison)) {
+    text += ", trading differs from " + format_time_of_day(comparison.trading.split_time);
+  } else if (comparison.divergence) {
+    text += fmt::format(", from event {}", comparison.divergence->event_index);
+  }
   text += fmt::format("\n  {}\n", comparison.explanation);
   const TradingDifference& trading = comparison.trading;
   if (!trading.race.empty()) text += fmt::format("  {}\n", trading.race);

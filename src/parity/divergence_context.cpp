@@ -12,6 +12,7 @@ constexpr std::size_t kMaxAnnotationCount = 8;
 constexpr Duration kMaxAnnotationDistance = 60 * kSecond;
 
 std::optional<BookSnapshot> read_book(const RunReader& run, Symbol symbol, Timestamp time) {
+  if (symbol == Symbol()) return std::nullopt;
   const SymbolSelection selection{.symbols = {symbol}};
   const auto slices = run.open_slices(selection);
   const SliceIndex slice_index = slices->find_slice(time);
@@ -52,24 +53,45 @@ std::vector<Annotation> select_annotations(const SessionPair& sessions, Timestam
   return nearby;
 }
 
+// Returns the venue's time of a fill, and the send time of an order message.
+Timestamp get_origin_time(const std::optional<SessionEvent>& event) {
+  if (!event) return kNever;
+  return event->is_fill() ? event->get_report()->report.timestamp : event->time;
+}
+
+std::optional<SessionEvent> get_earlier_event(const std::optional<UnequalPair>& pair) {
+  return pair ? std::ranges::min(pair->events, {}, get_origin_time) : std::nullopt;
+}
+
+// The first divergent event of `environment` is usually only a delivery time, so the context follows the trading.
+void add_trading_context(const SessionPair& sessions, Comparison& comparison) {
+  TradingDifference& trading = comparison.trading;
+  const std::optional<SessionEvent> event =
+      std::ranges::min({get_earlier_event(trading.first_fill), get_earlier_event(trading.first_order)}, {}, get_origin_time);
+  if (!event) return;
+  trading.is_fill_first = event->is_fill();
+  trading.split_time = get_origin_time(event);
+  trading.race = find_race(sessions, trading).value_or("");
+  comparison.trading_book = read_book(*sessions[0]->run, event->get_symbol(), trading.split_time);
+}
+
 }  // namespace
+
+std::optional<BookSnapshot> read_book_at(const RunReader& run, const Difference& position) {
+  return read_book(run, select_symbol(position), position.time);
+}
 
 void add_divergence_context(const SessionPair& sessions, Comparison& comparison) {
   const Difference& divergence = *comparison.divergence;
   comparison.annotations = select_annotations(sessions, divergence.time);
   if (!sessions[0]->header || !sessions[1]->header) return;
   try {
-    if (const Symbol symbol = select_symbol(divergence); symbol != Symbol()) {
-      comparison.book = read_book(*sessions[0]->run, symbol, divergence.time);
-    }
+    comparison.book = read_book_at(*sessions[0]->run, divergence);
     TradingDifference& trading = comparison.trading;
     trading.first_order = find_first_differing_order(sessions);
     trading.first_fill = find_first_differing_fill(sessions);
     trading.split_time = divergence.time;
-    if (comparison.verdict == Verdict::kEnvironment) {
-      if (const auto race = find_race(sessions, trading))
-        std::tie(trading.race, trading.split_time) = std::tie(race->description, race->time);
-    }
+    if (comparison.verdict == Verdict::kEnvironment) add_trading_context(sessions, comparison);
     for (const std::size_t side : {0, 1}) trading.timelines[side] = read_timeline(*sessions[side], trading.split_time);
   } catch (const Error& error) {
     comparison.context_error = error.what();

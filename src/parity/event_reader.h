@@ -29,6 +29,11 @@ class EventReader {
       event_.time = (*input)->delivery_time;
     }
   }
+  // After the last event: returns the input that was next, or nullptr.
+  const SessionEvent* read_undelivered_input() {
+    const Input* input = session_.read_undelivered_input();
+    return input == nullptr ? nullptr : convert_event(input);
+  }
   std::uint64_t get_input_count() const { return session_.get_input_count(); }
   std::uint64_t get_verified_count() const { return session_.get_verified_count(); }
   std::uint64_t get_report_count() const { return report_count_; }

@@ -2,6 +2,7 @@
 
 #include "adapters/client_tokens.h"
 #include "base/parallel.h"
+#include "book/selection_union.h"
 #include "feed/sequenced_tape_reader.h"
 #include "parity/event_reader.h"
 #include "parity/ordered_output.h"
@@ -41,6 +42,7 @@ std::vector<Column> select_columns(const RunReader& run, const ExportRequest& re
   add_columns(kDeadlineColumn, kValueColumn, {kOutputs});
   const bool is_served_run = run.get_contents().paths == std::vector<std::string>{"live"};
   if (is_served_run) add_columns(kClientTokenColumn, kClientTokenColumn, {kReports, kInputs, kOutputs});
+  add_columns(kFeeColumn, kFeeColumn, {kReports, kInputs});
   return columns;
 }
 
@@ -124,6 +126,7 @@ class Exporter {
   }
 
   void export_session(const SessionScan& session) {
+    strategy_ = session.get_config().strategy;
     if (is_outside_client(session.get_config())) read_client_tokens(session);
     if (request_.stream == ExportStream::kInputs) {
       if (request_.format == ExportFormat::kRaw) wire_feed_.emplace(run_, session.get_config().strategy);
@@ -147,6 +150,10 @@ class Exporter {
     if (request_.format == ExportFormat::kRaw) return write_wire_message(event);
     fill_event_row(event, row_);
     row_[kStrategyColumn] = strategy_name;
+    if (event.is_fill()) {
+      const double fee = static_cast<double>(compute_fee(strategy_, event.get_report()->report)) / 1e6;
+      row_[kFeeColumn] = DoubleBits{std::bit_cast<std::uint64_t>(fee)};
+    }
     ouch::WireToken text;
     if (const auto* token = std::get_if<Token>(&row_[kTokenColumn]);
         client_tokens_ && token != nullptr && *token != 0) {
@@ -193,6 +200,7 @@ class Exporter {
   std::array<std::string, kColumnCount> json_prefixes_;
   std::optional<WireFeed> wire_feed_;
   std::optional<ClientTokens> client_tokens_;
+  StrategyConfig strategy_;
   EventRow row_;
   Bytes frame_;
 };
@@ -223,16 +231,16 @@ void export_stream(const RunReader& run, const ExportRequest& request, int outpu
   using Part = OrderedOutput::Part;
   OrderedOutput output(output_descriptor);
   output.write_part(0, [&](Part& part) { Exporter(run, request, part).write_header(); });
-  const bool has_strategy = !request.strategy_name.empty();
+  std::vector<std::string> names =
+      request.strategy_name.empty() ? request.selected_names : std::vector{request.strategy_name};
   if (request.stream == ExportStream::kFeed) {
-    const SymbolSelection selection = has_strategy
-                                          ? read_config(run, request.path, request.strategy_name).strategy.symbols
-                                          : SymbolSelection{.is_all = true};
+    SymbolSelection selection = unite_selections(
+        names, [&](const std::string& name) { return read_config(run, request.path, name).strategy.symbols; });
+    selection.is_all |= names.empty();
     if (request.format == ExportFormat::kRaw) return export_raw_feed(run, selection, output, 1);
     return output.write_part(1, [&](Part& part) { Exporter(run, request, part).export_feed_events(selection); });
   }
-  const std::vector<std::string> names =
-      has_strategy ? std::vector{request.strategy_name} : run.get_contents().strategy_names;
+  if (names.empty()) names = run.get_contents().strategy_names;
   std::vector<std::string> problems(names.size());
   run_in_parallel(names.size(), get_export_thread_count(), [&](std::size_t index) {
     output.write_part(

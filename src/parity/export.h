@@ -10,9 +10,10 @@ enum class ExportFormat : std::uint8_t { kRaw, kJsonLines, kCsv };
 
 struct ExportRequest {
   std::string path;
-  std::string strategy_name;  // Empty for the whole feed, or for all strategies in name order.
+  std::string strategy_name;  // Empty for the whole feed, or for several strategies with a `strategy` column.
   ExportStream stream = ExportStream::kFeed;
   ExportFormat format = ExportFormat::kRaw;
+  std::vector<std::string> selected_names;  // Without strategy_name: the strategies to export; empty for all.
 };
 
 // If a stream is unsealed or damaged, writes what precedes that point and throws Error.

@@ -11,6 +11,10 @@ Quantity FillSeries::get_position(Symbol symbol) const {
   return holding == holdings.end() ? 0 : holding->second.position;
 }
 
+std::int64_t compute_fee(const StrategyConfig& strategy, const Report& fill) {
+  return Quantity{fill.shares} * (fill.code == liquidity_flag::kAdded ? strategy.maker_fee : strategy.taker_fee);
+}
+
 FillSeriesBuilder::FillSeriesBuilder(const StrategyConfig& strategy, FillSeries& series)
     : strategy_(strategy), series_(series) {
   for (const StartingPosition& start : strategy.starting_positions) {
@@ -28,7 +32,7 @@ void FillSeriesBuilder::add_fill(const ReportInput& fill) {
   if (holding.last_fill_price != 0) gross_profit_ += holding.position * (report.price - holding.last_fill_price);
   holding = {holding.position + change, report.price};
   position_ += change;
-  fees_ += shares * (report.code == liquidity_flag::kAdded ? strategy_.maker_fee : strategy_.taker_fee);
+  fees_ += compute_fee(strategy_, report);
   series_.fees = fees_ / (1'000'000 / kDollar);
   add_sample({report.timestamp, position_, gross_profit_ - series_.fees});
   while (series_.samples.size() > FillSeries::kMaxSampleCount) {

@@ -29,6 +29,9 @@ struct FillSeries {
   Quantity get_position(Symbol symbol) const;
 };
 
+// Returns the fee of a fill in millionths of a dollar; negative for a rebate.
+std::int64_t compute_fee(const StrategyConfig& strategy, const Report& fill);
+
 // Keeps `series` up to date after each fill.
 class FillSeriesBuilder {
  public:

@@ -150,6 +150,37 @@ Difference locate_event(const ComparedSession& compared, const Mark& start,
   return difference;
 }
 
+std::optional<std::uint64_t> find_report_event_index(const SessionScan& session, std::uint64_t report_sequence) {
+  try {
+    const Mark start = find_mark_before(session, &QueuePosition::report_count, report_sequence);
+    const Difference position = locate_event(
+        {session}, start, [&](const SessionEvent& event) { return event.report_sequence == report_sequence; });
+    return position.events[0] ? position.events[0]->event_index : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+Difference locate_halt(const SessionScan& session) {
+  const std::uint64_t event_index = session.get_halt()->event_index;
+  EventReader reader(session, find_mark_before(session, &QueuePosition::input_count, event_index));
+  RecentEvents recent_events;
+  const SessionEvent* event = reader.read_event();
+  for (; event != nullptr && (event->event_index < event_index || event->get_output() != nullptr);
+       event = reader.read_event()) {
+    recent_events.add_event(*event);
+  }
+  if (event == nullptr && reader.get_input_count() == event_index) event = reader.read_undelivered_input();
+  Difference position{.event_index = event_index, .preceding_events = recent_events.list_events()};
+  if (event != nullptr) {
+    position.events[0] = *event;
+    position.time = event->time;
+  } else if (!position.preceding_events.empty()) {
+    position.time = position.preceding_events.back().time;
+  }
+  return position;
+}
+
 Difference locate_range(const ComparedSession& compared, std::uint64_t first_index, std::uint64_t last_index) {
   const std::uint64_t mark_count = first_index / kMarkInterval;
   const Timestamp time = mark_count == 0 ? 0 : compared.session.marks.at(mark_count - 1).mark.position.time;

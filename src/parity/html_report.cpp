@@ -1,7 +1,10 @@
 #include "parity/html_report.h"
 
+#include <set>
+
 #include "parity/comparison_output.h"
 #include "parity/report/template.h"
+#include "parity/run_description.h"
 
 namespace lomond {
 namespace {
@@ -31,10 +34,13 @@ void write_series(JsonWriter& json, const SessionScan& session) {
 
 void write_overview_row(JsonWriter& json, const StrategyOutcome& strategy) {
   json.write_value("name", strategy.name);
-  json.write_value("sim_vs_live", get_verdict_name(strategy.sim_vs_live));
-  json.write_value("live_vs_replay", get_verdict_name(strategy.live_vs_replay));
+  for (const VerdictOutcome& verdict : strategy.verdicts) json.write_value(verdict.key, get_verdict_name(verdict.verdict));
   json.write_dollars("pnl_difference", strategy.pnl_difference);
-  json.write_value("is_limit_exceeded", strategy.is_limit_exceeded);
+  json.write_value("peak_position", strategy.peak_position);
+  json.write_value("peak_open_orders", strategy.peak_open_orders);
+  json.write_value("peak_position_difference", strategy.peak_position_difference);
+  json.write_value("is_limit_exceeded", !strategy.breaches.empty());
+  if (strategy.change) json.write_value("change", get_change_name(*strategy.change));
 }
 
 std::string format_data_element(std::string_view id, const auto& write_members) {
@@ -50,13 +56,17 @@ std::string format_report_section(const StrategyVerdicts& strategy, std::string_
   // A strategy name has no characters that HTML treats specially.
   return format_data_element("strategy-" + strategy.outcome.name, [&](JsonWriter& json) {
     json.write_json("summary", summary);
-    json.write_value("starting_position", strategy.sim_and_live.sessions[0].fills.starting_position);
+    json.write_value("starting_position", strategy.sessions[0].fills.starting_position);
     json.write_object("series", [&] {
-      for (const SessionScan& session : strategy.sim_and_live.sessions) write_series(json, session);
+      for (const SessionScan& session : strategy.sessions) {
+ if (session.path != "replay") write_series(json, session);
+}
     });
     json.write_object("timelines", [&] {
-      json.write_object("sim_vs_live", [&] { write_timelines(json, strategy.sim_vs_live.trading); });
-      json.write_object("live_vs_replay", [&] { write_timelines(json, strategy.live_vs_replay.trading); });
+      for (std::size_t index = 0; index < strategy.comparisons.size(); ++index) {
+        json.write_object(strategy.outcome.verdicts[index].key,
+                          [&] { write_timelines(json, strategy.comparisons[index].trading); });
+      }
     });
   });
 }
@@ -64,12 +74,12 @@ std::string format_report_section(const StrategyVerdicts& strategy, std::string_
 void write_html_report(const RunArchive& archive, const RunOutcome& outcome, std::span<const StrategyResult> results) {
   std::string data = format_data_element("run", [&](JsonWriter& json) {
     json.write_value("directory", archive.get_directory().string());
-    json.write_value("tape", Path(archive.get_spec().tape_path).filename().string());
+    // A JavaScript number cannot hold every seed.
     json.write_value("seed", std::to_string(archive.get_spec().seed));
-    json.write_value("clock", archive.get_spec().clock == ClockMode::kWall ? "wall clock" : "virtual time");
-    json.write_object("counters", [&] {
-      for (const CounterValue& counter : outcome.counters) json.write_value(counter.name, counter.value);
-    });
+    write_run_members(json, archive, outcome);
+    std::set<std::string> builds;
+    for (const StrategySpec& strategy : archive.get_spec().strategies) builds.insert(strategy.sim.strategy.build);
+    json.write_array("builds", builds, [&](const std::string& build) { json.write_value({}, build); });
     json.write_objects("strategies", outcome.strategies,
                        [&](const StrategyOutcome& row) { write_overview_row(json, row); });
   });

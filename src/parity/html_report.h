@@ -7,10 +7,8 @@
 namespace lomond {
 
 struct StrategyVerdicts {
-  PairScan sim_and_live;
-  SessionScan replay;
-  Comparison sim_vs_live;
-  Comparison live_vs_replay;
+  std::vector<SessionScan> sessions;
+  std::vector<Comparison> comparisons;  // They correspond to outcome.verdicts.
   std::vector<LimitBreach> breaches;
   StrategyOutcome outcome;
 };

@@ -6,18 +6,6 @@
 namespace lomond {
 namespace {
 
-// Returns nullopt if the report was never delivered, or if the feed before it is unreadable.
-std::optional<std::uint64_t> find_report_event_index(const SessionScan& session, std::uint64_t report_sequence) {
-  try {
-    const Mark start = find_mark_before(session, &QueuePosition::report_count, report_sequence);
-    const Difference position = locate_event(
-        {session}, start, [&](const SessionEvent& event) { return event.report_sequence == report_sequence; });
-    return position.events[0] ? position.events[0]->event_index : std::nullopt;
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-}
-
 void add_peak_breach(std::string_view key, const std::string& subject, const Peak& peak, const SessionScan& session,
                      std::vector<LimitBreach>& breaches) {
   Peak::Breach first = *peak.first_breach;
@@ -73,10 +61,30 @@ void find_result_breaches(const Comparison& sim_vs_live, const DivergenceLimits&
   }
 }
 
-void write_breach_members(JsonWriter& json, std::span<const LimitBreach> breaches) {
+BreachOutcome make_breach_outcome(std::string_view key, const std::string& path) {
+  return {std::string(key), key.ends_with("_difference") ? "" : path};
+}
+
+std::vector<BreachOutcome> list_breach_outcomes(std::span<const LimitBreach> breaches) {
+  std::vector<BreachOutcome> outcomes;
+  for (const LimitBreach& breach : breaches)
+    outcomes.push_back(make_breach_outcome(breach.key, breach.first_breach ? breach.first_breach->path : ""));
+  return outcomes;
+}
+
+void write_breach_members(JsonWriter& json, std::span<const LimitBreach> breaches, const StrategyOutcome& strategy) {
+  if (strategy.change) {
+    json.write_objects("fixed_limit_breaches", strategy.fixed_breaches, [&](const BreachOutcome& breach) {
+      if (!breach.key.empty()) json.write_value("key", breach.key);
+      if (!breach.path.empty()) json.write_value("path", breach.path);
+      json.write_value("change", get_change_name(*breach.change));
+    });
+  }
+  auto outcome = strategy.breaches.begin();
   json.write_value("is_limit_exceeded", !breaches.empty());
   json.write_objects("limit_breaches", breaches, [&](const LimitBreach& breach) {
     json.write_value("key", breach.key);
+    if (const auto change = outcome++->change) json.write_value("change", get_change_name(*change));
     json.write_value("limit", breach.limit);
     json.write_value("value", breach.value);
     json.write_value("description", breach.description);

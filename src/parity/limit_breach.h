@@ -3,6 +3,7 @@
 
 #include "parity/comparison.h"
 #include "parity/json_writer.h"
+#include "parity/run_outcome.h"
 
 namespace lomond {
 
@@ -20,7 +21,11 @@ void find_peak_difference_breach(const PairScan& scans, std::vector<LimitBreach>
 void find_result_breaches(const Comparison& sim_vs_live, const DivergenceLimits& limits,
                           std::vector<LimitBreach>& breaches);
 
-// Writes is_limit_exceeded and limit_breaches as members of the current object.
-void write_breach_members(JsonWriter& json, std::span<const LimitBreach> breaches);
+// `path` is that of the breach's first event.
+BreachOutcome make_breach_outcome(std::string_view key, const std::string& path);
+std::vector<BreachOutcome> list_breach_outcomes(std::span<const LimitBreach> breaches);
+
+// Writes the members on limits of the strategy's object. strategy.breaches corresponds to `breaches`.
+void write_breach_members(JsonWriter& json, std::span<const LimitBreach> breaches, const StrategyOutcome& strategy);
 
 }  // namespace lomond

@@ -89,7 +89,7 @@ OrderLifetime find_counterpart(const SessionScan& session, const SessionEvent& p
   return order;
 }
 
-std::optional<Race> find_fill_race(const SessionPair& sessions, const UnequalPair& fills) {
+std::optional<std::string> find_fill_race(const SessionPair& sessions, const UnequalPair& fills) {
   const std::size_t side =
       find_earlier_side(fills, [](const SessionEvent& event) { return event.get_report()->report.timestamp; });
   const ReportInput& fill = *fills.events[side]->get_report();
@@ -110,26 +110,22 @@ std::optional<Race> find_fill_race(const SessionPair& sessions, const UnequalPai
     const std::string_view action = get_action(*other.withdrawal) == OrderAction::kCancel ? "cancel" : "replace";
     const std::string lead = format_distance(*other.withdrawal->arrival_time, time);
     if (other_id == id && order.withdrawal && get_action(*order.withdrawal) == get_action(*other.withdrawal)) {
-      return Race{fmt::format("The {} of order {} arrived {} after its fill in {} and {} before it in {}.", action, id,
-                              format_distance(*order.withdrawal->arrival_time, time), label, lead, other_label),
-                  time};
+      return fmt::format("The {} of order {} arrived {} after its fill in {} and {} before it in {}.", action, id,
+                              format_distance(*order.withdrawal->arrival_time, time), label, lead, other_label);
     }
-    return Race{
-        fmt::format(
+    return fmt::format(
             "Order {} at {} filled in {}, {} after the {} that {} sent for its order {} at that price had arrived.", id,
-            format_price(order.placement->get_order()->message.price), label, lead, action, other_label, other_id),
-        time};
+            format_price(order.placement->get_order()->message.price), label, lead, action, other_label, other_id);
   }
   const Timestamp arrival_time = *order.placement->arrival_time;
   const Timestamp other_arrival_time = *other.placement->arrival_time;
   if (arrival_time == other_arrival_time) return std::nullopt;
-  return Race{fmt::format("Order {} filled {} at {} in {}, and reached the venue {} {} in {}.", id, fill.report.shares,
+  return fmt::format("Order {} filled {} at {} in {}, and reached the venue {} {} in {}.", id, fill.report.shares,
                           format_price(fill.report.price), label, format_distance(arrival_time, other_arrival_time),
-                          other_arrival_time > arrival_time ? "later" : "earlier", other_label),
-              time};
+                          other_arrival_time > arrival_time ? "later" : "earlier", other_label);
 }
 
-Race find_order_race(const SessionPair& sessions, const UnequalPair& orders) {
+std::string find_order_race(const SessionPair& sessions, const UnequalPair& orders) {
   const std::size_t side = find_earlier_side(orders, std::mem_fn(&SessionEvent::time));
   const Timestamp time = orders.events[side]->time;
   const std::string decision =
@@ -141,8 +137,7 @@ Race find_order_race(const SessionPair& sessions, const UnequalPair& orders) {
     const auto is_delivered = [&](const SessionEvent* report) { return report != nullptr && report->time <= time; };
     if (std::ranges::all_of(reports, is_delivered)) continue;
     if (std::ranges::none_of(reports, is_delivered)) {
-      return {decision + ", both sessions had received equally many reports; the times of their inputs differed.",
-              time};
+      return decision + ", both sessions had received equally many reports; the times of their inputs differed.";
     }
     const std::size_t early = is_delivered(reports[0]) ? 0 : 1;
     const SessionEvent* late_report = reports[1 - early];
@@ -150,21 +145,19 @@ Race find_order_race(const SessionPair& sessions, const UnequalPair& orders) {
     const std::string& early_label = sessions[early]->label;
     const std::string& late_label = sessions[1 - early]->label;
     if (late_report != nullptr && describe_event(*late_report) == report) {
-      return {fmt::format("{}, the report \"{}\" had arrived in {} but was still {} away in {}.", decision, report,
-                          early_label, format_distance(late_report->time, time), late_label),
-              time};
+      return fmt::format("{}, the report \"{}\" had arrived in {} but was still {} away in {}.", decision, report,
+                          early_label, format_distance(late_report->time, time), late_label);
     }
-    return {fmt::format("{}, {} had received more reports than {}, starting with \"{}\".", decision, early_label,
-                        late_label, report),
-            time};
+    return fmt::format("{}, {} had received more reports than {}, starting with \"{}\".", decision, early_label,
+                        late_label, report);
   }
 }
 
 }  // namespace
 
-std::optional<Race> find_race(const SessionPair& sessions, const TradingDifference& difference) {
-  std::optional<Race> race;
-  if (difference.first_fill) race = find_fill_race(sessions, *difference.first_fill);
+std::optional<std::string> find_race(const SessionPair& sessions, const TradingDifference& difference) {
+  std::optional<std::string> race;
+  if (difference.is_fill_first) race = find_fill_race(sessions, *difference.first_fill);
   if (!race && difference.first_order) race = find_order_race(sessions, *difference.first_order);
   return race;
 }

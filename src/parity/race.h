@@ -5,12 +5,8 @@
 
 namespace lomond {
 
-struct Race {
-  std::string description;  // One sentence.
-  Timestamp time = 0;
-};
-
-// Looks behind the first differing fill, and then behind the first differing order. Throws Error for a damaged stream.
-std::optional<Race> find_race(const SessionPair& sessions, const TradingDifference& difference);
+// Returns one sentence.
+// Looks behind the first differing fill if it came first, and then behind the first differing order. Throws Error for a damaged stream.
+std::optional<std::string> find_race(const SessionPair& sessions, const TradingDifference& difference);
 
 }  // namespace lomond

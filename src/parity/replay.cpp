@@ -33,6 +33,7 @@ class InteractiveReplay {
   InteractiveReplay(const SessionScan& session, const ReplayOptions& options)
       : session_(session),
         stop_index_(options.stop_index),
+        uses_pdb_(options.uses_pdb),
         source_(session.open_records()),
         slices_(session.run->open_slices(session.get_config().strategy.symbols)),
         recorded_(*session.header, *source_, *slices_),
@@ -98,8 +99,8 @@ class InteractiveReplay {
   }
 
   // Returns false if no debugger is attached.
-  static bool enter_debugger(std::string_view position) {
-    if (!is_debugger_attached()) return false;
+  bool enter_debugger(std::string_view position) const {
+    if (!uses_pdb_ && !is_debugger_attached()) return false;
     fmt::print(stderr, "Stopped before {}. Set a breakpoint in the strategy and continue.\n", position);
     std::raise(SIGTRAP);
     return true;
@@ -107,6 +108,7 @@ class InteractiveReplay {
 
   const SessionScan& session_;
   std::optional<std::uint64_t> stop_index_;
+  bool uses_pdb_;
   std::unique_ptr<RecordSource> source_;
   std::unique_ptr<SliceSource> slices_;
   RecordedSession recorded_;
@@ -130,6 +132,13 @@ ReplayResult replay_session(const SessionScan& session, const ReplayOptions& opt
   if (!session.header) return {kIncomplete, session.explain_incompleteness()};
   if (session.is_finished() && options.stop_index >= session.input_count) {
     throw InputError("--until {} is past the end: the session has {} events", *options.stop_index, session.input_count);
+  }
+  if (options.uses_pdb) {
+    const bool is_python = options.build_path.empty() ? session.get_config().strategy.kind == StrategyKind::kPython
+                                                      : is_python_build(options.build_path);
+    if (!is_python) throw InputError("--pdb needs a Python strategy; run this one with gdb --args");
+    // python/loader.py then handles SIGTRAP.
+    setenv("LOMOND_PDB", "1", 1);
   }
   ReplayResult result = InteractiveReplay(session, options).replay_session();
   if (result.status == kDiffered && !session.run->is_from_this_build()) {

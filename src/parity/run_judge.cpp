@@ -13,8 +13,9 @@ namespace lomond {
 // Any thread may call any member.
 class RunJudge::Queue {
  public:
-  explicit Queue(const RunArchive& archive)
+  Queue(const RunArchive& archive, const StoredOutcome* previous)
       : strategies_(archive.get_spec().strategies),
+        previous_(previous),
         file_(open_file(archive.get_directory() / "verdicts.jsonl", O_WRONLY | O_CREAT | O_TRUNC)),
         results_(strategies_.size()) {}
 
@@ -65,7 +66,7 @@ class RunJudge::Queue {
   }
 
   StrategyResult compute_result(const RunReader& run, std::size_t index) const {
-    return judge_strategy(run, strategies_[index], get_core_count() / strategies_.size());
+    return judge_strategy(run, strategies_[index], previous_, get_core_count() / strategies_.size());
   }
 
   void publish_result(std::size_t index, StrategyResult result) {
@@ -75,6 +76,7 @@ class RunJudge::Queue {
   }
 
   const std::vector<StrategySpec> strategies_;
+  const StoredOutcome* const previous_;
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable changed_;
   FileDescriptor file_;
@@ -83,8 +85,8 @@ class RunJudge::Queue {
   bool is_closed_ = false;
 };
 
-RunJudge::RunJudge(const RunArchive& archive, std::function<RunArchive()> open_archive)
-    : archive_(archive), open_archive_(std::move(open_archive)), queue_(std::make_shared<Queue>(archive)) {}
+RunJudge::RunJudge(const RunArchive& archive, const StoredOutcome* previous, std::function<RunArchive()> open_archive)
+    : archive_(archive), previous_(previous), open_archive_(std::move(open_archive)), queue_(std::make_shared<Queue>(archive, previous)) {}
 
 RunJudge::~RunJudge() { queue_->close_queue(true); }
 
@@ -99,7 +101,7 @@ RunOutcome RunJudge::finish_run(const RunArchive& finished_run, std::span<const 
   queue_->close_queue(false);
   threads_.clear();
   running_reader_.reset();
-  return write_run_results(archive_, queue_->complete_results(RunReader(finished_run)), physical_counters);
+  return write_run_results(archive_, queue_->complete_results(RunReader(finished_run)), physical_counters, previous_);
 }
 
 }  // namespace lomond

@@ -7,8 +7,8 @@ namespace lomond {
 
 class RunJudge {
  public:
-  // open_archive returns the running run with a readable journal.
-  RunJudge(const RunArchive& archive, std::function<RunArchive()> open_archive);
+  // open_archive returns the running run with a readable journal. `previous` may be null.
+  RunJudge(const RunArchive& archive, const StoredOutcome* previous, std::function<RunArchive()> open_archive);
   RunJudge(const RunJudge&) = delete;
   RunJudge& operator=(const RunJudge&) = delete;
   ~RunJudge();
@@ -22,6 +22,7 @@ class RunJudge {
   class Queue;
 
   const RunArchive& archive_;
+  const StoredOutcome* previous_;
   std::function<RunArchive()> open_archive_;
   std::shared_ptr<Queue> queue_;
   std::shared_ptr<const RunReader> running_reader_;

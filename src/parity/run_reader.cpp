@@ -32,12 +32,17 @@ RunContents describe_archive(const RunArchive& archive) {
 RunReader::RunReader(RunContents contents, RunLocation location, RunArchive::StoreOpener open_store)
     : contents_(std::move(contents)), location_(std::move(location)), open_store_(std::move(open_store)) {
   raise_descriptor_limit();
+  for (const std::string& name : contents_.strategy_names) base_names_[name] = name;
 }
 
 RunReader::RunReader(const RunArchive& archive)
     : RunReader(describe_archive(archive),
                 {archive.get_directory(), archive.get_builds_directory(), archive.is_journal_remote()},
-                [archive] { return archive.open_store(); }) {}
+                [archive] { return archive.open_store(); }) {
+  for (const StrategySpec& strategy : archive.get_spec().strategies) {
+    if (!strategy.base_name.empty()) base_names_[strategy.sim.strategy.name] = strategy.base_name;
+  }
+}
 
 JournalStore& RunReader::get_store() const {
   const std::lock_guard lock(mutex_);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "spec/run_archive.h"
+#include "spec/strategy_selection.h"
 
 namespace lomond {
 
@@ -42,6 +43,7 @@ class RunReader {
 
   const RunContents& get_contents() const { return contents_; }
   const RunLocation& get_location() const { return location_; }
+  const BaseNames& get_base_names() const { return base_names_; }
   bool is_from_this_build() const { return contents_.program_hash == get_program_hash(); }
   bool has_strategy(const std::string& name) const {
     return std::ranges::binary_search(contents_.strategy_names, name);
@@ -67,6 +69,7 @@ class RunReader {
   bool check_feed_stream(FeedCheck& check, const std::string& stream) const;
 
   RunContents contents_;
+  BaseNames base_names_;
   RunLocation location_;
   RunArchive::StoreOpener open_store_;
   mutable std::mutex mutex_;

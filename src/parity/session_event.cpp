@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/units.h"
+#include "parity/code_meaning.h"
 
 namespace lomond {
 namespace {
@@ -18,7 +19,9 @@ constexpr auto kColumnNames = std::to_array<std::string_view>(
      // Timers and signals.
      "timer_id", "deadline", "period", "name", "value",
      // Outside clients.
-     "client_token"});
+     "client_token",
+     // Fills.
+     "fee"});
 static_assert(kColumnNames.size() == kColumnCount);
 
 constexpr auto kMarketEventNames = std::to_array<std::string_view>(
@@ -169,6 +172,7 @@ std::string describe_event(const SessionEvent& event) {
   append_column(" for ", kDeadlineColumn);
   append_column(" every ", kPeriodColumn);
   append_column(" = ", kValueColumn);
+  if (const std::string_view meaning = describe_code(event); !meaning.empty()) return fmt::format("{}, {}", text, meaning);
   append_column(", code ", kCodeColumn);
   return text;
 }

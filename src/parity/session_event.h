@@ -92,6 +92,7 @@ enum Column : std::uint8_t {
   kNameColumn,
   kValueColumn,
   kClientTokenColumn,
+  kFeeColumn,
   kColumnCount,
 };
 

@@ -1,5 +1,6 @@
 #include "parity/trading_difference.h"
 
+#include "adapters/client_tokens.h"
 #include "parity/trading_reader.h"
 
 namespace lomond {
@@ -15,7 +16,7 @@ std::optional<UnequalPair> find_first_unequal_pair(const SessionPair& sessions, 
     for (const std::size_t side : {0, 1}) {
       if (events[side] != nullptr) {
         pair.events[side] = *events[side];
-      } else if (events[1 - side] == nullptr || !sessions[side]->is_finished()) {
+      } else if (events[1 - side] == nullptr || !has_all_trading(*sessions[side])) {
         return std::nullopt;
       }
     }
@@ -23,7 +24,24 @@ std::optional<UnequalPair> find_first_unequal_pair(const SessionPair& sessions, 
   }
 }
 
+std::vector<SessionEvent> read_fills_by_order(const SessionScan& session) {
+  TradingReader reader(session);
+  std::vector<SessionEvent> fills;
+  while (const SessionEvent* fill = reader.find_event(std::mem_fn(&SessionEvent::is_fill))) fills.push_back(*fill);
+  std::ranges::stable_sort(fills, {}, [](const SessionEvent& fill) { return fill.get_report()->report.token; });
+  return fills;
+}
+
+auto get_fill_terms(const SessionEvent& event) {
+  const ReportInput& fill = *event.get_report();
+  return std::tuple(fill.symbol, fill.side, fill.report.price, fill.report.shares);
+}
+
 }  // namespace
+
+bool has_all_trading(const SessionScan& session) {
+  return session.is_finished() || (session.header && is_outside_client(session.get_config()) && session.damage.empty());
+}
 
 TradingDifference compare_results(const SessionPair& sessions) {
   const auto [left, right] = sessions;
@@ -49,10 +67,20 @@ std::optional<UnequalPair> find_first_differing_order(const SessionPair& session
 }
 
 std::optional<UnequalPair> find_first_differing_fill(const SessionPair& sessions) {
-  return find_first_unequal_pair(sessions, std::mem_fn(&SessionEvent::is_fill), [](const SessionEvent& event) {
-    const ReportInput& fill = *event.get_report();
-    return std::tuple(fill.symbol, fill.side, fill.report.price, fill.report.shares);
-  });
+  return find_first_unequal_pair(sessions, std::mem_fn(&SessionEvent::is_fill), get_fill_terms);
+}
+
+std::optional<UnequalPair> find_differing_fill_by_order(const SessionPair& sessions) {
+  const Sides<std::vector<SessionEvent>> fills{read_fills_by_order(*sessions[0]), read_fills_by_order(*sessions[1])};
+  const auto get_key = [](const SessionEvent& fill) {
+    return std::pair(fill.get_report()->report.token, get_fill_terms(fill));
+  };
+  const auto mismatch = std::ranges::mismatch(fills[0], fills[1], {}, get_key, get_key);
+  UnequalPair pair{static_cast<std::uint64_t>(mismatch.in1 - fills[0].begin())};
+  for (const std::size_t side : {0, 1}) {
+    if (pair.index < fills[side].size()) pair.events[side] = fills[side][pair.index];
+  }
+  return pair.events[0] || pair.events[1] ? std::optional(pair) : std::nullopt;
 }
 
 std::vector<SessionEvent> read_timeline(const SessionScan& session, Timestamp time) {

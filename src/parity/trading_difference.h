@@ -25,10 +25,14 @@ struct TradingDifference {
 
   std::optional<UnequalPair> first_order;
   std::optional<UnequalPair> first_fill;
+  bool is_fill_first = false;  // The venue made first_fill before first_order was sent.
   std::string race;
-  Timestamp split_time = 0;                    // Of the race if there is one, and otherwise of the divergence.
+  Timestamp split_time = 0;  // For `environment`, of the earlier of the two; otherwise of the divergence.
   Sides<std::vector<SessionEvent>> timelines;  // Orders and reports around split_time.
 };
+
+// Returns whether the stream holds all of the session's trading. `lomond serve` can stop before the tape ends.
+bool has_all_trading(const SessionScan& session);
 
 // Sets `profit` and `position`, without reading the journal.
 TradingDifference compare_results(const SessionPair& sessions);
@@ -37,6 +41,8 @@ TradingDifference compare_results(const SessionPair& sessions);
 // equal if their symbols, sides, prices and quantities are.
 std::optional<UnequalPair> find_first_differing_order(const SessionPair& sessions);
 std::optional<UnequalPair> find_first_differing_fill(const SessionPair& sessions);
+// Lists the fills by order instead of by time, so that the interleaving of different orders' fills is no difference.
+std::optional<UnequalPair> find_differing_fill_by_order(const SessionPair& sessions);
 std::vector<SessionEvent> read_timeline(const SessionScan& session, Timestamp time);
 
 }  // namespace lomond

@@ -82,7 +82,8 @@ template <> struct Schema<SessionConfig> : StructSchema<Positional{5},
     Field<2, &SessionConfig::limits>,
     Field<3, &SessionConfig::environment>,
     Field<4, &SessionConfig::environment_seed>,
-    Field<5, &SessionConfig::clock>> {};
+    Field<5, &SessionConfig::clock>,
+    Field<6, &SessionConfig::delay_name>> {};
 // clang-format on
 
 }  // namespace lomond

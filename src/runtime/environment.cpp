@@ -19,7 +19,7 @@ Duration compute_geometric_mean(Duration low, Duration high) {
 }
 
 std::uint64_t derive_source_key(const SessionConfig& config, std::string_view source) {
-  return hash_bytes(to_bytes(source), hash_bytes(to_bytes(config.strategy.name), config.environment_seed));
+  return hash_bytes(to_bytes(source), hash_bytes(to_bytes(config.get_delay_name()), config.environment_seed));
 }
 
 }  // namespace

@@ -80,7 +80,9 @@ struct SessionConfig {
   EnvironmentConfig environment;
   std::uint64_t environment_seed = 0;
   ClockMode clock = ClockMode::kVirtual;  // With kWall, the stream's stamps replace the environment's delays.
+  std::string delay_name;                 // If not empty, it selects the random delays instead of the strategy's name.
 
+  const std::string& get_delay_name() const { return delay_name.empty() ? strategy.name : delay_name; }
   bool operator==(const SessionConfig&) const = default;
 };
 

@@ -155,27 +155,73 @@ DelayDistribution parse_distribution(const TomlValue& value, Duration minimum) {
   return {DelayDistribution::Kind::kLogUniform, {lower_bound, upper_bound}};
 }
 
-void apply_keys(const TomlValue& table, EnvironmentConfig& environment) {
-  const auto read_distribution = [&](std::string_view key, DelayDistribution& distribution, Duration minimum) {
-    if (const TomlValue* value = table.find_value(key)) distribution = parse_distribution(*value, minimum);
-  };
+constexpr std::array kEnvironmentKeys{"order_delay", "report_delay", "feed_delay",  "recovery_delay",
+                                      "timer_delay", "feed_loss",    "clock_offset"};
+
+using EnvironmentSetter = std::function<void(EnvironmentConfig&)>;
+
+template <typename Type>
+EnvironmentSetter make_setter(Type EnvironmentConfig::* member, Type value) {
+  return [member, value = std::move(value)](EnvironmentConfig& environment) { environment.*member = value; };
+}
+
+// `value` belongs to one of kEnvironmentKeys.
+EnvironmentSetter parse_environment_value(const TomlValue& value) {
+  const std::string& key = value.get_key();
   // Without a delay, an order's report would sort before the input that caused the order.
-  read_distribution("order_delay", environment.order_delay, 1);
-  read_distribution("report_delay", environment.report_delay, 1);
-  read_distribution("feed_delay", environment.feed_delay, 0);
-  read_distribution("recovery_delay", environment.recovery_delay, 0);
-  read_distribution("timer_delay", environment.timer_delay, 0);
-  table.read_number("feed_loss", environment.feed_loss, 0, 1);
-  table.read_duration("clock_offset", environment.clock_offset, -kMaxDelay, kMaxDelay);
+  if (key == "order_delay") return make_setter(&EnvironmentConfig::order_delay, parse_distribution(value, 1));
+  if (key == "report_delay") return make_setter(&EnvironmentConfig::report_delay, parse_distribution(value, 1));
+  if (key == "feed_delay") return make_setter(&EnvironmentConfig::feed_delay, parse_distribution(value, 0));
+  if (key == "recovery_delay") return make_setter(&EnvironmentConfig::recovery_delay, parse_distribution(value, 0));
+  if (key == "timer_delay") return make_setter(&EnvironmentConfig::timer_delay, parse_distribution(value, 0));
+  if (key == "feed_loss") return make_setter(&EnvironmentConfig::feed_loss, value.get_number(0, 1));
+  return make_setter(&EnvironmentConfig::clock_offset, value.get_duration(-kMaxDelay, kMaxDelay));
+}
+
+// Returns "_50us", "_25us_1ms", or the stem and column of a CSV file.
+std::string format_value_suffix(const TomlValue& value) {
+  if (!value.is_table())
+    return std::visit([](const auto& scalar) { return fmt::format("_{}", scalar); }, value.get_scalar());
+  const TomlValue* file = value.find_value("csv");
+  if (file == nullptr) return format_value_suffix(value.get_value("min")) + format_value_suffix(value.get_value("max"));
+  const TomlValue* column = value.find_value("column");
+  return "_" + Path(file->get_string()).replace_extension().string() + (column ? format_value_suffix(*column) : "");
+}
+
+// A null environment is a path to which `table` does not apply.
+void apply_keys(const TomlValue& table, EnvironmentConfig* sim, EnvironmentConfig* live,
+                std::vector<EnvironmentList>& lists) {
+  const std::string prefix = sim != nullptr && live != nullptr ? "-" : "-" + table.get_key() + "_";
+  for (const char* key : kEnvironmentKeys) {
+    const TomlValue* value = table.find_value(key);
+    if (value == nullptr) continue;
+    for (EnvironmentList& list : lists) {
+      if (list.values->get_key() != key) continue;
+      list.applies_to_sim &= sim == nullptr;
+      list.applies_to_live &= live == nullptr;
+    }
+    if (!value->is_array()) {
+      const EnvironmentSetter apply_value = parse_environment_value(*value);
+      if (sim != nullptr) apply_value(*sim);
+      if (live != nullptr) apply_value(*live);
+      continue;
+    }
+    lists.push_back({value, sim != nullptr, live != nullptr});
+    for (const TomlValue& element : value->get_elements()) {
+      EnvironmentSetter apply_value = parse_environment_value(element);
+      lists.back().alternatives.push_back({prefix + key + format_value_suffix(element), std::move(apply_value)});
+    }
+  }
 }
 
 }  // namespace
 
-void apply_environment(const TomlValue& table, EnvironmentConfig& sim, EnvironmentConfig& live) {
-  apply_keys(table, sim);
-  apply_keys(table, live);
-  if (const TomlValue* overrides = table.find_value("sim")) apply_keys(*overrides, sim);
-  if (const TomlValue* overrides = table.find_value("live")) apply_keys(*overrides, live);
+void apply_environment(const TomlValue& table, EnvironmentConfig& sim, EnvironmentConfig& live,
+                       std::vector<EnvironmentList>& lists) {
+  apply_keys(table, &sim, &live, lists);
+  if (const TomlValue* overrides = table.find_value("sim")) apply_keys(*overrides, &sim, nullptr, lists);
+  if (const TomlValue* overrides = table.find_value("live")) apply_keys(*overrides, nullptr, &live, lists);
+  std::erase_if(lists, [](const EnvironmentList& list) { return !list.applies_to_sim && !list.applies_to_live; });
 }
 
 }  // namespace lomond

@@ -91,6 +91,11 @@ std::uint64_t get_program_hash() {
   return hash;
 }
 
+std::string Annotation::get_failed_node() const {
+  const std::string node = text.substr(0, text.find(' '));
+  return text == node + " restarted" || text == node + " failed" ? node : "";
+}
+
 // Adds the tape's hash to run.bin while the run proceeds. Destroying it stops the work.
 class RunArchive::TapeHasher {
  public:
@@ -142,6 +147,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
                    spec,
                    kCurrentRules,
                    kRecoveryStateVersion};
+  record.start_time = std::time(nullptr);
   if (std::error_code error; !std::filesystem::create_directories(directory, error) && error) {
     throw InputError("cannot create the output directory {}: {}", directory.string(), error.message());
   }
@@ -163,6 +169,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
     }
     check_resumed_tape(stored, spec.tape_path, directory);
     record.tape_hash = stored.tape_hash;
+    record.start_time = stored.start_time;
     record.program_hash = stored.program_hash;
     // The stored streams depend on these values.
     record.run_id = stored.run_id;

@@ -15,6 +15,9 @@ std::uint64_t get_program_hash();
 struct Annotation {
   Timestamp time = 0;  // Approximate tape time.
   std::string text;
+
+  // Returns NODE if the text is "NODE restarted" or "NODE failed", and otherwise an empty string.
+  std::string get_failed_node() const;
 };
 
 class RunArchive {

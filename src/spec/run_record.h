@@ -21,6 +21,7 @@ struct RunRecord {
   RuleVersions rules;
   std::uint32_t recovery_state_version = 1;
   std::optional<std::uint64_t> tape_hash;  // A large tape is hashed while the run starts.
+  std::int64_t start_time = 0;             // Unix time in seconds of the first start; 0 if unknown.
 };
 
 Bytes encode_run_record(const RunRecord& record);

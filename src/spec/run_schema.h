@@ -78,7 +78,8 @@ template <> struct Schema<StrategySpec> : StructSchema<Positional{5},
     Field<3, &StrategySpec::limits>,
     Field<4, &StrategySpec::build_path>,
     Field<5, &StrategySpec::location>,
-    Field<6, &StrategySpec::host_index>> {};
+    Field<6, &StrategySpec::host_index>,
+    Field<7, &StrategySpec::base_name>> {};
 
 template <> struct Schema<RunSpec> : StructSchema<Positional{11},
     Field<1, &RunSpec::text>,
@@ -107,7 +108,8 @@ template <> struct Schema<RunRecord> : StructSchema<Positional{6},
     Field<6, &RunRecord::spec>,
     Field<7, &RunRecord::rules>,
     Field<8, &RunRecord::recovery_state_version>,
-    Field<9, &RunRecord::tape_hash>> {};
+    Field<9, &RunRecord::tape_hash>,
+    Field<10, &RunRecord::start_time>> {};
 // clang-format on
 
 }  // namespace lomond

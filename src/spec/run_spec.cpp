@@ -1,8 +1,11 @@
 #include "spec/run_spec.h"
 
+#include <set>
+
 #include "base/suggestion.h"
 #include "base/text.h"
 #include "base/units.h"
+#include "spec/strategy_selection.h"
 #include "spec/strategy_spec.h"
 
 namespace lomond {
@@ -113,29 +116,24 @@ std::vector<OutsideSession> parse_sessions(const TomlValue& root) {
   return sessions;
 }
 
-StrategySpec parse_strategy_defaults(const TomlValue& root, const RunSpec& spec) {
+StrategyTemplate parse_strategy_defaults(const TomlValue& root, const RunSpec& spec) {
   SessionConfig session;
   session.strategy.symbols.is_all = true;
   session.strategy.seed = session.environment_seed = spec.seed;
   if (spec.clock == ClockMode::kWall) session.strategy.start_time = spec.wall.start_time;
-  StrategySpec defaults{.sim = session, .live = session};
-  defaults.live.clock = spec.clock;
+  StrategyTemplate defaults{{.sim = session, .live = session}};
+  defaults.strategy.live.clock = spec.clock;
   apply_inherited_tables(root, defaults);
   return defaults;
 }
 
-void select_strategies(std::vector<StrategySpec>& strategies, const std::vector<std::string>& selected_names,
-                       const Path& path) {
-  std::vector<std::string> names;
-  for (const StrategySpec& strategy : strategies) names.push_back(strategy.sim.strategy.name);
-  for (const std::string& name : selected_names) {
-    if (std::ranges::count(names, name) == 0) {
-      throw InputError("{} has no strategy '{}'{}", path.string(), name, suggest_or_list_names(name, names));
-    }
-  }
-  std::erase_if(strategies, [&](const StrategySpec& strategy) {
-    return std::ranges::count(selected_names, strategy.sim.strategy.name) == 0;
-  });
+void select_strategies(std::vector<StrategySpec>& strategies, const std::vector<std::string>& patterns) {
+  BaseNames base_names;
+  for (const StrategySpec& strategy : strategies) base_names[strategy.sim.strategy.name] = strategy.base_name;
+  std::set<std::string> names;
+  for (const std::string& pattern : patterns)
+    std::ranges::copy(select_strategy_names(base_names, pattern), std::inserter(names, names.end()));
+  std::erase_if(strategies, [&](const StrategySpec& strategy) { return !names.contains(strategy.sim.strategy.name); });
 }
 
 }  // namespace
@@ -167,9 +165,9 @@ RunSpec load_run_spec(const Path& path, const SpecOverrides& overrides) {
   if (const TomlValue* table = root.find_value("faults")) apply_faults(*table, spec.faults);
   spec.sessions = parse_sessions(root);
 
-  const StrategySpec defaults = parse_strategy_defaults(root, spec);
-  spec.venue = defaults.live.limits;
-  spec.feed_loss = defaults.live.environment.feed_loss;
+  const StrategyTemplate defaults = parse_strategy_defaults(root, spec);
+  spec.venue = defaults.strategy.live.limits;
+  spec.feed_loss = defaults.strategy.live.environment.feed_loss;
   if (const TomlValue* entries = root.find_value("strategy")) spec.strategies = parse_strategies(*entries, defaults);
   spec.tape_path = resolve_tape_path(root, overrides);
   root.check_unknown_keys();
@@ -177,7 +175,7 @@ RunSpec load_run_spec(const Path& path, const SpecOverrides& overrides) {
     throw root.make_error(
         "the spec has no strategy; add a [[strategy]] table with type = \"market_maker\", for example");
   }
-  if (!overrides.strategies.empty()) select_strategies(spec.strategies, overrides.strategies, path);
+  if (!overrides.strategies.empty()) select_strategies(spec.strategies, overrides.strategies);
   return spec;
 }
 

@@ -91,6 +91,7 @@ struct StrategySpec {
   DivergenceLimits limits;
   std::string build_path;  // Absolute path of the library or Python file.
   std::string location;    // "file:line" of the entry, for messages.
+  std::string base_name;   // The name before the expansion of lists.
 
   std::optional<std::uint32_t> host_index;  // On a cluster of machines: among the hosts of each path.
 };
@@ -116,7 +117,7 @@ struct SpecOverrides {
   std::optional<Path> tape;
   std::optional<std::uint64_t> seed;
   std::optional<std::uint32_t> engines;
-  std::vector<std::string> strategies;  // If not empty, only these are kept.
+  std::vector<std::string> strategies;  // If not empty, only the matches of these patterns are kept.
   bool is_strategy_required = true;     // False for `lomond serve`.
 };
 

@@ -186,21 +186,30 @@ std::string format_name_suffix(const TomlValue& value, const StrategyConfig& con
   return std::visit([&](const auto& scalar) { return fmt::format("-{}_{}", key, scalar); }, value.get_scalar());
 }
 
+bool parse_share_delays(const TomlValue& entry) {
+  const TomlValue* value = entry.find_value("share_delays");
+  if (value == nullptr) return false;
+  if (const auto* is_enabled = std::get_if<bool>(&value->get_scalar())) return *is_enabled;
+  throw value->make_error("'share_delays' must be true or false, without quotes");
+}
+
 // Collects expanded strategies, and enforces unique names and the limits on their total count and size.
 class StrategyExpander {
  public:
-  void expand_entry(const TomlValue& entry, const StrategySpec& base, std::span<const Dimension> dimensions) {
+  void expand_entry(const TomlValue& entry, const StrategyTemplate& base, std::span<const Dimension> dimensions) {
+    const bool shares_delays = parse_share_delays(entry);
     std::size_t combination_count = 1;
-    for (const Dimension& dimension : dimensions) {
-      const TomlValue& list = *dimension.value;
-      if (dimension.get_alternatives().empty()) throw list.make_error("the list '{}' is empty", list.get_key());
-      combination_count = std::min(combination_count * dimension.get_alternatives().size(), kMaxStrategyCount + 1);
-    }
+    const auto count_alternatives = [&](const TomlValue& list, std::size_t count) {
+      if (count == 0) throw list.make_error("the list '{}' is empty", list.get_key());
+      combination_count = std::min(combination_count * count, kMaxStrategyCount + 1);
+    };
+    for (const Dimension& dimension : dimensions) count_alternatives(*dimension.value, dimension.get_alternatives().size());
+    for (const EnvironmentList& list : base.environment_lists) count_alternatives(*list.values, list.alternatives.size());
     if (strategies_.size() + combination_count > kMaxStrategyCount) {
       throw entry.make_error("the spec exceeds the limit of {} strategies; shorten its lists", kMaxStrategyCount);
     }
     for (std::size_t index = 0; index < combination_count; ++index) {
-      StrategySpec strategy = base;
+      StrategySpec strategy = base.strategy;
       StrategyConfig& config = strategy.sim.strategy;
       std::size_t stride = combination_count;
       for (const Dimension& dimension : dimensions) {
@@ -210,6 +219,16 @@ class StrategyExpander {
         dimension.apply_value(value, config);
         if (dimension.is_list) config.name += format_name_suffix(value, config);
         if (value.get_key().ends_with("_file")) compute_total_size(entry, strategy);
+      }
+      // The points of an environment list always share their random numbers, so only the listed value differs.
+      if (shares_delays || !base.environment_lists.empty())
+        strategy.sim.delay_name = strategy.live.delay_name = shares_delays ? strategy.base_name : sanitize_name(config.name);
+      for (const EnvironmentList& list : base.environment_lists) {
+        stride /= list.alternatives.size();
+        const EnvironmentList::Alternative& alternative = list.alternatives[index / stride % list.alternatives.size()];
+        if (list.applies_to_sim) alternative.apply_value(strategy.sim.environment);
+        if (list.applies_to_live) alternative.apply_value(strategy.live.environment);
+        config.name += alternative.name_suffix;
       }
       add_strategy(entry, std::move(strategy));
     }
@@ -264,9 +283,10 @@ std::string read_strategy_build(const StrategySpec& strategy) {
   return content;
 }
 
-void apply_inherited_tables(const TomlValue& parent, StrategySpec& strategy) {
+void apply_inherited_tables(const TomlValue& parent, StrategyTemplate& base) {
+  StrategySpec& strategy = base.strategy;
   if (const TomlValue* table = parent.find_value("environment")) {
-    apply_environment(*table, strategy.sim.environment, strategy.live.environment);
+    apply_environment(*table, strategy.sim.environment, strategy.live.environment, base.environment_lists);
   }
   if (const TomlValue* table = parent.find_value("venue")) {
     VenueLimits& limits = strategy.sim.limits;
@@ -288,19 +308,21 @@ void apply_inherited_tables(const TomlValue& parent, StrategySpec& strategy) {
   }
 }
 
-std::vector<StrategySpec> parse_strategies(const TomlValue& entries, const StrategySpec& defaults) {
+std::vector<StrategySpec> parse_strategies(const TomlValue& entries, const StrategyTemplate& defaults) {
   StrategyExpander expander;
   for (const TomlValue& entry : entries.get_elements()) {
-    StrategySpec strategy = defaults;
+    StrategyTemplate base = defaults;
+    StrategySpec& strategy = base.strategy;
     strategy.location = entry.get_location();
     parse_identity(entry, strategy);
-    apply_inherited_tables(entry, strategy);
+    apply_inherited_tables(entry, base);
     StrategyConfig& config = strategy.sim.strategy;
+    strategy.base_name = sanitize_name(config.name);
     entry.read_time_of_day("start_time", config.start_time);
-    config.start_time = std::max(config.start_time, defaults.sim.strategy.start_time);
+    config.start_time = std::max(config.start_time, defaults.strategy.sim.strategy.start_time);
     if (const TomlValue* fee = entry.find_value("maker_fee")) config.maker_fee = parse_dollars(*fee, 1e6, -1, 1);
     if (const TomlValue* fee = entry.find_value("taker_fee")) config.taker_fee = parse_dollars(*fee, 1e6, -1, 1);
-    expander.expand_entry(entry, strategy, find_dimensions(entry));
+    expander.expand_entry(entry, base, find_dimensions(entry));
     entry.check_unknown_keys();
   }
   return expander.take_strategies();
