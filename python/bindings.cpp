@@ -30,16 +30,33 @@ void define_constants(py::module_& module) {
                                                             {"NO_INSTRUMENT", kNoInstrument},
                                                             {"IMMEDIATE_OR_CANCEL", kImmediateOrCancel},
                                                             {"DAY", kDay},
-                                                            {"SYSTEM_HOURS", kSystemHours}};
+                                                            {"SYSTEM_HOURS", kSystemHours},
+                                                            {"ON_OPEN", kOnOpen},
+                                                            {"ON_CLOSE", kOnClose}};
   for (const auto& [name, value] : constants) module.attr(name) = value;
   define_enum<Side>(module, "Side", "BUY SELL");
   define_enum<MarketEventType>(module, "MarketEventType",
                                "ADD CANCEL REPLACE EXECUTION PRICED_EXECUTION AUCTION_EXECUTION HIDDEN_TRADE "
-                               "AUCTION_TRADE LISTING TRADING_ACTION SYSTEM_EVENT OTHER");
+                               "AUCTION_TRADE LISTING TRADING_ACTION SYSTEM_EVENT OTHER IMBALANCE "
+                               "SHORT_SALE_RESTRICTION AUCTION_COLLAR CIRCUIT_BREAKER_LEVELS CIRCUIT_BREAKER");
   define_enum<ReportType>(module, "ReportType", "ACCEPTED REJECTED REPLACED FILLED CANCELED SYSTEM");
 }
 
 void define_value_types(py::module_& module) {
+  py::class_<Imbalance>(module, "Imbalance")
+      .def_readonly("cross_type", &Imbalance::cross_type)
+      .def_readonly("direction", &Imbalance::direction)
+      .def_readonly("imbalance_quantity", &Imbalance::imbalance_quantity)
+      .def_readonly("paired_quantity", &Imbalance::paired_quantity)
+      .def_readonly("reference_price", &Imbalance::reference_price)
+      .def_readonly("near_price", &Imbalance::near_price)
+      .def_readonly("far_price", &Imbalance::far_price)
+      .def_readonly("price_variation", &Imbalance::price_variation);
+  py::class_<AuctionCollar>(module, "AuctionCollar")
+      .def_readonly("reference_price", &AuctionCollar::reference_price)
+      .def_readonly("upper_price", &AuctionCollar::upper_price)
+      .def_readonly("lower_price", &AuctionCollar::lower_price)
+      .def_readonly("extension_count", &AuctionCollar::extension_count);
   py::class_<MarketEvent>(module, "MarketEvent")
       .def_readonly("type", &MarketEvent::type)
       .def_readonly("instrument_id", &MarketEvent::instrument_id)
@@ -58,7 +75,11 @@ void define_value_types(py::module_& module) {
       .def_readonly("order_reference", &MarketEvent::order_reference)
       .def("get_exchange_timestamp", &MarketEvent::get_exchange_timestamp)
       .def("get_symbol", [](const MarketEvent& event) { return std::string(event.get_symbol().get_text()); })
-      .def("get_code", &MarketEvent::get_code);
+      .def("get_code", &MarketEvent::get_code)
+      .def("get_action", &MarketEvent::get_action)
+      .def("get_imbalance", &MarketEvent::get_imbalance)
+      .def("get_auction_collar", &MarketEvent::get_auction_collar)
+      .def("get_circuit_breaker_levels", &MarketEvent::get_circuit_breaker_levels);
   py::class_<OrderEvent>(module, "OrderEvent")
       .def_readonly("type", &OrderEvent::type)
       .def_readonly("client_order_id", &OrderEvent::client_order_id)
@@ -82,7 +103,7 @@ void define_value_types(py::module_& module) {
   py::class_<PriceLevel>(module, "PriceLevel")
       .def_readonly("price", &PriceLevel::price)
       .def_readonly("quantity", &PriceLevel::quantity);
-  for (const char* name : {"MarketEvent", "OrderEvent", "Order", "PriceLevel"}) {
+  for (const char* name : {"Imbalance", "AuctionCollar", "MarketEvent", "OrderEvent", "Order", "PriceLevel"}) {
     module.attr(name).attr("__repr__") = module.attr("_format_fields");
   }
 }

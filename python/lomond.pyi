@@ -15,6 +15,8 @@ NO_INSTRUMENT: Final[int]
 IMMEDIATE_OR_CANCEL: Final[int]
 DAY: Final[int]
 SYSTEM_HOURS: Final[int]
+ON_OPEN: Final[int]
+ON_CLOSE: Final[int]
 
 class Side(enum.Enum):
     BUY = 0
@@ -33,6 +35,11 @@ class MarketEventType(enum.Enum):
     TRADING_ACTION = 9
     SYSTEM_EVENT = 10
     OTHER = 11
+    IMBALANCE = 12
+    SHORT_SALE_RESTRICTION = 13
+    AUCTION_COLLAR = 14
+    CIRCUIT_BREAKER_LEVELS = 15
+    CIRCUIT_BREAKER = 16
 
 class ReportType(enum.Enum):
     ACCEPTED = 0
@@ -41,6 +48,22 @@ class ReportType(enum.Enum):
     FILLED = 3
     CANCELED = 4
     SYSTEM = 5
+
+class Imbalance:
+    cross_type: str
+    direction: str
+    imbalance_quantity: int
+    paired_quantity: int
+    reference_price: int
+    near_price: int
+    far_price: int
+    price_variation: str
+
+class AuctionCollar:
+    reference_price: int
+    upper_price: int
+    lower_price: int
+    extension_count: int
 
 class MarketEvent:
     """One tape message with the state of the book after it. A price is 0 if its side is empty."""
@@ -63,6 +86,10 @@ class MarketEvent:
     def get_exchange_timestamp(self) -> int: ...
     def get_symbol(self) -> str: ...
     def get_code(self) -> str: ...
+    def get_action(self) -> str: ...
+    def get_imbalance(self) -> Imbalance: ...
+    def get_auction_collar(self) -> AuctionCollar: ...
+    def get_circuit_breaker_levels(self) -> list[int]: ...
 
 class OrderEvent:
     """An execution report. An order is final when leaves_quantity is 0."""

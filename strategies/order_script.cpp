@@ -48,7 +48,8 @@ Price parse_limit_price(std::string_view text) {
 TimeInForce parse_time_in_force(std::string_view text) {
   if (text.empty()) return kDay;
   if (text[0] >= '0' && text[0] <= '9') return static_cast<TimeInForce>(parse_integer(text, 0, kSystemHours));
-  return std::array{kDay, kImmediateOrCancel, kSystemHours}[parse_choice(text, {"day", "ioc", "system_hours"})];
+  return std::array{kDay, kImmediateOrCancel, kSystemHours, kOnOpen,
+                    kOnClose}[parse_choice(text, {"day", "ioc", "system_hours", "on_open", "on_close"})];
 }
 
 bool parse_boolean(std::string_view text) {

@@ -140,7 +140,7 @@ class Strategy {
   virtual void on_book_update(StrategyContext& /*context*/, const MarketEvent& /*event*/) {}
   // Every printable trade with shares and a price, after its on_book_update if it has one.
   virtual void on_trade(StrategyContext& /*context*/, const MarketEvent& /*event*/) {}
-  // Listings, trading actions, operational halts and system events.
+  // Listings, trading actions, operational halts, system events, and the types from kImbalance on.
   virtual void on_market_status(StrategyContext& /*context*/, const MarketEvent& /*event*/) {}
 
   virtual void on_order_accepted(StrategyContext& /*context*/, const OrderEvent& /*event*/) {}

@@ -73,6 +73,31 @@ enum class MarketEventType : std::uint8_t {
   kTradingAction,     // ITCH H, and h for the Nasdaq market
   kSystemEvent,       // ITCH S
   kOther,
+  kImbalance,             // ITCH I
+  kShortSaleRestriction,  // ITCH Y, the Reg SHO price test
+  kAuctionCollar,         // ITCH J, after a limit-up limit-down pause
+  kCircuitBreakerLevels,  // ITCH V
+  kCircuitBreaker,        // ITCH W
+};
+
+// The state of an auction before its cross.
+struct Imbalance {
+  char cross_type = ' ';  // O for the opening, C for the closing and H for a halt cross.
+  char direction = ' ';   // B or S; N for no imbalance, O for too few orders, P while paused.
+  Quantity imbalance_quantity = 0;
+  Quantity paired_quantity = 0;
+  Price reference_price = 0;
+  Price near_price = 0;        // The clearing price of auction and continuous orders.
+  Price far_price = 0;         // The clearing price of auction orders alone.
+  char price_variation = ' ';  // ITCH's code for the distance of near_price from reference_price.
+};
+
+// The range within which a paused instrument can reopen.
+struct AuctionCollar {
+  Price reference_price = 0;
+  Price upper_price = 0;
+  Price lower_price = 0;
+  std::uint32_t extension_count = 0;
 };
 
 // One tape message with the state of the book after it. Fields that do not apply are 0; sums saturate.
@@ -97,8 +122,29 @@ struct MarketEvent {
   // The ticker of a kListing, which is stored in order_reference.
   constexpr Symbol get_symbol() const { return std::bit_cast<Symbol>(order_reference); }
   // The state after a kTradingAction, the cross type of a kAuctionTrade, the code of a kSystemEvent or the ITCH type of
-  // a kOther, stored likewise. The state is H throughout an operational halt.
+  // a kOther or a later type, stored likewise. The state is H throughout an operational halt.
   constexpr char get_code() const { return static_cast<char>(order_reference); }
+  // Of a kShortSaleRestriction: 0 if there is none, 1 if it begins and 2 if it continues. Of a kCircuitBreaker: the
+  // breached level, 1 to 3. Both are digit characters.
+  constexpr char get_action() const { return static_cast<char>(order_reference >> 8); }
+  // Each of these requires its event type. An imbalance also sets `side`, `price` and `quantity`.
+  constexpr Imbalance get_imbalance() const {
+    return {get_action(),
+            static_cast<char>(order_reference >> 16),
+            quantity,
+            level_quantity,
+            price,
+            order_price,
+            static_cast<Price>(order_reference >> 32),
+            static_cast<char>(order_reference >> 24)};
+  }
+  constexpr AuctionCollar get_auction_collar() const {
+    return {price, order_price, static_cast<Price>(order_reference >> 32), level_quantity};
+  }
+  // The index values at which the levels 1 to 3 are breached.
+  constexpr std::array<Price, 3> get_circuit_breaker_levels() const {
+    return {price, order_price, static_cast<Price>(order_reference >> 32)};
+  }
   bool operator==(const MarketEvent&) const = default;
 };
 static_assert(sizeof(MarketEvent) == 64);
@@ -108,6 +154,13 @@ using TimeInForce = std::uint32_t;
 inline constexpr TimeInForce kImmediateOrCancel = 0;
 inline constexpr TimeInForce kDay = 99'998;  // Trades from the opening cross through the closing cross.
 inline constexpr TimeInForce kSystemHours = 99'999;
+// These trade only in the opening or the closing cross. In OUCH they are a time in force of 0 with a cross type.
+inline constexpr TimeInForce kOnOpen = 0x8000'004F;
+inline constexpr TimeInForce kOnClose = 0x8000'0043;
+
+constexpr bool is_cross_only(TimeInForce time_in_force) {
+  return time_in_force == kOnOpen || time_in_force == kOnClose;
+}
 
 enum class ReportType : std::uint8_t { kAccepted, kRejected, kReplaced, kFilled, kCanceled, kSystem };
 

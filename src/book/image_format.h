@@ -27,7 +27,7 @@ struct Section {
   }
 };
 
-// A copy of a framed S, R, H or h message.
+// A copy of a framed S, R, H, h, V, W or Y message.
 struct StatusMessage {
   std::array<std::uint8_t, 48> frame{};
 

@@ -1,6 +1,7 @@
 #include "book/order_book.h"
 
 #include "book/history_writer.h"
+#include "book/market_notices.h"
 #include "book/partition_normalizer.h"
 
 namespace lomond {
@@ -63,7 +64,7 @@ std::uint8_t hash_price(std::uint32_t price) { return price * 0x9DBDFEA84145DD5C
   };
   if (message.get_stock_locate() == 0) {
     if (type == itch::kSystemEvent) return set_code(MarketEventType::kSystemEvent, message.get_event_code());
-    return set_code(MarketEventType::kOther, type);
+    return describe_notice(message, event);
   }
   switch (type) {
     case itch::kTrade:
@@ -89,7 +90,7 @@ std::uint8_t hash_price(std::uint32_t price) { return price * 0x9DBDFEA84145DD5C
       event.order_reference = state.apply_message(message);
       return;
     default:
-      return set_code(MarketEventType::kOther, type);
+      return describe_notice(message, event);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "book/book_history.h"
 #include "book/history_writer.h"
+#include "book/market_notices.h"
 #include "book/snapshot_writer.h"
 
 namespace lomond {
@@ -162,9 +163,13 @@ class PartitionNormalizer::Implementation {
     }
     Instrument* instrument = instruments_[directory_[locate]].get();
     if (instrument == nullptr) return nullptr;
-    if (message.get_type() == itch::kTradingAction || message.is_nasdaq_operational_halt()) [[unlikely]] {
+    if (is_order_message(message)) [[likely]] {
+      return instrument;
+    }
+    if (message.get_type() == itch::kTradingAction || message.is_nasdaq_operational_halt() ||
+        is_lasting_notice(message.get_type())) {
       store_status(*instrument, message);
-    } else if (message.get_type() == itch::kCrossTrade) [[unlikely]] {
+    } else if (message.get_type() == itch::kCrossTrade) {
       instrument->cross_indices.push_back(static_cast<std::uint32_t>(instrument->frame_offsets.size()));
     }
     return instrument;
@@ -180,7 +185,8 @@ class PartitionNormalizer::Implementation {
                       message.get_order_reference(), locate));
     }
     if (locate == 0) {
-      if (message.get_type() == itch::kSystemEvent) store_status(*instruments_[0], message);
+      if (message.get_type() == itch::kSystemEvent || is_lasting_notice(message.get_type()))
+        store_status(*instruments_[0], message);
       return instruments_[0].get();
     }
     if (message.get_type() != itch::kStockDirectory) return nullptr;

@@ -19,10 +19,9 @@ Enum get_choice(const Arguments& arguments, const std::string& option, const std
 
 ExitStatus run_export(const Arguments& arguments) {
   const auto [run, path] = open_path_argument(arguments.get_text("RUN"));
-  ExportRequest request{
-      path, "",
-      get_choice<ExportStream>(arguments, "--stream", {"feed", "reports", "inputs", "outputs"}),
-      get_choice<ExportFormat>(arguments, "--format", {"raw", "jsonl", "csv"})};
+  ExportRequest request{path, "",
+                        get_choice<ExportStream>(arguments, "--stream", {"feed", "reports", "inputs", "outputs"}),
+                        get_choice<ExportFormat>(arguments, "--format", {"raw", "jsonl", "csv"})};
   if (arguments.has_option("--strategy")) {
     const std::string& pattern = arguments.get_text("--strategy");
     if (run->has_strategy(pattern)) request.strategy_name = pattern;

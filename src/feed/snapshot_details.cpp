@@ -48,12 +48,11 @@ void SnapshotDetails::read_journal(JournalStore& store, PartitionId partition, T
 }
 
 void SnapshotDetails::apply_message(itch::MessageView message) {
-  constexpr char kRegShoRestriction = 'Y';
   constexpr char kRetailInterest = 'N';
   constexpr std::size_t kMpidSize = 4;
   const ByteSpan bytes = message.get_bytes();
   const char type = message.get_type();
-  if (type == kRegShoRestriction || type == kRetailInterest || type == itch::kOperationalHalt) {
+  if (type == itch::kShortSaleRestriction || type == kRetailInterest || type == itch::kOperationalHalt) {
     const char market_code = type == itch::kOperationalHalt ? message.get_market_code() : ' ';
     statuses_[{message.get_stock_locate(), type, market_code}].assign(bytes.begin(), bytes.end());
   } else if (type == itch::kAttributedAddOrder) {

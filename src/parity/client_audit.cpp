@@ -18,7 +18,8 @@ SymbolSelection list_ordered_symbols(const SessionScan& session) {
   while (const SessionEvent* event = reader.read_event()) {
     const OrderOutput* order = event->get_order();
     if (order == nullptr || order->message.action != OrderAction::kEnter) continue;
-    if (seen_symbols.insert(order->message.symbol.get_bits()).second) selection.symbols.push_back(order->message.symbol);
+    if (seen_symbols.insert(order->message.symbol.get_bits()).second)
+      selection.symbols.push_back(order->message.symbol);
     if (selection.symbols.size() == kNoInstrument) return {.is_all = true};
   }
   return selection;
@@ -39,7 +40,8 @@ void add_audit_result(const SessionScan& session, Comparison& comparison) {
     comparison.explanation = fmt::format("The audit stopped: {}.", aborted->reason);
   } else if (std::holds_alternative<CheckPassed>(result)) {
     comparison.agreed_event_count = session.input_count;
-    comparison.explanation = fmt::format("An audit of the client's orders reproduces all {} reports.", session.report_count);
+    comparison.explanation =
+        fmt::format("An audit of the client's orders reproduces all {} reports.", session.report_count);
     if (session.is_complete()) {
       comparison.verdict = Verdict::kIdentical;
     } else {

@@ -133,7 +133,8 @@ std::string format_book(const BookSnapshot& book) {
 }
 
 bool leads_with_trading(const Comparison& comparison) {
-  return comparison.verdict == Verdict::kEnvironment && (comparison.trading.first_order || comparison.trading.first_fill);
+  return comparison.verdict == Verdict::kEnvironment &&
+         (comparison.trading.first_order || comparison.trading.first_fill);
 }
 
 std::string format_unequal_pairs(const Sides<std::string>& labels, const TradingDifference& trading) {
@@ -153,7 +154,8 @@ std::string format_trading_lead(const Comparison& comparison) {
     const auto& event = (trading.is_fill_first ? trading.first_fill : trading.first_order)->events[side];
     if (!event) continue;
     text += fmt::format("  To stop there, replay {} with {} {}\n", comparison.labels[side],
-                        event->is_fill() ? "--until-report" : "--until", event->event_index.value_or(event->report_sequence));
+                        event->is_fill() ? "--until-report" : "--until",
+                        event->event_index.value_or(event->report_sequence));
   }
   return text;
 }
@@ -190,7 +192,8 @@ void write_event_members(JsonWriter& json, const SessionEvent& event) {
   EventRow row;
   fill_event_row(event, row);
   json.write_value("description", describe_event(event));
-  if (const std::string_view meaning = describe_code(event); !meaning.empty()) json.write_value("code_meaning", meaning);
+  if (const std::string_view meaning = describe_code(event); !meaning.empty())
+    json.write_value("code_meaning", meaning);
   for (std::uint8_t column = 0; column < kColumnCount; ++column) {
     if (row[column] != Cell()) json.write_value(get_column_name(Column{column}), row[column]);
   }
@@ -208,7 +211,8 @@ void write_halt_context_members(JsonWriter& json, const SessionScan& session) {
     if (const auto& input = position.events[0]) json.write_object("input", [&] { write_event_members(json, *input); });
     json.write_objects("preceding_events", position.preceding_events,
                        [&](const SessionEvent& event) { write_event_members(json, event); });
-    if (const auto book = read_book_at(*session.run, position)) json.write_object("book", [&] { write_book(json, *book); });
+    if (const auto book = read_book_at(*session.run, position))
+      json.write_object("book", [&] { write_book(json, *book); });
   } catch (const Error& error) {
     json.write_value("context_error", error.what());
   }
@@ -221,7 +225,8 @@ void write_comparison_members(JsonWriter& json, const OrderComparison& compariso
 }
 
 std::string format_comparison(std::string_view strategy_name, const OrderComparison& comparison) {
-  return make_printable(fmt::format("{}: {}\n  {}\n{}", strategy_name, comparison.get_result_name(), comparison.explanation,
+  return make_printable(fmt::format("{}: {}\n  {}\n{}", strategy_name, comparison.get_result_name(),
+                                    comparison.explanation,
                                     format_unequal_pairs(comparison.labels, comparison.trading)));
 }
 

@@ -66,8 +66,8 @@ std::optional<SessionEvent> get_earlier_event(const std::optional<UnequalPair>& 
 // The first divergent event of `environment` is usually only a delivery time, so the context follows the trading.
 void add_trading_context(const SessionPair& sessions, Comparison& comparison) {
   TradingDifference& trading = comparison.trading;
-  const std::optional<SessionEvent> event =
-      std::ranges::min({get_earlier_event(trading.first_fill), get_earlier_event(trading.first_order)}, {}, get_origin_time);
+  const std::optional<SessionEvent> event = std::ranges::min(
+      {get_earlier_event(trading.first_fill), get_earlier_event(trading.first_order)}, {}, get_origin_time);
   if (!event) return;
   trading.is_fill_first = event->is_fill();
   trading.split_time = get_origin_time(event);

@@ -43,6 +43,7 @@ std::vector<Column> select_columns(const RunReader& run, const ExportRequest& re
   const bool is_served_run = run.get_contents().paths == std::vector<std::string>{"live"};
   if (is_served_run) add_columns(kClientTokenColumn, kClientTokenColumn, {kReports, kInputs, kOutputs});
   add_columns(kFeeColumn, kFeeColumn, {kReports, kInputs});
+  add_columns(kDirectionColumn, kLevel3PriceColumn, {kFeed, kInputs});
   return columns;
 }
 

@@ -34,7 +34,8 @@ void write_series(JsonWriter& json, const SessionScan& session) {
 
 void write_overview_row(JsonWriter& json, const StrategyOutcome& strategy) {
   json.write_value("name", strategy.name);
-  for (const VerdictOutcome& verdict : strategy.verdicts) json.write_value(verdict.key, get_verdict_name(verdict.verdict));
+  for (const VerdictOutcome& verdict : strategy.verdicts)
+    json.write_value(verdict.key, get_verdict_name(verdict.verdict));
   json.write_dollars("pnl_difference", strategy.pnl_difference);
   json.write_value("peak_position", strategy.peak_position);
   json.write_value("peak_open_orders", strategy.peak_open_orders);
@@ -59,8 +60,8 @@ std::string format_report_section(const StrategyVerdicts& strategy, std::string_
     json.write_value("starting_position", strategy.sessions[0].fills.starting_position);
     json.write_object("series", [&] {
       for (const SessionScan& session : strategy.sessions) {
- if (session.path != "replay") write_series(json, session);
-}
+        if (session.path != "replay") write_series(json, session);
+      }
     });
     json.write_object("timelines", [&] {
       for (std::size_t index = 0; index < strategy.comparisons.size(); ++index) {

@@ -19,9 +19,9 @@ OrderComparison compare_orders(const SessionPair& sessions) {
   }
   if (trading.first_order || trading.first_fill) {
     comparison.result = OrderComparison::Result::kDifferent;
-    comparison.explanation = trading.first_order
-                                 ? fmt::format("The order messages differ after {} equal ones.", trading.first_order->index)
-                                 : "The order messages are equal, but their fills differ.";
+    comparison.explanation =
+        trading.first_order ? fmt::format("The order messages differ after {} equal ones.", trading.first_order->index)
+                            : "The order messages are equal, but their fills differ.";
   } else if (are_both_whole) {
     comparison.result = OrderComparison::Result::kSame;
     comparison.explanation = "All order messages and the fills of each order are equal. Times were not compared.";

@@ -111,18 +111,18 @@ std::optional<std::string> find_fill_race(const SessionPair& sessions, const Une
     const std::string lead = format_distance(*other.withdrawal->arrival_time, time);
     if (other_id == id && order.withdrawal && get_action(*order.withdrawal) == get_action(*other.withdrawal)) {
       return fmt::format("The {} of order {} arrived {} after its fill in {} and {} before it in {}.", action, id,
-                              format_distance(*order.withdrawal->arrival_time, time), label, lead, other_label);
+                         format_distance(*order.withdrawal->arrival_time, time), label, lead, other_label);
     }
     return fmt::format(
-            "Order {} at {} filled in {}, {} after the {} that {} sent for its order {} at that price had arrived.", id,
-            format_price(order.placement->get_order()->message.price), label, lead, action, other_label, other_id);
+        "Order {} at {} filled in {}, {} after the {} that {} sent for its order {} at that price had arrived.", id,
+        format_price(order.placement->get_order()->message.price), label, lead, action, other_label, other_id);
   }
   const Timestamp arrival_time = *order.placement->arrival_time;
   const Timestamp other_arrival_time = *other.placement->arrival_time;
   if (arrival_time == other_arrival_time) return std::nullopt;
   return fmt::format("Order {} filled {} at {} in {}, and reached the venue {} {} in {}.", id, fill.report.shares,
-                          format_price(fill.report.price), label, format_distance(arrival_time, other_arrival_time),
-                          other_arrival_time > arrival_time ? "later" : "earlier", other_label);
+                     format_price(fill.report.price), label, format_distance(arrival_time, other_arrival_time),
+                     other_arrival_time > arrival_time ? "later" : "earlier", other_label);
 }
 
 std::string find_order_race(const SessionPair& sessions, const UnequalPair& orders) {
@@ -146,10 +146,10 @@ std::string find_order_race(const SessionPair& sessions, const UnequalPair& orde
     const std::string& late_label = sessions[1 - early]->label;
     if (late_report != nullptr && describe_event(*late_report) == report) {
       return fmt::format("{}, the report \"{}\" had arrived in {} but was still {} away in {}.", decision, report,
-                          early_label, format_distance(late_report->time, time), late_label);
+                         early_label, format_distance(late_report->time, time), late_label);
     }
     return fmt::format("{}, {} had received more reports than {}, starting with \"{}\".", decision, early_label,
-                        late_label, report);
+                       late_label, report);
   }
 }
 

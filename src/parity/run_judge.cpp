@@ -86,7 +86,10 @@ class RunJudge::Queue {
 };
 
 RunJudge::RunJudge(const RunArchive& archive, const StoredOutcome* previous, std::function<RunArchive()> open_archive)
-    : archive_(archive), previous_(previous), open_archive_(std::move(open_archive)), queue_(std::make_shared<Queue>(archive, previous)) {}
+    : archive_(archive),
+      previous_(previous),
+      open_archive_(std::move(open_archive)),
+      queue_(std::make_shared<Queue>(archive, previous)) {}
 
 RunJudge::~RunJudge() { queue_->close_queue(true); }
 

@@ -73,9 +73,9 @@ void write_totals_members(JsonWriter& json, const SessionScan& session) {
   json.write_value("cancel_fill_races", session.end->totals.cancel_fill_races);
   if (session.get_halt() == nullptr) return;
   json.write_object("halt", [&] {
- write_halt_members(json, *session.get_halt());
- write_halt_context_members(json, session);
-});
+    write_halt_members(json, *session.get_halt());
+    write_halt_context_members(json, session);
+  });
   // The orders of a replay never reach the venue.
   if (session.is_sealed && !session.header->is_replay)
     json.write_value("orders_ended_by_halt", count_orders_ended_by_halt(session));
@@ -174,7 +174,8 @@ auto get_importance(const StrategyOutcome& strategy) {
   const Verdict verdict = strategy.get_severest_verdict();
   const bool is_new_problem = strategy.change == Change::kNew && strategy.get_result() != RunResult::kPassed;
   return std::tuple(is_real_divergence(verdict), !strategy.breaches.empty(), verdict == Verdict::kIncomplete,
-                    is_new_problem, strategy.peak_position_difference, std::abs(strategy.pnl_difference.value_or(0)), verdict);
+                    is_new_problem, strategy.peak_position_difference, std::abs(strategy.pnl_difference.value_or(0)),
+                    verdict);
 }
 
 std::string format_verdict_cells(const StrategyOutcome& strategy, bool is_heading) {

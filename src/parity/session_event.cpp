@@ -21,12 +21,16 @@ constexpr auto kColumnNames = std::to_array<std::string_view>(
      // Outside clients.
      "client_token",
      // Fills.
-     "fee"});
+     "fee",
+     // Imbalances, auction collars and circuit breaker levels.
+     "direction", "paired_quantity", "near_price", "far_price", "price_variation", "upper_price", "lower_price",
+     "extension_count", "level_2_price", "level_3_price"});
 static_assert(kColumnNames.size() == kColumnCount);
 
 constexpr auto kMarketEventNames = std::to_array<std::string_view>(
     {"add", "cancel", "replace", "execution", "priced_execution", "auction_execution", "hidden_trade", "auction_trade",
-     "listing", "trading_action", "system_event", "other"});
+     "listing", "trading_action", "system_event", "other", "imbalance", "short_sale_restriction", "auction_collar",
+     "circuit_breaker_levels", "circuit_breaker"});
 constexpr auto kReportNames =
     std::to_array<std::string_view>({"accepted", "rejected", "replaced", "filled", "canceled", "system"});
 constexpr auto kOrderActionNames = std::to_array<std::string_view>({"submit", "modify", "cancel", "resize"});
@@ -43,6 +47,34 @@ Cell make_code_cell(char code) {
   return code == ' ' ? Cell() : std::string_view(&kCharacters[static_cast<std::uint8_t>(code)], 1);
 }
 
+void fill_notice_cells(const MarketEvent& event, EventRow& row) {
+  if (event.type == MarketEventType::kImbalance) {
+    const Imbalance imbalance = event.get_imbalance();
+    if (imbalance.direction == 'B' || imbalance.direction == 'S') row[kSideColumn] = get_name(kSideNames, event.side);
+    row[kPriceColumn] = Dollars{imbalance.reference_price};
+    row[kQuantityColumn] = imbalance.imbalance_quantity;
+    row[kCodeColumn] = make_code_cell(imbalance.cross_type);
+    row[kDirectionColumn] = make_code_cell(imbalance.direction);
+    row[kPairedQuantityColumn] = imbalance.paired_quantity;
+    row[kNearPriceColumn] = Dollars{imbalance.near_price};
+    row[kFarPriceColumn] = Dollars{imbalance.far_price};
+    row[kPriceVariationColumn] = make_code_cell(imbalance.price_variation);
+  } else if (event.type == MarketEventType::kAuctionCollar) {
+    const AuctionCollar collar = event.get_auction_collar();
+    row[kPriceColumn] = Dollars{collar.reference_price};
+    row[kUpperPriceColumn] = Dollars{collar.upper_price};
+    row[kLowerPriceColumn] = Dollars{collar.lower_price};
+    row[kExtensionCountColumn] = std::int64_t{collar.extension_count};
+  } else if (event.type == MarketEventType::kCircuitBreakerLevels) {
+    const std::array<Price, 3> levels = event.get_circuit_breaker_levels();
+    row[kPriceColumn] = Dollars{levels[0]};
+    row[kLevel2PriceColumn] = Dollars{levels[1]};
+    row[kLevel3PriceColumn] = Dollars{levels[2]};
+  } else {
+    row[kCodeColumn] = make_code_cell(event.get_action());
+  }
+}
+
 void fill_feed_cells(const MarketEvent& event, EventRow& row) {
   row[kSourceColumn] = "feed";
   row[kTypeColumn] = get_name(kMarketEventNames, event.type);
@@ -53,6 +85,7 @@ void fill_feed_cells(const MarketEvent& event, EventRow& row) {
   row[kBidQuantityColumn] = Quantity{event.bid_quantity};
   row[kAskPriceColumn] = Dollars{event.ask_price};
   row[kAskQuantityColumn] = Quantity{event.ask_quantity};
+  if (event.type > MarketEventType::kOther) return fill_notice_cells(event, row);
   if (event.type > MarketEventType::kListing) row[kCodeColumn] = make_code_cell(event.get_code());
   if (event.type >= MarketEventType::kListing) return;
   row[kSideColumn] = get_name(kSideNames, event.side);
@@ -172,7 +205,8 @@ std::string describe_event(const SessionEvent& event) {
   append_column(" for ", kDeadlineColumn);
   append_column(" every ", kPeriodColumn);
   append_column(" = ", kValueColumn);
-  if (const std::string_view meaning = describe_code(event); !meaning.empty()) return fmt::format("{}, {}", text, meaning);
+  if (const std::string_view meaning = describe_code(event); !meaning.empty())
+    return fmt::format("{}, {}", text, meaning);
   append_column(", code ", kCodeColumn);
   return text;
 }

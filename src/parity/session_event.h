@@ -93,6 +93,16 @@ enum Column : std::uint8_t {
   kValueColumn,
   kClientTokenColumn,
   kFeeColumn,
+  kDirectionColumn,
+  kPairedQuantityColumn,
+  kNearPriceColumn,
+  kFarPriceColumn,
+  kPriceVariationColumn,
+  kUpperPriceColumn,
+  kLowerPriceColumn,
+  kExtensionCountColumn,
+  kLevel2PriceColumn,
+  kLevel3PriceColumn,
   kColumnCount,
 };
 

@@ -15,7 +15,8 @@ Verdict parse_verdict(const std::string& name) {
 StrategyOutcome parse_strategy_outcome(const nlohmann::json& entry) {
   StrategyOutcome strategy{entry.at("name").get<std::string>()};
   for (const std::string_view key : {kSimVsLive, kLiveVsReplay, kLiveVsAudit}) {
-    if (entry.contains(key)) strategy.verdicts.push_back({key, parse_verdict(entry.at(key).at("verdict").get<std::string>())});
+    if (entry.contains(key))
+      strategy.verdicts.push_back({key, parse_verdict(entry.at(key).at("verdict").get<std::string>())});
   }
   for (const nlohmann::json& breach : entry.value("limit_breaches", nlohmann::json::array()))
     strategy.breaches.push_back(make_breach_outcome(breach.at("key").get<std::string>(), breach.value("path", "")));
@@ -29,7 +30,8 @@ StrategyOutcome parse_strategy_outcome(const nlohmann::json& entry) {
 StoredOutcome read_stored_outcome(const Path& directory) {
   const Path path = directory / kSummaryFile;
   if (!std::filesystem::is_regular_file(path))
-    throw InputError("{} is not the output directory of a finished run: it has no {}", directory.string(), kSummaryFile);
+    throw InputError("{} is not the output directory of a finished run: it has no {}", directory.string(),
+                     kSummaryFile);
   StoredOutcome outcome{std::filesystem::absolute(directory)};
   try {
     const nlohmann::json summary = nlohmann::json::parse(read_file(path));

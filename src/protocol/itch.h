@@ -28,6 +28,10 @@ inline constexpr char kOrderReplace = 'U';
 inline constexpr char kTrade = 'P';
 inline constexpr char kCrossTrade = 'Q';
 inline constexpr char kImbalance = 'I';
+inline constexpr char kShortSaleRestriction = 'Y';
+inline constexpr char kAuctionCollar = 'J';
+inline constexpr char kCircuitBreakerLevels = 'V';
+inline constexpr char kCircuitBreaker = 'W';
 
 // System event codes, in daily order.
 inline constexpr char kStartOfMessages = 'O';

@@ -13,6 +13,8 @@ constexpr std::size_t kEnterOrderSize = 49;  // The last field, customer_type, i
 constexpr char kNoSweep = 'N';
 constexpr std::uint32_t kNoMinimumQuantity = 0;
 constexpr char kNoCross = 'N';
+constexpr char kOpeningCrossType = 'O';
+constexpr char kClosingCrossType = 'C';
 constexpr char kNotRetail = 'N';
 constexpr char kUnspecifiedBboWeight = ' ';
 
@@ -60,6 +62,22 @@ class FieldReader {
   const std::uint8_t* data_;
 };
 
+char get_cross_type(TimeInForce time_in_force) {
+  if (!is_cross_only(time_in_force)) return kNoCross;
+  return time_in_force == kOnOpen ? kOpeningCrossType : kClosingCrossType;
+}
+
+TimeInForce encode_time_in_force(TimeInForce time_in_force) {
+  return is_cross_only(time_in_force) ? kImmediateOrCancel : time_in_force;
+}
+
+TimeInForce decode_time_in_force(std::uint32_t value, char cross_type) {
+  if (value == kImmediateOrCancel && cross_type == kOpeningCrossType) return kOnOpen;
+  if (value == kImmediateOrCancel && cross_type == kClosingCrossType) return kOnClose;
+  // On the wire, every value from kSystemHours on means system hours.
+  return is_cross_only(value) ? kSystemHours : value;
+}
+
 OrderMessage parse_enter_order(ByteSpan message, TokenMap& tokens) {
   const bool has_customer_type = message.size() != kEnterOrderSize - 1;
   const FieldReader fields(message, has_customer_type ? kEnterOrderSize : kEnterOrderSize - 1);
@@ -69,12 +87,13 @@ OrderMessage parse_enter_order(ByteSpan message, TokenMap& tokens) {
   order.shares = fields.get_uint32(16);
   order.symbol = fields.get_symbol(20);
   order.price = fields.get_uint32(28);
-  order.time_in_force = fields.get_uint32(32);
+  order.time_in_force = decode_time_in_force(fields.get_uint32(32), fields.get_code(47));
   order.display = fields.get_code(40);
   // In ascending precedence.
   if (has_customer_type && fields.is_option_set(48)) order.display = encode_reason_as_display(kOtherReason);
   if (fields.is_option_set(42)) order.display = encode_reason_as_display(kSweepReason);
-  if (fields.is_option_set(47)) order.display = encode_reason_as_display(kCrossReason);
+  if (fields.is_option_set(47) && !is_cross_only(order.time_in_force))
+    order.display = encode_reason_as_display(kCrossReason);
   if (fields.get_uint32(43) != kNoMinimumQuantity) order.display = encode_reason_as_display(kMinimumQuantityReason);
   return order;
 }
@@ -86,7 +105,7 @@ OrderMessage parse_replace_order(const FieldReader& fields, TokenMap& tokens) {
   order.token = tokens.decode_new_token(fields.get_token(15));
   order.shares = fields.get_uint32(29);
   order.price = fields.get_uint32(33);
-  order.time_in_force = fields.get_uint32(37);
+  order.time_in_force = decode_time_in_force(fields.get_uint32(37), kNoCross);
   order.display = fields.get_code(41);
   if (fields.is_option_set(42)) order.display = encode_reason_as_display(kSweepReason);
   if (fields.get_uint32(43) != kNoMinimumQuantity) order.display = encode_reason_as_display(kMinimumQuantityReason);
@@ -133,7 +152,7 @@ Report parse_report_fields(ReportType type, const FieldReader& fields, const Tok
       report.shares = fields.get_uint32(24);
       report.symbol = fields.get_symbol(28);
       report.price = fields.get_uint32(36);
-      report.time_in_force = fields.get_uint32(40);
+      report.time_in_force = decode_time_in_force(fields.get_uint32(40), fields.get_code(63));
       report.display = fields.get_code(48);
       report.reference = fields.get_uint64(49);
       report.code = fields.get_code(64);
@@ -175,8 +194,9 @@ void append_order(Bytes& output, const OrderMessage& order, const TokenMap& toke
   const auto [firm, capacity] = tokens.get_attribution(order.token);
   switch (order.action) {
     case OrderAction::kEnter:
-      wire::append_fields(output, 'O', token, order.side, order.shares, order.symbol, order.price, order.time_in_force,
-                          firm, order.display, capacity, kNoSweep, kNoMinimumQuantity, kNoCross, kNotRetail);
+      wire::append_fields(output, 'O', token, order.side, order.shares, order.symbol, order.price,
+                          encode_time_in_force(order.time_in_force), firm, order.display, capacity, kNoSweep,
+                          kNoMinimumQuantity, get_cross_type(order.time_in_force), kNotRetail);
       break;
     case OrderAction::kReplace:
       wire::append_fields(output, 'U', tokens.encode_token(order.existing_token), token, order.shares, order.price,
@@ -198,9 +218,10 @@ void append_report(Bytes& output, const Report& report, const TokenMap& tokens) 
   };
   const auto append_acknowledgement = [&](char type, auto... fields) {
     const auto [firm, capacity] = tokens.get_attribution(report.token);
-    append_order_report(type, report.side, report.shares, report.symbol, report.price, report.time_in_force, firm,
-                        report.display, report.reference, capacity, kNoSweep, kNoMinimumQuantity, kNoCross, report.code,
-                        fields..., kUnspecifiedBboWeight);
+    append_order_report(type, report.side, report.shares, report.symbol, report.price,
+                        encode_time_in_force(report.time_in_force), firm, report.display, report.reference, capacity,
+                        kNoSweep, kNoMinimumQuantity, get_cross_type(report.time_in_force), report.code, fields...,
+                        kUnspecifiedBboWeight);
   };
   switch (report.type) {
     case ReportType::kAccepted:

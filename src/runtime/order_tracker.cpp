@@ -29,7 +29,10 @@ OrderOutput OrderTracker::submit_order(const OrderRequest& request, Symbol symbo
                        .display = request.post_only ? 'P' : 'Y'};
   highest_id_ = std::max(highest_id_, id);
   const Order order{id, request.instrument_id, request.side, request.price, request.quantity, 0, request.quantity};
-  message.token = assign_token(insert_order({order, symbol, message.time_in_force, message.display}));
+  // A Replace has no cross type, and keeps that of its order.
+  const TimeInForce replace_time_in_force =
+      is_cross_only(request.time_in_force) ? kImmediateOrCancel : request.time_in_force;
+  message.token = assign_token(insert_order({order, symbol, replace_time_in_force, message.display}));
   return {id, message};
 }
 

@@ -203,8 +203,10 @@ class StrategyExpander {
       if (count == 0) throw list.make_error("the list '{}' is empty", list.get_key());
       combination_count = std::min(combination_count * count, kMaxStrategyCount + 1);
     };
-    for (const Dimension& dimension : dimensions) count_alternatives(*dimension.value, dimension.get_alternatives().size());
-    for (const EnvironmentList& list : base.environment_lists) count_alternatives(*list.values, list.alternatives.size());
+    for (const Dimension& dimension : dimensions)
+      count_alternatives(*dimension.value, dimension.get_alternatives().size());
+    for (const EnvironmentList& list : base.environment_lists)
+      count_alternatives(*list.values, list.alternatives.size());
     if (strategies_.size() + combination_count > kMaxStrategyCount) {
       throw entry.make_error("the spec exceeds the limit of {} strategies; shorten its lists", kMaxStrategyCount);
     }
@@ -222,7 +224,8 @@ class StrategyExpander {
       }
       // The points of an environment list always share their random numbers, so only the listed value differs.
       if (shares_delays || !base.environment_lists.empty())
-        strategy.sim.delay_name = strategy.live.delay_name = shares_delays ? strategy.base_name : sanitize_name(config.name);
+        strategy.sim.delay_name = strategy.live.delay_name =
+            shares_delays ? strategy.base_name : sanitize_name(config.name);
       for (const EnvironmentList& list : base.environment_lists) {
         stride /= list.alternatives.size();
         const EnvironmentList::Alternative& alternative = list.alternatives[index / stride % list.alternatives.size()];

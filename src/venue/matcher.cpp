@@ -96,7 +96,8 @@ class Matcher {
         if (order != queue->end()) return {queue, order};
       }
     }
-    return {};
+    const auto order = std::ranges::find(overlay_.cross_orders, token, &RestingOrder::token);
+    return {order == overlay_.cross_orders.end() ? nullptr : &overlay_.cross_orders, order};
   }
 
   void add_report(const RestingOrder& order, Report report) {
@@ -144,9 +145,16 @@ class Matcher {
 
   bool is_after_close(Timestamp time) const { return time > get_event_time(request_.market_close_key); }
 
-  // Returns the index of the cross for which orders are held, or the event count.
+  bool ends_hold(const MarketEvent& cross) const {
+    return is_after_close(cross.get_exchange_timestamp())
+               ? cross.get_code() == itch::kClosingCross
+               : cross.get_code() == itch::kOpeningCross || cross.key > request_.market_open_key;
+  }
+
+  // Returns the index of the next cross for which held, on-open or on-close orders wait, or the event count.
   std::uint32_t find_awaited_cross() const {
-    return overlay_.get_held_count() == 0 ? history_.get_last_version() : search_crosses();
+    return overlay_.get_held_count() == 0 && overlay_.cross_orders.empty() ? history_.get_last_version()
+                                                                           : search_crosses();
   }
 
   [[gnu::cold]] std::uint32_t search_crosses() const {
@@ -154,9 +162,10 @@ class Matcher {
     for (std::uint32_t index = history_.find_cross(overlay_.applied_event_count); index < end_index;
          index = history_.find_cross(index + 1)) {
       const MarketEvent& cross = history_.get_events()[index];
-      const bool is_awaited = is_after_close(cross.get_exchange_timestamp())
-                                  ? cross.get_code() == itch::kClosingCross
-                                  : cross.get_code() == itch::kOpeningCross || cross.key > request_.market_open_key;
+      const bool is_awaited = (overlay_.get_held_count() != 0 && ends_hold(cross)) ||
+                              std::ranges::any_of(overlay_.cross_orders, [&](const RestingOrder& order) {
+                                return is_order_for_cross(order, cross);
+                              });
       if (is_awaited && cross.key < request_.system_close_key) return index;
     }
     return end_index;
@@ -166,7 +175,7 @@ class Matcher {
     if (time == applied_time_) return;
     applied_time_ = time;
     const BookVersion version = history_.find_version(get_last_key_at(time), overlay_.applied_event_count);
-    if (const std::uint32_t index = find_awaited_cross(); index < version) {
+    for (std::uint32_t index = find_awaited_cross(); index < version; index = find_awaited_cross()) {
       apply_events(index);
       apply_awaited_cross(begin_event(index));
     }
@@ -190,11 +199,16 @@ class Matcher {
   }
 
   void apply_awaited_cross(const MarketEvent& cross) {
-    for (const Side side : kSides) fill_in_cross(cross, side, /*includes_held_orders=*/true);
-    if (!is_after_close(cause_.time)) return release_held_orders(cross.key);
+    const bool is_hold_over = ends_hold(cross);
+    for (const Side side : kSides) fill_in_cross(cross, side, /*includes_held_orders=*/is_hold_over);
     const auto first_report_index = std::ssize(reports_);
-    cancel_held_orders(cancel_reason::kExpired);
+    for (RestingOrder& order : overlay_.cross_orders) {
+      if (!is_final(order) && is_order_for_cross(order, cross)) cancel_shares(order, cancel_reason::kExpired);
+    }
+    std::erase_if(overlay_.cross_orders, is_final);
+    if (is_hold_over && is_after_close(cause_.time)) cancel_held_orders(cancel_reason::kExpired);
     sort_reports_by_token(first_report_index);
+    if (is_hold_over) release_held_orders(cross.key);
   }
 
   // A limit better than the cross price has priority over the whole cross. An equal one follows the tape orders that
@@ -205,8 +219,11 @@ class Matcher {
     for (RestingOrder& order : get_orders(side)) orders.push_back(&order);
     if (includes_held_orders) {
       for (RestingOrder& order : get_held_orders(side)) orders.push_back(&order);
-      std::ranges::sort(orders, [](const auto* left, const auto* right) { return is_ahead(*left, *right); });
     }
+    for (RestingOrder& order : overlay_.cross_orders) {
+      if (order.get_side() == side && is_order_for_cross(order, cross)) orders.push_back(&order);
+    }
+    std::ranges::sort(orders, [](const auto* left, const auto* right) { return is_ahead(*left, *right); });
     const BookVersion version = overlay_.applied_event_count;
     BookOrder tape_order = history_.get_order(history_.get_order(get_side_index(side), version).next, version);
     Quantity available_shares = cross.quantity;
@@ -255,6 +272,8 @@ class Matcher {
     for (const OverlaySide& side : overlay_.sides) {
       for (const RestingOrder& order : side.orders) time = std::min(time, get_deadline(request_, order));
     }
+    for (const RestingOrder& order : overlay_.cross_orders)
+      time = std::min(time, get_cross_time(request_, order) + kMaxCrossDelay);
     if (overlay_.get_held_count() != 0) {
       // A cross may release the orders before the close, which holds them again.
       const Timestamp close_time = get_event_time(request_.market_close_key);
@@ -283,6 +302,12 @@ class Matcher {
       }
       std::erase_if(side.orders, is_final);
     }
+    for (RestingOrder& order : overlay_.cross_orders) {
+      const bool is_expired = time >= get_cross_time(request_, order) + kMaxCrossDelay;
+      if (is_expired || has_tape_ended)
+        cancel_shares(order, is_expired ? cancel_reason::kExpired : cancel_reason::kClosed);
+    }
+    std::erase_if(overlay_.cross_orders, is_final);
     overlay_.is_after_close = time >= get_event_time(request_.market_close_key);
     const bool is_hold_over = has_tape_ended || time >= get_hold_deadline();
     if (is_hold_over && overlay_.is_after_close) cancel_held_orders(cancel_reason::kExpired);
@@ -332,6 +357,8 @@ class Matcher {
     for (const OrderQueue* queue : get_queues(side)) {
       for (const RestingOrder& order : *queue) exposure += order.open_shares;
     }
+    for (const RestingOrder& order : overlay_.cross_orders)
+      exposure += order.get_side() == side ? order.open_shares : 0;
     return exposure + request_.omitted_shares[get_side_index(side)] > request_.max_position;
   }
 
@@ -342,14 +369,17 @@ class Matcher {
             .price = message.price,
             .open_shares = message.shares - std::min(message.shares, filled_shares),
             .filled_shares = filled_shares,
-            .time_in_force = std::min(message.time_in_force, kSystemHours),
+            .time_in_force = is_cross_only(message.time_in_force) ? message.time_in_force
+                                                                  : std::min(message.time_in_force, kSystemHours),
             .side_code = side_code,
             .is_post_only = message.display == 'P' || message.display == 'L'};
   }
 
   void enter_order(const OrderMessage& message) {
     RestingOrder order = create_order(message, message.side, 0);
-    if (const char reason = find_reject_reason(order); reason != reject_reason::kNone) {
+    const bool is_too_late = is_cross_only(order.time_in_force) && cause_.time >= get_cross_time(request_, order);
+    if (const char reason = is_too_late ? reject_reason::kCrossUnavailable : find_reject_reason(order);
+        reason != reject_reason::kNone) {
       return add_report({.token = message.token}, {.type = ReportType::kRejected, .code = reason});
     }
     accept_order(order, message);
@@ -361,6 +391,7 @@ class Matcher {
     RestingOrder old_order = *resting_order;
     queue->erase(resting_order);
     RestingOrder order = create_order(message, old_order.side_code, old_order.filled_shares);
+    if (is_cross_only(old_order.time_in_force)) order.time_in_force = old_order.time_in_force;
     if (reason == reject_reason::kNone) reason = find_reject_reason(order);
     if (reason != reject_reason::kNone) return cancel_shares(old_order, get_cancel_reason(reason));
     accept_order(order, message);
@@ -397,7 +428,9 @@ class Matcher {
       order.inbound_index = cause_.sequence;
     }
     queue->erase(resting_order);
-    if (!is_final(order)) insert_order(*queue, order);
+    if (is_final(order)) return;
+    if (is_cross_only(order.time_in_force)) return insert_cross_order(order);
+    insert_order(*queue, order);
   }
 
   // Acknowledges an Enter or a Replace, matches the order, and rests, holds or cancels the remainder.
@@ -413,6 +446,9 @@ class Matcher {
                        .display = message.display,
                        .code = order.open_shares == 0 ? order_state::kDead : order_state::kLive});
     if (order.open_shares == 0) return;
+    if (is_cross_only(order.time_in_force)) [[unlikely]] {
+      return insert_cross_order(order);
+    }
     for (const OrderQueue* queue : get_queues(get_opposite_side(order.get_side()))) {
       if (!queue->empty() && is_marketable(order, queue->front().price)) {
         return cancel_shares(order, cancel_reason::kSelfMatch);
@@ -444,6 +480,11 @@ class Matcher {
       return !is_final(order);
     };
     consumed_orders_.visit_available_orders(tape_side, order.price, version, take_order);
+  }
+
+  void insert_cross_order(const RestingOrder& order) {
+    overlay_.cross_orders.push_back(order);
+    min_deadline_ = std::min(min_deadline_, limit_to_slice(request_, get_cross_time(request_, order) + kMaxCrossDelay));
   }
 
   void insert_order(OrderQueue& queue, const RestingOrder& order) {

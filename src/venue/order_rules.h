@@ -30,6 +30,15 @@ inline Timestamp get_deadline(const MatchRequest& request, const RestingOrder& o
   return order.arrival_time + order.time_in_force * kSecond;
 }
 
+// The system event after which an on-open or on-close order is rejected.
+inline Timestamp get_cross_time(const MatchRequest& request, const RestingOrder& order) {
+  return get_event_time(order.time_in_force == kOnOpen ? request.market_open_key : request.market_close_key);
+}
+
+inline bool is_order_for_cross(const RestingOrder& order, const MarketEvent& cross) {
+  return cross.get_code() == (order.time_in_force == kOnOpen ? itch::kOpeningCross : itch::kClosingCross);
+}
+
 // Counts the end of the tape as a deadline. Returns kNever for a time after the request's slice.
 inline Timestamp limit_to_slice(const MatchRequest& request, Timestamp deadline) {
   if (deadline < request.end_time) return deadline;

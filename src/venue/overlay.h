@@ -62,9 +62,11 @@ struct Overlay {
   Quantity position = 0;                  // Includes the starting position. Maintained only under a position limit.
   std::uint32_t applied_event_count = 0;  // Of this instrument, in the current slice.
   bool is_after_close = false;            // Held orders wait for the closing cross.
+  OrderQueue cross_orders;  // On-open and on-close orders of both sides, unordered. An OrderStore takes none.
 
   std::size_t get_held_count() const { return sides[0].held_orders.size() + sides[1].held_orders.size(); }
-  std::size_t get_order_count() const { return sides[0].orders.size() + sides[1].orders.size() + get_held_count(); }
+  std::size_t get_queued_count() const { return sides[0].orders.size() + sides[1].orders.size() + get_held_count(); }
+  std::size_t get_order_count() const { return get_queued_count() + cross_orders.size(); }
   bool has_consumed_shares() const { return !consumed_orders.empty() || !consumed_levels.empty(); }
   bool is_empty() const { return get_order_count() == 0 && !has_consumed_shares() && position == 0; }
   void begin_slice() { applied_event_count = sides[0].search_index = sides[1].search_index = 0; }
@@ -79,6 +81,7 @@ struct Overlay {
     consumed_orders.swap(source.consumed_orders);
     take_rare_elements(consumed_levels, source.consumed_levels);
     position = source.position;
+    take_rare_elements(cross_orders, source.cross_orders);
     is_after_close = source.is_after_close;
     applied_event_count = source.applied_event_count;
   }

@@ -7,6 +7,7 @@ namespace reject_reason {
 inline constexpr char kNone = 0;
 inline constexpr char kClosed = 'C';
 inline constexpr char kThrottled = 't';  // An extension: OUCH 4.2 has no such code.
+inline constexpr char kCrossUnavailable = 'R';
 inline constexpr char kInvalidQuantity = 'Z';
 inline constexpr char kInvalidPrice = 'X';
 inline constexpr char kInvalidSide = 'O';

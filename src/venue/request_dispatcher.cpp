@@ -19,6 +19,7 @@ RequestDispatcher::RequestDispatcher(std::vector<SessionInstrument> instruments)
       for (const RestingOrder& order : side.orders) routes_.emplace(order.token, index);
       for (const RestingOrder& order : side.held_orders) routes_.emplace(order.token, index);
     }
+    for (const RestingOrder& order : instrument.overlay.cross_orders) routes_.emplace(order.token, index);
     instruments_[index].published_report_count = instrument.published_report_count;
     instruments_[index].overlay = std::move(instrument.overlay);
     set_due_time(index, instrument.due_time);
@@ -256,7 +257,7 @@ void RequestDispatcher::take_overlay(Instrument& instrument, const MatchRequest&
   std::unique_ptr<OrderStore>& store = instrument.order_store;
   if (store) store->apply_result(request, result);
   instrument.overlay.take_state(result.overlay);
-  if (instrument.overlay.get_order_count() > kMaxOverlayOrderCount) {
+  if (instrument.overlay.get_queued_count() > kMaxOverlayOrderCount) {
     store = std::make_unique<OrderStore>();
     store->take_orders(instrument.overlay);
   } else if (store && store->get_order_count() <= kMaxOverlayOrderCount / 2) {

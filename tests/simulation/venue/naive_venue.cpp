@@ -40,6 +40,7 @@ struct SessionOrder {
   Timestamp arrival_time;
   QueuePosition position;
   char awaited_cross = 0;  // O or C while the order is held.
+  char only_cross = 0;     // O or C for an on-open or on-close order.
 
   bool accepts_price(std::int64_t price) const { return is_buy ? price <= message.price : price >= message.price; }
 };
@@ -105,7 +106,7 @@ class NaiveVenue {
     const auto& queue = stocks_[locate].queues[is_buy];
     std::map<QueuePosition, SessionOrder*> candidates;
     for (SessionOrder& order : orders_) {
-      if (order.awaited_cross != 0) continue;
+      if (order.awaited_cross != 0 || order.only_cross != 0) continue;
       if (order.locate != locate || order.is_buy != is_buy || (price && !order.accepts_price(*price))) continue;
       if (queue.empty() || order.position < queue.begin()->first) candidates[order.position] = &order;
     }
@@ -148,8 +149,12 @@ class NaiveVenue {
     const Locate locate = message.get_stock_locate();
     const bool opens = message.get_cross_type() == 'O' || market_open_time_ != kNever;
     const bool closes = message.get_cross_type() == 'C';
-    std::int64_t volume = has_valid_price(message) ? static_cast<std::int64_t>(message.get_cross_shares()) : 0;
+    const std::int64_t cross_shares =
+        has_valid_price(message) ? static_cast<std::int64_t>(message.get_cross_shares()) : 0;
+    std::array volumes{cross_shares, cross_shares};  // Indexed by is_buy.
     for (SessionOrder* order : get_sorted_orders(locate)) {
+      std::int64_t& volume = volumes[order->is_buy];
+      if (order->only_cross != 0 && order->only_cross != message.get_cross_type()) continue;
       if ((order->awaited_cross == 'O' && !opens) || (order->awaited_cross == 'C' && !closes)) continue;
       if (!order->accepts_price(message.get_price())) continue;
       std::int64_t shares = volume;
@@ -161,12 +166,13 @@ class NaiveVenue {
       volume -= shares;
       report_fill(*order, shares, message.get_price(), closes ? 'C' : message.get_cross_type() == 'O' ? 'O' : 'H');
     }
-    if (opens) release_orders(locate);
     std::vector<SessionOrder*> orders = get_sorted_orders(locate);
     std::ranges::sort(orders, {}, [](const SessionOrder* order) { return order->message.token; });
     for (SessionOrder* order : orders) {
-      if (closes && order->awaited_cross == 'C') report_cancel(*order, order->open_shares, 'T');
+      if ((closes && order->awaited_cross == 'C') || order->only_cross == message.get_cross_type())
+        report_cancel(*order, order->open_shares, 'T');
     }
+    if (opens) release_orders(locate);
     remove_closed_orders();
   }
 
@@ -229,7 +235,8 @@ class NaiveVenue {
   // Also returns when an order's hold begins or ends.
   Timestamp get_expiry_time(const SessionOrder& order) const {
     if (order.awaited_cross == 'O') return std::min(market_open_time_ + 5 * kSecond, market_close_time_);
-    if (order.awaited_cross == 'C') return market_close_time_ + 5 * kSecond;
+    if (order.only_cross == 'O') return market_open_time_ + 5 * kSecond;
+    if (order.awaited_cross == 'C' || order.only_cross == 'C') return market_close_time_ + 5 * kSecond;
     const TimeInForce seconds = order.message.time_in_force;
     return seconds == 99'998  ? market_close_time_
            : seconds > 99'998 ? system_close_time_
@@ -322,8 +329,10 @@ class NaiveVenue {
 
   void enter_order(const OrderMessage& message, char reason) {
     if (reason == 0) {
-      const SessionOrder order{message, locates_.at(message.symbol.get_bits()), message.side == 'B', message.shares, 0};
-      reason = check_market(order);
+      SessionOrder order{message, locates_.at(message.symbol.get_bits()), message.side == 'B', message.shares, 0};
+      if (message.time_in_force == kOnOpen) order.only_cross = 'O';
+      if (message.time_in_force == kOnClose) order.only_cross = 'C';
+      reason = order.only_cross != 0 && has_seen(order.only_cross == 'O' ? 'Q' : 'M') ? 'R' : check_market(order);
       if (reason == 0) return match_order(order, ReportType::kAccepted);
     }
     reports_.push_back({.type = ReportType::kRejected, .timestamp = now_, .token = message.token, .code = reason});
@@ -333,6 +342,7 @@ class NaiveVenue {
     SessionOrder order = old_order;
     order.message = message;
     order.message.side = old_order.message.side;
+    if (order.only_cross != 0) order.message.time_in_force = old_order.message.time_in_force;
     order.open_shares = std::max<std::int64_t>(0, message.shares - order.filled_shares);
     if (reason == 0) reason = check_market(order);
     if (reason == 0) return match_order(order, ReportType::kReplaced);
@@ -379,16 +389,17 @@ class NaiveVenue {
     Stock& stock = stocks_[order.locate];
     reports_.push_back({type, now_, message.token, message.existing_token, stock.symbol, message.side,
                         static_cast<std::uint32_t>(order.open_shares), message.price,
-                        std::min(message.time_in_force, 99'999U), message.display, order.open_shares > 0 ? 'L' : 'D',
-                        ++order_count_});
+                        order.only_cross != 0 ? message.time_in_force : std::min(message.time_in_force, 99'999U),
+                        message.display, order.open_shares > 0 ? 'L' : 'D', ++order_count_});
     if (order.open_shares == 0) return;
     for (const SessionOrder& other : orders_) {
+      if (order.only_cross != 0 || other.only_cross != 0) continue;
       if (other.locate == order.locate && other.is_buy != order.is_buy && order.accepts_price(other.message.price)) {
         return report_cancel(order, order.open_shares, 'Q');
       }
     }
     order.awaited_cross = message.time_in_force == 99'998 && has_seen('S') && !has_seen('Q') ? 'O' : 0;
-    if (order.awaited_cross == 0) take_shares(order);
+    if (order.awaited_cross == 0 && order.only_cross == 0) take_shares(order);
     if (order.open_shares == 0) return;
     if (message.time_in_force == 0) return report_cancel(order, order.open_shares, 'I');
     move_to_back_of_queue(order);

@@ -209,6 +209,20 @@ class OracleTest : public testing::Test {
     return check_session(random, slices, session);
   }
 
+  std::string check_cross_orders(Random& random) {
+    const bool is_deep = random.draw_boolean(0.2);
+    Bytes tape =
+        DenseTapeWriter(random, draw_element<Duration>(random, {1, kSecond / 100, kSecond / 4}), 20).write_tape(600);
+    MemorySliceSource slices(std::move(tape), draw_element(random, {10, 100, 600}));
+    Session session = draw_session(random, slices.get_keyed_tape(), is_deep ? 2'000 : 200, 12);
+    session.limits.max_open_orders *= 20;
+    for (TimedOrder& order : session.orders) {
+      if (order.message.action == OrderAction::kEnter && random.draw_boolean(0.4))
+        order.message.time_in_force = draw_element(random, {kOnOpen, kOnClose});
+    }
+    return check_session(random, slices, session);
+  }
+
   void check_large_tape(Random& random, const Bytes& tape) {
     MemorySliceSource slices(tape, draw_element(random, {3'000, 40'000, 500'000}));
     EXPECT_EQ(check_session(random, slices, draw_session(random, slices.get_keyed_tape(), 3'000, 400)), "");
@@ -240,6 +254,10 @@ TEST_F(OracleTest, AgreesOnDenseTapesWithEveryReportCode) {
 
 TEST_F(OracleTest, AgreesOnDeepQueues) {
   run_for_each_seed(200, [&](Random& random) { EXPECT_EQ(check_deep_queues(random), ""); });
+}
+
+TEST_F(OracleTest, AgreesOnOnOpenAndOnCloseOrders) {
+  run_for_each_seed(300, [&](Random& random) { EXPECT_EQ(check_cross_orders(random), ""); });
 }
 
 TEST_F(OracleTest, AgreesOnGeneratedTapes) {
