@@ -5,7 +5,7 @@ import time
 from collections import Counter
 
 import pytest
-from harness import export_rows, export_stream, finish_program, run_program, start_program
+from harness import export_rows, export_stream, finish_program, read_summary, run_program, start_program
 from nasdaq_client import (
     END_OF_SESSION_COUNT,
     MoldClient,
@@ -70,6 +70,7 @@ def test_session_has_no_gap_duplicate_or_contradiction_across_crashes(tmp_path):
     assert len(final_states) == 300 * len(faults) and set(final_states.values()) == {1}
     assert export_messages(venue, "reports")[: len(received)] == received
     assert [message for message in export_messages(venue, "outputs") if message[:1] != b"X"] == orders
+    assert "reproduces all" in read_summary(venue.output_directory)["strategies"][0]["live_vs_audit"]["explanation"]
 
 
 @pytest.mark.parametrize("planted_bug", [None, "reply_before_commit"])
@@ -111,6 +112,25 @@ def test_finished_sessions_are_verified_exported_and_compared(tmp_path):
     [comparison] = json.loads(result.stdout)["strategies"]
     assert (comparison["name"], comparison["verdict"]) == ("TRADER", "incomplete")
     assert "quantity" in comparison["first_divergence"]["fields"]
+
+    repeated = trade_to_end_of_tape(tmp_path / "repeated", 100)
+    assert b"same_orders" in run_program("diff", f"{left}:live", f"{repeated}:live", "--orders").stdout
+    assert b"buy 200" in run_program("diff", f"{left}:live", f"{right}:live", "--orders", expected_status=1).stdout
+    [client] = read_summary(right)["strategies"]
+    assert (client["live_vs_audit"]["verdict"], client["live"]["peak_position"]) == ("identical", 200)
+    assert "strategy-TRADER" in (right / "report.html").read_text()
+
+
+def test_audit_finds_a_wrong_fill_price(tmp_path):
+    with ServedVenue(tmp_path, duration_seconds=4, planted_bug="wrong_fill_price") as venue:
+        client = venue.start_session()
+        client.send_messages(*(encode_enter(f"take {index}", ASK) for index in range(20)))
+        client.read_reports(40)
+        finish_program(venue.process)
+    # The planted bug was in that process's audit too. Repeating the command repeats the audit.
+    run_program(*venue.command, planted_bug="none", expected_status=1)
+    audit = read_summary(venue.output_directory)["strategies"][0]["live_vs_audit"]
+    assert (audit["verdict"], audit["first_divergence"]["fields"]) == ("venue", ["price"])
 
 
 def test_resting_order_misses_no_fill_while_the_venue_is_stopped(tmp_path):

@@ -54,7 +54,11 @@ const CLOCK_STEPS_MS = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 14
 function drawStepChart(seriesList, valueOffset, startingValue, splitTime) {
   const [width, height, left, right, top, bottom] = [460, 170, 44, 436, 18, 148];
   const selectValues = (series, offset) => series.filter((_, index) => index % 3 === offset);
-  const times = seriesList.flatMap((series) => selectValues(series, 0)).concat(splitTime ? [splitTime / 1e6] : []);
+  const times = seriesList.flatMap((series) => selectValues(series, 0));
+  // The axis covers only the fills. A marker at its end stands for a time outside it.
+  const markerTime = Math.min(Math.max(splitTime / 1e6, Math.min(...times)), Math.max(...times));
+  const markerOffset = splitTime / 1e6 - markerTime;
+  const markerLabel = Math.abs(markerOffset) < 1e3 ? "split" : markerOffset < 0 ? "← split" : "split →";
   const x = createScale(times, 1e3, left, right, 5, CLOCK_STEPS_MS);
   const y = createScale([0, startingValue, ...seriesList.flatMap((series) => selectValues(series, valueOffset))], 1, bottom, top, 5);
   const drawSeries = (series, side) => {
@@ -67,7 +71,7 @@ function drawStepChart(seriesList, valueOffset, startingValue, splitTime) {
       drawLabel(left - 6, y.toPixel(tick) + 4, "end", COMPACT_FORMAT.format(tick))]),
     x.ticks.map((tick) => drawLabel(x.toPixel(tick), height - 4, "middle", formatTime(tick * 1e6, 0))),
     seriesList.map(drawSeries),
-    splitTime ? drawSplit(x.toPixel(splitTime / 1e6), bottom, "split") : null);
+    splitTime ? drawSplit(x.toPixel(markerTime), bottom, markerLabel) : null);
 }
 
 // One message sequence diagram per session, on a shared time axis around the split.

@@ -71,6 +71,17 @@ class RunSpecTest : public testing::Test {
   const Path directory_ = temporary_directory_.get_path();
 };
 
+TEST_F(RunSpecTest, ExpandsAnEnvironmentListOnThePathsThatDoNotOverrideIt) {
+  const std::string text = kTape + "environment.order_delay = ['1us', '2us']\n[[strategy]]\ntype = 'twap'\n";
+  EXPECT_EQ(load_spec(text + "environment.order_delay = '3us'").strategies.size(), 1U);
+  const StrategySpec strategy = load_spec(text + "environment.sim.order_delay = '3us'").strategies.at(1);
+  EXPECT_EQ(strategy.live.strategy.name, "twap-order_delay_2us");
+  EXPECT_EQ(strategy.live.get_delay_name(), "twap");
+  EXPECT_EQ(strategy.live.environment.order_delay, DelayDistribution::make_constant(2 * kMicrosecond));
+  EXPECT_EQ(strategy.sim.environment.order_delay, DelayDistribution::make_constant(3 * kMicrosecond));
+  EXPECT_NE(get_error(kMinimalSpec + "environment.feed_loss = []").find("is empty"), std::string::npos);
+}
+
 TEST_F(RunSpecTest, AppliesDefaults) {
   const RunSpec spec = load_spec(kMinimalSpec);
   const SessionConfig expected{.strategy = {.name = "twap", .build = "twap", .symbols = {.is_all = true}}};

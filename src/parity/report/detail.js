@@ -1,0 +1,248 @@
+// The view of one strategy. The cause of a failure comes first, and timing noise last.
+
+const VERDICTS = ["strategy", "venue", "adapter", "incomplete", "environment", "identical"]; // Most severe first.
+const REAL_VERDICTS = VERDICTS.slice(0, 3);
+const HALT_CAUSES = {
+  strategy_failure: "The strategy failed",
+  worker_failure: "The strategy's process kept ending",
+  nondeterminism: "The same inputs produced other outputs after a restart",
+  venue: "A report contradicts the session's orders",
+  adapter: "The feed or the order connection failed",
+  feed_order: "A feed event was out of order",
+  misdelivery: "The inputs differed after a restart",
+};
+const FIELD_WORDS = {
+  time_in_force: { 0: "immediate or cancel", 99998: "day", 99999: "system hours", 0x8000004f: "on open", 0x80000043: "on close" },
+  display: { Y: "displayed", A: "attributed", P: "post-only", L: "post-only, attributed" },
+};
+
+const getElement = (id) => document.getElementById(id);
+const readData = (id) => JSON.parse(getElement(id).textContent);
+const run = readData("run");
+
+const getEventTime = (event) => event.delivery_timestamp ?? event.send_timestamp;
+const quoteForShell = (text) => (/^[\w./:+-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
+
+const createBadge = (verdict) => createHtml("span", { class: `badge ${verdict}` }, verdict);
+const createTime = (nanoseconds) => createHtml("time", {}, formatTime(nanoseconds));
+const createSideLabels = (labels) => labels.map((label, side) => createHtml("span", { class: `side-${side}` }, label));
+const createRow = (cells, attributes = {}, tag = "td") =>
+  createHtml("tr", attributes, cells.map((cell) => createHtml(tag, {}, cell)));
+const createTable = (headings, rows, attributes = {}) =>
+  createHtml("table", attributes, headings && createRow(headings, {}, "th"), rows);
+const createSection = (className, title, note, ...children) =>
+  createHtml("section", { class: className }, createHtml("h3", {}, title, createHtml("small", {}, note)), children);
+
+const createChangeTag = (change) => change && createHtml("span", { class: `tag ${change}` }, change);
+const createCommand = (purpose, command) =>
+  createHtml("p", { class: "command" }, createHtml("small", {}, purpose), createHtml("code", {}, command));
+const formatSession = (path) => quoteForShell(`${run.directory}:${path}`);
+const formatReplayCommand = (summary, path) => `lomond replay ${formatSession(path)} --strategy ${summary.name}`;
+
+// An outside client has no replay path, and no code to debug.
+function createDebugCommand(summary, path, { event_index: eventIndex, sequence }) {
+  if (!summary.replay) return null;
+  const stop = eventIndex === undefined ? `--until-report ${sequence}` : `--until ${eventIndex}`;
+  const command = `${formatReplayCommand(summary, path)} ${stop}`;
+  return createCommand(`Debug ${path}`, /\.py(build)?$/.test(summary.build) ? `${command} --pdb` : `gdb -ex run --args ${command}`);
+}
+
+function createExplanation(comparison) {
+  // The section of a halt has the traceback.
+  const explanation = comparison.halts ? comparison.explanation.replace(/\n.*/s, " …") : comparison.explanation;
+  return createHtml("section", { class: `wide explanation ${comparison.verdict}` },
+    [comparison.race, explanation].map((text) => text && createHtml("p", {}, text)),
+    comparison.change && createHtml("p", {}, createChangeTag(comparison.change),
+      comparison.previous_verdict ? `The previous run's verdict was ${comparison.previous_verdict}.` : "The previous run has no such verdict."),
+    comparison.context_error && createHtml("p", {}, `Some context is missing: ${comparison.context_error}`));
+}
+
+function createFigures(summary, comparison, labels) {
+  const paths = labels.filter((label) => summary[label]);
+  const formatPair = (key, format) => paths.map((path) => format(summary[path][key])).join(" / ");
+  const figures = [
+    ["Peak position", formatPair("peak_position", formatNumber)],
+    ["Peak open orders", formatPair("peak_open_orders", formatNumber)],
+    comparison === summary.sim_vs_live && ["Peak position difference", formatNumber(summary.peak_position_difference)],
+    ...(paths.length < 2 ? [] : [
+      ["Final position difference", `${formatSigned(comparison.position_difference, formatNumber)} ${comparison.position_symbol ?? ""}`],
+      ["P&L difference", formatSigned(comparison.pnl_difference, formatMoney)],
+      ["P&L", formatPair("pnl", formatMoney)],
+      ["Fees", formatPair("fees", formatMoney)],
+      ["Fills after a cancel was sent", formatPair("cancel_fill_races", formatNumber)],
+    ]),
+    ["Order messages", formatPair("order_messages", formatNumber)],
+    ["Fills", formatPair("fills", formatNumber)],
+    ["Events", formatPair("event_count", formatNumber)],
+  ];
+  return createSection("wide", "Totals", paths.join(" / "), createHtml("div", { class: "figures" },
+    figures.map((figure) => figure && createHtml("div", {}, createHtml("small", {}, figure[0]), createHtml("b", {}, figure[1])))));
+}
+
+function createLimitBreaches(summary) {
+  const fixedBreaches = summary.fixed_limit_breaches ?? [];
+  return [
+    summary.limit_breaches.map(({ key, limit, value, description, change, path, first_event: event }) =>
+      createSection("wide problem", [createChangeTag(change), `Limit exceeded: ${key}`],
+        `${formatNumber(value)} against a limit of ${formatNumber(limit)}`,
+        createHtml("p", {}, description), event && createDebugCommand(summary, path, event))),
+    fixedBreaches.length > 0 && createSection("wide", [createChangeTag("fixed"), "No longer exceeded"],
+      fixedBreaches.map(({ key, path }) => (key ?? "a limit") + (path ? ` in ${path}` : "")).join(", ")),
+  ];
+}
+
+function createHalts(summary) {
+  const pathsByHalt = new Map();
+  for (const path of ["sim", "live", "replay"].filter((path) => summary[path]?.halt)) {
+    const key = JSON.stringify(summary[path].halt);
+    pathsByHalt.set(key, [...(pathsByHalt.get(key) ?? []), path]);
+  }
+  return [...pathsByHalt.values()].map((paths) => {
+    const halt = summary[paths[0]].halt;
+    return createSection("wide problem halt", `Halted in ${paths.join(", ")}: ${HALT_CAUSES[halt.cause]}`, `at event ${formatNumber(halt.event_index)}`,
+      createHtml("pre", {}, halt.reason),
+      halt.input && createHtml("p", {}, `Input ${formatNumber(halt.event_index)}: `, createTime(getEventTime(halt.input)), ` ${halt.input.description}`),
+      halt.context_error && createHtml("p", {}, `Some context is missing: ${halt.context_error}`),
+      createDebugCommand(summary, paths[0], halt),
+      createHtml("div", { class: "context" }, createContext(halt, "")));
+  });
+}
+
+function createPlots(series, startingPosition, splitTime) {
+  const seriesList = Object.values(series);
+  if (seriesList.every((samples) => samples.length === 0)) return null;
+  const createLegend = (note) => [createSideLabels(Object.keys(series)).map((label) => [label, " · "]), note];
+  return [
+    createSection("", "Position", createLegend("net shares"), drawStepChart(seriesList, 1, startingPosition, splitTime)),
+    createSection("", "P&L", createLegend("dollars, at last fill prices"), drawStepChart(seriesList, 2, 0, splitTime)),
+  ];
+}
+
+function createTimelines(timelines, labels) {
+  const events = timelines.sides.flatMap((sideEvents, side) => sideEvents.map((event) => ({ ...event, side })));
+  if (events.length === 0) return null;
+  const rows = [];
+  for (const event of events.sort((first, second) => first.strategy_time - second.strategy_time)) {
+    let row = rows.find((row) => row.time === event.strategy_time && !row.cells[event.side]);
+    if (!row) rows.push((row = { time: event.strategy_time, cells: ["", ""] }));
+    const venueOffset = formatSigned(event.venue_time - timelines.split_time, formatDuration);
+    row.cells[event.side] = [event.description, createHtml("small", {}, ` at venue: ${venueOffset}`)];
+  }
+  const note = `around ${formatTime(timelines.split_time)}; orders go down, reports go up, fills are bold`;
+  return createSection("wide", "Order timelines", note, drawTimelines(timelines, labels),
+    createHtml("details", {}, createHtml("summary", {}, "Messages"),
+      createTable(["Sent or delivered", ...createSideLabels(labels)],
+        rows.map((row) => createRow([createTime(row.time), ...row.cells])), { class: "timeline" })));
+}
+
+function createEventPair(title, note, pair, labels, ...children) {
+  if (!pair) return null;
+  const rows = [pair.left, pair.right].map((event, side) =>
+    createRow([createSideLabels(labels)[side],
+      event.description ? [event.description, createHtml("br", {}), createTime(getEventTime(event))] : "none"]));
+  return createSection("", title, `after ${formatNumber(pair.index)} equal${note}`, createTable(null, rows), children);
+}
+
+function createDivergentEvent(className, title, divergence, ...children) {
+  const events = [divergence.left, divergence.right];
+  const isListed = (name) => !["description", "event_index", "code_meaning"].includes(name) &&
+    (divergence.fields.includes(name) || events.some((event) => event[name]));
+  const names = [...new Set(events.flatMap(Object.keys).filter(isListed))];
+  const formatField = (name, event) => {
+    const value = event[name];
+    if (value === undefined) return "";
+    if (name.endsWith("timestamp") || name === "deadline") return formatTime(value);
+    if (name === "code") return event.code_meaning ?? value;
+    return name.endsWith("price") ? PRICE_FORMAT.format(value) : FIELD_WORDS[name]?.[value] ?? value;
+  };
+  const createFieldRows = (isDiffering) => names.filter((name) => divergence.fields.includes(name) === isDiffering)
+    .map((name) => createRow([name, ...events.map((event) => formatField(name, event))], { class: isDiffering ? "differs" : "" }));
+  const range = [divergence.event_index, divergence.last_event_index].filter((index) => index !== undefined);
+  return createSection(`wide ${className}`, title, `index ${range.map(formatNumber).join(" to ")}, at ${formatTime(divergence.timestamp)}`,
+    names.length > 0 && [
+      createTable(["", ...createSideLabels(divergence.labels)],
+        [createRow(["event", ...events.map((event) => event.description ?? "none")]), createFieldRows(true)], { class: "timeline" }),
+      createHtml("details", {}, createHtml("summary", {}, "Other fields"), createTable(null, createFieldRows(false), { class: "timeline" })),
+    ], children);
+}
+
+function createBook({ symbol, bids, asks }) {
+  const formatLevel = (level) => (level ? [PRICE_FORMAT.format(level.price), formatNumber(level.quantity)] : ["", ""]);
+  const rows = Array.from({ length: Math.max(bids.length, asks.length) },
+    (_, index) => createRow([...formatLevel(bids[index]).reverse(), ...formatLevel(asks[index])]));
+  return createSection("", `Book of ${symbol}`, rows.length > 0 ? "on the tape at that time" : "empty at that time",
+    rows.length > 0 && createTable(["Shares", "Bid", "Ask", "Shares"], rows));
+}
+
+function createContext({ preceding_events: events, book, annotations }, note) {
+  return [
+    events?.length > 0 && createSection("", "Events before it", note,
+      createTable(null, events.map((event) => createRow([createTime(getEventTime(event)), event.description])))),
+    book && createBook(book),
+    annotations?.length > 0 && createSection("wide", "Physical events nearby", "they cost time and are never a cause",
+      createTable(null, annotations.map(({ timestamp, text }) => createRow([createTime(timestamp), text])))),
+  ];
+}
+
+function createRealDivergence(summary, { verdict, first_divergence: divergence }, labels) {
+  // The event index counts the inputs of `live`, unless `sim` failed its own check.
+  const path = divergence.labels.includes("live") ? "live" : "sim";
+  return createDivergentEvent("problem divergence", "First divergent event", divergence,
+    verdict === "strategy" && createCommand("Reproduce", formatReplayCommand(summary, path)),
+    summary.replay && createCommand("Compare", `lomond diff ${labels.map(formatSession).join(" ")} --strategy ${summary.name}`),
+    createDebugCommand(summary, path, divergence));
+}
+
+function createTradingLead(summary, comparison, labels) {
+  const { kind, book } = comparison.first_trading_difference;
+  const pair = comparison[`first_differing_${kind}`];
+  const side = pair.right.description ? 1 : 0;
+  return [
+    createEventPair(`First differing ${kind}`, "", pair, labels, createDebugCommand(summary, labels[side], [pair.left, pair.right][side])),
+    book && createBook(book),
+  ];
+}
+
+// The first differing order and fill, except the one that leads the view.
+function createLaterPairs(comparison, labels) {
+  return ["order", "fill"].filter((kind) => kind !== comparison.first_trading_difference?.kind).map((kind) => {
+    const pair = comparison[`first_differing_${kind}`];
+    const isNoise = pair && REAL_VERDICTS.includes(comparison.verdict) &&
+      [pair.left, pair.right].some((event) => getEventTime(event) < comparison.first_divergence.timestamp);
+    return createEventPair(isNoise ? `Timing noise: first differing ${kind}` : `First differing ${kind}`,
+      isNoise ? "; it precedes the divergence and is not its cause" : "", pair, labels);
+  });
+}
+
+function createRecordedDelays(delays, labels) {
+  return [delays.left, delays.right].map((histograms, side) =>
+    Object.entries(histograms ?? {}).filter(([, counts]) => counts.length > 0).map(([source, counts]) =>
+      createSection("", `Recorded ${source} delay`, labels[side], drawHistogram(counts, side))));
+}
+
+function createDetail(name, key, comparisonKeys) {
+  const { summary, series, timelines, starting_position: startingPosition } = readData(`strategy-${name}`);
+  const comparison = summary[key];
+  const labels = key.split("_vs_");
+  const divergence = comparison.first_divergence;
+  const isReal = REAL_VERDICTS.includes(comparison.verdict);
+  const createTab = (tabKey) =>
+    createHtml("button", { "aria-pressed": tabKey === key, onclick: () => selectStrategy(name, tabKey) },
+      `${tabKey.replaceAll("_", " ")} `, createBadge(summary[tabKey].verdict));
+  return [
+    createHtml("div", { class: "wide title" }, createHtml("h2", {}, name, " ", createHtml("small", {}, summary.build)), comparisonKeys.map(createTab)),
+    isReal && [createExplanation(comparison), createRealDivergence(summary, comparison, labels), createContext(divergence, "equal in both")],
+    createLimitBreaches(summary),
+    !isReal && createExplanation(comparison),
+    createHalts(summary),
+    comparison.first_trading_difference && createTradingLead(summary, comparison, labels),
+    createFigures(summary, comparison, labels),
+    createPlots(series, startingPosition, timelines[key].split_time),
+    (isReal || comparison.first_trading_difference) && createTimelines(timelines[key], labels),
+    createLaterPairs(comparison, labels),
+    comparison.verdict === "environment" && createDivergentEvent("noise", "Timing noise: first divergent event", divergence),
+    comparison.verdict === "incomplete" && divergence &&
+      [createDivergentEvent("noise", "First difference, of unproven cause", divergence), createContext(divergence, "equal in both")],
+    comparison.recorded_delays && createRecordedDelays(comparison.recorded_delays, labels),
+  ];
+}

@@ -1,0 +1,114 @@
+"""Imbalance, Reg SHO, collar and circuit breaker messages, on-open and on-close orders, and fees in exports."""
+
+import io
+import re
+import struct
+
+import pandas
+import pytest
+from handmade_tape import (SYMBOL_FIELD, encode_cross, encode_frame, encode_hidden_trade, encode_listing, encode_quote,
+                           encode_system_event)
+from harness import ROOT, export_rows, export_stream, read_summary, read_verdicts, run_program, run_spec
+
+TAPE = b"".join([
+    encode_system_event("03:00:00", "O"), encode_listing("03:10:00"), encode_system_event("04:00:00", "S"),
+    encode_frame("V", "07:00:00", struct.pack(">3Q", 3013 * 10**8, 2818 * 10**8, 2592 * 10**8), locate=0),
+    encode_frame("Y", "07:01:00", SYMBOL_FIELD + b"0"), encode_quote("09:00:00", 1, 9.99, 10.01),
+    encode_frame("I", "09:28:00", struct.pack(">QQc8s3I2s", 0, 0, b"O", SYMBOL_FIELD, 0, 0, 0, b"O ")),
+    encode_system_event("09:30:00", "Q"), encode_cross("09:30:01", 60, 10.02, "O"),
+    encode_frame("Y", "11:00:00", SYMBOL_FIELD + b"1"), encode_hidden_trade("11:30:00", 500, 10.00),
+    encode_frame("W", "12:00:00", b"2", locate=0),
+    encode_frame("J", "12:01:00", SYMBOL_FIELD + struct.pack(">4I", 100_000, 105_000, 95_000, 3)),
+    encode_cross("12:15:00", 900, 10.00, "H"),
+    encode_frame("I", "15:55:00",
+                 struct.pack(">QQc8s3I2s", 900, 400, b"S", SYMBOL_FIELD, 99_500, 99_700, 99_900, b"CL")),
+    encode_system_event("16:00:00", "M"), encode_cross("16:00:01", 900, 9.97, "C"),
+    encode_system_event("20:00:00", "E"),
+]).replace(SYMBOL_FIELD, b"NA".ljust(8))
+
+STRATEGY = """
+from lomond import *
+
+class Auction(Strategy):
+    def on_market_status(self, context, event):
+        accessor = {"IMBALANCE": event.get_imbalance, "SHORT_SALE_RESTRICTION": event.get_action,
+                    "AUCTION_COLLAR": event.get_auction_collar, "CIRCUIT_BREAKER": event.get_action,
+                    "CIRCUIT_BREAKER_LEVELS": event.get_circuit_breaker_levels}.get(event.type.name)
+        if accessor:
+            context.record_signal(event.type.name, 0)
+            print("received", event.get_code(), accessor())
+        if event.type == MarketEventType.IMBALANCE:
+            context.submit_order(0, Side.BUY, 11 * DOLLAR, 100, ON_OPEN)
+            if event.get_imbalance().cross_type == "O":
+                context.submit_order(0, Side.SELL, 9 * DOLLAR, 100, ON_CLOSE)
+            elif context.get_order(2):
+                context.modify_order(2, 9 * DOLLAR, context.get_position(0))
+"""
+SPEC = """
+[environment.live]
+order_delay = "1ms"
+[[strategy]]
+python = "auction.py"
+taker_fee = 0.000853
+[[strategy]]
+name = "late"
+python = "auction.py"
+start_time = "13:00"
+"""
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("auctions")
+    (directory / "day.itch").write_bytes(TAPE)
+    (directory / "auction.py").write_text(STRATEGY)
+    return run_spec(directory, "day.itch", SPEC)
+
+
+def test_strategy_receives_every_field(run):
+    output = run_program("replay", f"{run}:live", "--strategy", "auction").stdout.decode()
+    assert re.findall("received (.*)", output) == [
+        "V [30130000, 28180000, 25920000]", "Y 0",
+        "I Imbalance(cross_type=O, direction=O, imbalance_quantity=0, paired_quantity=0, reference_price=0, "
+        "near_price=0, far_price=0, price_variation= )", "Y 1", "W 2",
+        "J AuctionCollar(reference_price=100000, upper_price=105000, lower_price=95000, extension_count=3)",
+        "I Imbalance(cross_type=C, direction=S, imbalance_quantity=400, paired_quantity=900, reference_price=99900, "
+        "near_price=99700, far_price=99500, price_variation=L)"]
+
+
+def test_late_joiner_receives_the_restrictions_in_force(run):
+    assert [(row["type"], row["code"]) for row in export_rows(run, "live", "inputs", "late")
+            if row["type"].startswith(("short", "circuit"))] == [
+        ("circuit_breaker_levels", None), ("short_sale_restriction", "1"), ("circuit_breaker", "2")]
+    assert [row["name"] for row in export_rows(run, "live", "outputs", "late")][:3] == [
+        "CIRCUIT_BREAKER_LEVELS", "SHORT_SALE_RESTRICTION", "CIRCUIT_BREAKER"]
+
+
+def test_feed_export_has_every_field(run):
+    rows = {row["type"]: row for row in export_rows(run, "live", "feed")}
+    for event_type, expected in {
+        "imbalance": dict(side="sell", quantity=400, paired_quantity=900, price=9.99, near_price=9.97, far_price=9.95,
+                          code="C", direction="S", price_variation="L"),
+        "auction_collar": dict(price=10, upper_price=10.5, lower_price=9.5, extension_count=3),
+        "circuit_breaker_levels": dict(price=3013, level_2_price=2818, level_3_price=2592),
+    }.items():
+        assert {key: rows[event_type][key] for key in expected} == expected
+
+
+def test_cross_orders_trade_only_in_their_cross_and_pay_the_taker_fee(run):
+    assert read_verdicts(run)["auction"] == ("environment", "identical")
+    assert [(row["client_order_id"], row["type"], row["quantity"], row["price"], row["code"], row["fee"])
+            for row in export_rows(run, "live", "reports", "auction")[3:-1]] == [
+        (1, "filled", 60, 10.02, "O", 0.05118), (1, "canceled", 40, 11, "T", None), (3, "rejected", 100, 11, "R", None),
+        (2, "replaced", 60, 9, "L", None), (2, "filled", 60, 9.97, "C", 0.05118)]
+    assert read_summary(run)["strategies"][0]["live"]["fees"] == 0.1023
+    first_order = export_stream(run, "live", "outputs", "auction")[2:51]
+    assert (first_order[32:36], first_order[47:48]) == (bytes(4), b"O")
+
+
+@pytest.mark.parametrize("file_format, function", [("csv", "read_csv"), ("jsonl", "read_json")])
+def test_documented_pandas_calls_keep_the_ticker_na(run, file_format, function):
+    [call] = re.findall(rf"^pandas\.{function}\(.*", (ROOT / "docs/verdicts.md").read_text(), re.MULTILINE)
+    file = io.BytesIO(export_stream(run, "live", "reports", "auction", file_format))
+    table = eval(call, {"pandas": pandas, "file": file})
+    assert list(table["symbol"].dropna()) == ["NA"] * 7 and table["fee"].sum() == 0.10236

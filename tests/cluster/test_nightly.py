@@ -1,0 +1,123 @@
+"""--previous, `lomond runs`, strategy patterns, environment lists, `diff --orders` and `replay --pdb`."""
+
+import json
+import re
+import subprocess
+from datetime import datetime, timezone
+
+import pytest
+from harness import (TIMEOUT_SECONDS, export_rows, generate_tape, read_summary, run_program, run_spec, start_program,
+                     write_spec)
+
+STRATEGY = """import os, lomond
+class Probe(lomond.Strategy):
+    def __init__(self, parameters):
+        self.mode = parameters.get_string("mode", "")
+        self.trade_count = 0
+    def on_trade(self, context, event):
+        self.trade_count += 1
+        assert self.mode != "throwing"
+        if self.mode == "random":
+            context.record_signal("process", os.getpid())
+        if self.trade_count <= (9 if self.mode == "exceeding" else 3):
+            context.submit_order(0, lomond.Side.BUY, lomond.CENT, 1, lomond.SYSTEM_HOURS)
+"""
+RANDOM_DELAY = '[environment]\norder_delay = { min = "1us", max = "9ms" }\n'
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("nightly")
+    for seed, name in enumerate(("monday", "tuesday")):
+        generate_tape(directory / f"{name}.itch", 4_000, 2, seed)
+    (directory / "probe.py").write_text(STRATEGY)
+    return directory
+
+
+def format_spec(**modes):
+    return "[limits]\nmax_peak_open_orders = 5\n" + "".join(
+        f'[[strategy]]\nname = "{name}"\npython = "probe.py"\nsymbols = ["S0001"]\nparameters.mode = "{mode}"\n'
+        for name, mode in modes.items())
+
+
+@pytest.fixture(scope="module")
+def monday(directory):
+    text = format_spec(steady="", known="exceeding", reduced="exceeding", seeded="random", regressed="", grown="",
+                       halted="exceeding", retired="")
+    return run_spec(directory, "monday.itch", text, name="monday", expected_status=1)
+
+
+def test_verdicts_and_breaches_are_marked_against_the_previous_run(directory, monday):
+    text = format_spec(steady="", known="exceeding", reduced="", seeded="", regressed="random", grown="exceeding",
+                       halted="throwing", added="")
+    spec, run = write_spec(directory, "tuesday.itch", text, "tuesday")
+    output = run_program("run", spec, "--output", run, "--previous", monday, expected_status=1).stdout.decode()
+    summary = read_summary(run)
+    assert {strategy["name"]: (strategy["sim_vs_live"]["change"], [
+        breach["change"] for breach in strategy["limit_breaches"] + strategy["fixed_limit_breaches"]])
+        for strategy in summary["strategies"]} == {
+        "steady": ("unchanged", []), "known": ("unchanged", ["unchanged"]), "reduced": ("unchanged", ["fixed"]),
+        "seeded": ("fixed", []), "regressed": ("new", []), "grown": ("unchanged", ["new"]), "halted": ("new", []),
+        "added": ("new", [])}
+    assert summary["previous"]["absent_strategies"] == ["retired"]
+    assert "4 new, 2 fixed, 2 unchanged" in output and output.index("\ngrown") < output.index("\nknown")
+
+
+def test_unusable_previous_run_is_refused_before_anything_runs(directory, tmp_path):
+    spec, run = write_spec(directory, "monday.itch", format_spec(steady=""), "refused")
+    command = ("run", spec, "--output", run, "--previous", tmp_path)
+    assert "has no summary.json" in run_program(*command, expected_status=2).stderr
+    (tmp_path / "summary.json").write_text("{")
+    assert "cannot read" in run_program(*command, expected_status=2).stderr and not run.exists()
+
+
+def test_summary_describes_the_run_and_runs_lists_its_result(directory, monday):
+    fault = '[[faults.event]]\naction = "kill"\nnode = "engine-0"\n'
+    run = run_spec(directory, "tuesday.itch", "seed = 7\n" + format_spec(steady="") + fault, name="passing")
+    description = read_summary(run)["run"]
+    assert (description["tape"], description["seed"]) == ("tuesday.itch", 7)
+    assert description["tape_hash"] != read_summary(monday)["run"]["tape_hash"]
+    assert [failure["node"] for failure in description["node_failures"]] == ["engine-0"]
+    age = datetime.now(timezone.utc) - datetime.fromisoformat(description["start_time"])
+    assert 0 <= age.total_seconds() <= TIMEOUT_SECONDS
+    results = {line.split()[0]: line.split()[-1]
+               for line in run_program("runs", directory).stdout.decode().splitlines()}
+    assert (results["monday"], results["passing"]) == ("failed", "passed")
+
+
+def test_sweeps_share_delays_and_are_selected_by_base_name_or_glob(directory):
+    entry = '[[strategy]]\nname = "{}"\npython = "probe.py"\nsymbols = ["S0001"]\n{}\n'.format
+    text = (RANDOM_DELAY + entry("own", "seeds = [1, 2]") + entry("shared", "seeds = [1, 2]\nshare_delays = true")
+            + entry("slow", 'environment.report_delay = ["1ms", { min = "2ms", max = "3ms" }]') + entry("own-x", ""))
+    run = run_spec(directory, "monday.itch", text, "--strategy", "own", "--strategy", "s*", command="backtest")
+    delays = {}
+    for row in export_rows(run, "sim", "outputs"):
+        delays.setdefault(row["strategy"], []).append(row["arrival_timestamp"] - row["send_timestamp"])
+    assert len(delays) == 6 and delays["own-seed_1"] != delays["own-seed_2"]
+    assert delays["shared-seed_1"] == delays["shared-seed_2"]
+    assert delays["slow-report_delay_1ms"] == delays["slow-report_delay_2ms_3ms"]
+    assert {(row["strategy"], (row["delivery_timestamp"] - row["exchange_timestamp"]) // 10**6)
+            for row in export_rows(run, "sim", "reports", "slow")} == {
+        ("slow-report_delay_1ms", 1), ("slow-report_delay_2ms_3ms", 2)}
+    assert b"2 strategies" in run_program("diff", f"{run}:sim", f"{run}:sim", "--strategy", "shared").stdout
+    assert "selects 2" in run_program("replay", f"{run}:sim", "--strategy", "own", expected_status=2).stderr
+    run_program("replay", f"{run}:sim", "--strategy", "shared*2")
+
+
+def test_order_comparison_ignores_times_and_certifies_nothing(directory, monday):
+    text = RANDOM_DELAY + format_spec(steady="", grown="exceeding", halted="throwing")
+    run = run_spec(directory, "monday.itch", text, name="orders", command="backtest", expected_status=1)
+    for name, verdict, status in (("steady", "same_orders", 0), ("grown", "different_orders", 1),
+                                  ("halted", "incomplete", 3), ("retired", "incomplete", 3)):
+        command = ("diff", f"{monday}:live", f"{run}:sim", "--orders", "--strategy", name)
+        [comparison] = json.loads(run_program(*command, "--json", expected_status=status).stdout)["strategies"]
+        assert comparison["verdict"] == verdict
+        assert b"identical" not in run_program(*command, expected_status=status).stdout
+
+
+def test_pdb_starts_in_the_callback_of_the_event(monday):
+    index = read_summary(monday)["strategies"][1]["limit_breaches"][0]["first_event"]["event_index"]
+    process = start_program("replay", f"{monday}:live", "--strategy", "known", "--until", index, "--pdb",
+                            stdin=subprocess.PIPE)
+    output, _ = process.communicate(b"next\np 'count', self.trade_count\ncontinue\n", timeout=TIMEOUT_SECONDS)
+    assert re.search(rb"on_trade\(\).*-> self.trade_count \+= 1.*'count', 5.*All outputs match", output, re.DOTALL)
