@@ -119,5 +119,5 @@ def test_pdb_starts_in_the_callback_of_the_event(monday):
     index = read_summary(monday)["strategies"][1]["limit_breaches"][0]["first_event"]["event_index"]
     process = start_program("replay", f"{monday}:live", "--strategy", "known", "--until", index, "--pdb",
                             stdin=subprocess.PIPE)
-    output, _ = process.communicate(b"next\np 'count', self.trade_count\ncontinue\n", timeout=TIMEOUT_SECONDS)
+    output, _ = process.communicate(b"p 'count', self.trade_count\ncontinue\n", timeout=TIMEOUT_SECONDS)
     assert re.search(rb"on_trade\(\).*-> self.trade_count \+= 1.*'count', 5.*All outputs match", output, re.DOTALL)
