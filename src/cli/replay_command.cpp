@@ -5,13 +5,20 @@
 namespace lomond {
 namespace {
 
+std::uint64_t get_report_sequence(const Arguments& arguments, const SessionScan& session) {
+  if (arguments.get_text("--until-report") != "fill-after-cancel") return *arguments.get_integer("--until-report", 1);
+  if (const auto fill = find_fill_after_cancel(session)) return fill->report_sequence;
+  throw InputError("--until-report fill-after-cancel: the session has no such fill");
+}
+
 std::optional<std::uint64_t> get_stop_index(const Arguments& arguments, const SessionScan& session) {
   const std::optional<std::uint64_t> index = arguments.get_integer("--until");
-  const std::optional<std::uint64_t> sequence = arguments.get_integer("--until-report", 1);
-  if (index && sequence) throw InputError("give only one of --until and --until-report");
-  if (!sequence || !session.header) return arguments.has_option("--pdb") ? index.value_or(0) : index;
-  if (const auto report_index = find_report_event_index(session, *sequence)) return report_index;
-  throw InputError("--until-report {}: the session has no readable input with that sequence", *sequence);
+  if (!arguments.has_option("--until-report") || !session.header)
+    return arguments.has_option("--pdb") ? index.value_or(0) : index;
+  if (index) throw InputError("give only one of --until and --until-report");
+  const std::uint64_t sequence = get_report_sequence(arguments, session);
+  if (const auto report_index = find_report_event_index(session, sequence)) return report_index;
+  throw InputError("--until-report {}: the session has no readable input with that sequence", sequence);
 }
 
 ExitStatus run_replay(const Arguments& arguments) {
@@ -35,7 +42,8 @@ const CommandRegistration kReplayCommand({
                 {"--library", OptionKind::kOptional, "FILE",
                  "A shared library or Python file to use instead of the archived build"},
                 {"--until", OptionKind::kOptional, "INDEX", "Stop before this event; a debugger gets SIGTRAP there"},
-                {"--until-report", OptionKind::kOptional, "SEQUENCE", "Like --until, at the delivery of this report"},
+                {"--until-report", OptionKind::kOptional, "SEQUENCE",
+                 "Like --until, at this report or the first fill-after-cancel"},
                 {"--pdb", OptionKind::kFlag, "", "Start pdb in a Python strategy's first callback from that event on"}},
     .run = run_replay,
 });

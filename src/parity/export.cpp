@@ -42,6 +42,8 @@ std::vector<Column> select_columns(const RunReader& run, const ExportRequest& re
   add_columns(kDeadlineColumn, kValueColumn, {kOutputs});
   const bool is_served_run = run.get_contents().paths == std::vector<std::string>{"live"};
   if (is_served_run) add_columns(kClientTokenColumn, kClientTokenColumn, {kReports, kInputs, kOutputs});
+  // The export of an earlier release's run stays byte for byte what that release wrote.
+  if (run.get_contents().rules.normalization == 1) return columns;
   add_columns(kFeeColumn, kFeeColumn, {kReports, kInputs});
   add_columns(kDirectionColumn, kLevel3PriceColumn, {kFeed, kInputs});
   return columns;
@@ -95,7 +97,7 @@ class Exporter {
   void write_header() {
     if (request_.format != ExportFormat::kCsv) return;
     for (const Column column : columns_) row_[column] = get_column_name(column);
-    write_row();
+    write_row(true);
   }
 
   // Returns why the session is incomplete, or an empty string.
@@ -161,7 +163,11 @@ class Exporter {
       text = client_tokens_->encode_token(*token);
       row_[kClientTokenColumn] = wire::trim_padding({text.data(), text.size()});
     }
-    write_row();
+    // The first row has every key, so that a table of any export has the same columns.
+    const bool is_notice =
+        event.get_market_event() != nullptr && event.get_market_event()->type > MarketEventType::kOther;
+    write_row(is_first_row_ || is_notice);
+    is_first_row_ = false;
   }
 
   // Timers and signals have no wire form.
@@ -176,13 +182,15 @@ class Exporter {
     if (length > 0) write_bytes(frame_);
   }
 
-  void write_row() {
+  // Unless has_notice_columns, a JSON row ends before kDirectionColumn.
+  void write_row(bool has_notice_columns) {
     const bool is_csv = request_.format == ExportFormat::kCsv;
     for (const Column column : columns_) {
       if (is_csv) {
         if (column != columns_.front()) part_.buffer += ',';
         append_csv_cell(part_.buffer, row_[column]);
       } else {
+        if (column == kDirectionColumn && !has_notice_columns) break;
         append_json_cell(part_.buffer += json_prefixes_[column], row_[column]);
       }
     }
@@ -204,6 +212,7 @@ class Exporter {
   StrategyConfig strategy_;
   EventRow row_;
   Bytes frame_;
+  bool is_first_row_ = true;
 };
 
 // Threads take turns to read a slice, and merge their slices concurrently.

@@ -1,5 +1,7 @@
 #include "parity/trading_difference.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "adapters/client_tokens.h"
 #include "parity/trading_reader.h"
 
@@ -81,6 +83,20 @@ std::optional<UnequalPair> find_differing_fill_by_order(const SessionPair& sessi
     if (pair.index < fills[side].size()) pair.events[side] = fills[side][pair.index];
   }
   return pair.events[0] || pair.events[1] ? std::optional(pair) : std::nullopt;
+}
+
+std::optional<SessionEvent> find_fill_after_cancel(const SessionScan& session) {
+  TradingReader reader(session);
+  boost::unordered_flat_set<ClientOrderId> canceled_ids;
+  while (const SessionEvent* event = reader.read_event()) {
+    if (event->is_fill() && canceled_ids.contains(event->get_report()->client_order_id)) return *event;
+    const OrderOutput* order = event->get_order();
+    if (order == nullptr) continue;
+    if (order->message.action == OrderAction::kEnter) canceled_ids.erase(order->client_order_id);
+    if (order->message.action == OrderAction::kCancel && order->message.shares == 0)
+      canceled_ids.insert(order->client_order_id);
+  }
+  return std::nullopt;
 }
 
 std::vector<SessionEvent> read_timeline(const SessionScan& session, Timestamp time) {

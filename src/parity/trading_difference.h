@@ -43,6 +43,8 @@ std::optional<UnequalPair> find_first_differing_order(const SessionPair& session
 std::optional<UnequalPair> find_first_differing_fill(const SessionPair& sessions);
 // Lists the fills by order instead of by time, so that the interleaving of different orders' fills is no difference.
 std::optional<UnequalPair> find_differing_fill_by_order(const SessionPair& sessions);
+// Returns the first fill that was delivered after the cancel of its whole order was sent.
+std::optional<SessionEvent> find_fill_after_cancel(const SessionScan& session);
 std::vector<SessionEvent> read_timeline(const SessionScan& session, Timestamp time);
 
 }  // namespace lomond

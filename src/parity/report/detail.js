@@ -40,11 +40,11 @@ const formatSession = (path) => quoteForShell(`${run.directory}:${path}`);
 const formatReplayCommand = (summary, path) => `lomond replay ${formatSession(path)} --strategy ${summary.name}`;
 
 // An outside client has no replay path, and no code to debug.
-function createDebugCommand(summary, path, { event_index: eventIndex, sequence }) {
+function createDebugCommand(summary, path, { event_index: eventIndex, sequence }, purpose = `Debug ${path}`) {
   if (!summary.replay) return null;
   const stop = eventIndex === undefined ? `--until-report ${sequence}` : `--until ${eventIndex}`;
   const command = `${formatReplayCommand(summary, path)} ${stop}`;
-  return createCommand(`Debug ${path}`, /\.py(build)?$/.test(summary.build) ? `${command} --pdb` : `gdb -ex run --args ${command}`);
+  return createCommand(purpose, /\.py(build)?$/.test(summary.build) ? `${command} --pdb` : `gdb -ex run --args ${command}`);
 }
 
 function createExplanation(comparison) {
@@ -76,7 +76,9 @@ function createFigures(summary, comparison, labels) {
     ["Events", formatPair("event_count", formatNumber)],
   ];
   return createSection("wide", "Totals", paths.join(" / "), createHtml("div", { class: "figures" },
-    figures.map((figure) => figure && createHtml("div", {}, createHtml("small", {}, figure[0]), createHtml("b", {}, figure[1])))));
+    figures.map((figure) => figure && createHtml("div", {}, createHtml("small", {}, figure[0]), createHtml("b", {}, figure[1])))),
+    summary.live.cancel_fill_races > 0 &&
+      createDebugCommand(summary, "live", { sequence: "fill-after-cancel" }, "Debug a fill after a cancel"));
 }
 
 function createLimitBreaches(summary) {
@@ -230,7 +232,8 @@ function createDetail(name, key, comparisonKeys) {
     createHtml("button", { "aria-pressed": tabKey === key, onclick: () => selectStrategy(name, tabKey) },
       `${tabKey.replaceAll("_", " ")} `, createBadge(summary[tabKey].verdict));
   return [
-    createHtml("div", { class: "wide title" }, createHtml("h2", {}, name, " ", createHtml("small", {}, summary.build)), comparisonKeys.map(createTab)),
+    createHtml("div", { class: "wide title" }, createHtml("h2", {}, name, " ", createHtml("small", {}, summary.build)),
+      createHtml("div", { class: "title" }, comparisonKeys.map(createTab))),
     isReal && [createExplanation(comparison), createRealDivergence(summary, comparison, labels), createContext(divergence, "equal in both")],
     createLimitBreaches(summary),
     !isReal && createExplanation(comparison),
