@@ -157,7 +157,7 @@ std::string find_order_race(const SessionPair& sessions, const UnequalPair& orde
 
 std::optional<std::string> find_race(const SessionPair& sessions, const TradingDifference& difference) {
   std::optional<std::string> race;
-  if (difference.is_fill_first) race = find_fill_race(sessions, *difference.first_fill);
+  if (difference.first_fill) race = find_fill_race(sessions, *difference.first_fill);
   if (!race && difference.first_order) race = find_order_race(sessions, *difference.first_order);
   return race;
 }

@@ -6,7 +6,7 @@
 namespace lomond {
 
 // Returns one sentence.
-// Looks behind the first differing fill if it came first, and then behind the first differing order. Throws Error for a
+// Looks behind the first differing fill, and then behind the first differing order. Throws Error for a
 // damaged stream.
 std::optional<std::string> find_race(const SessionPair& sessions, const TradingDifference& difference);
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from promises.recording import NO_LIMIT, encode_symbol
 
 (ADD, CANCEL, REPLACE, EXECUTION, PRICED_EXECUTION, AUCTION_EXECUTION, HIDDEN_TRADE, AUCTION_TRADE, LISTING,
- TRADING_ACTION, SYSTEM_EVENT, OTHER) = range(12)
+ TRADING_ACTION, SYSTEM_EVENT, OTHER, IMBALANCE) = range(13)
 MARKET_WIDE = encode_symbol("")
 MAX_PRICE = 2_000_000_000
 
@@ -54,6 +54,9 @@ class Book:
         if message_type in "PQ":
             quantity, price = struct.unpack_from(">9xI8xI" if message_type == "P" else ">Q8xI", body)
             return HIDDEN_TRADE if message_type == "P" else AUCTION_TRADE, price, quantity
+        if message_type == "I":
+            quantity, price = struct.unpack_from(">8xQ17xI", body)
+            return IMBALANCE, price, quantity
         if message_type == "R":
             self.symbol = int.from_bytes(body[:8], "little")
         if message_type == "h" and body[8:9] == b"Q":
