@@ -11,6 +11,43 @@ namespace {
 
 const SymbolSelection kAllSymbols{.is_all = true};
 
+// Reads the fields of I, J, V, W and Y in their order on the wire.
+void read_notice_fields(itch::MessageView message, MarketEvent& event) {
+  std::size_t offset = itch::kHeaderSize;
+  const auto read_field = [&](std::size_t size) {
+    std::uint64_t value = 0;
+    for (; size > 0; --size) value = value << 8 | message.get_bytes()[offset++];
+    return value;
+  };
+  const char type = message.get_type();
+  if (type == 'J' || type == 'Y') read_field(8);
+  if (type == 'I') {
+    event.type = MarketEventType::kImbalance;
+    event.level_quantity = static_cast<std::uint32_t>(read_field(8));
+    event.quantity = static_cast<std::uint32_t>(read_field(8));
+    const std::uint64_t direction = read_field(1);
+    if (direction == 'S') event.side = Side::kSell;
+    read_field(8);
+    event.order_reference |= read_field(4) << 32 | direction << 16;
+    event.order_price = static_cast<std::uint32_t>(read_field(4));
+    event.price = static_cast<std::uint32_t>(read_field(4));
+    event.order_reference |= read_field(1) << 8;
+    event.order_reference |= read_field(1) << 24;
+  } else if (type == 'J' || type == 'V') {
+    const auto read_price = [&] {
+      return static_cast<std::uint32_t>(type == 'J' ? read_field(4) : read_field(8) / 10'000);
+    };
+    event.type = type == 'J' ? MarketEventType::kAuctionCollar : MarketEventType::kCircuitBreakerLevels;
+    event.price = read_price();
+    event.order_price = read_price();
+    event.order_reference |= std::uint64_t{read_price()} << 32;
+    if (type == 'J') event.level_quantity = static_cast<std::uint32_t>(read_field(4));
+  } else if (type == 'W' || type == 'Y') {
+    event.type = type == 'W' ? MarketEventType::kCircuitBreaker : MarketEventType::kShortSaleRestriction;
+    event.order_reference |= read_field(1) << 8;
+  }
+}
+
 class NaiveBook {
  public:
   MarketEvent apply_message(itch::MessageView message) {
@@ -49,6 +86,8 @@ class NaiveBook {
       event.order_reference = type == 'H' && own_state == state ? state : state | type << 8 | own_state << 16;
     } else {
       event.order_reference = type;
+      read_notice_fields(message, event);
+      if (type == 'V' || type == 'W' || type == 'Y') notices_.insert_or_assign(type, message);
     }
     if (!bids_.empty()) std::tie(event.bid_price, event.bid_quantity) = *bids_.rbegin();
     if (!asks_.empty()) std::tie(event.ask_price, event.ask_quantity) = *asks_.begin();
@@ -58,6 +97,7 @@ class NaiveBook {
   void write_snapshot(std::map<TapeKey, Bytes>& frames) const {
     for (const itch::MessageView message : permanent_messages_)
       append_bytes(frames[message.get_key()], message.get_frame());
+    for (const auto& [type, message] : notices_) append_bytes(frames[message.get_key()], message.get_frame());
     if (trading_action_) append_bytes(frames[trading_action_->get_key()], trading_action_->get_frame());
     if (operational_halt_) append_bytes(frames[operational_halt_->get_key()], operational_halt_->get_frame());
     for (const auto& [reference, order] : orders_) {
@@ -93,6 +133,7 @@ class NaiveBook {
 
   std::map<std::uint64_t, MarketEvent> orders_;  // The event that added each, with its remaining quantity.
   Levels bids_, asks_;
+  std::map<char, itch::MessageView> notices_;
   std::vector<itch::MessageView> permanent_messages_;
   std::optional<itch::MessageView> trading_action_, operational_halt_;
 };
