@@ -51,6 +51,7 @@ struct WorkerPage {
   std::atomic<bool> is_urgent;  // Set by the host: the other workers are ahead, and will have to wait for this one.
   std::atomic<std::uint32_t> lane_index;  // Set by the host.
   std::atomic<Duration> lane_cpu_time;    // Spent on a lane since the host last took it.
+  std::atomic<bool> may_use_spare_cores;  // Set by the host.
   std::atomic<bool> is_ready;
   std::atomic<bool> is_finished;
   CallMonitor monitor;

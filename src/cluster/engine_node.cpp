@@ -76,13 +76,19 @@ class SlicePublisher {
   std::optional<FeedServer> server_;
 };
 
+CoreList select_match_cores(const NodeContext& context) {
+  const LaneLayout& layout = context.get_lane_layout();
+  return layout.is_polling ? select_core(layout.engine_cores, context.get_node().role_index) : layout.gateway_cores;
+}
+
 class Engine {
  public:
   explicit Engine(NodeContext& context)
       : context_(context),
         publisher_(feed_loop_, context),
         matcher_(match_loop_, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
-                 context.get_gateway_cores(), [this](SliceIndex index) { raise_demand({0, index + 1}); }),
+                 select_match_cores(context), context.get_lane_layout().is_polling,
+                 [this](SliceIndex index) { raise_demand({0, index + 1}); }),
         window_client_(match_loop_, context, [this](const FlowWindow& window) { handle_window(window); }) {}
 
   [[noreturn]] void run_threads() {

@@ -6,9 +6,9 @@
 namespace lomond {
 
 void run_gateway_node(NodeContext& context) {
-  const std::uint32_t index = context.get_node().role_index;
+  const LaneLayout& layout = context.get_lane_layout();
   // An engine selects its thread by the core from which the gateway connects.
-  if (const CoreList cores = context.get_gateway_cores(); index < cores.size()) join_lane(cores[index]);
+  pin_step_thread(select_core(layout.gateway_cores, context.get_node().role_index), layout.is_polling);
   EventLoop loop;
   TapeClock clock;
   WindowClient window_client(loop, context, [&](const FlowWindow& window) { clock = window.clock; });

@@ -1,54 +1,76 @@
 #include "cluster/lane_layout.h"
 
+#include <cmath>
+
 namespace lomond {
 namespace {
 
-// Three replicas and two relays.
-constexpr std::size_t kCommitThreadCount = 5;
 // A session moves only if its new lane then has this share less load than its old lane had, so noise moves none.
 constexpr double kMinLaneImbalance = 0.08;
 
-// Polling may take a third of the machine at most.
-bool has_commit_cores(std::size_t core_count) { return core_count >= 3 * kCommitThreadCount; }
+// Below this, the nine threads that poll would leave too few cores for the rest.
+constexpr std::size_t kMinPollingCoreCount = 16;
+constexpr std::size_t kReplicaCoreCount = 3;
+constexpr std::size_t kRelayCoreCount = 2;
+// Each stage's share of the other cores follows its share of the CPU time of a step.
+constexpr double kGatewayShare = 0.11;
+constexpr double kEngineShare = 0.08;
+constexpr double kLiveLaneShare = 0.26;
+constexpr double kSimLaneShare = 0.19;
+
+std::size_t count_stage_cores(double share, std::size_t core_count, std::size_t strategy_count) {
+  const auto other_core_count = static_cast<double>(core_count - kReplicaCoreCount - kRelayCoreCount);
+  return std::min<std::size_t>(std::lround(share * other_core_count), strategy_count);
+}
 
 }  // namespace
 
-CoreList LaneLayout::get_gateway_cores(std::size_t gateway_count, std::size_t strategy_count) const {
-  if (gateway_count < std::min(lane_cores.size(), strategy_count)) return {};
-  return {lane_cores.begin(), lane_cores.begin() + std::min<std::ptrdiff_t>(gateway_count, std::ssize(lane_cores))};
+CoreList select_core(const CoreList& cores, std::size_t index) {
+  return cores.empty() ? CoreList() : CoreList{cores[index % cores.size()]};
 }
 
-std::size_t count_lanes(std::size_t core_count, std::size_t strategy_count) {
-  // A polling lane looks busy to the kernel, so the feed and the replays need other cores.
-  const std::size_t limit = has_commit_cores(core_count) ? (core_count - kCommitThreadCount) * 2 / 3 : core_count;
-  return std::min<std::size_t>(get_tuning("LANES", limit), 2 * strategy_count);
+std::size_t count_gateways(std::size_t core_count, std::size_t strategy_count) {
+  if (core_count < kMinPollingCoreCount) return std::min(core_count, strategy_count);
+  return count_stage_cores(kGatewayShare, core_count, strategy_count);
 }
 
 LaneLayout plan_lane_layout(const RunRecord& record, CoreList cores) {
   const RunSpec& spec = record.spec;
   if (cores.empty() || !record.cluster_file.empty() || record.kind != RunKind::kParity ||
-      spec.clock != ClockMode::kVirtual)
+      spec.clock != ClockMode::kVirtual || !get_tuning("PIN", 1)) {
     return {};
+  }
   // Simultaneous small runs get different cores. The last core, which a disk with one queue interrupts, stays last.
   std::rotate(cores.begin(), cores.begin() + static_cast<std::ptrdiff_t>(record.run_id % cores.size()),
               cores.end() - 1);
-  LaneLayout layout;
-  auto core = cores.begin();
-  if (has_commit_cores(cores.size()) && spec.cluster.hosts == 1 && spec.cluster.journal_groups == 1) {
-    for (CoreList& replica_cores : layout.replica_cores) replica_cores = {*core++};
-    layout.live_relay_cores = {*core++};
-    layout.sim_relay_cores = {*core++};
-  }
-  layout.lane_cores.assign(core, core + static_cast<std::ptrdiff_t>(count_lanes(cores.size(), spec.strategies.size())));
-  if (get_tuning("EXCLUDE", 0)) core += layout.lane_cores.size();
-  layout.shared_cores.assign(core, cores.end());
-  if (!get_tuning("PIN", 1)) layout.lane_cores.clear();
-  return layout;
-}
+  auto next_core = cores.begin();
+  const auto take_cores = [&](std::size_t count) {
+    const auto first_core = next_core;
+    std::advance(next_core, count);
+    return CoreList(first_core, next_core);
+  };
 
-void join_lane(int core) {
-  set_thread_cores({core});
-  set_thread_class(static_cast<ThreadClass>(get_tuning("GATEWAY_CLASS", 1)));
+  if (cores.size() < kMinPollingCoreCount || spec.cluster.hosts > 1 || spec.cluster.journal_groups > 1) {
+    // Lane n is served by gateway n modulo the gateway count. A gateway with several lanes is not pinned.
+    const std::size_t lane_count = std::min(cores.size(), spec.strategies.size());
+    return {.live_lane_cores = cores,
+            .sim_lane_cores = cores,
+            .gateway_cores = take_cores(spec.cluster.gateways >= lane_count ? lane_count : 0)};
+  }
+  const auto take_share = [&](double share) {
+    return take_cores(count_stage_cores(share, cores.size(), spec.strategies.size()));
+  };
+  LaneLayout layout{.is_polling = true,
+                    .live_lane_cores = take_share(kLiveLaneShare),
+                    .sim_lane_cores = take_share(kSimLaneShare),
+                    .gateway_cores = take_share(kGatewayShare),
+                    .engine_cores = take_share(kEngineShare),
+                    .replica_cores = take_cores(kReplicaCoreCount),
+                    .relay_cores = take_cores(kRelayCoreCount),
+                    .shared_cores = {next_core, cores.end()}};
+  layout.spare_cores = layout.live_lane_cores;
+  std::ranges::copy(layout.sim_lane_cores, std::back_inserter(layout.spare_cores));
+  return layout;
 }
 
 void balance_lanes(std::span<SessionLoad> sessions, std::size_t lane_count) {

@@ -1,5 +1,5 @@
-// Divides a machine's cores among the threads of dependent steps. A lane is a core that runs some sessions' workers,
-// their gateway and the engines' threads for that gateway, so that a step wakes no other core. See journal/lanes.md.
+// Divides a machine's cores among the threads of dependent steps. A lane is a core to which the workers of some
+// sessions are pinned. See journal/lanes.md.
 #pragma once
 
 #include "io/scheduling.h"
@@ -9,25 +9,27 @@ namespace lomond {
 
 // An empty list leaves a thread's cores unchanged.
 struct LaneLayout {
-  CoreList lane_cores;
-  CoreList shared_cores;  // For all threads without a core of their own.
-  // On a machine with enough cores, each of these threads has one to itself. They and the lanes then poll.
-  std::array<CoreList, 3> replica_cores;
-  CoreList live_relay_cores;
-  CoreList sim_relay_cores;
-
-  // Lane n is served by gateway n modulo gateway_count. A gateway with several lanes is not pinned.
-  CoreList get_gateway_cores(std::size_t gateway_count, std::size_t strategy_count) const;
+  // With enough cores, each stage of a step has its own and polls, so that no step needs an interrupt. Otherwise every
+  // core is a lane that also runs its sessions' gateway and a thread of each engine.
+  bool is_polling = false;
+  CoreList live_lane_cores;
+  CoreList sim_lane_cores;
+  CoreList gateway_cores;
+  CoreList engine_cores;
+  CoreList replica_cores;
+  CoreList relay_cores;   // Of `live` and `sim`.
+  CoreList shared_cores;  // For the feed, the replays and the workers that are on no lane.
+  CoreList spare_cores;   // Workers also use these while the shared cores are saturated.
 };
 
-// Returns the number of lanes that `strategy_count` sessions on each of `sim` and `live` use.
-std::size_t count_lanes(std::size_t core_count, std::size_t strategy_count);
+// Returns the core of the index-th thread that `cores` serve, or none.
+CoreList select_core(const CoreList& cores, std::size_t index);
+
+// Returns the number of gateways that gives each a core.
+std::size_t count_gateways(std::size_t core_count, std::size_t strategy_count);
 
 // The layout is empty unless the run has dependent steps in virtual time, all on this machine.
 LaneLayout plan_lane_layout(const RunRecord& record, CoreList cores);
-
-// Moves the calling thread of a gateway or an engine to a lane.
-void join_lane(int core);
 
 struct SessionLoad {
   std::size_t lane_index = 0;

@@ -63,16 +63,17 @@ class MatchServer::MatchThread {
   MatchResult result_;
 };
 
-MatchServer::MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key, const CoreList& gateway_cores,
-                         const std::function<void(SliceIndex)>& request_slice)
-    : gateway_cores_(gateway_cores),
+MatchServer::MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key, const CoreList& cores,
+                         bool is_polling, const std::function<void(SliceIndex)>& request_slice)
+    : cores_(cores),
       listener_(loop, std::move(socket), [this](FileDescriptor client) { assign_connection(std::move(client)); }) {
-  for (std::size_t index = 0; index < std::max<std::size_t>(gateway_cores.size(), 1); ++index) {
-    start_thread([this, index, &thread = *threads_.emplace_back(std::make_unique<MatchThread>(key, request_slice))] {
-      if (!gateway_cores_.empty()) join_lane(gateway_cores_[index]);
-      pthread_setname_np(pthread_self(), "lomond-match");
-      thread.loop.run_forever();
-    });
+  for (std::size_t index = 0; index < std::max<std::size_t>(cores.size(), 1); ++index) {
+    start_thread(
+        [this, index, is_polling, &thread = *threads_.emplace_back(std::make_unique<MatchThread>(key, request_slice))] {
+          pin_step_thread(select_core(cores_, index), is_polling);
+          pthread_setname_np(pthread_self(), "lomond-match");
+          thread.loop.run_forever();
+        });
   }
 }
 
@@ -92,7 +93,7 @@ void MatchServer::assign_connection(FileDescriptor socket) {
   int core = 0;
   socklen_t size = sizeof(core);
   check_system_call(getsockopt(socket.get(), SOL_SOCKET, SO_INCOMING_CPU, &core, &size), "getsockopt");
-  MatchThread& thread = *threads_[(std::ranges::find(gateway_cores_, core) - gateway_cores_.begin()) % threads_.size()];
+  MatchThread& thread = *threads_[(std::ranges::find(cores_, core) - cores_.begin()) % threads_.size()];
   thread.loop.post_callback([&thread, shared_socket = std::make_shared<FileDescriptor>(std::move(socket))] {
     thread.channels.adopt_socket(std::move(*shared_socket));
   });

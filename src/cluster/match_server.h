@@ -10,9 +10,9 @@ namespace lomond {
 
 class MatchServer {
  public:
-  // Starts a thread on each of gateway_cores, or one on any core if there are none, so the server must live as long as
+  // Starts a thread on each of `cores`, or one on any core if there are none, so the server must live as long as
   // the process. Those threads call request_slice for a slice that has not been added yet.
-  MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key, const CoreList& gateway_cores,
+  MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key, const CoreList& cores, bool is_polling,
               const std::function<void(SliceIndex)>& request_slice);
   ~MatchServer();
 
@@ -24,7 +24,7 @@ class MatchServer {
 
   void assign_connection(FileDescriptor socket);
 
-  CoreList gateway_cores_;
+  CoreList cores_;
   std::vector<std::unique_ptr<MatchThread>> threads_;
   SliceIndex first_slice_ = 0;
   Listener listener_;

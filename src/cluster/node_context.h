@@ -20,9 +20,6 @@ class NodeContext {
   const NodeLaunch& get_launch() const { return launch_; }
   const RunRecord& get_record() const { return launch_.plan.record; }
   const LaneLayout& get_lane_layout() const { return lane_layout_; }
-  CoreList get_gateway_cores() const {
-    return lane_layout_.get_gateway_cores(get_spec().cluster.gateways, get_spec().strategies.size());
-  }
   const RunSpec& get_spec() const { return get_record().spec; }
   const std::vector<NodeSpec>& get_topology() const { return topology_; }
   const NodeSpec& get_node() const { return topology_[launch_.node_index]; }

@@ -56,7 +56,7 @@ void apply_default_shape(RunSpec& spec) {
   const std::uint64_t tape_size = std::filesystem::file_size(spec.tape_path, error);
   ClusterShape& shape = spec.cluster;
   set_default(shape.engines, get_core_count() / 4, 2, 8);
-  set_default(shape.gateways, std::min(count_lanes(get_core_count(), spec.strategies.size()), spec.strategies.size()));
+  set_default(shape.gateways, count_gateways(get_core_count(), spec.strategies.size()));
   set_default(shape.hosts, spec.strategies.size() / 400 + 1, 1, 16);
   set_default(shape.journal_groups, 1);
   set_default(shape.slice_messages, std::bit_floor(tape_size / kBytesPerMessage / kTargetSliceCount), 1 << 14, 1 << 19);

@@ -4,11 +4,23 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
+#include <fstream>
+
 #include "base/parallel.h"
 #include "cluster/strategy_limits.h"
 #include "runtime/session_reader.h"
 
 namespace lomond {
+namespace {
+
+constexpr Duration kSaturationCheckInterval = kSecond;
+
+WorkerCores select_worker_cores(const LaneLayout& layout, SessionPath path) {
+  return {path == SessionPath::kLive ? layout.live_lane_cores : layout.sim_lane_cores, layout.shared_cores,
+          layout.spare_cores};
+}
+
+}  // namespace
 
 WorkerPool::Worker::Worker(WorkerPool& pool, WorkerLaunch worker_launch)
     : launch(std::move(worker_launch)),
@@ -38,8 +50,8 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
       ring_(read_only_ring_.get(), false),
       wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       on_demand_change_(std::move(on_demand_change)),
-      lane_count_(context.get_lane_layout().lane_cores.empty() ? context.get_node().gateway_indices.size()
-                                                               : context.get_lane_layout().lane_cores.size()),
+      cores_(select_worker_cores(context.get_lane_layout(), context.get_node().path)),
+      lane_count_(cores_.lanes.empty() ? context.get_node().gateway_indices.size() : cores_.lanes.size()),
       limit_check_(loop, [this] { enforce_limits(); }) {
   loop.watch_descriptor(wakeup_.get(), EPOLLIN, [this](std::uint32_t) {
     eventfd_t count = 0;
@@ -55,11 +67,11 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
     const std::size_t lane_offset = assignment.path == SessionPath::kLive ? 0 : context.get_spec().strategies.size();
     session_loads_.push_back({(lane_offset + assignment.strategy_index) % lane_count_});
     start_worker(workers_.emplace_back(
-        *this,
-        WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster,
-                     launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
-                     context.get_lane_layout().lane_cores, workers_.size(), context.get_node().gateway_indices}));
+        *this, WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster,
+                            launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
+                            cores_, workers_.size(), context.get_node().gateway_indices}));
   }
+  if (!cores_.spare.empty() && get_tuning("SPARE", 1)) saturation_check_.schedule_periodic(kSaturationCheckInterval);
   limit_check_.schedule_periodic(HangDetector::kCheckInterval);
 }
 
@@ -70,12 +82,11 @@ void WorkerPool::start_relays() {
   const bool has_ticks = uses_ticks(path, context_.get_spec().clock);
   while (relays_.size() < std::clamp<std::size_t>(has_ticks ? get_core_count() / 8 : 1, 1, 4)) {
     relays_.emplace_back(context_.get_directory().get_journal_groups(), context_.get_launch().key, max_lead);
-    start_thread([path, &layout = context_.get_lane_layout(), &relay = relays_.back()] {
-      const CoreList& cores = path == SessionPath::kLive ? layout.live_relay_cores : layout.sim_relay_cores;
+    start_thread([this, path, &layout = context_.get_lane_layout(), &relay = relays_.back()] {
       pthread_setname_np(pthread_self(), "lomond-relay");
-      if (path != SessionPath::kReplay && !cores.empty()) {
-        set_thread_cores(cores);
-        relay.enable_polling(layout.lane_cores);
+      if (path != SessionPath::kReplay && layout.is_polling) {
+        set_thread_cores(select_core(layout.relay_cores, path == SessionPath::kLive ? 0 : 1));
+        relay.enable_polling(cores_.lanes);
       }
       for (;;) relay.run_once();
     });
@@ -110,9 +121,20 @@ void WorkerPool::assign_lanes() {
     double& load = session_loads_[worker.launch.session_index].load;
     load = kLoadDecay * load + static_cast<double>(std::max<Duration>(worker.get_page().lane_cpu_time.exchange(0), 0));
   }
-  if (get_tuning("BALANCE", 1)) balance_lanes(session_loads_, lane_count_);
+  balance_lanes(session_loads_, lane_count_);
   for (const Worker& worker : workers_)
     worker.get_page().lane_index = session_loads_[worker.launch.session_index].lane_index;
+}
+
+// Other work on a lane delays its steps, so it is allowed only while that work limits the run.
+void WorkerPool::check_core_saturation() {
+  constexpr double kSaturatedIdleShare = 0.01;
+  constexpr double kRelievedIdleShare = 0.1;
+  const double idle_share = shared_core_meter_.measure_idle_share(std::ifstream("/proc/stat"));
+  if (idle_share > kSaturatedIdleShare && idle_share < kRelievedIdleShare) return;
+  const bool is_saturated = idle_share <= kSaturatedIdleShare;
+  if (is_saturated) ++get_counter("shared_core_saturations");
+  for (const Worker& worker : workers_) worker.get_page().may_use_spare_cores = is_saturated;
 }
 
 void WorkerPool::kill_one_worker() {

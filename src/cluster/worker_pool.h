@@ -8,6 +8,8 @@
 #include "cluster/failure_tracker.h"
 #include "cluster/flow_window.h"
 #include "cluster/node_context.h"
+#include "cluster/worker_scheduler.h"
+#include "io/idle_meter.h"
 #include "journal/commit_relay.h"
 
 namespace lomond {
@@ -21,7 +23,7 @@ struct WorkerLaunch {
   std::uint64_t run_id = 0;
   std::string builds_directory;
   NodeIndex host_index = 0;
-  CoreList lane_cores;
+  WorkerCores cores;
   std::size_t session_index = 0;  // Among the host's sessions.
   std::vector<std::uint32_t> gateway_indices;
 
@@ -74,6 +76,7 @@ class WorkerPool {
 
   double read_position(const Worker& worker) const;
   void assign_lanes();
+  void check_core_saturation();
   void start_relays();
   void start_worker(Worker& worker);
   void handle_exit(Worker& worker, const ProcessExit& process_exit);
@@ -88,9 +91,12 @@ class WorkerPool {
   EventLoop::Callback on_demand_change_;
   std::deque<CommitRelay> relays_;
   std::list<Worker> workers_;
+  const WorkerCores cores_;
   const std::size_t lane_count_;
   std::vector<SessionLoad> session_loads_;  // By session index.
   SliceIndex assignment_slice_ = 0;
+  IdleMeter shared_core_meter_{cores_.shared};
+  Timer saturation_check_{loop_, [this] { check_core_saturation(); }};
   Timer limit_check_;
 };
 

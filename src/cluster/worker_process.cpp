@@ -73,8 +73,7 @@ class Worker {
 
   RingSource::Options make_ring_options() {
     RingSource::Options options{launch_.config.strategy.symbols, launch_.has_ticks()};
-    if (launch_.has_dependent_steps() && !launch_.has_ticks())
-      options.on_release = [this] { scheduler_.update_schedule(); };
+    if (!launch_.has_ticks()) options.on_release = [this] { scheduler_.update_schedule(); };
     if (path_ != SessionPath::kLive) return options;
     options.fetch_live_snapshot = [this](PartitionId partition, Timestamp time) {
       return fetch_glimpse_snapshot(
@@ -100,7 +99,7 @@ class Worker {
     } else {
       OrderLoop loop(launch_.config, venue);
       LocalVenue predictor(launch_.config, slices_);
-      if (get_tuning("OVERLAP", 1)) loop.set_predictor(predictor);
+      loop.set_predictor(predictor);
       if (is_bug_planted("late_report")) loop.plant_late_report(5);
       run_session(setup, store_, slices_, loop, get_page().monitor);
     }
@@ -131,7 +130,7 @@ class Worker {
   ClusterDirectory directory_;
   SharedMapping ring_;
   SharedMapping page_;
-  WorkerScheduler scheduler_{get_page(), launch_.lane_cores};
+  WorkerScheduler scheduler_{get_page(), launch_.cores};
   std::string stream_;
   std::unique_ptr<JournalStore> journal_;
   RelayedStore store_;

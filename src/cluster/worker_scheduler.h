@@ -1,4 +1,4 @@
-// Keeps a `sim` or `live` worker on the lane and in the scheduling class that its host assigns.
+// Keeps a worker on the cores and in the scheduling class that its host assigns.
 #pragma once
 
 #include "adapters/slice_ring.h"
@@ -6,10 +6,17 @@
 
 namespace lomond {
 
+// A host's part of the LaneLayout.
+struct WorkerCores {
+  CoreList lanes;
+  CoreList shared;
+  CoreList spare;
+};
+
 class WorkerScheduler {
  public:
-  WorkerScheduler(WorkerPage& page, CoreList lane_cores)
-      : page_(page), lane_cores_(std::move(lane_cores)), lane_index_(page.lane_index) {}
+  WorkerScheduler(WorkerPage& page, WorkerCores cores)
+      : page_(page), cores_(std::move(cores)), current_cores_(cores_.shared), lane_index_(page.lane_index) {}
 
   // Call it on the session's thread, between slices. Moving to another gateway is cheapest then.
   void update_schedule();
@@ -17,15 +24,15 @@ class WorkerScheduler {
 
  private:
   WorkerPage& page_;
-  const CoreList lane_cores_;
-  const CoreList shared_cores_ = get_thread_cores();
+  const WorkerCores cores_;
+  CoreList current_cores_;
   std::uint32_t lane_index_;
-  bool is_pinned_ = false;
-  bool is_urgent_ = true;
+  bool is_on_lane_ = false;
+  std::optional<bool> is_urgent_;
   Duration last_cpu_time_ = 0;
   std::uint64_t last_step_count_ = 0;
   // Sums in which each slice counts half as much as the next.
-  Duration recent_cpu_time_ = 0;
+  double recent_cpu_time_ = 0;
   double recent_step_count_ = 0;
 };
 

@@ -8,9 +8,7 @@ namespace lomond {
 
 CoreWaker::CoreWaker(int core)
     : thread_([this, core](const std::stop_token& stop_token) {
-        set_thread_cores({core});
-        set_thread_class(static_cast<ThreadClass>(get_tuning("WAKER_CLASS", 2)));
-        set_thread_spinning(true);
+        pin_step_thread({core}, true);
         pthread_setname_np(pthread_self(), "lomond-waker");
         serve_requests(stop_token);
       }) {}
@@ -31,7 +29,6 @@ void CoreWaker::serve_requests(const std::stop_token& stop_token) {
   const std::function<bool()> has_work = [&] {
     return urgent_requests_.read_available() + other_requests_.read_available() > 0 || stop_token.stop_requested();
   };
-  const bool wakes_all = get_tuning("WAKE_ALL", 0);
   while (!stop_token.stop_requested()) {
     if (!spin_until(has_work)) {
       is_sleeping_.exchange(true);
@@ -40,7 +37,6 @@ void CoreWaker::serve_requests(const std::stop_token& stop_token) {
     }
     // One at a time, so that an urgent request waits for at most one other thread.
     if (urgent_requests_.consume_all(Futex::wake_waiters) == 0) {
-      if (wakes_all) other_requests_.consume_all(Futex::wake_waiters);
       other_requests_.consume_one(Futex::wake_waiters);
     }
     sched_yield();

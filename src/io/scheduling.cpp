@@ -57,25 +57,25 @@ void set_thread_class(ThreadClass thread_class) {
   } attributes{.size = sizeof(attributes),
                .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : SCHED_BATCH),
                .niceness = thread_class == ThreadClass::kBulk ? std::max(niceness, kBulkNiceness) : niceness,
-               .runtime_ns = thread_class <= ThreadClass::kChained ? 100'000U : 0U};
+               .runtime_ns = is_urgent ? 100'000U : 0U};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 void set_thread_spinning(bool is_enabled) { is_spinning_enabled = is_enabled; }
 
-void dedicate_cores(const CoreList& cores) {
+void pin_step_thread(const CoreList& cores, bool is_spinning) {
+  if (cores.empty()) return;
   set_thread_cores(cores);
-  set_thread_spinning(!cores.empty());
+  set_thread_spinning(is_spinning);
+  if (is_spinning || get_tuning("BATCH", 0)) set_thread_class(ThreadClass::kNormal);
 }
 
 bool spin_until(const std::function<bool()>& is_done) {
   if (!is_spinning_enabled) return false;
   using Clock = std::chrono::steady_clock;
-  // The yield lets an engine's thread run on its gateway's core.
+  // The yield lets the other threads of this core run.
   for (const auto deadline = Clock::now() + std::chrono::milliseconds(2); Clock::now() < deadline; sched_yield()) {
     if (is_done()) return true;
-    static const long pause_count = get_tuning("PAUSE", 0);
-    for (long index = 0; index < pause_count; ++index) __builtin_ia32_pause();
   }
   return false;
 }

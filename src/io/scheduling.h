@@ -9,10 +9,9 @@
 namespace lomond {
 
 enum class ThreadClass : std::uint8_t {
-  kUrgent,   // On a dependent step. A short time slice makes Linux 6.12 and later run it as soon as it wakes.
-  kChained,  // As kUrgent, but lets the thread that wakes it on the same core finish first.
-  kNormal,   // Does not preempt other threads when it wakes.
-  kBulk,     // As kNormal, with a lower weight for good.
+  kUrgent,  // On a dependent step. A short time slice makes Linux 6.12 and later run it as soon as it wakes.
+  kNormal,  // Does not preempt other threads when it wakes.
+  kBulk,    // As kNormal, with a lower weight for good.
 };
 
 using CoreList = std::vector<int>;
@@ -28,8 +27,8 @@ std::int64_t get_thread_cpu_time();
 
 // Makes only the calling thread poll briefly before it sleeps, because waking a halted core takes 30 to 80 us.
 void set_thread_spinning(bool is_enabled);
-// Moves the thread to a core that no other uses, and lets it spin. Does nothing if `cores` is empty.
-void dedicate_cores(const CoreList& cores);
+// Does nothing if `cores` is empty. Threads that spin yield to each other instead of preempting.
+void pin_step_thread(const CoreList& cores, bool is_spinning);
 // Returns true if the thread may spin and is_done returns true within 2 ms.
 bool spin_until(const std::function<bool()>& is_done);
 

@@ -26,7 +26,7 @@ constexpr std::size_t kMaxRepliesPerPass = 8;
 constexpr Duration kRelayPollPeriod = 2 * kMillisecond;
 constexpr Duration kMaxDeferral = 8 * kMillisecond;
 // A CoreWaker gets no turn while a long computation has its core. A direct wake-up preempts that.
-const Duration kMaxDelegatedWakeupDelay = get_tuning("FALLBACK", 250) * kMicrosecond;
+constexpr Duration kMaxDelegatedWakeupDelay = 250 * kMicrosecond;
 
 }  // namespace
 
@@ -59,7 +59,6 @@ class CommitRelay::Implementation {
   void enable_polling(const CoreList& lane_cores) {
     may_poll_ = true;
     for (const int core : lane_cores) {
-      if (!get_tuning("WAKERS", 1)) break;
       wakers_.resize(std::max<std::size_t>(wakers_.size(), core + 1));
       wakers_[core] = std::make_unique<CoreWaker>(core);
     }

@@ -71,8 +71,11 @@ RecordBatch StreamLog::read_tail(std::uint64_t first_index, std::uint64_t end_in
   LOMOND_CHECK(get_tail_index() <= first_index && first_index <= end_index && end_index <= state.record_count,
                "records [{}, {}) of stream {} are outside the tail [{}, {})", first_index, end_index, name,
                get_tail_index(), state.record_count);
-  const Boundary& start = *std::prev(std::ranges::upper_bound(boundaries_, first_index, {}, &Boundary::index));
-  const Boundary& end = *std::ranges::lower_bound(boundaries_, end_index, {}, &Boundary::index);
+  // Most reads are of the last batch, for the write-ahead log.
+  std::span boundaries(boundaries_);
+  if (boundaries.size() > 2 && boundaries.last(2).front().index <= first_index) boundaries = boundaries.last(2);
+  const Boundary& start = *std::prev(std::ranges::upper_bound(boundaries, first_index, {}, &Boundary::index));
+  const Boundary& end = *std::ranges::lower_bound(boundaries, end_index, {}, &Boundary::index);
   const ByteSpan records = tail_.get_batch().records.subspan(start.offset, end.offset - start.offset);
   return slice_batch({start.index, end.index, start.digest, end.digest, records}, first_index, end_index);
 }

@@ -26,6 +26,7 @@ std::uint64_t derive_source_key(const SessionConfig& config, std::string_view so
 
 DelaySampler::DelaySampler(const DelayDistribution& distribution, std::uint64_t key)
     : kind_(distribution.kind), key_(key), values_(distribution.values) {
+  if (kind_ == DelayDistribution::Kind::kConstant) constant_delay_ = values_.at(0);
   if (kind_ == DelayDistribution::Kind::kEmpirical) samples_ = read_delay_samples(distribution);
   if (kind_ != DelayDistribution::Kind::kLogUniform) return;
   constexpr std::size_t kIntervalCount = 1 << kQuantileBits;
@@ -36,6 +37,14 @@ DelaySampler::DelaySampler(const DelayDistribution& distribution, std::uint64_t 
       values_[index] = compute_geometric_mean(values_[index - step], values_[index + step]);
     }
   }
+}
+
+Duration DelaySampler::draw_variable_delay(std::uint64_t sequence) const {
+  const std::uint64_t bits = draw_random(key_, sequence);
+  if (kind_ == DelayDistribution::Kind::kEmpirical) return samples_[scale_random(bits, samples_.size())];
+  const Duration* quantile = &values_[bits >> (64 - kQuantileBits)];
+  const auto offset = static_cast<Duration>(scale_random(bits << kQuantileBits, quantile[1] - quantile[0]));
+  return (quantile[0] + offset + (1 << (kFractionBits - 1))) >> kFractionBits;
 }
 
 Environment::Environment(const SessionConfig& config)

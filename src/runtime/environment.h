@@ -11,19 +11,17 @@ class DelaySampler {
   DelaySampler(const DelayDistribution& distribution, std::uint64_t key);
 
   Duration draw_delay(std::uint64_t sequence) const {
-    if (kind_ == DelayDistribution::Kind::kConstant) return values_[0];
-    const std::uint64_t bits = draw_random(key_, sequence);
-    if (kind_ == DelayDistribution::Kind::kEmpirical) return samples_[scale_random(bits, samples_.size())];
-    const Duration* quantile = &values_[bits >> (64 - kQuantileBits)];
-    const auto offset = static_cast<Duration>(scale_random(bits << kQuantileBits, quantile[1] - quantile[0]));
-    return (quantile[0] + offset + (1 << (kFractionBits - 1))) >> kFractionBits;
+    return kind_ == DelayDistribution::Kind::kConstant ? constant_delay_ : draw_variable_delay(sequence);
   }
 
  private:
   static constexpr int kQuantileBits = 8;
   static constexpr int kFractionBits = 16;
 
+  Duration draw_variable_delay(std::uint64_t sequence) const;
+
   DelayDistribution::Kind kind_;
+  Duration constant_delay_ = 0;
   std::uint64_t key_;
   std::vector<Duration> values_;       // For kLogUniform: fixed-point quantiles, between which draws interpolate.
   std::span<const Duration> samples_;  // For kEmpirical.
@@ -34,7 +32,7 @@ class Environment {
   explicit Environment(const SessionConfig& config);
 
   // Includes the recovery delay if the event is drawn as lost.
-  Duration draw_feed_delay(std::uint64_t sequence) const {
+  [[gnu::always_inline]] Duration draw_feed_delay(std::uint64_t sequence) const {
     const bool is_lost = loss_threshold_ != 0 && draw_random(loss_key_, sequence) >> 1 < loss_threshold_;
     return feed_.draw_delay(sequence) + (is_lost ? recovery_.draw_delay(sequence) : 0);
   }

@@ -42,6 +42,7 @@ void EventMerger::merge_batch() {
   if (streams_.size() > 1) sort_batch(count, first_key, last_key);
   batch_[count] = {};
   next_ = batch_.data();
+  next_upcoming_event_ = upcoming_events_.data();
 }
 
 // Assumes that the longest stream has its average share of the batch.
@@ -65,6 +66,11 @@ std::size_t EventMerger::gather_events(Stream& stream, TapeKey end_key, std::siz
     __builtin_prefetch(event + kPrefetchDistance);
     batch_[count++] = {key, event++};
     key = event == stream.end ? kMaxTapeKey : std::max(key, event->key);
+  }
+  const std::size_t size = event - stream.head.event;
+  upcoming_events_.resize(batch_.size());
+  for (std::size_t offset = 0; offset < size; ++offset) {
+    upcoming_events_[count - size + offset] = event + std::min<std::size_t>(offset, stream.end - event);
   }
   stream.head = {key, event};
   return count;

@@ -23,6 +23,7 @@ class EventMerger {
 
   const MarketEvent* take_event() {
     __builtin_prefetch(next_[kPrefetchDistance].event);
+    __builtin_prefetch(*next_upcoming_event_++, 0, kLevel2Locality);
     const MarketEvent* event = next_++->event;
     if (next_->key == kMaxTapeKey) [[unlikely]] {
       merge_batch();
@@ -32,6 +33,8 @@ class EventMerger {
 
  private:
   static constexpr std::size_t kPrefetchDistance = 16;
+
+  static constexpr int kLevel2Locality = 2;
 
   struct Entry {
     TapeKey key = kMaxTapeKey;
@@ -56,6 +59,10 @@ class EventMerger {
   std::vector<Entry> batch_;     // Its events are followed by an empty entry and kPrefetchDistance unused ones.
   std::vector<Entry> scratch_;
   const Entry* next_ = nullptr;
+  // One address per event of the batch: those that the next batch has if each stream keeps its share. Loading them
+  // during delivery hides their latency.
+  std::vector<const void*> upcoming_events_;
+  const void* const* next_upcoming_event_ = nullptr;
 };
 
 }  // namespace lomond

@@ -24,20 +24,22 @@ CoreList make_cores(int core_count) {
   return cores;
 }
 
-TEST(LaneLayoutTest, PartitionsThePermittedCores) {
-  for (const int core_count : {1, 2, 8, 15, 32, 96}) {
-    for (const std::uint64_t run_id : {0, 7, 31}) {
+TEST(LaneLayoutTest, GivesEachStageItsOwnCoresOnALargeMachine) {
+  for (const int core_count : {16, 32, 96}) {
+    for (const auto& [strategy_count, run_id] : {std::pair(1, 0), {5, 7}, {300, 31}}) {
       const CoreList cores = make_cores(core_count);
-      const LaneLayout layout = plan_lane_layout(make_parity_run(300, run_id), cores);
-      CoreList assigned_cores = layout.shared_cores;
-      for (const CoreList& dedicated : {layout.replica_cores[0], layout.replica_cores[1], layout.replica_cores[2],
-                                        layout.live_relay_cores, layout.sim_relay_cores}) {
-        ASSERT_EQ(dedicated.size(), core_count >= 15 ? 1 : 0);
-        for (const int core : dedicated) EXPECT_EQ(std::ranges::count(layout.lane_cores, core), 0);
-        std::ranges::copy(dedicated, std::back_inserter(assigned_cores));
+      const LaneLayout layout = plan_lane_layout(make_parity_run(strategy_count, run_id), cores);
+      CoreList assigned_cores;
+      for (const CoreList& stage :
+           {layout.live_lane_cores, layout.sim_lane_cores, layout.gateway_cores, layout.engine_cores,
+            layout.replica_cores, layout.relay_cores, layout.shared_cores}) {
+        EXPECT_FALSE(stage.empty());
+        std::ranges::copy(stage, std::back_inserter(assigned_cores));
       }
+      EXPECT_TRUE(layout.is_polling);
       EXPECT_TRUE(std::ranges::is_permutation(assigned_cores, cores));
-      EXPECT_EQ(std::set(layout.lane_cores.begin(), layout.lane_cores.end()).size(), count_lanes(core_count, 300));
+      EXPECT_EQ(layout.gateway_cores.size(), count_gateways(core_count, strategy_count));
+      EXPECT_EQ(layout.shared_cores.back(), cores.back());
     }
   }
 }
@@ -49,15 +51,19 @@ TEST(LaneLayoutTest, IsEmptyWithoutLocalDependentSteps) {
   records[2].cluster_file = "cluster.toml";
   for (const RunRecord& record : records) {
     const LaneLayout layout = plan_lane_layout(record, make_cores(32));
-    EXPECT_TRUE(layout.lane_cores.empty() && layout.shared_cores.empty()) << "index=" << &record - records.data();
+    EXPECT_TRUE(layout.live_lane_cores.empty() && layout.shared_cores.empty()) << "index=" << &record - records.data();
   }
 }
 
-TEST(LaneLayoutTest, PinsOnlyGatewaysThatServeOneLane) {
-  const LaneLayout layout = plan_lane_layout(make_parity_run(300), make_cores(8));
-  EXPECT_EQ(layout.get_gateway_cores(8, 300), layout.lane_cores);
-  EXPECT_EQ(layout.get_gateway_cores(3, 3), make_cores(3));
-  EXPECT_TRUE(layout.get_gateway_cores(3, 300).empty());
+TEST(LaneLayoutTest, PutsAGatewayOnEachLaneOfASmallMachine) {
+  RunRecord record = make_parity_run(300);
+  record.spec.cluster.gateways = count_gateways(8, 300);
+  const LaneLayout layout = plan_lane_layout(record, make_cores(8));
+  EXPECT_FALSE(layout.is_polling);
+  EXPECT_EQ(layout.live_lane_cores, make_cores(8));
+  EXPECT_EQ(layout.gateway_cores, make_cores(8));
+  record.spec.cluster.gateways = 3;
+  EXPECT_TRUE(plan_lane_layout(record, make_cores(8)).gateway_cores.empty());
 }
 
 TEST(LaneLayoutTest, BalancesUnevenSessionsOnce) {

@@ -16,7 +16,8 @@ namespace {
 using journal::RelayMailbox;
 using journal::RelayRequest;
 
-class CommitRelayTest : public testing::Test {
+// The parameter enables polling.
+class CommitRelayTest : public testing::TestWithParam<bool> {
  protected:
   static constexpr double kMaxLead = 4;
 
@@ -76,12 +77,13 @@ class CommitRelayTest : public testing::Test {
   ReplicaProcesses replicas_{directory_.get_path()};
   std::unique_ptr<JournalStore> store_ = replicas_.connect();
   CommitRelay relay_{{replicas_.get_resolvers()}, ReplicaProcesses::kKey, kMaxLead};
-  std::jthread relay_thread_{[this](const std::stop_token& token) {
+  std::jthread relay_thread_{[this, is_polling = GetParam()](const std::stop_token& token) {
+    if (is_polling) relay_.enable_polling(get_thread_cores());
     while (!token.stop_requested()) relay_.run_once();
   }};
 };
 
-TEST_F(CommitRelayTest, CommitsRecordsLargerThanTheMailbox) {
+TEST_P(CommitRelayTest, CommitsRecordsLargerThanTheMailbox) {
   for (const bool is_dependent : {true, false}) {
     const std::string stream = is_dependent ? "dependent" : "deferred";
     const Writer writer = open_writer(stream, {.is_dependent = is_dependent});
@@ -98,7 +100,7 @@ TEST_F(CommitRelayTest, CommitsRecordsLargerThanTheMailbox) {
   }
 }
 
-TEST_F(CommitRelayTest, RestartedWriterContinuesUntilAnotherFencesIt) {
+TEST_P(CommitRelayTest, RestartedWriterContinuesUntilAnotherFencesIt) {
   const Writer first_writer = open_writer("a");
   first_writer.sink->append_record(Bytes{1});
   first_writer.sink->wait_for_commit();
@@ -111,7 +113,7 @@ TEST_F(CommitRelayTest, RestartedWriterContinuesUntilAnotherFencesIt) {
   EXPECT_EQ(read_records("a"), std::vector<Bytes>{Bytes{1}});
 }
 
-TEST_F(CommitRelayTest, InvalidRequestFencesOnlyItsWriter) {
+TEST_P(CommitRelayTest, InvalidRequestFencesOnlyItsWriter) {
   const Writer invalid_writer = open_writer("invalid");
   const Writer valid_writer = open_writer("valid");
   invalid_writer.get_mailbox().request = std::bit_cast<RelayRequest>(std::uint8_t{200});
@@ -123,7 +125,7 @@ TEST_F(CommitRelayTest, InvalidRequestFencesOnlyItsWriter) {
   EXPECT_EQ(read_records("valid").size(), 1);
 }
 
-TEST_F(CommitRelayTest, HoldsTheLeaderUntilTheSlowestAdvancesOrSeals) {
+TEST_P(CommitRelayTest, HoldsTheLeaderUntilTheSlowestAdvancesOrSeals) {
   const Writer slowest = open_paced_writer("slowest", slowest_position);
   const Writer leader = open_paced_writer("leader", leader_position);
   leader_position = kMaxLead + 1;
@@ -137,6 +139,8 @@ TEST_F(CommitRelayTest, HoldsTheLeaderUntilTheSlowestAdvancesOrSeals) {
   slowest.sink->seal_stream();
   EXPECT_EQ(leader.sink->get_record_count(), 2);
 }
+
+INSTANTIATE_TEST_SUITE_P(Polling, CommitRelayTest, testing::Bool());
 
 }  // namespace
 }  // namespace lomond
