@@ -156,10 +156,10 @@ std::string find_order_race(const SessionPair& sessions, const UnequalPair& orde
 }  // namespace
 
 std::optional<std::string> find_race(const SessionPair& sessions, const TradingDifference& difference) {
-  std::optional<std::string> race;
-  if (difference.first_fill) race = find_fill_race(sessions, *difference.first_fill);
-  if (!race && difference.first_order) race = find_order_race(sessions, *difference.first_order);
-  return race;
+  std::optional<std::string> description;
+  if (difference.first_fill) description = find_fill_race(sessions, *difference.first_fill);
+  if (!description && difference.first_order) description = find_order_race(sessions, *difference.first_order);
+  return description;
 }
 
 }  // namespace lomond

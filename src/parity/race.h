@@ -5,9 +5,8 @@
 
 namespace lomond {
 
-// Returns one sentence.
-// Looks behind the first differing fill, and then behind the first differing order. Throws Error for a
-// damaged stream.
+// Returns one sentence on the race behind the first differing fill or, without one, behind the first differing order.
+// Throws Error for a damaged stream.
 std::optional<std::string> find_race(const SessionPair& sessions, const TradingDifference& difference);
 
 }  // namespace lomond
