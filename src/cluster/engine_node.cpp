@@ -1,4 +1,4 @@
-// An engine. One thread builds its partitions' books from the journal, one publishes them, and others match orders,
+// An engine. One thread builds its partitions' books from the journal, one publishes them, and one matches orders,
 // so that a dependent step never waits behind bulk work.
 #include <unistd.h>
 
@@ -76,18 +76,12 @@ class SlicePublisher {
   std::optional<FeedServer> server_;
 };
 
-CoreList select_match_cores(const NodeContext& context) {
-  const LaneLayout& layout = context.get_lane_layout();
-  return layout.is_polling ? select_core(layout.engine_cores, context.get_node().role_index) : layout.gateway_cores;
-}
-
 class Engine {
  public:
   explicit Engine(NodeContext& context)
       : context_(context),
         publisher_(feed_loop_, context),
         matcher_(match_loop_, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
-                 select_match_cores(context), context.get_lane_layout().is_polling,
                  [this](SliceIndex index) { raise_demand({0, index + 1}); }),
         window_client_(match_loop_, context, [this](const FlowWindow& window) { handle_window(window); }) {}
 
@@ -96,6 +90,7 @@ class Engine {
       if (context_.get_spec().clock == ClockMode::kVirtual) set_thread_class(ThreadClass::kNormal);
       feed_loop_.run_forever();
     });
+    pin_polling_thread(select_core(context_.get_lane_layout().engine_cores, context_.get_node().role_index));
     match_loop_.run_forever();
   }
 
@@ -122,6 +117,7 @@ class Engine {
   }
 
   void load_slices() {
+    set_thread_cores(context_.get_lane_layout().shared_cores);
     set_thread_class(ThreadClass::kBulk);
     const auto store = context_.get_directory().open_journal();
     while (!load_from(*store, wait_for_demand(0))) {

@@ -6,13 +6,11 @@
 namespace lomond {
 
 void run_gateway_node(NodeContext& context) {
-  const LaneLayout& layout = context.get_lane_layout();
-  // An engine selects its thread by the core from which the gateway connects.
-  pin_step_thread(select_core(layout.gateway_cores, context.get_node().role_index), layout.is_polling);
   EventLoop loop;
   TapeClock clock;
   WindowClient window_client(loop, context, [&](const FlowWindow& window) { clock = window.clock; });
   EngineRouter router(loop, context.get_directory());
+  pin_polling_thread(select_core(context.get_lane_layout().gateway_cores, context.get_node().role_index));
   if (context.get_record().kind == RunKind::kServe) {
     ClientGateway gateway(loop, context, router, clock, window_client);
     loop.run_forever();

@@ -38,7 +38,7 @@ void run_journal_node(NodeContext& context) {
                         .drop_unflushed_writes = can_lose_power(context.get_spec().faults),
                         .log_cores = cores});
   // The log thread, which stays urgent, preempts this one.
-  pin_step_thread(cores, true);
+  pin_polling_thread(cores);
   // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
   int remaining_poll_count = 200;
   Timer shutdown_poll(loop, [&] {

@@ -8,7 +8,7 @@ namespace {
 // A session moves only if its new lane then has this share less load than its old lane had, so noise moves none.
 constexpr double kMinLaneImbalance = 0.08;
 
-// Below this, the nine threads that poll would leave too few cores for the rest.
+// With fewer cores, those that poll would leave too few for the rest. Pinning without polling gains nothing.
 constexpr std::size_t kMinPollingCoreCount = 16;
 constexpr std::size_t kReplicaCoreCount = 3;
 constexpr std::size_t kRelayCoreCount = 2;
@@ -30,14 +30,16 @@ CoreList select_core(const CoreList& cores, std::size_t index) {
 }
 
 std::size_t count_gateways(std::size_t core_count, std::size_t strategy_count) {
-  if (core_count < kMinPollingCoreCount) return std::min(core_count, strategy_count);
+  if (core_count < kMinPollingCoreCount) return std::min(core_count, strategy_count) / 4;
   return count_stage_cores(kGatewayShare, core_count, strategy_count);
 }
 
 LaneLayout plan_lane_layout(const RunRecord& record, CoreList cores) {
   const RunSpec& spec = record.spec;
-  if (cores.empty() || !record.cluster_file.empty() || record.kind != RunKind::kParity ||
-      spec.clock != ClockMode::kVirtual || !get_tuning("PIN", 1)) {
+  const bool has_local_steps =
+      record.cluster_file.empty() && record.kind == RunKind::kParity && spec.clock == ClockMode::kVirtual;
+  if (!has_local_steps || cores.size() < kMinPollingCoreCount || spec.cluster.hosts > 1 ||
+      spec.cluster.journal_groups > 1) {
     return {};
   }
   // Simultaneous small runs get different cores. The last core, which a disk with one queue interrupts, stays last.
@@ -49,19 +51,10 @@ LaneLayout plan_lane_layout(const RunRecord& record, CoreList cores) {
     std::advance(next_core, count);
     return CoreList(first_core, next_core);
   };
-
-  if (cores.size() < kMinPollingCoreCount || spec.cluster.hosts > 1 || spec.cluster.journal_groups > 1) {
-    // Lane n is served by gateway n modulo the gateway count. A gateway with several lanes is not pinned.
-    const std::size_t lane_count = std::min(cores.size(), spec.strategies.size());
-    return {.live_lane_cores = cores,
-            .sim_lane_cores = cores,
-            .gateway_cores = take_cores(spec.cluster.gateways >= lane_count ? lane_count : 0)};
-  }
   const auto take_share = [&](double share) {
     return take_cores(count_stage_cores(share, cores.size(), spec.strategies.size()));
   };
-  LaneLayout layout{.is_polling = true,
-                    .live_lane_cores = take_share(kLiveLaneShare),
+  LaneLayout layout{.live_lane_cores = take_share(kLiveLaneShare),
                     .sim_lane_cores = take_share(kSimLaneShare),
                     .gateway_cores = take_share(kGatewayShare),
                     .engine_cores = take_share(kEngineShare),

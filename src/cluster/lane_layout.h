@@ -7,11 +7,9 @@
 
 namespace lomond {
 
-// An empty list leaves a thread's cores unchanged.
+// Each stage of a step has its own cores and polls, so that no step needs an interrupt. An empty list leaves a
+// thread's cores unchanged.
 struct LaneLayout {
-  // With enough cores, each stage of a step has its own and polls, so that no step needs an interrupt. Otherwise every
-  // core is a lane that also runs its sessions' gateway and a thread of each engine.
-  bool is_polling = false;
   CoreList live_lane_cores;
   CoreList sim_lane_cores;
   CoreList gateway_cores;
@@ -25,10 +23,10 @@ struct LaneLayout {
 // Returns the core of the index-th thread that `cores` serve, or none.
 CoreList select_core(const CoreList& cores, std::size_t index);
 
-// Returns the number of gateways that gives each a core.
+// Returns the number of gateways that suits a machine.
 std::size_t count_gateways(std::size_t core_count, std::size_t strategy_count);
 
-// The layout is empty unless the run has dependent steps in virtual time, all on this machine.
+// The layout is empty unless the run has dependent steps in virtual time, all on this machine, and enough cores.
 LaneLayout plan_lane_layout(const RunRecord& record, CoreList cores);
 
 struct SessionLoad {

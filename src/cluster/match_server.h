@@ -1,33 +1,38 @@
-// Answers gateways' match requests from an engine's slices. Matching is a pure function of immutable slices, so each
-// gateway can be served by a thread on its own core. See journal/lanes.md.
+// Answers gateways' match requests from an engine's slices. It belongs to its loop's thread.
 #pragma once
 
-#include "cluster/match_protocol.h"
 #include "io/channel.h"
-#include "io/scheduling.h"
+#include "venue/matcher.h"
 
 namespace lomond {
 
 class MatchServer {
  public:
-  // Starts a thread on each of `cores`, or one on any core if there are none, so the server must live as long as
-  // the process. Those threads call request_slice for a slice that has not been added yet.
-  MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key, const CoreList& cores, bool is_polling,
-              const std::function<void(SliceIndex)>& request_slice);
-  ~MatchServer();
+  // Calls request_slice for a slice that has not been added yet.
+  MatchServer(EventLoop& loop, FileDescriptor socket, const SecretKey& key,
+              std::function<void(SliceIndex)> request_slice);
 
   void add_slice(const std::shared_ptr<const SliceView>& slice);
   void release_slices(SliceIndex index);
 
  private:
-  class MatchThread;
+  using ChannelId = ChannelServer::ChannelId;
 
-  void assign_connection(FileDescriptor socket);
+  struct WaitingRequest {
+    ChannelId channel_id;
+    Bytes frame;
+  };
 
-  CoreList cores_;
-  std::vector<std::unique_ptr<MatchThread>> threads_;
+  void handle_request(ChannelId channel_id, ByteSpan frame);
+  void retry_requests();
+
+  ChannelServer channels_;
+  std::function<void(SliceIndex)> request_slice_;
+  std::map<SliceIndex, std::shared_ptr<const SliceView>> slices_;
   SliceIndex first_slice_ = 0;
-  Listener listener_;
+  std::vector<WaitingRequest> waiting_requests_;  // At most one exchange of each session.
+  MatchRequest request_;
+  MatchResult result_;
 };
 
 }  // namespace lomond

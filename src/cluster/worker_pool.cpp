@@ -63,15 +63,13 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
   for (const SessionAssignment assignment : context.get_node().sessions) {
     const StrategySpec& strategy = context.get_spec().strategies[assignment.strategy_index];
     const bool has_sim_environment = get_original_path(assignment.path) == SessionPath::kSim;
-    // With few strategies, `sim` starts on the lanes that `live` leaves free.
-    const std::size_t lane_offset = assignment.path == SessionPath::kLive ? 0 : context.get_spec().strategies.size();
-    session_loads_.push_back({(lane_offset + assignment.strategy_index) % lane_count_});
+    session_loads_.push_back({assignment.strategy_index % lane_count_});
     start_worker(workers_.emplace_back(
         *this, WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster,
                             launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
                             cores_, workers_.size(), context.get_node().gateway_indices}));
   }
-  if (!cores_.spare.empty() && get_tuning("SPARE", 1)) saturation_check_.schedule_periodic(kSaturationCheckInterval);
+  if (!cores_.spare.empty()) saturation_check_.schedule_periodic(kSaturationCheckInterval);
   limit_check_.schedule_periodic(HangDetector::kCheckInterval);
 }
 
@@ -84,7 +82,7 @@ void WorkerPool::start_relays() {
     relays_.emplace_back(context_.get_directory().get_journal_groups(), context_.get_launch().key, max_lead);
     start_thread([this, path, &layout = context_.get_lane_layout(), &relay = relays_.back()] {
       pthread_setname_np(pthread_self(), "lomond-relay");
-      if (path != SessionPath::kReplay && layout.is_polling) {
+      if (path != SessionPath::kReplay && !layout.relay_cores.empty()) {
         set_thread_cores(select_core(layout.relay_cores, path == SessionPath::kLive ? 0 : 1));
         relay.enable_polling(cores_.lanes);
       }

@@ -30,7 +30,7 @@ void WorkerScheduler::update_schedule() {
   // A worker without steps stays in the bulk class.
   if (step_count == 0 || is_urgent_ == page_.is_urgent.load()) return;
   is_urgent_ = page_.is_urgent.load();
-  set_thread_class(*is_urgent_ && get_tuning("URGENT", 1) ? ThreadClass::kUrgent : ThreadClass::kNormal);
+  set_thread_class(*is_urgent_ ? ThreadClass::kUrgent : ThreadClass::kNormal);
 }
 
 }  // namespace lomond

@@ -8,7 +8,7 @@ namespace lomond {
 
 CoreWaker::CoreWaker(int core)
     : thread_([this, core](const std::stop_token& stop_token) {
-        pin_step_thread({core}, true);
+        pin_polling_thread({core});
         pthread_setname_np(pthread_self(), "lomond-waker");
         serve_requests(stop_token);
       }) {}

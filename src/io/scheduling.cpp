@@ -33,11 +33,6 @@ void set_thread_cores(const CoreList& cores) {
   if (!cores.empty()) sched_setaffinity(0, sizeof(set), &set);
 }
 
-long get_tuning(const char* name, long default_value) {
-  const char* text = getenv((std::string("LX_") + name).c_str());
-  return text ? atol(text) : default_value;
-}
-
 std::int64_t get_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -61,13 +56,11 @@ void set_thread_class(ThreadClass thread_class) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-void set_thread_spinning(bool is_enabled) { is_spinning_enabled = is_enabled; }
-
-void pin_step_thread(const CoreList& cores, bool is_spinning) {
+void pin_polling_thread(const CoreList& cores) {
   if (cores.empty()) return;
   set_thread_cores(cores);
-  set_thread_spinning(is_spinning);
-  if (is_spinning || get_tuning("BATCH", 0)) set_thread_class(ThreadClass::kNormal);
+  set_thread_class(ThreadClass::kNormal);
+  is_spinning_enabled = true;
 }
 
 bool spin_until(const std::function<bool()>& is_done) {

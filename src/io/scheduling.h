@@ -16,7 +16,6 @@ enum class ThreadClass : std::uint8_t {
 
 using CoreList = std::vector<int>;
 
-long get_tuning(const char* name, long default_value);
 CoreList get_thread_cores();
 // Does nothing if `cores` is empty.
 void set_thread_cores(const CoreList& cores);
@@ -25,10 +24,9 @@ void set_thread_class(ThreadClass thread_class);
 // In nanoseconds.
 std::int64_t get_thread_cpu_time();
 
-// Makes only the calling thread poll briefly before it sleeps, because waking a halted core takes 30 to 80 us.
-void set_thread_spinning(bool is_enabled);
-// Does nothing if `cores` is empty. Threads that spin yield to each other instead of preempting.
-void pin_step_thread(const CoreList& cores, bool is_spinning);
+// Moves the thread to `cores`, and makes it alone poll briefly before it sleeps, because waking a halted core takes 30
+// to 80 us. Polling threads yield to each other instead of preempting. Does nothing if `cores` is empty.
+void pin_polling_thread(const CoreList& cores);
 // Returns true if the thread may spin and is_done returns true within 2 ms.
 bool spin_until(const std::function<bool()>& is_done);
 

@@ -14,8 +14,8 @@ struct StorageLimits {
   std::size_t segment_write_size = 2 << 20;  // Segments that no commit waits for are collected up to this size.
   std::size_t max_backlog_size = 256 << 20;  // Of records that wait for the segment file, or for the log.
   std::size_t writeback_size = 128 << 10;  // Segments that no commit waits for reach the device in parts of this size.
-  // Larger writes to the log run in the background. 2048 cuts the mean commit by 25% under an even load, but adds 10%
-  // in bursts that fill every core, so use it only with spare cores (journal/journal-latency.md).
+  // Larger writes to the log run in the background. A replica with a core of its own uses 0; without one, that adds
+  // 10% to a commit in bursts that fill every core (journal/journal-latency.md).
   std::size_t max_blocking_write_size = 1 << 20;
 };
 

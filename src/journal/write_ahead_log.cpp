@@ -1,11 +1,5 @@
 #include "journal/write_ahead_log.h"
 
-#include <sys/prctl.h>
-
-#include <thread>
-
-#include "io/scheduling.h"
-
 #include <utility>
 
 #include "base/codec.h"
@@ -25,8 +19,6 @@ void WriteAheadLog::add_update(std::size_t stream_index, const StreamLog& log, s
 
 void WriteAheadLog::submit_updates() {
   if (added_.states.empty()) return;
-  static const bool is_serial = get_tuning("SERIAL", 0);
-  if (is_serial && backlog_size_ > 0) return;
   const bool is_blocking = backlog_size_ == 0 && added_.updates.size() <= max_blocking_write_size_;
   backlog_size_ += added_.updates.size();
   std::unique_lock lock(queue_mutex_);
@@ -50,10 +42,6 @@ void WriteAheadLog::switch_file() {
 }
 
 TaskRunner::Completion WriteAheadLog::write_queued_updates() {
-  static const long hold = get_tuning("HOLD", 0);
-  static thread_local std::chrono::steady_clock::time_point last_end;
-  static thread_local const int slack = prctl(PR_SET_TIMERSLACK, 1000);
-  if (hold + slack > 0) std::this_thread::sleep_until(last_end + std::chrono::microseconds(hold));
   std::unique_lock lock(queue_mutex_);
   if (queued_.generation != writing_.generation) offset_ = 0;
   std::swap(queued_, writing_);
@@ -75,7 +63,6 @@ TaskRunner::Completion WriteAheadLog::write_queued_updates() {
     frame_.resize(file_sizes_[file] - offset_);
   }
   disk_.write_bytes(file, std::exchange(offset_, end_offset), frame_);
-  last_end = std::chrono::steady_clock::now();
   ++write_count_;
   return
       [this, end_offset, generation = writing_.generation, size = writing_.updates.size(), states = writing_.states] {

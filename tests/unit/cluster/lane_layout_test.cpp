@@ -36,7 +36,6 @@ TEST(LaneLayoutTest, GivesEachStageItsOwnCoresOnALargeMachine) {
         EXPECT_FALSE(stage.empty());
         std::ranges::copy(stage, std::back_inserter(assigned_cores));
       }
-      EXPECT_TRUE(layout.is_polling);
       EXPECT_TRUE(std::ranges::is_permutation(assigned_cores, cores));
       EXPECT_EQ(layout.gateway_cores.size(), count_gateways(core_count, strategy_count));
       EXPECT_EQ(layout.shared_cores.back(), cores.back());
@@ -55,15 +54,8 @@ TEST(LaneLayoutTest, IsEmptyWithoutLocalDependentSteps) {
   }
 }
 
-TEST(LaneLayoutTest, PutsAGatewayOnEachLaneOfASmallMachine) {
-  RunRecord record = make_parity_run(300);
-  record.spec.cluster.gateways = count_gateways(8, 300);
-  const LaneLayout layout = plan_lane_layout(record, make_cores(8));
-  EXPECT_FALSE(layout.is_polling);
-  EXPECT_EQ(layout.live_lane_cores, make_cores(8));
-  EXPECT_EQ(layout.gateway_cores, make_cores(8));
-  record.spec.cluster.gateways = 3;
-  EXPECT_TRUE(plan_lane_layout(record, make_cores(8)).gateway_cores.empty());
+TEST(LaneLayoutTest, IsEmptyOnASmallMachine) {
+  EXPECT_TRUE(plan_lane_layout(make_parity_run(300), make_cores(15)).replica_cores.empty());
 }
 
 TEST(LaneLayoutTest, BalancesUnevenSessionsOnce) {
