@@ -11,26 +11,35 @@
 namespace lomond {
 namespace {
 
-// The copy replaces the replicas for every reader, so it must not be that of a replica which fell behind.
-void check_collected_journal(RunArchive archive, const Path& journal_directory,
-                             const std::set<std::string>& sealed_streams) {
-  constexpr std::string_view kRemedy = "start `lomond node` on the run's other journal machines and repeat the command";
+// The copy replaces the replicas for every reader, so it must not be damaged or that of a replica which fell behind.
+std::optional<std::string> find_journal_defect(RunArchive archive, const Path& journal_directory) {
+  if (const auto errors = verify_journal(journal_directory).errors; !errors.empty()) return errors.front();
   archive.set_store_opener([&] { return open_journal_directory(journal_directory); });
   const RunReader run(archive);
   for (const std::string& path : run.get_contents().paths) {
     for (const std::string& name : run.get_contents().strategy_names) {
       const std::string stream = get_session_stream(path, name);
-      if (!sealed_streams.contains(stream)) throw Error("no reachable replica has all of {}; {}", stream, kRemedy);
+      const auto source = run.get_store().open_source(stream, 0, ReadMode::kCommitted);
+      while (source->read_record()) {
+      }
+      if (!source->is_sealed()) return fmt::format("stream {} is not sealed", stream);
     }
   }
-  if (!run.is_feed_sealed({.is_all = true})) throw Error("no reachable replica has all of the feed; {}", kRemedy);
+  if (!run.is_feed_sealed({.is_all = true})) return "the feed is not sealed";
+  return std::nullopt;
 }
 
 void collect_journal(const RunArchive& archive) {
   const Path partial_directory = archive.get_directory() / "journal.partial";
   std::filesystem::remove_all(partial_directory);
   try {
-    check_collected_journal(archive, partial_directory, RemoteJournal(archive).copy_streams(partial_directory));
+    RemoteJournal(archive).copy_streams(partial_directory);
+    if (const auto defect = find_journal_defect(archive, partial_directory)) {
+      throw Error(
+          "no reachable replica is complete: {}; start `lomond node` on the run's other journal machines and repeat "
+          "the command",
+          *defect);
+    }
     std::filesystem::rename(partial_directory, archive.get_journal_directory());
   } catch (...) {
     std::filesystem::remove_all(partial_directory);
@@ -47,13 +56,21 @@ ExitStatus collect_run(const Arguments& arguments) {
   if (read_run_status(directory).state != "finished") {
     throw InputError("the run in {} has not finished; repeat its command to resume it", directory);
   }
+  const bool deletes_replicas = arguments.has_option("--delete-replicas") && !archive.get_record().cluster_file.empty();
   if (archive.is_journal_remote()) {
     collect_journal(archive);
     fmt::print("Copied the journal into {}, which now opens without the cluster.\n", directory);
   } else {
+    const Path journal_directory = archive.get_journal_directory();
+    if (const auto defect = deletes_replicas ? find_journal_defect(archive, journal_directory) : std::nullopt) {
+      throw Error(
+          "the replicas were kept, because the collected journal is damaged: {}; move {} elsewhere and repeat the "
+          "command",
+          *defect, journal_directory.string());
+    }
     fmt::print("Nothing was copied: {} already holds its journal.\n", directory);
   }
-  if (arguments.has_option("--delete-replicas") && !archive.get_record().cluster_file.empty()) {
+  if (deletes_replicas) {
     delete_remote_data(archive.get_record());
     fmt::print("Deleted the run's files on the machines.\n");
   }

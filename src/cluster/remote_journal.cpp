@@ -15,13 +15,11 @@ OpenRun make_read_request(const RunRecord& record) {
   return request;
 }
 
-// Returns whether the stream is sealed.
-bool copy_remote_stream(RemoteDirectoryStore& store, const std::string& stream, JournalStore& target) {
+void copy_remote_stream(RemoteDirectoryStore& store, const std::string& stream, JournalStore& target) {
   const auto source = store.open_source(stream, 0, ReadMode::kCommitted);
   const auto sink = target.open_sink(stream, store.get_stream_class(stream));
   while (const auto record = source->read_record()) sink->append_record(*record);
   if (source->is_sealed()) sink->seal_stream();
-  return source->is_sealed();
 }
 
 }  // namespace
@@ -54,22 +52,17 @@ std::unique_ptr<RemoteDirectoryStore> RemoteJournal::open_store() const {
   return std::make_unique<RemoteDirectoryStore>(group_count, key_, std::bind_front(&RemoteJournal::get_status, this));
 }
 
-std::set<std::string> RemoteJournal::copy_streams(const Path& journal_directory) const {
+void RemoteJournal::copy_streams(const Path& journal_directory) const {
   const std::set<std::string> names = open_store()->list_streams("checkpoint/");
   const std::vector<std::string> streams(names.begin(), names.end());
   std::atomic<std::size_t> next_index = 0;
-  std::mutex sealed_mutex;
-  std::set<std::string> sealed_streams;
   run_in_parallel(kCopyThreadCount, kCopyThreadCount, [&](std::size_t) {
     const auto store = open_store();
     const auto target = create_local_journal(journal_directory);
     for (std::size_t index = next_index++; index < streams.size(); index = next_index++) {
-      if (!copy_remote_stream(*store, streams[index], *target)) continue;
-      const std::scoped_lock lock(sealed_mutex);
-      sealed_streams.insert(streams[index]);
+      copy_remote_stream(*store, streams[index], *target);
     }
   });
-  return sealed_streams;
 }
 
 void RemoteJournal::connect_machine(const MachineSpec& machine, const std::vector<NodeIndex>& replicas) {

@@ -17,9 +17,8 @@ class RemoteJournal {
 
   // Returns once each group has one reachable machine. Throws Error if a group has none.
   std::unique_ptr<RemoteDirectoryStore> open_store() const;
-  // Writes one verified copy of every stream, except the sessions' checkpoints, as a local journal. Returns the names
-  // of the sealed streams.
-  std::set<std::string> copy_streams(const Path& journal_directory) const;
+  // Writes one verified copy of every stream, except the sessions' checkpoints, as a local journal.
+  void copy_streams(const Path& journal_directory) const;
 
  private:
   void connect_machine(const MachineSpec& machine, const std::vector<NodeIndex>& replicas);

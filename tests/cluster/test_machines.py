@@ -192,6 +192,14 @@ def test_returning_machine_restores_the_third_copy(network, tape, expected_diges
         wait_for_all_replicas(launcher, output_directory)
         kill_replica(output_directory, 1)
     finish_program(launcher)
+    run_program("collect", output_directory)
+    [segment_file] = (output_directory / "journal" / "local").iterdir()
+    content = segment_file.read_bytes()
+    offset = len(content) // 2
+    for damaged_content in (content[:offset] + bytes(16) + content[offset + 16:], content[:offset], b""):
+        segment_file.write_bytes(damaged_content)
+        run_program("collect", output_directory, "--delete-replicas", expected_status=3)
+    shutil.rmtree(output_directory / "journal")
     run_program("collect", output_directory, "--delete-replicas")
     assert not list(network.directory.glob("data*/run-*"))
     assert digest_exports(output_directory) == expected_digests

@@ -6,8 +6,8 @@ import shutil
 import signal
 
 import pytest
-from harness import (finish_program, generate_tape, get_plugin_path, read_status, read_verdicts, run_program,
-                     start_program, wait_for_progress, wait_until, write_spec)
+from harness import (PROGRAM, digest_exports, finish_program, generate_tape, get_plugin_path, read_status,
+                     read_verdicts, run_program, run_spec, start_program, wait_for_progress, wait_until, write_spec)
 
 from promises.stream_formats import TAPE_HASH_TAG, read_run_record
 
@@ -86,6 +86,24 @@ def test_tape_is_identified_by_its_content(tmp_path, tape, is_large):
     os.utime(moved_tape, (0, 0))
     assert "Resuming" in run_program(*make_command(tmp_path, moved_tape, SPEC)).stderr
     assert read_verdicts(command[-1]) == {"twap": ("identical", "identical")}
+
+
+def test_another_build_with_the_same_rules_resumes_only_on_request(tmp_path, tape):
+    other_program = shutil.copy(PROGRAM, tmp_path)
+    with open(other_program, "ab") as file:
+        file.write(b"\0")
+    command = make_command(tmp_path, tape, SPEC + PARTITION)
+    launcher = start_program(*command, executable=other_program)
+    wait_for_progress(command[-1], 0.05)
+    kill_launcher(launcher)
+
+    command = make_command(tmp_path, tape, SPEC)
+    assert "--allow-different-build" in run_program(*command, expected_status=2).stderr
+    assert "Resuming" in run_program(*command, "--allow-different-build").stderr
+    run_program("verify", command[-1])
+    assert read_verdicts(command[-1]) == {"twap": ("identical", "identical")}
+    reference = run_spec(tmp_path, tape, SPEC, name="reference", command="backtest")
+    assert digest_exports(command[-1]) == digest_exports(reference, "sim")
 
 
 def test_tape_that_changes_during_the_run_gives_no_verdict(tmp_path, tape):

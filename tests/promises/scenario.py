@@ -114,7 +114,7 @@ def draw_scenario_without_replica_restarts(seed: int, clock: str) -> Scenario:
 
 
 def draw_large_scenario(seed: int, clock: str) -> Scenario:
-    """Has the strategy count and shape that enable the reserved gateway and, on 24 cores, the core layout."""
+    """Has several sessions per lane and, on 15 cores or more, dedicated cores for the replicas and relays."""
     generator = random.Random(seed)
     scenario = draw_scenario(seed, clock)
     scenario.cluster |= {"engines": generator.randint(1, 12), "gateways": generator.randint(2, 12), "hosts": 1,

@@ -265,7 +265,10 @@ TEST_F(OracleTest, AgreesOnGeneratedTapes) {
     const auto instrument_count = draw_element<std::uint16_t>(random, {1, 10, 500});
     check_large_tape(random, generate_whole_tape({100'000, instrument_count, random.draw_bits()}));
   });
-  EXPECT_TRUE(get_codes(ReportType::kFilled).starts_with('A') && get_codes(ReportType::kFilled).ends_with('R'));
+  // Whether an order meets one of a tape's few crosses depends on the seed.
+  std::string codes = get_codes(ReportType::kFilled);
+  for (const char cross_code : {'O', 'C', 'H'}) std::erase(codes, cross_code);
+  EXPECT_EQ(codes, "AR");
 }
 
 TEST_F(OracleTest, AgreesOnRealTapes) {
