@@ -11,8 +11,10 @@ from harness import (PROGRAM, digest_exports, finish_program, generate_tape, get
 
 from promises.stream_formats import TAPE_HASH_TAG, read_run_record
 
-SPEC = '[[strategy]]\ntype = "twap"\n[cluster]\nslice_messages = 50\n'
-PARTITION = '[[faults.event]]\naction = "partition"\nnode = "gateway"\nprogress = 0.05\nduration = "500s"\n'
+# The holder waits inside a callback.
+SPEC = '[[strategy]]\ntype = "twap"\n[cluster]\nslice_messages = 50\ncallback_timeout = "10min"\n'
+HOLDER = f'[[strategy]]\nname = "holder"\nlibrary = "{get_plugin_path("failing_strategy")}"\n'
+EXPECTED_VERDICTS = dict.fromkeys(("holder", "twap"), ("identical", "identical"))
 PYTHON_STRATEGY = "import lomond\nimport settings\n\n\nclass Idle(lomond.Strategy):\n    pass\n"
 
 
@@ -24,6 +26,27 @@ def tape(tmp_path):
 def make_command(directory, tape, text):
     spec, output_directory = write_spec(directory, tape, text)
     return "run", spec, "--output", output_directory
+
+
+def make_held_command(directory, tape):
+    return make_command(directory, tape, f'{HOLDER}parameters.hold_file = "{directory}/hold"\n{SPEC}')
+
+
+def start_held_run(directory, tape, **options):
+    """Returns the launcher and its command. The run cannot end while the file `hold` exists."""
+    (directory / "hold").touch()
+    command = make_held_command(directory, tape)
+    launcher = start_program(*command, **options)
+    wait_for_progress(command[-1], 1e-6)  # Progress counts file bytes, and the large tape is mostly padding.
+    return launcher, command
+
+
+def resume_held_run(directory, tape, *arguments):
+    command = make_held_command(directory, tape)
+    launcher = start_program(*command, *arguments)
+    wait_until(lambda: read_status(command[-1])["state"] == "running" or launcher.poll() is not None)
+    (directory / "hold").unlink()
+    assert "Resuming" in finish_program(launcher).stderr
 
 
 def kill_launcher(launcher):
@@ -73,57 +96,45 @@ def test_tape_is_identified_by_its_content(tmp_path, tape, is_large):
     tape = make_large_tape(tape) if is_large else tape
     # In the small tape, this is the tracking number of the last message.
     edited_offset = -(3 << 20) if is_large else -8
-    command = make_command(tmp_path, tape, SPEC + PARTITION)
-    launcher = start_program(*command)
-    wait_for_progress(command[-1], 0.05)
+    launcher, command = start_held_run(tmp_path, tape)
     wait_until(lambda: TAPE_HASH_TAG in read_run_record(command[-1]))
     kill_launcher(launcher)
 
     flip_bit(tape, edited_offset)
-    assert "different tape" in run_program(*make_command(tmp_path, tape, SPEC), expected_status=2).stderr
+    assert "different tape" in run_program(*command, expected_status=2).stderr
     flip_bit(tape, edited_offset)
     moved_tape = shutil.move(tape, tmp_path / f"moved-{tape.name}")
     os.utime(moved_tape, (0, 0))
-    assert "Resuming" in run_program(*make_command(tmp_path, moved_tape, SPEC)).stderr
-    assert read_verdicts(command[-1]) == {"twap": ("identical", "identical")}
+    resume_held_run(tmp_path, moved_tape)
+    assert read_verdicts(command[-1]) == EXPECTED_VERDICTS
 
 
 def test_another_build_with_the_same_rules_resumes_only_on_request(tmp_path, tape):
     other_program = shutil.copy(PROGRAM, tmp_path)
     with open(other_program, "ab") as file:
         file.write(b"\0")
-    command = make_command(tmp_path, tape, SPEC + PARTITION)
-    launcher = start_program(*command, executable=other_program)
-    wait_for_progress(command[-1], 0.05)
+    launcher, command = start_held_run(tmp_path, tape, executable=other_program)
     kill_launcher(launcher)
 
-    command = make_command(tmp_path, tape, SPEC)
     assert "--allow-different-build" in run_program(*command, expected_status=2).stderr
-    assert "Resuming" in run_program(*command, "--allow-different-build").stderr
+    resume_held_run(tmp_path, tape, "--allow-different-build")
     run_program("verify", command[-1])
-    assert read_verdicts(command[-1]) == {"twap": ("identical", "identical")}
-    reference = run_spec(tmp_path, tape, SPEC, name="reference", command="backtest")
+    assert read_verdicts(command[-1]) == EXPECTED_VERDICTS
+    reference = run_spec(tmp_path, tape, HOLDER + SPEC, name="reference", command="backtest")
     assert digest_exports(command[-1]) == digest_exports(reference, "sim")
 
 
 def test_tape_that_changes_during_the_run_gives_no_verdict(tmp_path, tape):
-    hold_file = tmp_path / "hold"
-    hold_file.touch()
-    command = make_command(tmp_path, tape, f'[[strategy]]\nlibrary = "{get_plugin_path("failing_strategy")}"\n'
-                                           f'parameters.hold_file = "{hold_file}"\n{SPEC}')
-    launcher = start_program(*command)
-    wait_for_progress(command[-1], 0.05)
+    launcher, command = start_held_run(tmp_path, tape)
     flip_bit(tape, -8)
-    hold_file.unlink()
+    (tmp_path / "hold").unlink()
     assert str(tape) in finish_program(launcher, expected_status=2).stderr
     assert not (command[-1] / "summary.json").exists()
 
 
 def test_lock_is_a_record_lock_on_a_regular_file(tmp_path, tape):
     """NFS shares only such locks among its clients."""
-    command = make_command(tmp_path, tape, SPEC + PARTITION)
-    launcher = start_program(*command)
-    wait_for_progress(command[-1], 0.05)
+    launcher, command = start_held_run(tmp_path, tape)
     with (command[-1] / "lock").open("r+b") as file:
         with pytest.raises(BlockingIOError):
             fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
