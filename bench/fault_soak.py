@@ -35,7 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--first-seed", type=int, default=int(time.time()) * 1000, help="by default, a new one")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--directory", type=Path, default=BUILD_DIRECTORY / "soak", help="keeps the failed runs")
-    parser.add_argument("--large", action="store_true", help="65 strategies; needs 15 cores to cover dedicated cores")
+    parser.add_argument("--large", action="store_true", help="65 strategies; needs 16 cores to cover dedicated cores")
     parser.add_argument("--reference-program", type=Path, action="append", default=[PROGRAM],
                         help="another build of lomond, whose run without faults must give the same bytes")
     return parser.parse_args()
