@@ -117,12 +117,10 @@ void ChannelClient::connect() {
 
 ChannelServer::ChannelServer(EventLoop& loop, FileDescriptor listening_socket, const SecretKey& key,
                              std::function<void(ChannelId, ByteSpan)> on_frame, std::function<void(ChannelId)> on_close)
-    : loop_(loop), key_(key), on_frame_(std::move(on_frame)), on_close_(std::move(on_close)) {
-  if (!listening_socket.is_open()) return;
-  listener_.emplace(loop, std::move(listening_socket), std::bind_front(&ChannelServer::adopt_socket, this));
-}
+    : loop_(loop), key_(key), on_frame_(std::move(on_frame)), on_close_(std::move(on_close)),
+      listener_(loop, std::move(listening_socket), std::bind_front(&ChannelServer::add_channel, this)) {}
 
-void ChannelServer::adopt_socket(FileDescriptor socket) {
+void ChannelServer::add_channel(FileDescriptor socket) {
   const ChannelId id = next_channel_id_++;
   channels_[id] = std::make_unique<Channel>(
       loop_, std::move(socket), key_, true, [this, id](ByteSpan frame) { on_frame_(id, frame); },

@@ -98,24 +98,22 @@ class ChannelServer {
  public:
   using ChannelId = std::uint64_t;
 
-  // If listening_socket is not open, all channels come from adopt_socket.
   ChannelServer(EventLoop& loop, FileDescriptor listening_socket, const SecretKey& key,
                 std::function<void(ChannelId, ByteSpan frame)> on_frame, std::function<void(ChannelId)> on_close = {});
-
-  // Serves an accepted connection.
-  void adopt_socket(FileDescriptor socket);
 
   // Returns nullptr if the channel has closed.
   Channel* find_channel(ChannelId channel_id) const;
 
  private:
+  void add_channel(FileDescriptor socket);
+
   EventLoop& loop_;
   SecretKey key_;
   std::function<void(ChannelId, ByteSpan)> on_frame_;
   std::function<void(ChannelId)> on_close_;
   std::map<ChannelId, std::unique_ptr<Channel>> channels_;
   ChannelId next_channel_id_ = 1;
-  std::optional<Listener> listener_;
+  Listener listener_;
 };
 
 }  // namespace lomond
