@@ -65,7 +65,9 @@ class RemoteDirectoryStore::Source final : public BatchSource {
 
   std::optional<RecordBuffer> read_batch() override {
     if (request_.first_index >= prefix_.record_count) return std::nullopt;
-    request_.max_size = std::clamp(kTotalReadSize / store_.source_count_, kMinReadSize, kMaxReadSize);
+    // Many sources read only one record, so the size grows with the length of a sequential read.
+    request_.max_size = std::clamp(kTotalReadSize / store_.source_count_, kMinReadSize, read_size_limit_);
+    read_size_limit_ = std::min(2 * read_size_limit_, kMaxReadSize);
     RecordBatch batch;
     const auto accept_batch = [&](int replica_index, const DirectoryReply& reply) {
       batch = std::get<RecordBatch>(reply);
@@ -90,6 +92,7 @@ class RemoteDirectoryStore::Source final : public BatchSource {
   CopyRecordsRequest request_;
   CommittedPrefix prefix_;
   int replica_index_ = 0;
+  std::size_t read_size_limit_ = kMinReadSize;
   std::optional<std::uint64_t> digest_;
 };
 
