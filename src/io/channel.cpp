@@ -117,7 +117,10 @@ void ChannelClient::connect() {
 
 ChannelServer::ChannelServer(EventLoop& loop, FileDescriptor listening_socket, const SecretKey& key,
                              std::function<void(ChannelId, ByteSpan)> on_frame, std::function<void(ChannelId)> on_close)
-    : loop_(loop), key_(key), on_frame_(std::move(on_frame)), on_close_(std::move(on_close)),
+    : loop_(loop),
+      key_(key),
+      on_frame_(std::move(on_frame)),
+      on_close_(std::move(on_close)),
       listener_(loop, std::move(listening_socket), std::bind_front(&ChannelServer::add_channel, this)) {}
 
 void ChannelServer::add_channel(FileDescriptor socket) {

@@ -9,6 +9,16 @@
 #include "base/parallel.h"
 
 namespace lomond {
+namespace {
+
+// A reader of a remote journal mostly waits for round trips.
+constexpr std::size_t kMinRemoteThreadCount = 16;
+
+std::size_t count_verdict_threads(const RunReader& run) {
+  return run.get_location().is_journal_remote ? std::max(get_core_count(), kMinRemoteThreadCount) : get_core_count();
+}
+
+}  // namespace
 
 // Any thread may call any member.
 class RunJudge::Queue {
@@ -47,7 +57,7 @@ class RunJudge::Queue {
 
   // Requires that no other thread is judging.
   std::vector<StrategyResult> complete_results(const RunReader& run) {
-    run_in_parallel(results_.size(), get_core_count(), [&](std::size_t index) {
+    run_in_parallel(results_.size(), count_verdict_threads(run), [&](std::size_t index) {
       if (!results_[index]) publish_result(index, compute_result(run, index));
     });
     std::vector<StrategyResult> results;
@@ -96,7 +106,7 @@ RunJudge::~RunJudge() { queue_->close_queue(true); }
 void RunJudge::start_strategy(std::size_t strategy_index) {
   if (!running_reader_) running_reader_ = std::make_shared<const RunReader>(open_archive_());
   queue_->add_strategy(strategy_index);
-  if (threads_.size() < get_core_count())
+  if (threads_.size() < count_verdict_threads(*running_reader_))
     threads_.emplace_back([queue = queue_, run = running_reader_] { queue->judge_waiting_strategies(*run); });
 }
 
