@@ -25,7 +25,7 @@ lomond_add_module(parity lomond_adapters lomond_spec)
 lomond_add_module(cluster lomond_adapters lomond_spec)
 # These configure or instantiate a library, which must precede any other use of its headers.
 set_source_files_properties(src/base/fmt_library.cpp src/base/hash_avx2.cpp src/spec/toml_file.cpp
-                            src/parity/stored_outcome.cpp
+                            src/parity/report/stored_outcome.cpp
                             PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(src/base/hash_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)

@@ -1,7 +1,7 @@
 // Measures the CPU time in which a session merges, times, digests and delivers one feed event.
 #include <ctime>
 
-#include "adapters/simulation.h"
+#include "adapters/drivers/simulation.h"
 #include "journal/memory_store.h"
 #include "runtime/strategy_loader.h"
 #include "tape/tape_generator.h"

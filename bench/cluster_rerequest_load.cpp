@@ -7,7 +7,7 @@
 
 #include "base/hash.h"
 #include "base/parallel.h"
-#include "cluster/deployment.h"
+#include "cluster/control/deployment.h"
 #include "feed/datagram_socket.h"
 #include "protocol/itch.h"
 

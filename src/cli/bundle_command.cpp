@@ -1,6 +1,6 @@
 #include "cli/run_argument.h"
-#include "parity/bundle.h"
-#include "parity/session_scan.h"
+#include "parity/source/bundle.h"
+#include "parity/source/session_scan.h"
 
 namespace lomond {
 namespace {

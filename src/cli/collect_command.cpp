@@ -1,10 +1,10 @@
 // `lomond collect`.
 #include "cli/command.h"
-#include "cluster/open_run.h"
-#include "cluster/remote_journal.h"
-#include "cluster/run_status.h"
+#include "cluster/control/open_run.h"
+#include "cluster/control/remote_journal.h"
+#include "cluster/control/run_status.h"
 #include "journal/directory_store.h"
-#include "parity/run_reader.h"
+#include "parity/source/run_reader.h"
 #include "runtime/session_reader.h"
 #include "spec/run_lock.h"
 

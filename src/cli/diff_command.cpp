@@ -1,7 +1,7 @@
 #include "base/parallel.h"
 #include "cli/run_argument.h"
-#include "parity/child_replayer.h"
-#include "parity/comparison_output.h"
+#include "parity/compare/child_replayer.h"
+#include "parity/report/comparison_output.h"
 
 namespace lomond {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/allocator.h"
 #include "base/suggestion.h"
 #include "cli/run_argument.h"
-#include "parity/export.h"
+#include "parity/export/export.h"
 
 namespace lomond {
 namespace {

@@ -1,9 +1,9 @@
 // `lomond node`, and the internal commands with which the program starts its own processes.
 #include "cli/command.h"
-#include "cluster/agent.h"
 #include "cluster/backtest.h"
-#include "cluster/node_context.h"
-#include "cluster/preflight.h"
+#include "cluster/control/agent.h"
+#include "cluster/control/preflight.h"
+#include "cluster/nodes/node_context.h"
 
 namespace lomond {
 namespace {

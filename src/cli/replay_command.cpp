@@ -1,6 +1,6 @@
 #include "cli/run_argument.h"
-#include "parity/comparison_output.h"
-#include "parity/replay.h"
+#include "parity/compare/replay.h"
+#include "parity/report/comparison_output.h"
 
 namespace lomond {
 namespace {

@@ -1,8 +1,8 @@
 #include "cli/run_argument.h"
 
 #include "base/suggestion.h"
-#include "cluster/open_run.h"
-#include "parity/bundle.h"
+#include "cluster/control/open_run.h"
+#include "parity/source/bundle.h"
 
 namespace lomond {
 

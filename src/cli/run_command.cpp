@@ -1,10 +1,10 @@
 // `lomond run` and `lomond backtest`.
 #include "cli/spec_arguments.h"
 #include "cluster/backtest.h"
-#include "cluster/launcher.h"
-#include "cluster/open_run.h"
+#include "cluster/control/launcher.h"
+#include "cluster/control/open_run.h"
 #include "io/network_namespace.h"
-#include "parity/run_judge.h"
+#include "parity/report/run_judge.h"
 #include "spec/tape_check.h"
 
 namespace lomond {

@@ -1,10 +1,10 @@
 // `lomond serve`.
 #include "cli/spec_arguments.h"
-#include "cluster/client_endpoints.h"
-#include "cluster/credentials.h"
-#include "cluster/launcher.h"
-#include "cluster/open_run.h"
-#include "parity/run_verdicts.h"
+#include "cluster/control/launcher.h"
+#include "cluster/control/open_run.h"
+#include "cluster/nodes/credentials.h"
+#include "cluster/serve/client_endpoints.h"
+#include "parity/report/run_verdicts.h"
 #include "spec/tape_check.h"
 
 namespace lomond {

@@ -1,8 +1,8 @@
 // `lomond status` and `lomond runs`.
 #include "cli/command.h"
-#include "cluster/open_run.h"
-#include "cluster/run_status.h"
-#include "parity/run_outcome.h"
+#include "cluster/control/open_run.h"
+#include "cluster/control/run_status.h"
+#include "parity/report/run_outcome.h"
 
 namespace lomond {
 namespace {

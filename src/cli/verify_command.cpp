@@ -1,8 +1,8 @@
 #include "base/allocator.h"
 #include "cli/run_argument.h"
 #include "journal/directory_store.h"
-#include "parity/comparison_output.h"
-#include "parity/verification.h"
+#include "parity/report/comparison_output.h"
+#include "parity/verify/verification.h"
 
 namespace lomond {
 namespace {

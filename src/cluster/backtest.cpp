@@ -4,12 +4,12 @@
 
 #include <list>
 
-#include "adapters/simulation.h"
+#include "adapters/drivers/simulation.h"
 #include "base/allocator.h"
 #include "base/log.h"
 #include "base/parallel.h"
-#include "cluster/failure_tracker.h"
-#include "cluster/strategy_limits.h"
+#include "cluster/host/failure_tracker.h"
+#include "cluster/host/strategy_limits.h"
 #include "feed/journal_slice_source.h"
 #include "feed/sequencer.h"
 #include "io/process.h"

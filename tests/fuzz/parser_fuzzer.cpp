@@ -1,8 +1,8 @@
 // libFuzzer targets for the parsers; LOMOND_FUZZ_TARGET selects one. A parser may throw Error and nothing else.
 #include <map>
 
-#include "adapters/client_session.h"
-#include "adapters/promise_protocol.h"
+#include "adapters/session/client_session.h"
+#include "adapters/session/promise_protocol.h"
 #include "base/csv.h"
 #include "feed/chunk_codec.h"
 #include "feed/slice_cutter.h"

@@ -1,10 +1,10 @@
 // Sessions under seeded crashes and lost venue connections, against the same session without faults.
 #include <gtest/gtest.h>
 
-#include "adapters/local_venue.h"
-#include "adapters/order_loop.h"
-#include "adapters/promise_protocol.h"
-#include "adapters/replay_driver.h"
+#include "adapters/drivers/order_loop.h"
+#include "adapters/drivers/replay_driver.h"
+#include "adapters/session/local_venue.h"
+#include "adapters/session/promise_protocol.h"
 #include "base/counters.h"
 #include "feed/journal_slice_source.h"
 #include "feed/sequencer.h"

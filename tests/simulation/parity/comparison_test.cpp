@@ -2,8 +2,8 @@
 
 #include "base/counters.h"
 #include "io/temporary_directory.h"
-#include "parity/bundle.h"
-#include "parity/verification.h"
+#include "parity/source/bundle.h"
+#include "parity/verify/verification.h"
 #include "test_run.h"
 
 namespace lomond::test {

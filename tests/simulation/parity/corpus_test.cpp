@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
-#include "parity/event_reader.h"
+#include "parity/source/event_reader.h"
 #include "test_run.h"
 #include "tests/support/seeds.h"
 

@@ -4,11 +4,11 @@
 
 #include <sstream>
 
-#include "adapters/local_venue.h"
-#include "adapters/order_loop.h"
-#include "adapters/replay_driver.h"
-#include "adapters/session_replay.h"
-#include "adapters/venue_audit.h"
+#include "adapters/checks/session_replay.h"
+#include "adapters/checks/venue_audit.h"
+#include "adapters/drivers/order_loop.h"
+#include "adapters/drivers/replay_driver.h"
+#include "adapters/session/local_venue.h"
 #include "defective_strategy.h"
 #include "feed/journal_slice_source.h"
 #include "feed/sequencer.h"

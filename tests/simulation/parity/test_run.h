@@ -2,8 +2,8 @@
 #pragma once
 
 #include "journal/memory_store.h"
-#include "parity/comparison.h"
-#include "parity/export.h"
+#include "parity/compare/comparison.h"
+#include "parity/export/export.h"
 
 namespace lomond::test {
 

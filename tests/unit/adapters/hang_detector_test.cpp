@@ -1,4 +1,4 @@
-#include "adapters/hang_detector.h"
+#include "adapters/isolation/hang_detector.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

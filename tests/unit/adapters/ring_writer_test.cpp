@@ -1,4 +1,4 @@
-#include "adapters/ring_writer.h"
+#include "adapters/ring/ring_writer.h"
 
 #include <gtest/gtest.h>
 

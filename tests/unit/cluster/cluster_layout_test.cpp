@@ -1,10 +1,10 @@
-#include "cluster/cluster_layout.h"
+#include "cluster/layout/cluster_layout.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "cluster/machine_lease.h"
+#include "cluster/control/machine_lease.h"
 
 namespace lomond {
 namespace {

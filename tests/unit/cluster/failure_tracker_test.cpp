@@ -1,4 +1,4 @@
-#include "cluster/failure_tracker.h"
+#include "cluster/host/failure_tracker.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/lane_layout.h"
+#include "cluster/layout/lane_layout.h"
 
 #include <gtest/gtest.h>
 

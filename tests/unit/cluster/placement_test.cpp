@@ -1,10 +1,10 @@
-#include "cluster/placement.h"
+#include "cluster/layout/placement.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "cluster/flow_window.h"
+#include "cluster/nodes/flow_window.h"
 
 namespace lomond {
 namespace {

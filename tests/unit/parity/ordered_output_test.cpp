@@ -1,4 +1,4 @@
-#include "parity/ordered_output.h"
+#include "parity/export/ordered_output.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

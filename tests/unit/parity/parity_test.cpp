@@ -2,9 +2,9 @@
 
 #include <cmath>
 
-#include "parity/fill_series.h"
-#include "parity/json_writer.h"
-#include "parity/order_ledger.h"
+#include "parity/report/json_writer.h"
+#include "parity/source/fill_series.h"
+#include "parity/verify/order_ledger.h"
 
 namespace lomond {
 namespace {

@@ -1,0 +1,21 @@
+// Gives a session's saved orders to an empty venue, and compares its reports and their delivery times with the saved
+// ones. It runs no strategy and delivers no feed.
+#pragma once
+
+#include "adapters/checks/check_stream.h"
+
+namespace lomond {
+
+struct VenueAudit {
+  SessionConfig config;  // The session's environment, and the settings of the venue that is tested against it.
+  std::string stream;
+  ReadMode mode = ReadMode::kCommitted;
+  // If set, the audit resumes from its checkpoint and writes one every checkpoint_slices slices.
+  CheckWriter* writer = nullptr;
+  std::uint32_t checkpoint_slices = 1;
+};
+
+// `slices` must have the book index. Throws Error for a damaged journal.
+CheckResult run_venue_audit(const VenueAudit& audit, JournalStore& store, SliceSource& slices);
+
+}  // namespace lomond

@@ -1,0 +1,69 @@
+#include "adapters/drivers/order_loop.h"
+
+namespace lomond {
+namespace {
+
+// A recorded environment can put the next report or order hours ahead. Less lookahead is always safe, and it bounds
+// the slices between the strategy and the venue.
+constexpr Duration kMaxLookahead = kSecond;
+
+}  // namespace
+
+void OrderLoop::drive_session() {
+  if (recorded_ != nullptr) {
+    for (const DeliveryStamp& stamp : recorded_->stamps) session_->add_entry(stamp);
+  }
+  // Repeats only what was already promised, which restores next_report_time after a recovery.
+  begin_exchange(0);
+  do {
+    complete_steps();
+  } while (advance_session());
+}
+
+// Delivers inputs until the session needs a step. Returns false after the last input.
+bool OrderLoop::advance_session() {
+  for (;;) {
+    const Timestamp barrier = get_barrier();
+    const DeliveryStop stop = session_->deliver_saved_inputs(barrier);
+    if (stop == DeliveryStop::kOutputs) continue;
+    if (stop == DeliveryStop::kUnsavedInput) {
+      request_commit();
+      return true;
+    }
+    if (barrier == kNever) return false;
+    if (confirm_forecast_report()) continue;
+    begin_exchange(std::min(get_arrival_time(barrier), barrier + kMaxLookahead), update_forecast_duration(barrier));
+    return true;
+  }
+}
+
+// The next order voids a forecast, so it covers about twice the time that the session takes to send one.
+Duration OrderLoop::update_forecast_duration(Timestamp time) {
+  if (!session_->waits_for_commits()) return 0;
+  if (log_.get_first_unanswered_order() != nullptr) {
+    mean_order_interval_ = (3 * mean_order_interval_ + time - std::exchange(last_order_time_, time)) / 4;
+  }
+  return 2 * std::max(mean_order_interval_, time - last_order_time_);
+}
+
+Timestamp OrderLoop::get_arrival_time(Timestamp send_time) const {
+  return timing_.get_arrival_time(log_.get_position().order_count, send_time, log_.get_position().last_arrival_time);
+}
+
+Timestamp OrderLoop::get_delivery_time(std::uint64_t sequence, Timestamp venue_time,
+                                       Timestamp previous_delivery_time) const {
+  return timing_.get_delivery_time(sequence, venue_time, previous_delivery_time) +
+         (sequence == late_report_sequence_ ? 50 * kMillisecond : 0);
+}
+
+// Returns the earliest delivery time of a report that the session does not have yet.
+Timestamp OrderLoop::get_barrier() const {
+  const TimedOrder* order = log_.get_first_unanswered_order();
+  const Timestamp venue_time = order != nullptr ? std::min(order->arrival_time, next_report_time_) : next_report_time_;
+  if (venue_time == kNever) return kNever;
+  const VenueCheckpoint& position = log_.get_position();
+  return std::min(get_delivery_time(position.report_count, venue_time, position.last_delivery_time),
+                  venue_time + kMaxLookahead);
+}
+
+}  // namespace lomond

@@ -1,0 +1,46 @@
+#include "adapters/drivers/replay_driver.h"
+
+#include "adapters/drivers/paced_source.h"
+#include "runtime/halt_error.h"
+
+namespace lomond {
+
+void ReplayDriver::recover_entry(const SessionEntry& entry) {
+  if (const auto* position = std::get_if<ReplayPosition>(&entry)) position_ = *position;
+}
+
+void ReplayDriver::drive_session() {
+  // After a recovery, the last consumed record is read again for its frontier and end; its inputs are present.
+  bool is_consumed = position_.record_count > 1;
+  const auto source =
+      open_paced_source(store_, original_stream_, position_.record_count - (is_consumed ? 1 : 0), mode_);
+  std::uint64_t frontier = 0;
+  std::optional<SessionEnd> end;
+  SessionEntry entry;
+  const auto add_input = [&](const SessionEntry& input) {
+    if (!is_consumed) session_->add_entry(input);
+  };
+  while (!end) {
+    const auto record = source->read_record();
+    if (!record) throw HaltError(HaltCause::kAdapter, "stream {} is unfinished", original_stream_);
+    for (Decoder decoder(*record); !decoder.is_at_end();) {
+      decode_session_entry(decoder, entry);
+      std::visit(
+          Overloaded{[&](const ReportInput&) { add_input(entry); }, [&](const DeliveryStamp&) { add_input(entry); },
+                     [&](const Output& output) {
+                       if (std::holds_alternative<TimerOutput>(output.command)) add_input(InheritedTimer{output});
+                     },
+                     [&](const Frontier& value) { frontier = value.input_count; },
+                     [&](const SessionEnd& value) { end = value; }, [](const auto&) {}},
+          entry);
+    }
+    if (!std::exchange(is_consumed, false)) session_->add_entry(position_ = {position_.record_count + 1});
+    while (session_->deliver_inputs(kNever, frontier)) {
+    }
+  }
+  if (end->halt) throw HaltError(end->halt->cause, "{}", end->halt->reason);
+  if (session_->get_queue().take_input(kNever) != nullptr)
+    throw HaltError(HaltCause::kMisdelivery, "stream {} ends before its last input", original_stream_);
+}
+
+}  // namespace lomond

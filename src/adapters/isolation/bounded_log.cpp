@@ -1,0 +1,67 @@
+#include "adapters/isolation/bounded_log.h"
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/error.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::size_t kLogPipeCapacity = 64 << 10;
+constexpr std::size_t kMaxDiscardedTailSize = 2 << 10;
+
+}  // namespace
+
+BoundedLog::BoundedLog(EventLoop& loop, int target_descriptor, std::size_t max_size, EventLoop::Callback on_overflow)
+    : loop_(loop),
+      target_descriptor_(target_descriptor),
+      remaining_size_(max_size),
+      on_overflow_(std::move(on_overflow)) {
+  std::array<int, 2> descriptors{};
+  check_system_call(pipe2(descriptors.data(), O_CLOEXEC), "pipe2");
+  read_end_ = FileDescriptor(descriptors[0]);
+  write_end_ = FileDescriptor(descriptors[1]);
+  check_system_call(fcntl(read_end_.get(), F_SETFL, O_NONBLOCK), "F_SETFL");
+  loop_.watch_descriptor(read_end_.get(), EPOLLIN, [this](std::uint32_t) { copy_output(); });
+}
+
+BoundedLog::~BoundedLog() { loop_.unwatch_descriptor(read_end_.get()); }
+
+void BoundedLog::flush_output() {
+  copy_output();
+  if (!discarded_tail_.empty() && !discarded_tail_.ends_with('\n')) discarded_tail_ += '\n';
+  write_text(discarded_tail_);
+  discarded_tail_.clear();
+}
+
+void BoundedLog::copy_output() {
+  std::array<char, kLogPipeCapacity> buffer;
+  const ssize_t read_size = read(read_end_.get(), buffer.data(), buffer.size());
+  if (read_size <= 0) return;
+  const std::string_view text(buffer.data(), read_size);
+  const std::size_t copied_size = std::min(text.size(), remaining_size_);
+  write_text(text.substr(0, copied_size));
+  remaining_size_ -= copied_size;
+  if (copied_size == text.size()) return;
+
+  discarded_tail_ += text.substr(copied_size);
+  discarded_tail_.erase(0, discarded_tail_.size() - std::min(discarded_tail_.size(), kMaxDiscardedTailSize));
+  if (has_overflowed_) return;
+  has_overflowed_ = true;
+  write_text("\n");
+  on_overflow_();
+}
+
+void BoundedLog::write_text(std::string_view text) const {
+  try {
+    write_all(target_descriptor_, to_bytes(text));
+  } catch (const Error&) {
+    // A log that cannot be written is no reason to stop.
+  }
+}
+
+}  // namespace lomond

@@ -1,0 +1,45 @@
+#include "adapters/isolation/hang_detector.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <fstream>
+#include <utility>
+
+#include "base/error.h"
+
+namespace lomond {
+
+ThreadActivity read_main_thread_activity(pid_t pid) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", pid)), text, '\0');
+  char state = 0;
+  long user_ticks = 0;
+  long system_ticks = 0;
+  std::sscanf(text.c_str() + (text.rfind(')') + 1), " %c %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %ld %ld", &state,
+              &user_ticks, &system_ticks);
+  return {state == 'R', (user_ticks + system_ticks) * (kSecond / sysconf(_SC_CLK_TCK))};
+}
+
+bool HangDetector::check_for_hang(pid_t pid) {
+  if (has_hung()) return true;
+  const CallId call = monitor_.current_call;
+  const std::uint64_t call_count = monitor_.other_call_count;
+  const bool is_same_call = call == observed_call_ && call_count == observed_call_count_;
+  observed_call_ = call;
+  observed_call_count_ = call_count;
+  if (call == CallMonitor::kNoCall) return false;
+  const auto [is_runnable, cpu_time] = read_activity_(pid);
+  const Duration cpu_duration =
+      std::clamp<Duration>(cpu_time - std::exchange(observed_cpu_time_, cpu_time), 0, kCheckInterval);
+  call_duration_ = is_same_call ? call_duration_ + (is_runnable ? cpu_duration : kCheckInterval) : 0;
+  return has_hung();
+}
+
+bool HangDetector::take_hang() {
+  observed_call_ = CallMonitor::kNoCall;
+  return std::exchange(call_duration_, 0) > callback_timeout_;
+}
+
+}  // namespace lomond

@@ -1,0 +1,122 @@
+#include "adapters/isolation/strategy_process.h"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <cstdio>
+#include <fstream>
+
+#include "base/units.h"
+
+namespace lomond {
+namespace {
+
+bool is_termination_request(int wait_status) {
+  constexpr std::array kSignals{SIGKILL, SIGTERM, SIGINT, SIGHUP, SIGQUIT};
+  return WIFSIGNALED(wait_status) && std::ranges::count(kSignals, WTERMSIG(wait_status)) > 0;
+}
+
+}  // namespace
+
+void configure_strategy_process() {
+  // A core dump would include the whole ring and stall the host's other strategies. `lomond replay` reproduces a crash.
+  const rlimit no_core_dump{};
+  setrlimit(RLIMIT_CORE, &no_core_dump);
+  // A machine that runs out of memory then loses its largest strategy's process instead of a node.
+  std::ofstream("/proc/self/oom_score_adj") << 1000;
+  // Standard output is a pipe, and a crash must not lose the lines before it.
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+}
+
+StrategyProcess::StrategyProcess(EventLoop& loop, CallMonitor& monitor, StrategyLimits limits,
+                                 WarningHandler on_warning, int log_descriptor)
+    : loop_(loop),
+      monitor_(monitor),
+      limits_(limits),
+      on_warning_(std::move(on_warning)),
+      hang_detector_(monitor, limits.callback_timeout),
+      log_(loop, log_descriptor, std::size_t{limits.log_mib} << 20, [this] {
+        on_warning_(fmt::format("the strategy's output exceeded cluster.strategy_log_mib = {}; the rest is discarded",
+                                limits_.log_mib));
+      }) {}
+
+void StrategyProcess::start_process(ChildOptions options, std::function<void(const ProcessExit&)> on_exit) {
+  options.log_descriptor = log_.get_write_descriptor();
+  process_.emplace(loop_, options,
+                   [this, on_exit = std::move(on_exit)](int wait_status) { on_exit(finish_process(wait_status)); });
+}
+
+ProcessExit StrategyProcess::run_to_exit(const ChildOptions& options) {
+  Timer limit_check(loop_, [this] { enforce_limits(); });
+  limit_check.schedule_periodic(HangDetector::kCheckInterval);
+  ProcessExit result;
+  start_process(options, [&](const ProcessExit& process_exit) { result = process_exit; });
+  while (is_running()) loop_.run_once();
+  return result;
+}
+
+void StrategyProcess::enforce_limits() {
+  if (!process_ || violation_) return;
+  violation_ = find_violation();
+  if (violation_) kill_process();
+}
+
+std::uint64_t StrategyProcess::take_cpu_milliseconds() {
+  const Duration milliseconds = untaken_cpu_time_ / kMillisecond;
+  untaken_cpu_time_ %= kMillisecond;
+  return milliseconds;
+}
+
+std::optional<ProcessExit> StrategyProcess::find_violation() {
+  using enum ProcessExit::Kind;
+  // A stopped process would delay every other strategy forever.
+  stop_duration_ = process_->is_stopped() ? stop_duration_ + HangDetector::kCheckInterval : 0;
+  if (stop_duration_ > limits_.stop_timeout) {
+    return ProcessExit{kOutsideKill, monitor_.current_call, "a signal stopped the worker"};
+  }
+  if (stop_duration_ > 0) return std::nullopt;
+  if (hang_detector_.check_for_hang(get_pid())) {
+    return ProcessExit{
+        kCallTimeout, hang_detector_.get_observed_call(),
+        fmt::format("the strategy exceeded cluster.callback_timeout = {}", format_duration(limits_.callback_timeout))};
+  }
+
+  const ProcessUsage usage = process_->read_usage();
+  record_usage(usage);
+  // A process may use twice the limit until a check finds it in a call, which gives the halt an event index. So may the
+  // next process, which must reach that call again to halt there.
+  const CallId call = monitor_.current_call;
+  const bool has_allowance = call == CallMonitor::kNoCall || monitor_.fatal_call != CallMonitor::kNoCall;
+  if (usage.private_memory_size <= (std::size_t{limits_.memory_mib} << 20) * (has_allowance ? 2 : 1))
+    return std::nullopt;
+  return ProcessExit{kMemoryLimit, call,
+                     fmt::format("the strategy exceeded cluster.strategy_memory_mib = {}", limits_.memory_mib)};
+}
+
+ProcessExit StrategyProcess::finish_process(int wait_status) {
+  using enum ProcessExit::Kind;
+  record_usage(process_->read_usage());
+  process_.reset();
+  log_.flush_output();
+  ProcessExit result = violation_.value_or(ProcessExit{is_termination_request(wait_status) ? kOutsideKill : kOwnExit,
+                                                       monitor_.current_call,
+                                                       "the worker ended with " + describe_wait_status(wait_status)});
+  // The destructor follows the seal, so no verdict reports its failure.
+  if (result.kind != kOutsideKill && get_call_kind(result.call) == CallKind::kDestructor) {
+    on_warning_(fmt::format("{}, in {}", result.reason, describe_call(result.call)));
+  }
+  monitor_.end_call();
+  hang_detector_.take_hang();
+  violation_.reset();
+  stop_duration_ = 0;
+  process_cpu_time_ = 0;
+  return result;
+}
+
+void StrategyProcess::record_usage(const ProcessUsage& usage) {
+  untaken_cpu_time_ += std::max<Duration>(0, usage.cpu_time - process_cpu_time_);
+  process_cpu_time_ = std::max(process_cpu_time_, usage.cpu_time);
+  peak_memory_size_ = std::max(peak_memory_size_, usage.memory_size);
+}
+
+}  // namespace lomond

@@ -1,0 +1,76 @@
+// The successive child processes that run one strategy, with limits on their calls, memory and output.
+#pragma once
+
+#include <unistd.h>
+
+#include "adapters/isolation/bounded_log.h"
+#include "adapters/isolation/hang_detector.h"
+#include "io/process.h"
+
+namespace lomond {
+
+struct StrategyLimits {
+  Duration callback_timeout = 20 * kSecond;
+  Duration stop_timeout = 10 * kSecond;  // A process that a signal has stopped for this long is killed.
+  std::uint32_t memory_mib = 4096;
+  std::uint32_t log_mib = 8;
+};
+
+struct ProcessExit {
+  enum class Kind : std::uint8_t {
+    kOwnExit,  // It exited or crashed.
+    kOutsideKill,
+    kCallTimeout,
+    kMemoryLimit,
+  };
+
+  Kind kind = Kind::kOwnExit;
+  CallId call = CallMonitor::kNoCall;
+  std::string reason;
+};
+
+// Prepares the calling process for a strategy's code.
+void configure_strategy_process();
+
+class StrategyProcess {
+ public:
+  using WarningHandler = std::function<void(const std::string&)>;
+
+  StrategyProcess(EventLoop& loop, CallMonitor& monitor, StrategyLimits limits, WarningHandler on_warning,
+                  int log_descriptor = STDERR_FILENO);
+
+  // on_exit may start the next process.
+  void start_process(ChildOptions options, std::function<void(const ProcessExit&)> on_exit);
+  // Starts a process, and runs the loop and enforces the limits until it has ended.
+  ProcessExit run_to_exit(const ChildOptions& options);
+  bool is_running() const { return process_.has_value(); }
+  // These two require a running process.
+  pid_t get_pid() const { return process_->get_pid(); }
+  void kill_process() const { process_->send_signal(SIGKILL); }
+  // Kills a process that exceeds a limit. Call it every HangDetector::kCheckInterval.
+  void enforce_limits();
+
+  // Returns the CPU time that the processes have used since the previous call, as of the last enforce_limits or exit.
+  std::uint64_t take_cpu_milliseconds();
+  std::size_t get_peak_memory_size() const { return peak_memory_size_; }
+
+ private:
+  std::optional<ProcessExit> find_violation();
+  ProcessExit finish_process(int wait_status);
+  void record_usage(const ProcessUsage& usage);
+
+  EventLoop& loop_;
+  CallMonitor& monitor_;
+  StrategyLimits limits_;
+  WarningHandler on_warning_;
+  HangDetector hang_detector_;
+  BoundedLog log_;
+  std::optional<ChildProcess> process_;
+  std::optional<ProcessExit> violation_;  // Why enforce_limits killed the process.
+  Duration stop_duration_ = 0;
+  Duration process_cpu_time_ = 0;
+  Duration untaken_cpu_time_ = 0;
+  std::size_t peak_memory_size_ = 0;
+};
+
+}  // namespace lomond

@@ -1,0 +1,121 @@
+#include "adapters/ring/ring_source.h"
+
+#include <sys/eventfd.h>
+
+#include "base/codec.h"
+#include "base/counters.h"
+#include "feed/chunk_source.h"
+#include "io/event_loop.h"
+#include "runtime/halt_error.h"
+
+namespace lomond {
+
+SliceIndex find_journal_slice(const RingHeader& ring, Timestamp time, const std::function<void(SliceIndex)>& on_bound) {
+  for (SliceIndex index = 0;;) {
+    ring.catalog_signal.wait_until([&] { return ring.catalog_size > index; });
+    const auto end_times = std::span(ring.end_times).first(ring.catalog_size);
+    index = std::ranges::upper_bound(end_times, time) - end_times.begin();
+    if (index < end_times.size()) return index;
+    if (on_bound) on_bound(index);
+  }
+}
+
+RingSource::RingSource(const RingHeader& ring, WorkerPage& page, int host_wakeup, SliceSource& journal_slices,
+                       Options options)
+    : ring_(ring),
+      page_(page),
+      host_wakeup_(host_wakeup),
+      journal_slices_(journal_slices),
+      options_(std::move(options)),
+      listing_filter_(options_.selection),
+      first_ring_slice_(page.low),
+      first_live_slice_(std::max<SliceIndex>(ring.first_live_slice, options_.has_ticks ? page.venue_slice : page.low)),
+      polled_end_(page.low) {}
+
+const SliceView& RingSource::get_slice(SliceIndex index) {
+  if (index < first_ring_slice_) return journal_slices_.get_slice(index);
+  if (const auto view = views_.find(index); view != views_.end()) return view->second;
+  const SliceDescriptor& descriptor = wait_for_slice(index);
+  const auto listings = std::span(ring_.listings).first(descriptor.listing_count);
+  check_failures(descriptor, listings);
+  SliceView& view = views_[index];
+  view.info = descriptor.info;
+  view.listings = listings;
+  std::ranges::transform(descriptor.images, view.partitions.begin(),
+                         [this](Extent extent) { return get_bytes(extent); });
+  return view;
+}
+
+void RingSource::release_slices(SliceIndex index) {
+  if (first_ring_slice_ > 0 && !options_.has_ticks) journal_slices_.release_slices(index);
+  views_.erase(views_.begin(), views_.lower_bound(index));
+  if (index <= page_.low) return;
+  if (options_.on_release) options_.on_release();
+  page_.low = index;
+  if (!options_.has_ticks) wake_host();
+}
+
+SliceIndex RingSource::find_slice(Timestamp time) {
+  if (!options_.has_ticks) return find_journal_slice(ring_, time, [this](SliceIndex bound) { release_slices(bound); });
+  for (;; release_slices(page_.low + 1)) {
+    const SliceInfo& info = wait_for_slice(page_.low).info;
+    if (time < info.end_time || info.is_last) return info.index;
+  }
+}
+
+Bytes RingSource::fetch_snapshot(PartitionId partition, Timestamp time) {
+  const bool is_live = options_.fetch_live_snapshot && find_journal_slice(ring_, time) >= first_live_slice_;
+  return is_live ? options_.fetch_live_snapshot(partition, time) : journal_slices_.fetch_snapshot(partition, time);
+}
+
+void RingSource::retain_venue_slices(SliceIndex index) {
+  page_.venue_slice = std::max<SliceIndex>(page_.venue_slice, index);
+  wake_host();
+}
+
+TapeClock RingSource::wait_for_clock() {
+  page_.is_ready = true;
+  wake_host();
+  ring_.catalog_signal.wait_until([&] { return ring_.is_clock_started.load(); });
+  return ring_.clock;
+}
+
+Timestamp RingSource::poll_feed_end_time(Duration timeout) {
+  const auto has_new_tick = [&] { return ring_.published_end > polled_end_; };
+  if (timeout > 0 ? ring_.slice_signal.wait_for(timeout, has_new_tick) : has_new_tick()) {
+    polled_end_ = ring_.published_end;
+    const SliceInfo& info = wait_for_slice(polled_end_ - 1).info;
+    feed_end_time_ = info.is_last ? kNever : info.end_time;
+  }
+  return feed_end_time_;
+}
+
+ByteSpan RingSource::get_bytes(Extent extent) const {
+  return {reinterpret_cast<const std::uint8_t*>(&ring_) + extent.offset, extent.size};
+}
+
+const SliceDescriptor& RingSource::wait_for_slice(SliceIndex index) {
+  LOMOND_CHECK(index >= page_.low, "slice index={} is below the released index={}", index, page_.low.load());
+  if (ring_.published_end <= index) {
+    static Counter& wait_time = get_counter("feed_wait_ns");
+    const Timestamp start_time = get_monotonic_time();
+    page_.end = index + 1;
+    if (!options_.has_ticks) wake_host();
+    ring_.slice_signal.wait_until([&] { return ring_.published_end > index; });
+    wait_time += get_monotonic_time() - start_time;
+  }
+  return *reinterpret_cast<const SliceDescriptor*>(get_bytes(ring_.descriptors[index % kMaxRetainedSlices]).data());
+}
+
+void RingSource::check_failures(const SliceDescriptor& descriptor, std::span<const Listing> listings) {
+  for (const auto& failure : decode_value<std::vector<PartitionFailure>>(get_bytes(descriptor.failures))) {
+    const auto is_affected = [&](const Listing& listing) { return get_partition(listing.locate) == failure.partition; };
+    if (failure.partition == 0 || std::ranges::any_of(listing_filter_.select_listings(listings), is_affected)) {
+      throw HaltError(HaltCause::kAdapter, "{}", failure.message);
+    }
+  }
+}
+
+void RingSource::wake_host() const { eventfd_write(host_wakeup_, 1); }
+
+}  // namespace lomond

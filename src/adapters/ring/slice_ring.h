@@ -1,0 +1,60 @@
+// The shared memory between a host and its workers. Workers map the ring read-only, so none can affect another.
+#pragma once
+
+#include "adapters/drivers/tape_clock.h"
+#include "io/futex.h"
+#include "runtime/strategy_runner.h"
+
+namespace lomond {
+
+// Address space; only the pages of retained slices use memory. Resource limits can make a ring smaller.
+inline constexpr std::size_t kMaxRingSize = UINT32_MAX;
+inline constexpr SliceIndex kMaxRetainedSlices = 1 << 16;
+inline constexpr SliceIndex kMaxSliceCount = 1 << 22;
+
+// A range of the ring.
+struct Extent {
+  std::uint32_t offset = 0;
+  std::uint32_t size = 0;
+};
+
+struct SliceDescriptor {
+  SliceInfo info;
+  std::size_t listing_count = 0;
+  std::array<Extent, kPartitionCount> images;
+  Extent failures;  // An encoded vector of PartitionFailure.
+};
+
+// At offset 0 of the ring.
+struct RingHeader {
+  Futex slice_signal;
+  std::atomic<SliceIndex> published_end;
+  // Earlier slices were released before this host started, so the engines no longer have them.
+  SliceIndex first_live_slice;
+
+  Futex catalog_signal;  // Also signals the start of the clock.
+  std::atomic<SliceIndex> catalog_size;
+  std::atomic<bool> is_clock_started;
+  TapeClock clock;
+
+  std::array<Extent, kMaxRetainedSlices> descriptors;  // By slice index modulo its size.
+  std::array<Listing, 1 << 16> listings;
+  std::array<Timestamp, kMaxSliceCount> end_times;  // Of the journal's slices; kNever for the last.
+};
+
+// Written by one worker, and kept across its restarts.
+struct WorkerPage {
+  std::atomic<SliceIndex> low;  // It has released the slices below this index.
+  std::atomic<SliceIndex> end;  // It needs the slices below this index.
+  // On the wall clock the ring holds ticks, and this is the journal slice that the session's venue needs.
+  std::atomic<SliceIndex> venue_slice;
+  std::atomic<bool> is_urgent;  // Set by the host: the other workers are ahead, and will have to wait for this one.
+  std::atomic<std::uint32_t> lane_index;  // Set by the host.
+  std::atomic<Duration> lane_cpu_time;    // Spent on a lane since the host last took it.
+  std::atomic<bool> may_use_spare_cores;  // Set by the host.
+  std::atomic<bool> is_ready;
+  std::atomic<bool> is_finished;
+  CallMonitor monitor;
+};
+
+}  // namespace lomond

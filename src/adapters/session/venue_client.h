@@ -1,0 +1,82 @@
+// A strategy session's exchanges with the venue, as a state machine: begin_exchange and the handlers change the
+// pending step, and only complete_steps waits. See journal/overlapped-commit.md.
+#pragma once
+
+#include "adapters/session/venue_log.h"
+#include "base/planted_bug.h"
+#include "runtime/session.h"
+
+namespace lomond {
+
+// What a session waits for. A commit and an exchange can be in flight together, and complete in either order.
+struct SessionStep {
+  bool needs_commit = false;
+  std::optional<ExchangeRequest> request;
+};
+
+class VenueClient : public SessionDriver {
+ public:
+  void attach_session(Session& session) override;
+  void recover_entry(const SessionEntry& entry) override;
+  void handle_order(Timestamp send_time, const OrderMessage& message) override;
+
+  // Each exchange first runs on `predictor`, whose reports commit while the orders travel. Only the venue's own
+  // reports are delivered; those that differ from the prediction need another commit. Requires virtual time.
+  void set_predictor(VenueLink& predictor) { predictor_ = &predictor; }
+
+ protected:
+  VenueClient(const SessionConfig& config, VenueLink& link);
+
+  // Of the next order; kNever if the venue stamps it.
+  virtual Timestamp get_arrival_time(Timestamp send_time) const = 0;
+  virtual Timestamp get_delivery_time(std::uint64_t sequence, Timestamp venue_time,
+                                      Timestamp previous_delivery_time) const = 0;
+  // The slice at which the session's venue starts.
+  virtual SliceIndex get_first_slice() const = 0;
+  // The journal slice that contains the feed's position.
+  virtual SliceIndex get_feed_slice() const = 0;
+  // Keeps the venue's slices from `index` on.
+  virtual void retain_slices(SliceIndex index) = 0;
+
+  // Makes the pending step send the unanswered orders. Its reply adds the new reports to the session.
+  void begin_exchange(Timestamp promise, Duration forecast_duration = 0);
+  void request_commit() { step_.needs_commit = true; }
+  // Performs the pending step and those that follow from it.
+  void complete_steps();
+  // Takes the report at next_report_time_ from the last reply's forecast, or returns false if that has ended or an
+  // order has voided it. Requires that no order can arrive by next_report_time_.
+  bool confirm_forecast_report();
+
+  Session* session_ = nullptr;
+  VenueLog log_;
+  Timestamp next_report_time_;
+
+ private:
+  void handle_reply(const ExchangeReply& reply);
+  void handle_lost_session(const ExchangeRequest& request);
+  void handle_commit();
+  void save_prediction(const ExchangeRequest& request);
+  bool save_reports(std::span<const Report> reports);
+  std::size_t count_saved_reports(std::span<const Report> reports) const;
+  void add_saved_report();
+  void clear_saved_reports();
+
+  VenueLink& link_;
+  VenueLink* predictor_ = nullptr;
+  SessionStep step_;
+  std::optional<SessionEntry> uncommitted_checkpoint_;
+
+  // The reports after the log's last one that the stream holds in a SavedForecast, latest first.
+  std::vector<ReportInput> saved_reports_;
+  std::uint64_t recovered_report_count_ = 0;  // An earlier worker may have delivered this many reports.
+  std::size_t forecast_count_ = 0;            // Of saved_reports_, those that the venue itself has forecast.
+  Timestamp forecast_end_time_ = 0;
+
+  // Kept for their capacity.
+  std::vector<Report> predicted_reports_;
+  SessionEntry forecast_entry_ = SavedForecast{};
+
+  const bool has_unsaved_forecast_bug_ = is_bug_planted("unsaved_forecast");
+};
+
+}  // namespace lomond

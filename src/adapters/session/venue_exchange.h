@@ -1,0 +1,39 @@
+// The venue's side of the order loop for one session. The gateway and the `sim` path differ only in where slices
+// come from and where match requests run.
+#pragma once
+
+#include "adapters/session/venue_link.h"
+#include "runtime/listing_filter.h"
+#include "venue/session_venue.h"
+
+namespace lomond {
+
+class VenueExchange {
+ public:
+  // A session may trade only the symbols that it receives.
+  explicit VenueExchange(const SessionConfig& config)
+      : limits_(config.limits),
+        starting_positions_(config.strategy.starting_positions),
+        listing_filter_(config.strategy.symbols) {}
+
+  void begin_exchange(const ExchangeRequest& request);
+  SessionVenue& get_venue() { return *venue_; }
+  void provide_slice(const SliceInfo& info, std::span<const Listing> listings) {
+    venue_->provide_slice(info, listing_filter_.select_listings(listings));
+  }
+  // Matches in this process. `slices` must have the book index.
+  void complete_exchange(SliceSource& slices) {
+    venue_->complete_exchange(slices, [this](auto listings) { return listing_filter_.select_listings(listings); });
+  }
+  // Requires that the venue has reached Step::kDone.
+  const ExchangeReply& finish_exchange();
+
+ private:
+  VenueLimits limits_;
+  std::vector<StartingPosition> starting_positions_;
+  ListingFilter listing_filter_;
+  std::optional<SessionVenue> venue_;
+  ExchangeReply reply_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,64 @@
+#include "adapters/session/venue_log.h"
+
+#include "adapters/session/promise_protocol.h"
+#include "runtime/input.h"
+
+namespace lomond {
+
+void VenueLog::add_order(const TimedOrder& order) {
+  orders_.push_back(order);
+  ++position_.order_count;
+  ++unstamped_count_;
+  if (order.arrival_time != kNever) stamp_next_order(order.arrival_time);
+}
+
+void VenueLog::stamp_next_order(Timestamp arrival_time) {
+  orders_.at(orders_.size() - unstamped_count_--).arrival_time = position_.last_arrival_time = arrival_time;
+}
+
+void VenueLog::add_report(const ReportInput& input) {
+  ++position_.report_count;
+  position_.last_delivery_time = input.get_delivery_time();
+  position_.promise = std::max(position_.promise, input.report.timestamp);
+  report_digest_ = extend_digest(report_digest_, input.report);
+}
+
+void VenueLog::set_checkpoint(VenueCheckpoint checkpoint) {
+  Bytes state = std::exchange(checkpoint.state, {});
+  checkpoint_ = position_ = checkpoint;
+  checkpoint_.state = std::move(state);
+  orders_.clear();
+  answered_count_ = 0;
+  report_digest_ = 0;
+  last_reply_end_ = {position_.report_count};
+}
+
+ExchangeRequest VenueLog::make_request(Timestamp promise, Duration forecast_duration) const {
+  promise = std::max({promise, position_.promise, position_.last_arrival_time});
+  if (!is_restored_) return {&checkpoint_, orders_, promise, forecast_duration};
+  return {nullptr, std::span(orders_).subspan(answered_count_), promise, forecast_duration};
+}
+
+std::optional<std::span<const Report>> VenueLog::find_new_reports(const ExchangeReply& reply) const {
+  const ReportPosition start = is_restored_ ? last_reply_end_ : ReportPosition{checkpoint_.report_count};
+  const std::span reports(reply.reports);
+  const std::size_t repeated_count = std::min(position_.report_count - start.count, reports.size());
+  if (digest_reports(start.digest, reports.first(repeated_count)) != report_digest_) return std::nullopt;
+  return reports.subspan(repeated_count);
+}
+
+void VenueLog::finish_exchange(const ExchangeReply& reply) {
+  is_restored_ = true;
+  answered_count_ = orders_.size();
+  position_.promise = reply.promise;
+  last_reply_end_ = {position_.report_count, report_digest_};
+}
+
+VenueCheckpoint VenueLog::make_checkpoint(SliceIndex slice_index, Bytes state) const {
+  VenueCheckpoint checkpoint = position_;
+  checkpoint.slice_index = slice_index;
+  checkpoint.state = std::move(state);
+  return checkpoint;
+}
+
+}  // namespace lomond

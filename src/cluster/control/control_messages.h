@@ -1,0 +1,147 @@
+// Messages between the launcher, each machine's supervisor, and its nodes. None is on a data path.
+#pragma once
+
+#include "base/counters.h"
+#include "cluster/layout/topology.h"
+#include "io/channel.h"
+
+namespace lomond {
+
+// Indexes a node's listening ports.
+enum class Service : std::uint8_t {
+  kInternal,  // The role's main service.
+  kFeed,      // Engines: TCP control and replay, and UDP re-requests.
+  kPublic,    // Engines: GLIMPSE.
+};
+inline constexpr std::size_t kServiceCount = 3;
+using NodeAddress = std::array<Endpoint, kServiceCount>;
+
+struct ClusterPlan {
+  RunRecord record;
+  Endpoint multicast_group;
+  int multicast_ttl = 0;
+  std::vector<SecretKey> login_digests;  // Of the spec's outside sessions.
+  bool is_read_only = false;             // A reader's plan: its journal nodes only serve the replicas' files.
+};
+
+// The standard input of a node process.
+struct NodeLaunch {
+  ClusterPlan plan;
+  SecretKey key{};
+  std::string directory;  // This machine's directory of the run.
+  NodeIndex node_index = 0;
+};
+
+constexpr bool is_peak_counter(std::string_view name) { return name.starts_with("peak_"); }
+
+// Counters of several processes add up, except peaks.
+constexpr std::uint64_t combine_counter(std::string_view name, std::uint64_t first, std::uint64_t second) {
+  return is_peak_counter(name) ? std::max(first, second) : first + second;
+}
+
+// Physical measurements of a session.
+struct SessionTiming {
+  std::string stream;
+  std::vector<CounterValue> counters;
+};
+
+// Sent by a node to its supervisor, at least once a second.
+struct NodeStatus {
+  bool is_ready = false;
+  bool is_done = false;
+  double progress = 0;
+  Timestamp tape_time = 0;
+  std::uint64_t message_count = 0;
+  std::string slowest_strategy;
+  std::vector<CounterValue> counters;          // Since the process started.
+  std::vector<Annotation> annotations;         // Since the previous status.
+  std::vector<SessionTiming> session_timings;  // Likewise.
+  std::vector<std::string> warnings;           // Likewise. The launcher prints them.
+
+  std::vector<SessionAssignment> sealed_sessions;  // Since the previous status.
+};
+
+// Binds the nodes' ports. They start with the next SetAddresses.
+struct BindNodes {
+  std::vector<NodeIndex> nodes;
+};
+
+struct NodeBinding {
+  NodeIndex node_index = 0;
+  NodeAddress address;
+};
+
+struct SetAddresses {
+  std::vector<NodeBinding> bindings;
+};
+
+struct InjectFault {
+  NodeIndex node_index = 0;
+  FaultAction action = FaultAction::kKill;
+  Duration duration = 0;
+};
+
+struct StopNodes {
+  bool is_graceful = true;  // Replicas first move their logs to segments.
+};
+
+// Kills the node, and answers with a final NodeExited.
+struct RetireNode {
+  NodeIndex node_index = 0;
+};
+
+// Starts a node again after its final NodeExited.
+struct RestartNode {
+  NodeIndex node_index = 0;
+};
+
+// Answers NodesSuspended with the nodes that are still placed on the machine. Its other suspended nodes are killed.
+struct ResumeNodes {
+  std::vector<NodeIndex> nodes;
+};
+
+using MachineCommand =
+    std::variant<BindNodes, SetAddresses, InjectFault, StopNodes, RetireNode, RestartNode, ResumeNodes>;
+
+struct NodesBound {
+  std::vector<NodeBinding> bindings;
+};
+
+struct NodeStarted {
+  NodeIndex node_index = 0;
+  int pid = 0;
+};
+
+struct NodeReport {
+  NodeIndex node_index = 0;
+  NodeStatus status;
+};
+
+struct NodeExited {
+  NodeIndex node_index = 0;
+  std::string reason;
+  bool is_final = false;  // The supervisor will not restart it.
+  bool is_input_error = false;
+};
+
+struct NodesStopped {
+  std::uint32_t node_count = 0;
+};
+
+// The machine's lease had expired and is valid again; see machine_lease.h. It repeats until ResumeNodes takes effect.
+struct NodesSuspended {
+  Duration duration = 0;
+};
+
+using MachineEvent = std::variant<NodesBound, NodeStarted, NodeReport, NodeExited, NodesStopped, NodesSuspended>;
+
+// A machine as the launcher sees it.
+class Machine {
+ public:
+  using EventHandler = std::function<void(const MachineEvent&)>;
+
+  virtual ~Machine() = default;
+  virtual void handle_command(const MachineCommand& command) = 0;
+};
+
+}  // namespace lomond

@@ -1,0 +1,23 @@
+// Runs a cluster to the end of the tape: progress, scheduled faults, counters and failures.
+#pragma once
+
+#include "cluster/control/deployment.h"
+#include "cluster/control/run_status.h"
+
+namespace lomond {
+
+// Each member is optional, and is called on the launcher's thread.
+struct RunObserver {
+  // When every node has been ready, and again whenever a node has moved.
+  std::function<void(const Deployment&)> on_ready;
+  // At most once per strategy, after its sessions, its checks and the feed are sealed.
+  std::function<void(std::size_t strategy_index)> on_strategy_sealed;
+};
+
+// Returns after every stream is sealed and the nodes have stopped. Throws Error if the run is interrupted or a node
+// keeps failing; the same call then resumes it. An interrupt is the normal end of `lomond serve`, so it returns then
+// too. abandoned_disks holds the values of --abandon-disk.
+RunStatus run_cluster(const RunArchive& archive, const ClusterLayout& layout,
+                      std::span<const std::string> abandoned_disks, const RunObserver& observer);
+
+}  // namespace lomond

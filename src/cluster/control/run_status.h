@@ -1,0 +1,40 @@
+// status.bin, which a launcher rewrites while it runs and `lomond status` reads.
+#pragma once
+
+#include "cluster/control/control_messages.h"
+
+namespace lomond {
+
+struct NodeSummary {
+  std::string name;
+  Role role = Role::kJournal;
+  std::string machine;
+  Endpoint endpoint;
+  int pid = 0;
+  std::string state = "starting";  // starting, running, restarting, failed or stopped.
+  std::uint32_t restart_count = 0;
+};
+
+struct RunStatus {
+  std::string state = "running";  // running, judging, finished or interrupted.
+  int launcher_pid = 0;
+  double progress = 0;  // Of the slowest path.
+  double elapsed_seconds = 0;
+  double remaining_seconds = 0;
+  double messages_per_second = 0;
+  Timestamp tape_time = 0;
+  std::string slowest_strategy;
+  std::vector<NodeSummary> nodes;
+  std::vector<CounterValue> counters;
+  std::vector<SessionTiming> session_timings;
+};
+
+void write_run_status(const Path& directory, const RunStatus& status);
+// Reports a run whose launcher has died as interrupted.
+RunStatus read_run_status(const Path& directory);
+
+std::string format_progress_line(const RunStatus& status);
+std::string format_status_text(const RunStatus& status);
+std::string format_status_json(const RunStatus& status);
+
+}  // namespace lomond

@@ -1,0 +1,168 @@
+#include "cluster/control/supervised_node.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+namespace lomond {
+namespace {
+
+constexpr int kMaxConsecutiveFailures = 5;
+constexpr Duration kStableUptime = 60 * kSecond;
+constexpr int kInputErrorStatus = 2;
+
+std::string read_last_line(const Path& path) {
+  std::string text = read_file(path);
+  text.erase(text.find_last_not_of('\n') + 1);
+  text.erase(0, text.find_last_of('\n') + 1);
+  return text;
+}
+
+}  // namespace
+
+SupervisedNode::SupervisedNode(MachineContext& machine, NodeIndex index, const NodeSpec& spec,
+                               std::vector<FileDescriptor> sockets)
+    : machine_(machine),
+      index_(index),
+      name_(spec.name),
+      log_path_(Path(machine.launch.directory) / "logs" / (name_ + ".log")),
+      data_directory_(Path(machine.launch.directory) / "journal" / name_),
+      sockets_(std::move(sockets)),
+      restart_timer_(machine.loop, [this] { start_process(); }) {
+  if (spec.role == Role::kHost) session_counters_.emplace(machine.launch.plan.record.spec, spec);
+}
+
+void SupervisedNode::start_process() {
+  is_start_deferred_ = is_suspended_;
+  if (is_start_deferred_) return;
+  on_stopped_ = nullptr;
+  std::array<int, 2> pair{};
+  check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, pair.data()), "socketpair");
+  const FileDescriptor node_end(pair[1]);
+  const auto handle_status = [this](ByteSpan frame) {
+    silence_ = 0;
+    auto status = decode_value<NodeStatus>(frame);
+    if (session_counters_) session_counters_->complete_status(status);
+    machine_.on_event(NodeReport{index_, std::move(status)});
+  };
+  channel_.emplace(machine_.loop, FileDescriptor(pair[0]), machine_.launch.key, true, handle_status,
+                   [](const auto&) {});
+
+  const FileDescriptor log = open_file(log_path_, O_WRONLY | O_CREAT | O_APPEND);
+  machine_.launch.node_index = index_;
+  ChildOptions options{{"internal-node", name_},
+                       encode_value(machine_.launch),
+                       {machine_.board_descriptor, node_end.get()},
+                       log.get(),
+                       true};
+  for (const FileDescriptor& socket : sockets_) options.descriptors.push_back(socket.get());
+  if (session_counters_) {
+    session_counters_->reset_totals();
+    options.descriptors.push_back(session_counters_->get_descriptor());
+  }
+  process_.emplace(machine_.loop, options, [this](int status) { handle_exit(status); });
+  silence_ = 0;
+  start_time_ = get_monotonic_time();
+  machine_.on_event(NodeStarted{index_, process_->get_pid()});
+}
+
+void SupervisedNode::stop_process(bool is_graceful, EventLoop::Callback on_stopped) {
+  restart_timer_.cancel();
+  fault_timers_.clear();
+  std::filesystem::remove_all(Path(machine_.launch.directory) / "old-disks");
+  std::construct_at(&machine_.board.faults[index_]);
+  if (!process_) return on_stopped();
+  on_stopped_ = std::move(on_stopped);
+  send_signal(is_graceful && !is_suspended_ ? SIGTERM : SIGKILL);
+  send_signal(SIGCONT);
+}
+
+void SupervisedNode::suspend_process() {
+  is_suspended_ = true;
+  send_signal(SIGSTOP);
+}
+
+void SupervisedNode::resume_process() {
+  if (!is_suspended_) return;
+  is_suspended_ = false;
+  send_signal(SIGCONT);
+  if (is_start_deferred_) start_process();
+}
+
+void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
+  InjectedFaults& faults = machine_.board.faults[index_];
+  switch (action) {
+    case FaultAction::kKill:
+    case FaultAction::kPowerLoss:  // Replicas of such a run keep unflushed writes in process memory.
+      return send_signal(SIGKILL);
+    case FaultAction::kKillWorker:
+      if (channel_) channel_->send_message(action);
+      return;
+    case FaultAction::kPause:
+      send_signal(SIGSTOP);
+      return run_after(duration, [this] { send_signal(SIGCONT); });
+    case FaultAction::kPartition:
+    case FaultAction::kBlockSend:
+    case FaultAction::kBlockReceive:
+      faults.is_send_blocked = action != FaultAction::kBlockReceive;
+      faults.is_receive_blocked = action != FaultAction::kBlockSend;
+      return run_after(duration, [&faults] { faults.is_send_blocked = faults.is_receive_blocked = false; });
+    case FaultAction::kReset:
+      ++faults.reset_count;
+      return;
+    case FaultAction::kSlowDisk:
+      faults.flush_delay_ns = 20 * kMillisecond;
+      return run_after(duration, [&faults] { faults.flush_delay_ns = 0; });
+    case FaultAction::kWipeDisk:
+      return replace_disk({});
+    case FaultAction::kRollBackDisk:
+      const Path old_disk =
+          Path(machine_.launch.directory) / "old-disks" / fmt::format("{}.{}", name_, fault_timers_.size());
+      std::filesystem::create_directories(old_disk);
+      send_signal(SIGSTOP);
+      std::error_code ignored;  // An incomplete copy is a valid damaged disk.
+      std::filesystem::copy(data_directory_, old_disk, std::filesystem::copy_options::recursive, ignored);
+      send_signal(SIGCONT);
+      return run_after(duration, [this, old_disk] { replace_disk(old_disk); });
+  }
+}
+
+void SupervisedNode::add_silence(Duration interval) {
+  if (!is_suspended_) silence_ += interval;
+  if (silence_ > machine_.launch.plan.record.spec.cluster.failure_timeout) send_signal(SIGKILL);
+}
+
+void SupervisedNode::handle_exit(int status) {
+  process_.reset();
+  if (on_stopped_) return on_stopped_();
+  channel_.reset();
+  if (get_monotonic_time() - start_time_ > kStableUptime) failure_count_ = 0;
+  // A node exits with status 0 only after SIGTERM.
+  const bool was_killed =
+      status == 0 || (WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM));
+  NodeExited event{index_, describe_wait_status(status)};
+  if (!was_killed) {
+    event.is_input_error = WIFEXITED(status) && WEXITSTATUS(status) == kInputErrorStatus;
+    event.is_final = event.is_input_error || ++failure_count_ >= kMaxConsecutiveFailures;
+    event.reason = (WIFEXITED(status) ? "" : event.reason + " after: ") + read_last_line(log_path_);
+  }
+  if (!event.is_final) restart_timer_.schedule_once(was_killed ? 0 : failure_count_ * 100 * kMillisecond);
+  machine_.on_event(event);
+}
+
+void SupervisedNode::send_signal(int signal) const {
+  if (is_suspended_ && signal == SIGCONT) return;  // The end of an injected pause.
+  if (process_) process_->send_signal(signal);
+}
+
+void SupervisedNode::run_after(Duration delay, EventLoop::Callback action) {
+  fault_timers_.emplace_back(machine_.loop, std::move(action)).schedule_once(delay);
+}
+
+void SupervisedNode::replace_disk(const Path& replacement) {
+  if (process_) handle_exit(SIGKILL);
+  std::filesystem::remove_all(data_directory_);
+  if (!replacement.empty()) std::filesystem::rename(replacement, data_directory_);
+}
+
+}  // namespace lomond

@@ -1,0 +1,69 @@
+// One node on this machine: its ports, its process, restarts, and the faults that a schedule injects.
+#pragma once
+
+#include <list>
+
+#include "cluster/host/session_counters.h"
+#include "cluster/nodes/machine_board.h"
+
+namespace lomond {
+
+// Descriptors that a node inherits after the board. Listening sockets follow in the order of Service.
+inline constexpr int kSupervisorDescriptor = kBoardDescriptor + 1;
+inline constexpr int kFirstServiceDescriptor = kBoardDescriptor + 2;
+inline constexpr int kRequestDescriptor = kFirstServiceDescriptor + kServiceCount;  // Engines: the UDP port of kFeed.
+inline constexpr int kHostCountersDescriptor = kFirstServiceDescriptor;             // Hosts, which have no sockets.
+
+constexpr int get_service_descriptor(Service service) { return kFirstServiceDescriptor + static_cast<int>(service); }
+
+// What the nodes of one machine share.
+struct MachineContext {
+  EventLoop& loop;
+  NodeLaunch launch;
+  int board_descriptor;
+  MachineBoard& board;
+  Machine::EventHandler on_event;
+};
+
+class SupervisedNode {
+ public:
+  // The supervisor keeps `sockets` open, so peers that connect during a restart wait instead of failing.
+  SupervisedNode(MachineContext& machine, NodeIndex index, const NodeSpec& spec, std::vector<FileDescriptor> sockets);
+
+  void start_process();
+  // Calls on_stopped when the process has ended.
+  void stop_process(bool is_graceful, EventLoop::Callback on_stopped);
+  // Stops the process and its workers with SIGSTOP, and defers any start, until resume_process.
+  void suspend_process();
+  void resume_process();
+  void inject_fault(FaultAction action, Duration duration);
+  // Restarts a node that has been silent for the failure timeout. Counting calls instead of reading a clock keeps a
+  // stall of the whole machine from looking like a failure.
+  void add_silence(Duration interval);
+
+ private:
+  void handle_exit(int status);
+  void send_signal(int signal) const;
+  void run_after(Duration delay, EventLoop::Callback action);
+  void replace_disk(const Path& replacement);
+
+  MachineContext& machine_;
+  NodeIndex index_;
+  std::string name_;
+  Path log_path_;
+  Path data_directory_;
+  std::vector<FileDescriptor> sockets_;
+  std::optional<SessionCounters> session_counters_;  // Hosts only.
+  std::optional<ChildProcess> process_;
+  std::optional<Channel> channel_;
+  Timer restart_timer_;
+  std::list<Timer> fault_timers_;
+  EventLoop::Callback on_stopped_;
+  Duration silence_ = 0;
+  Timestamp start_time_ = 0;
+  int failure_count_ = 0;
+  bool is_suspended_ = false;
+  bool is_start_deferred_ = false;
+};
+
+}  // namespace lomond

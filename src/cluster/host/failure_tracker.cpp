@@ -1,0 +1,58 @@
+#include "cluster/host/failure_tracker.h"
+
+#include "base/error.h"
+#include "base/log.h"
+
+namespace lomond {
+
+void FailureTracker::record_exit(const ProcessExit& process_exit) {
+  log_error("{}: {}, in {}", name_, process_exit.reason, describe_call(process_exit.call));
+  if (process_exit.kind == ProcessExit::Kind::kOutsideKill) {
+    record_outside_kill(process_exit);
+  } else if (process_exit.kind == ProcessExit::Kind::kOwnExit && process_exit.call == CallMonitor::kNoCall) {
+    record_worker_failure(process_exit);
+  } else {
+    record_strategy_failure(process_exit);
+  }
+}
+
+void FailureTracker::record_outside_kill(const ProcessExit& process_exit) {
+  kill_count_ = process_exit.call == killed_call_ && process_exit.call != CallMonitor::kNoCall ? kill_count_ + 1 : 1;
+  killed_call_ = process_exit.call;
+  if (kill_count_ < kMaxKillCount) return;
+  schedule_halt(HaltCause::kWorkerFailure, process_exit.call,
+                fmt::format("{} {} times in a row", process_exit.reason, kill_count_));
+}
+
+void FailureTracker::record_worker_failure(const ProcessExit& process_exit) {
+  if (++worker_failure_count_ < kMaxFailureCount) return;
+  if (monitor_.fatal_call == CallMonitor::kFirstCall) {
+    throw Error("{} cannot be sealed: {}", name_, process_exit.reason);
+  }
+  schedule_halt(HaltCause::kWorkerFailure, process_exit.call, process_exit.reason);
+}
+
+void FailureTracker::record_strategy_failure(const ProcessExit& process_exit) {
+  // A restarted process makes calls such as on_save at other event indexes.
+  const CallKind kind = get_call_kind(process_exit.call);
+  const bool is_repeated =
+      process_exit.call == failed_call_ || (kind != CallKind::kInput && kind == get_call_kind(failed_call_));
+  failed_call_ = process_exit.call;
+  ++strategy_failure_count_;
+  const bool was_halting = monitor_.fatal_call != CallMonitor::kNoCall;
+  if (is_repeated || was_halting || strategy_failure_count_ >= kMaxFailureCount ||
+      process_exit.kind == ProcessExit::Kind::kMemoryLimit) {
+    schedule_halt(HaltCause::kStrategyFailure, process_exit.call, process_exit.reason);
+  }
+}
+
+// One process may try to reach the call, which saves the events before it.
+void FailureTracker::schedule_halt(HaltCause cause, CallId call, const std::string& reason) {
+  if (call != CallMonitor::kNoCall && monitor_.fatal_call == CallMonitor::kNoCall) {
+    monitor_.set_fatal_call(call, cause, reason);
+  } else {
+    monitor_.set_fatal_call(CallMonitor::kFirstCall, cause, fmt::format("{}, in {}", reason, describe_call(call)));
+  }
+}
+
+}  // namespace lomond

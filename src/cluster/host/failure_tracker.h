@@ -1,0 +1,37 @@
+// Decides when the failures of a strategy's processes halt its session instead of restarting it, and whose they are.
+#pragma once
+
+#include "adapters/isolation/strategy_process.h"
+
+namespace lomond {
+
+class FailureTracker {
+ public:
+  // Of failures in different calls, and separately of failures outside all calls.
+  static constexpr int kMaxFailureCount = 4;
+  // Of consecutive outside kills in one call. Without it, a call that exhausts the machine's memory would repeat
+  // forever.
+  static constexpr int kMaxKillCount = 32;
+
+  FailureTracker(std::string name, CallMonitor& monitor) : name_(std::move(name)), monitor_(monitor) {}
+
+  // Prepares the monitor for the next process, which halts the session if the failure has repeated. Throws Error if
+  // even processes that run none of the strategy's code keep failing.
+  void record_exit(const ProcessExit& process_exit);
+
+ private:
+  void record_outside_kill(const ProcessExit& process_exit);
+  void record_worker_failure(const ProcessExit& process_exit);
+  void record_strategy_failure(const ProcessExit& process_exit);
+  void schedule_halt(HaltCause cause, CallId call, const std::string& reason);
+
+  std::string name_;
+  CallMonitor& monitor_;
+  CallId killed_call_ = CallMonitor::kNoCall;
+  int kill_count_ = 0;  // In killed_call_.
+  CallId failed_call_ = CallMonitor::kNoCall;
+  int strategy_failure_count_ = 0;
+  int worker_failure_count_ = 0;
+};
+
+}  // namespace lomond

@@ -1,0 +1,28 @@
+// A host's source of chunks: the engines on the live path, and otherwise the journal.
+#pragma once
+
+#include "cluster/nodes/feed_network.h"
+#include "feed/feed_client.h"
+
+namespace lomond {
+
+// All members are thread-safe.
+class HostFeed {
+ public:
+  HostFeed(NodeContext& context, bool has_ticks) : context_(context), has_ticks_(has_ticks) {}
+
+  void set_clock(const TapeClock& clock) { clock_.set_clock(clock); }
+  // The engines have the slices from first_live_slice on. The result belongs to the thread of `store`.
+  std::unique_ptr<ChunkSource> open_source(JournalStore& store, SliceIndex first_slice, SliceIndex first_live_slice);
+  // Adds the packet gaps that the sources have recovered to the node's status.
+  void annotate_gaps(const SliceManifest& manifest);
+
+ private:
+  NodeContext& context_;
+  const bool has_ticks_;
+  SharedClock clock_;
+  std::mutex mutex_;  // Guards gaps_.
+  std::vector<RecoveredGap> gaps_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,193 @@
+#include "cluster/host/worker_pool.h"
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <fstream>
+
+#include "base/parallel.h"
+#include "cluster/host/strategy_limits.h"
+#include "runtime/session_reader.h"
+
+namespace lomond {
+namespace {
+
+constexpr Duration kSaturationCheckInterval = kSecond;
+
+WorkerCores select_worker_cores(const LaneLayout& layout, SessionPath path) {
+  return {path == SessionPath::kLive ? layout.live_lane_cores : layout.sim_lane_cores, layout.shared_cores,
+          layout.spare_cores};
+}
+
+}  // namespace
+
+WorkerPool::Worker::Worker(WorkerPool& pool, WorkerLaunch worker_launch)
+    : launch(std::move(worker_launch)),
+      stream(get_session_stream(get_name(launch.assignment.path), launch.config.strategy.name)),
+      page_file(create_memory_file(sizeof(WorkerPage))),
+      page(page_file.get(), true),
+      process(pool.loop_, std::construct_at(&get_page())->monitor, get_strategy_limits(launch.shape),
+              [this, &pool](const std::string& warning) {
+                pool.context_.update_status(
+                    [&](NodeStatus& status) { status.warnings.push_back(stream + ": " + warning); });
+              }),
+      failures(stream, get_page().monitor),
+      counters(pool.counter_tables_.get_data<CounterTable>()[launch.session_index]),
+      cpu_milliseconds(counters.get_counter(fmt::format("cpu_ms.{}_worker", get_name(pool.context_.get_node().path)))),
+      peak_memory_kib(
+          counters.get_counter(fmt::format("peak_memory_kib.{}_worker", get_name(pool.context_.get_node().path)))) {}
+
+void WorkerPool::Worker::update_usage_counters() {
+  cpu_milliseconds += process.take_cpu_milliseconds();
+  peak_memory_kib = std::max<std::uint64_t>(peak_memory_kib, process.get_peak_memory_size() >> 10);
+}
+
+WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change)
+    : loop_(loop),
+      context_(context),
+      read_only_ring_(open_file(fmt::format("/proc/self/fd/{}", ring_descriptor), O_RDONLY)),
+      ring_(read_only_ring_.get(), false),
+      wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+      on_demand_change_(std::move(on_demand_change)),
+      cores_(select_worker_cores(context.get_lane_layout(), context.get_node().path)),
+      lane_count_(cores_.lanes.empty() ? context.get_node().gateway_indices.size() : cores_.lanes.size()),
+      limit_check_(loop, [this] { enforce_limits(); }) {
+  loop.watch_descriptor(wakeup_.get(), EPOLLIN, [this](std::uint32_t) {
+    eventfd_t count = 0;
+    eventfd_read(wakeup_.get(), &count);
+    on_demand_change_();
+  });
+  start_relays();
+  const NodeLaunch& launch = context.get_launch();
+  for (const SessionAssignment assignment : context.get_node().sessions) {
+    const StrategySpec& strategy = context.get_spec().strategies[assignment.strategy_index];
+    const bool has_sim_environment = get_original_path(assignment.path) == SessionPath::kSim;
+    session_loads_.push_back({assignment.strategy_index % lane_count_});
+    start_worker(workers_.emplace_back(
+        *this, WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster,
+                            launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
+                            cores_, workers_.size(), context.get_node().gateway_indices}));
+  }
+  if (!cores_.spare.empty()) saturation_check_.schedule_periodic(kSaturationCheckInterval);
+  limit_check_.schedule_periodic(HangDetector::kCheckInterval);
+}
+
+void WorkerPool::start_relays() {
+  const SessionPath path = context_.get_node().path;
+  const double max_lead = std::max(1.0, context_.get_spec().cluster.window_slices / 2.0);
+  // With ticks, every worker commits every few milliseconds, and one relay cannot wake them all in that time.
+  const bool has_ticks = uses_ticks(path, context_.get_spec().clock);
+  while (relays_.size() < std::clamp<std::size_t>(has_ticks ? get_core_count() / 8 : 1, 1, 4)) {
+    relays_.emplace_back(context_.get_directory().get_journal_groups(), context_.get_launch().key, max_lead);
+    start_thread([this, path, &layout = context_.get_lane_layout(), &relay = relays_.back()] {
+      pthread_setname_np(pthread_self(), "lomond-relay");
+      if (path != SessionPath::kReplay && !layout.relay_cores.empty()) {
+        set_thread_cores(select_core(layout.relay_cores, path == SessionPath::kLive ? 0 : 1));
+        relay.enable_polling(cores_.lanes);
+      }
+      for (;;) relay.run_once();
+    });
+  }
+}
+
+PoolDemand WorkerPool::update_demand() {
+  PoolDemand demand;
+  for (const Worker& worker : workers_) {
+    if (!worker.process.is_running()) continue;
+    const WorkerPage& page = worker.get_page();
+    const SliceDemand slices{page.low, page.end};
+    if (slices.low < demand.slices.low) demand.slowest_strategy = worker.launch.config.strategy.name;
+    demand.slices.merge_demand(slices);
+    demand.venue_slice = std::min<SliceIndex>(demand.venue_slice, page.venue_slice);
+    demand.is_ready = demand.is_ready && page.is_ready;
+  }
+  for (const Worker& worker : workers_) {
+    WorkerPage& page = worker.get_page();
+    if (const bool is_urgent = page.low - demand.slices.low < 2; is_urgent != page.is_urgent)
+      page.is_urgent = is_urgent;
+  }
+  if (demand.slices.low != assignment_slice_) assign_lanes();
+  assignment_slice_ = demand.slices.low;
+  return demand;
+}
+
+void WorkerPool::assign_lanes() {
+  // A worker reports its time once per slice, so a load must cover many of them.
+  constexpr double kLoadDecay = 0.9;
+  for (const Worker& worker : workers_) {
+    double& load = session_loads_[worker.launch.session_index].load;
+    load = kLoadDecay * load + static_cast<double>(std::max<Duration>(worker.get_page().lane_cpu_time.exchange(0), 0));
+  }
+  balance_lanes(session_loads_, lane_count_);
+  for (const Worker& worker : workers_)
+    worker.get_page().lane_index = session_loads_[worker.launch.session_index].lane_index;
+}
+
+// Other work on a lane delays its steps, so it is allowed only while that work limits the run.
+void WorkerPool::check_core_saturation() {
+  constexpr double kSaturatedIdleShare = 0.01;
+  constexpr double kRelievedIdleShare = 0.1;
+  const double idle_share = shared_core_meter_.measure_idle_share(std::ifstream("/proc/stat"));
+  if (idle_share > kSaturatedIdleShare && idle_share < kRelievedIdleShare) return;
+  const bool is_saturated = idle_share <= kSaturatedIdleShare;
+  if (is_saturated) ++get_counter("shared_core_saturations");
+  for (const Worker& worker : workers_) worker.get_page().may_use_spare_cores = is_saturated;
+}
+
+void WorkerPool::kill_one_worker() {
+  const auto worker =
+      std::ranges::find_if(workers_, [](const Worker& candidate) { return candidate.process.is_running(); });
+  if (worker == workers_.end()) return;
+  worker->process.kill_process();
+  workers_.splice(workers_.end(), workers_, worker);
+}
+
+// Returns the worker's first retained slice, plus the fraction of that slice's time that it has passed. The worker
+// that holds the window back thus never waits for a reply.
+double WorkerPool::read_position(const Worker& worker) const {
+  const RingHeader& ring = *ring_.get_data<RingHeader>();
+  const WorkerPage& page = worker.get_page();
+  const SliceIndex index = page.low;
+  if (index == 0 || index >= ring.catalog_size) return static_cast<double>(index);
+  const Timestamp start_time = ring.end_times[index - 1];
+  const Duration elapsed =
+      std::clamp<Timestamp>(page.monitor.commit_time, start_time, ring.end_times[index]) - start_time;
+  return static_cast<double>(index) +
+         static_cast<double>(elapsed) / static_cast<double>(ring.end_times[index] - start_time + 1);
+}
+
+void WorkerPool::start_worker(Worker& worker) {
+  worker.get_page().lane_index = session_loads_[worker.launch.session_index].lane_index;
+  CommitRelay::WriterPolicy policy{.is_dependent = worker.launch.has_dependent_steps()};
+  if (policy.is_dependent && !worker.launch.has_ticks()) {
+    policy.read_position = [this, &worker] { return read_position(worker); };
+  }
+  CommitRelay& relay = relays_[worker.launch.assignment.strategy_index % relays_.size()];
+  const FileDescriptor mailbox = relay.connect_stream(worker.stream, std::move(policy));
+  const ChildOptions options{{"internal-worker", worker.stream},
+                             encode_value(worker.launch),
+                             {kBoardDescriptor, read_only_ring_.get(), worker.page_file.get(), wakeup_.get(),
+                              mailbox.get(), relay.get_wakeup_descriptor(), kHostCountersDescriptor}};
+  worker.process.start_process(options, [this, &worker](const ProcessExit& result) { handle_exit(worker, result); });
+}
+
+void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
+  worker.update_usage_counters();
+  if (worker.get_page().is_finished) {
+    context_.update_status([&](NodeStatus& status) { status.sealed_sessions.push_back(worker.launch.assignment); });
+    return on_demand_change_();
+  }
+  worker.failures.record_exit(process_exit);
+  ++worker.counters.get_counter("worker_restarts");
+  start_worker(worker);
+}
+
+void WorkerPool::enforce_limits() {
+  for (Worker& worker : workers_) {
+    worker.process.enforce_limits();
+    worker.update_usage_counters();
+  }
+}
+
+}  // namespace lomond

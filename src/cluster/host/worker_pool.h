@@ -1,0 +1,103 @@
+// A host's worker processes: one per session. It restarts them, and halts a strategy that keeps failing.
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "adapters/ring/slice_ring.h"
+#include "cluster/host/failure_tracker.h"
+#include "cluster/host/worker_scheduler.h"
+#include "cluster/nodes/flow_window.h"
+#include "cluster/nodes/node_context.h"
+#include "io/idle_meter.h"
+#include "journal/commit_relay.h"
+
+namespace lomond {
+
+// The standard input of a worker process.
+struct WorkerLaunch {
+  SessionConfig config;
+  SessionAssignment assignment;
+  ClusterShape shape;
+  SecretKey key{};
+  std::uint64_t run_id = 0;
+  std::string builds_directory;
+  NodeIndex host_index = 0;
+  WorkerCores cores;
+  std::size_t session_index = 0;  // Among the host's sessions.
+  std::vector<std::uint32_t> gateway_indices;
+
+  bool has_dependent_steps() const {
+    return assignment.path == SessionPath::kLive || assignment.path == SessionPath::kSim;
+  }
+  bool has_ticks() const { return uses_ticks(assignment.path, config.clock); }
+};
+
+// Descriptors that a worker inherits after the board.
+inline constexpr int kRingDescriptor = kBoardDescriptor + 1;
+inline constexpr int kPageDescriptor = kBoardDescriptor + 2;
+inline constexpr int kHostWakeupDescriptor = kBoardDescriptor + 3;
+inline constexpr int kMailboxDescriptor = kBoardDescriptor + 4;
+inline constexpr int kRelayWakeupDescriptor = kBoardDescriptor + 5;
+inline constexpr int kCountersDescriptor = kBoardDescriptor + 6;
+
+// The needs of all unfinished workers.
+struct PoolDemand {
+  SliceDemand slices{kNoSlice};
+  SliceIndex venue_slice = kNoSlice;
+  bool is_ready = true;
+  std::string_view slowest_strategy;
+};
+
+class WorkerPool {
+ public:
+  WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change);
+
+  // Also marks the slowest workers as urgent, and balances the lanes.
+  PoolDemand update_demand();
+  void kill_one_worker();
+
+ private:
+  struct Worker {
+    Worker(WorkerPool& pool, WorkerLaunch worker_launch);
+    WorkerPage& get_page() const { return *page.get_data<WorkerPage>(); }
+    void update_usage_counters();
+
+    WorkerLaunch launch;
+    std::string stream;
+    FileDescriptor page_file;
+    SharedMapping page;
+    StrategyProcess process;  // It runs until the session is sealed.
+    FailureTracker failures;
+    CounterTable& counters;
+    Counter& cpu_milliseconds;
+    Counter& peak_memory_kib;
+  };
+
+  double read_position(const Worker& worker) const;
+  void assign_lanes();
+  void check_core_saturation();
+  void start_relays();
+  void start_worker(Worker& worker);
+  void handle_exit(Worker& worker, const ProcessExit& process_exit);
+  void enforce_limits();
+
+  EventLoop& loop_;
+  NodeContext& context_;
+  FileDescriptor read_only_ring_;
+  SharedMapping ring_;
+  SharedMapping counter_tables_{kHostCountersDescriptor, true};
+  FileDescriptor wakeup_;
+  EventLoop::Callback on_demand_change_;
+  std::deque<CommitRelay> relays_;
+  std::list<Worker> workers_;
+  const WorkerCores cores_;
+  const std::size_t lane_count_;
+  std::vector<SessionLoad> session_loads_;  // By session index.
+  SliceIndex assignment_slice_ = 0;
+  IdleMeter shared_core_meter_{cores_.shared};
+  Timer saturation_check_{loop_, [this] { check_core_saturation(); }};
+  Timer limit_check_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,157 @@
+// A worker: one strategy on one path, or one check of such a session.
+#include <sys/prctl.h>
+
+#include "adapters/checks/session_replay.h"
+#include "adapters/checks/venue_audit.h"
+#include "adapters/drivers/order_loop.h"
+#include "adapters/drivers/paced_source.h"
+#include "adapters/drivers/replay_driver.h"
+#include "adapters/drivers/simulation.h"
+#include "adapters/drivers/wall_clock_loop.h"
+#include "adapters/session/local_venue.h"
+#include "adapters/session/remote_venue.h"
+#include "base/log.h"
+#include "base/planted_bug.h"
+#include "cluster/host/worker_pool.h"
+#include "cluster/host/worker_scheduler.h"
+#include "cluster/nodes/feed_network.h"
+#include "feed/glimpse_client.h"
+#include "feed/journal_slice_source.h"
+#include "journal/relayed_store.h"
+#include "runtime/heap_fill.h"
+#include "runtime/strategy_loader.h"
+
+namespace lomond {
+namespace {
+
+class Worker {
+ public:
+  explicit Worker(WorkerLaunch launch)
+      : launch_(std::move(launch)),
+        path_(launch_.assignment.path),
+        directory_(launch_.shape, launch_.key, launch_.host_index),
+        ring_(kRingDescriptor, false),
+        page_(kPageDescriptor, true),
+        stream_(get_session_stream(get_name(path_), launch_.config.strategy.name)),
+        journal_(directory_.open_journal()),
+        store_(*journal_, stream_, kMailboxDescriptor, kRelayWakeupDescriptor),
+        login_(make_strategy_login(launch_.key, launch_.assignment.strategy_index)),
+        journal_slices_(store_, ReadMode::kFollow, launch_.config.strategy.symbols,
+                        !launch_.has_ticks() && needs_book_index(path_),
+                        // A recovering worker holds the window of the whole live path.
+                        path_ == SessionPath::kLive ? get_bulk_thread_count() : 1),
+        slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, journal_slices_,
+                make_ring_options()) {}
+
+  void run_to_end() {
+    const SessionConfig& config = launch_.config;
+    SessionSetup setup{.header = {config, path_ == SessionPath::kReplay},
+                       .stream = stream_,
+                       .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory); },
+                       .wait_for_commits = launch_.has_dependent_steps(),
+                       // A replay always starts at on_start, so that it checks the checkpoints of the other paths.
+                       .checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0};
+    set_log_name(setup.stream);
+    const HeapFill heap_fill(get_page().monitor, get_name(path_));
+    prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());
+    if (!setup.wait_for_commits) set_thread_class(ThreadClass::kBulk);
+    if (path_ == SessionPath::kLive) {
+      run_live_session(setup);
+    } else if (path_ == SessionPath::kReplay) {
+      ReplayDriver driver(store_, get_original_stream(), ReadMode::kFollow);
+      run_session(setup, store_, slices_, driver, get_page().monitor);
+    } else if (path_ == SessionPath::kSim) {
+      run_simulation(setup, store_, slices_, get_page().monitor);
+    } else if (CheckWriter writer(store_, stream_); !writer.has_result()) {
+      run_check(setup, writer);
+    }
+    get_page().is_finished = true;
+  }
+
+ private:
+  WorkerPage& get_page() const { return *page_.get_data<WorkerPage>(); }
+
+  RingSource::Options make_ring_options() {
+    RingSource::Options options{launch_.config.strategy.symbols, launch_.has_ticks()};
+    if (!launch_.has_ticks()) options.on_release = [this] { scheduler_.update_schedule(); };
+    if (path_ != SessionPath::kLive) return options;
+    options.fetch_live_snapshot = [this](PartitionId partition, Timestamp time) {
+      return fetch_glimpse_snapshot(
+                 directory_.get_resolver(Role::kEngine, partition % launch_.shape.engines, Service::kPublic),
+                 {login_.username, login_.password, get_run_tag(launch_.run_id), partition, time})
+          .chunk;
+    };
+    return options;
+  }
+
+  void run_live_session(const SessionSetup& setup) {
+    // A gateway stores nothing, so a session can move to another at any time.
+    RemoteVenue venue(
+        [this] {
+          const std::vector<std::uint32_t>& indices = launch_.gateway_indices;
+          return directory_.get_resolver(Role::kGateway, indices[scheduler_.get_lane_index() % indices.size()])();
+        },
+        login_);
+    if (launch_.has_ticks()) {
+      // Recovery reads the journal's slices; the loop then switches to ticks.
+      WallClockLoop loop(launch_.config, venue, slices_);
+      run_session(setup, store_, journal_slices_, loop, get_page().monitor);
+    } else {
+      OrderLoop loop(launch_.config, venue);
+      LocalVenue predictor(launch_.config, slices_);
+      loop.set_predictor(predictor);
+      if (is_bug_planted("late_report")) loop.plant_late_report(5);
+      run_session(setup, store_, slices_, loop, get_page().monitor);
+    }
+  }
+
+  std::string get_original_stream() const {
+    return get_session_stream(get_name(get_original_path(path_)), launch_.config.strategy.name);
+  }
+
+  // A restarted replay begins at on_start again, so that it never depends on the strategy's on_save.
+  void run_check(const SessionSetup& setup, CheckWriter& writer) {
+    CallMonitor& monitor = get_page().monitor;
+    const auto save_result = [&](const CheckResult& result) { writer.write_result(result); };
+    if (monitor.fatal_call == CallMonitor::kFirstCall) {
+      save_result(CheckAborted{monitor.fatal_reason.data()});
+    } else if (is_audit(path_)) {
+      save_result(run_venue_audit(
+          {launch_.config, get_original_stream(), ReadMode::kFollow, &writer, launch_.shape.checkpoint_slices}, store_,
+          slices_));
+    } else {
+      run_replay_check({launch_.config.strategy, setup.create_strategy, save_result},
+                       *open_paced_source(store_, get_original_stream(), 0, ReadMode::kFollow), slices_, monitor);
+    }
+  }
+
+  WorkerLaunch launch_;
+  SessionPath path_;
+  ClusterDirectory directory_;
+  SharedMapping ring_;
+  SharedMapping page_;
+  WorkerScheduler scheduler_{get_page(), launch_.cores};
+  std::string stream_;
+  std::unique_ptr<JournalStore> journal_;
+  RelayedStore store_;
+  soupbintcp::LoginRequest login_;
+  JournalSliceSource journal_slices_;
+  RingSource slices_;
+};
+
+}  // namespace
+
+void run_worker_process() {
+  configure_strategy_process();
+  auto launch = decode_value<WorkerLaunch>(to_bytes(read_all(STDIN_FILENO)));
+  add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
+  check_shared_inputs(launch.config);  // In the constructor, the error would be attributed to the strategy.
+  const SharedMapping counter_tables(kCountersDescriptor, true);
+  use_counter_table(counter_tables.get_data<CounterTable>()[launch.session_index]);
+  Worker worker(std::move(launch));
+  worker.run_to_end();
+  std::fflush(nullptr);
+  _exit(0);  // A strategy's threads or exit handlers must not keep a sealed session's worker alive.
+}
+
+}  // namespace lomond

@@ -1,0 +1,24 @@
+// Derives a run's node counts and first placement from its machines and its strategies' instruments.
+#pragma once
+
+#include "cluster/layout/load_model.h"
+#include "cluster/layout/placement.h"
+
+namespace lomond {
+
+struct ClusterLayout {
+  ClusterFile cluster;
+  std::vector<NodeSpec> topology;
+  std::vector<MachineIndex> placement;  // By node.
+};
+
+// Replaces each 0 in spec.cluster and sets each strategy's host_index. replica_machines is empty unless the replicas
+// have disks already. Throws Error if a node has no machine.
+ClusterLayout plan_layout(RunSpec& spec, RunKind kind, const ClusterFile& cluster, const TapeProfile& profile,
+                          const std::vector<MachineIndex>& replica_machines = {});
+
+// Reads the inputs of plan_layout from the machines, the tape and run_directory, which need not exist. An empty
+// cluster_file selects this machine. Throws InputError if the fault schedule or the cluster file does not suit the run.
+ClusterLayout prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory);
+
+}  // namespace lomond

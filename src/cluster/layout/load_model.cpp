@@ -1,0 +1,152 @@
+#include "cluster/layout/load_model.h"
+
+#include "protocol/itch.h"
+#include "tape/tape_reader.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::uint64_t kProfileMessageCount = 2'000'000;
+constexpr int kLoadBisectionCount = 20;
+constexpr int kHostPathCount = 3;
+
+// Per strategy. Its step count is unknown before the run, so these are means.
+constexpr double kWorkerStepLoad = 100;
+constexpr double kEngineStepLoad = 20;
+constexpr double kReplicaStepLoad = 10;
+// Per message that the node handles. A host's are the sums for its three paths.
+constexpr double kDeliveryLoad = 240;
+constexpr double kHostFeedLoad = 700;
+constexpr double kPublicationLoad = 400;
+constexpr double kBookLoad = 100;
+constexpr double kSequencerLoad = 150;
+
+}  // namespace
+
+TapeProfile read_tape_profile(const Path& tape_path) {
+  std::map<std::string, Locate> locates;
+  std::vector<std::uint64_t> counts(std::size_t{std::numeric_limits<Locate>::max()} + 1);
+  std::uint64_t total_count = 0;
+  TapeReader reader(tape_path);
+  while (const auto block = reader.read_block()) {
+    for (const itch::MessageView message : itch::MessageRange(block->bytes)) {
+      if (itch::get_expected_length(message.get_type()) == 0) continue;
+      if (message.get_type() == itch::kStockDirectory)
+        locates.emplace(message.get_symbol().get_text(), message.get_stock_locate());
+      ++counts[message.get_stock_locate()];
+      ++total_count;
+    }
+    if (total_count >= kProfileMessageCount) break;
+  }
+  TapeProfile profile;
+  for (const auto& [symbol, locate] : locates)
+    profile[symbol] = {get_partition(locate), static_cast<double>(counts[locate]) / static_cast<double>(total_count)};
+  return profile;
+}
+
+LoadModel::LoadModel(std::span<const StrategySpec> strategies, const TapeProfile& profile) {
+  for (const auto& [symbol, activity] : profile) partition_shares_[activity.partition] += activity.message_share;
+  for (const StrategySpec& strategy : strategies) {
+    const SymbolSelection& selection = strategy.sim.strategy.symbols;
+    std::array<double, kPartitionCount> shares{};
+    for (const Symbol& symbol : selection.symbols) {
+      if (const auto entry = profile.find(symbol.get_text()); entry != profile.end())
+        shares[entry->second.partition] += entry->second.message_share;
+    }
+    if (selection.is_all) shares = partition_shares_;
+    packing_order_.push_back(demands_.size());
+    StrategyDemand& demand = demands_.emplace_back();
+    for (std::size_t partition = 0; partition < shares.size(); ++partition) {
+      if (shares[partition] > 0) demand.partitions.push_back({static_cast<PartitionId>(partition), shares[partition]});
+      demand.message_share += shares[partition];
+    }
+  }
+  std::ranges::stable_sort(packing_order_, std::greater(),
+                           [this](std::uint32_t index) { return get_added_share(index, {}); });
+}
+
+std::vector<std::uint32_t> LoadModel::assign_strategies(std::span<const HostCapacity> hosts,
+                                                        bool uses_all_hosts) const {
+  double infeasible_load = 0;
+  double feasible_load = 2 * kHostFeedLoad + std::ranges::max(hosts, {}, &HostCapacity::base_load).base_load;
+  for (const std::uint32_t index : packing_order_) feasible_load += get_session_load(index);
+  for (int iteration = 0; iteration < kLoadBisectionCount; ++iteration) {
+    const double load = (infeasible_load + feasible_load) / 2;
+    (pack_strategies(hosts, uses_all_hosts, load) ? feasible_load : infeasible_load) = load;
+  }
+  const auto host_indices = pack_strategies(hosts, uses_all_hosts, feasible_load);
+  if (!host_indices) throw Error("{} strategies do not fit on {} hosts", demands_.size(), hosts.size());
+  return *host_indices;
+}
+
+void LoadModel::estimate_loads(const ClusterShape& shape, std::span<NodeSpec> topology) const {
+  const auto get_engine_load = [&](std::size_t partition) -> double& {
+    return topology[get_node_index(shape, Role::kEngine, partition % shape.engines)].load;
+  };
+  std::array<int, kPartitionCount> receiver_counts{};
+  for (NodeSpec& node : topology) {
+    if (node.role == Role::kSequencer) node.load += kSequencerLoad;
+    if (node.role == Role::kJournal)
+      node.load += kReplicaStepLoad * static_cast<double>(demands_.size()) / shape.journal_groups;
+    PartitionSet received;
+    for (const auto& [path, index] : node.sessions) {
+      if (path != node.path) continue;
+      node.load += (get_session_load(index) + kHostFeedLoad * get_added_share(index, received)) / kHostPathCount;
+      for (const auto& [partition, share] : demands_[index].partitions) {
+        if (path == SessionPath::kLive) {
+          get_engine_load(partition) += kEngineStepLoad * share / demands_[index].message_share;
+          if (!received[partition]) ++receiver_counts[partition];
+        }
+        received.set(partition);
+      }
+    }
+  }
+  for (std::size_t partition = 0; partition < kPartitionCount; ++partition) {
+    const int copy_count = shape.is_unicast ? receiver_counts[partition] : 1;
+    get_engine_load(partition) += partition_shares_[partition] * (kBookLoad + kPublicationLoad * copy_count);
+  }
+}
+
+double LoadModel::get_session_load(std::uint32_t strategy_index) const {
+  return kWorkerStepLoad + kDeliveryLoad * demands_[strategy_index].message_share;
+}
+
+double LoadModel::get_added_share(std::uint32_t strategy_index, const PartitionSet& received) const {
+  double share = 0;
+  for (const InstrumentActivity& activity : demands_[strategy_index].partitions) {
+    if (!received[activity.partition]) share += partition_shares_[activity.partition];
+  }
+  return share;
+}
+
+std::optional<std::vector<std::uint32_t>> LoadModel::pack_strategies(std::span<const HostCapacity> hosts,
+                                                                     bool uses_all_hosts, double max_core_load) const {
+  std::vector<std::uint32_t> host_indices(demands_.size());
+  std::vector<PartitionSet> received(hosts.size());
+  std::vector<double> loads(hosts.size());
+  std::size_t empty_count = hosts.size();
+  std::size_t remaining_count = demands_.size();
+  for (const std::uint32_t index : packing_order_) {
+    const bool needs_empty_host = uses_all_hosts && remaining_count <= empty_count;
+    std::optional<std::tuple<double, double, std::uint32_t>> best;
+    for (std::uint32_t host = 0; host < hosts.size(); ++host) {
+      const auto [core_count, base_load] = hosts[host];
+      const double added_load = get_session_load(index) + kHostFeedLoad * get_added_share(index, received[host]);
+      const double core_load = (base_load + loads[host] + added_load) / core_count;
+      // A first strategy may exceed the bound. Otherwise the largest one would set it, and leave machines idle.
+      const bool fits =
+          loads[host] == 0 ? base_load / core_count <= max_core_load : !needs_empty_host && core_load <= max_core_load;
+      if (const std::tuple rank{added_load, core_load, host}; fits && (!best || rank < *best)) best = rank;
+    }
+    if (!best) return std::nullopt;
+    const auto [added_load, core_load, host] = *best;
+    --remaining_count;
+    if (loads[host] == 0) --empty_count;
+    loads[host] += added_load;
+    for (const InstrumentActivity& activity : demands_[index].partitions) received[host].set(activity.partition);
+    host_indices[index] = host;
+  }
+  return host_indices;
+}
+
+}  // namespace lomond

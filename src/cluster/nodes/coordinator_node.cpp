@@ -1,0 +1,109 @@
+// The coordinator: moves the live path's window and starts the wall clock. It is on no data path.
+#include <set>
+
+#include "cluster/nodes/flow_window.h"
+#include "cluster/nodes/node_context.h"
+#include "journal/last_record.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::uint32_t kWindowFormatVersion = 1;
+const std::string kWindowStream = "coordinator";
+// Lets every node learn the clock before it runs.
+constexpr Duration kClockStartDelay = 100 * kMillisecond;
+
+class Coordinator {
+ public:
+  Coordinator(EventLoop& loop, NodeContext& context)
+      : context_(context),
+        store_(context.get_directory().open_journal()),
+        sink_(store_->open_sink(kWindowStream, StreamClass::kDependent)),
+        server_(
+            loop, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
+            [this](auto id, ByteSpan frame) { handle_report(id, decode_value<WindowReport>(frame)); },
+            [this](auto id) { subscribers_.erase(id); }),
+        update_timer_(loop, [this] { update_window(); }),
+        nodes_(context.get_topology().size()) {
+    if (sink_->get_record_count() == 0) return;
+    std::uint32_t version = 0;
+    Decoder(read_last_record(*store_, kWindowStream, *sink_)).read_into(version, window_);
+    LOMOND_CHECK(version == kWindowFormatVersion, "coordinator stream version={}", version);
+  }
+
+ private:
+  struct NodeState {
+    ChannelServer::ChannelId channel_id = 0;
+    WindowReport report;
+  };
+
+  void handle_report(ChannelServer::ChannelId channel_id, const WindowReport& report) {
+    NodeState& node = nodes_.at(report.node_index);
+    // A report of a node's previous process must not release slices that its successor was promised.
+    if (channel_id < node.channel_id) return server_.find_channel(channel_id)->close("the node has a newer connection");
+    node = {channel_id, report};
+    if (context_.get_topology()[report.node_index].path == SessionPath::kLive) add_subscriber(channel_id);
+    update_timer_.schedule_once(0);
+  }
+
+  void add_subscriber(ChannelServer::ChannelId channel_id) {
+    Channel* channel = server_.find_channel(channel_id);
+    if (channel != nullptr && subscribers_.insert(channel_id).second) channel->send_message(window_);
+  }
+
+  void update_window() {
+    const RunSpec& spec = context_.get_spec();
+    SliceDemand demand{kNoSlice};
+    bool is_ready = true;
+    Timestamp first_tick_time = 0;
+    for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+      const NodeSpec& node = context_.get_topology()[index];
+      const WindowReport& report = nodes_[index].report;
+      if (node.holds_window) demand.merge_demand(report.demand);
+      if (node.holds_window) is_ready = is_ready && report.is_ready;
+      first_tick_time = std::max(first_tick_time, report.first_tick_time);
+    }
+    // Their first window tells `sim` and `replay` hosts that the live path has finished.
+    if (demand.low == kNoSlice) {
+      for (const NodeState& node : nodes_) add_subscriber(node.channel_id);
+    }
+    FlowWindow window = advance_window(window_, demand, spec.cluster.window_slices);
+    if (spec.clock == ClockMode::kWall && !window.clock.is_started()) {
+      const bool can_start = is_ready && have_engines_loaded(window.base);
+      window.clock = {std::max(spec.wall.start_time, first_tick_time),
+                      can_start ? TapeClock::get_real_time() + kClockStartDelay : 0, spec.wall.speed};
+    }
+    if (window == window_) return;
+    // Engines drop slices below the base, so a successor must never announce a lower one.
+    sink_->append_record(encode_value(kWindowFormatVersion, window));
+    sink_->wait_for_commit();
+    window_ = window;
+    for (const auto channel_id : subscribers_) server_.find_channel(channel_id)->send_message(window_);
+  }
+
+  bool have_engines_loaded(SliceIndex index) const {
+    const ClusterShape& shape = context_.get_spec().cluster;
+    const auto engines = std::span(nodes_).subspan(get_node_index(shape, Role::kEngine, 0), shape.engines);
+    return std::ranges::all_of(engines, [&](const NodeState& engine) { return engine.report.demand.end > index; });
+  }
+
+  NodeContext& context_;
+  std::unique_ptr<JournalStore> store_;
+  std::unique_ptr<RecordSink> sink_;
+  ChannelServer server_;
+  Timer update_timer_;
+  std::vector<NodeState> nodes_;
+  std::set<ChannelServer::ChannelId> subscribers_;
+  FlowWindow window_;
+};
+
+}  // namespace
+
+void run_coordinator_node(NodeContext& context) {
+  EventLoop loop;
+  Coordinator coordinator(loop, context);
+  context.set_ready();
+  loop.run_forever();
+}
+
+}  // namespace lomond

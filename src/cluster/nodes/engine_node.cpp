@@ -1,0 +1,178 @@
+// An engine. One thread builds its partitions' books from the journal, one publishes them, and one matches orders,
+// so that a dependent step never waits behind bulk work.
+#include <unistd.h>
+
+#include <condition_variable>
+
+#include "book/partition_normalizer.h"
+#include "cluster/nodes/credentials.h"
+#include "cluster/nodes/feed_network.h"
+#include "cluster/nodes/match_server.h"
+#include "cluster/nodes/window_client.h"
+#include "feed/feed_server.h"
+#include "feed/journal_chunk_source.h"
+#include "feed/slice_builder.h"
+
+namespace lomond {
+namespace {
+
+struct EngineSlice {
+  BuiltSlice built;
+  std::array<ImageBuffer, kPartitionCount> images;
+};
+using SlicePointer = std::shared_ptr<const EngineSlice>;
+
+// Publishes the loaded slices that the window covers. It belongs to its loop's thread.
+class SlicePublisher {
+ public:
+  SlicePublisher(EventLoop& loop, const NodeContext& context) : loop_(loop), context_(context) {}
+
+  // Continues after the slices of `catalog`. To receivers this is a restart of the engine.
+  void restart_feed(const Catalog& catalog) {
+    const auto copy_socket = [](int descriptor) { return FileDescriptor(check_system_call(dup(descriptor), "dup")); };
+    FeedServerSockets sockets{copy_socket(get_service_descriptor(Service::kFeed)), copy_socket(kRequestDescriptor),
+                              copy_socket(get_service_descriptor(Service::kPublic))};
+    FeedServerConfig config{make_feed_network(context_, clock_), context_.get_node().role_index,
+                            context_.get_launch().key};
+    config.has_port_per_session = context_.get_record().kind == RunKind::kServe;
+    if (context_.get_record().kind == RunKind::kServe) {
+      config.open_journal = [this] { return context_.get_directory().open_journal(); };
+    }
+    config.check_credentials = [this](const std::string& username, const std::string& password) {
+      return can_fetch_snapshots(context_.get_launch(), username, password);
+    };
+    config.write_snapshot = [this](PartitionId partition, SliceIndex index, Timestamp time) {
+      return write_snapshot_at(slices_.at(index)->built.view.partitions[partition], time);
+    };
+    server_.emplace(loop_, std::move(sockets), std::move(config), catalog);
+    next_slice_ = catalog.get_slice_count();
+    slices_.clear();
+  }
+
+  void add_slice(const SlicePointer& slice) {
+    slices_[slice->built.view.info.index] = slice;
+    set_window(window_);
+  }
+
+  void set_window(const FlowWindow& window) {
+    window_ = window;
+    clock_.set_clock(window.clock);
+    if (!server_) return;
+    for (; next_slice_ < window.end && slices_.contains(next_slice_); ++next_slice_) {
+      server_->publish_slice(slices_[next_slice_]->built.manifest, slices_[next_slice_]->built.chunks);
+    }
+    const SliceIndex first_kept = std::min(window.base, next_slice_);
+    server_->release_slices(first_kept);
+    slices_.erase(slices_.begin(), slices_.lower_bound(first_kept));
+  }
+
+ private:
+  EventLoop& loop_;
+  const NodeContext& context_;
+  SharedClock clock_;
+  FlowWindow window_;
+  std::map<SliceIndex, SlicePointer> slices_;
+  SliceIndex next_slice_ = 0;
+  std::optional<FeedServer> server_;
+};
+
+class Engine {
+ public:
+  explicit Engine(NodeContext& context)
+      : context_(context),
+        publisher_(feed_loop_, context),
+        matcher_(match_loop_, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
+                 [this](SliceIndex index) { raise_demand({0, index + 1}); }),
+        window_client_(match_loop_, context, [this](const FlowWindow& window) { handle_window(window); }) {}
+
+  [[noreturn]] void run_threads() {
+    start_thread([this] {
+      if (context_.get_spec().clock == ClockMode::kVirtual) set_thread_class(ThreadClass::kNormal);
+      feed_loop_.run_forever();
+    });
+    pin_polling_thread(select_core(context_.get_lane_layout().engine_cores, context_.get_node().role_index));
+    match_loop_.run_forever();
+  }
+
+ private:
+  void handle_window(const FlowWindow& window) {
+    // One slice beyond the window is ready when the window moves.
+    raise_demand({window.base, window.end + 1});
+    matcher_.release_slices(window.base);
+    feed_loop_.post_callback([this, window] { publisher_.set_window(window); });
+    if (!std::exchange(is_loading_, true)) start_thread([this] { load_slices(); });
+  }
+
+  void raise_demand(const SliceDemand& demand) {
+    const std::scoped_lock lock(mutex_);
+    demand_ = {std::max(demand_.low, demand.low), std::max(demand_.end, demand.end)};
+    demand_changed_.notify_all();
+  }
+
+  // Returns the window's base.
+  SliceIndex wait_for_demand(SliceIndex index) {
+    std::unique_lock lock(mutex_);
+    demand_changed_.wait(lock, [&] { return index < demand_.end; });
+    return demand_.low;
+  }
+
+  void load_slices() {
+    set_thread_cores(context_.get_lane_layout().shared_cores);
+    set_thread_class(ThreadClass::kBulk);
+    const auto store = context_.get_directory().open_journal();
+    while (!load_from(*store, wait_for_demand(0))) {
+    }
+  }
+
+  // Returns true at the end of the tape, and false if the window has moved so far that a checkpoint is quicker.
+  bool load_from(JournalStore& store, SliceIndex first_slice) {
+    const ClusterShape& shape = context_.get_spec().cluster;
+    feed_loop_.post_callback(
+        [this, catalog = std::make_shared<Catalog>(read_catalog(store, ReadMode::kFollow, first_slice))] {
+          publisher_.restart_feed(*catalog);
+        });
+    JournalChunkSource source(store, ReadMode::kFollow, first_slice);
+    SliceBuilder builder(store, source,
+                         {.partitions = get_engine_partitions(context_.get_node().role_index, shape.engines),
+                          .build_book_index = true,
+                          .restore_thread_count = get_bulk_thread_count(),
+                          .first_slice = first_slice});
+    for (SliceIndex index = first_slice; wait_for_demand(index) <= index + shape.checkpoint_slices; ++index) {
+      const auto slice = std::make_shared<EngineSlice>();
+      auto built = builder.build_slice(
+          [&](PartitionId partition, std::size_t size) { return slice->images[partition].allocate_bytes(size); });
+      if (!built) return true;
+      slice->built = std::move(*built);
+      feed_loop_.post_callback([this, slice] { publisher_.add_slice(slice); });
+      match_loop_.post_callback([this, slice] { add_slice(slice); });
+      if (index == first_slice) context_.set_ready();
+    }
+    return false;
+  }
+
+  void add_slice(const SlicePointer& slice) {
+    matcher_.add_slice({slice, &slice->built.view});
+    if (context_.get_spec().clock != ClockMode::kWall) return;
+    report_.demand.end = slice->built.view.info.index + 1;
+    if (slice->built.view.info.index == 0) report_.first_tick_time = slice->built.manifest.ticks.at(0).due_time;
+    window_client_.send_report(report_);
+  }
+
+  NodeContext& context_;
+  EventLoop feed_loop_;
+  EventLoop match_loop_;
+  SlicePublisher publisher_;
+  MatchServer matcher_;
+  WindowClient window_client_;
+  WindowReport report_;
+  bool is_loading_ = false;
+  std::mutex mutex_;
+  std::condition_variable demand_changed_;
+  SliceDemand demand_;
+};
+
+}  // namespace
+
+void run_engine_node(NodeContext& context) { Engine(context).run_threads(); }
+
+}  // namespace lomond

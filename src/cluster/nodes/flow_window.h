@@ -1,0 +1,52 @@
+// The flow-control window of the live path: which slices engines keep and publish.
+#pragma once
+
+#include "adapters/drivers/tape_clock.h"
+#include "cluster/layout/topology.h"
+
+namespace lomond {
+
+inline constexpr SliceIndex kNoSlice = UINT64_MAX;
+
+// A consumer needs no slice below `low`, and cannot advance until the slices below `end` exist.
+struct SliceDemand {
+  SliceIndex low = 0;  // kNoSlice once it has finished.
+  SliceIndex end = 0;
+
+  // Keeps the demand of the slowest consumers. They always get what they wait for, however long their delays are,
+  // so the window cannot deadlock; faster ones wait for them.
+  void merge_demand(const SliceDemand& other) {
+    if (other.low < low) *this = other;
+    if (other.low == low) end = std::max(end, other.end);
+  }
+  bool operator==(const SliceDemand&) const = default;
+};
+
+// From the coordinator to every subscriber. It is also a record of the coordinator's stream.
+struct FlowWindow {
+  SliceIndex base = 0;  // Never decreases. Engines drop the slices below it.
+  SliceIndex end = 0;   // Engines publish the slices below it.
+  TapeClock clock;
+
+  bool operator==(const FlowWindow&) const = default;
+};
+
+// From a subscriber to the coordinator.
+struct WindowReport {
+  NodeIndex node_index = 0;
+  SliceDemand demand;             // Until the wall clock starts, an engine reports the end of its loaded slices.
+  bool is_ready = false;          // The wall clock may start.
+  Timestamp first_tick_time = 0;  // Of the tape, from an engine.
+
+  bool operator==(const WindowReport&) const = default;
+};
+
+// Returns `window` after the merged demand of all consumers.
+inline FlowWindow advance_window(FlowWindow window, const SliceDemand& demand, SliceIndex window_slices) {
+  if (demand.low == kNoSlice) return window;
+  window.base = std::max(window.base, demand.low);
+  window.end = std::max({window.end, window.base + window_slices, demand.end});
+  return window;
+}
+
+}  // namespace lomond

@@ -1,0 +1,24 @@
+// A gateway: order entry for outside clients or for the live path's strategies.
+#include "cluster/nodes/strategy_gateway.h"
+#include "cluster/nodes/window_client.h"
+#include "cluster/serve/client_gateway.h"
+
+namespace lomond {
+
+void run_gateway_node(NodeContext& context) {
+  EventLoop loop;
+  TapeClock clock;
+  WindowClient window_client(loop, context, [&](const FlowWindow& window) { clock = window.clock; });
+  EngineRouter router(loop, context.get_directory());
+  pin_polling_thread(select_core(context.get_lane_layout().gateway_cores, context.get_node().role_index));
+  if (context.get_record().kind == RunKind::kServe) {
+    ClientGateway gateway(loop, context, router, clock, window_client);
+    loop.run_forever();
+  }
+  context.set_ready();
+  while (context.get_spec().clock == ClockMode::kWall && !clock.is_started()) loop.run_once();
+  StrategyGateway gateway(loop, NodeContext::take_socket(Service::kInternal), context.get_launch(), router, clock);
+  loop.run_forever();
+}
+
+}  // namespace lomond

@@ -1,0 +1,56 @@
+// A journal replica, or the server of its files for a reader.
+#include "cluster/nodes/node_context.h"
+#include "journal/directory_server.h"
+#include "journal/replica_server.h"
+
+namespace lomond {
+namespace {
+
+bool can_lose_power(const FaultConfig& faults) {
+  return faults.random_events > 0 ||
+         std::ranges::count(faults.events, FaultAction::kPowerLoss, &FaultEvent::action) > 0;
+}
+
+Path get_replica_directory(const NodeContext& context) {
+  return Path(context.get_launch().directory) / "journal" / context.get_node().name;
+}
+
+[[noreturn]] void serve_replica_files(NodeContext& context) {
+  set_thread_class(ThreadClass::kBulk);
+  EventLoop loop;
+  DirectoryServer server(loop, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
+                         get_replica_directory(context));
+  loop.run_forever();
+}
+
+}  // namespace
+
+void run_journal_node(NodeContext& context) {
+  if (context.get_launch().plan.is_read_only) serve_replica_files(context);
+  const NodeSpec& node = context.get_node();
+  const CoreList cores = select_core(context.get_lane_layout().replica_cores, node.role_index);
+  EventLoop loop;
+  ReplicaServer server(loop, NodeContext::take_socket(Service::kInternal),
+                       {.directory = get_replica_directory(context),
+                        .replica_index = static_cast<int>(node.role_index % 3),
+                        .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
+                        .key = context.get_launch().key,
+                        .drop_unflushed_writes = can_lose_power(context.get_spec().faults),
+                        .log_cores = cores});
+  // The log thread, which stays urgent, preempts this one.
+  pin_polling_thread(cores);
+  // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
+  int remaining_poll_count = 200;
+  Timer shutdown_poll(loop, [&] {
+    if (!server.is_synchronized() && --remaining_poll_count > 0) return;
+    server.shut_down();
+    context.exit_process();
+  });
+  context.set_termination_handler(
+      [&] { loop.post_callback([&] { shutdown_poll.schedule_periodic(5 * kMillisecond); }); });
+  while (!server.is_serving()) loop.run_once();
+  context.set_ready();
+  loop.run_forever();
+}
+
+}  // namespace lomond

@@ -1,0 +1,32 @@
+#include "cluster/nodes/machine_board.h"
+
+#include "journal/replicated_store.h"
+
+namespace lomond {
+
+ClusterDirectory::ClusterDirectory(const ClusterShape& shape, const SecretKey& key, NodeIndex node_index)
+    : shape_(shape), key_(key), board_(kBoardDescriptor, false) {
+  attach_injected_faults(board_.get_data<MachineBoard>()->faults.at(node_index));
+}
+
+EndpointResolver ClusterDirectory::get_resolver(Role role, std::uint32_t role_index, Service service) const {
+  const auto& endpoints = board_.get_data<MachineBoard>()->endpoints.at(get_node_index(shape_, role, role_index));
+  return [&endpoint = endpoints[static_cast<std::size_t>(service)]] { return endpoint.load(); };
+}
+
+std::array<EndpointResolver, 3> ClusterDirectory::get_replica_resolvers(std::uint32_t group) const {
+  return {get_resolver(Role::kJournal, 3 * group), get_resolver(Role::kJournal, 3 * group + 1),
+          get_resolver(Role::kJournal, 3 * group + 2)};
+}
+
+std::vector<std::array<EndpointResolver, 3>> ClusterDirectory::get_journal_groups() const {
+  std::vector<std::array<EndpointResolver, 3>> groups;
+  for (std::uint32_t group = 0; group < shape_.journal_groups; ++group) groups.push_back(get_replica_resolvers(group));
+  return groups;
+}
+
+std::unique_ptr<JournalStore> ClusterDirectory::open_journal() const {
+  return connect_journal(get_journal_groups(), key_);
+}
+
+}  // namespace lomond

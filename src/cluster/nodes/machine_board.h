@@ -1,0 +1,37 @@
+// Memory that a supervisor writes and all processes of its machine read: node addresses and injected faults.
+#pragma once
+
+#include "cluster/control/control_messages.h"
+#include "io/injected_faults.h"
+#include "io/process.h"
+
+namespace lomond {
+
+struct MachineBoard {
+  std::array<std::array<std::atomic<Endpoint>, kServiceCount>, kMaxNodeCount> endpoints;
+  std::array<InjectedFaults, kMaxNodeCount> faults;
+};
+
+// Nodes and workers inherit the board as this descriptor.
+inline constexpr int kBoardDescriptor = kFirstInheritedDescriptor;
+
+// How a node or a worker reaches the other nodes. Any thread may use it.
+class ClusterDirectory {
+ public:
+  // Also subjects this process to the injected faults of node_index.
+  ClusterDirectory(const ClusterShape& shape, const SecretKey& key, NodeIndex node_index);
+
+  EndpointResolver get_resolver(Role role, std::uint32_t role_index, Service service = Service::kInternal) const;
+  std::array<EndpointResolver, 3> get_replica_resolvers(std::uint32_t group) const;
+  std::vector<std::array<EndpointResolver, 3>> get_journal_groups() const;
+  std::unique_ptr<JournalStore> open_journal() const;
+  const SecretKey& get_key() const { return key_; }
+  const ClusterShape& get_shape() const { return shape_; }
+
+ private:
+  ClusterShape shape_;
+  SecretKey key_;
+  SharedMapping board_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,88 @@
+#include "cluster/nodes/strategy_gateway.h"
+
+#include "base/planted_bug.h"
+#include "cluster/nodes/feed_network.h"
+
+namespace lomond {
+namespace {
+constexpr Duration kLoginTimeout = 30 * kSecond;
+constexpr std::uint64_t kDefectiveReplyIndex = 5;
+}  // namespace
+
+StrategyGateway::StrategyGateway(EventLoop& loop, FileDescriptor socket, const NodeLaunch& launch, EngineRouter& router,
+                                 const TapeClock& clock)
+    : loop_(loop),
+      launch_(launch),
+      router_(router),
+      clock_(clock),
+      listener_(loop, std::move(socket), [this](FileDescriptor client) { accept_connection(std::move(client)); }),
+      drops_report_(is_bug_planted("drop_report")),
+      duplicates_report_(is_bug_planted("duplicate_report")) {}
+
+void StrategyGateway::accept_connection(FileDescriptor socket) {
+  const auto session = sessions_.emplace(sessions_.end());
+  session->connection.emplace(
+      loop_, std::move(socket), [this, session](ByteSpan input) { return handle_input(*session, input); },
+      [this, session](const std::string&) {
+        router_.cancel_exchange(session->exchange_id);
+        sessions_.erase(session);
+      });
+  session->login_timeout.emplace(loop_, [session] { session->connection->close("login timeout"); });
+  session->login_timeout->schedule_once(kLoginTimeout);
+}
+
+std::size_t StrategyGateway::handle_input(OrderSession& session, ByteSpan input) {
+  ByteSpan remainder = input;
+  while (const auto packet = soupbintcp::take_packet(remainder)) {
+    if (!session.exchange) {
+      if (packet->type != soupbintcp::PacketType::kLoginRequest) throw Error("the first packet is not a login request");
+      handle_login(session, soupbintcp::parse_login_request(packet->payload));
+    } else if (session.is_exchanging) {
+      throw Error("a packet arrived before the reply to the previous promise");
+    } else if (session.request.parse_packet(*packet)) {
+      begin_exchange(session);
+    }
+  }
+  return input.size() - remainder.size();
+}
+
+void StrategyGateway::handle_login(OrderSession& session, const soupbintcp::LoginRequest& login) {
+  const RunRecord& record = launch_.plan.record;
+  const auto strategy_index = authenticate_strategy(launch_.key, login);
+  if (!strategy_index || *strategy_index >= record.spec.strategies.size()) {
+    soupbintcp::append_login_rejected(session.connection->get_output(), soupbintcp::kNotAuthorized);
+    throw Error("invalid credentials");
+  }
+  session.login_timeout->cancel();
+  session.exchange.emplace(record.spec.strategies[*strategy_index].live);
+  soupbintcp::append_login_accepted(session.connection->get_output(), {get_run_tag(record.run_id), login.sequence});
+}
+
+void StrategyGateway::begin_exchange(OrderSession& session) {
+  RequestParser& request = session.request;
+  session.order_digest = digest_orders(request.orders);
+  if (launch_.plan.record.spec.clock == ClockMode::kWall) {
+    request.promise = std::max(request.promise, clock_.get_time());
+    for (TimedOrder& order : request.orders) order.arrival_time = std::min(order.arrival_time, request.promise);
+  }
+  session.exchange->begin_exchange(request.get_request());
+  session.is_exchanging = true;
+  session.exchange_id = router_.run_exchange(
+      *session.exchange, [this, &session](const ExchangeReply* reply) { send_reply(session, reply); });
+}
+
+void StrategyGateway::send_reply(OrderSession& session, const ExchangeReply* reply) {
+  if (reply == nullptr) return session.connection->close("the session is behind the window");
+  session.is_exchanging = false;
+  session.request.clear_request();
+  const std::uint64_t digest = digest_reply(session.order_digest, *reply);
+  ExchangeReply defective_reply;
+  if ((drops_report_ || duplicates_report_) && !reply->reports.empty() &&
+      session.reply_count++ == kDefectiveReplyIndex) {
+    reply = &(defective_reply = *reply);
+    defective_reply.reports.resize(reply->reports.size() + (drops_report_ ? -1 : 1), reply->reports.back());
+  }
+  append_reply(session.connection->get_output(), *reply, digest);
+}
+
+}  // namespace lomond

@@ -1,0 +1,48 @@
+// Order entry for the live path's strategies.
+#pragma once
+
+#include <list>
+
+#include "adapters/drivers/tape_clock.h"
+#include "adapters/session/promise_protocol.h"
+#include "cluster/nodes/engine_router.h"
+
+namespace lomond {
+
+// It stores nothing. A session's state lives only while its connection does; the worker journals checkpoints of it
+// and restores the latest on each login (journal/order-loop.md).
+class StrategyGateway {
+ public:
+  // `clock` is read for every exchange of a wall-clock run.
+  StrategyGateway(EventLoop& loop, FileDescriptor socket, const NodeLaunch& launch, EngineRouter& router,
+                  const TapeClock& clock);
+
+ private:
+  struct OrderSession {
+    std::optional<Connection> connection;
+    std::optional<Timer> login_timeout;
+    std::optional<VenueExchange> exchange;  // Present after the login.
+    RequestParser request;
+    EngineRouter::ExchangeId exchange_id = 0;
+    std::uint64_t order_digest = 0;
+    std::uint64_t reply_count = 0;
+    bool is_exchanging = false;
+  };
+
+  void accept_connection(FileDescriptor socket);
+  std::size_t handle_input(OrderSession& session, ByteSpan input);
+  void handle_login(OrderSession& session, const soupbintcp::LoginRequest& login);
+  void begin_exchange(OrderSession& session);
+  void send_reply(OrderSession& session, const ExchangeReply* reply);
+
+  EventLoop& loop_;
+  const NodeLaunch& launch_;
+  EngineRouter& router_;
+  const TapeClock& clock_;
+  std::list<OrderSession> sessions_;
+  Listener listener_;
+  bool drops_report_;
+  bool duplicates_report_;
+};
+
+}  // namespace lomond

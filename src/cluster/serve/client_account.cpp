@@ -1,0 +1,105 @@
+#include "cluster/serve/client_account.h"
+
+#include "base/planted_bug.h"
+#include "runtime/session_reader.h"
+
+namespace lomond {
+namespace {
+
+// Exchanges overlap commits up to this many bytes. Beyond it, a slow journal fills the session's queue.
+constexpr std::size_t kMaxUncommittedSize = 1 << 20;
+// An idle session still advances, so that its checkpoint follows the clock and releases slices.
+constexpr Duration kMaxIdleTime = 500 * kMillisecond;
+// After an outage, a session catches up in steps of this much real time, so that engines hold few slices for it.
+constexpr Duration kMaxStep = 2 * kSecond;
+
+SessionConfig make_session_config(const RunSpec& spec, const std::string& username) {
+  return {.strategy = {.name = username,
+                       .build = kOutsideClientBuild,
+                       .symbols = {.is_all = true},
+                       .start_time = spec.wall.start_time},
+          .limits = spec.venue,
+          .clock = ClockMode::kWall};
+}
+
+}  // namespace
+
+ClientAccount::ClientAccount(const ClientServices& services, JournalStore& store, const std::string& username)
+    : services_(services),
+      stream_(get_session_stream("live", username)),
+      session_(make_session_config(services.launch.plan.record.spec, username), services.launch.directory),
+      sink_(store.open_sink(stream_, StreamClass::kDependent)),
+      exchange_timer_(services.loop, [this] { begin_exchange(); }),
+      replies_before_commit_(is_bug_planted("reply_before_commit")) {
+  if (sink_->get_record_count() == 0) {
+    sink_->append_record(encode_session_header({make_session_config(services.launch.plan.record.spec, username)}));
+    return;
+  }
+  const auto source = store.open_source(stream_, 0, ReadMode::kCommitted);
+  read_session_header(*source);
+  SessionReader reader(*source);
+  while (const SessionEntry* entry = reader.read_entry()) session_.recover_entry(*entry);
+  if (session_.is_ended()) sink_->seal_stream();
+  commit_point_ = describe_session();
+  ++get_counter("sessions_recovered");
+}
+
+void ClientAccount::start_session(SliceIndex first_slice) {
+  if (!session_.is_ended()) run_exchange(session_.begin_first_exchange(first_slice));
+}
+
+void ClientAccount::receive_message(ByteSpan message) {
+  if (session_.is_ended()) return;
+  session_.receive_message(message);
+  if (session_.get_queued_count() == 1) schedule_exchange();
+}
+
+void ClientAccount::schedule_exchange() {
+  if (!is_idle_ || uncommitted_size_ > kMaxUncommittedSize || session_.is_ended()) return;
+  const TapeClock& clock = services_.clock;
+  const Timestamp idle_deadline = session_.get_time() + clock.to_tape_duration(kMaxIdleTime);
+  const Duration wait = clock.get_wait(std::min(session_.get_next_report_time(), idle_deadline));
+  // A delay of 0 runs before the loop reads its sockets again.
+  exchange_timer_.schedule_once(session_.get_queued_count() > 0 && wait > 0 ? 0 : std::max(wait, 10 * kMicrosecond));
+}
+
+void ClientAccount::begin_exchange() {
+  const TapeClock& clock = services_.clock;
+  const Timestamp now = clock.get_time();
+  const Timestamp step_end = std::max(session_.get_time(), clock.origin) + clock.to_tape_duration(kMaxStep);
+  // Orders wait for the session to catch up, because a stamp in the past would let them trade on the future.
+  run_exchange(session_.begin_exchange(std::min(now, step_end), now <= step_end));
+  if (observer_) observer_();
+}
+
+void ClientAccount::run_exchange(VenueExchange& exchange) {
+  is_idle_ = false;
+  services_.router.run_exchange(exchange, [this](const ExchangeReply* reply) { handle_reply(reply); });
+}
+
+void ClientAccount::handle_reply(const ExchangeReply* reply) {
+  LOMOND_CHECK(reply != nullptr, "the engines released a slice that {} needs; its checkpoint is in slice {}", stream_,
+               commit_point_.checkpoint_slice);
+  is_idle_ = true;
+  if (Bytes record = session_.finish_exchange(*reply); !record.empty()) {
+    const auto on_commit = [this, point = describe_session(), size = record.size()] { handle_commit(point, size); };
+    uncommitted_size_ += record.size();
+    services_.journal.submit_commit({sink_.get(), std::move(record), session_.is_ended(),
+                                     replies_before_commit_ ? EventLoop::Callback([] {}) : on_commit});
+    if (replies_before_commit_) on_commit();
+  }
+  schedule_exchange();
+}
+
+void ClientAccount::handle_commit(const CommitPoint& point, std::size_t record_size) {
+  commit_point_ = point;
+  uncommitted_size_ -= record_size;
+  if (observer_) observer_();
+  schedule_exchange();
+}
+
+ClientAccount::CommitPoint ClientAccount::describe_session() const {
+  return {session_.get_message_count(), session_.get_checkpoint_slice(), session_.is_ended()};
+}
+
+}  // namespace lomond

@@ -1,0 +1,64 @@
+// Drives one outside session on the wall clock, whether or not its client is connected.
+#pragma once
+
+#include "adapters/drivers/tape_clock.h"
+#include "adapters/session/client_session.h"
+#include "cluster/nodes/engine_router.h"
+#include "cluster/serve/client_journal.h"
+
+namespace lomond {
+
+// What the accounts of one gateway share.
+struct ClientServices {
+  EventLoop& loop;
+  const NodeLaunch& launch;
+  EngineRouter& router;
+  const TapeClock& clock;
+  ClientJournal& journal;
+};
+
+class ClientAccount {
+ public:
+  // The part of the session that the journal has committed.
+  struct CommitPoint {
+    std::uint64_t message_count = 0;
+    SliceIndex checkpoint_slice = 0;
+    bool is_ended = false;
+  };
+
+  // Blocks while it recovers the session's stream.
+  ClientAccount(const ClientServices& services, JournalStore& store, const std::string& username);
+
+  // first_slice holds the run's start time.
+  void start_session(SliceIndex first_slice);
+  // Requires can_receive. Throws Error for a malformed message.
+  void receive_message(ByteSpan message);
+  bool can_receive() const {
+    return session_.is_ended() || session_.get_queued_count() < ClientSession::kMaxQueuedCount;
+  }
+  const ClientSession& get_session() const { return session_; }
+  const CommitPoint& get_commit_point() const { return commit_point_; }
+  // The observer is called when can_receive or the commit point may have changed.
+  void set_observer(EventLoop::Callback observer) { observer_ = std::move(observer); }
+
+ private:
+  void schedule_exchange();
+  void begin_exchange();
+  void run_exchange(VenueExchange& exchange);
+  void handle_reply(const ExchangeReply* reply);
+  void handle_commit(const CommitPoint& point, std::size_t record_size);
+  CommitPoint describe_session() const;
+
+  ClientServices services_;
+  std::string stream_;
+  ClientSession session_;
+  std::unique_ptr<RecordSink> sink_;
+  Timer exchange_timer_;
+  EventLoop::Callback observer_;
+  CommitPoint commit_point_;
+  std::size_t uncommitted_size_ = 0;
+  bool is_idle_ = false;  // It has started, and no exchange is running.
+  bool replies_before_commit_;
+};
+
+}  // namespace lomond

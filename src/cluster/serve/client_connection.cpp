@@ -1,0 +1,140 @@
+#include "cluster/serve/client_connection.h"
+
+#include "base/log.h"
+
+namespace lomond {
+namespace {
+
+using soupbintcp::PacketType;
+
+constexpr Duration kClientLoginTimeout = 30 * kSecond;
+constexpr Duration kDefaultInputTimeout = 15 * kSecond;
+constexpr Duration kHeartbeatInterval = kSecond;
+constexpr Duration kLivenessCheckInterval = 100 * kMillisecond;
+// Further messages stay in the session's log until the client reads.
+constexpr std::size_t kMaxBacklogSize = 64 << 10;
+constexpr Duration kBlockedRetryDelay = 2 * kMillisecond;
+// Lets the loop serve other sockets during a long retransmission.
+constexpr Duration kYieldDelay = 10 * kMicrosecond;
+
+}  // namespace
+
+ClientConnection::ClientConnection(EventLoop& loop, FileDescriptor socket, std::string session_name,
+                                   LoginThrottle& throttle, Handlers handlers)
+    : session_name_(std::move(session_name)),
+      handlers_(std::move(handlers)),
+      login_(loop, throttle, socket.get(), connection_),
+      connection_(loop, std::move(socket), std::bind_front(&ClientConnection::handle_input, this),
+                  std::bind_front(&ClientConnection::handle_close, this)),
+      send_timer_(loop, [this] { send_messages(); }),
+      liveness_timer_(loop, [this] { check_liveness(); }),
+      input_timeout_(kClientLoginTimeout) {
+  liveness_timer_.schedule_periodic(kLivenessCheckInterval);
+}
+
+void ClientConnection::close_connection(const std::string& reason) {
+  append_packet(get_output(), PacketType::kDebug, to_bytes(reason));
+  connection_.close(reason);
+  detach_account();
+}
+
+std::size_t ClientConnection::handle_input(ByteSpan input) {
+  if (account_ == nullptr && !login_.admit_input()) return 0;
+  const std::size_t size = input.size();
+  try {
+    while (connection_.is_open() && (account_ == nullptr || account_->can_receive())) {
+      const auto packet = soupbintcp::take_packet(input);
+      if (!packet) break;
+      handle_packet(*packet);
+    }
+  } catch (const Error& error) {
+    close_connection(error.what());
+  }
+  if (account_ != nullptr) {
+    input_silence_ = 0;
+    connection_.pause_input(!account_->can_receive());
+  }
+  return size - input.size();
+}
+
+void ClientConnection::handle_packet(const soupbintcp::Packet& packet) {
+  if (packet.type == PacketType::kUnsequencedData && account_ != nullptr) {
+    account_->receive_message(packet.payload);
+  } else if (packet.type == PacketType::kLoginRequest && account_ == nullptr) {
+    handle_login(soupbintcp::parse_login_request(packet.payload));
+  } else if (packet.type == PacketType::kLogoutRequest) {
+    connection_.close("logout");
+  } else if (packet.type != PacketType::kClientHeartbeat && packet.type != PacketType::kDebug) {
+    throw Error("unexpected SoupBinTCP packet of type '{}' {} the login", static_cast<char>(packet.type),
+                account_ == nullptr ? "before" : "after");
+  }
+}
+
+void ClientConnection::handle_login(const soupbintcp::LoginRequest& login) {
+  ClientAccount* account = handlers_.authenticate(login);
+  if (account == nullptr) return reject_login(soupbintcp::kNotAuthorized);
+  if (!login.session.empty() && login.session != session_name_) return reject_login(soupbintcp::kSessionUnavailable);
+  handlers_.on_login(*account);
+  account_ = account;
+  username_ = login.username;
+  account_->set_observer([this] {
+    connection_.pause_input(!account_->can_receive());
+    send_messages();
+  });
+  const Duration requested_timeout = login.heartbeat_timeout_ms.value_or(0) * kMillisecond;
+  input_timeout_ = requested_timeout == 0 ? kDefaultInputTimeout : std::max(requested_timeout, 2 * kHeartbeatInterval);
+  const std::uint64_t end_sequence = account_->get_commit_point().message_count + 1;
+  next_sequence_ = login.sequence == 0 ? end_sequence : std::min(login.sequence, end_sequence);
+  soupbintcp::append_login_accepted(get_output(), {session_name_, next_sequence_});
+  log_info("{} logged in at sequence {}", username_, next_sequence_);
+  send_messages();
+}
+
+// The log omits the username, because a misconfigured client can send its password in that field.
+void ClientConnection::reject_login(char reason) {
+  login_.record_failure();
+  soupbintcp::append_login_rejected(get_output(), reason);
+  connection_.close("login rejected");
+}
+
+void ClientConnection::handle_close(const std::string& reason) {
+  if (!username_.empty()) log_info("{} disconnected: {}", username_, reason);
+  detach_account();
+  std::exchange(handlers_.on_close, {})();
+}
+
+void ClientConnection::detach_account() {
+  send_timer_.cancel();
+  if (account_ != nullptr) std::exchange(account_, nullptr)->set_observer({});
+}
+
+void ClientConnection::send_messages() {
+  const ClientAccount::CommitPoint& committed = account_->get_commit_point();
+  while (next_sequence_ <= committed.message_count && connection_.is_open()) {
+    if (connection_.get_backlog_size() >= kMaxBacklogSize) {
+      connection_.flush_output();
+      return send_timer_.schedule_once(connection_.get_backlog_size() > 0 ? kBlockedRetryDelay : kYieldDelay);
+    }
+    account_->get_session().append_message(get_output(), next_sequence_++);
+  }
+  // The client closes the connection. Closing it here with unread input would discard unsent messages.
+  if (committed.is_ended && !std::exchange(has_sent_end_, true)) append_packet(get_output(), PacketType::kEndOfSession);
+}
+
+void ClientConnection::check_liveness() {
+  if (account_ == nullptr || account_->can_receive()) input_silence_ += kLivenessCheckInterval;
+  output_silence_ += kLivenessCheckInterval;
+  if (input_silence_ > input_timeout_) {
+    close_connection(account_ == nullptr ? "login timeout" : "heartbeat timeout");
+  } else if (account_ != nullptr && !has_sent_end_ && connection_.get_backlog_size() == 0 &&
+             output_silence_ >= kHeartbeatInterval) {
+    append_packet(get_output(), PacketType::kServerHeartbeat);
+  }
+}
+
+Bytes& ClientConnection::get_output() {
+  output_silence_ = 0;
+  return connection_.get_output();
+}
+
+}  // namespace lomond

@@ -1,0 +1,110 @@
+#include "cluster/serve/client_gateway.h"
+
+#include "cluster/nodes/credentials.h"
+#include "cluster/nodes/feed_network.h"
+
+namespace lomond {
+namespace {
+
+constexpr Duration kPollInterval = 20 * kMillisecond;
+constexpr std::ptrdiff_t kMaxAwaitedLoginCount = 1024;
+// Engines answer re-requests for this much real time, within a bound on their memory.
+constexpr Duration kFeedHistory = 5 * kSecond;
+constexpr std::uint64_t kMaxFeedHistoryMessages = 8 << 20;
+// After the last session has ended, clients get this long to read their reports and repair the feed.
+constexpr Duration kLingerTime = 2 * kSecond;
+
+}  // namespace
+
+ClientGateway::ClientGateway(EventLoop& loop, NodeContext& context, EngineRouter& router, const TapeClock& clock,
+                             WindowClient& window)
+    : context_(context),
+      window_(window),
+      store_(context.get_directory().open_journal()),
+      journal_(loop),
+      services_{loop, context.get_launch(), router, clock, journal_},
+      poll_timer_(loop, [this] { poll_sessions(); }) {
+  const RunSpec& spec = context.get_spec();
+  for (std::size_t index = 0; index < spec.sessions.size(); ++index) {
+    if (get_client_gateway(spec, index) != context.get_node().role_index) continue;
+    accounts_.try_emplace(index, services_, *store_, spec.sessions[index].username);
+  }
+  poll_timer_.schedule_periodic(kPollInterval);
+}
+
+void ClientGateway::accept_connection(FileDescriptor socket) {
+  const auto is_awaiting_login = [](const auto& connection) { return connection->is_awaiting_login(); };
+  if (std::ranges::count_if(connections_, is_awaiting_login) >= kMaxAwaitedLoginCount) {
+    (*std::ranges::find_if(connections_, is_awaiting_login))->close_connection("too many connections without a login");
+  }
+  const auto position = connections_.emplace(connections_.end());
+  position->emplace(services_.loop, std::move(socket), get_run_tag(context_.get_record().run_id), login_throttle_,
+                    ClientConnection::Handlers{std::bind_front(&ClientGateway::find_account, this),
+                                               std::bind_front(&ClientGateway::close_connections, this),
+                                               [this, position] { connections_.erase(position); }});
+}
+
+ClientAccount* ClientGateway::find_account(const soupbintcp::LoginRequest& login) {
+  const auto index = authenticate_client(context_.get_launch(), login.username, login.password);
+  return index && accounts_.contains(*index) ? &accounts_.at(*index) : nullptr;
+}
+
+void ClientGateway::close_connections(const ClientAccount& account) {
+  for (auto& connection : connections_) {
+    if (connection->get_account() == &account) connection->close_connection("the user logged in on another connection");
+  }
+}
+
+void ClientGateway::poll_sessions() {
+  const auto first_slice = services_.router.get_catalog().find_slice(context_.get_spec().wall.start_time);
+  if (!first_slice) return;
+  if (services_.clock.is_started() && !listener_) {
+    for (auto& [index, account] : accounts_) account.start_session(*first_slice);
+    listener_.emplace(services_.loop, NodeContext::take_socket(Service::kInternal),
+                      std::bind_front(&ClientGateway::accept_connection, this));
+    context_.set_ready();
+  }
+
+  Timestamp time = std::max(services_.clock.get_time(), context_.get_spec().wall.start_time);
+  SliceIndex checkpoint_slice = kNoSlice;
+  for (const auto& [index, account] : accounts_) {
+    if (account.get_commit_point().is_ended) continue;
+    time = std::min(time, account.get_session().get_time() + services_.clock.to_tape_duration(kFeedHistory));
+    checkpoint_slice = std::min(checkpoint_slice, account.get_commit_point().checkpoint_slice);
+  }
+  SliceDemand demand = compute_demand(time);
+  demand.low = std::max(*first_slice, std::min(demand.low, checkpoint_slice));
+  window_.send_report({.demand = demand, .is_ready = true});
+  report_status(time, checkpoint_slice == kNoSlice);
+}
+
+// Returns the slices that the feed needs at `time`.
+SliceDemand ClientGateway::compute_demand(Timestamp time) const {
+  const Catalog& catalog = services_.router.get_catalog();
+  const ClusterShape& shape = context_.get_spec().cluster;
+  const auto find_slice = [&](Duration offset) {
+    return catalog.find_slice(time + services_.clock.to_tape_duration(offset)).value_or(catalog.get_slice_count() - 1);
+  };
+  const SliceIndex current = find_slice(0);
+  const SliceIndex max_count = kMaxFeedHistoryMessages / shape.slice_messages + 1;
+  return {current - std::min(current - find_slice(-kFeedHistory), max_count),
+          std::min(find_slice(4 * kPollInterval), current + max_count) + shape.window_slices};
+}
+
+void ClientGateway::report_status(Timestamp time, bool has_ended) {
+  const Catalog& catalog = services_.router.get_catalog();
+  const Timestamp origin = services_.clock.origin;
+  const Timestamp end_time = catalog.get_info(catalog.get_slice_count() - 1).end_time;
+  if (has_ended && listener_ && catalog.is_complete() && time >= end_time) time_since_end_ += kPollInterval;
+  // The end of the tape is unknown until the sequencer reaches it, and progress must not decrease.
+  const bool is_measurable = listener_ && catalog.is_complete();
+  const double progress =
+      static_cast<double>(time - origin) / static_cast<double>(std::max<Duration>(1, end_time - origin));
+  context_.update_status([&](NodeStatus& status) {
+    status.tape_time = std::min(time, end_time);
+    status.progress = is_measurable ? std::clamp(progress, status.progress, 1.0) : 0;
+    status.is_done = time_since_end_ >= kLingerTime;
+  });
+}
+
+}  // namespace lomond

@@ -1,0 +1,19 @@
+// Names the settings in which two sessions differ, by their keys in the spec.
+#pragma once
+
+#include "parity/source/session_scan.h"
+
+namespace lomond {
+
+// These return a list such as "build, parameter 'quantity'", or an empty string.
+std::string list_strategy_changes(const SessionPair& sessions);
+std::string list_venue_changes(const SessionPair& sessions);
+std::string list_environment_changes(const SessionPair& sessions);
+
+// These ignore the order of the symbols.
+bool have_same_subscription(const SessionPair& sessions);
+bool have_same_starting_positions(const SessionPair& sessions);
+
+bool have_same_environment(const SessionPair& sessions);
+
+}  // namespace lomond

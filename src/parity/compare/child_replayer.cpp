@@ -1,0 +1,93 @@
+#include "parity/compare/child_replayer.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "adapters/checks/session_replay.h"
+#include "adapters/isolation/strategy_process.h"
+#include "base/text.h"
+#include "io/process.h"
+#include "io/temporary_directory.h"
+#include "parity/compare/replay.h"
+#include "parity/source/bundle.h"
+#include "runtime/heap_fill.h"
+#include "runtime/shared_inputs.h"
+#include "runtime/strategy_loader.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::size_t kMaxQuotedLogSize = 300;
+constexpr int kMaxReplayAttempts = 8;
+
+struct ReplayRequest {
+  std::string run_path;
+  std::string stream;
+  SymbolSelection session_symbols;
+  StrategyConfig strategy;
+  std::vector<Bytes> shared_inputs;  // Of `strategy`.
+  std::string builds_directory;
+  std::string result_path;
+};
+
+// Repeats a child that was killed from outside.
+ProcessExit run_child(const ChildOptions& options, CallMonitor& monitor, const RunContents& run) {
+  EventLoop loop;
+  StrategyProcess process(
+      loop, monitor, {.callback_timeout = run.callback_timeout, .memory_mib = run.strategy_memory_mib},
+      [](const std::string&) {}, options.log_descriptor);
+  for (int attempt = 1;; ++attempt) {
+    ProcessExit result = process.run_to_exit(options);
+    if (result.kind != ProcessExit::Kind::kOutsideKill || attempt == kMaxReplayAttempts) return result;
+  }
+}
+
+}  // namespace
+
+CheckResult replay_in_child_process(const SessionScan& session, const SessionScan& strategy_owner) {
+  const TemporaryDirectory directory;
+  ReplayRequest request{session.run->get_location().path,
+                        session.get_stream(),
+                        session.get_config().strategy.symbols,
+                        apply_defaults_of_rules(strategy_owner.get_config().strategy, session.header->rules),
+                        export_shared_inputs(list_shared_inputs(strategy_owner.get_config().strategy)),
+                        strategy_owner.run->get_location().builds_directory,
+                        directory.get_path() / "result"};
+  if (session.run->get_location().is_journal_remote) {
+    request.run_path = directory.get_path() / "session.bundle";
+    write_bundle(*session.run, session.get_config().strategy, {&session.path, 1}, request.run_path);
+  }
+  const Path log_path = directory.get_path() / "log";
+  const FileDescriptor log = open_file(log_path, O_WRONLY | O_CREAT);
+  const FileDescriptor monitor_file = create_memory_file(sizeof(CallMonitor));
+  const SharedMapping mapping(monitor_file.get(), true);
+  CallMonitor& monitor = *std::construct_at(mapping.get_data<CallMonitor>());
+  const ChildOptions options{{kReplayCheckCommand}, encode_value(request), {monitor_file.get()}, log.get()};
+
+  const ProcessExit child_exit = run_child(options, monitor, strategy_owner.run->get_contents());
+  if (std::filesystem::exists(request.result_path))
+    return decode_value<CheckResult>(to_bytes(read_file(request.result_path)));
+  const std::string text = read_file(log_path);
+  return CheckAborted{
+      fmt::format("{}, in {}: {}", child_exit.reason, describe_call(child_exit.call),
+                  trim_whitespace(text.substr(text.size() - std::min(text.size(), kMaxQuotedLogSize))))};
+}
+
+void serve_replay_request() {
+  const auto request = decode_value<ReplayRequest>(to_bytes(read_all(STDIN_FILENO)));
+  import_shared_inputs(request.shared_inputs);
+  configure_strategy_process();
+  const SharedMapping monitor(kFirstInheritedDescriptor, true);
+  const HeapFill heap_fill(*monitor.get_data<CallMonitor>(), "replay");
+  const auto run = std::filesystem::is_directory(request.run_path)
+                       ? std::make_unique<RunReader>(RunArchive(request.run_path))
+                       : open_bundle(request.run_path);
+  const ReplayCheck check{
+      request.strategy, [&] { return load_strategy(request.strategy, request.builds_directory); },
+      [&](const CheckResult& result) { replace_file(request.result_path, to_text(encode_value(result))); }};
+  run_replay_check(check, *run->get_store().open_source(request.stream, 0, ReadMode::kCommitted),
+                   *run->open_slices(request.session_symbols), *monitor.get_data<CallMonitor>());
+  _exit(0);  // No limit applies to a plugin's static destructors.
+}
+
+}  // namespace lomond

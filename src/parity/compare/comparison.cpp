@@ -1,0 +1,77 @@
+#include "parity/compare/comparison.h"
+
+#include "adapters/session/client_tokens.h"
+#include "parity/compare/changed_settings.h"
+#include "parity/compare/checkpoint_cause.h"
+#include "parity/compare/divergence_context.h"
+
+namespace lomond {
+namespace {
+
+bool has_outside_client(const SessionPair& sessions) {
+  return std::ranges::any_of(
+      sessions, [](const SessionScan* session) { return session->header && is_outside_client(session->get_config()); });
+}
+
+Comparison judge_sessions(const SessionPair& sessions, const ReconciliationOptions& options) {
+  const bool is_same_environment = sessions[0]->header && sessions[1]->header && have_same_environment(sessions);
+  Evidence evidence;
+  const Alignment alignment = evidence.check_pair(sessions, is_same_environment);
+  const std::optional<Finding>& finding = evidence.get_finding();
+  // An outside client has inputs that its stream lacks, so different outputs prove nothing about it.
+  const bool is_finding_void = finding && finding->verdict == Verdict::kStrategy && has_outside_client(sessions);
+  const bool is_explained = finding && !is_finding_void && finding->source == Finding::Source::kEvent;
+
+  Comparison comparison{.agreed_event_count = alignment.agreed_event_count, .divergence = alignment.difference};
+  // Under changed rules, replays can still show that a changed setting changes the outputs.
+  if (alignment.difference && !is_explained &&
+      (!is_same_environment || sessions[0]->header->rules != sessions[1]->header->rules)) {
+    if (has_outside_client(sessions)) {
+      evidence.add_obstacle("An outside client's code and market data are not recorded.");
+    } else {
+      comparison.delays = reconcile_sessions(sessions, options, evidence);
+    }
+  }
+  check_resumed_sessions(sessions, options, evidence);
+  comparison.has_read_error = evidence.has_read_error() || !sessions[0]->is_sealed || !sessions[1]->is_sealed;
+
+  if (finding && !is_finding_void) {
+    comparison.verdict = finding->verdict;
+    comparison.explanation = finding->explanation;
+    comparison.divergence = finding->difference;
+    if (finding->verdict == Verdict::kStrategy) {
+      comparison.explanation = explain_checkpoint(sessions, finding->difference.event_index, options.replay_session)
+                                   .value_or(finding->explanation);
+    }
+  } else if (const std::string& obstacle = evidence.get_obstacle(); !obstacle.empty()) {
+    const std::uint64_t count = alignment.agreed_event_count;
+    comparison.explanation =
+        alignment.difference ? fmt::format("{} The cause of the difference at event {} is unproven.", obstacle, count)
+                             : fmt::format("{} The first {} events agree.", obstacle, count);
+  } else if (!alignment.difference) {
+    comparison.verdict = Verdict::kIdentical;
+    comparison.explanation = fmt::format("All {} inputs and their outputs are equal.", sessions[0]->input_count);
+  } else {
+    comparison.verdict = Verdict::kEnvironment;
+    comparison.explanation = fmt::format(
+        "Timing explains every difference: the strategy and the venue of each side reproduce both {} and {} exactly. "
+        "These settings differ: {}.",
+        sessions[0]->label, sessions[1]->label, list_environment_changes(sessions));
+  }
+  return comparison;
+}
+
+}  // namespace
+
+Comparison compare_sessions(const SessionPair& sessions, const ReconciliationOptions& options) {
+  Comparison comparison = judge_sessions(sessions, options);
+  for (const std::size_t side : {0, 1}) {
+    comparison.labels[side] = sessions[side]->label;
+    if (sessions[side]->end) comparison.halts[side] = sessions[side]->end->halt;
+  }
+  comparison.trading = compare_results(sessions);
+  if (comparison.divergence) add_divergence_context(sessions, comparison);
+  return comparison;
+}
+
+}  // namespace lomond

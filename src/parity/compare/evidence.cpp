@@ -1,0 +1,78 @@
+#include "parity/compare/evidence.h"
+
+namespace lomond {
+namespace {
+
+auto get_finding_rank(const Finding& finding) {
+  return std::tuple(finding.source == Finding::Source::kResult, finding.difference.event_index, finding.source,
+                    finding.verdict, finding.difference.time);
+}
+
+// Returns whether a change of lomond that kept its rules could have produced a finding that names another cause.
+bool may_be_caused_by_program(const SessionPair& sessions, const Finding& finding) {
+  if (finding.verdict != Verdict::kStrategy || have_same_program(sessions)) return false;
+  // The context, which a plugin reads and which computes the P&L, is part of the program.
+  const StrategyConfig& strategy = sessions[0]->get_config().strategy;
+  return strategy == sessions[1]->get_config().strategy &&
+         (strategy.kind != StrategyKind::kBundled || finding.source == Finding::Source::kResult);
+}
+
+}  // namespace
+
+void Evidence::add_finding(std::optional<Finding> finding) {
+  if (finding && (!finding_ || get_finding_rank(*finding) < get_finding_rank(*finding_))) finding_ = std::move(finding);
+}
+
+void Evidence::add_obstacle(const std::string& obstacle) {
+  if (obstacle_.empty()) obstacle_ = obstacle;
+}
+
+void Evidence::add_read_error(const std::string& obstacle) {
+  has_read_error_ |= !obstacle.empty();
+  add_obstacle(obstacle);
+}
+
+void Evidence::add_undecided_difference(const Difference& difference, const std::string& changed_rules) {
+  add_obstacle(fmt::format("At event {}, {} and {} differ, but {}.", difference.event_index, difference.labels[0],
+                           difference.labels[1],
+                           changed_rules.empty() ? "they were computed by different builds of lomond"
+                                                 : "they follow different rules: " + changed_rules));
+}
+
+Alignment Evidence::check_pair(const SessionPair& sessions, bool is_same_environment) {
+  const auto [left, right] = sessions;
+  const Alignment alignment = align_sessions(sessions);
+  if (alignment.misdelivered_side && !sessions[*alignment.misdelivered_side]->run->is_from_this_build()) {
+    // This build normalized the feed that the session's digests were compared with.
+    add_undecided_difference(*alignment.difference, "");
+  } else {
+    add_pair_finding(sessions, explain_alignment(sessions, alignment, is_same_environment));
+  }
+  for (const std::size_t side : {0, 1}) {
+    add_finding(explain_halt(sessions, side));
+    if (!sessions[side]->is_complete()) add_obstacle(sessions[side]->explain_incompleteness());
+  }
+  add_read_error(alignment.read_error);
+  if (are_identical(*left, *right)) {
+    add_pair_finding(sessions, explain_results(sessions, 0, {left->end->profit, right->end->profit}));
+  } else if (left->header && right->header && (!alignment.difference || is_same_environment)) {
+    const std::string changed_rules =
+        describe_rule_differences(left->header->rules, right->header->rules, {Rule::kDigest});
+    add_obstacle(fmt::format("The digests of {} and {} {}.", left->label, right->label,
+                             changed_rules.empty() ? "differ" : "follow different rules: " + changed_rules));
+  }
+  return alignment;
+}
+
+void Evidence::add_pair_finding(const SessionPair& sessions, std::optional<Finding> finding) {
+  if (!finding) return;
+  const std::string changed_rules =
+      describe_rule_differences(sessions[0]->header->rules, sessions[1]->header->rules, finding->rules);
+  if (changed_rules.empty() && !may_be_caused_by_program(sessions, *finding)) {
+    add_finding(std::move(finding));
+  } else {
+    add_undecided_difference(finding->difference, changed_rules);
+  }
+}
+
+}  // namespace lomond

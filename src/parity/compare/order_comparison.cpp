@@ -1,0 +1,32 @@
+#include "parity/compare/order_comparison.h"
+
+namespace lomond {
+
+OrderComparison compare_orders(const SessionPair& sessions) {
+  OrderComparison comparison{.labels = {sessions[0]->label, sessions[1]->label}};
+  const auto partial_session = std::ranges::find_if(
+      sessions, [](const SessionScan* session) { return !has_all_trading(*session) || !session->damage.empty(); });
+  const bool are_both_whole = partial_session == sessions.end();
+  if (!are_both_whole) comparison.explanation = (*partial_session)->explain_incompleteness();
+  if (!sessions[0]->header || !sessions[1]->header) return comparison;
+  TradingDifference& trading = comparison.trading;
+  try {
+    trading.first_order = find_first_differing_order(sessions);
+    if (are_both_whole) trading.first_fill = find_differing_fill_by_order(sessions);
+  } catch (const Error& error) {
+    comparison.explanation = fmt::format("A session cannot be read: {}.", error.what());
+    return comparison;
+  }
+  if (trading.first_order || trading.first_fill) {
+    comparison.result = OrderComparison::Result::kDifferent;
+    comparison.explanation =
+        trading.first_order ? fmt::format("The order messages differ after {} equal ones.", trading.first_order->index)
+                            : "The order messages are equal, but their fills differ.";
+  } else if (are_both_whole) {
+    comparison.result = OrderComparison::Result::kSame;
+    comparison.explanation = "All order messages and the fills of each order are equal. Times were not compared.";
+  }
+  return comparison;
+}
+
+}  // namespace lomond

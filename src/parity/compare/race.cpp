@@ -1,0 +1,165 @@
+#include "parity/compare/race.h"
+
+#include "base/units.h"
+#include "parity/source/trading_reader.h"
+
+namespace lomond {
+namespace {
+
+// Messages that are sent later than this after a fill did not race it.
+constexpr Duration kMaxRaceDuration = kSecond;
+
+// Rounds to three significant digits.
+std::string format_distance(Timestamp first, Timestamp second) {
+  const Duration distance = std::abs(first - second);
+  Duration unit = 1;
+  while (distance / unit >= 1000) unit *= 10;
+  return format_duration((distance + unit / 2) / unit * unit);
+}
+
+std::size_t find_earlier_side(const UnequalPair& pair, auto get_time) {
+  const auto& [left, right] = pair.events;
+  return !left || (right && get_time(*right) < get_time(*left)) ? 1 : 0;
+}
+
+ClientOrderId get_order_id(const SessionEvent& message) { return message.get_order()->client_order_id; }
+OrderAction get_action(const SessionEvent& message) { return message.get_order()->message.action; }
+
+using PriceLevelKey = std::optional<std::tuple<Symbol, Side, Price>>;
+
+// The level that a submission or replace joins.
+PriceLevelKey get_level(const SessionEvent& event) {
+  const OrderMessage& message = event.get_order()->message;
+  if (!message.has_new_token()) return std::nullopt;
+  return PriceLevelKey({event.get_symbol(), event.get_order_side(), message.price});
+}
+
+void visit_orders(const SessionScan& session, Timestamp end_time, auto visit_order) {
+  TradingReader reader(session);
+  for (const SessionEvent* event; (event = reader.read_event()) != nullptr && event->time <= end_time;) {
+    if (event->get_order() != nullptr) visit_order(*event);
+  }
+}
+
+// A client order identifier can be reused, and a Cancel can leave shares open.
+bool is_withdrawal(const SessionEvent& event, const SessionEvent& placement) {
+  const OrderMessage& message = event.get_order()->message;
+  const Token token = placement.get_order()->message.token;
+  if (message.action == OrderAction::kReplace) return message.existing_token == token;
+  return message.action == OrderAction::kCancel && message.token == token && message.shares == 0;
+}
+
+// The messages that put an order at a price level and that removed it.
+struct OrderLifetime {
+  std::optional<SessionEvent> placement;
+  std::optional<SessionEvent> withdrawal;
+};
+
+OrderLifetime find_filled_order(const SessionScan& session, const ReportInput& fill) {
+  OrderLifetime order;
+  visit_orders(session, fill.get_delivery_time(), [&](const SessionEvent& event) {
+    const OrderMessage& message = event.get_order()->message;
+    if (message.has_new_token() && message.token == fill.report.token) {
+      order.placement = event;
+    } else if (order.placement && !order.withdrawal && is_withdrawal(event, *order.placement) &&
+               event.arrival_time >= fill.report.timestamp) {
+      order.withdrawal = event;
+    }
+  });
+  return order;
+}
+
+// Order identifiers shift once the sessions differ, so the counterpart is the order at the same level that arrived
+// nearest in time.
+OrderLifetime find_counterpart(const SessionScan& session, const SessionEvent& placement, Timestamp fill_time) {
+  const auto get_distance = [&](const SessionEvent& event) {
+    return std::abs(*event.arrival_time - *placement.arrival_time);
+  };
+  const PriceLevelKey level = get_level(placement);
+  OrderLifetime order;
+  visit_orders(session, fill_time + kMaxRaceDuration, [&](const SessionEvent& event) {
+    if (get_level(event) == level &&
+        get_distance(event) < (order.placement ? get_distance(*order.placement) : kMaxRaceDuration)) {
+      order = {event};
+    } else if (order.placement && !order.withdrawal && is_withdrawal(event, *order.placement) &&
+               event.arrival_time < fill_time) {
+      order.withdrawal = event;
+    }
+  });
+  return order;
+}
+
+std::optional<std::string> find_fill_race(const SessionPair& sessions, const UnequalPair& fills) {
+  const std::size_t side =
+      find_earlier_side(fills, [](const SessionEvent& event) { return event.get_report()->report.timestamp; });
+  const ReportInput& fill = *fills.events[side]->get_report();
+  const Timestamp time = fill.report.timestamp;
+  const OrderLifetime order = find_filled_order(*sessions[side], fill);
+  if (!order.placement) return std::nullopt;
+  const OrderLifetime other = find_counterpart(*sessions[1 - side], *order.placement, time);
+  if (!other.placement) return std::nullopt;
+
+  const ClientOrderId id = fill.client_order_id;
+  // An order with another identifier is a counterpart only if it was withdrawn after the filled order arrived.
+  const bool is_concurrent = other.withdrawal && other.withdrawal->arrival_time >= order.placement->arrival_time;
+  if (get_order_id(*other.placement) != id && !is_concurrent) return std::nullopt;
+  const std::string& label = sessions[side]->label;
+  const std::string& other_label = sessions[1 - side]->label;
+  const ClientOrderId other_id = get_order_id(*other.placement);
+  if (other.withdrawal) {
+    const std::string_view action = get_action(*other.withdrawal) == OrderAction::kCancel ? "cancel" : "replace";
+    const std::string lead = format_distance(*other.withdrawal->arrival_time, time);
+    if (other_id == id && order.withdrawal && get_action(*order.withdrawal) == get_action(*other.withdrawal)) {
+      return fmt::format("The {} of order {} arrived {} after its fill in {} and {} before it in {}.", action, id,
+                         format_distance(*order.withdrawal->arrival_time, time), label, lead, other_label);
+    }
+    return fmt::format(
+        "Order {} at {} filled in {}, {} after the {} that {} sent for its order {} at that price had arrived.", id,
+        format_price(order.placement->get_order()->message.price), label, lead, action, other_label, other_id);
+  }
+  const Timestamp arrival_time = *order.placement->arrival_time;
+  const Timestamp other_arrival_time = *other.placement->arrival_time;
+  if (arrival_time == other_arrival_time) return std::nullopt;
+  return fmt::format("Order {} filled {} at {} in {}, and reached the venue {} {} in {}.", id, fill.report.shares,
+                     format_price(fill.report.price), label, format_distance(arrival_time, other_arrival_time),
+                     other_arrival_time > arrival_time ? "later" : "earlier", other_label);
+}
+
+std::string find_order_race(const SessionPair& sessions, const UnequalPair& orders) {
+  const std::size_t side = find_earlier_side(orders, std::mem_fn(&SessionEvent::time));
+  const Timestamp time = orders.events[side]->time;
+  const std::string decision =
+      fmt::format("When {} decided on \"{}\"", sessions[side]->label, describe_event(*orders.events[side]));
+  const auto is_report = [](const SessionEvent& event) { return event.get_report() != nullptr; };
+  Sides<TradingReader> readers{TradingReader(*sessions[0]), TradingReader(*sessions[1])};
+  for (;;) {
+    const Sides<const SessionEvent*> reports{readers[0].find_event(is_report), readers[1].find_event(is_report)};
+    const auto is_delivered = [&](const SessionEvent* report) { return report != nullptr && report->time <= time; };
+    if (std::ranges::all_of(reports, is_delivered)) continue;
+    if (std::ranges::none_of(reports, is_delivered)) {
+      return decision + ", both sessions had received equally many reports; the times of their inputs differed.";
+    }
+    const std::size_t early = is_delivered(reports[0]) ? 0 : 1;
+    const SessionEvent* late_report = reports[1 - early];
+    const std::string report = describe_event(*reports[early]);
+    const std::string& early_label = sessions[early]->label;
+    const std::string& late_label = sessions[1 - early]->label;
+    if (late_report != nullptr && describe_event(*late_report) == report) {
+      return fmt::format("{}, the report \"{}\" had arrived in {} but was still {} away in {}.", decision, report,
+                         early_label, format_distance(late_report->time, time), late_label);
+    }
+    return fmt::format("{}, {} had received more reports than {}, starting with \"{}\".", decision, early_label,
+                       late_label, report);
+  }
+}
+
+}  // namespace
+
+std::optional<std::string> find_race(const SessionPair& sessions, const TradingDifference& difference) {
+  std::optional<std::string> description;
+  if (difference.first_fill) description = find_fill_race(sessions, *difference.first_fill);
+  if (!description && difference.first_order) description = find_order_race(sessions, *difference.first_order);
+  return description;
+}
+
+}  // namespace lomond

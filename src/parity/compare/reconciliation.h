@@ -1,0 +1,28 @@
+// Decides whether two environments explain why two sessions differ. docs/verdicts.md describes the procedure.
+#pragma once
+
+#include "adapters/checks/check_result.h"
+#include "parity/compare/evidence.h"
+#include "parity/verify/session_audit.h"
+
+namespace lomond {
+
+// Runs the build and strategy settings of strategy_owner on the saved inputs of `session`. It may throw Error.
+using Replayer = std::function<CheckResult(const SessionScan& session, const SessionScan& strategy_owner)>;
+
+struct ReconciliationOptions {
+  Replayer replay_session;
+  const SessionScan* replay_path =
+      nullptr;  // Spares a second scan, if the caller has one of a session's `replay` path.
+};
+
+// Adds a finding or an obstacle unless each side's strategy replays both sessions and each side's venue audits both.
+// Returns the delays of the sessions that ran on the wall clock. Requires that both have headers.
+Sides<std::optional<RecordedDelays>> reconcile_sessions(const SessionPair& sessions,
+                                                        const ReconciliationOptions& options, Evidence& evidence);
+
+// Two identical sessions that both resumed from checkpoints may have lost the same state. For those, adds a finding or
+// an obstacle unless a replay from on_start reproduces them.
+void check_resumed_sessions(const SessionPair& sessions, const ReconciliationOptions& options, Evidence& evidence);
+
+}  // namespace lomond

@@ -1,0 +1,150 @@
+#include "parity/compare/replay.h"
+
+#include <csignal>
+
+#include "adapters/checks/session_replay.h"
+#include "base/units.h"
+#include "parity/source/event_reader.h"
+#include "runtime/halt_error.h"
+#include "runtime/heap_fill.h"
+#include "runtime/python_build.h"
+#include "runtime/strategy_loader.h"
+#include "runtime/strategy_runner.h"
+
+namespace lomond {
+namespace {
+
+using enum ReplayResult::Status;
+
+bool is_debugger_attached() { return read_file("/proc/self/status").find("TracerPid:\t0\n") == std::string::npos; }
+
+std::unique_ptr<Strategy> load_build(const SessionScan& session, const Path& build_path) {
+  StrategyConfig strategy = session.get_config().strategy;
+  if (!build_path.empty()) {
+    strategy.kind = is_python_build(build_path) ? StrategyKind::kPython : StrategyKind::kLibrary;
+    strategy.build = std::filesystem::absolute(build_path);
+  }
+  return load_strategy(apply_defaults_of_rules(strategy, session.header->rules),
+                       session.run->get_location().builds_directory);
+}
+
+class InteractiveReplay {
+ public:
+  InteractiveReplay(const SessionScan& session, const ReplayOptions& options)
+      : session_(session),
+        stop_index_(options.stop_index),
+        uses_pdb_(options.uses_pdb),
+        source_(session.open_records()),
+        slices_(session.run->open_slices(session.get_config().strategy.symbols)),
+        recorded_(*session.header, *source_, *slices_),
+        // A halt may recur only with the fill byte of its own path.
+        heap_fill_(monitor_, session.get_halt() != nullptr ? session.path : "replay"),
+        runner_(*session.header, load_build(session, options.build_path), monitor_) {}
+
+  ReplayResult replay_session() {
+    try {
+      return replay_events();
+    } catch (const HaltError& error) {
+      const bool is_recorded = session_.get_halt() != nullptr && replay_.get_input_count() == session_.input_count;
+      return {is_recorded ? kIncomplete : kDiffered,
+              fmt::format("The strategy halted at event {}: {}", replay_.get_input_count(), error.what())};
+    }
+  }
+
+ private:
+  ReplayResult replay_events() {
+    // The outputs of on_start have event index 0.
+    if (stop_index_ == 0U && !enter_debugger("on_start")) return {kMatched, "Stopped before on_start."};
+    if (const auto mismatch = replay_.replay_inputs(stop_index_.value_or(UINT64_MAX)))
+      return report_mismatch(*mismatch);
+    if (const Input* input = replay_.get_next_input()) {
+      if (const auto result = stop_before_input(*input)) return *result;
+      if (const auto mismatch = replay_.replay_inputs()) return report_mismatch(*mismatch);
+    }
+    const std::uint64_t input_count = replay_.get_input_count();
+    const bool has_failed = session_.get_halt() != nullptr && session_.get_halt()->cause == HaltCause::kStrategyFailure;
+    if (const Input* input = has_failed ? recorded_.read_undelivered_input() : nullptr) {
+      if (const auto result = stop_index_ == input_count ? stop_before_input(*input) : std::nullopt) return *result;
+      runner_.deliver_input(*input, input_count);
+      return {kIncomplete,
+              fmt::format("All outputs match the journal, and this build handles event {}, at which it ends. {}",
+                          input_count, session_.explain_incompleteness())};
+    }
+    const std::string message = fmt::format("Replayed {} events. All outputs match the journal.", input_count);
+    if (session_.is_complete()) return {kMatched, message};
+    return {kIncomplete, fmt::format("{} {}", message, session_.explain_incompleteness())};
+  }
+
+  // Returns nullopt if a debugger has continued.
+  std::optional<ReplayResult> stop_before_input(const Input& input) {
+    const std::string position =
+        fmt::format("event {}, \"{}\" at {}", replay_.get_input_count(),
+                    describe_event(make_input_event(input, recorded_)), format_time_of_day(input.delivery_time));
+    if (enter_debugger(position)) return std::nullopt;
+    return ReplayResult{kMatched, fmt::format("Stopped before {}. All earlier outputs match the journal.", position)};
+  }
+
+  ReplayResult report_mismatch(const OutputMismatch& mismatch) {
+    replay_.verify_inputs();
+    std::optional<Output> saved;
+    if (mismatch.output_index < replay_.get_saved_outputs().size())
+      saved = replay_.get_saved_outputs()[mismatch.output_index];
+    const auto describe_output = [](const std::optional<Output>& output) {
+      return output ? describe_event({*output}) : "nothing";
+    };
+    const Output& output = saved ? *saved : *mismatch.output;
+    return {kDiffered,
+            fmt::format("The outputs of event {} at {} differ.\n  journal: {}\n  replay:  {}", get_event_index(output),
+                        format_time_of_day(output.time), describe_output(saved), describe_output(mismatch.output))};
+  }
+
+  // Returns false if no debugger is attached.
+  bool enter_debugger(std::string_view position) const {
+    if (!uses_pdb_ && !is_debugger_attached()) return false;
+    fmt::print(stderr, "Stopped before {}. Set a breakpoint in the strategy and continue.\n", position);
+    std::raise(SIGTRAP);
+    return true;
+  }
+
+  const SessionScan& session_;
+  std::optional<std::uint64_t> stop_index_;
+  bool uses_pdb_;
+  std::unique_ptr<RecordSource> source_;
+  std::unique_ptr<SliceSource> slices_;
+  RecordedSession recorded_;
+  CallMonitor monitor_{.current_call = make_call_id(CallKind::kConstructor, 0)};
+  HeapFill heap_fill_;
+  StrategyRunner runner_;
+  SessionReplay replay_{recorded_, runner_};
+};
+
+}  // namespace
+
+StrategyConfig apply_defaults_of_rules(StrategyConfig strategy, const RuleVersions& rules) {
+  if (strategy.kind == StrategyKind::kBundled && strategy.build != "scripted" && rules.matching == 1) {
+    // The default of those runs, in which day orders traded before the open.
+    strategy.parameters.push_back({"time_in_force", std::string("day")});
+  }
+  return strategy;
+}
+
+ReplayResult replay_session(const SessionScan& session, const ReplayOptions& options) {
+  if (!session.header) return {kIncomplete, session.explain_incompleteness()};
+  if (session.is_finished() && options.stop_index >= session.input_count) {
+    throw InputError("--until {} is past the end: the session has {} events", *options.stop_index, session.input_count);
+  }
+  if (options.uses_pdb) {
+    const bool is_python = options.build_path.empty() ? session.get_config().strategy.kind == StrategyKind::kPython
+                                                      : is_python_build(options.build_path);
+    if (!is_python) throw InputError("--pdb needs a Python strategy; run this one with gdb --args");
+    // python/loader.py then handles SIGTRAP.
+    setenv("LOMOND_PDB", "1", 1);
+  }
+  ReplayResult result = InteractiveReplay(session, options).replay_session();
+  if (result.status == kDiffered && !session.run->is_from_this_build()) {
+    result.message += "\nA different build of lomond wrote this run.";
+  }
+  return result;
+}
+
+}  // namespace lomond

@@ -1,0 +1,50 @@
+// What a difference between two sessions means for trading: orders, fills, position and P&L.
+#pragma once
+
+#include "parity/source/session_event.h"
+#include "parity/source/session_scan.h"
+
+namespace lomond {
+
+// The first pair that differs when the two sessions' orders, or fills, are listed side by side.
+struct UnequalPair {
+  std::uint64_t index = 0;
+  Sides<std::optional<SessionEvent>> events;  // Empty for a session whose list has ended.
+};
+
+struct PositionDifference {
+  Symbol symbol;
+  Quantity quantity = 0;
+};
+
+// Differences are right - left.
+struct TradingDifference {
+  // At the end of the day, if both sessions finished. The position is that of the symbol in which they differ most.
+  std::optional<Money> profit;
+  std::optional<PositionDifference> position;
+
+  std::optional<UnequalPair> first_order;
+  std::optional<UnequalPair> first_fill;
+  bool is_fill_first = false;  // The venue made first_fill before first_order was sent.
+  std::string race;
+  Timestamp split_time = 0;  // For `environment`, of the earlier of the two; otherwise of the divergence.
+  Sides<std::vector<SessionEvent>> timelines;  // Orders and reports around split_time.
+};
+
+// Returns whether the stream holds all of the session's trading. `lomond serve` can stop before the tape ends.
+bool has_all_trading(const SessionScan& session);
+
+// Sets `profit` and `position`, without reading the journal.
+TradingDifference compare_results(const SessionPair& sessions);
+
+// These throw Error for a damaged stream. Orders are equal if their messages are, whenever they were sent. Fills are
+// equal if their symbols, sides, prices and quantities are.
+std::optional<UnequalPair> find_first_differing_order(const SessionPair& sessions);
+std::optional<UnequalPair> find_first_differing_fill(const SessionPair& sessions);
+// Lists the fills by order instead of by time, so that the interleaving of different orders' fills is no difference.
+std::optional<UnequalPair> find_differing_fill_by_order(const SessionPair& sessions);
+// Returns the first fill that was delivered after the cancel of its whole order was sent.
+std::optional<SessionEvent> find_fill_after_cancel(const SessionScan& session);
+std::vector<SessionEvent> read_timeline(const SessionScan& session, Timestamp time);
+
+}  // namespace lomond

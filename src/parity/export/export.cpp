@@ -1,0 +1,263 @@
+#include "parity/export/export.h"
+
+#include "adapters/session/client_tokens.h"
+#include "base/parallel.h"
+#include "book/selection_union.h"
+#include "feed/sequenced_tape_reader.h"
+#include "parity/export/ordered_output.h"
+#include "parity/source/event_reader.h"
+#include "parity/source/selected_feed.h"
+#include "parity/source/trading_reader.h"
+#include "protocol/itch.h"
+#include "protocol/ouch.h"
+
+namespace lomond {
+namespace {
+
+// More threads would only wait for the one that writes.
+std::size_t get_export_thread_count() { return std::min<std::size_t>(get_core_count(), 16); }
+
+std::vector<Column> select_columns(const RunReader& run, const ExportRequest& request) {
+  std::vector<Column> columns;
+  const auto add_columns = [&](Column first, Column last, std::initializer_list<ExportStream> streams) {
+    if (std::ranges::count(streams, request.stream) == 0) return;
+    for (std::uint8_t column = first; column <= last; ++column) columns.push_back(Column{column});
+  };
+  using enum ExportStream;
+  if (request.strategy_name.empty()) add_columns(kStrategyColumn, kStrategyColumn, {kReports, kInputs, kOutputs});
+  add_columns(kEventIndexColumn, kEventIndexColumn, {kInputs, kOutputs});
+  add_columns(kSourceColumn, kSourceColumn, {kInputs});
+  add_columns(kSequenceColumn, kSequenceColumn, {kReports, kInputs});
+  add_columns(kTypeColumn, kTypeColumn, {kFeed, kReports, kInputs, kOutputs});
+  add_columns(kClientOrderIdColumn, kClientOrderIdColumn, {kReports, kInputs, kOutputs});
+  add_columns(kSymbolColumn, kQuantityColumn, {kFeed, kReports, kInputs, kOutputs});
+  add_columns(kExchangeTimestampColumn, kExchangeTimestampColumn, {kFeed, kReports, kInputs});
+  add_columns(kDeliveryTimestampColumn, kDeliveryTimestampColumn, {kReports, kInputs});
+  add_columns(kSendTimestampColumn, kArrivalTimestampColumn, {kOutputs});
+  add_columns(kCodeColumn, kCodeColumn, {kFeed, kReports, kInputs});
+  add_columns(kTokenColumn, kDisplayColumn, {kReports, kInputs, kOutputs});
+  add_columns(kReferenceColumn, kReferenceColumn, {kFeed, kReports, kInputs});
+  add_columns(kOrdinalColumn, kAskQuantityColumn, {kFeed, kInputs});
+  add_columns(kTimerIdColumn, kTimerIdColumn, {kInputs, kOutputs});
+  add_columns(kDeadlineColumn, kValueColumn, {kOutputs});
+  const bool is_served_run = run.get_contents().paths == std::vector<std::string>{"live"};
+  if (is_served_run) add_columns(kClientTokenColumn, kClientTokenColumn, {kReports, kInputs, kOutputs});
+  // The export of an earlier release's run stays byte for byte what that release wrote.
+  if (run.get_contents().rules.normalization == 1) return columns;
+  add_columns(kFeeColumn, kFeeColumn, {kReports, kInputs});
+  add_columns(kDirectionColumn, kLevel3PriceColumn, {kFeed, kInputs});
+  return columns;
+}
+
+// Finds the ITCH messages behind a strategy's feed inputs, whose keys increase.
+class WireFeed {
+ public:
+  WireFeed(const RunReader& run, const StrategyConfig& strategy)
+      : start_time_(strategy.start_time), feed_(run, strategy.symbols), slices_(run.open_slices(strategy.symbols)) {}
+
+  ByteSpan find_frame(const MarketEvent& event) {
+    const bool is_snapshot = start_time_ > 0 && event.get_exchange_timestamp() <= start_time_;
+    const PartitionId partition = get_partition(event.instrument_id);
+    Cursor& cursor = is_snapshot ? snapshots_[partition] : slice_;
+    if (is_snapshot && cursor.frames.empty()) cursor = {slices_->fetch_snapshot(partition, start_time_)};
+    for (;;) {
+      for (const itch::MessageView message : itch::MessageRange(ByteSpan(cursor.frames).subspan(cursor.offset))) {
+        cursor.offset += message.get_frame().size();
+        if (message.get_key() == event.key) return message.get_frame();
+      }
+      if (is_snapshot || !feed_.read_slice()) throw Error("the feed has no message with key {}", event.key);
+      cursor = {merge_chunks(feed_.get_chunks())};
+    }
+  }
+
+ private:
+  struct Cursor {
+    Bytes frames;
+    std::size_t offset = 0;
+  };
+
+  Timestamp start_time_;
+  SelectedFeed feed_;
+  std::unique_ptr<SliceSource> slices_;
+  Cursor slice_;
+  std::array<Cursor, kPartitionCount> snapshots_;
+};
+
+// Writes one part of an export: the CSV header, the feed's events or one session.
+class Exporter {
+ public:
+  Exporter(const RunReader& run, const ExportRequest& request, OrderedOutput::Part& part)
+      : run_(run), request_(request), part_(part), columns_(select_columns(run, request)) {
+    for (const Column column : columns_) {
+      json_prefixes_[column] =
+          fmt::format("{}\"{}\":", column == columns_.front() ? '{' : ',', get_column_name(column));
+    }
+  }
+
+  void write_header() {
+    if (request_.format != ExportFormat::kCsv) return;
+    for (const Column column : columns_) row_[column] = get_column_name(column);
+    write_row(true);
+  }
+
+  // Returns why the session is incomplete, or an empty string.
+  std::string export_strategy(const std::string& name) {
+    const SessionScan session = scan_session(run_, request_.path, name);
+    if (session.header) export_session(session);
+    // `lomond serve` usually stops before the tape ends, and its journal holds all that a client has received.
+    const bool is_complete = session.is_sealed || (client_tokens_ && session.damage.empty());
+    return is_complete ? "" : fmt::format("strategy '{}': {}", name, session.explain_incompleteness());
+  }
+
+  void export_feed_events(const SymbolSelection& selection) {
+    const auto slices = run_.open_slices(selection);
+    for (FeedCursor cursor({.symbols = selection}, *slices, 0, run_.get_contents().rules);
+         cursor.get_next_time() != kNever;) {
+      for (cursor.load_next_slice(); cursor.has_event();) {
+        const MarketEvent& event = *cursor.take_event();
+        write_event({.content = event, .feed_symbol = cursor.get_symbol(event.instrument_id)}, {});
+      }
+    }
+  }
+
+ private:
+  void read_client_tokens(const SessionScan& session) {
+    client_tokens_.emplace(std::filesystem::temp_directory_path());
+    const auto source = session.open_records();
+    SessionReader reader(*source);
+    while (const SessionEntry* entry = reader.read_entry()) client_tokens_->recover_entry(*entry);
+  }
+
+  void export_session(const SessionScan& session) {
+    strategy_ = session.get_config().strategy;
+    if (is_outside_client(session.get_config())) read_client_tokens(session);
+    if (request_.stream == ExportStream::kInputs) {
+      if (request_.format == ExportFormat::kRaw) wire_feed_.emplace(run_, session.get_config().strategy);
+      EventReader reader(session);
+      while (const SessionEvent* event = reader.read_event()) {
+        if (event->get_output() == nullptr) write_event(*event, session.strategy_name);
+      }
+      return;
+    }
+    TradingReader reader(session);
+    while (const SessionEvent* event = reader.read_event()) {
+      if ((event->get_output() != nullptr) == (request_.stream == ExportStream::kOutputs))
+        write_event(*event, session.strategy_name);
+    }
+    if (request_.stream != ExportStream::kReports || session.get_halt() == nullptr) return;
+    reader.add_halt_reports();
+    while (const SessionEvent* event = reader.read_event()) write_event(*event, session.strategy_name);
+  }
+
+  void write_event(const SessionEvent& event, std::string_view strategy_name) {
+    if (request_.format == ExportFormat::kRaw) return write_wire_message(event);
+    fill_event_row(event, row_);
+    row_[kStrategyColumn] = strategy_name;
+    if (event.is_fill()) {
+      const double fee = static_cast<double>(compute_fee(strategy_, event.get_report()->report)) / 1e6;
+      row_[kFeeColumn] = DoubleBits{std::bit_cast<std::uint64_t>(fee)};
+    }
+    ouch::WireToken text;
+    if (const auto* token = std::get_if<Token>(&row_[kTokenColumn]);
+        client_tokens_ && token != nullptr && *token != 0) {
+      text = client_tokens_->encode_token(*token);
+      row_[kClientTokenColumn] = wire::trim_padding({text.data(), text.size()});
+    }
+    // The first row has every key, so that a table of any export has the same columns.
+    const bool is_notice =
+        event.get_market_event() != nullptr && event.get_market_event()->type > MarketEventType::kOther;
+    write_row(is_first_row_ || is_notice);
+    is_first_row_ = false;
+  }
+
+  // Timers and signals have no wire form.
+  void write_wire_message(const SessionEvent& event) {
+    if (event.get_market_event() != nullptr) return write_bytes(wire_feed_->find_frame(*event.get_market_event()));
+    frame_.resize(wire::kLengthPrefixSize);
+    const ouch::TokenMap& tokens = client_tokens_ ? *client_tokens_ : ouch::get_decimal_token_map();
+    if (event.get_report() != nullptr) ouch::append_report(frame_, event.get_report()->report, tokens);
+    if (event.get_order() != nullptr) ouch::append_order(frame_, event.get_order()->message, tokens);
+    const auto length = static_cast<std::uint16_t>(frame_.size() - wire::kLengthPrefixSize);
+    wire::store_fields(frame_.data(), length);
+    if (length > 0) write_bytes(frame_);
+  }
+
+  // Unless has_notice_columns, a JSON row ends before kDirectionColumn.
+  void write_row(bool has_notice_columns) {
+    const bool is_csv = request_.format == ExportFormat::kCsv;
+    for (const Column column : columns_) {
+      if (is_csv) {
+        if (column != columns_.front()) part_.buffer += ',';
+        append_csv_cell(part_.buffer, row_[column]);
+      } else {
+        if (column == kDirectionColumn && !has_notice_columns) break;
+        append_json_cell(part_.buffer += json_prefixes_[column], row_[column]);
+      }
+    }
+    write_bytes(to_bytes(is_csv ? "\n" : "}\n"));
+  }
+
+  void write_bytes(ByteSpan bytes) {
+    part_.buffer += to_text(bytes);
+    part_.limit_buffer();
+  }
+
+  const RunReader& run_;
+  const ExportRequest& request_;
+  OrderedOutput::Part& part_;
+  std::vector<Column> columns_;
+  std::array<std::string, kColumnCount> json_prefixes_;
+  std::optional<WireFeed> wire_feed_;
+  std::optional<ClientTokens> client_tokens_;
+  StrategyConfig strategy_;
+  EventRow row_;
+  Bytes frame_;
+  bool is_first_row_ = true;
+};
+
+// Threads take turns to read a slice, and merge their slices concurrently.
+void export_raw_feed(const RunReader& run, const SymbolSelection& selection, OrderedOutput& output,
+                     std::size_t next_part_index) {
+  const std::size_t thread_count = get_export_thread_count();
+  SelectedFeed feed(run, selection, thread_count);
+  std::mutex mutex;
+  bool can_read = true;
+  run_in_parallel(thread_count, thread_count, [&](std::size_t) {
+    // An exception from read_slice leaves can_read false, so no later slice is written.
+    for (std::unique_lock lock(mutex); std::exchange(can_read, false) && feed.read_slice(); lock.lock()) {
+      can_read = true;
+      const ChunkArray chunks = feed.take_chunks();
+      const std::size_t index = next_part_index++;
+      lock.unlock();
+      output.write_part(index, [&](OrderedOutput::Part& part) { part.buffer = to_text(merge_chunks(chunks)); });
+    }
+  });
+  if (!feed.get_manifest().info.is_last) throw Error("the export is incomplete: the feed is not sealed");
+}
+
+}  // namespace
+
+void export_stream(const RunReader& run, const ExportRequest& request, int output_descriptor) {
+  using Part = OrderedOutput::Part;
+  OrderedOutput output(output_descriptor);
+  output.write_part(0, [&](Part& part) { Exporter(run, request, part).write_header(); });
+  std::vector<std::string> names =
+      request.strategy_name.empty() ? request.selected_names : std::vector{request.strategy_name};
+  if (request.stream == ExportStream::kFeed) {
+    SymbolSelection selection = unite_selections(
+        names, [&](const std::string& name) { return read_config(run, request.path, name).strategy.symbols; });
+    selection.is_all |= names.empty();
+    if (request.format == ExportFormat::kRaw) return export_raw_feed(run, selection, output, 1);
+    return output.write_part(1, [&](Part& part) { Exporter(run, request, part).export_feed_events(selection); });
+  }
+  if (names.empty()) names = run.get_contents().strategy_names;
+  std::vector<std::string> problems(names.size());
+  run_in_parallel(names.size(), get_export_thread_count(), [&](std::size_t index) {
+    output.write_part(
+        index + 1, [&](Part& part) { problems[index] = Exporter(run, request, part).export_strategy(names[index]); });
+  });
+  std::erase(problems, "");
+  if (!problems.empty()) throw Error("the export is incomplete: {}", problems.back());
+}
+
+}  // namespace lomond

@@ -1,0 +1,47 @@
+#include "parity/report/run_description.h"
+
+#include <fmt/chrono.h>
+
+#include <set>
+
+namespace lomond {
+namespace {
+
+void write_run_identity(JsonWriter& json, const RunArchive& archive) {
+  const RunRecord& record = archive.get_record();
+  json.write_value("tape", Path(record.spec.tape_path).filename().string());
+  if (record.tape_hash) json.write_value("tape_hash", fmt::format("{:016x}", *record.tape_hash));
+  json.write_value("seed", record.spec.seed);
+  json.write_value("clock", record.spec.clock == ClockMode::kWall ? "wall" : "virtual");
+  json.write_value("build", fmt::format("{:016x}", record.program_hash));
+  if (record.start_time != 0) json.write_value("start_time", fmt::format("{:%FT%TZ}", fmt::gmtime(record.start_time)));
+  std::vector<Annotation> failures = archive.read_annotations();
+  std::erase_if(failures, [](const Annotation& annotation) { return annotation.get_failed_node().empty(); });
+  json.write_objects("node_failures", failures, [&](const Annotation& failure) {
+    json.write_value("node", failure.get_failed_node());
+    json.write_value("timestamp", failure.time);
+    json.write_value("text", failure.text);
+  });
+}
+
+void write_previous_run(JsonWriter& json, const RunOutcome& outcome) {
+  std::set<std::string> absent_names;
+  for (const auto& [name, strategy] : outcome.previous->strategies) absent_names.insert(name);
+  for (const StrategyOutcome& strategy : outcome.strategies) absent_names.erase(strategy.name);
+  json.write_value("directory", outcome.previous->directory.string());
+  json.write_value("result", get_result_name(outcome.previous->result));
+  json.write_array("absent_strategies", absent_names, [&](const std::string& name) { json.write_value({}, name); });
+}
+
+}  // namespace
+
+void write_run_members(JsonWriter& json, const RunArchive& archive, const RunOutcome& outcome) {
+  json.write_value("result", get_result_name(outcome.result));
+  json.write_object("run", [&] { write_run_identity(json, archive); });
+  if (outcome.previous != nullptr) json.write_object("previous", [&] { write_previous_run(json, outcome); });
+  json.write_object("counters", [&] {
+    for (const CounterValue& counter : outcome.counters) json.write_value(counter.name, counter.value);
+  });
+}
+
+}  // namespace lomond

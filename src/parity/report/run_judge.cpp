@@ -1,0 +1,120 @@
+#include "parity/report/run_judge.h"
+
+#include <fcntl.h>
+
+#include <condition_variable>
+#include <deque>
+
+#include "base/log.h"
+#include "base/parallel.h"
+
+namespace lomond {
+namespace {
+
+// A reader of a remote journal mostly waits for round trips.
+constexpr std::size_t kMinRemoteThreadCount = 16;
+
+std::size_t count_verdict_threads(const RunReader& run) {
+  return run.get_location().is_journal_remote ? std::max(get_core_count(), kMinRemoteThreadCount) : get_core_count();
+}
+
+}  // namespace
+
+// Any thread may call any member.
+class RunJudge::Queue {
+ public:
+  Queue(const RunArchive& archive, const StoredOutcome* previous)
+      : strategies_(archive.get_spec().strategies),
+        previous_(previous),
+        file_(open_file(archive.get_directory() / "verdicts.jsonl", O_WRONLY | O_CREAT | O_TRUNC)),
+        results_(strategies_.size()) {}
+
+  void add_strategy(std::size_t index) {
+    const std::scoped_lock lock(mutex_);
+    waiting_indices_.push_back(index);
+    changed_.notify_one();
+  }
+
+  // judge_waiting_strategies returns once none is waiting.
+  void close_queue(bool discard_waiting) {
+    const std::scoped_lock lock(mutex_);
+    is_closed_ = true;
+    if (discard_waiting) waiting_indices_.clear();
+    changed_.notify_all();
+  }
+
+  // Reading can fail while a replica is down or repairs its disk. Such a strategy is judged again after the run.
+  void judge_waiting_strategies(const RunReader& run) {
+    while (const std::optional<std::size_t> index = take_index()) {
+      try {
+        StrategyResult result = compute_result(run, *index);
+        if (!result.has_read_error) publish_result(*index, std::move(result));
+      } catch (const std::exception& error) {
+        log_error("the verdicts of {} are postponed: {}", strategies_[*index].sim.strategy.name, error.what());
+      }
+    }
+  }
+
+  // Requires that no other thread is judging.
+  std::vector<StrategyResult> complete_results(const RunReader& run) {
+    run_in_parallel(results_.size(), count_verdict_threads(run), [&](std::size_t index) {
+      if (!results_[index]) publish_result(index, compute_result(run, index));
+    });
+    std::vector<StrategyResult> results;
+    for (std::optional<StrategyResult>& result : results_) results.push_back(std::move(*result));
+    return results;
+  }
+
+ private:
+  std::optional<std::size_t> take_index() {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return is_closed_ || !waiting_indices_.empty(); });
+    if (waiting_indices_.empty()) return std::nullopt;
+    const std::size_t index = waiting_indices_.front();
+    waiting_indices_.pop_front();
+    return index;
+  }
+
+  StrategyResult compute_result(const RunReader& run, std::size_t index) const {
+    return judge_strategy(run, strategies_[index], previous_, get_core_count() / strategies_.size());
+  }
+
+  void publish_result(std::size_t index, StrategyResult result) {
+    const std::scoped_lock lock(mutex_);
+    write_all(file_.get(), to_bytes(result.summary + "\n"));
+    results_[index] = std::move(result);
+  }
+
+  const std::vector<StrategySpec> strategies_;
+  const StoredOutcome* const previous_;
+  std::mutex mutex_;  // Guards the remaining members.
+  std::condition_variable changed_;
+  FileDescriptor file_;
+  std::deque<std::size_t> waiting_indices_;
+  std::vector<std::optional<StrategyResult>> results_;
+  bool is_closed_ = false;
+};
+
+RunJudge::RunJudge(const RunArchive& archive, const StoredOutcome* previous, std::function<RunArchive()> open_archive)
+    : archive_(archive),
+      previous_(previous),
+      open_archive_(std::move(open_archive)),
+      queue_(std::make_shared<Queue>(archive, previous)) {}
+
+RunJudge::~RunJudge() { queue_->close_queue(true); }
+
+void RunJudge::start_strategy(std::size_t strategy_index) {
+  if (!running_reader_) running_reader_ = std::make_shared<const RunReader>(open_archive_());
+  queue_->add_strategy(strategy_index);
+  if (threads_.size() < count_verdict_threads(*running_reader_))
+    threads_.emplace_back([queue = queue_, run = running_reader_] { queue->judge_waiting_strategies(*run); });
+}
+
+RunOutcome RunJudge::finish_run(const RunArchive& finished_run, std::span<const CounterValue> physical_counters) {
+  queue_->close_queue(false);
+  threads_.clear();
+  running_reader_.reset();
+  return write_run_results(archive_, queue_->complete_results(RunReader(finished_run)), physical_counters, previous_);
+}
+
+}  // namespace lomond

@@ -1,0 +1,32 @@
+// Judges each strategy of a run as soon as its sessions are sealed, while the other strategies still run.
+#pragma once
+
+#include "parity/report/run_verdicts.h"
+
+namespace lomond {
+
+class RunJudge {
+ public:
+  // open_archive returns the running run with a readable journal. `previous` may be null.
+  RunJudge(const RunArchive& archive, const StoredOutcome* previous, std::function<RunArchive()> open_archive);
+  RunJudge(const RunJudge&) = delete;
+  RunJudge& operator=(const RunJudge&) = delete;
+  ~RunJudge();
+
+  // Judges the strategy on another thread, and appends the result to verdicts.jsonl. Requires that the feed is sealed.
+  void start_strategy(std::size_t strategy_index);
+  // After the run has ended: judges the remaining strategies, and writes summary.json and report.html.
+  RunOutcome finish_run(const RunArchive& finished_run, std::span<const CounterValue> physical_counters);
+
+ private:
+  class Queue;
+
+  const RunArchive& archive_;
+  const StoredOutcome* previous_;
+  std::function<RunArchive()> open_archive_;
+  std::shared_ptr<Queue> queue_;
+  std::shared_ptr<const RunReader> running_reader_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,299 @@
+#include "parity/report/run_verdicts.h"
+
+#include <map>
+
+#include "adapters/session/client_tokens.h"
+#include "base/parallel.h"
+#include "base/units.h"
+#include "parity/compare/child_replayer.h"
+#include "parity/compare/client_audit.h"
+#include "parity/report/comparison_output.h"
+#include "parity/report/html_report.h"
+#include "parity/report/run_description.h"
+#include "parity/source/trading_reader.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::string_view kBacktestDurability =
+    "The journal of a backtest is one local copy that is flushed at the end, so it is outside promise P2.";
+
+// Any thread may add to it.
+class RunCounters {
+ public:
+  explicit RunCounters(std::span<const CounterValue> physical_counters) {
+    for (const CounterValue& counter : physical_counters) values_[counter.name] = counter.value;
+  }
+
+  void add_session(const std::optional<SessionEnd>& session_end) {
+    const SessionEnd end = session_end.value_or(SessionEnd());
+    const QueuePosition position = end.halt ? QueuePosition() : end.mark.position;
+    const std::lock_guard lock(mutex_);
+    values_["order_messages"] += end.totals.order_messages;
+    values_["fills"] += end.totals.fills;
+    values_["cancel_fill_races"] += end.totals.cancel_fill_races;
+    values_["feed_events"] += position.feed_count;
+    values_["timer_events"] += position.input_count - position.feed_count - position.report_count;
+    values_["one_shot_timer_events"] += position.one_shot_timer_count;
+    raise_counter("peak_orders_in_flight", end.totals.peak_orders_in_flight);
+    raise_counter("busiest_strategy_order_messages", end.totals.order_messages);
+  }
+
+  std::vector<CounterValue> get_values() const {
+    std::vector<CounterValue> counters;
+    for (const auto& [name, value] : values_) counters.push_back({name, value});
+    return counters;
+  }
+
+ private:
+  void raise_counter(const std::string& name, std::uint64_t value) { values_[name] = std::max(values_[name], value); }
+
+  std::mutex mutex_;
+  std::map<std::string, std::uint64_t> values_;
+};
+
+std::uint64_t count_orders_ended_by_halt(const SessionScan& session) {
+  TradingReader reader(session);
+  while (reader.read_event() != nullptr) {
+  }
+  return reader.add_halt_reports();
+}
+
+void write_totals_members(JsonWriter& json, const SessionScan& session) {
+  json.write_value("event_count", session.input_count);
+  // The venue does not value the positions of an outside client.
+  const bool is_client = session.header && is_outside_client(session.get_config());
+  json.write_dollars("pnl", is_client ? std::nullopt : session.get_profit());
+  json.write_dollars("fees", session.fills.fees);
+  json.write_value("peak_position", session.peak_position.magnitude);
+  json.write_value("peak_open_orders", session.peak_open_orders.magnitude);
+  if (!session.end) return;
+  json.write_value("order_messages", session.end->totals.order_messages);
+  json.write_value("fills", session.end->totals.fills);
+  json.write_value("cancel_fill_races", session.end->totals.cancel_fill_races);
+  if (session.get_halt() == nullptr) return;
+  json.write_object("halt", [&] {
+    write_halt_members(json, *session.get_halt());
+    write_halt_context_members(json, session);
+  });
+  // The orders of a replay never reach the venue.
+  if (session.is_sealed && !session.header->is_replay)
+    json.write_value("orders_ended_by_halt", count_orders_ended_by_halt(session));
+}
+
+// `strategies` holds one JSON object each. They get one line each.
+void write_summary(const RunArchive& archive, std::span<const std::string> strategies, const RunOutcome& outcome) {
+  std::string text;
+  JsonWriter json(text);
+  json.write_object({}, [&] {
+    json.write_value("format_version", kSummaryFormatVersion);
+    if (archive.get_record().kind == RunKind::kBacktest) json.write_value("durability", kBacktestDurability);
+    write_run_members(json, archive, outcome);
+    json.write_array("strategies", strategies,
+                     [&](const std::string& strategy) { json.write_json({}, "\n" + strategy); });
+  });
+  replace_file_durably(archive.get_directory() / kSummaryFile, text + "\n");
+}
+
+// Requires `sessions`, `comparisons` and `breaches`. `keys` names the comparisons.
+void set_outcome(StrategyVerdicts& result, std::span<const std::string_view> keys) {
+  StrategyOutcome& outcome = result.outcome;
+  outcome.name = result.sessions[0].strategy_name;
+  for (std::size_t index = 0; index < keys.size(); ++index)
+    outcome.verdicts.push_back({keys[index], result.comparisons[index].verdict});
+  outcome.breaches = list_breach_outcomes(result.breaches);
+  outcome.pnl_difference = result.comparisons[0].trading.profit;
+  for (const SessionScan& session : result.sessions) {
+    outcome.peak_position = std::max(outcome.peak_position, session.peak_position.magnitude);
+    outcome.peak_open_orders = std::max(outcome.peak_open_orders, session.peak_open_orders.magnitude);
+  }
+  std::ranges::transform(result.breaches, std::back_inserter(outcome.explanations), &LimitBreach::description);
+  const Comparison& severe = *std::ranges::max_element(result.comparisons, {}, &Comparison::verdict);
+  if (severe.verdict != Verdict::kIdentical)
+    outcome.explanations.push_back(severe.trading.race.empty() ? severe.explanation : severe.trading.race);
+}
+
+StrategyVerdicts compare_paths(const RunReader& run, const StrategySpec& strategy, std::size_t thread_count) {
+  const std::string& name = strategy.sim.strategy.name;
+  PairScan sim_and_live;
+  SessionScan replay;
+  run_in_parallel(2, thread_count, [&](std::size_t index) {
+    if (index == 0) sim_and_live = scan_sim_and_live(run, name, strategy.limits);
+    if (index == 1) replay = scan_session(run, "replay", name, &strategy.limits);
+  });
+  auto& [sim, live] = sim_and_live.sessions;
+  const ReconciliationOptions options{replay_in_child_process, &replay};
+  StrategyVerdicts result;
+  result.comparisons.push_back(compare_sessions({&sim, &live}, options));
+  result.comparisons.push_back(compare_sessions({&live, &replay}, options));
+
+  const Comparison& sim_vs_live = result.comparisons[0];
+  find_session_breaches(live, result.breaches);
+  if (sim_vs_live.verdict != Verdict::kIdentical) find_session_breaches(sim, result.breaches);
+  find_peak_difference_breach(sim_and_live, result.breaches);
+  find_result_breaches(sim_vs_live, strategy.limits, result.breaches);
+
+  for (SessionScan* session : {&sim, &live, &replay}) result.sessions.push_back(std::move(*session));
+  set_outcome(result, std::array{kSimVsLive, kLiveVsReplay});
+  result.outcome.peak_position_difference = sim_and_live.peak_position_difference.magnitude;
+  return result;
+}
+
+std::string format_summary_entry(const StrategyVerdicts& result) {
+  const StrategyOutcome& outcome = result.outcome;
+  std::string text;
+  JsonWriter json(text);
+  json.write_object({}, [&] {
+    json.write_value("name", outcome.name);
+    if (const auto& header = result.sessions[0].header) json.write_value("build", header->config.strategy.build);
+    if (outcome.change) json.write_value("change", get_change_name(*outcome.change));
+    for (std::size_t index = 0; index < result.comparisons.size(); ++index) {
+      const VerdictOutcome& verdict = outcome.verdicts[index];
+      json.write_object(verdict.key, [&] {
+        write_comparison_members(json, result.comparisons[index]);
+        if (verdict.change) json.write_value("change", get_change_name(*verdict.change));
+        if (verdict.previous_verdict) json.write_value("previous_verdict", get_verdict_name(*verdict.previous_verdict));
+      });
+    }
+    json.write_value("peak_position_difference", outcome.peak_position_difference);
+    write_breach_members(json, result.breaches, outcome);
+    for (const SessionScan& session : result.sessions)
+      json.write_object(session.path, [&] { write_totals_members(json, session); });
+  });
+  return text;
+}
+
+StrategyResult format_result(const StrategyVerdicts& verdicts) {
+  const std::string summary = format_summary_entry(verdicts);
+  return {verdicts.outcome, summary, format_report_section(verdicts, summary),
+          std::ranges::find(verdicts.sessions, "live", &SessionScan::path)->end,
+          std::ranges::any_of(verdicts.comparisons, &Comparison::has_read_error)};
+}
+
+auto get_importance(const StrategyOutcome& strategy) {
+  const Verdict verdict = strategy.get_severest_verdict();
+  const bool is_new_problem = strategy.change == Change::kNew && strategy.get_result() != RunResult::kPassed;
+  return std::tuple(is_real_divergence(verdict), !strategy.breaches.empty(), verdict == Verdict::kIncomplete,
+                    is_new_problem, strategy.peak_position_difference, std::abs(strategy.pnl_difference.value_or(0)),
+                    verdict);
+}
+
+std::string format_verdict_cells(const StrategyOutcome& strategy, bool is_heading) {
+  std::string cells;
+  for (const VerdictOutcome& verdict : strategy.verdicts)
+    cells += fmt::format("{:{}}  ", is_heading ? verdict.key : get_verdict_name(verdict.verdict), verdict.key.size());
+  std::ranges::replace(cells, '_', ' ');
+  return cells;
+}
+
+}  // namespace
+
+StrategyResult judge_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous,
+                              std::size_t thread_count) {
+  StrategyVerdicts verdicts = compare_paths(run, strategy, thread_count);
+  if (previous != nullptr) mark_changes(*previous, verdicts.outcome);
+  return format_result(verdicts);
+}
+
+RunOutcome write_run_results(const RunArchive& archive, std::span<const StrategyResult> results,
+                             std::span<const CounterValue> physical_counters, const StoredOutcome* previous) {
+  RunCounters counters(physical_counters);
+  RunOutcome outcome{.previous = previous};
+  std::vector<std::string> summaries;
+  for (const StrategyResult& result : results) {
+    // The gateways of outside clients count their orders themselves.
+    if (archive.get_record().kind != RunKind::kServe) counters.add_session(result.live_end);
+    outcome.strategies.push_back(result.outcome);
+    outcome.result = std::max(outcome.result, result.outcome.get_result());
+    summaries.push_back(result.summary);
+  }
+  std::ranges::stable_sort(outcome.strategies, std::greater(), get_importance);
+  outcome.counters = counters.get_values();
+  write_html_report(archive, outcome, results);
+  write_summary(archive, summaries, outcome);
+  return outcome;
+}
+
+RunOutcome write_served_results(const RunArchive& archive, std::span<const CounterValue> physical_counters) {
+  const RunReader run(archive);
+  const std::vector<OutsideSession>& clients = archive.get_spec().sessions;
+  const DivergenceLimits no_limits;
+  std::vector<StrategyResult> results(clients.size());
+  run_in_parallel(clients.size(), get_core_count(), [&](std::size_t index) {
+    StrategyVerdicts verdicts;
+    verdicts.sessions.push_back(scan_session(run, "live", clients[index].username, &no_limits));
+    verdicts.comparisons.push_back(audit_client(verdicts.sessions[0]));
+    set_outcome(verdicts, std::array{kLiveVsAudit});
+    results[index] = format_result(verdicts);
+  });
+  return write_run_results(archive, results, physical_counters, nullptr);
+}
+
+void print_verdict_table(const RunOutcome& outcome) {
+  constexpr std::size_t kMaxRowCount = 20;
+  const auto rows = std::span(outcome.strategies).first(std::min(outcome.strategies.size(), kMaxRowCount));
+  std::size_t name_width = 8;
+  for (const StrategyOutcome& row : rows) name_width = std::max(name_width, row.name.size());
+  const auto print_row = [&](const auto& name, const auto&... cells) {
+    fmt::print("{:{}}  {}{:>14}  {:>24}{}\n", name, name_width, cells...);
+  };
+  print_row("strategy", format_verdict_cells(rows.front(), true), "P&L difference", "peak position difference", "");
+  for (const StrategyOutcome& row : rows) {
+    std::string notes = row.breaches.empty() ? "" : "  limit exceeded";
+    if (row.change) notes += fmt::format("  ({})", get_change_name(*row.change));
+    print_row(row.name, format_verdict_cells(row, false), row.pnl_difference ? format_price(*row.pnl_difference) : "-",
+              row.peak_position_difference, notes);
+    for (const std::string& explanation : row.explanations) fmt::print("    {}\n", make_printable(explanation));
+  }
+  if (rows.size() < outcome.strategies.size()) fmt::print("and {} more\n", outcome.strategies.size() - rows.size());
+  if (outcome.previous != nullptr) {
+    const auto count_changes = [&](Change change) {
+      return std::ranges::count(outcome.strategies, std::optional(change), &StrategyOutcome::change);
+    };
+    fmt::print("Since {}: {} new, {} fixed, {} unchanged\n", outcome.previous->directory.string(),
+               count_changes(Change::kNew), count_changes(Change::kFixed), count_changes(Change::kUnchanged));
+  }
+  std::vector<Verdict> verdicts;
+  std::ranges::transform(outcome.strategies, std::back_inserter(verdicts), &StrategyOutcome::get_severest_verdict);
+  fmt::print("{}\n", format_verdict_counts(verdicts));
+}
+
+RunOutcome write_backtest_summary(const RunArchive& archive) {
+  const RunReader run(archive);
+  const std::vector<StrategySpec>& strategies = archive.get_spec().strategies;
+  RunCounters counters({});
+  std::atomic<bool> is_limit_exceeded = false;
+  std::atomic<bool> has_incomplete = false;
+  std::vector<std::string> summaries(strategies.size());
+  std::vector<std::string> lines(strategies.size());
+  run_in_parallel(strategies.size(), get_core_count(), [&](std::size_t index) {
+    const SessionScan session =
+        scan_session(run, "sim", strategies[index].sim.strategy.name, &strategies[index].limits);
+    counters.add_session(session.end);
+    std::vector<LimitBreach> breaches;
+    find_session_breaches(session, breaches);
+    if (!breaches.empty()) is_limit_exceeded = true;
+    JsonWriter json(summaries[index]);
+    json.write_object({}, [&] {
+      json.write_value("name", session.strategy_name);
+      write_breach_members(json, breaches, {.breaches = list_breach_outcomes(breaches)});
+      json.write_object("sim", [&] { write_totals_members(json, session); });
+    });
+    if (!session.is_complete()) has_incomplete = true;
+    lines[index] = session.is_complete()
+                       ? fmt::format("{}: P&L {}, {} order messages, {} fills", session.strategy_name,
+                                     format_price(session.end->profit), session.end->totals.order_messages,
+                                     session.end->totals.fills)
+                       : fmt::format("{}: {}", session.strategy_name, session.explain_incompleteness());
+    for (const LimitBreach& breach : breaches) lines[index] += "\n    " + breach.description;
+  });
+  RunOutcome outcome{.counters = counters.get_values()};
+  if (has_incomplete) outcome.result = RunResult::kIncomplete;
+  if (is_limit_exceeded) outcome.result = RunResult::kFailed;
+  write_summary(archive, summaries, outcome);
+  for (const std::string& line : lines) fmt::print("{}\n", make_printable(line));
+  fmt::print("{}\n", kBacktestDurability);
+  return outcome;
+}
+
+}  // namespace lomond

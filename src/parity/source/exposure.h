@@ -1,0 +1,50 @@
+// The greatest position and number of open orders of a session, and where each first exceeded its limit.
+#pragma once
+
+#include <deque>
+
+#include "parity/verify/order_ledger.h"
+
+namespace lomond {
+
+struct Peak {
+  struct Breach {
+    Symbol symbol;
+    std::optional<SessionEvent> event;  // Absent for a starting position.
+    std::string path;                   // Of the session that has the event.
+  };
+
+  std::optional<Quantity> limit;
+  Quantity magnitude = 0;
+  std::optional<Breach> first_breach;
+
+  // make_breach is called only for the first value whose magnitude exceeds the limit.
+  void add_value(Quantity value, const auto& make_breach) {
+    if (std::abs(value) <= magnitude) return;
+    magnitude = std::abs(value);
+    if (limit && magnitude > *limit && !first_breach) first_breach = make_breach();
+  }
+};
+
+// Counts open orders as the strategy sees them: from the submission to the delivery of the final report. It takes
+// entries in the order of the stream, in which a report can precede outputs that precede its delivery.
+class OpenOrderCounter {
+ public:
+  void add_report(const ReportInput& report) { undelivered_reports_.push_back(report); }
+
+  // Returns the count after the order message. A report precedes the outputs that have its delivery time.
+  Quantity add_order(Timestamp send_time, const OrderOutput& order) {
+    while (!undelivered_reports_.empty() && undelivered_reports_.front().get_delivery_time() <= send_time) {
+      ledger_.apply_report(undelivered_reports_.front());
+      undelivered_reports_.pop_front();
+    }
+    ledger_.apply_order(order);
+    return static_cast<Quantity>(ledger_.get_open_order_count());
+  }
+
+ private:
+  OrderLedger ledger_;
+  std::deque<ReportInput> undelivered_reports_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,233 @@
+#include "parity/source/session_scan.h"
+
+#include <deque>
+
+#include "base/hash.h"
+#include "runtime/session_reader.h"
+
+namespace lomond {
+namespace {
+
+class SessionScanner {
+ public:
+  SessionScanner(SessionScan& scan, const DivergenceLimits* limits) : scan_(scan), has_limits_(limits != nullptr) {
+    if (!has_limits_) return;
+    scan.peak_position.limit = limits->max_peak_position;
+    scan.peak_open_orders.limit = limits->max_peak_open_orders;
+  }
+
+  // Scans as far as the next fill and returns it, or nullptr after the whole stream. Requires limits.
+  const SessionEvent* peek_fill() {
+    while (unread_fills_.empty() && scan_next_record()) {
+    }
+    return unread_fills_.empty() ? nullptr : &unread_fills_.front();
+  }
+
+  void pop_fill() { unread_fills_.pop_front(); }
+
+  void scan_remainder() {
+    while (scan_next_record()) unread_fills_.clear();
+  }
+
+ private:
+  // Returns false at the end of what is readable.
+  bool scan_next_record() {
+    if (is_at_end_) return false;
+    try {
+      is_at_end_ = !(source_ ? read_record() : read_header());
+    } catch (const Error& error) {
+      scan_.damage = error.what();
+      is_at_end_ = true;
+    }
+    return !is_at_end_;
+  }
+
+  bool read_header() {
+    source_ = scan_.open_records(0);
+    scan_.header = read_session_header(*source_);
+    if (!scan_.header) return false;
+    fills_.emplace(scan_.get_config().strategy, scan_.fills);
+    for (const StartingPosition& start : scan_.get_config().strategy.starting_positions) {
+      scan_.peak_position.add_value(start.quantity,
+                                    [&] { return Peak::Breach{start.symbol, std::nullopt, scan_.path}; });
+    }
+    return true;
+  }
+
+  bool read_record() {
+    if (const auto record = source_->read_record()) {
+      scan_record(*record);
+      return true;
+    }
+    if (source_->is_sealed() && !scan_.end) throw Error("the stream is sealed before the end of the session");
+    scan_.is_sealed = source_->is_sealed() && scan_.run->is_feed_sealed(scan_.get_config().strategy.symbols);
+    return false;
+  }
+
+  void scan_record(ByteSpan record) {
+    for (Decoder decoder(record); !decoder.is_at_end();) {
+      if (scan_.end) throw Error("an entry follows the end of the session");
+      const ByteSpan remainder = decoder.get_remainder();
+      decode_session_entry(decoder, entry_);
+      // The first byte is the entry's type index.
+      scan_entry(remainder.first(remainder.size() - decoder.get_remainder().size()).subspan(1));
+    }
+  }
+
+  void scan_entry(ByteSpan encoding) {
+    std::visit(Overloaded{[&](const Output& output) {
+                            output_digest_ = mix_bits(output_digest_ ^ hash_bytes(encoding));
+                            if (has_limits_) count_open_orders(output);
+                          },
+                          [&](const ReportInput& input) {
+                            ++scan_.report_count;
+                            report_digests_.push_back(mix_bits(report_digests_.back() ^ hash_bytes(encoding)));
+                            if (input.report.type == ReportType::kFilled) add_fill(input);
+                            if (has_limits_) open_orders_.add_report(input);
+                          },
+                          [&](const Frontier& frontier) { scan_.input_count = frontier.input_count; },
+                          [&](const Mark& mark) { add_mark(mark); },
+                          [&](const SessionEnd& end) {
+                            if (!end.halt) add_mark(end.mark);
+                            scan_.end = end;
+                          },
+                          [](const auto&) {}},
+               entry_);
+  }
+
+  void count_open_orders(const Output& output) {
+    const auto* order = std::get_if<OrderOutput>(&output.command);
+    if (order == nullptr) return;
+    scan_.peak_open_orders.add_value(open_orders_.add_order(output.time, *order), [&] {
+      return Peak::Breach{order->message.symbol, SessionEvent{output, output.time, get_event_index(output)},
+                          scan_.path};
+    });
+  }
+
+  void add_fill(const ReportInput& fill) {
+    fills_->add_fill(fill);
+    if (!has_limits_) return;
+    unread_fills_.push_back({fill, fill.get_delivery_time(), std::nullopt, scan_.report_count});
+    scan_.peak_position.add_value(scan_.fills.get_position(fill.symbol),
+                                  [&] { return Peak::Breach{fill.symbol, unread_fills_.back(), scan_.path}; });
+  }
+
+  void add_mark(const Mark& mark) {
+    const std::uint64_t previous_count = scan_.marks.empty() ? 0 : scan_.marks.back().mark.position.report_count;
+    const std::uint64_t new_report_count = mark.position.report_count - previous_count;
+    if (mark.output_digest != output_digest_ || new_report_count >= report_digests_.size()) {
+      throw Error("the entries before event {} do not match their mark", mark.position.input_count);
+    }
+    report_digests_.erase(report_digests_.begin(), std::next(report_digests_.begin(), new_report_count));
+    scan_.marks.push_back({mark, report_digests_.front()});
+  }
+
+  SessionScan& scan_;
+  const bool has_limits_;
+  std::unique_ptr<RecordSource> source_;
+  bool is_at_end_ = false;
+  std::optional<FillSeriesBuilder> fills_;
+  std::deque<SessionEvent> unread_fills_;
+  OpenOrderCounter open_orders_;
+  SessionEntry entry_;
+  std::uint64_t output_digest_ = 0;
+  // Element i covers the reports before the last mark and i more. Reports are journalled before their delivery.
+  std::deque<std::uint64_t> report_digests_{0};
+};
+
+// Applies the fills of both sessions that have the earliest venue time to `differences`, and appends them to `fills`.
+void apply_earliest_fills(Sides<SessionScanner>& scanners,
+                          boost::unordered_flat_map<std::uint64_t, Quantity>& differences,
+                          std::vector<std::pair<std::size_t, SessionEvent>>& fills) {
+  const auto get_next_time = [&](std::size_t side) {
+    const SessionEvent* fill = scanners[side].peek_fill();
+    return fill != nullptr ? fill->get_report()->report.timestamp : kNever;
+  };
+  const Timestamp time = std::min({get_next_time(0), get_next_time(1), kNever - 1});
+  for (const std::size_t side : {0, 1}) {
+    for (; get_next_time(side) <= time; scanners[side].pop_fill()) {
+      const ReportInput& fill = *fills.emplace_back(side, *scanners[side].peek_fill()).second.get_report();
+      const Quantity shares = fill.report.shares;
+      differences[fill.symbol.get_bits()] += (fill.side == Side::kBuy) == (side == 1) ? shares : -shares;
+    }
+  }
+}
+
+}  // namespace
+
+bool ScannedMark::operator==(const ScannedMark& other) const {
+  return mark.position.input_count == other.mark.position.input_count && mark.input_digest == other.mark.input_digest &&
+         mark.output_digest == other.mark.output_digest && report_digest == other.report_digest;
+}
+
+std::string_view get_halt_cause_name(HaltCause cause) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"strategy_failure", "nondeterminism", "venue", "adapter", "feed_order", "misdelivery", "worker_failure"});
+  return kNames.at(static_cast<std::size_t>(cause));
+}
+
+std::string SessionScan::explain_incompleteness() const {
+  if (const Halt* halt = get_halt()) {
+    return fmt::format("{} halted at event {} ({}): {}.", label, halt->event_index, get_halt_cause_name(halt->cause),
+                       halt->reason);
+  }
+  if (!damage.empty()) return fmt::format("The journal of {} is damaged: {}.", label, damage);
+  if (!header) return fmt::format("{} has no session of this strategy.", label);
+  return fmt::format("The journal of {} is not sealed; it has {} events.", label, input_count);
+}
+
+std::unique_ptr<RecordSource> SessionScan::open_records(std::uint64_t first_index) const {
+  return run->get_store().open_source(get_stream(), first_index, ReadMode::kCommitted);
+}
+
+SessionScan scan_session(const RunReader& run, const std::string& path, const std::string& strategy_name,
+                         const DivergenceLimits* limits) {
+  SessionScan scan{&run, path, strategy_name, path};
+  SessionScanner(scan, limits).scan_remainder();
+  return scan;
+}
+
+PairScan scan_sim_and_live(const RunReader& run, const std::string& strategy_name, const DivergenceLimits& limits) {
+  PairScan scans{{SessionScan{&run, "sim", strategy_name, "sim"}, SessionScan{&run, "live", strategy_name, "live"}},
+                 {.limit = limits.max_peak_position_difference}};
+  Sides<SessionScanner> scanners{SessionScanner(scans.sessions[0], &limits),
+                                 SessionScanner(scans.sessions[1], &limits)};
+  // The position of a session that stopped early is unknown from its last fill on.
+  const auto has_stopped = [&](std::size_t side) {
+    return scanners[side].peek_fill() == nullptr && !scans.sessions[side].is_finished();
+  };
+  boost::unordered_flat_map<std::uint64_t, Quantity> differences;
+  for (std::vector<std::pair<std::size_t, SessionEvent>> fills;; fills.clear()) {
+    apply_earliest_fills(scanners, differences, fills);
+    if (fills.empty() || has_stopped(0) || has_stopped(1)) break;
+    for (const auto& fill : fills) {
+      const Symbol symbol = fill.second.get_symbol();
+      scans.peak_position_difference.add_value(differences[symbol.get_bits()], [&] {
+        return Peak::Breach{symbol, fill.second, scans.sessions[fill.first].path};
+      });
+    }
+  }
+  for (SessionScanner& scanner : scanners) scanner.scan_remainder();
+  return scans;
+}
+
+SessionConfig read_config(const RunReader& run, const std::string& path, const std::string& strategy_name) {
+  const std::string stream = get_session_stream(path, strategy_name);
+  const auto header = read_session_header(*run.get_store().open_source(stream, 0, ReadMode::kCommitted));
+  if (!header) throw Error("session {} has not started", stream);
+  return header->config;
+}
+
+bool are_identical(const SessionScan& left, const SessionScan& right) {
+  return left.is_complete() && right.is_complete() && left.marks.back() == right.marks.back();
+}
+
+std::optional<RecordedEnvironment> read_stamps(const SessionScan& session) {
+  if (session.get_config().clock != ClockMode::kWall) return std::nullopt;
+  // A replay sends no orders, so only the session that it follows has arrival stamps.
+  const std::string stream =
+      get_session_stream(session.header->is_replay ? "live" : session.path, session.strategy_name);
+  return read_recorded_environment(*session.run->get_store().open_source(stream, 1, ReadMode::kCommitted));
+}
+
+}  // namespace lomond

@@ -1,0 +1,86 @@
+// One pass over a session stream without the feed. Its result decides whether two sessions are identical.
+#pragma once
+
+#include "parity/source/exposure.h"
+#include "parity/source/fill_series.h"
+#include "parity/source/run_reader.h"
+#include "runtime/order_timing.h"
+#include "runtime/session_reader.h"
+
+namespace lomond {
+
+struct ScannedMark {
+  Mark mark;                        // Its output_digest is verified against the stream's outputs.
+  std::uint64_t report_digest = 0;  // Of the stream's reports that were delivered before the mark.
+
+  bool operator==(const ScannedMark& other) const;
+};
+
+struct SessionScan {
+  const RunReader* run = nullptr;  // Supplies the feed and the strategy's build.
+  std::string path;
+  std::string strategy_name;
+  std::string label;  // Names the session in explanations.
+
+  std::optional<SessionHeader> header;
+  std::vector<ScannedMark> marks;  // Includes that of the SessionEnd, unless it is a halt.
+  std::uint64_t input_count = 0;   // The last frontier.
+  std::uint64_t report_count = 0;  // Includes reports that were not delivered.
+  std::optional<SessionEnd> end;
+  bool is_sealed = false;  // The stream and its feed are sealed and intact.
+  std::string damage;      // Why the rest of the stream, or its feed, is unreadable.
+  FillSeries fills;
+  // Only a scan with limits measures these.
+  Peak peak_position;  // In one instrument.
+  Peak peak_open_orders;
+
+  const SessionConfig& get_config() const { return header->config; }
+  std::string get_stream() const { return get_session_stream(path, strategy_name); }
+  const Halt* get_halt() const { return end && end->halt ? &*end->halt : nullptr; }
+  // Whether the strategy received all inputs and on_stop.
+  bool is_finished() const { return end && !end->halt; }
+  bool is_resumed() const { return end && !end->restored_event_indices.empty(); }
+  bool is_complete() const { return is_finished() && is_sealed; }
+  std::optional<Money> get_profit() const { return is_finished() ? std::optional(end->profit) : std::nullopt; }
+  // Returns one sentence that says why the session is not complete.
+  std::string explain_incompleteness() const;
+  // The result belongs to the calling thread. Record 0 is the header.
+  std::unique_ptr<RecordSource> open_records(std::uint64_t first_index = 1) const;
+};
+
+// Damage throws nothing.
+SessionScan scan_session(const RunReader& run, const std::string& path, const std::string& strategy_name,
+                         const DivergenceLimits* limits = nullptr);
+
+// Throws Error if the session has not started.
+SessionConfig read_config(const RunReader& run, const std::string& path, const std::string& strategy_name);
+bool are_identical(const SessionScan& left, const SessionScan& right);
+// Returns nullopt for a session in virtual time. Throws Error for a damaged stream.
+std::optional<RecordedEnvironment> read_stamps(const SessionScan& session);
+std::string_view get_halt_cause_name(HaltCause cause);
+
+// Two values that belong to the left and the right session of a comparison.
+template <typename Type>
+using Sides = std::array<Type, 2>;
+using SessionPair = Sides<const SessionScan*>;
+
+struct PairScan {
+  Sides<SessionScan> sessions;    // `sim` and `live`.
+  Peak peak_position_difference;  // In one instrument, at one time of the venue.
+};
+
+// Reads each of the two streams once, in the order of their fills.
+PairScan scan_sim_and_live(const RunReader& run, const std::string& strategy_name, const DivergenceLimits& limits);
+
+// Returns `value` at index `side`, and `other` at the other index.
+template <typename Type>
+Sides<Type> arrange_sides(std::size_t side, Type value, Type other) {
+  if (side == 1) std::swap(value, other);
+  return {std::move(value), std::move(other)};
+}
+
+inline bool have_same_program(const SessionPair& sessions) {
+  return sessions[0]->run->get_contents().program_hash == sessions[1]->run->get_contents().program_hash;
+}
+
+}  // namespace lomond

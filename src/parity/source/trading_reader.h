@@ -1,0 +1,55 @@
+// Reads a session's reports and outputs in time order, without the feed.
+#pragma once
+
+#include <deque>
+
+#include "parity/source/session_scan.h"
+#include "parity/verify/order_ledger.h"
+#include "runtime/session_reader.h"
+
+namespace lomond {
+
+class TradingReader {
+ public:
+  // Requires that `session` has a header.
+  explicit TradingReader(const SessionScan& session);
+  TradingReader(const TradingReader&) = delete;
+  TradingReader& operator=(const TradingReader&) = delete;
+
+  // Returns the next event, valid until the next call, or nullptr at the end. A report precedes the outputs that have
+  // its delivery time. Reports have no event_index, and include those that were saved but never delivered. Throws
+  // Error for a damaged stream.
+  const SessionEvent* read_event();
+
+  // Returns the next event that satisfies `predicate`, or nullptr.
+  const SessionEvent* find_event(const auto& predicate) {
+    const SessionEvent* event = read_event();
+    while (event != nullptr && !predicate(*event)) event = read_event();
+    return event;
+  }
+
+  // After the last event of a halted session: makes read_event return a final report for each open order, at the time
+  // of that event, and returns their count. No stream holds these reports.
+  std::size_t add_halt_reports();
+
+  const OrderLedger& get_ledger() const { return ledger_; }
+
+ private:
+  const SessionEvent* take_report();
+  const SessionEvent* take_output();
+
+  std::optional<RecordedEnvironment> stamps_;
+  OrderTiming timing_;
+  std::unique_ptr<RecordSource> source_;
+  SessionReader reader_;
+  OrderLedger ledger_;
+  std::deque<ReportInput> reports_;
+  const Output* next_output_ = nullptr;
+  bool is_at_end_ = false;
+  std::uint64_t report_count_ = 0;
+  std::uint64_t order_count_ = 0;
+  Timestamp last_arrival_time_ = 0;
+  SessionEvent event_;
+};
+
+}  // namespace lomond
