@@ -101,7 +101,7 @@ def parse_arguments() -> argparse.Namespace:
     write = commands.add_parser("write", help="write a cluster file, and a secret beside it unless one exists")
     write.add_argument("output", type=Path)
     write.add_argument("--launcher", required=True, help="the machine with the tape")
-    write.add_argument("--journals", nargs="+", required=True, help="names, or ranges such as 'node[1-3]'")
+    write.add_argument("--journals", nargs="+", required=True, help="names, or ranges such as 'journal[1-3]'")
     write.add_argument("--workers", nargs="+", required=True)
     write.add_argument("--spares", nargs="+")
     write.set_defaults(run=write_cluster_file)

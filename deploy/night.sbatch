@@ -1,5 +1,5 @@
 #!/bin/bash
-# Usage: sbatch --nodes=40 --nodelist='node[01-40]' night.sbatch CLUSTER_FILE SPEC OUTPUT_DIRECTORY
+# Usage: sbatch --nodes=40 --nodelist='worker[01-40]' night.sbatch CLUSTER_FILE SPEC OUTPUT_DIRECTORY
 # The cluster file must name the nodes of the allocation, and give the sequencer role to one that has the tape.
 #SBATCH --job-name=lomond
 #SBATCH --exclusive

@@ -43,6 +43,28 @@ Grouping saves only about 30%, because most strategies mix busy and quiet instru
 the engine of the busiest instrument, which has a machine to itself. So the model predicts that 128 one-core workers are no faster than 32, unless that
 engine gets a larger machine or multicast. A match request is a pure function, so several engines could serve one partition; that is not built.
 
+## Measured
+
+Separate VMs: a launcher and three journal machines with 2 cores each, and one-core workers. A flush took 0.155 ms and a round trip 1.1 to 1.35 ms.
+The run is `bench/night.py --scale 0.005 --seed 2710 --no-kills`, built with clang. Its busiest session has 4,928 steps, so the floor is about 7 s.
+Every verdict was correct. Each row is one run, and a2904a6 was not run on these machines.
+
+| Workers | Build | Last seal; last verdict, s | Busiest live session: commit + exchange, ms |
+|---|---|---|---|
+| 8 | 2910f79 | 135.7; 185.5 | 5.9 + 9.8, and 54 s waiting for the feed |
+| 32 | 2910f79 | 57.9; 107.3 | 8.9 + 1.6 |
+| 32 | 2910f79 | 65.6; 122.5 | 7.4 + 1.1 |
+| 32 | Remote reads start at 32 KiB instead of 1 MiB | 58.1; 108.7 | 9.1 + 1.1 |
+| 32 | That, and 16 verdict threads (8beaeea) | 68.1; 83.1 | 9.5 + 1.6 |
+
+Four times the workers seal 2.0 to 2.3 times as fast, against a target of 3. A step takes 8.5 to 11 ms, against a target of 2.8. The overlap hides the
+exchange on 32 workers. The commit takes six round trips' time, and its cause was not isolated: each worker's core also runs three hosts, an engine and
+the network tunnel. 128 workers were not tried, since the commit already limits 32.
+
+The 50 s after the last seal were the verdicts. Each reads two books from the remote journal for its context. **Wrong guess:** that the size of those
+reads was the cost. A profile then showed the launcher 74% idle, with two threads waiting for round trips. More threads cut it to 15 s. Reading the
+manifests once for all verdicts should remove more; that is not built.
+
 ## Connections
 
 A gateway now connects to an engine on its first request, as hosts already did. With at most 64 engines and 8 journal groups by default, a

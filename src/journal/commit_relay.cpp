@@ -22,8 +22,8 @@ using journal::StreamWriter;
 constexpr double kUnpaced = std::numeric_limits<double>::infinity();
 // Each reply wakes a process, so a long series of them would delay the slowest writer's next request.
 constexpr std::size_t kMaxRepliesPerPass = 8;
-// The longest times for which a dependent request, and any other, waits for an urgent one to share its flush.
 constexpr Duration kRelayPollPeriod = 2 * kMillisecond;
+// The longest time for which a request waits for an urgent one to share its flush.
 constexpr Duration kMaxDeferral = 8 * kMillisecond;
 // A CoreWaker gets no turn while a long computation has its core. A direct wake-up preempts that.
 constexpr Duration kMaxDelegatedWakeupDelay = 250 * kMicrosecond;
