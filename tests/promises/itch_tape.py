@@ -153,6 +153,7 @@ class Tape:
         """Returns the events for which the strategy is called. Those of the snapshot have its final quotes."""
         inputs = self.select_inputs(symbols, start_time)
         snapshot = [event for event in inputs if event.key >> 16 <= start_time]
-        quotes = {event.symbol: {"bid": event.bid, "ask": event.ask} for event in snapshot}
+        quotes = {event.symbol: {"bid": event.bid, "ask": event.ask}
+                  for event in self.events[:self.count_events_before(start_time + 1 << 16)]}
         return [*(event._replace(**quotes[event.symbol]) for event in snapshot if event.event_type >= LISTING),
                 *filter(Event.has_callback, inputs[len(snapshot):])]
