@@ -109,3 +109,16 @@ waits for the rest of one flush and all of the next. A disk per replica should s
 
 The rows differ mostly by their hosts. Alternately at 4% of the night, ff1ff29 took 18.9, 15.9 and 16.0 s, and a45ff9b 15.4, 17.1 and
 15.8 s, which shows no gain. [flush-timing.md](flush-timing.md) has one more attempt on the commit.
+
+## Reacting strategies
+
+The mix of those nights is now `--shape baskets`. With quoters that follow the price, a2904a6 needed about 950 s. [lanes.md](lanes.md) and
+[overlapped-commit.md](overlapped-commit.md) have the changes and the limit.
+
+| Commit | Seeds | Seconds | Stolen core-seconds | CPU seconds | Busiest session's steps |
+|---|---|---|---|---|---|
+| 2910f79 | 2701-2703 | 620, 524, 507 | 82, 2, 2 | 16,940, 15,013, 14,558 | 607,086, 527,070, 549,815 |
+
+A step took 0.86 to 0.96 ms, less than the 1.05 ms of the short runs, from which I had extrapolated 600 s. CPU seconds of the last night, with polling:
+live workers 2,162, live host 2,130, replicas 1,985, replays and checks 1,803, sim host 1,646, sim workers 1,458, gateways 1,439, engines 1,216,
+replay host 220 and sequencer 152.
