@@ -31,7 +31,7 @@ class CrashingStore final : public JournalStore {
     return store_.open_source(stream, index, mode);
   }
   std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) override {
-    return std::make_unique<Sink>(*this, store_.open_sink(stream, stream_class), stream == "faulty");
+    return std::make_unique<Sink>(*this, store_.open_sink(stream, stream_class), stream);
   }
 
   bool is_report_saved(std::uint64_t index, const OrderEvent& event, Timestamp delivery_time) const {
@@ -47,12 +47,17 @@ class CrashingStore final : public JournalStore {
  private:
   class Sink final : public RecordSink {
    public:
-    Sink(CrashingStore& store, std::unique_ptr<RecordSink> sink, bool is_tracked)
-        : store_(store), sink_(std::move(sink)), is_tracked_(is_tracked) {}
+    Sink(CrashingStore& store, std::unique_ptr<RecordSink> sink, const std::string& stream)
+        : store_(store),
+          sink_(std::move(sink)),
+          is_tracked_(stream == "faulty"),
+          holds_checkpoints_(stream.starts_with("checkpoint/")) {}
 
     void append_record(ByteSpan record) override {
       if (is_tracked_ && get_record_count() > 0) append_bytes(uncommitted_, record);
       sink_->append_record(record);
+      // A session never waits for its checkpoints, but replicas commit them anyway. A crash loses every other one.
+      if (holds_checkpoints_ && get_record_count() % 2 == 1) sink_->wait_for_commit();
       if (!store_.random_.draw_boolean(store_.crash_probability)) return;
       // An unacknowledged record may or may not survive.
       if (store_.random_.draw_boolean(0.5)) wait_for_commit();
@@ -94,6 +99,7 @@ class CrashingStore final : public JournalStore {
     CrashingStore& store_;
     std::unique_ptr<RecordSink> sink_;
     bool is_tracked_;
+    bool holds_checkpoints_;
     Bytes uncommitted_;
   };
 
