@@ -122,3 +122,9 @@ The mix of those nights is now `--shape baskets`. With quoters that follow the p
 A step took 0.86 to 0.96 ms, less than the 1.05 ms of the short runs, from which I had extrapolated 600 s. CPU seconds of the last night, with polling:
 live workers 2,162, live host 2,130, replicas 1,985, replays and checks 1,803, sim host 1,646, sim workers 1,458, gateways 1,439, engines 1,216,
 replay host 220 and sequencer 152.
+
+Run alternately at 3% of the night, the gain over a2904a6 is only 1.3 to 1.4x, with about the same CPU time; a2904a6 has not run this mix at full size.
+The basket mix at 1% became 6 to 17% slower. The likely cause is the 300 check processes that replace 200 simulations and make reconciliation
+symmetric, but it was not isolated. Three other figures are worse than those published for a2904a6, on another VM and without an alternating
+run: a backtest of 1 of 2,000 instruments (12.4 M messages/s against 16 to 19), `diff` of one `environment` verdict, which now reads a second book and both
+timelines (0.20 s against 0.054), and the start of a full night's nodes (2.7 s against 0.7).
