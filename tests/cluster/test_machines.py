@@ -114,7 +114,8 @@ def test_work_of_lost_machines_moves_to_spares(network, tape, expected_digests):
     with start_held_run(network, tape) as (launcher, output_directory):
         network.agents[1].kill()
         network.disconnect_machine(4)
-    wait_until(lambda: read_status(output_directory)["counters"].get("machines_lost") == 2 or launcher.poll())
+        # The other nodes move sooner than the replica, so a run that is not held can finish on two replicas first.
+        wait_until(lambda: read_status(output_directory)["counters"].get("machines_lost") == 2 or launcher.poll())
     network.connect_machine(4)
     finish_program(launcher)
     machines = {node["machine"] for node in read_status(output_directory)["nodes"]}
