@@ -109,6 +109,15 @@ def test_kernel_loss_and_a_partition_change_no_byte(network, tape, expected_dige
     assert not list(network.directory.glob("data*/run-*"))
 
 
+def test_loss_of_two_machines_in_a_progressing_run_changes_no_byte(network, tape, expected_digests):
+    start_agents(network, "multicast")
+    with start_held_run(network, tape) as (launcher, output_directory):
+        network.agents[1].kill()
+        network.disconnect_machine(4)
+    finish_program(launcher)
+    assert digest_exports(output_directory) == expected_digests
+
+
 def test_work_of_lost_machines_moves_to_spares(network, tape, expected_digests):
     start_agents(network, "multicast")
     with start_held_run(network, tape) as (launcher, output_directory):
