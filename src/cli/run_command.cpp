@@ -4,7 +4,7 @@
 #include "cluster/control/launcher.h"
 #include "cluster/control/open_run.h"
 #include "io/network_namespace.h"
-#include "parity/report/run_judge.h"
+#include "parity/report/run_evaluator.h"
 #include "spec/tape_check.h"
 
 namespace lomond {
@@ -25,14 +25,14 @@ ExitStatus run_parity_job(const Arguments& arguments) {
   if (cluster_file.empty()) enter_private_network();
   auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file);
   const std::optional<RunStatus> finished_status = report_earlier_run(archive);
-  RunJudge judge(archive, previous ? &*previous : nullptr, [&] { return open_run(archive.get_directory()); });
-  const RunObserver observer{.on_strategy_sealed = std::bind_front(&RunJudge::start_strategy, &judge)};
+  RunEvaluator evaluator(archive, previous ? &*previous : nullptr, [&] { return open_run(archive.get_directory()); });
+  const RunObserver observer{.on_strategy_sealed = std::bind_front(&RunEvaluator::start_strategy, &evaluator)};
   RunStatus status = finished_status ? *finished_status
                                      : run_cluster(archive, layout, arguments.values.at("--abandon-disk"), observer);
   archive.confirm_tape();
   const RunArchive finished_run = open_run(archive.get_directory());
   check_against_journalled_tape(spec, *finished_run.open_store());
-  const RunOutcome outcome = judge.finish_run(finished_run, status.counters);
+  const RunOutcome outcome = evaluator.finish_run(finished_run, status.counters);
   status.state = "finished";
   write_run_status(archive.get_directory(), status);
   print_verdict_table(outcome);

@@ -109,7 +109,7 @@ StreamLog DiskScanner::load_stream(const Disk& disk, const std::string& stream) 
     const StreamState& saved = manifest_entry->state;
     merge_commit_length(log.state, saved);
     log.state.is_bulk = saved.is_bulk;
-    log.state.promised_epoch = std::max(log.state.promised_epoch, saved.promised_epoch);
+    log.state.fence_epoch = std::max(log.state.fence_epoch, saved.fence_epoch);
     log.state.expected_length = std::max({log.state.expected_length, saved.expected_length, saved.commit_length});
   }
   return log;

@@ -86,8 +86,8 @@ class LocalStore::Sink final : public RecordSink {
     store_.scan_to_end();
     state_ = store_.scanner_.get_segment_state(stream);
     if (!state_.is_created()) state_.is_bulk = is_bulk;
-    state_.promised_epoch = {state_.promised_epoch.number + 1, 1};
-    state_.history.push_back({state_.promised_epoch, state_.get_length()});
+    state_.fence_epoch = {state_.fence_epoch.number + 1, 1};
+    state_.history.push_back({state_.fence_epoch, state_.get_length()});
     records_ = RecordBuffer(state_.record_count, state_.digest);
     store_.append_frame(cut_frame());
     if (!state_.is_sealed) store_.unsealed_sinks_.insert(this);
@@ -138,7 +138,7 @@ class LocalStore::Sink final : public RecordSink {
     const FileLock lock(store_.file_);
     store_.scan_to_end();
     const StreamState stored = store_.scanner_.get_segment_state(stream_);
-    if (stored.promised_epoch > state_.promised_epoch) {
+    if (stored.fence_epoch > state_.fence_epoch) {
       throw FencedError("stream {} has a writer with a higher epoch", stream_);
     }
     if (stored.record_count != first_index) {

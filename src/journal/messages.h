@@ -21,7 +21,7 @@ struct HelloRequest {
   std::uint32_t version = kProtocolVersion;
 };
 
-// Answered by a StateReply once the promise is flushed, and by another when a higher epoch replaces it.
+// Answered by a StateReply once the fence is flushed, and by another when a higher epoch replaces it.
 struct FenceRequest {
   SessionId session_id;
   std::string stream;
@@ -119,10 +119,10 @@ struct StreamReport {
   std::uint64_t stream_index;  // The sender's.
   std::string stream;
   StreamState state;
-  LogPosition vote;  // The last position that the sender flushed before it promised a higher epoch.
+  LogPosition vote;  // The last position that the sender flushed before it raised its fence.
 };
 
-// Since the stream's last StreamReport, its writer has only appended records. The vote is in the promised epoch.
+// Since the stream's last StreamReport, its writer has only appended records. The vote is in the fence's epoch.
 struct ProgressReport {
   std::uint64_t stream_index;
   std::uint64_t record_count;

@@ -103,8 +103,8 @@ void Replica::handle_message(ConnectionId connection_id, const HelloRequest& req
 void Replica::handle_message(ConnectionId connection_id, const FenceRequest& request) {
   const SessionKey key{connection_id, request.session_id};
   Stream& stream = get_stream(request.stream);
-  if (request.epoch < stream.state.promised_epoch) return send_state(stream, key, request.epoch);
-  raise_promise(stream, request.epoch, request.is_bulk);
+  if (request.epoch < stream.state.fence_epoch) return send_state(stream, key, request.epoch);
+  raise_fence(stream, request.epoch, request.is_bulk);
   sessions_[key] = &stream;
   stream.writer = WriterSession{key, request.epoch};
   acknowledge_flush(stream);
@@ -215,10 +215,10 @@ void Replica::send_state(const Stream& stream, SessionKey key, Epoch requested_e
 // Recovery has copied everything that the peers had, so what is still missing has no copy.
 bool Replica::is_lost(const Stream& stream) { return stream.state.expected_length > stream.state.get_length(); }
 
-void Replica::raise_promise(Stream& stream, Epoch epoch, bool is_bulk) {
-  if (epoch <= stream.state.promised_epoch) return;
+void Replica::raise_fence(Stream& stream, Epoch epoch, bool is_bulk) {
+  if (epoch <= stream.state.fence_epoch) return;
   if (!stream.state.is_created()) stream.state.is_bulk = is_bulk;
-  stream.state.promised_epoch = epoch;
+  stream.state.fence_epoch = epoch;
   stream.needs_full_report = true;
   if (const auto writer = std::exchange(stream.writer, {})) send_state(stream, writer->key, writer->epoch, true);
   save_stream(stream);
@@ -245,7 +245,7 @@ void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBa
 void Replica::save_stream(Stream& stream) {
   storage_.save_stream(stream.stored);
   if (has_early_acknowledgement_bug_) {
-    stream.stored.flushed_promise = stream.state.promised_epoch;
+    stream.stored.flushed_fence = stream.state.fence_epoch;
     stream.stored.flushed_position = stream.state.get_position();
     changed_streams_.push_back(stream.stored.index);
     acknowledge_flush(stream);
@@ -254,10 +254,10 @@ void Replica::save_stream(Stream& stream) {
 
 void Replica::acknowledge_flush(Stream& stream) {
   const StoredStream& stored = stream.stored;
-  // Records that were copied after a higher promise get no vote: the new writer may have chosen a log without them.
-  if (is_serving_ && stored.flushed_position.epoch == stored.flushed_promise) stream.vote = stored.flushed_position;
-  if (auto& writer = stream.writer; writer && writer->epoch == stored.flushed_promise) {
-    if (!std::exchange(writer->is_promise_sent, true)) send_state(stream, writer->key, writer->epoch);
+  // Records that were copied after a higher fence get no vote: the new writer may have chosen a log without them.
+  if (is_serving_ && stored.flushed_position.epoch == stored.flushed_fence) stream.vote = stored.flushed_position;
+  if (auto& writer = stream.writer; writer && writer->epoch == stored.flushed_fence) {
+    if (!std::exchange(writer->is_fence_sent, true)) send_state(stream, writer->key, writer->epoch);
     if (stream.vote.epoch == writer->epoch) {
       network_.send_reply(writer->key.first, FlushReply{writer->key.second, writer->epoch.number, stream.vote.length});
     }

@@ -64,7 +64,7 @@ class Replica {
   struct WriterSession {
     SessionKey key;
     Epoch epoch;
-    bool is_promise_sent = false;
+    bool is_fence_sent = false;
     std::optional<std::uint64_t> first_dropped_index;
   };
 
@@ -79,8 +79,8 @@ class Replica {
   struct PeerStream {
     StreamState state;  // Its digest may be stale.
     LogPosition vote;
-    LogPosition recovery_position;  // From the complete report, as is recovery_promise.
-    Epoch recovery_promise;
+    LogPosition recovery_position;  // From the complete report, as is recovery_fence.
+    Epoch recovery_fence;
     std::optional<std::uint64_t> transfer_tick;  // When the unanswered TransferRequest was sent.
   };
 
@@ -114,7 +114,7 @@ class Replica {
   void handle_message(ConnectionId connection_id, const CloseRequest& request);
   static void close_session(Stream& stream, SessionKey key);
   void send_state(const Stream& stream, SessionKey key, Epoch requested_epoch, bool is_preempted = false);
-  void raise_promise(Stream& stream, Epoch epoch, bool is_bulk);
+  void raise_fence(Stream& stream, Epoch epoch, bool is_bulk);
   void copy_log(Stream& stream, const StreamState& source, const RecordBatch& batch);
   void save_stream(Stream& stream);
   void acknowledge_flush(Stream& stream);

@@ -72,7 +72,7 @@ void Replica::send_gossip(const std::vector<std::size_t>& stream_indices) {
     Stream& stream = streams_[index];
     const StreamState& state = stream.state;
     if (std::exchange(stream.needs_full_report, false) || !state.is_created() || state.is_sealed ||
-        stream.vote.epoch != state.promised_epoch) {
+        stream.vote.epoch != state.fence_epoch) {
       gossip.reports.push_back(make_report(stream));
     } else {
       gossip.progress_reports.push_back({index, state.record_count, state.commit_length, stream.vote.length});
@@ -98,9 +98,9 @@ void Replica::handle_gossip(int peer_index, const GossipReply& gossip) {
     peer.vote = report.vote;
     if (gossip.is_complete) {
       peer.recovery_position = report.state.get_position();
-      peer.recovery_promise = report.state.promised_epoch;
+      peer.recovery_fence = report.state.fence_epoch;
     }
-    raise_promise(stream, report.state.promised_epoch, report.state.is_bulk);
+    raise_fence(stream, report.state.fence_epoch, report.state.is_bulk);
     peers_[peer_index].streams[report.stream_index] = &stream;
     compare_with_peer(stream, peer_index);
   }
@@ -112,7 +112,7 @@ void Replica::handle_gossip(int peer_index, const GossipReply& gossip) {
     PeerStream& peer = position->second->peers[peer_index];
     peer.state.record_count = report.record_count;
     peer.state.commit_length = report.commit_length;
-    peer.vote = {peer.state.promised_epoch, report.vote_length};
+    peer.vote = {peer.state.fence_epoch, report.vote_length};
     compare_with_peer(*position->second, peer_index);
   }
 }
@@ -174,7 +174,7 @@ bool Replica::is_synchronized() const {
 }
 
 void Replica::request_transfers() {
-  // Records that were stored before a forgotten promise is restored would look like a vote to a reader of the disk.
+  // Records that were stored before a forgotten fence is restored would look like a vote to a reader of the disk.
   if (storage_.is_backlog_full() || (!is_serving_ && !has_both_reports())) return;
   std::erase_if(lagging_streams_, [this](std::size_t index) {
     const Stream& stream = streams_[index];
@@ -225,7 +225,7 @@ void Replica::handle_transfer(int peer_index, const TransferReply& transfer) {
   Stream& stream = get_stream(transfer.stream);
   stream.peers[peer_index].transfer_tick.reset();
   --peers_[peer_index].transfer_count;
-  raise_promise(stream, transfer.log.promised_epoch, transfer.log.is_bulk);
+  raise_fence(stream, transfer.log.fence_epoch, transfer.log.is_bulk);
   // Either log may have changed since the request.
   const std::uint64_t first_index = std::min(get_common_length(stream.state, transfer.log), transfer.log.record_count);
   const RecordBatch& batch = transfer.batch;
@@ -235,13 +235,13 @@ void Replica::handle_transfer(int peer_index, const TransferReply& transfer) {
   lagging_streams_.insert(stream.stored.index);
 }
 
-// Any commit or promise that this replica has forgotten is also on one of its peers, but it cannot know on which.
+// Any commit or fence that this replica has forgotten is also on one of its peers, but it cannot know on which.
 void Replica::finish_recovery() {
   if (!has_both_reports()) return;
   for (const Stream& stream : streams_) {
     for (const PeerStream& peer : stream.peers) {
       if (stream.stored.flushed_position < peer.recovery_position) return;
-      if (stream.stored.flushed_promise < peer.recovery_promise) return;
+      if (stream.stored.flushed_fence < peer.recovery_fence) return;
     }
   }
   ++get_counter("journal_recoveries");

@@ -40,7 +40,7 @@ Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits)
 
 StoredStream& Storage::add_stream(StreamLog log) {
   const StreamState state = log.state;
-  streams_.push_back({std::move(log), streams_.size(), state.promised_epoch, state.get_position(), state.record_count});
+  streams_.push_back({std::move(log), streams_.size(), state.fence_epoch, state.get_position(), state.record_count});
   return streams_.back();
 }
 
@@ -91,7 +91,7 @@ void Storage::flush_changes() {
 
 void Storage::report_flush(const FlushedState& state) {
   StoredStream& stream = streams_[state.stream_index];
-  stream.flushed_promise = state.promised_epoch;
+  stream.flushed_fence = state.fence_epoch;
   stream.flushed_position = state.position;
   if (on_flush_) on_flush_(stream);
 }
@@ -161,7 +161,7 @@ void Storage::complete_segments(const SegmentWrite& write) {
     stream->log.complete_segment(*segment, offset);
     backlog_size_ -= segment->records.get_size();
     const StreamState& state = segment->update.state;
-    if (state.is_bulk) report_flush({stream->index, state.promised_epoch, state.get_position()});
+    if (state.is_bulk) report_flush({stream->index, state.fence_epoch, state.get_position()});
   }
 }
 

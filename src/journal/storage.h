@@ -22,7 +22,7 @@ struct StorageLimits {
 struct StoredStream {
   StreamLog log;
   std::size_t index = 0;  // In Storage::get_streams.
-  Epoch flushed_promise;
+  Epoch flushed_fence;
   LogPosition flushed_position;
 
   // For Storage only.
@@ -41,7 +41,7 @@ class Storage {
 
   // Describes the damage that the constructor found.
   const std::optional<std::string>& get_damage() const { return damage_; }
-  // `handler` is called when a stream's flushed_promise and flushed_position have been updated.
+  // `handler` is called when a stream's flushed_fence and flushed_position have been updated.
   void set_flush_handler(FlushHandler handler) { on_flush_ = std::move(handler); }
   std::deque<StoredStream>& get_streams() { return streams_; }
   StoredStream& add_stream(StreamLog log);

@@ -105,21 +105,21 @@ void StreamReader::find_end() {
 
 // A writer that stops between fencing and adopting can leave a tail whose fate only another takeover can decide.
 void StreamReader::settle_takeover() {
-  Epoch promised_epoch;
+  Epoch fence_epoch;
   Epoch log_epoch;
   bool is_bulk = false;
   for (const ReplicaProgress& replica : replicas_) {
     if (!replica.state) continue;
-    promised_epoch = std::max(promised_epoch, replica.state->promised_epoch);
+    fence_epoch = std::max(fence_epoch, replica.state->fence_epoch);
     log_epoch = std::max(log_epoch, replica.state->get_position().epoch);
     is_bulk |= replica.state->is_bulk;
   }
-  if (std::exchange(observed_promise_, promised_epoch) != promised_epoch || promised_epoch == log_epoch) {
+  if (std::exchange(observed_fence_, fence_epoch) != fence_epoch || fence_epoch == log_epoch) {
     stalled_query_count_ = 0;
   } else if (++stalled_query_count_ == kTakeoverDelay / kQueryPeriod) {
     ++get_counter("journal_reader_takeovers");
-    takeover_ = std::make_unique<StreamWriter>(group_, stream_, is_bulk, promised_epoch.number + 1,
-                                               StreamWriter::Owner::kReader);
+    takeover_ =
+        std::make_unique<StreamWriter>(group_, stream_, is_bulk, fence_epoch.number + 1, StreamWriter::Owner::kReader);
   }
 }
 

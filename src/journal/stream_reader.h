@@ -63,7 +63,7 @@ class StreamReader final : public ClientSession {
   bool is_seal_expected_ = false;
 
   Timestamp query_deadline_ = 0;
-  Epoch observed_promise_;
+  Epoch observed_fence_;
   int stalled_query_count_ = 0;
   std::unique_ptr<StreamWriter> takeover_;
 };

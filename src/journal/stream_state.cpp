@@ -13,7 +13,7 @@ std::uint64_t get_epoch_end(const StreamState& state, std::size_t history_index)
   return history_index + 1 < state.history.size() ? state.history[history_index + 1].length : state.get_length();
 }
 
-bool is_vote(const StreamState& state) { return state.get_position().epoch == state.promised_epoch; }
+bool is_vote(const StreamState& state) { return state.get_position().epoch == state.fence_epoch; }
 
 }  // namespace
 
@@ -35,7 +35,7 @@ void merge_commit_length(StreamState& state, const StreamState& other) {
 CommittedPrefix prove_commits(std::span<StreamState* const> copies) {
   for (StreamState* state : copies) {
     for (const StreamState* other : copies) {
-      if (other != state && is_vote(*state) && is_vote(*other) && state->promised_epoch == other->promised_epoch) {
+      if (other != state && is_vote(*state) && is_vote(*other) && state->fence_epoch == other->fence_epoch) {
         state->commit_length = std::max(state->commit_length, get_common_length(*state, *other));
       }
     }

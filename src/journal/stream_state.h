@@ -35,7 +35,7 @@ struct LogPosition {
 // A length counts the records and the seal.
 struct StreamState {
   bool is_bulk = false;
-  Epoch promised_epoch;  // Lower epochs are fenced.
+  Epoch fence_epoch;  // Lower epochs are fenced.
   std::vector<EpochStart> history;
   std::uint64_t record_count = 0;
   std::uint64_t digest = 0;
@@ -47,7 +47,7 @@ struct StreamState {
   LogPosition get_position() const { return {history.empty() ? Epoch{} : history.back().epoch, get_length()}; }
   std::uint64_t get_committed_record_count() const { return std::min(commit_length, record_count); }
   bool is_seal_committed() const { return commit_length > record_count; }
-  bool is_created() const { return promised_epoch != Epoch{}; }
+  bool is_created() const { return fence_epoch != Epoch{}; }
 };
 
 // Returns the length of the common prefix of two logs.

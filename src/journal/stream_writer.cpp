@@ -64,18 +64,18 @@ void StreamWriter::handle_reply(int replica_index, const Reply& reply) {
 }
 
 void StreamWriter::handle_state(int replica_index, const StateReply& reply) {
-  const Epoch promised_epoch = reply.state.promised_epoch;
+  const Epoch fence_epoch = reply.state.fence_epoch;
   // A writer outbids readers and earlier writers. If it also outbid later writers, two could compete forever.
   const bool can_retry =
-      is_writer_epoch(promised_epoch) ? phase_ == Phase::kFencing && !reply.is_preempted : phase_ != Phase::kWriting;
+      is_writer_epoch(fence_epoch) ? phase_ == Phase::kFencing && !reply.is_preempted : phase_ != Phase::kWriting;
   if (reply.is_lost) {
     log_ = reply.state;
     stop_writing(Phase::kLost);
-  } else if (promised_epoch == epoch_) {
+  } else if (fence_epoch == epoch_) {
     replicas_[replica_index].fenced_log = reply.state;
   } else if (can_retry && is_writer_epoch(epoch_)) {
     ++get_counter("journal_epoch_retries");
-    restart_takeover(promised_epoch.number + 1);
+    restart_takeover(fence_epoch.number + 1);
   } else {
     ++get_counter("journal_fenced_writers");
     stop_writing(Phase::kFenced);

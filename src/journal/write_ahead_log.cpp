@@ -14,7 +14,7 @@ void WriteAheadLog::add_update(std::size_t stream_index, const StreamLog& log, s
   // A StreamUpdate and its records, without copying the fields.
   Encoder(added_.updates)
       .write(log.name, log.sequence, batch.first_index, batch.first_digest, log.state, batch.records);
-  added_.states.push_back({stream_index, log.state.promised_epoch, log.state.get_position()});
+  added_.states.push_back({stream_index, log.state.fence_epoch, log.state.get_position()});
 }
 
 void WriteAheadLog::submit_updates() {

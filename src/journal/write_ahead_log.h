@@ -12,7 +12,7 @@ namespace lomond::journal {
 // What a stream has made durable.
 struct FlushedState {
   std::size_t stream_index;
-  Epoch promised_epoch;
+  Epoch fence_epoch;
   LogPosition position;
 };
 

@@ -103,7 +103,7 @@ template <> struct Schema<ClientToken> : StructSchema<Positional{3},
 
 template <> struct Schema<VenueCheckpoint> : StructSchema<Positional{7},
     Field<1, &VenueCheckpoint::slice_index>,
-    Field<2, &VenueCheckpoint::promise>,
+    Field<2, &VenueCheckpoint::watermark>,
     Field<3, &VenueCheckpoint::last_arrival_time>,
     Field<4, &VenueCheckpoint::last_delivery_time>,
     Field<5, &VenueCheckpoint::order_count>,

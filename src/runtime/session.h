@@ -31,7 +31,7 @@ struct SessionSetup {
   SessionHeader header;
   std::string stream;
   std::function<std::unique_ptr<Strategy>()> create_strategy;
-  // False where inputs are saved elsewhere (replay) or are not promised to be saved (backtest, reconciliation).
+  // False where inputs are saved elsewhere (replay) or need not be saved (backtest, reconciliation).
   bool wait_for_commits = true;
   std::uint32_t checkpoint_slices = 0;  // Slices between checkpoints of the strategy; 0 for none.
 };

@@ -94,7 +94,7 @@ struct ClientToken {
 // The venue's state after all orders and reports that precede this entry.
 struct VenueCheckpoint {
   SliceIndex slice_index = 0;
-  Timestamp promise = 0;
+  Timestamp watermark = 0;
   Timestamp last_arrival_time = 0;
   Timestamp last_delivery_time = 0;
   std::uint64_t order_count = 0;

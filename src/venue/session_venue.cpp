@@ -25,7 +25,7 @@ struct SessionState {
   Timestamp start_time = 0;
   SliceIndex slice_index = 0;
   Timestamp next_report_time = 0;
-  Timestamp promise = -kNever;
+  Timestamp watermark = -kNever;
   DayPhase phase = DayPhase::kNotStarted;
   bool has_token = false;
   Token highest_token = 0;
@@ -58,8 +58,8 @@ class SessionVenue::Implementation {
  public:
   explicit Implementation(const SessionState& state) : state_(state) {}
 
-  void begin_exchange(std::span<const TimedOrder> orders, Timestamp promise) {
-    Timestamp min_time = state_.promise;
+  void begin_exchange(std::span<const TimedOrder> orders, Timestamp watermark) {
+    Timestamp min_time = state_.watermark;
     for (const TimedOrder& order : orders) {
       if (order.arrival_time < std::max(min_time, state_.start_time)) {
         throw Error("token {} has arrival_time={}, but the session has reached time {}", order.message.token,
@@ -67,8 +67,9 @@ class SessionVenue::Implementation {
       }
       min_time = order.arrival_time;
     }
-    if (promise < min_time) throw Error("promise={} precedes an earlier promise or arrival at {}", promise, min_time);
-    state_.promise = promise;
+    if (watermark < min_time)
+      throw Error("watermark={} precedes an earlier watermark or arrival at {}", watermark, min_time);
+    state_.watermark = watermark;
     orders_.assign(orders.begin(), orders.end());
     next_order_index_ = 0;
     reports_.clear();
@@ -76,7 +77,7 @@ class SessionVenue::Implementation {
 
   Step advance_exchange() {
     if (state_.phase == DayPhase::kNotStarted) {
-      if (state_.promise < state_.start_time) return Step::kDone;
+      if (state_.watermark < state_.start_time) return Step::kDone;
       reports_.push_back({.timestamp = state_.start_time, .code = system_event::kStartOfDay});
       state_.phase = DayPhase::kOpen;
     }
@@ -93,7 +94,7 @@ class SessionVenue::Implementation {
         publish_report(*entry.report, reports_, state_.last_match_number);
       }
       if (dispatcher_.is_round_full()) continue;
-      if (state_.promise < slice_->end_time) {
+      if (state_.watermark < slice_->end_time) {
         state_.next_report_time = std::min(dispatcher_.find_next_due_time(), slice_->end_time);
         return Step::kDone;
       }
@@ -106,8 +107,8 @@ class SessionVenue::Implementation {
   void write_forecast(ReportForecast& forecast) {
     forecast.reports.clear();
     forecast.end_time = state_.next_report_time;
-    if (state_.phase != DayPhase::kOpen || forecast.end_time > state_.promise + forecast_duration_) return;
-    forecast.end_time = std::min(state_.promise + forecast_duration_ + 1, slice_->end_time);
+    if (state_.phase != DayPhase::kOpen || forecast.end_time > state_.watermark + forecast_duration_) return;
+    forecast.end_time = std::min(state_.watermark + forecast_duration_ + 1, slice_->end_time);
     std::uint64_t last_match_number = state_.last_match_number;
     for (const MergedReport& entry : dispatcher_.merge_forecasts(forecast.end_time)) {
       publish_report(*entry.report, forecast.reports, last_match_number);
@@ -146,7 +147,7 @@ class SessionVenue::Implementation {
            .is_before_open = has_passed(slice_->system_open_key, time) && !has_passed(slice_->market_open_key, time)});
     }
     const Timestamp target_time =
-        dispatcher_.is_round_full() ? state_.last_arrival_time : std::min(state_.promise, slice_->end_time);
+        dispatcher_.is_round_full() ? state_.last_arrival_time : std::min(state_.watermark, slice_->end_time);
     dispatcher_.add_due_requests(target_time, forecast_duration_);
   }
 
@@ -260,8 +261,8 @@ SessionVenue::SessionVenue(SessionVenue&&) noexcept = default;
 SessionVenue& SessionVenue::operator=(SessionVenue&&) noexcept = default;
 SessionVenue::~SessionVenue() = default;
 
-void SessionVenue::begin_exchange(std::span<const TimedOrder> orders, Timestamp promise) {
-  implementation_->begin_exchange(orders, promise);
+void SessionVenue::begin_exchange(std::span<const TimedOrder> orders, Timestamp watermark) {
+  implementation_->begin_exchange(orders, watermark);
 }
 
 void SessionVenue::set_forecast_duration(Duration duration) {

@@ -15,9 +15,9 @@ struct ReportForecast {
   Timestamp end_time = 0;
 };
 
-// In an exchange the session sends orders and promises that no later order arrives before a given time; the venue
+// In an exchange the session sends orders and watermarks that no later order arrives before a given time; the venue
 // returns every report up to that time. The driver calls begin_exchange(), then advance_exchange() until kDone.
-// Reports do not depend on how orders and promises are batched, on slice boundaries, or on saving and restoring.
+// Reports do not depend on how orders and watermarks are batched, on slice boundaries, or on saving and restoring.
 class SessionVenue {
  public:
   enum class Step : std::uint8_t {
@@ -35,17 +35,17 @@ class SessionVenue {
   SessionVenue& operator=(SessionVenue&&) noexcept;
   ~SessionVenue();
 
-  // Copies `orders`. Throws Error, and changes nothing, unless the previous promise, the arrival times and `promise`
-  // are non-decreasing and no order arrives before start_time.
-  void begin_exchange(std::span<const TimedOrder> orders, Timestamp promise);
-  // Sets how far beyond its promise each later exchange forecasts. It is 0 at first, and at most a minute.
+  // Copies `orders`. Throws Error, and changes nothing, unless the previous watermark, the arrival times and
+  // `watermark` are non-decreasing and no order arrives before start_time.
+  void begin_exchange(std::span<const TimedOrder> orders, Timestamp watermark);
+  // Sets how far beyond its watermark each later exchange forecasts. It is 0 at first, and at most a minute.
   void set_forecast_duration(Duration duration);
   // Requires that the previous step has been served.
   Step advance_exchange();
   // Serves the remaining steps in this process. `slices` has indexed images; releasing them is up to the caller.
   void complete_exchange(SliceSource& slices, const ListingSelector& select_listings);
-  void run_exchange(std::span<const TimedOrder> orders, Timestamp promise, SliceSource& slices) {
-    begin_exchange(orders, promise);
+  void run_exchange(std::span<const TimedOrder> orders, Timestamp watermark, SliceSource& slices) {
+    begin_exchange(orders, watermark);
     complete_exchange(slices, std::identity());
   }
 
@@ -58,7 +58,7 @@ class SessionVenue {
 
   // Returns the reports of the finished exchange in canonical order; valid until the next begin_exchange().
   std::span<const Report> get_reports() const;
-  // Without further orders, no report is earlier than this. It is later than the promise: start_time until that has
+  // Without further orders, no report is earlier than this. It is later than the watermark: start_time until that has
   // been reached, then at most the current slice's end_time, and kNever after the end of the tape.
   Timestamp get_next_report_time() const;
   // Requires a finished exchange. A forecast changes no later report: each is also returned when it is due.

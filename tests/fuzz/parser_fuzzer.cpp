@@ -2,7 +2,7 @@
 #include <map>
 
 #include "adapters/session/client_session.h"
-#include "adapters/session/promise_protocol.h"
+#include "adapters/session/watermark_protocol.h"
 #include "base/csv.h"
 #include "feed/chunk_codec.h"
 #include "feed/slice_cutter.h"
@@ -119,7 +119,7 @@ void fuzz_moldudp64(ByteSpan input) {
   LOMOND_CHECK(std::ranges::equal(copy, input), "a packet of {} bytes does not round-trip", input.size());
 }
 
-void fuzz_promise_protocol(ByteSpan input) {
+void fuzz_watermark_protocol(ByteSpan input) {
   RequestParser request;
   ReplyParser reply;
   while (const auto packet = soupbintcp::take_packet(input)) {
@@ -174,7 +174,7 @@ FuzzTarget select_target() {
                                                   {"ouch", fuzz_ouch},
                                                   {"soupbintcp", fuzz_soupbintcp},
                                                   {"moldudp64", fuzz_moldudp64},
-                                                  {"promise_protocol", fuzz_promise_protocol},
+                                                  {"watermark_protocol", fuzz_watermark_protocol},
                                                   {"session_entries", fuzz_session_entries},
                                                   {"journal", fuzz_journal},
                                                   {"csv", fuzz_csv},

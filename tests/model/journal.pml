@@ -26,9 +26,9 @@
 
 typedef Replica {
   unsigned log : 2 = EMPTY;
-  unsigned promise : 2 = 1;
+  unsigned fence : 2 = 1;
   unsigned flushed_log : 2 = EMPTY;
-  unsigned flushed_promise : 2 = 1;
+  unsigned flushed_fence : 2 = 1;
   unsigned incarnation : 2;
   unsigned next_incarnation : 2;      /* The latest that it knows of each peer. */
   unsigned previous_incarnation : 2;
@@ -70,7 +70,7 @@ bool is_record_committed;
 #define self replicas[_pid]
 #define successor replicas[next(_pid)]
 #define predecessor replicas[previous(_pid)]
-#define is_flushed (self.flushed_log == self.log && self.flushed_promise == self.promise)
+#define is_flushed (self.flushed_log == self.log && self.flushed_fence == self.fence)
 
 #ifdef ACKNOWLEDGE_BEFORE_FLUSH
 #define can_reply self.is_serving
@@ -86,10 +86,10 @@ bool is_record_committed;
 #define is_recovered (self.has_next_report && self.has_previous_report)
 #endif
 
-#ifdef VOTE_AFTER_HIGHER_PROMISE
+#ifdef VOTE_AFTER_HIGHER_FENCE
 #define has_vote_for_record (self.log == RECORD)
 #else
-#define has_vote_for_record (self.log == RECORD && self.promise == 1)
+#define has_vote_for_record (self.log == RECORD && self.fence == 1)
 #endif
 
 inline send_reply(reply) {
@@ -110,12 +110,12 @@ inline discard_reply(reply) {
 
 inline copy_state(peer) {
   self.log = max(self.log, peer.log);
-  self.promise = max(self.promise, peer.promise)
+  self.fence = max(self.fence, peer.fence)
 }
 
 inline restart_replica(replica) {
   replica.log = replica.flushed_log;
-  replica.promise = replica.flushed_promise;
+  replica.fence = replica.flushed_fence;
   replica.incarnation++;
   replica.next_incarnation = 0;
   replica.previous_incarnation = 0;
@@ -128,22 +128,22 @@ inline restart_replica(replica) {
 active [3] proctype run_replica() {
 end:
   do
-  :: d_step { !is_flushed -> self.flushed_log = self.log; self.flushed_promise = self.promise }
+  :: d_step { !is_flushed -> self.flushed_log = self.log; self.flushed_fence = self.fence }
 
   /* Writer 1. */
-  :: d_step { self.is_serving && self.promise == 1 && self.log == EMPTY -> self.log = RECORD }
+  :: d_step { self.is_serving && self.fence == 1 && self.log == EMPTY -> self.log = RECORD }
   :: d_step { !is_record_committed && can_reply && has_vote_for_record -> send_reply(flush_replies[_pid]) }
   :: d_step { can_commit(_pid) -> is_record_committed = true; discard_replies(flush_replies) }
 
   /* Writer 2. */
-  :: d_step { self.is_serving && self.promise == 1 -> self.promise = 2 }
-  :: d_step { !adopted_log && can_reply && self.promise == 2 -> send_reply(fence_replies[_pid]) }
+  :: d_step { self.is_serving && self.fence == 1 -> self.fence = 2 }
+  :: d_step { !adopted_log && can_reply && self.fence == 2 -> send_reply(fence_replies[_pid]) }
   :: d_step {
        is_quorum(fence_replies, _pid) ->
        adopted_log = max(fence_replies[_pid].log, fence_replies[next(_pid)].log);
        discard_replies(fence_replies)
      }
-  :: d_step { self.is_serving && self.promise == 2 && adopted_log && self.log >= adopted_log -> self.log = ADOPTED }
+  :: d_step { self.is_serving && self.fence == 2 && adopted_log && self.log >= adopted_log -> self.log = ADOPTED }
 
   /* Transfers and recovery. A replica that is itself recovering answers too. */
   :: d_step {
@@ -177,7 +177,7 @@ end:
           :: skip
           fi;
           if
-          :: self.flushed_promise = get_epoch(self.flushed_log)
+          :: self.flushed_fence = get_epoch(self.flushed_log)
           :: skip
           fi
        :: else

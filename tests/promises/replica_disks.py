@@ -41,7 +41,7 @@ def read_frames(path: Path, alignment: int) -> Iterator[tuple[Decoder, bytes]]:
 
 
 def read_update(decoder: Decoder) -> Update:
-    sequence, first_index, first_digest, is_bulk, *_promised_epoch = decoder.read_fields("uuu1uu")
+    sequence, first_index, first_digest, is_bulk, *_fence_epoch = decoder.read_fields("uuu1uu")
     decoder.read_vector("uuu")  # The history of epochs.
     _record_count, end_digest, *_seal_and_lengths = decoder.read_fields("uu1uu")
     return Update(sequence, first_index, first_digest, end_digest, bool(is_bulk))

@@ -45,8 +45,8 @@ class VenueAuditor {
       state_ = decode_value<AuditState>(audit.writer->get_checkpoint());
       ++get_counter("audits_resumed");
     } else {
-      state_.arrival_bound = state_.venue.promise = audit.config.strategy.start_time;
-      state_.venue.slice_index = slices.find_slice(state_.venue.promise);
+      state_.arrival_bound = state_.venue.watermark = audit.config.strategy.start_time;
+      state_.venue.slice_index = slices.find_slice(state_.venue.watermark);
     }
     slices.release_slices(state_.venue.slice_index);
     slice_ = slices.get_slice(state_.venue.slice_index).info;
@@ -72,13 +72,14 @@ class VenueAuditor {
 
  private:
   void add_entry(const SessionEntry& entry) {
-    std::visit(Overloaded{[&](const Output& output) { add_output(output); },
-                          [&](const ReportInput& report) { state_.saved_reports.push_back(report); },
-                          [&](const ArrivalStamp& stamp) { state_.arrival_stamps.push_back(stamp.time); },
-                          // Moves the audit of an idle session on. add_order checks that the promise is kept.
-                          [&](const VenueCheckpoint& checkpoint) { raise_arrival_bound(checkpoint.promise); },
-                          [&](const SessionEnd& end) { state_.is_finished = !end.halt; }, [](const auto&) {}},
-               entry);
+    std::visit(
+        Overloaded{[&](const Output& output) { add_output(output); },
+                   [&](const ReportInput& report) { state_.saved_reports.push_back(report); },
+                   [&](const ArrivalStamp& stamp) { state_.arrival_stamps.push_back(stamp.time); },
+                   // Moves the audit of an idle session on. add_order checks that no order precedes the watermark.
+                   [&](const VenueCheckpoint& checkpoint) { raise_arrival_bound(checkpoint.watermark); },
+                   [&](const SessionEnd& end) { state_.is_finished = !end.halt; }, [](const auto&) {}},
+        entry);
   }
 
   void add_output(const Output& output) {
@@ -102,9 +103,9 @@ class VenueAuditor {
   }
 
   void add_order(const TimedOrder& order) {
-    if (order.arrival_time < state_.venue.promise) {
-      throw HaltError(HaltCause::kAdapter, "order message {} has arrival_time={}, before the session's promise={}",
-                      state_.venue.order_count, order.arrival_time, state_.venue.promise);
+    if (order.arrival_time < state_.venue.watermark) {
+      throw HaltError(HaltCause::kAdapter, "order message {} has arrival_time={}, before the session's watermark={}",
+                      state_.venue.order_count, order.arrival_time, state_.venue.watermark);
     }
     state_.orders.push_back(order);
     ++state_.venue.order_count;
@@ -122,19 +123,19 @@ class VenueAuditor {
         audit_.writer->write_checkpoint(encode_value(state_));
       slices_.release_slices(state_.venue.slice_index);
       slice_ = slices_.get_slice(state_.venue.slice_index).info;
-      raise_arrival_bound(state_.venue.promise);
+      raise_arrival_bound(state_.venue.watermark);
     }
   }
 
-  // Gives the venue the orders that arrive up to `promise`.
-  void match_orders(Timestamp promise) {
+  // Gives the venue the orders that arrive up to `watermark`.
+  void match_orders(Timestamp watermark) {
     VenueCheckpoint& position = state_.venue;
     const std::span orders(state_.orders.begin(),
-                           std::ranges::upper_bound(state_.orders, promise, {}, &TimedOrder::arrival_time));
-    const ExchangeReply& reply = *venue_.exchange_orders({has_venue_started_ ? nullptr : &position, orders, promise});
+                           std::ranges::upper_bound(state_.orders, watermark, {}, &TimedOrder::arrival_time));
+    const ExchangeReply& reply = *venue_.exchange_orders({has_venue_started_ ? nullptr : &position, orders, watermark});
     has_venue_started_ = true;
     erase_prefix(state_.orders, orders.size());
-    position.promise = promise;
+    position.watermark = watermark;
     position.slice_index = reply.slice_index;
     position.state = reply.state;
     for (const Report& report : reply.reports) {

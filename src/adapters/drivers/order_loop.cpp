@@ -13,7 +13,7 @@ void OrderLoop::drive_session() {
   if (recorded_ != nullptr) {
     for (const DeliveryStamp& stamp : recorded_->stamps) session_->add_entry(stamp);
   }
-  // Repeats only what was already promised, which restores next_report_time after a recovery.
+  // Repeats only the last watermark, which restores next_report_time after a recovery.
   begin_exchange(0);
   do {
     complete_steps();

@@ -53,7 +53,7 @@ void ClientSession::receive_message(ByteSpan message) {
 VenueExchange& ClientSession::begin_first_exchange(SliceIndex first_slice) {
   if (log_.get_checkpoint().state.empty()) log_.set_first_slice(first_slice);
   const ExchangeRequest request = log_.make_request(time_);
-  time_ = request.promise;
+  time_ = request.watermark;
   exchange_.begin_exchange(request);
   return exchange_;
 }

@@ -1,7 +1,7 @@
 // The venue of the `live` path: a SoupBinTCP session with a gateway.
 #pragma once
 
-#include "adapters/session/promise_protocol.h"
+#include "adapters/session/watermark_protocol.h"
 
 namespace lomond {
 

@@ -61,8 +61,8 @@ void VenueClient::complete_steps() {
   }
 }
 
-void VenueClient::begin_exchange(Timestamp promise, Duration forecast_duration) {
-  step_.request = log_.make_request(promise, forecast_duration);
+void VenueClient::begin_exchange(Timestamp watermark, Duration forecast_duration) {
+  step_.request = log_.make_request(watermark, forecast_duration);
   if (predictor_ == nullptr) return;
   try {
     save_prediction(*step_.request);
@@ -84,13 +84,13 @@ void VenueClient::save_prediction(const ExchangeRequest& request) {
 
 void VenueClient::handle_lost_session(const ExchangeRequest& request) {
   log_.require_restore();
-  step_.request = log_.make_request(request.promise, request.forecast_duration);
+  step_.request = log_.make_request(request.watermark, request.forecast_duration);
 }
 
 void VenueClient::handle_reply(const ExchangeReply& reply) {
   while (log_.has_unstamped_order()) {
-    session_->add_entry(ArrivalStamp{reply.promise});
-    log_.stamp_next_order(reply.promise);
+    session_->add_entry(ArrivalStamp{reply.watermark});
+    log_.stamp_next_order(reply.watermark);
   }
   const VenueCheckpoint& position = log_.get_position();
   const auto reports = log_.find_new_reports(reply);

@@ -39,7 +39,7 @@ class VenueClient : public SessionDriver {
   virtual void retain_slices(SliceIndex index) = 0;
 
   // Makes the pending step send the unanswered orders. Its reply adds the new reports to the session.
-  void begin_exchange(Timestamp promise, Duration forecast_duration = 0);
+  void begin_exchange(Timestamp watermark, Duration forecast_duration = 0);
   void request_commit() { step_.needs_commit = true; }
   // Performs the pending step and those that follow from it.
   void complete_steps();

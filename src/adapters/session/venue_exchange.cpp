@@ -7,14 +7,14 @@ namespace lomond {
 void VenueExchange::begin_exchange(const ExchangeRequest& request) {
   if (const VenueCheckpoint* checkpoint = request.checkpoint) {
     venue_.emplace(checkpoint->state.empty()
-                       ? SessionVenue(limits_, checkpoint->promise, checkpoint->slice_index, starting_positions_)
+                       ? SessionVenue(limits_, checkpoint->watermark, checkpoint->slice_index, starting_positions_)
                        : SessionVenue::restore_state(checkpoint->state));
     reply_.slice_index = checkpoint->slice_index;
   }
   if (!venue_) throw Error("the first exchange of a session has no checkpoint");
-  reply_.promise = request.promise;
+  reply_.watermark = request.watermark;
   venue_->set_forecast_duration(request.forecast_duration);
-  venue_->begin_exchange(request.orders, request.promise);
+  venue_->begin_exchange(request.orders, request.watermark);
 }
 
 const ExchangeReply& VenueExchange::finish_exchange() {

@@ -7,18 +7,18 @@
 namespace lomond {
 
 struct ExchangeRequest {
-  // If set, the venue first returns to this state. An empty state starts a session at its promise.
+  // If set, the venue first returns to this state. An empty state starts a session at its watermark.
   const VenueCheckpoint* checkpoint = nullptr;
   // On the wall clock, the venue stamps orders whose arrival_time is kNever.
   std::span<const TimedOrder> orders;
   // No later order arrives before this time. On the wall clock, the venue raises it to the current time.
-  Timestamp promise = 0;
+  Timestamp watermark = 0;
   Duration forecast_duration = 0;
 };
 
 struct ExchangeReply {
-  std::vector<Report> reports;  // All up to `promise`.
-  Timestamp promise = 0;        // On the wall clock, also the arrival time of unstamped orders.
+  std::vector<Report> reports;  // All up to `watermark`.
+  Timestamp watermark = 0;      // On the wall clock, also the arrival time of unstamped orders.
   Timestamp next_report_time = 0;
   SliceIndex slice_index = 0;
   Bytes state;  // Present if the exchange moved to another slice.

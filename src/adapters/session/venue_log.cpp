@@ -1,6 +1,6 @@
 #include "adapters/session/venue_log.h"
 
-#include "adapters/session/promise_protocol.h"
+#include "adapters/session/watermark_protocol.h"
 #include "runtime/input.h"
 
 namespace lomond {
@@ -19,7 +19,7 @@ void VenueLog::stamp_next_order(Timestamp arrival_time) {
 void VenueLog::add_report(const ReportInput& input) {
   ++position_.report_count;
   position_.last_delivery_time = input.get_delivery_time();
-  position_.promise = std::max(position_.promise, input.report.timestamp);
+  position_.watermark = std::max(position_.watermark, input.report.timestamp);
   report_digest_ = extend_digest(report_digest_, input.report);
 }
 
@@ -33,10 +33,10 @@ void VenueLog::set_checkpoint(VenueCheckpoint checkpoint) {
   last_reply_end_ = {position_.report_count};
 }
 
-ExchangeRequest VenueLog::make_request(Timestamp promise, Duration forecast_duration) const {
-  promise = std::max({promise, position_.promise, position_.last_arrival_time});
-  if (!is_restored_) return {&checkpoint_, orders_, promise, forecast_duration};
-  return {nullptr, std::span(orders_).subspan(answered_count_), promise, forecast_duration};
+ExchangeRequest VenueLog::make_request(Timestamp watermark, Duration forecast_duration) const {
+  watermark = std::max({watermark, position_.watermark, position_.last_arrival_time});
+  if (!is_restored_) return {&checkpoint_, orders_, watermark, forecast_duration};
+  return {nullptr, std::span(orders_).subspan(answered_count_), watermark, forecast_duration};
 }
 
 std::optional<std::span<const Report>> VenueLog::find_new_reports(const ExchangeReply& reply) const {
@@ -50,7 +50,7 @@ std::optional<std::span<const Report>> VenueLog::find_new_reports(const Exchange
 void VenueLog::finish_exchange(const ExchangeReply& reply) {
   is_restored_ = true;
   answered_count_ = orders_.size();
-  position_.promise = reply.promise;
+  position_.watermark = reply.watermark;
   last_reply_end_ = {position_.report_count, report_digest_};
 }
 

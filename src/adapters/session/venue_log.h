@@ -8,7 +8,7 @@ namespace lomond {
 
 class VenueLog {
  public:
-  explicit VenueLog(Timestamp start_time) { set_checkpoint({.promise = start_time}); }
+  explicit VenueLog(Timestamp start_time) { set_checkpoint({.watermark = start_time}); }
 
   // An arrival_time of kNever awaits stamp_next_order.
   void add_order(const TimedOrder& order);
@@ -20,7 +20,7 @@ class VenueLog {
 
   // Returns the unanswered orders, or the checkpoint and all later orders if the venue does not have the session. The
   // result is valid until the log changes.
-  ExchangeRequest make_request(Timestamp promise, Duration forecast_duration = 0) const;
+  ExchangeRequest make_request(Timestamp watermark, Duration forecast_duration = 0) const;
   // A reply repeats the reports that were taken from a forecast, and after a restore all since the checkpoint. Returns
   // the others, or nullopt if the repeated ones differ.
   std::optional<std::span<const Report>> find_new_reports(const ExchangeReply& reply) const;

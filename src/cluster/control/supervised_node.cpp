@@ -52,7 +52,7 @@ void SupervisedNode::start_process() {
   machine_.launch.node_index = index_;
   ChildOptions options{{"internal-node", name_},
                        encode_value(machine_.launch),
-                       {machine_.board_descriptor, node_end.get()},
+                       {machine_.node_table_descriptor, node_end.get()},
                        log.get(),
                        true};
   for (const FileDescriptor& socket : sockets_) options.descriptors.push_back(socket.get());
@@ -70,7 +70,7 @@ void SupervisedNode::stop_process(bool is_graceful, EventLoop::Callback on_stopp
   restart_timer_.cancel();
   fault_timers_.clear();
   std::filesystem::remove_all(Path(machine_.launch.directory) / "old-disks");
-  std::construct_at(&machine_.board.faults[index_]);
+  std::construct_at(&machine_.node_table.faults[index_]);
   if (!process_) return on_stopped();
   on_stopped_ = std::move(on_stopped);
   send_signal(is_graceful && !is_suspended_ ? SIGTERM : SIGKILL);
@@ -90,7 +90,7 @@ void SupervisedNode::resume_process() {
 }
 
 void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
-  InjectedFaults& faults = machine_.board.faults[index_];
+  InjectedFaults& faults = machine_.node_table.faults[index_];
   switch (action) {
     case FaultAction::kKill:
     case FaultAction::kPowerLoss:  // Replicas of such a run keep unflushed writes in process memory.

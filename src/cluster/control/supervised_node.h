@@ -4,13 +4,13 @@
 #include <list>
 
 #include "cluster/host/session_counters.h"
-#include "cluster/nodes/machine_board.h"
+#include "cluster/nodes/node_table.h"
 
 namespace lomond {
 
-// Descriptors that a node inherits after the board. Listening sockets follow in the order of Service.
-inline constexpr int kSupervisorDescriptor = kBoardDescriptor + 1;
-inline constexpr int kFirstServiceDescriptor = kBoardDescriptor + 2;
+// Descriptors that a node inherits after the node table. Listening sockets follow in the order of Service.
+inline constexpr int kSupervisorDescriptor = kNodeTableDescriptor + 1;
+inline constexpr int kFirstServiceDescriptor = kNodeTableDescriptor + 2;
 inline constexpr int kRequestDescriptor = kFirstServiceDescriptor + kServiceCount;  // Engines: the UDP port of kFeed.
 inline constexpr int kHostCountersDescriptor = kFirstServiceDescriptor;             // Hosts, which have no sockets.
 
@@ -20,8 +20,8 @@ constexpr int get_service_descriptor(Service service) { return kFirstServiceDesc
 struct MachineContext {
   EventLoop& loop;
   NodeLaunch launch;
-  int board_descriptor;
-  MachineBoard& board;
+  int node_table_descriptor;
+  NodeTable& node_table;
   Machine::EventHandler on_event;
 };
 

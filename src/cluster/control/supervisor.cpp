@@ -15,9 +15,10 @@ std::size_t count_services(Role role) {
 }  // namespace
 
 Supervisor::Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoint, EventHandler on_event)
-    : board_file_(create_memory_file(sizeof(MachineBoard))),
-      board_(board_file_.get(), true),
-      context_{loop, std::move(launch), board_file_.get(), *board_.get_data<MachineBoard>(), std::move(on_event)},
+    : node_table_file_(create_memory_file(sizeof(NodeTable))),
+      node_table_(node_table_file_.get(), true),
+      context_{loop, std::move(launch), node_table_file_.get(), *node_table_.get_data<NodeTable>(),
+               std::move(on_event)},
       topology_(build_topology(context_.launch.plan.record)),
       next_endpoint_(first_endpoint),
       silence_check_(loop, [this] {
@@ -63,7 +64,7 @@ void Supervisor::bind_nodes(const BindNodes& command) {
 
 void Supervisor::set_addresses(const SetAddresses& command) {
   for (const auto& [index, address] : command.bindings) {
-    std::ranges::copy(address, context_.board.endpoints.at(index).begin());
+    std::ranges::copy(address, context_.node_table.endpoints.at(index).begin());
   }
   for (const NodeIndex index : std::exchange(unstarted_nodes_, {})) nodes_.at(index).start_process();
 }

@@ -25,8 +25,8 @@ class Supervisor final : public Machine {
   // Returns a TCP socket, and binds udp_socket, if given, to the same port.
   FileDescriptor bind_next_port(FileDescriptor* udp_socket);
 
-  FileDescriptor board_file_;
-  SharedMapping board_;
+  FileDescriptor node_table_file_;
+  SharedMapping node_table_;
   MachineContext context_;
   std::vector<NodeSpec> topology_;
   Endpoint next_endpoint_;

@@ -167,7 +167,7 @@ void WorkerPool::start_worker(Worker& worker) {
   const FileDescriptor mailbox = relay.connect_stream(worker.stream, std::move(policy));
   const ChildOptions options{{"internal-worker", worker.stream},
                              encode_value(worker.launch),
-                             {kBoardDescriptor, read_only_ring_.get(), worker.page_file.get(), wakeup_.get(),
+                             {kNodeTableDescriptor, read_only_ring_.get(), worker.page_file.get(), wakeup_.get(),
                               mailbox.get(), relay.get_wakeup_descriptor(), kHostCountersDescriptor}};
   worker.process.start_process(options, [this, &worker](const ProcessExit& result) { handle_exit(worker, result); });
 }

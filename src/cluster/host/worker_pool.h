@@ -33,13 +33,13 @@ struct WorkerLaunch {
   bool has_ticks() const { return uses_ticks(assignment.path, config.clock); }
 };
 
-// Descriptors that a worker inherits after the board.
-inline constexpr int kRingDescriptor = kBoardDescriptor + 1;
-inline constexpr int kPageDescriptor = kBoardDescriptor + 2;
-inline constexpr int kHostWakeupDescriptor = kBoardDescriptor + 3;
-inline constexpr int kMailboxDescriptor = kBoardDescriptor + 4;
-inline constexpr int kRelayWakeupDescriptor = kBoardDescriptor + 5;
-inline constexpr int kCountersDescriptor = kBoardDescriptor + 6;
+// Descriptors that a worker inherits after the node table.
+inline constexpr int kRingDescriptor = kNodeTableDescriptor + 1;
+inline constexpr int kPageDescriptor = kNodeTableDescriptor + 2;
+inline constexpr int kHostWakeupDescriptor = kNodeTableDescriptor + 3;
+inline constexpr int kMailboxDescriptor = kNodeTableDescriptor + 4;
+inline constexpr int kRelayWakeupDescriptor = kNodeTableDescriptor + 5;
+inline constexpr int kCountersDescriptor = kNodeTableDescriptor + 6;
 
 // The needs of all unfinished workers.
 struct PoolDemand {

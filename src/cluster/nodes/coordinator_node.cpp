@@ -39,7 +39,7 @@ class Coordinator {
 
   void handle_report(ChannelServer::ChannelId channel_id, const WindowReport& report) {
     NodeState& node = nodes_.at(report.node_index);
-    // A report of a node's previous process must not release slices that its successor was promised.
+    // A report of a node's previous process must not release slices that its successor was granted.
     if (channel_id < node.channel_id) return server_.find_channel(channel_id)->close("the node has a newer connection");
     node = {channel_id, report};
     if (context_.get_topology()[report.node_index].path == SessionPath::kLive) add_subscriber(channel_id);

@@ -1,6 +1,6 @@
 #include "cluster/nodes/credentials.h"
 
-#include "adapters/session/promise_protocol.h"
+#include "adapters/session/watermark_protocol.h"
 #include "base/text.h"
 
 namespace lomond {

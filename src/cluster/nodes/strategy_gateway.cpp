@@ -38,7 +38,7 @@ std::size_t StrategyGateway::handle_input(OrderSession& session, ByteSpan input)
       if (packet->type != soupbintcp::PacketType::kLoginRequest) throw Error("the first packet is not a login request");
       handle_login(session, soupbintcp::parse_login_request(packet->payload));
     } else if (session.is_exchanging) {
-      throw Error("a packet arrived before the reply to the previous promise");
+      throw Error("a packet arrived before the reply to the previous watermark");
     } else if (session.request.parse_packet(*packet)) {
       begin_exchange(session);
     }
@@ -62,8 +62,8 @@ void StrategyGateway::begin_exchange(OrderSession& session) {
   RequestParser& request = session.request;
   session.order_digest = digest_orders(request.orders);
   if (launch_.plan.record.spec.clock == ClockMode::kWall) {
-    request.promise = std::max(request.promise, clock_.get_time());
-    for (TimedOrder& order : request.orders) order.arrival_time = std::min(order.arrival_time, request.promise);
+    request.watermark = std::max(request.watermark, clock_.get_time());
+    for (TimedOrder& order : request.orders) order.arrival_time = std::min(order.arrival_time, request.watermark);
   }
   session.exchange->begin_exchange(request.get_request());
   session.is_exchanging = true;

@@ -4,7 +4,7 @@
 #include <list>
 
 #include "adapters/drivers/tape_clock.h"
-#include "adapters/session/promise_protocol.h"
+#include "adapters/session/watermark_protocol.h"
 #include "cluster/nodes/engine_router.h"
 
 namespace lomond {

@@ -13,7 +13,7 @@ bool has_outside_client(const SessionPair& sessions) {
       sessions, [](const SessionScan* session) { return session->header && is_outside_client(session->get_config()); });
 }
 
-Comparison judge_sessions(const SessionPair& sessions, const ReconciliationOptions& options) {
+Comparison evaluate_sessions(const SessionPair& sessions, const ReconciliationOptions& options) {
   const bool is_same_environment = sessions[0]->header && sessions[1]->header && have_same_environment(sessions);
   Evidence evidence;
   const Alignment alignment = evidence.check_pair(sessions, is_same_environment);
@@ -27,7 +27,7 @@ Comparison judge_sessions(const SessionPair& sessions, const ReconciliationOptio
   if (alignment.difference && !is_explained &&
       (!is_same_environment || sessions[0]->header->rules != sessions[1]->header->rules)) {
     if (has_outside_client(sessions)) {
-      evidence.add_obstacle("An outside client's code and market data are not recorded.");
+      evidence.add_incomplete_reason("An outside client's code and market data are not recorded.");
     } else {
       comparison.delays = reconcile_sessions(sessions, options, evidence);
     }
@@ -43,11 +43,12 @@ Comparison judge_sessions(const SessionPair& sessions, const ReconciliationOptio
       comparison.explanation = explain_checkpoint(sessions, finding->difference.event_index, options.replay_session)
                                    .value_or(finding->explanation);
     }
-  } else if (const std::string& obstacle = evidence.get_obstacle(); !obstacle.empty()) {
+  } else if (const std::string& incomplete_reason = evidence.get_incomplete_reason(); !incomplete_reason.empty()) {
     const std::uint64_t count = alignment.agreed_event_count;
     comparison.explanation =
-        alignment.difference ? fmt::format("{} The cause of the difference at event {} is unproven.", obstacle, count)
-                             : fmt::format("{} The first {} events agree.", obstacle, count);
+        alignment.difference
+            ? fmt::format("{} The cause of the difference at event {} is unproven.", incomplete_reason, count)
+            : fmt::format("{} The first {} events agree.", incomplete_reason, count);
   } else if (!alignment.difference) {
     comparison.verdict = Verdict::kIdentical;
     comparison.explanation = fmt::format("All {} inputs and their outputs are equal.", sessions[0]->input_count);
@@ -64,7 +65,7 @@ Comparison judge_sessions(const SessionPair& sessions, const ReconciliationOptio
 }  // namespace
 
 Comparison compare_sessions(const SessionPair& sessions, const ReconciliationOptions& options) {
-  Comparison comparison = judge_sessions(sessions, options);
+  Comparison comparison = evaluate_sessions(sessions, options);
   for (const std::size_t side : {0, 1}) {
     comparison.labels[side] = sessions[side]->label;
     if (sessions[side]->end) comparison.halts[side] = sessions[side]->end->halt;

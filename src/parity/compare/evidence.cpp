@@ -23,20 +23,20 @@ void Evidence::add_finding(std::optional<Finding> finding) {
   if (finding && (!finding_ || get_finding_rank(*finding) < get_finding_rank(*finding_))) finding_ = std::move(finding);
 }
 
-void Evidence::add_obstacle(const std::string& obstacle) {
-  if (obstacle_.empty()) obstacle_ = obstacle;
+void Evidence::add_incomplete_reason(const std::string& incomplete_reason) {
+  if (incomplete_reason_.empty()) incomplete_reason_ = incomplete_reason;
 }
 
-void Evidence::add_read_error(const std::string& obstacle) {
-  has_read_error_ |= !obstacle.empty();
-  add_obstacle(obstacle);
+void Evidence::add_read_error(const std::string& incomplete_reason) {
+  has_read_error_ |= !incomplete_reason.empty();
+  add_incomplete_reason(incomplete_reason);
 }
 
 void Evidence::add_undecided_difference(const Difference& difference, const std::string& changed_rules) {
-  add_obstacle(fmt::format("At event {}, {} and {} differ, but {}.", difference.event_index, difference.labels[0],
-                           difference.labels[1],
-                           changed_rules.empty() ? "they were computed by different builds of lomond"
-                                                 : "they follow different rules: " + changed_rules));
+  add_incomplete_reason(fmt::format("At event {}, {} and {} differ, but {}.", difference.event_index,
+                                    difference.labels[0], difference.labels[1],
+                                    changed_rules.empty() ? "they were computed by different builds of lomond"
+                                                          : "they follow different rules: " + changed_rules));
 }
 
 Alignment Evidence::check_pair(const SessionPair& sessions, bool is_same_environment) {
@@ -50,7 +50,7 @@ Alignment Evidence::check_pair(const SessionPair& sessions, bool is_same_environ
   }
   for (const std::size_t side : {0, 1}) {
     add_finding(explain_halt(sessions, side));
-    if (!sessions[side]->is_complete()) add_obstacle(sessions[side]->explain_incompleteness());
+    if (!sessions[side]->is_complete()) add_incomplete_reason(sessions[side]->explain_incompleteness());
   }
   add_read_error(alignment.read_error);
   if (are_identical(*left, *right)) {
@@ -58,8 +58,8 @@ Alignment Evidence::check_pair(const SessionPair& sessions, bool is_same_environ
   } else if (left->header && right->header && (!alignment.difference || is_same_environment)) {
     const std::string changed_rules =
         describe_rule_differences(left->header->rules, right->header->rules, {Rule::kDigest});
-    add_obstacle(fmt::format("The digests of {} and {} {}.", left->label, right->label,
-                             changed_rules.empty() ? "differ" : "follow different rules: " + changed_rules));
+    add_incomplete_reason(fmt::format("The digests of {} and {} {}.", left->label, right->label,
+                                      changed_rules.empty() ? "differ" : "follow different rules: " + changed_rules));
   }
   return alignment;
 }

@@ -63,7 +63,7 @@ class SessionChecker {
       const bool stands_for_other =
           is_same_settings && !have_same_program(sessions_) && other_.run->is_from_this_build();
       std::optional<Finding> finding = explain_result(kind, stands_for_other ? other_ : session_, result);
-      if (finding && add_obstacle_if_undecided(*finding)) return;
+      if (finding && add_incomplete_reason_if_undecided(*finding)) return;
       if (std::holds_alternative<CheckAborted>(result) && !session_.run->is_from_this_build()) return;
       evidence_.add_finding(std::move(finding));
       check_valuation(own_profit);
@@ -134,13 +134,13 @@ class SessionChecker {
   std::optional<Finding> explain_result(CheckKind kind, const SessionScan& owner, const CheckResult& result) {
     const std::string label = describe_check(kind, owner);
     if (const auto* aborted = std::get_if<CheckAborted>(&result))
-      evidence_.add_obstacle(fmt::format("Reconciliation failed in {}: {}.", label, aborted->reason));
+      evidence_.add_incomplete_reason(fmt::format("Reconciliation failed in {}: {}.", label, aborted->reason));
     return explain_check({session_, side_, arrange_sides(side_, session_.label, label)}, owner, result);
   }
 
   // This build has not reproduced the session with its own settings. If another build wrote the session, that is a
   // divergence only between the two builds, and only where their rules are equal.
-  bool add_obstacle_if_undecided(const Finding& finding) {
+  bool add_incomplete_reason_if_undecided(const Finding& finding) {
     if (session_.run->is_from_this_build()) return false;
     const std::string changed_rules = describe_rule_differences(session_.header->rules, kCurrentRules, finding.rules);
     const bool is_misdelivery = finding.difference.last_event_index.has_value();
@@ -156,9 +156,9 @@ class SessionChecker {
     if (have_same_program(sessions_) || !session_.is_finished() || session_.end->profit == replayed_profit) return;
     const std::string changed_rules =
         describe_rule_differences(session_.header->rules, kCurrentRules, {Rule::kValuation});
-    evidence_.add_obstacle(fmt::format("This build of lomond computes another P&L from the fills of {}{}{}.",
-                                       session_.label,
-                                       changed_rules.empty() ? "" : ", by another rule: ", changed_rules));
+    evidence_.add_incomplete_reason(fmt::format("This build of lomond computes another P&L from the fills of {}{}{}.",
+                                                session_.label,
+                                                changed_rules.empty() ? "" : ", by another rule: ", changed_rules));
   }
 
   const SessionPair& sessions_;

@@ -16,13 +16,13 @@ struct ReconciliationOptions {
       nullptr;  // Spares a second scan, if the caller has one of a session's `replay` path.
 };
 
-// Adds a finding or an obstacle unless each side's strategy replays both sessions and each side's venue audits both.
-// Returns the delays of the sessions that ran on the wall clock. Requires that both have headers.
+// Adds a finding or a reason for `incomplete` unless each side's strategy replays both sessions and each side's venue
+// audits both. Returns the delays of the sessions that ran on the wall clock. Requires that both have headers.
 Sides<std::optional<RecordedDelays>> reconcile_sessions(const SessionPair& sessions,
                                                         const ReconciliationOptions& options, Evidence& evidence);
 
 // Two identical sessions that both resumed from checkpoints may have lost the same state. For those, adds a finding or
-// an obstacle unless a replay from on_start reproduces them.
+// a reason for `incomplete` unless a replay from on_start reproduces them.
 void check_resumed_sessions(const SessionPair& sessions, const ReconciliationOptions& options, Evidence& evidence);
 
 }  // namespace lomond

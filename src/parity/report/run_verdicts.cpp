@@ -188,8 +188,8 @@ std::string format_verdict_cells(const StrategyOutcome& strategy, bool is_headin
 
 }  // namespace
 
-StrategyResult judge_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous,
-                              std::size_t thread_count) {
+StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous,
+                                 std::size_t thread_count) {
   StrategyVerdicts verdicts = compare_paths(run, strategy, thread_count);
   if (previous != nullptr) mark_changes(*previous, verdicts.outcome);
   return format_result(verdicts);

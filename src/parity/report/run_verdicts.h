@@ -18,8 +18,8 @@ struct StrategyResult {
 };
 
 // Computes both verdicts, and checks the limits. `previous` may be null.
-StrategyResult judge_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous,
-                              std::size_t thread_count);
+StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous,
+                                 std::size_t thread_count);
 // Writes summary.json and report.html. `results` is in the order of the spec.
 RunOutcome write_run_results(const RunArchive& archive, std::span<const StrategyResult> results,
                              std::span<const CounterValue> physical_counters, const StoredOutcome* previous);

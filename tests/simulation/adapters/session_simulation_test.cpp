@@ -4,7 +4,7 @@
 #include "adapters/drivers/order_loop.h"
 #include "adapters/drivers/replay_driver.h"
 #include "adapters/session/local_venue.h"
-#include "adapters/session/promise_protocol.h"
+#include "adapters/session/watermark_protocol.h"
 #include "base/counters.h"
 #include "feed/journal_slice_source.h"
 #include "feed/sequencer.h"

@@ -93,9 +93,9 @@ Session draw_session(Random& random, ByteSpan tape, std::size_t order_count, std
 }
 
 // Passes requests and results through their encoded form, as a gateway with remote engines does.
-void run_remote_exchange(SessionVenue& venue, std::span<const TimedOrder> orders, Timestamp promise,
+void run_remote_exchange(SessionVenue& venue, std::span<const TimedOrder> orders, Timestamp watermark,
                          SliceSource& slices) {
-  venue.begin_exchange(orders, promise);
+  venue.begin_exchange(orders, watermark);
   for (auto step = venue.advance_exchange(); step != SessionVenue::Step::kDone; step = venue.advance_exchange()) {
     const SliceView& slice = slices.get_slice(venue.get_slice_index());
     if (step == SessionVenue::Step::kNeedSlice) venue.provide_slice(slice.info, slice.listings);
@@ -130,36 +130,37 @@ class OracleTest : public testing::Test {
     std::span<const Report> expected = all_reports;
     std::span<const TimedOrder> orders = session.orders;
     std::string forecast_violation;  // A wrong report takes precedence over its forecast.
-    for (Timestamp promise = 0; !orders.empty() || venue.get_next_report_time() != kNever;) {
+    for (Timestamp watermark = 0; !orders.empty() || venue.get_next_report_time() != kNever;) {
       const auto batch = orders.first(std::min(orders.size(), random.draw_below(max_batch_size + 1)));
       orders = orders.subspan(batch.size());
       const Timestamp next_arrival_time = orders.empty() ? kNever : orders.front().arrival_time;
-      if (!batch.empty()) promise = batch.back().arrival_time;
+      if (!batch.empty()) watermark = batch.back().arrival_time;
       const Timestamp due_time = venue.get_next_report_time();
-      promise = std::clamp(draw_element(random, {promise, due_time - 1, due_time, kNever}), promise, next_arrival_time);
+      watermark =
+          std::clamp(draw_element(random, {watermark, due_time - 1, due_time, kNever}), watermark, next_arrival_time);
       venue.set_forecast_duration(orders.size() % 8 * kSecond);
       if (random.draw_boolean(0.5)) {
-        venue.run_exchange(batch, promise, slices);
+        venue.run_exchange(batch, watermark, slices);
       } else {
-        run_remote_exchange(venue, batch, promise, slices);
+        run_remote_exchange(venue, batch, watermark, slices);
       }
       slices.release_slices(venue.get_slice_index());
 
       for (const Report& report : venue.get_reports()) {
-        if (expected.empty() || report != expected.front() || report.timestamp > promise) {
-          return fmt::format("got {} at promise={}; expected {}", format_report_text(report), promise,
+        if (expected.empty() || report != expected.front() || report.timestamp > watermark) {
+          return fmt::format("got {} at watermark={}; expected {}", format_report_text(report), watermark,
                              expected.empty() ? "no report" : format_report_text(expected.front()));
         }
         expected = expected.subspan(1);
       }
-      if (!expected.empty() && expected.front().timestamp <= std::min(promise, next_arrival_time - 1)) break;
+      if (!expected.empty() && expected.front().timestamp <= std::min(watermark, next_arrival_time - 1)) break;
       if (random.draw_boolean(0.1)) venue = SessionVenue::restore_state(venue.save_state());
 
       if (!check_forecast(venue, expected, next_arrival_time) && forecast_violation.empty())
-        forecast_violation = fmt::format("wrong forecast at promise={}", promise);
+        forecast_violation = fmt::format("wrong forecast at watermark={}", watermark);
       const Timestamp actual_time = venue.get_next_report_time();
-      if (actual_time <= promise && actual_time != kNever) {
-        return fmt::format("next_report_time={} does not exceed promise={}", actual_time, promise);
+      if (actual_time <= watermark && actual_time != kNever) {
+        return fmt::format("next_report_time={} does not exceed watermark={}", actual_time, watermark);
       }
       // Only what precedes the next order is comparable.
       const Timestamp expected_time = std::min(next_arrival_time, expected.empty() ? kNever : expected[0].timestamp);
@@ -167,7 +168,7 @@ class OracleTest : public testing::Test {
           actual_time == slices.get_slice(venue.get_slice_index()).info.end_time || inexact_times.contains(actual_time);
       const Timestamp bounded_time = std::min(actual_time, next_arrival_time);
       if (bounded_time > expected_time || (bounded_time < expected_time && !may_be_early)) {
-        return fmt::format("next_report_time={} at promise={}; expected {}", actual_time, promise, expected_time);
+        return fmt::format("next_report_time={} at watermark={}; expected {}", actual_time, watermark, expected_time);
       }
     }
     return expected.empty() ? forecast_violation : "missing report " + format_report_text(expected.front());

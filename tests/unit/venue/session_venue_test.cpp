@@ -373,7 +373,7 @@ TEST_F(SessionVenueTest, KeepsTheEndOfAHoldThatOnlyAForecastHasSeen) {
   SessionVenue venue(limits_, 0, 0);
   venue.set_forecast_duration(100);
   venue.run_exchange(orders_, 10, slices);
-  for (const Timestamp promise : {30, 40}) venue.run_exchange({}, promise, slices);
+  for (const Timestamp watermark : {30, 40}) venue.run_exchange({}, watermark, slices);
   Lines actual;
   append_lines(actual, venue);
   EXPECT_EQ(actual, Lines({"40 filled #1 1@500 A"}));
@@ -423,7 +423,7 @@ TEST_F(SessionVenueTest, SessionThatStartsAfterTheTapeIsClosed) {
   EXPECT_EQ(venue.get_next_report_time(), kNever);
 }
 
-TEST_F(SessionVenueTest, RefusesBrokenPromisesAndDamagedCheckpoints) {
+TEST_F(SessionVenueTest, RefusesDecreasingWatermarksAndDamagedCheckpoints) {
   enter_order(10, 1, 'B', 1, 500);
   MemorySliceSource slices = create_slices(1000);
   EXPECT_THROW(SessionVenue(limits_, 11, 0).begin_exchange(orders_, 20), Error);

@@ -7,13 +7,13 @@
 
 namespace lomond {
 
-struct MachineBoard {
+struct NodeTable {
   std::array<std::array<std::atomic<Endpoint>, kServiceCount>, kMaxNodeCount> endpoints;
   std::array<InjectedFaults, kMaxNodeCount> faults;
 };
 
-// Nodes and workers inherit the board as this descriptor.
-inline constexpr int kBoardDescriptor = kFirstInheritedDescriptor;
+// Nodes and workers inherit the node table as this descriptor.
+inline constexpr int kNodeTableDescriptor = kFirstInheritedDescriptor;
 
 // How a node or a worker reaches the other nodes. Any thread may use it.
 class ClusterDirectory {
@@ -31,7 +31,7 @@ class ClusterDirectory {
  private:
   ClusterShape shape_;
   SecretKey key_;
-  SharedMapping board_;
+  SharedMapping node_table_;
 };
 
 }  // namespace lomond

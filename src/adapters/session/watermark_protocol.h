@@ -25,13 +25,13 @@ void append_reply(Bytes& output, const ExchangeReply& reply, std::uint64_t diges
 struct RequestParser {
   std::optional<VenueCheckpoint> checkpoint;
   std::vector<TimedOrder> orders;
-  Timestamp promise = 0;
+  Timestamp watermark = 0;
   Duration forecast_duration = 0;
   Timestamp arrival_time = 0;
 
   bool parse_packet(const soupbintcp::Packet& packet);
   ExchangeRequest get_request() const {
-    return {checkpoint ? &*checkpoint : nullptr, orders, promise, forecast_duration};
+    return {checkpoint ? &*checkpoint : nullptr, orders, watermark, forecast_duration};
   }
   void clear_request();
 };

@@ -1,4 +1,4 @@
-#include "parity/report/run_judge.h"
+#include "parity/report/run_evaluator.h"
 
 #include <fcntl.h>
 
@@ -21,7 +21,7 @@ std::size_t count_verdict_threads(const RunReader& run) {
 }  // namespace
 
 // Any thread may call any member.
-class RunJudge::Queue {
+class RunEvaluator::Queue {
  public:
   Queue(const RunArchive& archive, const StoredOutcome* previous)
       : strategies_(archive.get_spec().strategies),
@@ -35,7 +35,7 @@ class RunJudge::Queue {
     changed_.notify_one();
   }
 
-  // judge_waiting_strategies returns once none is waiting.
+  // evaluate_waiting_strategies returns once none is waiting.
   void close_queue(bool discard_waiting) {
     const std::scoped_lock lock(mutex_);
     is_closed_ = true;
@@ -43,8 +43,8 @@ class RunJudge::Queue {
     changed_.notify_all();
   }
 
-  // Reading can fail while a replica is down or repairs its disk. Such a strategy is judged again after the run.
-  void judge_waiting_strategies(const RunReader& run) {
+  // Reading can fail while a replica is down or repairs its disk. Such a strategy is evaluated again after the run.
+  void evaluate_waiting_strategies(const RunReader& run) {
     while (const std::optional<std::size_t> index = take_index()) {
       try {
         StrategyResult result = compute_result(run, *index);
@@ -76,7 +76,7 @@ class RunJudge::Queue {
   }
 
   StrategyResult compute_result(const RunReader& run, std::size_t index) const {
-    return judge_strategy(run, strategies_[index], previous_, get_core_count() / strategies_.size());
+    return evaluate_strategy(run, strategies_[index], previous_, get_core_count() / strategies_.size());
   }
 
   void publish_result(std::size_t index, StrategyResult result) {
@@ -95,22 +95,23 @@ class RunJudge::Queue {
   bool is_closed_ = false;
 };
 
-RunJudge::RunJudge(const RunArchive& archive, const StoredOutcome* previous, std::function<RunArchive()> open_archive)
+RunEvaluator::RunEvaluator(const RunArchive& archive, const StoredOutcome* previous,
+                           std::function<RunArchive()> open_archive)
     : archive_(archive),
       previous_(previous),
       open_archive_(std::move(open_archive)),
       queue_(std::make_shared<Queue>(archive, previous)) {}
 
-RunJudge::~RunJudge() { queue_->close_queue(true); }
+RunEvaluator::~RunEvaluator() { queue_->close_queue(true); }
 
-void RunJudge::start_strategy(std::size_t strategy_index) {
+void RunEvaluator::start_strategy(std::size_t strategy_index) {
   if (!running_reader_) running_reader_ = std::make_shared<const RunReader>(open_archive_());
   queue_->add_strategy(strategy_index);
   if (threads_.size() < count_verdict_threads(*running_reader_))
-    threads_.emplace_back([queue = queue_, run = running_reader_] { queue->judge_waiting_strategies(*run); });
+    threads_.emplace_back([queue = queue_, run = running_reader_] { queue->evaluate_waiting_strategies(*run); });
 }
 
-RunOutcome RunJudge::finish_run(const RunArchive& finished_run, std::span<const CounterValue> physical_counters) {
+RunOutcome RunEvaluator::finish_run(const RunArchive& finished_run, std::span<const CounterValue> physical_counters) {
   queue_->close_queue(false);
   threads_.clear();
   running_reader_.reset();

@@ -1,4 +1,4 @@
-#include "adapters/session/promise_protocol.h"
+#include "adapters/session/watermark_protocol.h"
 
 #include <sodium.h>
 
@@ -13,12 +13,12 @@ namespace {
 using soupbintcp::PacketType;
 
 // The first byte of a debug packet.
-constexpr char kRestoreTag = 'R';     // slice_index, promise
+constexpr char kRestoreTag = 'R';     // slice_index, watermark
 constexpr char kStateTag = 'B';       // A part of a checkpoint's state, in hexadecimal.
 constexpr char kArrivalTag = 'T';     // arrival_time of the following orders
-constexpr char kPromiseTag = 'P';     // promise, forecast_duration; ends a request
+constexpr char kWatermarkTag = 'P';   // watermark, forecast_duration; ends a request
 constexpr char kForecastTag = 'F';    // A forecast report's OUCH message, in hexadecimal.
-constexpr char kNextReportTag = 'N';  // promise, next_report_time, slice_index, digest, forecast end; ends a reply
+constexpr char kNextReportTag = 'N';  // watermark, next_report_time, slice_index, digest, forecast end; ends a reply
 
 constexpr std::size_t kHexadecimalPartSize = 16 << 10;
 
@@ -103,7 +103,7 @@ std::uint64_t digest_reply(std::uint64_t order_digest, const ExchangeReply& repl
 
 void append_request(Bytes& output, const ExchangeRequest& request) {
   if (request.checkpoint != nullptr) {
-    append_numbers(output, kRestoreTag, request.checkpoint->slice_index, request.checkpoint->promise);
+    append_numbers(output, kRestoreTag, request.checkpoint->slice_index, request.checkpoint->watermark);
     append_hexadecimal(output, kStateTag, request.checkpoint->state);
   }
   Timestamp arrival_time = -1;
@@ -115,7 +115,7 @@ void append_request(Bytes& output, const ExchangeRequest& request) {
     ouch::append_order(message, order.message);
     append_packet(output, PacketType::kUnsequencedData, message);
   }
-  append_numbers(output, kPromiseTag, request.promise, request.forecast_duration);
+  append_numbers(output, kWatermarkTag, request.watermark, request.forecast_duration);
 }
 
 void append_reply(Bytes& output, const ExchangeReply& reply, std::uint64_t digest) {
@@ -131,7 +131,7 @@ void append_reply(Bytes& output, const ExchangeReply& reply, std::uint64_t diges
     append_hexadecimal(output, kForecastTag, message);
   }
   append_hexadecimal(output, kStateTag, reply.state);
-  append_numbers(output, kNextReportTag, reply.promise, reply.next_report_time, reply.slice_index, digest,
+  append_numbers(output, kNextReportTag, reply.watermark, reply.next_report_time, reply.slice_index, digest,
                  reply.forecast.end_time);
 }
 
@@ -142,11 +142,11 @@ bool RequestParser::parse_packet(const soupbintcp::Packet& packet) {
     parse_numbers(packet.payload, arrival_time);
   } else if (has_tag(packet, kRestoreTag)) {
     checkpoint.emplace();
-    parse_numbers(packet.payload, checkpoint->slice_index, checkpoint->promise);
+    parse_numbers(packet.payload, checkpoint->slice_index, checkpoint->watermark);
   } else if (has_tag(packet, kStateTag) && checkpoint) {
     parse_hexadecimal(packet.payload, checkpoint->state);
-  } else if (has_tag(packet, kPromiseTag)) {
-    parse_numbers(packet.payload, promise, forecast_duration);
+  } else if (has_tag(packet, kWatermarkTag)) {
+    parse_numbers(packet.payload, watermark, forecast_duration);
     return true;
   }
   return false;
@@ -167,7 +167,7 @@ bool ReplyParser::parse_packet(const soupbintcp::Packet& packet) {
     parse_hexadecimal(packet.payload, message);
     reply.forecast.reports.push_back(ouch::parse_report(message));
   } else if (has_tag(packet, kNextReportTag)) {
-    parse_numbers(packet.payload, reply.promise, reply.next_report_time, reply.slice_index, digest,
+    parse_numbers(packet.payload, reply.watermark, reply.next_report_time, reply.slice_index, digest,
                   reply.forecast.end_time);
     return true;
   }

@@ -1,16 +1,16 @@
-#include "cluster/nodes/machine_board.h"
+#include "cluster/nodes/node_table.h"
 
 #include "journal/replicated_store.h"
 
 namespace lomond {
 
 ClusterDirectory::ClusterDirectory(const ClusterShape& shape, const SecretKey& key, NodeIndex node_index)
-    : shape_(shape), key_(key), board_(kBoardDescriptor, false) {
-  attach_injected_faults(board_.get_data<MachineBoard>()->faults.at(node_index));
+    : shape_(shape), key_(key), node_table_(kNodeTableDescriptor, false) {
+  attach_injected_faults(node_table_.get_data<NodeTable>()->faults.at(node_index));
 }
 
 EndpointResolver ClusterDirectory::get_resolver(Role role, std::uint32_t role_index, Service service) const {
-  const auto& endpoints = board_.get_data<MachineBoard>()->endpoints.at(get_node_index(shape_, role, role_index));
+  const auto& endpoints = node_table_.get_data<NodeTable>()->endpoints.at(get_node_index(shape_, role, role_index));
   return [&endpoint = endpoints[static_cast<std::size_t>(service)]] { return endpoint.load(); };
 }
 

@@ -1,21 +1,22 @@
-// Judges each strategy of a run as soon as its sessions are sealed, while the other strategies still run.
+// Evaluates each strategy of a run as soon as its sessions are sealed, while the other strategies still run.
 #pragma once
 
 #include "parity/report/run_verdicts.h"
 
 namespace lomond {
 
-class RunJudge {
+class RunEvaluator {
  public:
   // open_archive returns the running run with a readable journal. `previous` may be null.
-  RunJudge(const RunArchive& archive, const StoredOutcome* previous, std::function<RunArchive()> open_archive);
-  RunJudge(const RunJudge&) = delete;
-  RunJudge& operator=(const RunJudge&) = delete;
-  ~RunJudge();
+  RunEvaluator(const RunArchive& archive, const StoredOutcome* previous, std::function<RunArchive()> open_archive);
+  RunEvaluator(const RunEvaluator&) = delete;
+  RunEvaluator& operator=(const RunEvaluator&) = delete;
+  ~RunEvaluator();
 
-  // Judges the strategy on another thread, and appends the result to verdicts.jsonl. Requires that the feed is sealed.
+  // Evaluates the strategy on another thread, and appends the result to verdicts.jsonl. Requires that the feed is
+  // sealed.
   void start_strategy(std::size_t strategy_index);
-  // After the run has ended: judges the remaining strategies, and writes summary.json and report.html.
+  // After the run has ended: evaluates the remaining strategies, and writes summary.json and report.html.
   RunOutcome finish_run(const RunArchive& finished_run, std::span<const CounterValue> physical_counters);
 
  private:
