@@ -160,7 +160,8 @@ template <> struct Schema<HaltCause> : EnumSchema<
 template <> struct Schema<Halt> : StructSchema<Positional{3},
     Field<1, &Halt::cause>,
     Field<2, &Halt::event_index>,
-    Field<3, &Halt::reason>> {};
+    Field<3, &Halt::reason>,
+    Field<4, &Halt::is_at_input>> {};
 
 template <> struct Schema<SessionEnd> : StructSchema<Positional{4},
     Field<1, &SessionEnd::halt>,

@@ -18,4 +18,10 @@ class HaltError : public Error {
   HaltCause cause_;
 };
 
+// A halt during the handling of an input.
+class InputHaltError : public HaltError {
+ public:
+  explicit InputHaltError(const HaltError& error) : HaltError(error) {}
+};
+
 }  // namespace lomond

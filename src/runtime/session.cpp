@@ -32,8 +32,10 @@ SessionEnd run_session(const SessionSetup& setup, JournalStore& store, SliceSour
     session.start_or_recover(slices);
     driver.drive_session();
     return session.finish_session();
+  } catch (const InputHaltError& error) {
+    return session.halt_session(error.get_cause(), error.what(), true);
   } catch (const HaltError& error) {
-    return session.halt_session(error.get_cause(), error.what());
+    return session.halt_session(error.get_cause(), error.what(), false);
   }
 }
 
@@ -272,8 +274,10 @@ void Session::check_recovered_outputs() {
   const auto expected_end =
       std::ranges::find_if(expected_outputs_, [&](const Output& output) { return output.input_count > input_count_; });
   if (!std::equal(outputs.begin(), outputs.end(), expected_outputs_.begin(), expected_end)) {
-    input_count_ -= input_count_ > 0 ? 1 : 0;
-    throw HaltError(HaltCause::kNondeterminism, "after a restart, the same inputs produced other outputs");
+    const HaltError error(HaltCause::kNondeterminism, "after a restart, the same inputs produced other outputs");
+    if (input_count_ == 0) throw HaltError(error);
+    --input_count_;
+    throw InputHaltError(error);
   }
   if (outputs.empty()) return;
   for (const Output& output : outputs) digest_output(encode_output(output));
@@ -294,8 +298,9 @@ SessionEnd Session::finish_session() {
   return end;
 }
 
-SessionEnd Session::halt_session(HaltCause cause, const std::string& reason) {
-  SessionEnd end{Halt{cause, input_count_, reason}, {}, runner_ ? get_orders().get_totals() : TradingTotals{}};
+SessionEnd Session::halt_session(HaltCause cause, const std::string& reason, bool is_at_input) {
+  SessionEnd end{Halt{cause, input_count_, reason, is_at_input}};
+  if (runner_) end.totals = get_orders().get_totals();
   end.restored_event_indices = restored_event_indices_;
   if (!is_recovering_) {
     // Without the digest, an input that was lost after the last mark would be attributed to the strategy.

@@ -82,7 +82,7 @@ class Session {
   void check_recovered_outputs();
   Mark make_mark();
   SessionEnd finish_session();
-  SessionEnd halt_session(HaltCause cause, const std::string& reason);
+  SessionEnd halt_session(HaltCause cause, const std::string& reason, bool is_at_input);
 
   const SessionSetup& setup_;
   JournalStore& store_;

@@ -171,6 +171,7 @@ struct Halt {
   HaltCause cause = HaltCause::kStrategyFailure;
   std::uint64_t event_index = 0;
   std::string reason;
+  bool is_at_input = true;  // The session halted while it handled the input with that index, and not before it.
 };
 
 // The last entry. After a halt, `mark` has only input_count and input_digest, or is zero if the halt was in recovery.

@@ -23,24 +23,24 @@ std::string truncate_exception_text(std::string_view text) {
 }
 
 // Converts the current exception, which ended the monitor's current call.
-[[noreturn]] void throw_call_failure(CallMonitor& monitor, const std::string& call) {
+HaltError convert_call_failure(CallMonitor& monitor, const std::string& call) {
   try {
     throw;
   } catch (const HaltError& error) {
     monitor.end_call();
-    throw HaltError(error.get_cause(), "{}, in {}", error.what(), call);
+    return HaltError(error.get_cause(), "{}, in {}", error.what(), call);
   } catch (const std::exception& error) {
     const std::string text = truncate_exception_text(error.what());  // what() can be the strategy's code too.
     monitor.end_call();
-    throw HaltError(HaltCause::kStrategyFailure, "exception in {}: {}", call, text);
+    return HaltError(HaltCause::kStrategyFailure, "exception in {}: {}", call, text);
   } catch (...) {
     monitor.end_call();
-    throw HaltError(HaltCause::kStrategyFailure, "exception of unknown type in {}", call);
+    return HaltError(HaltCause::kStrategyFailure, "exception of unknown type in {}", call);
   }
 }
 
-[[noreturn]] void throw_fatal_call(const CallMonitor& monitor, const std::string& call) {
-  throw HaltError(monitor.fatal_cause, "{}, in {}", monitor.fatal_reason.data(), call);
+HaltError make_fatal_call_error(const CallMonitor& monitor, const std::string& call) {
+  return HaltError(monitor.fatal_cause, "{}, in {}", monitor.fatal_reason.data(), call);
 }
 
 }  // namespace
@@ -51,7 +51,7 @@ std::unique_ptr<Strategy> construct_strategy(const std::function<std::unique_ptr
   if (monitor.fatal_call == CallMonitor::kFirstCall) {
     throw HaltError(monitor.fatal_cause, "{}", monitor.fatal_reason.data());
   }
-  if (monitor.fatal_call == kCall) throw_fatal_call(monitor, describe_call(kCall));
+  if (monitor.fatal_call == kCall) throw make_fatal_call_error(monitor, describe_call(kCall));
   monitor.begin_call(kCall);
   try {
     std::unique_ptr<Strategy> strategy = create_strategy();
@@ -61,7 +61,7 @@ std::unique_ptr<Strategy> construct_strategy(const std::function<std::unique_ptr
     monitor.end_call();
     throw HaltError(HaltCause::kStrategyFailure, "{}", truncate_exception_text(error.what()));
   } catch (...) {
-    throw_call_failure(monitor, describe_call(kCall));
+    throw convert_call_failure(monitor, describe_call(kCall));
   }
 }
 
@@ -86,25 +86,25 @@ void StrategyRunner::call_strategy(CallKind kind, const std::function<void()>& c
   const std::uint64_t event_index = context_.get_input_count();
   const CallId call_id = make_call_id(kind, event_index);
   if (call_id == monitor_.fatal_call || (kind == CallKind::kStop && event_index >= fatal_event_index_)) {
-    throw_fatal_call(monitor_, describe_call(monitor_.fatal_call));
+    throw make_fatal_call_error(monitor_, describe_call(monitor_.fatal_call));
   }
   monitor_.begin_call(call_id);
   try {
     call();
   } catch (...) {
-    throw_call_failure(monitor_, describe_call(call_id));
+    throw convert_call_failure(monitor_, describe_call(call_id));
   }
   monitor_.end_call();
 }
 
 void StrategyRunner::throw_callback_failure(const Input& input) {
-  throw_call_failure(monitor_, "the callback for " + describe_input(input));
+  throw InputHaltError(convert_call_failure(monitor_, "the callback for " + describe_input(input)));
 }
 
 void StrategyRunner::throw_earlier_failure(const Input& input) const {
   const CallId call = monitor_.fatal_call;
-  throw_fatal_call(monitor_, get_call_kind(call) == CallKind::kInput ? "the callback for " + describe_input(input)
-                                                                     : describe_call(call));
+  if (get_call_kind(call) != CallKind::kInput) throw make_fatal_call_error(monitor_, describe_call(call));
+  throw InputHaltError(make_fatal_call_error(monitor_, "the callback for " + describe_input(input)));
 }
 
 void StrategyRunner::dispatch_timer(TimerId timer_id) {
