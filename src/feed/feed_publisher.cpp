@@ -1,6 +1,7 @@
 #include "feed/feed_publisher.h"
 
 #include "base/error.h"
+#include "base/planted_bug.h"
 
 namespace lomond {
 
@@ -146,7 +147,7 @@ Timestamp FeedPublisher::send_multicast(Timestamp now) {
 }
 
 void FeedPublisher::send_logged_packet(Endpoint endpoint, const LoggedPacket& packet) {
-  if (packet.blocks.size() > kMaxBlocksSize || packet.is_lost) return;
+  if (packet.blocks.size() > kMaxBlocksSize || (is_bug_planted("lose_feed_range") && packet.is_lost)) return;
   output_.send_packet(endpoint, {session_fields_[packet.partition], packet.first_sequence, packet.message_count},
                       packet.blocks);
 }

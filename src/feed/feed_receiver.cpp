@@ -4,13 +4,17 @@
 #include "base/planted_bug.h"
 
 namespace lomond {
+namespace {
+
+Bytes::iterator find_second_message(Bytes& chunk) {
+  return chunk.begin() + static_cast<std::ptrdiff_t>(wire::get_frame_size(chunk));
+}
+
+}  // namespace
 
 FeedReceiver::FeedReceiver(ReceiverConfig config, ReceiverOutput& output)
     : config_(std::move(config)), output_(output) {
   LOMOND_CHECK(config_.credit >= 4, "credit={}", config_.credit);
-  if (is_bug_planted("skip_gap")) planted_bug_ = PlantedBug::kSkipGap;
-  if (is_bug_planted("duplicate_feed_message")) planted_bug_ = PlantedBug::kDuplicateMessage;
-  if (is_bug_planted("reorder_feed_messages")) planted_bug_ = PlantedBug::kReorderMessages;
 }
 
 FeedReceiver::Session& FeedReceiver::get_session(PartitionId partition) {
@@ -147,7 +151,7 @@ void FeedReceiver::request_range(Gap& gap, SequenceRange missing, Timestamp now)
   Session& session = get_session(gap.partition);
   const auto count =
       static_cast<std::uint16_t>(std::min<std::uint64_t>(missing.end - missing.first, moldudp64::kMaxMessageCount));
-  if (planted_bug_ == PlantedBug::kSkipGap) return store_messages(session, missing.first, count, {});
+  if (is_bug_planted("skip_gap")) return store_messages(session, missing.first, count, {});
 
   if (std::exchange(gap.requested_sequence, missing.first) != missing.first) gap.attempt_count = 0;
   gap.request_time = now;
@@ -186,7 +190,8 @@ FeedReceiver::ChunkResult FeedReceiver::take_chunk(const ChunkInfo& info, Timest
     chunk.reserve(info.byte_count);
     session.messages.take_messages(range.end, chunk);
     buffer_size_ -= chunk.size();
-    apply_planted_bug(chunk);
+    if (is_bug_planted("duplicate_feed_message")) append_bytes(chunk, Bytes(chunk.begin(), find_second_message(chunk)));
+    if (is_bug_planted("reorder_feed_messages")) std::ranges::rotate(chunk, find_second_message(chunk));
     if (info.matches_bytes(chunk)) return chunk;
     if (std::exchange(session.replay_end, range.end) != range.end) {
       session.messages.rewind_to(range.first);
@@ -207,12 +212,6 @@ std::vector<RecoveredGap> FeedReceiver::take_recovered_gaps(const ChunkInfo& inf
   std::ranges::copy_if(gaps, std::back_inserter(reached_gaps), is_reached);
   std::erase_if(gaps, is_reached);
   return reached_gaps;
-}
-
-void FeedReceiver::apply_planted_bug(Bytes& chunk) const {
-  const auto second_message = chunk.begin() + static_cast<std::ptrdiff_t>(wire::get_frame_size(chunk));
-  if (planted_bug_ == PlantedBug::kDuplicateMessage) append_bytes(chunk, Bytes(chunk.begin(), second_message));
-  if (planted_bug_ == PlantedBug::kReorderMessages) std::ranges::rotate(chunk, second_message);
 }
 
 }  // namespace lomond

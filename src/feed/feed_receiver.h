@@ -81,8 +81,6 @@ class FeedReceiver {
     Timestamp retry_time = 0;  // kNever while a TCP replay is outstanding.
   };
 
-  enum class PlantedBug : std::uint8_t { kNone, kSkipGap, kDuplicateMessage, kReorderMessages };
-
   Session& get_session(PartitionId partition);
   bool can_store(const Session& session, FeedSequence sequence) const;
   void store_messages(Session& session, FeedSequence first_sequence, std::uint16_t message_count, ByteSpan blocks);
@@ -92,7 +90,6 @@ class FeedReceiver {
   void send_subscription();
   void request_range(Gap& gap, SequenceRange missing, Timestamp now);
   void fail_session(PartitionId partition, SequenceRange range, std::string_view reason);
-  void apply_planted_bug(Bytes& chunk) const;
 
   ReceiverConfig config_;
   ReceiverOutput& output_;
@@ -104,7 +101,6 @@ class FeedReceiver {
   bool is_connected_ = false;
   bool is_subscription_due_ = false;
   bool has_unrequested_gaps_ = false;
-  PlantedBug planted_bug_ = PlantedBug::kNone;
   Counter& gap_requests_ = get_counter("gap_requests");
   Counter& tcp_replays_ = get_counter("tcp_replays");
 };

@@ -13,8 +13,7 @@ Timestamp get_first_timestamp(const LoggedPacket* packet) {
 
 }  // namespace
 
-PacketLog::PacketLog(const PartitionSet& partitions, const Catalog& catalog)
-    : next_slice_(catalog.get_slice_count()), is_range_loss_pending_(is_bug_planted("lose_feed_range")) {
+PacketLog::PacketLog(const PartitionSet& partitions, const Catalog& catalog) : next_slice_(catalog.get_slice_count()) {
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
     if (partitions[partition]) sessions_[partition].first_sequence = catalog.get_next_sequence(partition);
   }
@@ -48,7 +47,8 @@ void PacketLog::add_packets(const ChunkInfo& info, ByteSpan blocks, Timestamp du
   for (FeedSequence sequence = info.first_sequence; !blocks.empty();) {
     const auto prefix = moldudp64::find_block_prefix(blocks, std::max(kMaxBlocksSize, wire::get_frame_size(blocks)));
     LOMOND_CHECK(prefix.count > 0, "message {} of partition {} is truncated", sequence, info.partition);
-    const bool is_lost = info.partition == 1 && next_slice_ == 2 && std::exchange(is_range_loss_pending_, false);
+    const bool is_lost =
+        is_bug_planted("lose_feed_range") && info.partition == 1 && next_slice_ == 2 && sequence == info.first_sequence;
     packets_.push_back({info.partition, prefix.count, is_lost, sequence, due_time, prefix.blocks});
     session.packets.push_back(&packets_.back());
     sequence += prefix.count;
@@ -84,7 +84,8 @@ Timestamp PacketLog::get_next_due_time() const {
 bool PacketLog::is_forgotten(PartitionId partition, FeedSequence sequence) const {
   const Session& session = sessions_.at(partition);
   const auto position = session.find_packet(sequence);
-  return sequence < session.first_sequence || (position != session.packets.end() && (*position)->is_lost);
+  return sequence < session.first_sequence ||
+         (is_bug_planted("lose_feed_range") && position != session.packets.end() && (*position)->is_lost);
 }
 
 std::uint16_t PacketLog::copy_messages(PartitionId partition, FeedSequence first_sequence, std::uint16_t max_count,
@@ -94,7 +95,7 @@ std::uint16_t PacketLog::copy_messages(PartitionId partition, FeedSequence first
   std::uint16_t count = 0;
   for (auto position = session.find_packet(first_sequence); position != session.packets.end(); ++position) {
     const LoggedPacket& packet = **position;
-    if (packet.due_time > tape_time_ || packet.is_lost) break;
+    if (packet.due_time > tape_time_ || (is_bug_planted("lose_feed_range") && packet.is_lost)) break;
     ByteSpan blocks = packet.blocks;
     const auto skip_count = static_cast<std::uint16_t>(first_sequence + count - packet.first_sequence);
     blocks = blocks.subspan(moldudp64::find_block_prefix(blocks, blocks.size(), skip_count).blocks.size());

@@ -82,7 +82,6 @@ class PacketLog {
   std::deque<LoggedPacket> packets_;
   std::map<PartitionId, Session> sessions_;
   SliceIndex next_slice_;
-  bool is_range_loss_pending_;
   std::uint64_t first_index_ = 0;
   std::uint64_t due_end_index_ = 0;
   Timestamp tape_time_ = -1;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/planted_bug.h"
 
 namespace lomond::journal {
 
@@ -11,6 +12,7 @@ Replica::Replica(int replica_index, std::uint64_t incarnation, Storage& storage,
       peer_indices_{(replica_index + 1) % kReplicaCount, (replica_index + 2) % kReplicaCount},
       storage_(storage),
       network_(network) {
+  if (is_bug_planted("vote_before_recovery")) is_serving_ = true;
   incarnations_.at(replica_index) = incarnation;
   for (StoredStream& stored : storage.get_streams()) register_stream(stored);
   storage.set_flush_handler([this](StoredStream& stored) { acknowledge_flush(streams_[stored.index]); });
@@ -53,7 +55,7 @@ void Replica::handle_disconnect(ConnectionId connection_id) {
 }
 
 void Replica::finish_batch() {
-  if (!has_early_acknowledgement_bug_) storage_.flush_changes();
+  if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes();
   if (!is_serving_) finish_recovery();
   if (std::exchange(are_transfers_due_, false)) request_transfers();
   request_resends();
@@ -244,7 +246,7 @@ void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBa
 
 void Replica::save_stream(Stream& stream) {
   storage_.save_stream(stream.stored);
-  if (has_early_acknowledgement_bug_) {
+  if (is_bug_planted("acknowledge_before_flush")) {
     stream.stored.flushed_fence = stream.state.fence_epoch;
     stream.stored.flushed_position = stream.state.get_position();
     changed_streams_.push_back(stream.stored.index);

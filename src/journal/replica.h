@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 
-#include "base/planted_bug.h"
 #include "journal/messages.h"
 #include "journal/storage.h"
 #include "lomond/types.h"
@@ -147,8 +146,7 @@ class Replica {
   Storage& storage_;
   ReplicaNetwork& network_;
   Incarnations incarnations_{};
-  bool is_serving_ = is_bug_planted("vote_before_recovery");
-  bool has_early_acknowledgement_bug_ = is_bug_planted("acknowledge_before_flush");
+  bool is_serving_ = false;
   std::uint64_t tick_ = 0;
 
   std::deque<Stream> streams_;  // Parallel to Storage::get_streams.

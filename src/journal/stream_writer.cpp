@@ -4,6 +4,7 @@
 
 #include "base/counters.h"
 #include "base/error.h"
+#include "base/planted_bug.h"
 
 namespace lomond::journal {
 namespace {
@@ -55,7 +56,7 @@ void StreamWriter::handle_reply(int replica_index, const Reply& reply) {
   if (const auto* flush = std::get_if<FlushReply>(&reply)) {
     if (flush->epoch_number != epoch_.number) return;
     replica.flushed_length = flush->length;
-    if (has_single_acknowledgement_bug_) commit_prefix(flush->length);
+    if (is_bug_planted("commit_on_one_acknowledgement")) commit_prefix(flush->length);
   } else if (const auto* resend = std::get_if<ResendReply>(&reply)) {
     replica.sent_length = std::min(replica.sent_length, resend->length);
   } else if (const auto* state = std::get_if<StateReply>(&reply); state && state->requested_epoch == epoch_) {

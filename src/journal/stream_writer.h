@@ -1,7 +1,6 @@
 // The state machine of a stream's writer: fence a quorum, adopt its greatest log, and append.
 #pragma once
 
-#include "base/planted_bug.h"
 #include "journal/group_client.h"
 #include "journal/record_queue.h"
 
@@ -70,7 +69,6 @@ class StreamWriter final : public ClientSession {
   std::size_t uncommitted_size_ = 0;
   Duration adoption_timeout_ = 100 * kMillisecond;
   Timestamp adoption_deadline_ = kNever;
-  bool has_single_acknowledgement_bug_ = is_bug_planted("commit_on_one_acknowledgement");
 };
 
 }  // namespace lomond::journal

@@ -202,9 +202,9 @@ class SessionVenue::Implementation {
     } else if (report.type == ReportType::kFilled) {
       report.reference = ++last_match_number;
       if (report.reference != kPlantedBugMatchNumber) return;
-      if (has_wrong_fill_price_bug_) report.price += kCent;
-      if (has_fill_twice_bug_) reports.push_back(report);
-      if (has_missing_fill_bug_) reports.pop_back();
+      if (is_bug_planted("wrong_fill_price")) report.price += kCent;
+      if (is_bug_planted("fill_twice")) reports.push_back(report);
+      if (is_bug_planted("missing_fill")) reports.pop_back();
     }
   }
 
@@ -243,10 +243,6 @@ class SessionVenue::Implementation {
   std::uint32_t next_order_index_ = 0;
   bool is_awaiting_results_ = false;
   std::vector<Report> reports_;
-
-  const bool has_fill_twice_bug_ = is_bug_planted("fill_twice");
-  const bool has_wrong_fill_price_bug_ = is_bug_planted("wrong_fill_price");
-  const bool has_missing_fill_bug_ = is_bug_planted("missing_fill");
 };
 
 SessionVenue::SessionVenue(const VenueLimits& limits, Timestamp start_time, SliceIndex first_slice,

@@ -1,5 +1,8 @@
 #include "base/planted_bug.h"
 
+#include <sys/prctl.h>
+
+#include <array>
 #include <cstdlib>
 #include <fstream>
 #include <string>
@@ -15,11 +18,18 @@ bool is_strategy_process() {
   return subcommand == "internal-worker" || subcommand == "internal-backtest";
 }
 
+bool is_live_worker() {
+  std::array<char, 16> thread_name{};
+  prctl(PR_GET_NAME, thread_name.data());
+  return std::string_view(thread_name.data()) == "lomond-live";
+}
+
 }  // namespace
 
 bool is_bug_planted(std::string_view name) {
   const char* planted_name = std::getenv("LOMOND_PLANTED_BUG");
   if (planted_name == nullptr || name != planted_name) return false;
+  if (name == "late_report") return is_live_worker();
   // A venue bug on both paths would be no divergence.
   const bool is_venue_bug = name == "wrong_fill_price" || name == "missing_fill" || name == "fill_twice";
   return !is_venue_bug || !is_strategy_process();

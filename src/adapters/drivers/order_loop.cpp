@@ -1,5 +1,7 @@
 #include "adapters/drivers/order_loop.h"
 
+#include "base/planted_bug.h"
+
 namespace lomond {
 namespace {
 
@@ -53,7 +55,7 @@ Timestamp OrderLoop::get_arrival_time(Timestamp send_time) const {
 Timestamp OrderLoop::get_delivery_time(std::uint64_t sequence, Timestamp venue_time,
                                        Timestamp previous_delivery_time) const {
   return timing_.get_delivery_time(sequence, venue_time, previous_delivery_time) +
-         (sequence == late_report_sequence_ ? 50 * kMillisecond : 0);
+         (is_bug_planted("late_report") && sequence == 5 ? 50 * kMillisecond : 0);
 }
 
 // Returns the earliest delivery time of a report that the session does not have yet.

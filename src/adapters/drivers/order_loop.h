@@ -6,20 +6,20 @@
 
 namespace lomond {
 
-class OrderLoop final : public VenueClient {
+class OrderLoop : public VenueClient {
  public:
   // With `recorded`, reproduces a wall-clock session in virtual time.
   OrderLoop(const SessionConfig& config, VenueLink& link, const RecordedEnvironment* recorded = nullptr)
       : VenueClient(config, link), timing_(config, recorded), recorded_(recorded) {}
 
   void drive_session() override;
-  // Delivers one report later than the environment allows, to test that the verdict is `adapter`.
-  void plant_late_report(std::uint64_t sequence) { late_report_sequence_ = sequence; }
+
+ protected:
+  Timestamp get_delivery_time(std::uint64_t sequence, Timestamp venue_time,
+                              Timestamp previous_delivery_time) const override;
 
  private:
   Timestamp get_arrival_time(Timestamp send_time) const override;
-  Timestamp get_delivery_time(std::uint64_t sequence, Timestamp venue_time,
-                              Timestamp previous_delivery_time) const override;
   SliceIndex get_first_slice() const override { return get_feed_slice(); }
   SliceIndex get_feed_slice() const override { return session_->get_queue().get_feed().get_slice_index(); }
   void retain_slices(SliceIndex index) override { session_->get_queue().get_feed().retain_slices(index); }
@@ -31,7 +31,6 @@ class OrderLoop final : public VenueClient {
   const RecordedEnvironment* recorded_;
   Timestamp last_order_time_ = 0;  // Of an exchange with orders.
   Duration mean_order_interval_ = 0;
-  std::uint64_t late_report_sequence_ = UINT64_MAX;
 };
 
 }  // namespace lomond

@@ -1,6 +1,7 @@
 #include "adapters/session/venue_client.h"
 
 #include "base/counters.h"
+#include "base/planted_bug.h"
 #include "runtime/halt_error.h"
 
 namespace lomond {
@@ -153,7 +154,7 @@ bool VenueClient::save_reports(std::span<const Report> reports) {
     forecast.reports.push_back(session_->get_orders().identify_report(report, delivery_time));
   }
   saved_reports_.assign(forecast.reports.rbegin(), forecast.reports.rend());
-  if (!has_unsaved_forecast_bug_) session_->add_entry(forecast_entry_);
+  if (!is_bug_planted("unsaved_forecast")) session_->add_entry(forecast_entry_);
   return true;
 }
 

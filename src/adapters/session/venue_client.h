@@ -3,7 +3,6 @@
 #pragma once
 
 #include "adapters/session/venue_log.h"
-#include "base/planted_bug.h"
 #include "runtime/session.h"
 
 namespace lomond {
@@ -75,8 +74,6 @@ class VenueClient : public SessionDriver {
   // Kept for their capacity.
   std::vector<Report> predicted_reports_;
   SessionEntry forecast_entry_ = SavedForecast{};
-
-  const bool has_unsaved_forecast_bug_ = is_bug_planted("unsaved_forecast");
 };
 
 }  // namespace lomond

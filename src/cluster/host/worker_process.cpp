@@ -11,7 +11,6 @@
 #include "adapters/session/local_venue.h"
 #include "adapters/session/remote_venue.h"
 #include "base/log.h"
-#include "base/planted_bug.h"
 #include "cluster/host/worker_pool.h"
 #include "cluster/host/worker_scheduler.h"
 #include "cluster/nodes/feed_network.h"
@@ -100,7 +99,6 @@ class Worker {
       OrderLoop loop(launch_.config, venue);
       LocalVenue predictor(launch_.config, slices_);
       loop.set_predictor(predictor);
-      if (is_bug_planted("late_report")) loop.plant_late_report(5);
       run_session(setup, store_, slices_, loop, get_page().monitor);
     }
   }

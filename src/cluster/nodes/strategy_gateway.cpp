@@ -15,9 +15,7 @@ StrategyGateway::StrategyGateway(EventLoop& loop, FileDescriptor socket, const N
       launch_(launch),
       router_(router),
       clock_(clock),
-      listener_(loop, std::move(socket), [this](FileDescriptor client) { accept_connection(std::move(client)); }),
-      drops_report_(is_bug_planted("drop_report")),
-      duplicates_report_(is_bug_planted("duplicate_report")) {}
+      listener_(loop, std::move(socket), [this](FileDescriptor client) { accept_connection(std::move(client)); }) {}
 
 void StrategyGateway::accept_connection(FileDescriptor socket) {
   const auto session = sessions_.emplace(sessions_.end());
@@ -77,10 +75,11 @@ void StrategyGateway::send_reply(OrderSession& session, const ExchangeReply* rep
   session.request.clear_request();
   const std::uint64_t digest = digest_reply(session.order_digest, *reply);
   ExchangeReply defective_reply;
-  if ((drops_report_ || duplicates_report_) && !reply->reports.empty() &&
+  if ((is_bug_planted("drop_report") || is_bug_planted("duplicate_report")) && !reply->reports.empty() &&
       session.reply_count++ == kDefectiveReplyIndex) {
     reply = &(defective_reply = *reply);
-    defective_reply.reports.resize(reply->reports.size() + (drops_report_ ? -1 : 1), reply->reports.back());
+    defective_reply.reports.resize(reply->reports.size() + (is_bug_planted("drop_report") ? -1 : 1),
+                                   reply->reports.back());
   }
   append_reply(session.connection->get_output(), *reply, digest);
 }

@@ -41,8 +41,6 @@ class StrategyGateway {
   const TapeClock& clock_;
   std::list<OrderSession> sessions_;
   Listener listener_;
-  bool drops_report_;
-  bool duplicates_report_;
 };
 
 }  // namespace lomond

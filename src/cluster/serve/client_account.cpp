@@ -29,8 +29,7 @@ ClientAccount::ClientAccount(const ClientServices& services, JournalStore& store
       stream_(get_session_stream("live", username)),
       session_(make_session_config(services.launch.plan.record.spec, username), services.launch.directory),
       sink_(store.open_sink(stream_, StreamClass::kDependent)),
-      exchange_timer_(services.loop, [this] { begin_exchange(); }),
-      replies_before_commit_(is_bug_planted("reply_before_commit")) {
+      exchange_timer_(services.loop, [this] { begin_exchange(); }) {
   if (sink_->get_record_count() == 0) {
     sink_->append_record(encode_session_header({make_session_config(services.launch.plan.record.spec, username)}));
     return;
@@ -85,8 +84,8 @@ void ClientAccount::handle_reply(const ExchangeReply* reply) {
     const auto on_commit = [this, point = describe_session(), size = record.size()] { handle_commit(point, size); };
     uncommitted_size_ += record.size();
     services_.journal.submit_commit({sink_.get(), std::move(record), session_.is_ended(),
-                                     replies_before_commit_ ? EventLoop::Callback([] {}) : on_commit});
-    if (replies_before_commit_) on_commit();
+                                     is_bug_planted("reply_before_commit") ? EventLoop::Callback([] {}) : on_commit});
+    if (is_bug_planted("reply_before_commit")) on_commit();
   }
   schedule_exchange();
 }

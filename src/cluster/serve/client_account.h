@@ -58,7 +58,6 @@ class ClientAccount {
   CommitPoint commit_point_;
   std::size_t uncommitted_size_ = 0;
   bool is_idle_ = false;  // It has started, and no exchange is running.
-  bool replies_before_commit_;
 };
 
 }  // namespace lomond

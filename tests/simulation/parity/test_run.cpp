@@ -210,6 +210,19 @@ SessionSetup make_setup(const std::string& path, const SessionHeader& header, Pl
           path == "live"};
 }
 
+// Delivers one report later than the environment allows.
+struct DefectiveOrderLoop final : OrderLoop {
+  using OrderLoop::OrderLoop;
+
+  Timestamp get_delivery_time(std::uint64_t sequence, Timestamp venue_time,
+                              Timestamp previous_delivery_time) const override {
+    return OrderLoop::get_delivery_time(sequence, venue_time, previous_delivery_time) +
+           (sequence == late_report_sequence ? 50 * kMillisecond : 0);
+  }
+
+  std::uint64_t late_report_sequence = UINT64_MAX;
+};
+
 }  // namespace
 
 TestTape::TestTape(std::uint64_t seed, std::uint64_t message_count, std::uint32_t slice_messages,
@@ -260,8 +273,8 @@ SessionResult TestRun::run_path(const std::string& path, const SessionConfig& co
   if (is_wall_clock) timing_config.environment_seed = mix_bits(config.environment_seed + 1);
   const RecordedEnvironment stamps =
       is_wall_clock ? draw_delivery_stamps(tape_, timing_config, plant) : RecordedEnvironment();
-  OrderLoop loop(timing_config, venue, is_wall_clock ? &stamps : nullptr);
-  if (plant.defect == kLateReport) loop.plant_late_report(plant.ordinal);
+  DefectiveOrderLoop loop(timing_config, venue, is_wall_clock ? &stamps : nullptr);
+  if (plant.defect == kLateReport) loop.late_report_sequence = plant.ordinal;
   StampingDriver stamping_loop(loop, timing_config, plant,
                                [&](std::uint64_t index) { result.logged_event_index = index; });
   result.end = run_session(setup, sessions_, strategy_slices,
