@@ -88,7 +88,7 @@ void write_feed(const RunArchive& archive, bool validate_orders) {
                  .slice_messages = spec.cluster.slice_messages,
                  .checkpoint_slices = spec.cluster.checkpoint_slices,
                  .thread_count = std::min<std::size_t>(get_core_count(), 8),
-                 .end_time = spec.clock == ClockMode::kWall ? spec.wall.end_time : kNever,
+                 .end_time = spec.get_clock_config().end_time,
                  .compression = is_small ? ChunkCompression::kNone : ChunkCompression::kColumnar,
                  .validate_orders = validate_orders,
                  .max_chunk_size = kBacktestChunkSize});

@@ -7,7 +7,7 @@ namespace lomond {
 InputQueue::InputQueue(const SessionHeader& header, SliceSource& slices, QueuePosition position)
     : environment_(header.config),
       clock_offset_(header.config.environment.clock_offset),
-      is_stamped_(header.config.clock == ClockMode::kWall),
+      is_stamped_(header.config.has_stamps()),
       is_replay_(header.is_replay),
       position_(std::move(position)),
       feed_(header.config.strategy, slices, position_.next_key, header.rules) {

@@ -79,9 +79,11 @@ struct SessionConfig {
   VenueLimits limits;
   EnvironmentConfig environment;
   std::uint64_t environment_seed = 0;
-  ClockMode clock = ClockMode::kVirtual;  // With kWall, the stream's stamps replace the environment's delays.
-  std::string delay_name;                 // If not empty, it selects the random delays instead of the strategy's name.
+  ClockMode clock = ClockMode::kVirtual;
+  std::string delay_name;  // If not empty, it selects the random delays instead of the strategy's name.
 
+  // Whether times that the stream records replace the environment's delays.
+  bool has_stamps() const { return clock == ClockMode::kWall; }
   const std::string& get_delay_name() const { return delay_name.empty() ? strategy.name : delay_name; }
   bool operator==(const SessionConfig&) const = default;
 };

@@ -120,7 +120,7 @@ StrategyTemplate parse_strategy_defaults(const TomlValue& root, const RunSpec& s
   SessionConfig session;
   session.strategy.symbols.is_all = true;
   session.strategy.seed = session.environment_seed = spec.seed;
-  if (spec.clock == ClockMode::kWall) session.strategy.start_time = spec.wall.start_time;
+  session.strategy.start_time = spec.get_clock_config().start_time;
   StrategyTemplate defaults{{.sim = session, .live = session}};
   defaults.strategy.live.clock = spec.clock;
   apply_inherited_tables(root, defaults);

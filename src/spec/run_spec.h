@@ -108,6 +108,9 @@ struct RunSpec {
   double feed_loss = 0;  // Of the run's live environment. The live path drops this share of packets too.
   std::vector<StrategySpec> strategies;
   std::vector<OutsideSession> sessions;
+
+  // Returns `wall` if it applies to the run, and otherwise the defaults, which cover the whole tape.
+  WallClockConfig get_clock_config() const { return clock == ClockMode::kWall ? wall : WallClockConfig(); }
 };
 
 SharedInputSet list_shared_inputs(const RunSpec& spec);

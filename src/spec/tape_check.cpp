@@ -20,10 +20,8 @@ constexpr std::uint64_t kMaxTimeScanSize = 256 << 20;
 class TapeRequirements {
  public:
   explicit TapeRequirements(const RunSpec& spec) {
-    if (spec.clock == ClockMode::kWall) {
-      end_time_ = spec.wall.end_time;
-      require_time(spec.wall.start_time, "[wall] 'start_time'");
-    }
+    end_time_ = spec.get_clock_config().end_time;
+    require_time(spec.get_clock_config().start_time, "[wall] 'start_time'");
     for (const StrategySpec& strategy : spec.strategies) {
       const StrategyConfig& config = strategy.sim.strategy;
       const std::string origin = fmt::format("{}: strategy '{}'", strategy.location, config.name);

@@ -37,7 +37,7 @@ class VenueAuditor {
  public:
   VenueAuditor(const VenueAudit& audit, SliceSource& slices)
       : audit_(audit),
-        is_stamped_(audit.config.clock == ClockMode::kWall),
+        is_stamped_(audit.config.has_stamps()),
         slices_(slices),
         timing_(audit.config),
         venue_(audit.config, slices) {

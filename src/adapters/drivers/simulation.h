@@ -6,7 +6,7 @@
 
 namespace lomond {
 
-// `slices` must have the book index. `recorded` is required if and only if the session's clock is kWall.
+// `slices` must have the book index. `recorded` is required if and only if the session has stamps.
 SessionEnd run_simulation(const SessionSetup& setup, JournalStore& store, SliceSource& slices, CallMonitor& monitor,
                           const RecordedEnvironment* recorded = nullptr);
 

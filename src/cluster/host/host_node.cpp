@@ -23,13 +23,13 @@ class Host {
       : context_(context),
         spec_(context.get_spec()),
         is_live_(context.get_node().path == SessionPath::kLive),
-        has_ticks_(uses_ticks(context.get_node().path, spec_.clock)),
+        has_ticks_(context.get_clock_policy().uses_ticks(context.get_node().path)),
         shard_count_(has_ticks_ ? choose_tick_shard_count(spec_.cluster) : 1),
         ring_(shard_count_) {}
 
   [[noreturn]] void run_threads() {
     start_thread([this] { follow_catalog(); });
-    if (is_live_ || spec_.clock == ClockMode::kWall) {
+    if (is_live_ || context_.get_clock_policy().is_throttled(context_.get_node().path)) {
       window_client_.emplace(loop_, context_, [this](const FlowWindow& window) { handle_window(window); });
     }
     if (!is_live_) start_workers();

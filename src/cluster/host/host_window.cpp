@@ -16,7 +16,7 @@ HostWindow::HostWindow(NodeContext& context, RingWriter& ring, bool has_ticks)
     : context_(context),
       ring_(ring),
       has_ticks_(has_ticks),
-      is_throttled_(context.get_spec().clock == ClockMode::kWall && !has_ticks) {}
+      is_throttled_(context.get_clock_policy().is_throttled(context.get_node().path)) {}
 
 void HostWindow::set_demand(const PoolDemand& demand) {
   const std::scoped_lock lock(mutex_);

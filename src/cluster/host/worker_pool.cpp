@@ -77,7 +77,7 @@ void WorkerPool::start_relays() {
   const SessionPath path = context_.get_node().path;
   const double max_lead = std::max(1.0, context_.get_spec().cluster.window_slices / 2.0);
   // With ticks, every worker commits every few milliseconds, and one relay cannot wake them all in that time.
-  const bool has_ticks = uses_ticks(path, context_.get_spec().clock);
+  const bool has_ticks = context_.get_clock_policy().uses_ticks(path);
   while (relays_.size() < std::clamp<std::size_t>(has_ticks ? get_core_count() / 8 : 1, 1, 4)) {
     relays_.emplace_back(context_.get_directory().get_journal_groups(), context_.get_launch().key, max_lead);
     start_thread([this, path, &layout = context_.get_lane_layout(), &relay = relays_.back()] {

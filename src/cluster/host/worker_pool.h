@@ -30,7 +30,7 @@ struct WorkerLaunch {
   bool has_dependent_steps() const {
     return assignment.path == SessionPath::kLive || assignment.path == SessionPath::kSim;
   }
-  bool has_ticks() const { return uses_ticks(assignment.path, config.clock); }
+  bool has_ticks() const { return assignment.path == SessionPath::kLive && config.has_stamps(); }
 };
 
 // Descriptors that a worker inherits after the node table.

@@ -33,11 +33,6 @@ constexpr SessionPath get_original_path(SessionPath path) {
   return is_sim ? SessionPath::kSim : SessionPath::kLive;
 }
 
-// Returns whether the path's hosts pass the feed to their workers in ticks, instead of in the journal's slices.
-constexpr bool uses_ticks(SessionPath path, ClockMode clock) {
-  return path == SessionPath::kLive && clock == ClockMode::kWall;
-}
-
 struct SessionAssignment {
   SessionPath path = SessionPath::kLive;
   std::uint32_t strategy_index = 0;

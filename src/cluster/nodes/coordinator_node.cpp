@@ -68,7 +68,7 @@ class Coordinator {
       for (const NodeState& node : nodes_) add_subscriber(node.channel_id);
     }
     FlowWindow window = advance_window(window_, demand, spec.cluster.window_slices);
-    if (spec.clock == ClockMode::kWall && !window.clock.is_started()) {
+    if (context_.get_clock_policy().is_start_pending(window.clock)) {
       const bool can_start = is_ready && have_engines_loaded(window.base);
       window.clock = {std::max(spec.wall.start_time, first_tick_time),
                       can_start ? TapeClock::get_real_time() + kClockStartDelay : 0, spec.wall.speed};

@@ -87,7 +87,7 @@ class Engine {
 
   [[noreturn]] void run_threads() {
     start_thread([this] {
-      if (context_.get_spec().clock == ClockMode::kVirtual) set_thread_class(ThreadClass::kNormal);
+      context_.get_clock_policy().configure_feed_thread();
       feed_loop_.run_forever();
     });
     pin_polling_thread(select_core(context_.get_lane_layout().engine_cores, context_.get_node().role_index));
@@ -152,7 +152,8 @@ class Engine {
 
   void add_slice(const SlicePointer& slice) {
     matcher_.add_slice({slice, &slice->built.view});
-    if (context_.get_spec().clock != ClockMode::kWall) return;
+    // The coordinator needs the report only to start a clock.
+    if (!context_.get_clock_policy().is_start_pending(TapeClock())) return;
     report_.demand.end = slice->built.view.info.index + 1;
     if (slice->built.view.info.index == 0) report_.first_tick_time = slice->built.manifest.ticks.at(0).due_time;
     window_client_.send_report(report_);

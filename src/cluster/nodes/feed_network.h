@@ -34,8 +34,7 @@ inline FeedNetwork make_feed_network(const NodeContext& context, const SharedClo
       context.get_directory().get_resolver(context.get_node().role, context.get_node().role_index)();
   FeedNetwork network{get_run_tag(plan.record.run_id), spec.cluster.engines, own_endpoint.address};
   if (!spec.cluster.is_unicast) network.multicast = {plan.multicast_group, plan.multicast_ttl};
-  if (spec.clock == ClockMode::kWall)
-    network.pacing = {[&clock] { return clock.get_clock().get_time(); }, spec.wall.speed};
+  network.pacing = context.get_clock_policy().make_pacing_clock([&clock] { return clock.get_clock().get_time(); });
   return network;
 }
 

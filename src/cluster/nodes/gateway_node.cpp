@@ -16,8 +16,9 @@ void run_gateway_node(NodeContext& context) {
     loop.run_forever();
   }
   context.set_ready();
-  while (context.get_spec().clock == ClockMode::kWall && !clock.is_started()) loop.run_once();
-  StrategyGateway gateway(loop, NodeContext::take_socket(Service::kInternal), context.get_launch(), router, clock);
+  while (context.get_clock_policy().is_start_pending(clock)) loop.run_once();
+  StrategyGateway gateway(loop, NodeContext::take_socket(Service::kInternal), context.get_launch(), router,
+                          context.get_clock_policy(), clock);
   loop.run_forever();
 }
 

@@ -1,8 +1,9 @@
-// What every node process has: its launch, its place in the topology, and its link to the supervisor.
+// What every node process has: its launch, its entry in the topology, and its link to the supervisor.
 #pragma once
 
 #include "cluster/control/supervised_node.h"
 #include "cluster/layout/lane_layout.h"
+#include "cluster/nodes/clock_policy.h"
 #include "io/scheduling.h"
 
 namespace lomond {
@@ -21,6 +22,7 @@ class NodeContext {
   const RunRecord& get_record() const { return launch_.plan.record; }
   const LaneLayout& get_lane_layout() const { return lane_layout_; }
   const RunSpec& get_spec() const { return get_record().spec; }
+  const ClockPolicy& get_clock_policy() const { return *clock_policy_; }
   const std::vector<NodeSpec>& get_topology() const { return topology_; }
   const NodeSpec& get_node() const { return topology_[launch_.node_index]; }
   const ClusterDirectory& get_directory() const { return directory_; }
@@ -41,6 +43,7 @@ class NodeContext {
   NodeLaunch launch_;
   std::vector<NodeSpec> topology_;
   LaneLayout lane_layout_;
+  std::unique_ptr<const ClockPolicy> clock_policy_ = make_clock_policy(get_spec());
   ClusterDirectory directory_;
   EventLoop loop_;
   FileDescriptor signals_;

@@ -12,23 +12,6 @@ namespace {
 // never stops, because a long order delay can make a gateway wait for any later slice.
 constexpr SliceIndex kLeadSlices = 48;
 constexpr std::chrono::milliseconds kSlowSliceInterval(200);
-// Real time. At rates that make ticks busy, shorter ones increase the feed delay; see journal/wall-clock.md.
-constexpr Duration kBusyTickDuration = 4 * kMillisecond;
-
-SequencerConfig make_sequencer_config(const RunSpec& spec) {
-  SequencerConfig config{.tape_path = spec.tape_path,
-                         .slice_messages = spec.cluster.slice_messages,
-                         .checkpoint_slices = spec.cluster.checkpoint_slices,
-                         .thread_count = get_bulk_thread_count()};
-  if (spec.clock == ClockMode::kWall) {
-    config.end_time = spec.wall.end_time;
-    const TapeClock clock{.speed = spec.wall.speed};
-    config.tick_duration = std::max<Duration>(1, clock.to_tape_duration(spec.wall.tick));
-    config.busy_tick_duration = clock.to_tape_duration(kBusyTickDuration);
-    config.tick_start_time = spec.wall.start_time;
-  }
-  return config;
-}
 
 }  // namespace
 
@@ -44,18 +27,20 @@ void run_sequencer_node(NodeContext& context) {
   });
   start_thread([&] {
     set_thread_class(ThreadClass::kBulk);
-    SequencerConfig config = make_sequencer_config(context.get_spec());
+    const RunSpec& spec = context.get_spec();
+    SequencerConfig config{.tape_path = spec.tape_path,
+                           .slice_messages = spec.cluster.slice_messages,
+                           .checkpoint_slices = spec.cluster.checkpoint_slices,
+                           .thread_count = get_bulk_thread_count()};
     // On a cluster, this machine has its own copy of the launcher's tape.
     if (!is_tape_of_run(config.tape_path, context.get_record()).value_or(true)) {
       throw InputError("the sequencer's tape {} differs from the one with which the run started",
                        config.tape_path.string());
     }
-    if (context.get_spec().clock == ClockMode::kVirtual) {
-      config.wait_for_window = [&](SliceIndex index) {
-        std::unique_lock lock(mutex);
-        window_changed.wait_for(lock, kSlowSliceInterval, [&] { return index < window_end + kLeadSlices; });
-      };
-    }
+    context.get_clock_policy().configure_sequencer(config, [&](SliceIndex index) {
+      std::unique_lock lock(mutex);
+      window_changed.wait_for(lock, kSlowSliceInterval, [&] { return index < window_end + kLeadSlices; });
+    });
     run_sequencer(*context.get_directory().open_journal(), config);
     context.update_status([](NodeStatus& status) { status.is_done = true; });
   });

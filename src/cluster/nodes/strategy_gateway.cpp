@@ -10,10 +10,11 @@ constexpr std::uint64_t kDefectiveReplyIndex = 5;
 }  // namespace
 
 StrategyGateway::StrategyGateway(EventLoop& loop, FileDescriptor socket, const NodeLaunch& launch, EngineRouter& router,
-                                 const TapeClock& clock)
+                                 const ClockPolicy& clock_policy, const TapeClock& clock)
     : loop_(loop),
       launch_(launch),
       router_(router),
+      clock_policy_(clock_policy),
       clock_(clock),
       listener_(loop, std::move(socket), [this](FileDescriptor client) { accept_connection(std::move(client)); }) {}
 
@@ -59,10 +60,7 @@ void StrategyGateway::handle_login(OrderSession& session, const soupbintcp::Logi
 void StrategyGateway::begin_exchange(OrderSession& session) {
   RequestParser& request = session.request;
   session.order_digest = digest_orders(request.orders);
-  if (launch_.plan.record.spec.clock == ClockMode::kWall) {
-    request.watermark = std::max(request.watermark, clock_.get_time());
-    for (TimedOrder& order : request.orders) order.arrival_time = std::min(order.arrival_time, request.watermark);
-  }
+  clock_policy_.stamp_arrivals(clock_, request.orders, request.watermark);
   session.exchange->begin_exchange(request.get_request());
   session.is_exchanging = true;
   session.exchange_id = router_.run_exchange(

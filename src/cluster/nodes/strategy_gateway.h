@@ -5,6 +5,7 @@
 
 #include "adapters/drivers/tape_clock.h"
 #include "adapters/session/watermark_protocol.h"
+#include "cluster/nodes/clock_policy.h"
 #include "cluster/nodes/engine_router.h"
 
 namespace lomond {
@@ -15,7 +16,7 @@ class StrategyGateway {
  public:
   // `clock` is read for every exchange of a wall-clock run.
   StrategyGateway(EventLoop& loop, FileDescriptor socket, const NodeLaunch& launch, EngineRouter& router,
-                  const TapeClock& clock);
+                  const ClockPolicy& clock_policy, const TapeClock& clock);
 
  private:
   struct OrderSession {
@@ -38,6 +39,7 @@ class StrategyGateway {
   EventLoop& loop_;
   const NodeLaunch& launch_;
   EngineRouter& router_;
+  const ClockPolicy& clock_policy_;
   const TapeClock& clock_;
   std::list<OrderSession> sessions_;
   Listener listener_;

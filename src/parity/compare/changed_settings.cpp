@@ -87,7 +87,7 @@ std::string list_environment_changes(const SessionPair& sessions) {
   std::string keys;
   if (configs[0]->clock != configs[1]->clock) {
     keys = "clock";
-  } else if (configs[0]->clock == ClockMode::kWall) {
+  } else if (configs[0]->has_stamps()) {
     // Within one run, a replay inherits the stamps of the live session.
     append_key_if(sessions[0]->run != sessions[1]->run, "the recorded delays, which depend on speed and tick", keys);
   } else {

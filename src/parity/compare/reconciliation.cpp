@@ -38,7 +38,7 @@ class SessionChecker {
         evidence_(evidence) {}
 
   std::optional<RecordedDelays> check_stamps() {
-    if (session_.get_config().clock != ClockMode::kWall) return std::nullopt;
+    if (!session_.get_config().has_stamps()) return std::nullopt;
     const auto [violation, delays] = audit_session(session_);
     if (violation) {
       Difference difference{*violation->event.event_index, std::nullopt, violation->event.time,

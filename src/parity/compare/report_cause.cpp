@@ -126,7 +126,7 @@ ReportWindow make_audit_window(const SessionScan& session, const ReportMismatch&
   std::ranges::transform(mismatch.reports, std::back_inserter(window.upcoming), &ReportInput::report);
   if (mismatch.reports.empty()) return window;
   ReportInput next = identify_audit_report(session, mismatch.reports[0]);
-  if (session.get_config().clock == ClockMode::kWall && saved.next_event)
+  if (session.get_config().has_stamps() && saved.next_event)
     next.delay = std::max<Duration>(1, saved.next_event->time - next.report.timestamp);
   window.next_event = {next, next.get_delivery_time(), std::nullopt, mismatch.report_count + 1};
   return window;
@@ -154,7 +154,7 @@ std::optional<Finding> explain_audit(const ComparedSession& checked, const Sessi
   const ReportWindow expected = make_audit_window(session, mismatch, saved);
   const bool may_be_in_flight = !saved.next_event && !session.is_finished();
   // On the wall clock no delay is too long.
-  if (may_be_in_flight && session.get_config().clock == ClockMode::kWall) return std::nullopt;
+  if (may_be_in_flight && session.get_config().has_stamps()) return std::nullopt;
 
   const Mark start = find_mark_before(session, &QueuePosition::report_count, mismatch.report_count + 1);
   Difference difference = locate_event(checked, start, [&](const SessionEvent& event) {

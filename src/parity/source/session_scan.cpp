@@ -223,7 +223,7 @@ bool are_identical(const SessionScan& left, const SessionScan& right) {
 }
 
 std::optional<RecordedEnvironment> read_stamps(const SessionScan& session) {
-  if (session.get_config().clock != ClockMode::kWall) return std::nullopt;
+  if (!session.get_config().has_stamps()) return std::nullopt;
   // A replay sends no orders, so only the session that it follows has arrival stamps.
   const std::string stream =
       get_session_stream(session.header->is_replay ? "live" : session.path, session.strategy_name);

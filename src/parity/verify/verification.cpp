@@ -37,8 +37,7 @@ struct SessionCheck {
 
 // In virtual time, equal entries with an equal configuration reference the same inputs.
 bool are_equivalent(const SessionScan& left, const SessionScan& right) {
-  return left.get_config().clock == ClockMode::kVirtual && left.get_config() == right.get_config() &&
-         are_identical(left, right);
+  return !left.get_config().has_stamps() && left.get_config() == right.get_config() && are_identical(left, right);
 }
 
 std::string find_order_violation(const SessionScan& session) {
