@@ -129,6 +129,8 @@ void Replica::handle_message(ConnectionId connection_id, const AppendRequest& re
   const RecordBatch& batch = request.batch;
   const LogPosition position = state.get_position();
   const Epoch epoch = stream->writer->epoch;
+  LOMOND_CHECK(epoch == state.fence_epoch, "stream {}: the writer's epoch={} differs from fence_epoch={}",
+               stream->stored.log.name, epoch.number, state.fence_epoch.number);
   if (LogPosition{epoch, batch.end_index + (batch.records.empty() ? 1 : 0)} <= position) return;
   if (LogPosition{epoch, batch.first_index} > position || storage_.is_backlog_full()) {
     return drop_append(*stream, batch.first_index);
@@ -230,10 +232,8 @@ void Replica::raise_fence(Stream& stream, Epoch epoch, bool is_bulk) {
 void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBatch& batch) {
   StreamState& state = stream.state;
   const std::uint64_t common_length = get_common_length(state, source);
-  if (common_length < state.commit_length) {
-    throw std::logic_error(fmt::format("stream {}: truncation to length={} is below commit_length={}",
-                                       stream.stored.log.name, common_length, state.commit_length));
-  }
+  LOMOND_CHECK(common_length >= state.commit_length, "stream {}: truncation to length={} is below commit_length={}",
+               stream.stored.log.name, common_length, state.commit_length);
   if (common_length < state.get_length()) ++get_counter("journal_tail_truncations");
   Storage::write_batch(stream.stored, batch);
   state.is_sealed = source.is_sealed && batch.end_index == source.record_count;
@@ -257,7 +257,15 @@ void Replica::save_stream(Stream& stream) {
 void Replica::acknowledge_flush(Stream& stream) {
   const StoredStream& stored = stream.stored;
   // Records that were copied after a higher fence get no vote: the new writer may have chosen a log without them.
-  if (is_serving_ && stored.flushed_position.epoch == stored.flushed_fence) stream.vote = stored.flushed_position;
+  if (is_serving_ && stored.flushed_position.epoch == stored.flushed_fence) {
+    // The planted bug acknowledges ahead of the flushes, and must reach the tests' checkers.
+    const bool is_early = is_bug_planted("acknowledge_before_flush");
+    LOMOND_CHECK(stored.flushed_position >= stream.vote || is_early,
+                 "stream {}: the vote (epoch={}, length={}) would decrease to (epoch={}, length={})", stored.log.name,
+                 stream.vote.epoch.number, stream.vote.length, stored.flushed_position.epoch.number,
+                 stored.flushed_position.length);
+    stream.vote = stored.flushed_position;
+  }
   if (auto& writer = stream.writer; writer && writer->epoch == stored.flushed_fence) {
     if (!std::exchange(writer->is_fence_sent, true)) send_state(stream, writer->key, writer->epoch);
     if (stream.vote.epoch == writer->epoch) {

@@ -150,6 +150,7 @@ void Replica::update_commit_length(Stream& stream) {
     }
   }
   if (commit_length == previous_length) return;
+  stream.stored.log.check_invariants();
   mark_changed(stream, false);
   std::erase_if(stream.waiting_reads,
                 [&](const WaitingRead& read) { return !read.is_batched && answer_read(stream, read); });
@@ -223,6 +224,8 @@ void Replica::handle_message(ConnectionId connection_id, const TransferRequest& 
 void Replica::handle_transfer(int peer_index, const TransferReply& transfer) {
   verify_batch(transfer.batch);
   Stream& stream = get_stream(transfer.stream);
+  LOMOND_CHECK(peers_[peer_index].transfer_count > 0, "stream {}: replica {} sent a transfer, but transfer_count=0",
+               transfer.stream, peer_index);
   stream.peers[peer_index].transfer_tick.reset();
   --peers_[peer_index].transfer_count;
   raise_fence(stream, transfer.log.fence_epoch, transfer.log.is_bulk);

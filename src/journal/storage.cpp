@@ -45,16 +45,21 @@ StoredStream& Storage::add_stream(StreamLog log) {
 }
 
 void Storage::write_batch(StoredStream& stream, const RecordBatch& batch) {
+  const StreamState& state = stream.log.state;
+  LOMOND_CHECK(state.get_committed_record_count() <= batch.first_index && batch.first_index <= state.record_count,
+               "stream {}: first_index={} is outside the uncommitted range [{}, {}]", stream.log.name,
+               batch.first_index, state.get_committed_record_count(), state.record_count);
   try {
     stream.log.write_batch(batch);
   } catch (const Error& error) {
     // Equal positions imply equal records, so this is a broken invariant and not an invalid message.
-    throw std::logic_error(fmt::format("stream {}: {}", stream.log.name, error.what()));
+    LOMOND_CHECK(false, "stream {}: {}", stream.log.name, error.what());
   }
   stream.logged_record_count = std::min(stream.logged_record_count, batch.first_index);
 }
 
 void Storage::save_stream(StoredStream& stream) {
+  stream.log.check_invariants();
   const bool was_dirty = std::exchange(stream.is_dirty, true);
   if (!was_dirty) dirty_streams_.push_back(&stream);
   // A dependent stream has one sequence number per logged update, so that a missing one is detected.
@@ -91,6 +96,9 @@ void Storage::flush_changes() {
 
 void Storage::report_flush(const FlushedState& state) {
   StoredStream& stream = streams_[state.stream_index];
+  LOMOND_CHECK(state.fence_epoch <= stream.log.state.fence_epoch,
+               "stream {}: fence_epoch={} is below the flushed fence_epoch={}", stream.log.name,
+               stream.log.state.fence_epoch.number, state.fence_epoch.number);
   stream.flushed_fence = state.fence_epoch;
   stream.flushed_position = state.position;
   if (on_flush_) on_flush_(stream);
@@ -159,6 +167,8 @@ void Storage::write_manifest(Manifest& manifest, ByteSpan index) {
 void Storage::complete_segments(const SegmentWrite& write) {
   for (const auto& [stream, segment, offset] : write.segments) {
     stream->log.complete_segment(*segment, offset);
+    LOMOND_CHECK(segment->records.get_size() <= backlog_size_, "stream {}: segment size={} exceeds backlog_size={}",
+                 stream->log.name, segment->records.get_size(), backlog_size_);
     backlog_size_ -= segment->records.get_size();
     const StreamState& state = segment->update.state;
     if (state.is_bulk) report_flush({stream->index, state.fence_epoch, state.get_position()});

@@ -67,6 +67,18 @@ void StreamLog::complete_segment(const Segment& segment, std::uint64_t offset) {
   block->pending.reset();
 }
 
+void StreamLog::check_invariants() const {
+  const Boundary& end = boundaries_.back();
+  LOMOND_CHECK(end.index == state.record_count && end.digest == state.digest,
+               "stream {}: the tail ends at index={} with digest={:x}, but record_count={} and digest={:x}", name,
+               end.index, end.digest, state.record_count, state.digest);
+  const LogPosition position = state.get_position();
+  LOMOND_CHECK(state.commit_length <= position.length, "stream {}: commit_length={} exceeds length={}", name,
+               state.commit_length, position.length);
+  LOMOND_CHECK(position.epoch <= state.fence_epoch, "stream {}: the log's epoch={} exceeds fence_epoch={}", name,
+               position.epoch.number, state.fence_epoch.number);
+}
+
 RecordBatch StreamLog::read_tail(std::uint64_t first_index, std::uint64_t end_index) const {
   LOMOND_CHECK(get_tail_index() <= first_index && first_index <= end_index && end_index <= state.record_count,
                "records [{}, {}) of stream {} are outside the tail [{}, {})", first_index, end_index, name,
@@ -82,6 +94,9 @@ RecordBatch StreamLog::read_tail(std::uint64_t first_index, std::uint64_t end_in
 
 StreamLog::BlockRange StreamLog::find_blocks(std::uint64_t first_index, std::uint64_t end_index,
                                              std::size_t max_size) const {
+  LOMOND_CHECK(!blocks_.empty() && blocks_.front().first_index <= first_index && first_index < get_tail_index(),
+               "stream {}: none of {} blocks holds first_index={}; the tail starts at {}", name, blocks_.size(),
+               first_index, get_tail_index());
   const auto first = std::prev(std::ranges::upper_bound(blocks_, first_index, {}, &Block::first_index));
   auto end = first;
   for (std::size_t size = 0; end != blocks_.end() && end->first_index < end_index && size < max_size; ++end) {

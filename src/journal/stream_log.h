@@ -23,6 +23,8 @@ class StreamLog {
   // Turns the tail into a block, which stays in memory until complete_segment.
   std::shared_ptr<const Segment> cut_segment();
   void complete_segment(const Segment& segment, std::uint64_t offset);
+  // Stops the process unless `state` is consistent with itself and with the records. Takes constant time.
+  void check_invariants() const;
 
   std::uint64_t get_tail_index() const { return boundaries_.front().index; }
   std::size_t get_tail_size() const { return tail_.get_size(); }

@@ -66,6 +66,7 @@ TaskRunner::Completion WriteAheadLog::write_queued_updates() {
   ++write_count_;
   return
       [this, end_offset, generation = writing_.generation, size = writing_.updates.size(), states = writing_.states] {
+        LOMOND_CHECK(size <= backlog_size_, "log write size={} exceeds backlog_size={}", size, backlog_size_);
         backlog_size_ -= size;
         if (generation == added_.generation) written_size_ = end_offset;
         on_flush_(states);

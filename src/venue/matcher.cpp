@@ -16,15 +16,26 @@ char get_liquidity_flag(const MarketEvent& cross) {
   return cross.get_code() == itch::kClosingCross ? liquidity_flag::kClosingCross : liquidity_flag::kHaltCross;
 }
 
+// An overlay comes from a session's checkpoint, so an invalid one must not stop an engine that other sessions share.
+void validate_overlay(const BookHistory& history, const MatchRequest& request, const Overlay& overlay) {
+  if (overlay.applied_event_count > history.get_last_version()) {
+    throw Error("the overlay has applied_event_count={}, but stock locate {} has {} events in slice {}",
+                overlay.applied_event_count, request.locate, history.get_last_version(), request.slice_index);
+  }
+  const OrderQueue& bids = overlay.sides[get_side_index(Side::kBuy)].orders;
+  const OrderQueue& asks = overlay.sides[get_side_index(Side::kSell)].orders;
+  if (!bids.empty() && !asks.empty() && bids.front().price >= asks.front().price) {
+    throw Error("the overlay of stock locate {} has a bid at price={} and an ask at price={}", request.locate,
+                bids.front().price, asks.front().price);
+  }
+}
+
 // Serves one request by updating `overlay` in place.
 class Matcher {
  public:
   Matcher(const BookHistory& history, const MatchRequest& request, Overlay& overlay, std::vector<MatchReport>& reports)
       : history_(history), request_(request), overlay_(overlay), consumed_orders_(history, overlay), reports_(reports) {
-    if (overlay_.applied_event_count > history_.get_last_version()) {
-      throw Error("the overlay has applied_event_count={}, but stock locate {} has {} events in slice {}",
-                  overlay_.applied_event_count, request.locate, history_.get_last_version(), request.slice_index);
-    }
+    validate_overlay(history, request, overlay);
     min_deadline_ = find_next_deadline();
     // The previous request ended with a search for each side's first order.
     for (const Side side : kSides) {
@@ -44,6 +55,9 @@ class Matcher {
   }
 
   void apply_command(const MatchCommand& command) {
+    LOMOND_CHECK(applied_time_ <= command.order.arrival_time && command.order.arrival_time <= request_.target_time,
+                 "token {} has arrival_time={}, but applied_time={} and target_time={}", command.order.message.token,
+                 command.order.arrival_time, applied_time_, request_.target_time);
     advance_time(command.order.arrival_time);
     cause_ = {command.order.arrival_time, ReportPhase::kInbound, command.inbound_index};
     is_before_open_ = command.is_before_open;
@@ -107,14 +121,13 @@ class Matcher {
   }
 
   void fill_shares(RestingOrder& order, std::uint32_t shares, std::uint32_t price, char flag) {
-    order.open_shares -= shares;
-    order.filled_shares += shares;
+    execute_shares(order, shares, price);
     if (request_.max_position != 0) overlay_.position += order.get_side() == Side::kBuy ? shares : -Quantity{shares};
     add_report(order, {.type = ReportType::kFilled, .shares = shares, .price = price, .code = flag});
   }
 
   void cancel_shares(RestingOrder& order, char reason, std::uint32_t kept_shares = 0) {
-    const std::uint32_t shares = std::exchange(order.open_shares, kept_shares) - kept_shares;
+    const std::uint32_t shares = reduce_shares(order, kept_shares);
     add_report(order, {.type = ReportType::kCanceled, .shares = shares, .code = reason});
   }
 

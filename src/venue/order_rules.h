@@ -1,6 +1,7 @@
-// The priority and the deadline of a session's order.
+// The priority, the shares and the deadline of a session's order.
 #pragma once
 
+#include "base/error.h"
 #include "book/book_history.h"
 #include "venue/matcher.h"
 
@@ -19,6 +20,23 @@ inline bool is_final(const RestingOrder& order) { return order.open_shares == 0;
 
 inline bool is_marketable(const RestingOrder& order, std::uint32_t opposite_price) {
   return get_price_rank(order.get_side(), order.price) >= get_price_rank(order.get_side(), opposite_price);
+}
+
+inline void execute_shares(RestingOrder& order, std::uint32_t shares, std::uint32_t price) {
+  LOMOND_CHECK(shares != 0 && shares <= order.open_shares && is_marketable(order, price),
+               "token {} with open_shares={} and limit price={} cannot fill shares={} at price={}", order.token,
+               order.open_shares, order.price, shares, price);
+  order.open_shares -= shares;
+  order.filled_shares += shares;
+}
+
+// Returns the number of shares that it has removed.
+inline std::uint32_t reduce_shares(RestingOrder& order, std::uint32_t kept_shares) {
+  LOMOND_CHECK(kept_shares <= order.open_shares, "token {}: kept_shares={} exceeds open_shares={}", order.token,
+               kept_shares, order.open_shares);
+  const std::uint32_t removed_shares = order.open_shares - kept_shares;
+  order.open_shares = kept_shares;
+  return removed_shares;
 }
 
 inline Timestamp get_event_time(TapeKey key) { return key == kMaxTapeKey ? kNever : get_key_time(key); }

@@ -1,4 +1,6 @@
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -14,15 +16,20 @@ constexpr std::uint64_t kDefaultSeedCount = 300;
 
 std::string reproduction_hint;
 
-TEST(RandomRunTest, KeepsCommitsAndMakesProgress) {
-  const std::vector<std::uint64_t> seeds = get_test_seeds(kDefaultSeedCount, 0);
-  for (const CounterValue& counter : read_counters()) get_counter(counter.name) = 0;
+// Names the seed after an exception and after a failed check.
+void simulate_seeds(const std::vector<std::uint64_t>& seeds, const std::function<void(std::uint64_t)>& simulate) {
   signal(SIGABRT, [](int) { std::ignore = write(STDERR_FILENO, reproduction_hint.data(), reproduction_hint.size()); });
   for (const std::uint64_t seed : seeds) {
     reproduction_hint = fmt::format("reproduce with LOMOND_FIRST_SEED={} LOMOND_SEED_COUNT=1\n", seed);
-    EXPECT_NO_THROW(simulate_random_run(seed)) << reproduction_hint;
+    EXPECT_NO_THROW(simulate(seed)) << reproduction_hint;
   }
   signal(SIGABRT, SIG_DFL);
+}
+
+TEST(RandomRunTest, KeepsCommitsAndMakesProgress) {
+  const std::vector<std::uint64_t> seeds = get_test_seeds(kDefaultSeedCount, 0);
+  for (const CounterValue& counter : read_counters()) get_counter(counter.name) = 0;
+  simulate_seeds(seeds, [](std::uint64_t seed) { simulate_random_run(seed); });
   for (const CounterValue& counter : read_counters()) fmt::print("{}={}\n", counter.name, counter.value);
   if (seeds.size() < kDefaultSeedCount) return;
   for (const char* name :
@@ -35,16 +42,14 @@ TEST(RandomRunTest, KeepsCommitsAndMakesProgress) {
 }
 
 TEST(RandomRunTest, KeepsBatchedCommitsAndMakesProgress) {
-  for (const std::uint64_t seed : get_test_seeds(kDefaultSeedCount, 0)) {
-    EXPECT_NO_THROW(simulate_random_run(seed, AppendMode::kBatches)) << "LOMOND_FIRST_SEED=" << seed;
-  }
+  simulate_seeds(get_test_seeds(kDefaultSeedCount, 0),
+                 [](std::uint64_t seed) { simulate_random_run(seed, AppendMode::kBatches); });
 }
 
 TEST(RandomRunTest, FinishesWithAReplicaThatNeverReturns) {
-  for (const std::uint64_t seed : get_test_seeds(kDefaultSeedCount / 2, 0)) {
-    const AppendMode mode = seed % 2 == 0 ? AppendMode::kSingleRecords : AppendMode::kBatches;
-    EXPECT_NO_THROW(simulate_permanent_replica_loss(seed, mode)) << "LOMOND_FIRST_SEED=" << seed;
-  }
+  simulate_seeds(get_test_seeds(kDefaultSeedCount / 2, 0), [](std::uint64_t seed) {
+    simulate_permanent_replica_loss(seed, seed % 2 == 0 ? AppendMode::kSingleRecords : AppendMode::kBatches);
+  });
 }
 
 TEST(RandomRunTest, IsDeterministic) {
@@ -52,17 +57,31 @@ TEST(RandomRunTest, IsDeterministic) {
   EXPECT_NE(simulate_random_run(1), simulate_random_run(2));
 }
 
-// Only a wrong answer to a client counts, and not one of the product's own checks.
-std::optional<std::uint64_t> find_unsafe_seed() {
-  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+// Only a wrong answer to a client counts. The product's own checks do not, and they stop only the child process.
+bool violates_safety(std::uint64_t seed) {
+  constexpr int kViolationStatus = 42;
+  const pid_t child_id = check_system_call(fork(), "fork");
+  if (child_id == 0) {
+    const rlimit core_size_limit{};
+    setrlimit(RLIMIT_CORE, &core_size_limit);
     try {
       simulate_random_run(seed);
     } catch (const SafetyViolation& violation) {
-      fmt::print("seed {}: {}\n", seed, violation.what());
-      return seed;
+      fmt::print(stderr, "seed {}: {}\n", seed, violation.what());
+      _exit(kViolationStatus);
     } catch (const std::exception&) {
-      continue;
+      _exit(EXIT_FAILURE);
     }
+    _exit(EXIT_SUCCESS);
+  }
+  int status = 0;
+  check_system_call(waitpid(child_id, &status, 0), "waitpid");
+  return WIFEXITED(status) && WEXITSTATUS(status) == kViolationStatus;
+}
+
+std::optional<std::uint64_t> find_unsafe_seed() {
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    if (violates_safety(seed)) return seed;
   }
   return std::nullopt;
 }
