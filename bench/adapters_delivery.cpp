@@ -4,7 +4,7 @@
 #include "adapters/drivers/simulation.h"
 #include "journal/memory_store.h"
 #include "runtime/strategy_loader.h"
-#include "tape/tape_generator.h"
+#include "tape/generator/tape_generator.h"
 #include "tests/support/memory_slice_source.h"
 
 namespace lomond {

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "base/hash.h"
-#include "cluster/nodes/credentials.h"
+#include "cluster/control/credentials.h"
 #include "protocol/ouch.h"
 #include "protocol/soupbintcp.h"
 

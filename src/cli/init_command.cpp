@@ -1,7 +1,7 @@
 #include "base/embedded_file.h"
 #include "base/error.h"
 #include "cli/command.h"
-#include "tape/tape_generator.h"
+#include "tape/generator/tape_generator.h"
 
 namespace lomond {
 

@@ -1,8 +1,8 @@
 // `lomond serve`.
 #include "cli/spec_arguments.h"
+#include "cluster/control/credentials.h"
 #include "cluster/control/launcher.h"
 #include "cluster/control/open_run.h"
-#include "cluster/nodes/credentials.h"
 #include "cluster/serve/client_endpoints.h"
 #include "parity/report/run_verdicts.h"
 #include "spec/tape_check.h"

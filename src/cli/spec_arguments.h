@@ -2,9 +2,9 @@
 #pragma once
 
 #include "cli/command.h"
+#include "cluster/control/cluster_layout.h"
 #include "cluster/control/preflight.h"
 #include "cluster/control/run_status.h"
-#include "cluster/layout/cluster_layout.h"
 
 namespace lomond {
 

@@ -6,7 +6,7 @@
 #include "base/units.h"
 #include "cli/command.h"
 #include "protocol/itch.h"
-#include "tape/tape_generator.h"
+#include "tape/generator/tape_generator.h"
 #include "tape/tape_summary.h"
 
 namespace lomond {

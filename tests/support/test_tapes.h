@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "protocol/itch.h"
-#include "tape/tape_generator.h"
+#include "tape/generator/tape_generator.h"
 #include "tape/tape_reader.h"
 
 namespace lomond {

@@ -1,7 +1,7 @@
 // The shared memory between a host and its workers. Workers map the ring read-only, so none can affect another.
 #pragma once
 
-#include "adapters/drivers/tape_clock.h"
+#include "feed/tape_clock.h"
 #include "io/futex.h"
 #include "runtime/strategy_runner.h"
 

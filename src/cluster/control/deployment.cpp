@@ -1,10 +1,10 @@
 #include "cluster/control/deployment.h"
 
 #include "base/log.h"
+#include "cluster/control/credentials.h"
 #include "cluster/control/machine_lease.h"
 #include "cluster/control/remote_machine.h"
 #include "cluster/control/supervisor.h"
-#include "cluster/nodes/credentials.h"
 
 namespace lomond {
 namespace {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cluster/control/agent.h"
-#include "cluster/layout/cluster_layout.h"
+#include "cluster/control/cluster_layout.h"
 
 namespace lomond {
 

@@ -7,7 +7,7 @@
 #include "base/log.h"
 #include "cluster/control/fault_schedule.h"
 #include "cluster/control/seal_tracker.h"
-#include "cluster/host/session_counters.h"
+#include "cluster/control/session_counters.h"
 #include "io/process.h"
 
 namespace lomond {

@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "base/codec.h"
-#include "cluster/host/strategy_limits.h"
+#include "cluster/control/strategy_limits.h"
 #include "io/process.h"
 #include "runtime/halt_error.h"
 #include "runtime/strategy_loader.h"

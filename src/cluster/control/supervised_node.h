@@ -3,8 +3,8 @@
 
 #include <list>
 
-#include "cluster/host/session_counters.h"
-#include "cluster/nodes/node_table.h"
+#include "cluster/control/node_table.h"
+#include "cluster/control/session_counters.h"
 
 namespace lomond {
 

@@ -7,7 +7,7 @@
 #include <fstream>
 
 #include "base/parallel.h"
-#include "cluster/host/strategy_limits.h"
+#include "cluster/control/strategy_limits.h"
 #include "runtime/session_reader.h"
 
 namespace lomond {

@@ -3,10 +3,10 @@
 
 #include <memory>
 
-#include "adapters/drivers/tape_clock.h"
 #include "cluster/layout/topology.h"
 #include "feed/feed_config.h"
 #include "feed/sequencer.h"
+#include "feed/tape_clock.h"
 
 namespace lomond {
 

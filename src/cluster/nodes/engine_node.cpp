@@ -5,7 +5,7 @@
 #include <condition_variable>
 
 #include "book/partition_normalizer.h"
-#include "cluster/nodes/credentials.h"
+#include "cluster/control/credentials.h"
 #include "cluster/nodes/feed_network.h"
 #include "cluster/nodes/match_server.h"
 #include "cluster/nodes/window_client.h"

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "adapters/session/venue_exchange.h"
-#include "cluster/nodes/node_table.h"
+#include "cluster/control/node_table.h"
 #include "feed/manifest.h"
 
 namespace lomond {

@@ -1,9 +1,9 @@
 // The live feed's settings for one node, and its view of the wall clock.
 #pragma once
 
-#include "adapters/drivers/tape_clock.h"
 #include "cluster/nodes/node_context.h"
 #include "feed/feed_config.h"
+#include "feed/tape_clock.h"
 
 namespace lomond {
 

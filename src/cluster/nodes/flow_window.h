@@ -1,8 +1,8 @@
 // The flow-control window of the live path: which slices engines keep and publish.
 #pragma once
 
-#include "adapters/drivers/tape_clock.h"
 #include "cluster/layout/topology.h"
+#include "feed/tape_clock.h"
 
 namespace lomond {
 

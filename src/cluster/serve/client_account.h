@@ -1,10 +1,10 @@
 // Drives one outside session on the wall clock, whether or not its client is connected.
 #pragma once
 
-#include "adapters/drivers/tape_clock.h"
 #include "adapters/session/client_session.h"
 #include "cluster/nodes/engine_router.h"
 #include "cluster/serve/client_journal.h"
+#include "feed/tape_clock.h"
 
 namespace lomond {
 

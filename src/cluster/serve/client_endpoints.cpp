@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
-#include "cluster/nodes/credentials.h"
+#include "cluster/control/credentials.h"
 #include "cluster/nodes/feed_network.h"
 #include "feed/feed_server.h"
 #include "protocol/itch.h"

@@ -1,6 +1,6 @@
 #include "cluster/serve/client_gateway.h"
 
-#include "cluster/nodes/credentials.h"
+#include "cluster/control/credentials.h"
 #include "cluster/nodes/feed_network.h"
 
 namespace lomond {

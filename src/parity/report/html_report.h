@@ -1,7 +1,7 @@
 // report.html: one self-contained file. Its script parses a strategy's data only when that strategy is shown.
 #pragma once
 
-#include "parity/compare/limit_breach.h"
+#include "parity/report/limit_breach.h"
 #include "parity/report/run_verdicts.h"
 
 namespace lomond {

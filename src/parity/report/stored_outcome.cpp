@@ -1,7 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "parity/compare/limit_breach.h"
+#include "parity/report/limit_breach.h"
 
 namespace lomond {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "parity/verify/order_ledger.h"
+#include "parity/source/order_ledger.h"
 
 namespace lomond {
 

@@ -3,8 +3,8 @@
 
 #include <deque>
 
+#include "parity/source/order_ledger.h"
 #include "parity/source/session_scan.h"
-#include "parity/verify/order_ledger.h"
 #include "runtime/session_reader.h"
 
 namespace lomond {

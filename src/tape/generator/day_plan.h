@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/itch.h"
-#include "tape/tape_generator.h"
+#include "tape/generator/tape_generator.h"
 
 namespace lomond::generator {
 

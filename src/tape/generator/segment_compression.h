@@ -1,7 +1,7 @@
 // Compresses segments independently, so that they can be compressed in parallel and concatenated.
 #pragma once
 
-#include "tape/tape_generator.h"
+#include "tape/generator/tape_generator.h"
 
 namespace lomond::generator {
 

@@ -10,7 +10,7 @@
 #include "feed/sequencer.h"
 #include "io/process.h"
 #include "journal/memory_store.h"
-#include "tape/tape_generator.h"
+#include "tape/generator/tape_generator.h"
 #include "tests/simulation/adapters/chaotic_strategy.h"
 #include "tests/simulation/adapters/stamp_driver.h"
 #include "tests/support/seeds.h"

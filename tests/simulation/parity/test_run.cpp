@@ -14,7 +14,7 @@
 #include "feed/sequencer.h"
 #include "io/process.h"
 #include "protocol/itch.h"
-#include "tape/tape_generator.h"
+#include "tape/generator/tape_generator.h"
 
 namespace lomond::test {
 namespace {

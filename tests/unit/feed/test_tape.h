@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "feed/slice_cutter.h"
-#include "tape/tape_generator.h"
+#include "tape/generator/tape_generator.h"
 
 namespace lomond {
 

@@ -4,7 +4,7 @@
 
 #include "parity/report/json_writer.h"
 #include "parity/source/fill_series.h"
-#include "parity/verify/order_ledger.h"
+#include "parity/source/order_ledger.h"
 
 namespace lomond {
 namespace {

@@ -1,4 +1,4 @@
-#include "tape/tape_generator.h"
+#include "tape/generator/tape_generator.h"
 
 #include "tests/unit/protocol/random_input.h"
 #include "tests/unit/tape/tape_checker.h"

@@ -1,4 +1,4 @@
-#include "parity/compare/limit_breach.h"
+#include "parity/report/limit_breach.h"
 
 #include "base/units.h"
 #include "parity/report/comparison_output.h"

@@ -1,4 +1,4 @@
-#include "cluster/host/session_counters.h"
+#include "cluster/control/session_counters.h"
 
 #include "runtime/session_reader.h"
 

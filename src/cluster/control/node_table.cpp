@@ -1,4 +1,4 @@
-#include "cluster/nodes/node_table.h"
+#include "cluster/control/node_table.h"
 
 #include "journal/replicated_store.h"
 

@@ -3,10 +3,10 @@
 
 #include <list>
 
-#include "adapters/drivers/tape_clock.h"
 #include "adapters/session/watermark_protocol.h"
 #include "cluster/nodes/clock_policy.h"
 #include "cluster/nodes/engine_router.h"
+#include "feed/tape_clock.h"
 
 namespace lomond {
 

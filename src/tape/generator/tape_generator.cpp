@@ -1,7 +1,7 @@
 // A batch of segments passes three parallel stages: scheduling by segment, book simulation by shard of instruments,
 // and merging by segment. Every random stream belongs to one segment or one instrument, so neither the batch size
 // nor the sharding affects the bytes.
-#include "tape/tape_generator.h"
+#include "tape/generator/tape_generator.h"
 
 #include <fcntl.h>
 

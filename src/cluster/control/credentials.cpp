@@ -1,4 +1,4 @@
-#include "cluster/nodes/credentials.h"
+#include "cluster/control/credentials.h"
 
 #include "adapters/session/watermark_protocol.h"
 #include "base/text.h"

@@ -1,4 +1,4 @@
-#include "cluster/nodes/strategy_gateway.h"
+#include "cluster/gateway/strategy_gateway.h"
 
 #include "base/planted_bug.h"
 #include "cluster/nodes/feed_network.h"

@@ -1,4 +1,4 @@
-#include "parity/verify/order_ledger.h"
+#include "parity/source/order_ledger.h"
 
 #include <fmt/core.h>
 

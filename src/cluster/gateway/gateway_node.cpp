@@ -1,5 +1,5 @@
 // A gateway: order entry for outside clients or for the live path's strategies.
-#include "cluster/nodes/strategy_gateway.h"
+#include "cluster/gateway/strategy_gateway.h"
 #include "cluster/nodes/window_client.h"
 #include "cluster/serve/client_gateway.h"
 

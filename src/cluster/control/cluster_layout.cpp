@@ -1,4 +1,4 @@
-#include "cluster/layout/cluster_layout.h"
+#include "cluster/control/cluster_layout.h"
 
 #include <set>
 
