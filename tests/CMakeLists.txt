@@ -15,7 +15,7 @@ foreach(suite unit simulation)
   file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/${suite} ${suite}/*)
   foreach(module ${modules})
     set(name ${module}_${suite}_test)
-    file(GLOB sources CONFIGURE_DEPENDS ${suite}/${module}/*.cpp)
+    file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${suite}/${module}/*.cpp)
     add_executable(${name} ${sources})
     target_link_libraries(${name} PRIVATE lomond_${module}_with_bugs gtest_main gtest)
     # Optimizing GoogleTest's macros triples the compile time of a unit test.

@@ -3,8 +3,8 @@
 
 #include "book/book_history.h"
 #include "tests/support/memory_slice_source.h"
+#include "tests/support/random_input.h"
 #include "tests/support/test_tapes.h"
-#include "tests/unit/protocol/random_input.h"
 
 namespace lomond {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "journal/group_client.h"
 #include "journal/replica.h"
-#include "tests/simulation/journal/simulated_disk.h"
+#include "tests/support/simulated_disk.h"
 
 namespace lomond::journal {
 

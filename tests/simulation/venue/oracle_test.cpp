@@ -5,9 +5,9 @@
 #include "base/codec.h"
 #include "tests/simulation/venue/naive_venue.h"
 #include "tests/support/memory_slice_source.h"
+#include "tests/support/random_input.h"
 #include "tests/support/report_text.h"
 #include "tests/support/test_tapes.h"
-#include "tests/unit/protocol/random_input.h"
 #include "venue/session_venue.h"
 
 namespace lomond {

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "journal/replica.h"
-#include "tests/simulation/journal/simulated_disk.h"
+#include "tests/support/simulated_disk.h"
 
 namespace lomond::journal {
 namespace {

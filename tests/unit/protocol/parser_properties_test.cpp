@@ -3,7 +3,7 @@
 #include "protocol/moldudp64.h"
 #include "protocol/ouch.h"
 #include "protocol/soupbintcp.h"
-#include "tests/unit/protocol/random_input.h"
+#include "tests/support/random_input.h"
 
 namespace lomond {
 namespace {

@@ -1,6 +1,6 @@
 #include "tape/generator/tape_generator.h"
 
-#include "tests/unit/protocol/random_input.h"
+#include "tests/support/random_input.h"
 #include "tests/unit/tape/tape_checker.h"
 
 namespace lomond {

@@ -6,7 +6,7 @@
 #include "io/temporary_directory.h"
 #include "protocol/itch.h"
 #include "tape/generator/segment_compression.h"
-#include "tests/unit/protocol/random_input.h"
+#include "tests/support/random_input.h"
 
 namespace lomond {
 namespace {

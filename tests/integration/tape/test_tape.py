@@ -11,8 +11,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-
-PROGRAM = Path(__file__).resolve().parents[2] / "build" / "lomond"
+from harness import PROGRAM
 
 
 def run_tape_command(*arguments, expected_status=0, **options):
