@@ -45,7 +45,20 @@ struct FeedReplayReply {
   Bytes blocks;
 };
 
-using FeedHostMessage = std::variant<FeedSubscription, FeedReplayRequest>;
+// Asks for a chunk of any slice, also outside the engine's window. Only a channel without a subscription sends it.
+struct FeedReloadRequest {
+  PartitionId partition = 0;
+  SliceIndex slice_index = 0;
+  std::optional<Timestamp> snapshot_time;  // Selects the snapshot chunk at this time of the slice instead.
+};
+
+// A frame of its own, not a FeedEngineMessage.
+struct FeedReloadReply {
+  PartitionId partition = 0;
+  Bytes chunk;
+};
+
+using FeedHostMessage = std::variant<FeedSubscription, FeedReplayRequest, FeedReloadRequest>;
 using FeedEngineMessage = std::variant<FeedProgress, FeedReplayReply>;
 
 inline moldudp64::Session make_session_field(std::string_view run_tag, PartitionId partition) {

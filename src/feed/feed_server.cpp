@@ -35,8 +35,9 @@ class FeedServer::Implementation final : PublisherOutput {
         publisher_(log_, make_publisher_config(config_.network, config_.engine_index), *this),
         socket_(std::move(sockets.rerequest)),
         send_timer_(loop, [this] { send_packets(); }),
-        channels_(loop, std::move(sockets.control), config_.key, std::bind_front(&Implementation::handle_frame, this),
-                  std::bind_front(&FeedPublisher::remove_subscriber, &publisher_)),
+        channels_(std::make_shared<ChannelServer>(loop, std::move(sockets.control), config_.key,
+                                                  std::bind_front(&Implementation::handle_frame, this),
+                                                  std::bind_front(&FeedPublisher::remove_subscriber, &publisher_))),
         glimpse_(loop, std::move(sockets.glimpse), config_.network.run_tag, partitions_, config_.check_credentials,
                  std::bind_front(&Implementation::take_snapshot, this), config_.open_journal) {
     if (config_.network.multicast) {
@@ -64,14 +65,23 @@ class FeedServer::Implementation final : PublisherOutput {
   }
 
   void send_message(SubscriberId subscriber_id, const FeedEngineMessage& message) override {
-    Channel& channel = *channels_.find_channel(subscriber_id);
+    Channel& channel = *channels_->find_channel(subscriber_id);
     channel.send_message(message);
     if (channel.get_backlog_size() > kMaxBacklogSize) channel.close("the subscriber does not read its replies");
   }
 
   void handle_frame(SubscriberId subscriber_id, ByteSpan frame) {
-    publisher_.handle_message(subscriber_id, decode_value<FeedHostMessage>(frame));
+    const auto message = decode_value<FeedHostMessage>(frame);
+    if (const auto* request = std::get_if<FeedReloadRequest>(&message)) return reload_chunk(subscriber_id, *request);
+    publisher_.handle_message(subscriber_id, message);
     send_timer_.schedule_once(0);
+  }
+
+  void reload_chunk(ChannelServer::ChannelId channel_id, const FeedReloadRequest& request) {
+    config_.reload_chunk(request, [channel_id, channels = std::weak_ptr(channels_)](const FeedReloadReply& reply) {
+      Channel* channel = channels.expired() ? nullptr : channels.lock()->find_channel(channel_id);
+      if (channel != nullptr) channel->send_message(reply);
+    });
   }
 
   void advance_tape_time() {
@@ -115,7 +125,7 @@ class FeedServer::Implementation final : PublisherOutput {
   FeedPublisher publisher_;
   DatagramSocket socket_;
   Timer send_timer_;
-  ChannelServer channels_;
+  std::shared_ptr<ChannelServer> channels_;
   GlimpseServer glimpse_;
   Counter& packets_sent_ = get_counter("packets_sent");
 };

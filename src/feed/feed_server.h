@@ -23,6 +23,8 @@ struct FeedServerConfig {
   // Standard MoldUDP64 clients expect one session per port. Hosts read all of an engine's sessions from one.
   bool has_port_per_session = false;
   GlimpseServer::JournalOpener open_journal;  // Set only if the snapshots are for outside clients.
+  // Calls send_reply later, on the loop's thread. That is safe after the server's destruction too.
+  std::function<void(const FeedReloadRequest&, std::function<void(const FeedReloadReply&)> send_reply)> reload_chunk;
 };
 
 // Returns a session's multicast destination if FeedServerConfig::has_port_per_session is set.

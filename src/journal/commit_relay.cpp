@@ -19,7 +19,6 @@ using journal::RelayMailbox;
 using journal::RelayRequest;
 using journal::StreamWriter;
 
-constexpr double kUnpaced = std::numeric_limits<double>::infinity();
 // Each reply wakes a process, so a long series of them would delay the slowest writer's next request.
 constexpr std::size_t kMaxRepliesPerPass = 8;
 constexpr Duration kRelayPollPeriod = 2 * kMillisecond;
@@ -119,9 +118,11 @@ class CommitRelay::Implementation {
 
   void start_round() {
     round_time_ = kNever;
-    const std::size_t request_count = std::erase_if(running_, [this](const auto& client) {
+    bool has_paced_request = false;
+    std::erase_if(running_, [&](const auto& client) {
       const bool has_request = read_request(*client);
       if (has_request) committing_.push_back(client);
+      has_paced_request |= has_request && client->position != kUnpaced;
       return has_request;
     });
     connections_.send_output();
@@ -129,7 +130,7 @@ class CommitRelay::Implementation {
     deferred_count_ = 0;
     for (const auto& client : running_) {
       // The slowest writer may have moved on without a request, and now wait for the others.
-      if (request_count == 0) client->update_position();
+      if (!has_paced_request) client->update_position();
       deferred_count_ += client->is_deferred ? 1 : 0;
     }
     for (const Clients* clients : {&running_, &committing_, &committed_}) {

@@ -9,6 +9,9 @@ namespace lomond {
 
 class CommitRelay {
  public:
+  // As a position, it exempts a writer from pacing.
+  static constexpr double kUnpaced = std::numeric_limits<double>::infinity();
+
   struct WriterPolicy {
     // Otherwise its records wait a few milliseconds to share a flush with others.
     bool is_dependent = true;

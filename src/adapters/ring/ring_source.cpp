@@ -81,9 +81,10 @@ TapeClock RingSource::wait_for_clock() {
 }
 
 Timestamp RingSource::poll_feed_end_time(Duration timeout) {
-  const auto has_new_tick = [&] { return ring_.published_end > polled_end_; };
-  if (timeout > 0 ? ring_.slice_signal.wait_for(timeout, has_new_tick) : has_new_tick()) {
-    polled_end_ = ring_.published_end;
+  const RingWindow& window = ring_.windows[kMainWindow];
+  const auto has_new_tick = [&] { return window.published_end > polled_end_; };
+  if (timeout > 0 ? window.slice_signal.wait_for(timeout, has_new_tick) : has_new_tick()) {
+    polled_end_ = window.published_end;
     const SliceInfo& info = wait_for_slice(polled_end_ - 1).info;
     feed_end_time_ = info.is_last ? kNever : info.end_time;
   }
@@ -96,15 +97,22 @@ ByteSpan RingSource::get_bytes(Extent extent) const {
 
 const SliceDescriptor& RingSource::wait_for_slice(SliceIndex index) {
   LOMOND_CHECK(index >= page_.low, "slice index={} is below the released index={}", index, page_.low.load());
-  if (ring_.published_end <= index) {
-    static Counter& wait_time = get_counter("feed_wait_ns");
-    const Timestamp start_time = get_monotonic_time();
-    page_.end = index + 1;
-    if (!options_.has_ticks) wake_host();
-    ring_.slice_signal.wait_until([&] { return ring_.published_end > index; });
-    wait_time += get_monotonic_time() - start_time;
+  for (;;) {
+    const std::uint32_t move_count = page_.move_count;
+    const auto has_moved = [&] { return page_.move_count != move_count; };
+    const RingWindow& window = ring_.windows[page_.window_index];
+    if (window.published_end <= index) {
+      static Counter& wait_time = get_counter("feed_wait_ns");
+      const Timestamp start_time = get_monotonic_time();
+      page_.end = index + 1;
+      if (!options_.has_ticks) wake_host();
+      window.slice_signal.wait_until([&] { return window.published_end > index || has_moved(); });
+      wait_time += get_monotonic_time() - start_time;
+    }
+    // The host keeps only the slices that a window had published when the worker left it.
+    const Extent descriptor = window.descriptors[index % kMaxRetainedSlices];
+    if (!has_moved()) return *reinterpret_cast<const SliceDescriptor*>(get_bytes(descriptor).data());
   }
-  return *reinterpret_cast<const SliceDescriptor*>(get_bytes(ring_.descriptors[index % kMaxRetainedSlices]).data());
 }
 
 void RingSource::check_failures(const SliceDescriptor& descriptor, std::span<const Listing> listings) {

@@ -30,87 +30,57 @@ std::size_t compute_ring_size() {
   return size - size % kHugePageSize;
 }
 
-Error make_full_ring_error(std::size_t slice_count, std::size_t ring_size) {
+Error make_full_ring_error(std::size_t ring_size) {
   return Error(
-      "the {} slices that the strategies need at once do not fit in {} MiB; lower cluster.window_slices or the "
+      "the slices that the strategies need at once do not fit in {} MiB; lower cluster.window_slices or the "
       "delays{}",
-      slice_count, ring_size >> 20,
-      ring_size + kHugePageSize < kMaxRingSize ? ", or raise `ulimit -v` and `ulimit -f`" : "");
+      ring_size >> 20, ring_size + kHugePageSize < kMaxRingSize ? ", or raise `ulimit -v` and `ulimit -f`" : "");
 }
 
 }  // namespace
 
-RingWriter::RingWriter(std::size_t shard_count)
+RingWriter::RingWriter()
     : size_(compute_ring_size()),
       file_(create_memory_file(size_)),
       mapping_(file_.get(), true),
-      shards_(shard_count),
       allocated_end_(align_size(sizeof(RingHeader), kHugePageSize)) {
   free_ranges_[allocated_end_] = size_ - allocated_end_;
 }
 
-std::span<std::uint8_t> RingWriter::allocate_memory(std::size_t shard_index, std::size_t size) {
-  ShardMemory& shard = shards_[shard_index];
-  const std::scoped_lock lock(shard.mutex);
-  if (shard.used_size + size > shard.block.size()) {
-    if (!shard.block.empty()) shard.full_blocks.push_back(get_extent(shard.block));
-    shard.block = allocate_block(size);
-    shard.used_size = 0;
-  }
-  return shard.block.subspan(std::exchange(shard.used_size, align_size(shard.used_size + size, kImageAlignment)), size);
-}
-
-std::span<std::uint8_t> RingWriter::allocate_block(std::size_t size) {
-  const std::size_t aligned_size = align_size(size, kRingBlockSize);
+RingBlock RingWriter::allocate_block(std::size_t size) {
   const std::scoped_lock lock(mutex_);
-  const auto range =
-      std::ranges::find_if(free_ranges_, [&](const auto& entry) { return entry.second >= aligned_size; });
-  if (range == free_ranges_.end()) throw make_full_ring_error(slices_.size() + 1, size_);
-  const auto [offset, free_size] = *range;
+  const auto range = std::ranges::find_if(free_ranges_, [&](const auto& entry) { return entry.second >= size; });
+  if (range == free_ranges_.end()) throw make_full_ring_error(size_);
+  const std::size_t offset = range->first;
+  if (range->second > size) free_ranges_[offset + size] = range->second - size;
   free_ranges_.erase(range);
-  if (free_size > aligned_size) free_ranges_[offset + aligned_size] = free_size - aligned_size;
-  for (; allocated_end_ < offset + aligned_size; allocated_end_ += kHugePageSize) {
-    mapping_.allocate_huge_page(allocated_end_);
-  }
-  return {mapping_.get_data() + offset, aligned_size};
+  used_size_ += size;
+  for (; allocated_end_ < offset + size; allocated_end_ += kHugePageSize) mapping_.allocate_huge_page(allocated_end_);
+  return {mapping_.get_data() + offset, [=, this](std::uint8_t*) { free_range(offset, size); }};
 }
 
-bool RingWriter::publish_part(std::size_t shard_index, const BuiltSlice& part) {
-  const SliceView& view = part.view;
-  std::unique_lock lock(mutex_);
-  StoredSlice& slice = slices_[view.info.index];
-  if (slices_.size() > kMaxRetainedSlices) throw make_full_ring_error(slices_.size(), size_);
-  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-    if (!view.partitions[partition].empty()) slice.images[partition] = get_extent(view.partitions[partition]);
-  }
-  std::ranges::copy(part.failures, std::back_inserter(slice.failures));
-  std::ranges::copy(std::exchange(shards_[shard_index].full_blocks, {}), std::back_inserter(slice.blocks));
-  if (++slice.part_count < shards_.size()) return false;
-  lock.unlock();
-
-  // No later slice completes without this shard, so only one thread runs the remainder at a time.
-  RingHeader& header = get_header();
-  std::ranges::copy(view.listings.subspan(listing_count_), header.listings.begin() + listing_count_);
-  listing_count_ = view.listings.size();
-  const SliceDescriptor descriptor{view.info, listing_count_, slice.images,
-                                   store_bytes(shard_index, encode_value(slice.failures))};
-  header.descriptors[view.info.index % kMaxRetainedSlices] =
-      store_bytes(shard_index, {reinterpret_cast<const std::uint8_t*>(&descriptor), sizeof(descriptor)});
-  header.published_end = view.info.index + 1;
-  return true;
-}
-
-void RingWriter::release_oldest_slice() {
+void RingWriter::free_range(std::size_t offset, std::size_t size) {
   const std::scoped_lock lock(mutex_);
-  const auto slice = slices_.extract(slices_.begin());
-  for (const auto [offset, size] : slice.mapped().blocks) {
-    auto range = free_ranges_.emplace(offset, size).first;
-    if (range != free_ranges_.begin() && std::prev(range)->first + std::prev(range)->second == offset) --range;
-    for (auto next = std::next(range); next != free_ranges_.end() && next->first == range->first + range->second;) {
-      range->second += next->second;
-      next = free_ranges_.erase(next);
-    }
+  used_size_ -= size;
+  auto range = free_ranges_.emplace(offset, size).first;
+  if (range != free_ranges_.begin() && std::prev(range)->first + std::prev(range)->second == offset) --range;
+  for (auto next = std::next(range); next != free_ranges_.end() && next->first == range->first + range->second;) {
+    range->second += next->second;
+    next = free_ranges_.erase(next);
   }
+}
+
+void RingWriter::store_listings(std::span<const Listing> listings) {
+  const std::scoped_lock lock(mutex_);
+  for (; listing_count_ < listings.size(); ++listing_count_)
+    get_header().listings[listing_count_] = listings[listing_count_];
+}
+
+void RingWriter::publish_slice(WindowIndex window_index, const RingSlice& slice, std::size_t retained_count) const {
+  if (retained_count >= kMaxRetainedSlices) throw make_full_ring_error(size_);
+  RingWindow& window = get_header().windows[window_index];
+  window.descriptors[slice.index % kMaxRetainedSlices] = slice.descriptor;
+  window.published_end = slice.index + 1;
 }
 
 void RingWriter::add_catalog_entry(const SliceInfo& info) {
@@ -133,10 +103,52 @@ Extent RingWriter::get_extent(ByteSpan bytes) const {
   return {static_cast<std::uint32_t>(bytes.data() - mapping_.get_data()), static_cast<std::uint32_t>(bytes.size())};
 }
 
-Extent RingWriter::store_bytes(std::size_t shard_index, ByteSpan bytes) {
+std::span<std::uint8_t> SliceAssembler::allocate_memory(std::size_t shard_index, std::size_t size) {
+  ShardMemory& shard = shards_[shard_index];
+  const std::scoped_lock lock(shard.mutex);
+  if (size > shard.free_bytes.size()) {
+    const std::size_t block_size = align_size(size, kRingBlockSize);
+    shard.free_bytes = {shard.blocks.emplace_back(ring_.allocate_block(block_size)).get(), block_size};
+  }
+  const std::span<std::uint8_t> memory = shard.free_bytes.first(size);
+  shard.free_bytes = shard.free_bytes.subspan(align_size(size, kImageAlignment));
+  return memory;
+}
+
+std::optional<RingSlice> SliceAssembler::add_part(std::size_t shard_index, const BuiltSlice& part) {
+  const SliceView& view = part.view;
+  std::unique_lock lock(mutex_);
+  PartialSlice& partial = partial_slices_[view.info.index];
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    if (!view.partitions[partition].empty()) partial.images[partition] = ring_.get_extent(view.partitions[partition]);
+  }
+  std::ranges::copy(part.failures, std::back_inserter(partial.failures));
+  take_blocks(shard_index, partial);
+  if (++partial.part_count < shards_.size()) return std::nullopt;
+  PartialSlice slice = std::move(partial_slices_.extract(view.info.index).mapped());
+  lock.unlock();
+
+  ring_.store_listings(view.listings);
+  const SliceDescriptor descriptor{view.info, view.listings.size(), slice.images,
+                                   store_bytes(shard_index, encode_value(slice.failures))};
+  const Extent extent =
+      store_bytes(shard_index, {reinterpret_cast<const std::uint8_t*>(&descriptor), sizeof(descriptor)});
+  take_blocks(shard_index, slice);
+  return RingSlice{view.info.index, extent, std::move(slice.blocks)};
+}
+
+Extent SliceAssembler::store_bytes(std::size_t shard_index, ByteSpan bytes) {
   const auto memory = allocate_memory(shard_index, bytes.size());
   std::ranges::copy(bytes, memory.begin());
-  return get_extent(memory);
+  return ring_.get_extent(memory);
+}
+
+// The shard keeps a reference to the last block, which its next part shares.
+void SliceAssembler::take_blocks(std::size_t shard_index, PartialSlice& slice) {
+  ShardMemory& shard = shards_[shard_index];
+  const std::scoped_lock lock(shard.mutex);
+  std::ranges::copy(shard.blocks, std::back_inserter(slice.blocks));
+  if (!shard.blocks.empty()) shard.blocks.erase(shard.blocks.begin(), shard.blocks.end() - 1);
 }
 
 }  // namespace lomond

@@ -10,54 +10,82 @@
 
 namespace lomond {
 
-// A slice has one part per shard. Shards have disjoint partitions, and each publishes its parts in order, from a thread
-// of its own. All members are thread-safe.
+// A block returns to the ring with its last reference.
+using RingBlock = std::shared_ptr<std::uint8_t>;
+
+// Keeps a complete slice's memory.
+struct RingSlice {
+  SliceIndex index = 0;
+  Extent descriptor;
+  std::vector<RingBlock> blocks;
+};
+
+// All members are thread-safe. It must outlive its blocks.
 class RingWriter {
  public:
-  explicit RingWriter(std::size_t shard_count);
+  RingWriter();
 
   int get_descriptor() const { return file_.get(); }
   RingHeader& get_header() const { return *mapping_.get_data<RingHeader>(); }
+  Extent get_extent(ByteSpan bytes) const;
+  double get_used_share() const { return static_cast<double>(used_size_) / static_cast<double>(size_); }
 
-  // The memory belongs to the shard's next part. Throws Error if the ring is full.
-  std::span<std::uint8_t> allocate_memory(std::size_t shard_index, std::size_t size);
-  // Returns whether this part completes its slice. The caller must then notify RingHeader::slice_signal.
-  bool publish_part(std::size_t shard_index, const BuiltSlice& part);
-  // Requires that it is complete.
-  void release_oldest_slice();
+  // Throws Error if the ring is full.
+  RingBlock allocate_block(std::size_t size);
+  // `listings` starts at the start of the tape.
+  void store_listings(std::span<const Listing> listings);
+  // The window's workers may need retained_count earlier slices. The caller must notify RingWindow::slice_signal.
+  void publish_slice(WindowIndex window_index, const RingSlice& slice, std::size_t retained_count) const;
 
   void add_catalog_entry(const SliceInfo& info);
   void start_clock(const TapeClock& clock);
 
  private:
-  struct alignas(64) ShardMemory {
-    std::mutex mutex;
-    std::span<std::uint8_t> block;
-    std::size_t used_size = 0;
-    std::vector<Extent> full_blocks;  // No part after the next one uses them.
-  };
-
-  struct StoredSlice {
-    std::array<Extent, kPartitionCount> images;
-    std::vector<Extent> blocks;  // Freed with the slice.
-    std::vector<PartitionFailure> failures;
-    std::size_t part_count = 0;
-  };
-
-  std::span<std::uint8_t> allocate_block(std::size_t size);
-  Extent get_extent(ByteSpan bytes) const;
-  Extent store_bytes(std::size_t shard_index, ByteSpan bytes);
+  void free_range(std::size_t offset, std::size_t size);
 
   std::size_t size_;
   FileDescriptor file_;
   SharedMapping mapping_;
-  std::vector<ShardMemory> shards_;
-  std::size_t listing_count_ = 0;
+  std::atomic<std::size_t> used_size_ = 0;
   std::mutex mutex_;  // Guards the remaining members.
+  std::size_t listing_count_ = 0;
   // Sizes by offset. First fit keeps reusing the same pages, which workers have already mapped.
   std::map<std::size_t, std::size_t> free_ranges_;
-  std::map<SliceIndex, StoredSlice> slices_;
   std::size_t allocated_end_;  // The file has no memory from this offset on.
+};
+
+// Stores slices that have one part per shard. Shards have disjoint partitions, and each adds its parts in order, from a
+// thread of its own. All members are thread-safe.
+class SliceAssembler {
+ public:
+  SliceAssembler(RingWriter& ring, std::size_t shard_count) : ring_(ring), shards_(shard_count) {}
+
+  // The memory belongs to the shard's next part. Throws Error if the ring is full.
+  std::span<std::uint8_t> allocate_memory(std::size_t shard_index, std::size_t size);
+  // Returns the slice if this part completes it.
+  std::optional<RingSlice> add_part(std::size_t shard_index, const BuiltSlice& part);
+
+ private:
+  struct alignas(64) ShardMemory {
+    std::mutex mutex;
+    std::vector<RingBlock> blocks;       // Those that the next part may use.
+    std::span<std::uint8_t> free_bytes;  // Of the last block.
+  };
+
+  struct PartialSlice {
+    std::array<Extent, kPartitionCount> images;
+    std::vector<RingBlock> blocks;
+    std::vector<PartitionFailure> failures;
+    std::size_t part_count = 0;
+  };
+
+  Extent store_bytes(std::size_t shard_index, ByteSpan bytes);
+  void take_blocks(std::size_t shard_index, PartialSlice& slice);
+
+  RingWriter& ring_;
+  std::vector<ShardMemory> shards_;
+  std::mutex mutex_;  // Guards partial_slices_.
+  std::map<SliceIndex, PartialSlice> partial_slices_;
 };
 
 }  // namespace lomond

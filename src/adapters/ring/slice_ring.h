@@ -12,6 +12,11 @@ inline constexpr std::size_t kMaxRingSize = UINT32_MAX;
 inline constexpr SliceIndex kMaxRetainedSlices = 1 << 16;
 inline constexpr SliceIndex kMaxSliceCount = 1 << 22;
 
+// Workers start in the main window. The others are trailing windows, for sessions that would hold it back.
+using WindowIndex = std::uint32_t;
+inline constexpr WindowIndex kMainWindow = 0;
+inline constexpr WindowIndex kMaxWindowCount = 8;
+
 // A range of the ring.
 struct Extent {
   std::uint32_t offset = 0;
@@ -25,11 +30,15 @@ struct SliceDescriptor {
   Extent failures;  // An encoded vector of PartitionFailure.
 };
 
-// At offset 0 of the ring.
-struct RingHeader {
+struct RingWindow {
   Futex slice_signal;
   std::atomic<SliceIndex> published_end;
-  // Earlier slices were released before this host started, so the engines no longer have them.
+  std::array<std::atomic<Extent>, kMaxRetainedSlices> descriptors;  // By slice index modulo its size.
+};
+
+// At offset 0 of the ring.
+struct RingHeader {
+  // Every live session had passed the earlier slices before this host started, so they come from the journal.
   SliceIndex first_live_slice;
 
   Futex catalog_signal;  // Also signals the start of the clock.
@@ -37,7 +46,7 @@ struct RingHeader {
   std::atomic<bool> is_clock_started;
   TapeClock clock;
 
-  std::array<Extent, kMaxRetainedSlices> descriptors;  // By slice index modulo its size.
+  std::array<RingWindow, kMaxWindowCount> windows;
   std::array<Listing, 1 << 16> listings;
   std::array<Timestamp, kMaxSliceCount> end_times;  // Of the journal's slices; kNever for the last.
 };
@@ -48,6 +57,9 @@ struct WorkerPage {
   std::atomic<SliceIndex> end;  // It needs the slices below this index.
   // On the wall clock the ring holds ticks, and this is the journal slice that the session's venue needs.
   std::atomic<SliceIndex> venue_slice;
+  // The host sets window_index and then increments move_count. Slices that the worker has already read stay valid.
+  std::atomic<WindowIndex> window_index;
+  std::atomic<std::uint32_t> move_count;
   std::atomic<bool> is_urgent;  // Set by the host: the other workers are ahead, and will have to wait for this one.
   std::atomic<std::uint32_t> lane_index;  // Set by the host.
   std::atomic<Duration> lane_cpu_time;    // Spent on a lane since the host last took it.

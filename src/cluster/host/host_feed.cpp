@@ -2,7 +2,7 @@
 
 #include "base/hash.h"
 #include "base/units.h"
-#include "feed/journal_chunk_source.h"
+#include "cluster/host/reload_client.h"
 
 namespace lomond {
 namespace {
@@ -13,32 +13,53 @@ void count_recovery_latency(const RecoveredGap& gap) {
   ++get_counter(fmt::format("gaps_recovered_within_us.{}", std::bit_ceil(std::max<std::uint64_t>(latency_us, 64))));
 }
 
-// After a restart, workers replay slices that the engines have dropped. Their streams reference those in the journal.
-class ResumedFeed final : public ChunkSource {
+// Slices below passed_end are replayed after a restart, and the sessions' streams reference them in the journal. Those
+// from config.first_slice on, which may be kNoSlice, are in the engines' window. The engines reload those between.
+class LiveFeed final : public ChunkSource {
  public:
-  ResumedFeed(JournalStore& store, SliceIndex first_slice, const FeedClientConfig& config)
-      : journal_(store, ReadMode::kFollow, first_slice, get_bulk_thread_count()),
-        client_(store, config),
-        journal_slice_count_(config.first_slice - first_slice) {}
+  LiveFeed(JournalStore& store, const ClusterDirectory& directory, SliceIndex first_slice, SliceIndex passed_end,
+           FeedClientConfig config)
+      : store_(store),
+        directory_(directory),
+        passed_end_(passed_end),
+        config_(std::move(config)),
+        next_slice_(first_slice),
+        source_end_(first_slice) {}
 
   const SliceManifest* read_manifest() override {
-    current_ = read_count_++ < journal_slice_count_ ? static_cast<ChunkSource*>(&journal_) : &client_;
-    return current_->read_manifest();
+    if (next_slice_ == source_end_) open_next_source();
+    ++next_slice_;
+    return source_->read_manifest();
   }
-  SliceChunks read_chunks(const PartitionSet& partitions) override { return current_->read_chunks(partitions); }
+  SliceChunks read_chunks(const PartitionSet& partitions) override { return source_->read_chunks(partitions); }
 
  private:
-  JournalChunkSource journal_;
-  FeedClient client_;
-  SliceIndex journal_slice_count_;
-  SliceIndex read_count_ = 0;
-  ChunkSource* current_ = nullptr;
+  void open_next_source() {
+    if (next_slice_ < passed_end_) {
+      source_ = std::make_unique<JournalChunkSource>(store_, ReadMode::kFollow, next_slice_, get_bulk_thread_count());
+      source_end_ = passed_end_;
+    } else if (next_slice_ < config_.first_slice) {
+      source_ = std::make_unique<ReloadedChunkSource>(store_, directory_, next_slice_);
+      source_end_ = config_.first_slice;
+    } else {
+      source_ = std::make_unique<FeedClient>(store_, config_);
+      source_end_ = kNoSlice;
+    }
+  }
+
+  JournalStore& store_;
+  const ClusterDirectory& directory_;
+  const SliceIndex passed_end_;
+  const FeedClientConfig config_;
+  SliceIndex next_slice_;
+  SliceIndex source_end_;
+  std::unique_ptr<ChunkSource> source_;
 };
 
 }  // namespace
 
 std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceIndex first_slice,
-                                                   SliceIndex first_live_slice) {
+                                                   WindowIndex window_index) {
   if (context_.get_node().path != SessionPath::kLive)
     return std::make_unique<JournalChunkSource>(store, ReadMode::kFollow, first_slice, get_bulk_thread_count());
   const RunSpec& spec = context_.get_spec();
@@ -47,7 +68,7 @@ std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceInd
   config.resolve_engine = [this](std::uint32_t index) {
     return context_.get_directory().get_resolver(Role::kEngine, index, Service::kFeed)();
   };
-  config.first_slice = std::max(first_slice, first_live_slice);
+  config.first_slice = window_index == kMainWindow ? std::max(first_slice, first_window_.base) : kNoSlice;
   config.faults = {1 - (1 - rates.loss) * (1 - spec.feed_loss),
                    rates.burst_loss,
                    rates.burst_length,
@@ -59,7 +80,8 @@ std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceInd
     const std::scoped_lock lock(mutex_);
     gaps_.push_back(gap);
   };
-  return std::make_unique<ResumedFeed>(store, first_slice, config);
+  return std::make_unique<LiveFeed>(store, context_.get_directory(), first_slice, first_window_.passed_end,
+                                    std::move(config));
 }
 
 // One annotation covers all gaps since the previous one, so that annotations do not grow with the loss rate.

@@ -1,7 +1,9 @@
 // A host's source of chunks: the engines on the live path, and otherwise the journal.
 #pragma once
 
+#include "adapters/ring/slice_ring.h"
 #include "cluster/nodes/feed_network.h"
+#include "cluster/nodes/flow_window.h"
 #include "feed/feed_client.h"
 
 namespace lomond {
@@ -12,8 +14,10 @@ class HostFeed {
   HostFeed(NodeContext& context, bool has_ticks) : context_(context), has_ticks_(has_ticks) {}
 
   void set_clock(const TapeClock& clock) { clock_.set_clock(clock); }
-  // The engines have the slices from first_live_slice on. The result belongs to the thread of `store`.
-  std::unique_ptr<ChunkSource> open_source(JournalStore& store, SliceIndex first_slice, SliceIndex first_live_slice);
+  // On the live path, it must precede open_source.
+  void set_first_window(const FlowWindow& window) { first_window_ = window; }
+  // The result belongs to the thread of `store`.
+  std::unique_ptr<ChunkSource> open_source(JournalStore& store, SliceIndex first_slice, WindowIndex window_index);
   // Adds the packet gaps that the sources have recovered to the node's status.
   void annotate_gaps(const SliceManifest& manifest);
 
@@ -21,6 +25,7 @@ class HostFeed {
   NodeContext& context_;
   const bool has_ticks_;
   SharedClock clock_;
+  FlowWindow first_window_;
   std::mutex mutex_;  // Guards gaps_.
   std::vector<RecoveredGap> gaps_;
 };

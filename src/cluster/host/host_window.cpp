@@ -12,23 +12,55 @@ constexpr std::chrono::microseconds kThrottledTimePerMessage(10);
 
 }  // namespace
 
-HostWindow::HostWindow(NodeContext& context, RingWriter& ring, bool has_ticks)
+HostWindow::HostWindow(NodeContext& context, RingWriter& ring, WindowIndex index, bool has_ticks)
     : context_(context),
       ring_(ring),
+      index_(index),
       has_ticks_(has_ticks),
       is_throttled_(context.get_clock_policy().is_throttled(context.get_node().path)) {}
 
-void HostWindow::set_demand(const PoolDemand& demand) {
-  const std::scoped_lock lock(mutex_);
-  if (std::exchange(demand_, demand).slices != demand.slices) demand_changed_.notify_all();
+SliceIndex HostWindow::inherit_slices(HostWindow& parent) {
+  const std::scoped_lock lock(mutex_, parent.mutex_);
+  ring_.get_header().windows[index_].published_end = 0;
+  for (const RetainedSlice& slice : parent.retained_) {
+    ring_.publish_slice(index_, slice.memory, retained_.size());
+    retained_.push_back(slice);
+  }
+  next_slice_ = parent.next_slice_;
+  return next_slice_;
 }
 
-SliceDemand HostWindow::convert_tick_demand(const PoolDemand& demand) {
+std::vector<RingSlice> HostWindow::list_slices() {
   const std::scoped_lock lock(mutex_);
-  const auto next_tick = std::ranges::upper_bound(retained_, demand.slices.low, {},
-                                                  [](const RetainedSlice& tick) { return tick.info.index; });
+  std::vector<RingSlice> slices;
+  for (const RetainedSlice& slice : retained_) slices.push_back(slice.memory);
+  return slices;
+}
+
+bool HostWindow::is_full() {
+  const std::scoped_lock lock(mutex_);
+  return is_full_;
+}
+
+void HostWindow::set_demand(const PoolDemand& demand) {
+  const std::scoped_lock lock(mutex_);
+  // A strategy that hangs releases no slice, which would have named it.
+  if (index_ != kMainWindow && demand.is_slowest_window && !demand_.is_slowest_window)
+    context_.update_status([&](NodeStatus& status) { status.slowest_strategy = demand.slowest_strategy; });
+  if (demand_.slices != demand.slices) demand_changed_.notify_all();
+  demand_ = demand;
+}
+
+SliceDemand HostWindow::get_engine_demand() {
+  const std::scoped_lock lock(mutex_);
+  const SliceDemand slices = demand_.slices;
+  if (slices.low == kNoSlice) return slices;
+  // The books also need the slices that all workers skip.
+  if (!has_ticks_) return next_slice_ < slices.low ? SliceDemand{next_slice_, next_slice_ + 1} : slices;
+  const auto next_tick =
+      std::ranges::upper_bound(retained_, slices.low, {}, [](const RetainedSlice& tick) { return tick.memory.index; });
   const auto [low, end] = next_tick == retained_.begin() ? tick_demand_ : std::prev(next_tick)->journal_slices;
-  return {std::min(demand.venue_slice, low), end};
+  return {std::min(demand_.venue_slice, low), end};
 }
 
 SliceIndex HostWindow::wait_for_first_slice() {
@@ -42,37 +74,55 @@ SliceIndex HostWindow::wait_for_first_slice() {
   }
   // Workers release what their checkpoints cover before they ask for a slice.
   std::unique_lock lock(mutex_);
-  demand_changed_.wait(lock, [&] { return demand_.slices.end > demand_.slices.low || demand_.slices.low == kNoSlice; });
-  return demand_.slices.low;
+  while (demand_.slices.end <= demand_.slices.low && demand_.slices.low != kNoSlice) wait_for_demand(lock);
+  next_slice_ = demand_.slices.low;
+  return next_slice_;
 }
 
-bool HostWindow::wait_for_space(SliceIndex index) {
-  const SliceIndex window_size = has_ticks_ ? kWindowTicks : context_.get_spec().cluster.window_slices;
-  for (std::unique_lock lock(mutex_);; demand_changed_.wait(lock)) {
+SliceIndex HostWindow::wait_for_space(SliceIndex index) {
+  const ClusterShape& shape = context_.get_spec().cluster;
+  const SliceIndex window_size = has_ticks_ ? kWindowTicks : shape.window_slices;
+  std::unique_lock lock(mutex_);
+  for (;;) {
     const auto [low, end] = demand_.slices;
-    for (; !retained_.empty() && retained_.front().info.index < low; retained_.pop_front())
+    for (; !retained_.empty() && retained_.front().memory.index < low; retained_.pop_front())
       release_slice(retained_.front());
-    if (low == kNoSlice) return false;
-    if (index < std::max(low + window_size, end)) return true;
+    if (low == kNoSlice) return kNoSlice;
+    const bool is_far_behind = !has_ticks_ && low > index && low - index > shape.checkpoint_slices;
+    if (is_far_behind && end > low) {
+      next_slice_ = low;
+      return low;
+    }
+    if (!is_far_behind && index < std::max(low + window_size, end)) return index;
+    wait_for_demand(lock);
   }
 }
 
-void HostWindow::retain_slice(const SliceManifest& manifest) {
-  RetainedSlice slice{manifest.info, manifest.file_fraction, manifest.message_count};
+void HostWindow::wait_for_demand(std::unique_lock<std::mutex>& lock) {
+  is_full_ = true;
+  demand_changed_.wait(lock);
+  is_full_ = false;
+}
+
+void HostWindow::publish_slice(RingSlice memory, const SliceManifest& manifest) {
+  RetainedSlice slice{std::move(memory), manifest.info.end_time, manifest.file_fraction, manifest.message_count};
   if (has_ticks_) {
     slice.journal_slices = {find_journal_slice(ring_.get_header(), manifest.start_time - 1),
                             find_journal_slice(ring_.get_header(), manifest.info.end_time) + 1};
   }
   const std::scoped_lock lock(mutex_);
-  retained_.push_back(slice);
+  if (demand_.slices.low == kNoSlice) return;  // Another window may have this index by now.
+  ring_.publish_slice(index_, slice.memory, retained_.size());
+  next_slice_ = slice.memory.index + 1;
+  retained_.push_back(std::move(slice));
 }
 
 void HostWindow::release_slice(const RetainedSlice& slice) {
-  ring_.release_oldest_slice();
   tick_demand_ = slice.journal_slices;
+  if (!demand_.is_slowest_window) return;
   context_.update_status([&](NodeStatus& status) {
     status.progress = std::max(status.progress, slice.progress);
-    status.tape_time = slice.info.end_time;
+    status.tape_time = slice.end_time;
     status.message_count = slice.message_count;
     status.slowest_strategy = demand_.slowest_strategy;
   });

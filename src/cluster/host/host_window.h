@@ -1,4 +1,5 @@
-// A host's flow control: when it may build the next slice, and when the ring may release the oldest.
+// The flow control of one of a host's windows: when it may build the next slice, and when the ring may release the
+// oldest.
 #pragma once
 
 #include <condition_variable>
@@ -12,19 +13,29 @@ namespace lomond {
 // All members are thread-safe.
 class HostWindow {
  public:
-  HostWindow(NodeContext& context, RingWriter& ring, bool has_ticks);
+  HostWindow(NodeContext& context, RingWriter& ring, WindowIndex index, bool has_ticks);
 
+  WindowIndex get_index() const { return index_; }
+  // Starts a trailing window with the slices of `parent`, and returns the index of the next one.
+  SliceIndex inherit_slices(HostWindow& parent);
+  std::vector<RingSlice> list_slices();
+  // Returns whether the next slice waits for the workers.
+  bool is_full();
+
+  // A demand with low = kNoSlice closes the window for good.
   void set_demand(const PoolDemand& demand);
-  // Returns the journal slices that the workers' ticks and venues need. It cannot be left to the thread that builds
-  // ticks, which may be waiting for the window to move.
-  SliceDemand convert_tick_demand(const PoolDemand& demand);
+  // Returns the journal slices that the engines must keep for this window. It cannot be left to the thread that builds
+  // slices, which may be waiting for the engines.
+  SliceDemand get_engine_demand();
 
   // Returns the journal slice at which the feed starts, or kNoSlice if all workers have finished.
   SliceIndex wait_for_first_slice();
-  // Releases slices until `index` is within the window. Returns false when all workers have finished.
-  bool wait_for_space(SliceIndex index);
-  // Required for each slice that the ring has published, in order.
-  void retain_slice(const SliceManifest& manifest);
+  // Releases slices until `index` is within the window. Returns `index`, or a later slice if restoring the books there
+  // is quicker, or kNoSlice once the window is closed.
+  SliceIndex wait_for_space(SliceIndex index);
+  // Requires the slices in order. The caller must then call wake_workers.
+  void publish_slice(RingSlice memory, const SliceManifest& manifest);
+  void wake_workers() { ring_.get_header().windows[index_].slice_signal.notify_all(); }
 
   // On the wall clock, delays a `sim` or `replay` host after a slice, until end_throttling.
   void throttle_slice();
@@ -32,22 +43,27 @@ class HostWindow {
 
  private:
   struct RetainedSlice {
-    SliceInfo info;
+    RingSlice memory;
+    Timestamp end_time = 0;
     double progress = 0;
     std::uint64_t message_count = 0;
     SliceDemand journal_slices;  // Of a tick: from its start through the next later tick.
   };
 
+  void wait_for_demand(std::unique_lock<std::mutex>& lock);
   void release_slice(const RetainedSlice& slice);
 
   NodeContext& context_;
   RingWriter& ring_;
+  const WindowIndex index_;
   const bool has_ticks_;
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable demand_changed_;
   bool is_throttled_;
   PoolDemand demand_{.slices = {}};
   std::deque<RetainedSlice> retained_;
+  SliceIndex next_slice_ = 0;
+  bool is_full_ = false;
   SliceDemand tick_demand_;  // Of the last released tick.
 };
 

@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "base/log.h"
 #include "base/parallel.h"
 #include "cluster/control/strategy_limits.h"
 #include "runtime/session_reader.h"
@@ -43,6 +44,12 @@ void WorkerPool::Worker::update_usage_counters() {
   peak_memory_kib = std::max<std::uint64_t>(peak_memory_kib, process.get_peak_memory_size() >> 10);
 }
 
+std::uint64_t WorkerPool::Worker::read_step_count() const {
+  const std::vector<CounterValue> values = counters.read_counters();
+  const auto commits = std::ranges::find(values, "dependent_commits", &CounterValue::name);
+  return commits == values.end() ? 0 : commits->value;
+}
+
 WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change)
     : loop_(loop),
       context_(context),
@@ -73,13 +80,14 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
   limit_check_.schedule_periodic(HangDetector::kCheckInterval);
 }
 
+double WorkerPool::get_max_lead() const { return std::max(1.0, context_.get_spec().cluster.window_slices / 2.0); }
+
 void WorkerPool::start_relays() {
   const SessionPath path = context_.get_node().path;
-  const double max_lead = std::max(1.0, context_.get_spec().cluster.window_slices / 2.0);
   // With ticks, every worker commits every few milliseconds, and one relay cannot wake them all in that time.
   const bool has_ticks = context_.get_clock_policy().uses_ticks(path);
   while (relays_.size() < std::clamp<std::size_t>(has_ticks ? get_core_count() / 8 : 1, 1, 4)) {
-    relays_.emplace_back(context_.get_directory().get_journal_groups(), context_.get_launch().key, max_lead);
+    relays_.emplace_back(context_.get_directory().get_journal_groups(), context_.get_launch().key, get_max_lead());
     start_thread([this, path, &layout = context_.get_lane_layout(), &relay = relays_.back()] {
       pthread_setname_np(pthread_self(), "lomond-relay");
       if (path != SessionPath::kReplay && !layout.relay_cores.empty()) {
@@ -91,25 +99,81 @@ void WorkerPool::start_relays() {
   }
 }
 
-PoolDemand WorkerPool::update_demand() {
-  PoolDemand demand;
-  for (const Worker& worker : workers_) {
+std::array<PoolDemand, kMaxWindowCount> WorkerPool::update_demand() {
+  std::array<PoolDemand, kMaxWindowCount> demands;
+  SliceIndex lowest_slice = kNoSlice;
+  for (Worker& worker : workers_) {
     if (!worker.process.is_running()) continue;
     const WorkerPage& page = worker.get_page();
     const SliceDemand slices{page.low, page.end};
+    std::erase_if(worker.pinned_slices, [&](const RingSlice& slice) { return slice.index < slices.low; });
+    lowest_slice = std::min(lowest_slice, slices.low);
+    PoolDemand& demand = demands[worker.window_index];
     if (slices.low < demand.slices.low) demand.slowest_strategy = worker.launch.config.strategy.name;
     demand.slices.merge_demand(slices);
     demand.venue_slice = std::min<SliceIndex>(demand.venue_slice, page.venue_slice);
     demand.is_ready = demand.is_ready && page.is_ready;
   }
+  for (PoolDemand& demand : demands) demand.is_slowest_window = demand.slices.low == lowest_slice;
   for (const Worker& worker : workers_) {
     WorkerPage& page = worker.get_page();
-    if (const bool is_urgent = page.low - demand.slices.low < 2; is_urgent != page.is_urgent)
-      page.is_urgent = is_urgent;
+    const bool is_urgent = page.low - demands[worker.window_index].slices.low < 2;
+    if (is_urgent != page.is_urgent) page.is_urgent = is_urgent;
   }
-  if (demand.slices.low != assignment_slice_) assign_lanes();
-  assignment_slice_ = demand.slices.low;
-  return demand;
+  const SliceIndex main_slice = demands[kMainWindow].slices.low;
+  const SliceIndex assignment_slice = main_slice != kNoSlice ? main_slice : lowest_slice;
+  if (assignment_slice != assignment_slice_) assign_lanes();
+  assignment_slice_ = assignment_slice;
+  return demands;
+}
+
+void WorkerPool::sample_activity() {
+  const RingHeader& ring = *ring_.get_data<RingHeader>();
+  double paced_position = CommitRelay::kUnpaced;
+  for (const Worker& worker : workers_) {
+    if (worker.process.is_running() && worker.window_index == kMainWindow && worker.launch.has_dependent_steps())
+      paced_position = std::min(paced_position, read_position(worker) + get_max_lead());
+  }
+  for (Worker& worker : workers_) {
+    const WorkerPage& page = worker.get_page();
+    ++worker.activity.sample_count;
+    if (page.monitor.current_call != CallMonitor::kNoCall) {
+      ++worker.activity.call_count;
+    } else if (page.end > ring.windows[worker.window_index].published_end ||
+               (worker.window_index == kMainWindow && read_position(worker) > paced_position)) {
+      ++worker.activity.wait_count;
+    }
+  }
+}
+
+std::vector<SessionActivity> WorkerPool::take_activity(WindowIndex window_index) {
+  std::vector<SessionActivity> sessions;
+  for (Worker& worker : workers_) {
+    if (!worker.process.is_running() || worker.window_index != window_index) continue;
+    SessionActivity& session = sessions.emplace_back(std::exchange(worker.activity, {}));
+    session.strategy_index = worker.launch.assignment.strategy_index;
+    session.step_count = worker.read_step_count() - worker.taken_step_count;
+    worker.taken_step_count += session.step_count;
+    session.is_stalled_replay = !worker.launch.has_dependent_steps() && worker.get_page().low == worker.taken_slice;
+    worker.taken_slice = worker.get_page().low;
+  }
+  return sessions;
+}
+
+void WorkerPool::move_sessions(WindowIndex source, WindowIndex target,
+                               const std::function<bool(std::uint32_t)>& is_selected,
+                               const std::function<std::vector<RingSlice>()>& list_source_slices) {
+  for (Worker& worker : workers_) {
+    if (!worker.process.is_running() || worker.window_index != source) continue;
+    if (!is_selected(worker.launch.assignment.strategy_index)) continue;
+    log_info("{} moves from window {} to window {} at slice {}", worker.stream, source, target,
+             worker.get_page().low.load());
+    worker.window_index = target;
+    worker.get_page().window_index = target;
+    ++worker.get_page().move_count;
+    // Only now is the list sure to have every slice that the worker has read.
+    std::ranges::move(list_source_slices(), std::back_inserter(worker.pinned_slices));
+  }
 }
 
 void WorkerPool::assign_lanes() {
@@ -161,7 +225,9 @@ void WorkerPool::start_worker(Worker& worker) {
   worker.get_page().lane_index = session_loads_[worker.launch.session_index].lane_index;
   CommitRelay::WriterPolicy policy{.is_dependent = worker.launch.has_dependent_steps()};
   if (policy.is_dependent && !worker.launch.has_ticks()) {
-    policy.read_position = [this, &worker] { return read_position(worker); };
+    policy.read_position = [this, &worker] {
+      return worker.get_page().window_index == kMainWindow ? read_position(worker) : CommitRelay::kUnpaced;
+    };
   }
   CommitRelay& relay = relays_[worker.launch.assignment.strategy_index % relays_.size()];
   const FileDescriptor mailbox = relay.connect_stream(worker.stream, std::move(policy));
@@ -174,6 +240,7 @@ void WorkerPool::start_worker(Worker& worker) {
 
 void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
   worker.update_usage_counters();
+  worker.pinned_slices.clear();
   if (worker.get_page().is_finished) {
     context_.update_status([&](NodeStatus& status) { status.sealed_sessions.push_back(worker.launch.assignment); });
     return on_demand_change_();

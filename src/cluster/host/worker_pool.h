@@ -4,8 +4,9 @@
 #include <deque>
 #include <list>
 
-#include "adapters/ring/slice_ring.h"
+#include "adapters/ring/ring_writer.h"
 #include "cluster/host/failure_tracker.h"
+#include "cluster/host/lag_policy.h"
 #include "cluster/host/worker_scheduler.h"
 #include "cluster/nodes/flow_window.h"
 #include "cluster/nodes/node_context.h"
@@ -41,27 +42,38 @@ inline constexpr int kMailboxDescriptor = kNodeTableDescriptor + 4;
 inline constexpr int kRelayWakeupDescriptor = kNodeTableDescriptor + 5;
 inline constexpr int kCountersDescriptor = kNodeTableDescriptor + 6;
 
-// The needs of all unfinished workers.
+// The needs of the unfinished workers in one window.
 struct PoolDemand {
   SliceDemand slices{kNoSlice};
   SliceIndex venue_slice = kNoSlice;
   bool is_ready = true;
   std::string_view slowest_strategy;
+  bool is_slowest_window = false;
 };
 
 class WorkerPool {
  public:
   WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change);
 
-  // Also marks the slowest workers as urgent, and balances the lanes.
-  PoolDemand update_demand();
+  // Also marks the slowest workers of each window as urgent, and balances the lanes.
+  std::array<PoolDemand, kMaxWindowCount> update_demand();
   void kill_one_worker();
+
+  // Adds one sample of what each worker is doing.
+  void sample_activity();
+  // Returns the samples of the window's sessions since the previous call.
+  std::vector<SessionActivity> take_activity(WindowIndex window_index);
+  // Moves the sessions of `source` whose strategy index satisfies is_selected. Each keeps the result of
+  // list_source_slices until it has released those slices. The caller must then wake the workers of `source`.
+  void move_sessions(WindowIndex source, WindowIndex target, const std::function<bool(std::uint32_t)>& is_selected,
+                     const std::function<std::vector<RingSlice>()>& list_source_slices);
 
  private:
   struct Worker {
     Worker(WorkerPool& pool, WorkerLaunch worker_launch);
     WorkerPage& get_page() const { return *page.get_data<WorkerPage>(); }
     void update_usage_counters();
+    std::uint64_t read_step_count() const;
 
     WorkerLaunch launch;
     std::string stream;
@@ -72,8 +84,14 @@ class WorkerPool {
     CounterTable& counters;
     Counter& cpu_milliseconds;
     Counter& peak_memory_kib;
+    WindowIndex window_index = kMainWindow;  // A strategy could overwrite the copy in the page.
+    std::vector<RingSlice> pinned_slices;    // Of the windows that it has left.
+    SessionActivity activity;
+    std::uint64_t taken_step_count = read_step_count();  // This and the next are as of the last take_activity.
+    SliceIndex taken_slice = 0;
   };
 
+  double get_max_lead() const;
   double read_position(const Worker& worker) const;
   void assign_lanes();
   void check_core_saturation();

@@ -11,6 +11,7 @@
 #include "adapters/session/local_venue.h"
 #include "adapters/session/remote_venue.h"
 #include "base/log.h"
+#include "cluster/host/reload_client.h"
 #include "cluster/host/worker_pool.h"
 #include "cluster/host/worker_scheduler.h"
 #include "cluster/nodes/feed_network.h"
@@ -73,14 +74,24 @@ class Worker {
   RingSource::Options make_ring_options() {
     RingSource::Options options{launch_.config.strategy.symbols, launch_.has_ticks()};
     if (!launch_.has_ticks()) options.on_release = [this] { scheduler_.update_schedule(); };
-    if (path_ != SessionPath::kLive) return options;
-    options.fetch_live_snapshot = [this](PartitionId partition, Timestamp time) {
-      return fetch_glimpse_snapshot(
-                 directory_.get_resolver(Role::kEngine, partition % launch_.shape.engines, Service::kPublic),
-                 {login_.username, login_.password, get_run_tag(launch_.run_id), partition, time})
-          .chunk;
-    };
+    if (path_ == SessionPath::kLive) options.fetch_live_snapshot = std::bind_front(&Worker::fetch_live_snapshot, this);
     return options;
+  }
+
+  // GLIMPSE serves only the engines' window, which a session can leave at any time.
+  Bytes fetch_live_snapshot(PartitionId partition, Timestamp time) const {
+    if (get_page().move_count == 0) {
+      try {
+        return fetch_glimpse_snapshot(
+                   directory_.get_resolver(Role::kEngine, partition % launch_.shape.engines, Service::kPublic),
+                   {login_.username, login_.password, get_run_tag(launch_.run_id), partition, time})
+            .chunk;
+      } catch (const Error& error) {
+        log_info("{}", error.what());
+      }
+    }
+    const FeedReloadRequest request{partition, find_journal_slice(*ring_.get_data<RingHeader>(), time), time};
+    return std::move(ReloadClient(directory_).fetch_chunks({request})[partition]);
   }
 
   void run_live_session(const SessionSetup& setup) {

@@ -22,6 +22,7 @@ class VirtualClockPolicy final : public ClockPolicy {
   void stamp_arrivals(const TapeClock&, std::span<TimedOrder>, Timestamp&) const override {}
   bool uses_ticks(SessionPath) const override { return false; }
   bool is_throttled(SessionPath) const override { return false; }
+  bool has_trailing_windows() const override { return true; }
 };
 
 class WallClockPolicy final : public ClockPolicy {
@@ -52,6 +53,7 @@ class WallClockPolicy final : public ClockPolicy {
 
   bool uses_ticks(SessionPath path) const override { return path == SessionPath::kLive; }
   bool is_throttled(SessionPath path) const override { return path != SessionPath::kLive; }
+  bool has_trailing_windows() const override { return false; }
 
  private:
   WallClockConfig wall_;

@@ -33,6 +33,8 @@ class ClockPolicy {
   virtual bool uses_ticks(SessionPath path) const = 0;
   // Hosts. Returns whether the path reads the journal at a limited rate until the live path has ended.
   virtual bool is_throttled(SessionPath path) const = 0;
+  // Hosts, engines and the coordinator. Returns whether sessions may leave the engines' window.
+  virtual bool has_trailing_windows() const = 0;
 };
 
 std::unique_ptr<const ClockPolicy> make_clock_policy(const RunSpec& spec);

@@ -8,7 +8,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kWindowFormatVersion = 1;
+constexpr std::uint32_t kWindowFormatVersion = 2;
 const std::string kWindowStream = "coordinator";
 // Lets every node learn the clock before it runs.
 constexpr Duration kClockStartDelay = 100 * kMillisecond;
@@ -54,6 +54,7 @@ class Coordinator {
   void update_window() {
     const RunSpec& spec = context_.get_spec();
     SliceDemand demand{kNoSlice};
+    SliceIndex trailing_low = kNoSlice;
     bool is_ready = true;
     Timestamp first_tick_time = 0;
     for (NodeIndex index = 0; index < nodes_.size(); ++index) {
@@ -61,6 +62,7 @@ class Coordinator {
       const WindowReport& report = nodes_[index].report;
       if (node.holds_window) demand.merge_demand(report.demand);
       if (node.holds_window) is_ready = is_ready && report.is_ready;
+      trailing_low = std::min(trailing_low, report.trailing_low);
       first_tick_time = std::max(first_tick_time, report.first_tick_time);
     }
     // Their first window tells `sim` and `replay` hosts that the live path has finished.
@@ -68,6 +70,11 @@ class Coordinator {
       for (const NodeState& node : nodes_) add_subscriber(node.channel_id);
     }
     FlowWindow window = advance_window(window_, demand, spec.cluster.window_slices);
+    window.passed_end = std::max(window.passed_end, std::min({window.base, demand.low, trailing_low}));
+    window.is_final = demand.low == kNoSlice;
+    const auto is_waiting = [&](const NodeState& node) { return node.report.demand.end > window.end; };
+    window.has_waiting_host =
+        context_.get_clock_policy().has_trailing_windows() && std::ranges::any_of(nodes_, is_waiting);
     if (context_.get_clock_policy().is_start_pending(window.clock)) {
       const bool can_start = is_ready && have_engines_loaded(window.base);
       window.clock = {std::max(spec.wall.start_time, first_tick_time),

@@ -1,5 +1,5 @@
 // An engine. One thread builds its partitions' books from the journal, one publishes them, and one matches orders,
-// so that a dependent step never waits behind bulk work.
+// so that a dependent step never waits behind bulk work. A fourth reloads slices for the hosts' trailing windows.
 #include <unistd.h>
 
 #include <condition_variable>
@@ -25,7 +25,8 @@ using SlicePointer = std::shared_ptr<const EngineSlice>;
 // Publishes the loaded slices that the window covers. It belongs to its loop's thread.
 class SlicePublisher {
  public:
-  SlicePublisher(EventLoop& loop, const NodeContext& context) : loop_(loop), context_(context) {}
+  SlicePublisher(EventLoop& loop, const NodeContext& context, SliceReloader& reloader)
+      : loop_(loop), context_(context), reloader_(reloader) {}
 
   // Continues after the slices of `catalog`. To receivers this is a restart of the engine.
   void restart_feed(const Catalog& catalog) {
@@ -43,6 +44,12 @@ class SlicePublisher {
     };
     config.write_snapshot = [this](PartitionId partition, SliceIndex index, Timestamp time) {
       return write_snapshot_at(slices_.at(index)->built.view.partitions[partition], time);
+    };
+    config.reload_chunk = [this](const FeedReloadRequest& request, const auto& send_reply) {
+      reloader_.load_part(request.partition, request.slice_index, loop_, [=](const SliceReloader::Part& part) {
+        const std::optional<Timestamp> time = request.snapshot_time;
+        send_reply({request.partition, time ? write_snapshot_at(part.image.get_bytes(), *time) : part.chunk});
+      });
     };
     server_.emplace(loop_, std::move(sockets), std::move(config), catalog);
     next_slice_ = catalog.get_slice_count();
@@ -69,6 +76,7 @@ class SlicePublisher {
  private:
   EventLoop& loop_;
   const NodeContext& context_;
+  SliceReloader& reloader_;
   SharedClock clock_;
   FlowWindow window_;
   std::map<SliceIndex, SlicePointer> slices_;
@@ -80,9 +88,12 @@ class Engine {
  public:
   explicit Engine(NodeContext& context)
       : context_(context),
-        publisher_(feed_loop_, context),
-        matcher_(match_loop_, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
-                 [this](SliceIndex index) { raise_demand({0, index + 1}); }),
+        reloader_(context.get_directory()),
+        publisher_(feed_loop_, context, reloader_),
+        matcher_(
+            match_loop_, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
+            [this](SliceIndex index) { raise_demand({0, index + 1}); },
+            context.get_clock_policy().has_trailing_windows() ? &reloader_ : nullptr),
         window_client_(match_loop_, context, [this](const FlowWindow& window) { handle_window(window); }) {}
 
   [[noreturn]] void run_threads() {
@@ -90,6 +101,7 @@ class Engine {
       context_.get_clock_policy().configure_feed_thread();
       feed_loop_.run_forever();
     });
+    start_thread([this] { reloader_.serve_requests(); });
     pin_polling_thread(select_core(context_.get_lane_layout().engine_cores, context_.get_node().role_index));
     match_loop_.run_forever();
   }
@@ -98,7 +110,7 @@ class Engine {
   void handle_window(const FlowWindow& window) {
     // One slice beyond the window is ready when the window moves.
     raise_demand({window.base, window.end + 1});
-    matcher_.release_slices(window.base);
+    matcher_.set_window(window);
     feed_loop_.post_callback([this, window] { publisher_.set_window(window); });
     if (!std::exchange(is_loading_, true)) start_thread([this] { load_slices(); });
   }
@@ -162,6 +174,7 @@ class Engine {
   NodeContext& context_;
   EventLoop feed_loop_;
   EventLoop match_loop_;
+  SliceReloader reloader_;
   SlicePublisher publisher_;
   MatchServer matcher_;
   WindowClient window_client_;

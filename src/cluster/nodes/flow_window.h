@@ -27,6 +27,9 @@ struct FlowWindow {
   SliceIndex base = 0;  // Never decreases. Engines drop the slices below it.
   SliceIndex end = 0;   // Engines publish the slices below it.
   TapeClock clock;
+  SliceIndex passed_end = 0;      // Every session has passed the slices below it, also those in trailing windows.
+  bool has_waiting_host = false;  // Even the slowest sessions of some host need a slice from `end` on.
+  bool is_final = false;          // No main window has a session left, so this one will not move again.
 
   bool operator==(const FlowWindow&) const = default;
 };
@@ -34,9 +37,10 @@ struct FlowWindow {
 // From a subscriber to the coordinator.
 struct WindowReport {
   NodeIndex node_index = 0;
-  SliceDemand demand;             // Until the wall clock starts, an engine reports the end of its loaded slices.
-  bool is_ready = false;          // The wall clock may start.
-  Timestamp first_tick_time = 0;  // Of the tape, from an engine.
+  SliceDemand demand;                  // Until the wall clock starts, an engine reports the end of its loaded slices.
+  bool is_ready = false;               // The wall clock may start.
+  Timestamp first_tick_time = 0;       // Of the tape, from an engine.
+  SliceIndex trailing_low = kNoSlice;  // The first slice that a host's trailing windows need.
 
   bool operator==(const WindowReport&) const = default;
 };

@@ -22,7 +22,7 @@ void run_sequencer_node(NodeContext& context) {
   EventLoop loop;
   WindowClient window_client(loop, context, [&](const FlowWindow& window) {
     const std::scoped_lock lock(mutex);
-    window_end = window.end;
+    window_end = window.is_final ? kNoSlice - kLeadSlices : window.end;
     window_changed.notify_all();
   });
   start_thread([&] {

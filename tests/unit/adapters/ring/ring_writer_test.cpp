@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "base/codec.h"
 
 namespace lomond {
@@ -17,11 +19,15 @@ class RingWriterTest : public testing::Test {
 
   bool publish_part(PartitionId partition, SliceIndex index, std::vector<PartitionFailure> failures = {}) {
     const Bytes image = make_image(partition, index);
-    const std::span<std::uint8_t> memory = ring_.allocate_memory(partition, image.size());
+    const std::span<std::uint8_t> memory = assembler_.allocate_memory(partition, image.size());
     std::ranges::copy(image, memory.begin());
     BuiltSlice part{.view = {.info = {.index = index}}, .failures = std::move(failures)};
     part.view.partitions[partition] = memory;
-    return ring_.publish_part(partition, part);
+    const std::optional<RingSlice> slice = assembler_.add_part(partition, part);
+    if (!slice) return false;
+    ring_.publish_slice(kMainWindow, *slice, retained_.size());
+    retained_.push_back(*slice);
+    return true;
   }
 
   ByteSpan get_bytes(Extent extent) const {
@@ -29,18 +35,28 @@ class RingWriterTest : public testing::Test {
   }
 
   const SliceDescriptor& get_descriptor(SliceIndex index) const {
-    return *reinterpret_cast<const SliceDescriptor*>(get_bytes(ring_.get_header().descriptors[index]).data());
+    return *reinterpret_cast<const SliceDescriptor*>(get_bytes(window_.descriptors[index]).data());
   }
 
-  RingWriter ring_{2};
+  bool has_intact_images(SliceIndex index) const {
+    const SliceDescriptor& descriptor = get_descriptor(index);
+    return descriptor.info.index == index &&
+           std::ranges::equal(get_bytes(descriptor.images[0]), make_image(0, index)) &&
+           std::ranges::equal(get_bytes(descriptor.images[1]), make_image(1, index));
+  }
+
+  RingWriter ring_;
+  const RingWindow& window_ = ring_.get_header().windows[kMainWindow];
+  SliceAssembler assembler_{ring_, 2};
+  std::deque<RingSlice> retained_;
 };
 
 TEST_F(RingWriterTest, PublishesASliceWithItsLastPartAndTheFailuresOfAllParts) {
   EXPECT_FALSE(publish_part(1, 0, {{1, "lost"}}));
   EXPECT_FALSE(publish_part(1, 1));
-  EXPECT_EQ(ring_.get_header().published_end, 0U);
+  EXPECT_EQ(window_.published_end, 0U);
   EXPECT_TRUE(publish_part(0, 0, {{0, "damaged"}}));
-  EXPECT_EQ(ring_.get_header().published_end, 1U);
+  EXPECT_EQ(window_.published_end, 1U);
   EXPECT_EQ(decode_value<std::vector<PartitionFailure>>(get_bytes(get_descriptor(0).failures)).size(), 2U);
 }
 
@@ -53,20 +69,27 @@ TEST_F(RingWriterTest, ReusesOnlyReleasedMemoryWhileOneShardIsAhead) {
     ASSERT_TRUE(publish_part(0, index));
     if (index < kRetainedCount) continue;
     const SliceDescriptor& oldest = get_descriptor(index - kRetainedCount);
-    ASSERT_EQ(oldest.info.index, index - kRetainedCount);
+    ASSERT_TRUE(has_intact_images(index - kRetainedCount));
     for (PartitionId partition = 0; partition < 2; ++partition) {
-      ASSERT_TRUE(std::ranges::equal(get_bytes(oldest.images[partition]), make_image(partition, oldest.info.index)));
       ASSERT_LT(oldest.images[partition].offset, sizeof(RingHeader) + (4 << 20));
     }
-    ring_.release_oldest_slice();
+    retained_.pop_front();
   }
 }
 
+TEST_F(RingWriterTest, KeepsAReferencedSliceWhileLaterOnesInItsBlocksAreReleased) {
+  for (SliceIndex index = 1; index < 200; ++index) {
+    publish_part(1, index);
+    publish_part(0, index);
+    retained_.resize(1);
+  }
+  EXPECT_TRUE(has_intact_images(1));
+}
+
 TEST(RingWriter, RefusesASliceThatWouldOverwriteTheDescriptorOfARetainedOne) {
-  RingWriter ring(1);
-  BuiltSlice slice;
-  for (SliceIndex& index = slice.view.info.index; index < kMaxRetainedSlices; ++index) ring.publish_part(0, slice);
-  EXPECT_THROW(ring.publish_part(0, slice), Error);
+  const RingWriter ring;
+  ring.publish_slice(kMainWindow, {kMaxRetainedSlices - 1}, kMaxRetainedSlices - 1);
+  EXPECT_THROW(ring.publish_slice(kMainWindow, {kMaxRetainedSlices}, kMaxRetainedSlices), Error);
 }
 
 }  // namespace

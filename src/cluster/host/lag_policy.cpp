@@ -1,0 +1,63 @@
+#include "cluster/host/lag_policy.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace lomond {
+namespace {
+
+using StrategySet = std::set<std::uint32_t>;
+
+// If more strategies than one in this many are about as busy as the busiest, they are the run's workload. The others
+// would only take cores from them by running ahead.
+constexpr std::size_t kStrategiesPerOutlier = 16;
+constexpr std::size_t kMinOutlierLimit = 2;
+
+bool holds_window(const SessionActivity& session) { return 8 * session.wait_count <= session.sample_count; }
+bool is_mostly_waiting(const SessionActivity& session) { return 2 * session.wait_count >= session.sample_count; }
+bool is_slow(const SessionActivity& session) {
+  return holds_window(session) && 4 * session.call_count >= session.sample_count;
+}
+
+// Returns the strategies with a session that satisfies `predicate`.
+StrategySet find_strategies(std::span<const SessionActivity> sessions,
+                            const std::function<bool(const SessionActivity&)>& predicate) {
+  StrategySet strategies;
+  for (const SessionActivity& session : sessions) {
+    if (predicate(session)) strategies.insert(session.strategy_index);
+  }
+  return strategies;
+}
+
+// Returns the strategies that hold the window, and those with over half their steps, which would hold it next. A replay
+// has no steps, and holds the window while it waits for its stream.
+StrategySet find_busiest_strategies(std::span<const SessionActivity> sessions) {
+  std::uint64_t max_step_count = 0;
+  for (const SessionActivity& session : sessions) {
+    if (holds_window(session)) max_step_count = std::max(max_step_count, session.step_count);
+  }
+  return find_strategies(sessions, [&](const SessionActivity& session) {
+    return holds_window(session) || (max_step_count > 0 && 2 * session.step_count > max_step_count);
+  });
+}
+
+}  // namespace
+
+StrategySet select_lagging_strategies(std::span<const SessionActivity> sessions, bool is_peer_waiting) {
+  const std::size_t strategy_count = find_strategies(sessions, [](const SessionActivity&) { return true; }).size();
+  StrategySet lagging = find_strategies(sessions, is_slow);
+  if (!lagging.empty() && is_peer_waiting) return lagging;
+  if (lagging.empty()) {
+    lagging = find_busiest_strategies(sessions);
+    const bool is_stalled = std::ranges::all_of(
+        sessions, [](const SessionActivity& session) { return session.is_stalled_replay || !holds_window(session); });
+    const std::size_t max_count = is_stalled ? strategy_count * 3 / 4 : strategy_count / kStrategiesPerOutlier;
+    if (lagging.size() > std::max(kMinOutlierLimit, max_count)) return {};
+  }
+  StrategySet running = find_strategies(sessions, std::not_fn(is_mostly_waiting));
+  running.insert(lagging.begin(), lagging.end());
+  const std::size_t waiting_count = strategy_count - running.size();
+  return waiting_count > 0 && 2 * waiting_count >= strategy_count - lagging.size() ? lagging : StrategySet();
+}
+
+}  // namespace lomond

@@ -1,0 +1,84 @@
+#include "cluster/host/window_builder.h"
+
+#include "book/selection_union.h"
+
+namespace lomond {
+namespace {
+
+// A tick is too short to be divided among threads that start for it. So each shard has threads of its own, which
+// receive and normalize the partitions of some engines.
+std::size_t choose_tick_shard_count(const ClusterShape& shape) {
+  return std::min<std::size_t>(shape.engines, std::max<std::size_t>(2, get_bulk_thread_count()));
+}
+
+class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
+ public:
+  explicit WindowBuilder(WindowBuilderConfig config) : config_(std::move(config)) {}
+
+  void start_shards() {
+    if (!has_ticks_) set_thread_class(ThreadClass::kBulk);
+    const SliceIndex first_slice = config_.first_slice ? *config_.first_slice : window_.wait_for_first_slice();
+    if (first_slice == kNoSlice) return;
+    for (std::size_t shard_index = 0; shard_index < shard_count_; ++shard_index) {
+      start_thread([=, builder = shared_from_this()] { builder->run_shard(shard_index, first_slice); });
+    }
+  }
+
+ private:
+  void run_shard(std::size_t shard_index, SliceIndex first_slice) {
+    const auto store = config_.context.get_directory().open_journal();
+    while (first_slice != kNoSlice) first_slice = build_slices(*store, shard_index, first_slice);
+  }
+
+  // Returns the slice at which to restore the books next, or kNoSlice once the window is closed.
+  SliceIndex build_slices(JournalStore& store, std::size_t shard_index, SliceIndex first_slice) {
+    config_.on_advance();
+    const auto source = config_.feed.open_source(store, first_slice, window_.get_index());
+    SliceBuilder builder(store, *source, make_builder_config(shard_index, first_slice));
+    for (SliceIndex index = has_ticks_ ? 0 : first_slice;; ++index) {
+      if (const SliceIndex next_slice = window_.wait_for_space(index); next_slice != index) return next_slice;
+      const auto part = builder.build_slice(
+          [&](PartitionId, std::size_t size) { return assembler_.allocate_memory(shard_index, size); });
+      if (!part) return window_.wait_for_space(kNoSlice - 1);
+      std::optional<RingSlice> slice = assembler_.add_part(shard_index, *part);
+      if (!slice) continue;
+      // No later slice completes without this shard, so slices are published in order.
+      window_.publish_slice(std::move(*slice), part->manifest);
+      config_.on_advance();
+      if (window_.get_index() == kMainWindow) config_.feed.annotate_gaps(part->manifest);
+      window_.throttle_slice();
+    }
+  }
+
+  SliceBuilderConfig make_builder_config(std::size_t shard_index, SliceIndex first_slice) const {
+    PartitionSet partitions;
+    for (std::uint32_t engine_index = 0; engine_index < spec_.cluster.engines; ++engine_index) {
+      if (engine_index % shard_count_ == shard_index)
+        partitions |= get_engine_partitions(engine_index, spec_.cluster.engines);
+    }
+    const auto get_symbols = [this](const SessionAssignment& session) {
+      return spec_.strategies[session.strategy_index].sim.strategy.symbols;
+    };
+    return {.selection = unite_selections(config_.sessions, get_symbols),
+            .excluded_partitions = ~partitions,
+            .build_book_index =
+                !has_ticks_ && std::ranges::any_of(config_.sessions, needs_book_index, &SessionAssignment::path),
+            .thread_count = has_ticks_ ? 1 : get_bulk_thread_count(),
+            .first_slice = first_slice};
+  }
+
+  const WindowBuilderConfig config_;
+  HostWindow& window_ = *config_.window;
+  const RunSpec& spec_ = config_.context.get_spec();
+  const bool has_ticks_ = config_.context.get_clock_policy().uses_ticks(config_.context.get_node().path);
+  const std::size_t shard_count_ = has_ticks_ ? choose_tick_shard_count(spec_.cluster) : 1;
+  SliceAssembler assembler_{config_.ring, shard_count_};
+};
+
+}  // namespace
+
+void start_window_builder(WindowBuilderConfig config) {
+  start_thread([builder = std::make_shared<WindowBuilder>(std::move(config))] { builder->start_shards(); });
+}
+
+}  // namespace lomond

@@ -1,0 +1,112 @@
+#include "cluster/host/window_set.h"
+
+namespace lomond {
+namespace {
+
+constexpr Duration kActivitySampleInterval = 25 * kMillisecond;
+constexpr std::uint32_t kSamplesPerPeriod = 80;
+// A window that is full less often is limited by building its slices, and a second one would repeat that work.
+constexpr std::uint32_t kMinFullSampleCount = kSamplesPerPeriod * 3 / 4;
+constexpr std::size_t kMaxMemorySizeForSplit = std::size_t{2} << 30;
+constexpr double kMaxRingShareForSplit = 0.25;
+
+}  // namespace
+
+WindowSet::WindowSet(EventLoop& loop, NodeContext& context, RingWriter& ring, HostFeed& feed, WorkerPool& pool,
+                     EventLoop::Callback on_change)
+    : loop_(loop),
+      context_(context),
+      ring_(ring),
+      feed_(feed),
+      pool_(pool),
+      on_change_(std::move(on_change)),
+      has_ticks_(context.get_clock_policy().uses_ticks(context.get_node().path)) {
+  const auto window = std::make_shared<HostWindow>(context, ring, kMainWindow, has_ticks_);
+  slots_[kMainWindow].window = window;
+  start_window_builder(
+      {context, ring, feed, window, context.get_node().sessions, std::nullopt, [this] { handle_main_advance(); }});
+  if (context.get_clock_policy().has_trailing_windows()) sample_timer_.schedule_periodic(kActivitySampleInterval);
+}
+
+// Runs on a builder's thread.
+void WindowSet::handle_main_advance() {
+  // Waking hundreds of processes takes about as long as a tick, so shards leave it to the loop's thread.
+  if (has_ticks_) return loop_.post_callback([this] { wakeup_timer_.schedule_once(0); });
+  slots_[kMainWindow].window->wake_workers();
+  loop_.post_callback(on_change_);  // The engines may be keeping slices only for the builder.
+}
+
+WindowReport WindowSet::update_demand() {
+  const auto demands = pool_.update_demand();
+  WindowReport report{.is_ready = demands[kMainWindow].is_ready};
+  for (WindowIndex index = 0; index < kMaxWindowCount; ++index) {
+    Slot& slot = slots_[index];
+    if (!slot.window) continue;
+    slot.window->set_demand(demands[index]);
+    slot.low = demands[index].slices.low;
+    if (index == kMainWindow) continue;
+    report.trailing_low = std::min(report.trailing_low, slot.low);
+    if (slot.low == kNoSlice) slot = {};
+  }
+  report.demand = slots_[kMainWindow].window->get_engine_demand();
+  return report;
+}
+
+void WindowSet::sample_activity() {
+  pool_.sample_activity();
+  for (Slot& slot : slots_) slot.full_count += slot.window && slot.window->is_full() ? 1 : 0;
+  peer_wait_count_ += is_peer_waiting_ ? 1 : 0;
+  if (++sample_count_ < kSamplesPerPeriod) return;
+
+  // Samples describe the windows in which they were taken, so all are collected before any session moves.
+  std::array<std::vector<SessionActivity>, kMaxWindowCount> activities;
+  for (WindowIndex index = 0; index < kMaxWindowCount; ++index) activities[index] = pool_.take_activity(index);
+  merge_windows();
+  for (WindowIndex index = 0; index < kMaxWindowCount; ++index) {
+    if (slots_[index].full_count >= kMinFullSampleCount) split_window(index, activities[index]);
+    slots_[index].full_count = 0;
+  }
+  sample_count_ = 0;
+  peer_wait_count_ = 0;
+}
+
+// Only the main window has the instruments of every session.
+void WindowSet::merge_windows() {
+  for (WindowIndex index = kMainWindow + 1; index < kMaxWindowCount; ++index) {
+    if (!slots_[index].window || slots_[index].low < slots_[kMainWindow].low) continue;
+    move_sessions(index, kMainWindow, [](std::uint32_t) { return true; });
+    ++get_counter("window_merges");
+  }
+}
+
+void WindowSet::split_window(WindowIndex index, std::span<const SessionActivity> activity) {
+  const bool is_peer_waiting = index == kMainWindow && 2 * peer_wait_count_ >= kSamplesPerPeriod;
+  const std::set<std::uint32_t> strategies = select_lagging_strategies(activity, is_peer_waiting);
+  const auto free_slot = std::ranges::find_if(slots_, [](const Slot& slot) { return !slot.window; });
+  if (strategies.empty() || free_slot == slots_.end() || !has_memory_for_window()) return;
+
+  std::vector<SessionAssignment> sessions = context_.get_node().sessions;
+  std::erase_if(sessions,
+                [&](const SessionAssignment& session) { return !strategies.contains(session.strategy_index); });
+  const auto window = std::make_shared<HostWindow>(context_, ring_, free_slot - slots_.begin(), has_ticks_);
+  const SliceIndex first_slice = window->inherit_slices(*slots_[index].window);
+  free_slot->window = window;
+  move_sessions(index, window->get_index(),
+                [&](std::uint32_t strategy_index) { return strategies.contains(strategy_index); });
+  start_window_builder({context_, ring_, feed_, window, sessions, first_slice, [window] { window->wake_workers(); }});
+  ++get_counter("window_splits");
+}
+
+bool WindowSet::has_memory_for_window() const {
+  return read_peak_memory_size() <= kMaxMemorySizeForSplit && ring_.get_used_share() <= kMaxRingShareForSplit;
+}
+
+void WindowSet::move_sessions(WindowIndex source, WindowIndex target,
+                              const std::function<bool(std::uint32_t)>& is_selected) {
+  HostWindow& window = *slots_[source].window;
+  pool_.move_sessions(source, target, is_selected, [&] { return window.list_slices(); });
+  window.wake_workers();
+  on_change_();
+}
+
+}  // namespace lomond
