@@ -1,5 +1,8 @@
 #include "journal/directory_store.h"
 
+#include <mutex>
+#include <shared_mutex>
+
 #include "io/event_loop.h"
 #include "journal/batch_source.h"
 #include "journal/journal_directory.h"
@@ -11,42 +14,59 @@ using namespace journal;
 
 constexpr Duration kFollowPeriod = 25 * kMillisecond;
 
-class DirectoryStore final : public JournalStore {
+// Any thread may call any member.
+class DirectoryIndex {
  public:
-  explicit DirectoryStore(const Path& directory) : directory_(directory), groups_(find_replica_groups(directory)) {}
+  explicit DirectoryIndex(Path directory) : directory_(std::move(directory)) {}
 
-  std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
-                                            ReadMode mode) override;
+  const Path& get_directory() const { return directory_; }
 
-  std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass) override {
-    throw Error("cannot write stream {}: {} is open for reading only", stream, directory_.string());
+  // Returns false if no replica has started yet.
+  bool find_groups() {
+    const std::scoped_lock lock(entry_mutex_);
+    if (groups_.empty()) groups_ = find_replica_groups(directory_);
+    return !groups_.empty();
   }
 
   // Returns nullopt if no replica has started yet. Unless is_rescan_forced, a sealed stream needs no further scan.
   std::optional<StreamCopies> find_copies(const std::string& stream, bool is_rescan_forced) {
-    if (groups_.empty()) groups_ = find_replica_groups(directory_);
-    if (groups_.empty()) return std::nullopt;
+    if (!find_groups()) return std::nullopt;
     ReplicaGroup& group = groups_[get_group_index(stream, groups_.size())];
     if (!is_rescan_forced) {
+      const auto lock = exclude_scans();
       if (StreamCopies copies(group, stream); copies.is_sealed()) return copies;
     }
+    const std::scoped_lock entry_lock(entry_mutex_);
+    const std::scoped_lock scan_lock(scan_mutex_);
     scan_group(group);
     return StreamCopies(group, stream);
   }
 
+  RecordBuffer read_copy(const StreamCopies& copies, std::size_t copy_index, std::uint64_t first_index) {
+    const auto lock = exclude_scans();
+    return copies.read_copy(copy_index, first_index);
+  }
+
  private:
-  Path directory_;
+  std::shared_lock<std::shared_mutex> exclude_scans() {
+    const std::scoped_lock lock(entry_mutex_);
+    return std::shared_lock(scan_mutex_);
+  }
+
+  const Path directory_;
+  std::mutex entry_mutex_;  // Taken before scan_mutex_, so that overlapping reads cannot starve a scan.
+  std::shared_mutex scan_mutex_;
   std::vector<ReplicaGroup> groups_;
 };
 
 class DirectorySource final : public BatchSource {
  public:
-  DirectorySource(DirectoryStore& store, const std::string& stream, std::uint64_t first_index, ReadMode mode)
-      : store_(store),
+  DirectorySource(DirectoryIndex& index, const std::string& stream, std::uint64_t first_index, ReadMode mode)
+      : index_(index),
         stream_(stream),
         mode_(mode),
         next_index_(first_index),
-        copies_(store.find_copies(stream, false)) {}
+        copies_(index.find_copies(stream, false)) {}
 
   bool is_sealed() const override { return copies_ && copies_->is_sealed(); }
 
@@ -56,10 +76,10 @@ class DirectorySource final : public BatchSource {
       if (mode_ == ReadMode::kCommitted || is_sealed()) return std::nullopt;
       sleep_for(next_scan_time_ - get_monotonic_time());
       next_scan_time_ = get_monotonic_time() + kFollowPeriod;
-      copies_ = store_.find_copies(stream_, false);
+      copies_ = index_.find_copies(stream_, false);
     }
     if (auto records = read_any_copy()) return records;
-    copies_ = store_.find_copies(stream_, true);  // A running replica rewrites its files when it repairs them.
+    copies_ = index_.find_copies(stream_, true);  // A running replica rewrites its files when it repairs them.
     if (auto records = read_any_copy()) return records;
     throw Error("{}{}", make_lost_record_error(stream_, next_index_).what(), failures_);
   }
@@ -68,7 +88,7 @@ class DirectorySource final : public BatchSource {
     failures_.clear();
     for (std::size_t copy_index = 0; copy_index < copies_->get_copy_count(); ++copy_index) {
       try {
-        RecordBuffer records = copies_->read_copy(copy_index, next_index_);
+        RecordBuffer records = index_.read_copy(*copies_, copy_index, next_index_);
         const RecordBatch batch = records.get_batch();
         if (digest_ && digest_ != batch.first_digest) throw Error("copy {} breaks the hash chain", copy_index);
         next_index_ = batch.end_index;
@@ -81,7 +101,7 @@ class DirectorySource final : public BatchSource {
     return std::nullopt;
   }
 
-  DirectoryStore& store_;
+  DirectoryIndex& index_;
   std::string stream_;
   ReadMode mode_;
   std::uint64_t next_index_;
@@ -91,15 +111,32 @@ class DirectorySource final : public BatchSource {
   std::string failures_;
 };
 
-std::unique_ptr<RecordSource> DirectoryStore::open_source(const std::string& stream, std::uint64_t first_index,
-                                                          ReadMode mode) {
-  return std::make_unique<DirectorySource>(*this, stream, first_index, mode);
-}
+class DirectoryStore final : public JournalStore {
+ public:
+  explicit DirectoryStore(std::shared_ptr<DirectoryIndex> index) : index_(std::move(index)) { index_->find_groups(); }
+
+  std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
+                                            ReadMode mode) override {
+    return std::make_unique<DirectorySource>(*index_, stream, first_index, mode);
+  }
+
+  std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass) override {
+    throw Error("cannot write stream {}: {} is open for reading only", stream, index_->get_directory().string());
+  }
+
+ private:
+  std::shared_ptr<DirectoryIndex> index_;
+};
 
 }  // namespace
 
 std::unique_ptr<JournalStore> open_journal_directory(const Path& journal_directory) {
-  return std::make_unique<DirectoryStore>(journal_directory);
+  return share_journal_directory(journal_directory)();
+}
+
+std::function<std::unique_ptr<JournalStore>()> share_journal_directory(const Path& journal_directory) {
+  return
+      [index = std::make_shared<DirectoryIndex>(journal_directory)] { return std::make_unique<DirectoryStore>(index); };
 }
 
 }  // namespace lomond

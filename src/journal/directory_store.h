@@ -2,6 +2,8 @@
 // n % 3 of group n / 3), or the single copy `local`.
 #pragma once
 
+#include <functional>
+
 #include "io/file.h"
 #include "journal/store.h"
 
@@ -11,6 +13,8 @@ namespace lomond {
 // or is running. It tolerates one damaged, truncated, unreadable or missing replica per group, and a sealed stream
 // needs only one intact copy. Throws InputError if journal_directory is not a directory.
 std::unique_ptr<JournalStore> open_journal_directory(const Path& journal_directory);
+// Returns a function that opens such stores on any thread. They share one scan of the files.
+std::function<std::unique_ptr<JournalStore>()> share_journal_directory(const Path& journal_directory);
 
 // Returns the single-copy store. wait_for_commit does nothing: records are visible to readers after seal_stream, and
 // flushed when every open sink of the store is sealed. Several stores or processes may write different streams.

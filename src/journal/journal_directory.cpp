@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "journal/file_disk.h"
 
 namespace lomond::journal {
@@ -79,11 +80,9 @@ std::vector<ReplicaGroup> find_replica_groups(const Path& journal_directory) {
 }
 
 void scan_group(ReplicaGroup& group) {
+  run_in_parallel(group.size(), group.size(), [&](std::size_t index) { group[index].scan_files(); });
   std::string failures;
-  for (ReplicaDirectory& replica : group) {
-    replica.scan_files();
-    failures += "; " + replica.failure;
-  }
+  for (const ReplicaDirectory& replica : group) failures += "; " + replica.failure;
   if (std::ranges::none_of(group, [](const ReplicaDirectory& replica) { return replica.disk != nullptr; })) {
     throw Error("every replica of a group is missing or unreadable{}", failures);
   }

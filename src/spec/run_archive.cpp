@@ -134,7 +134,7 @@ RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::abso
   }
   record_ = decode_run_record(to_bytes(read_file(directory / kRunRecordFile)), directory / kRunRecordFile);
   add_shared_inputs_of_run(directory_);
-  open_store_ = [journal = get_journal_directory()] { return open_journal_directory(journal); };
+  open_store_ = share_journal_directory(get_journal_directory());
 }
 
 RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec,

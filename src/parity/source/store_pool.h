@@ -1,4 +1,4 @@
-// Lets hundreds of threads read through a few stores, each of which has its own index and descriptors.
+// Lets hundreds of threads read through a few stores, each of which can have its own connections.
 #pragma once
 
 #include <atomic>

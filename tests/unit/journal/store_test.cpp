@@ -155,6 +155,21 @@ TEST_F(LocalJournalTest, AcceptsConcurrentWriters) {
   for (const char* stream : {"a", "b", "c"}) expect_stream(*store_, stream, records_, true);
 }
 
+TEST_F(LocalJournalTest, StoresThatShareAScanReadWhileOthersRescan) {
+  const auto open_store = share_journal_directory(path_);
+  std::vector<std::jthread> threads;
+  for (const char* prefix : {"a", "b", "c"}) {
+    threads.emplace_back([&, prefix] {
+      for (int index = 0; index < 3; ++index) {
+        const std::string stream = prefix + std::to_string(index);
+        expect_stream(*open_store(), stream, {}, false);
+        write_sealed_stream(*create_local_journal(path_), stream, kDependent, records_);
+        expect_stream(*open_store(), stream, records_, true);
+      }
+    });
+  }
+}
+
 TEST_F(LocalJournalTest, ContinuesAfterInterruptedWrite) {
   write_sealed_stream(*store_, "a", kBulk, records_);
   truncate_to_half(path_ / "local/segments");
