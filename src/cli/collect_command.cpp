@@ -16,10 +16,11 @@ std::optional<std::string> find_journal_defect(RunArchive archive, const Path& j
   if (const auto errors = verify_journal(journal_directory).errors; !errors.empty()) return errors.front();
   archive.set_store_opener([&] { return open_journal_directory(journal_directory); });
   const RunReader run(archive);
+  const auto store = run.lease_store();
   for (const std::string& path : run.get_contents().paths) {
     for (const std::string& name : run.get_contents().strategy_names) {
       const std::string stream = get_session_stream(path, name);
-      const auto source = run.get_store().open_source(stream, 0, ReadMode::kCommitted);
+      const auto source = store->open_source(stream, 0, ReadMode::kCommitted);
       while (source->read_record()) {
       }
       if (!source->is_sealed()) return fmt::format("stream {} is not sealed", stream);

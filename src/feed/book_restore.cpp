@@ -1,7 +1,9 @@
 #include "feed/book_restore.h"
 
+#include "book/partition_normalizer.h"
 #include "feed/chunk_tasks.h"
 #include "feed/journal_chunk_source.h"
+#include "protocol/itch.h"
 
 namespace lomond {
 
@@ -17,6 +19,27 @@ void restore_books(JournalStore& store, const Catalog& catalog, SliceIndex slice
     run_chunk_tasks(chunks, get_partitions(manifest.checkpoint) & partitions, thread_count,
                     [&](PartitionId partition) { apply_chunk(partition, chunks[partition]); });
   }
+}
+
+Bytes restore_snapshot(JournalStore& store, const Catalog& catalog, const SymbolSelection& selection,
+                       PartitionId partition, Timestamp time) {
+  const std::optional<SliceIndex> index = catalog.find_slice(time);
+  if (!index) throw Error("the journalled feed ends before slice {}", catalog.get_slice_count());
+  const PartitionSet partitions = PartitionSet().set(partition);
+  PartitionNormalizer normalizer(selection, false);
+  restore_books(store, catalog, *index, partitions, 1,
+                [&](PartitionId, ByteSpan chunk) { normalizer.apply_chunk(chunk); });
+
+  JournalChunkSource source(store, ReadMode::kCommitted, *index);
+  source.require_manifest();
+  const Bytes chunk = std::move(source.read_chunks(partitions).chunks[partition]);
+  std::size_t size = 0;
+  for (const itch::MessageView message : itch::MessageRange(chunk)) {
+    if (message.get_timestamp() > time) break;
+    size += message.get_frame().size();
+  }
+  normalizer.apply_chunk(ByteSpan(chunk).first(size));
+  return normalizer.write_snapshot();
 }
 
 }  // namespace lomond

@@ -16,4 +16,8 @@ using ChunkHandler = std::function<void(PartitionId partition, ByteSpan chunk)>;
 void restore_books(JournalStore& store, const Catalog& catalog, SliceIndex slice, const PartitionSet& partitions,
                    std::size_t thread_count, const ChunkHandler& apply_chunk);
 
+// Returns the snapshot chunk of a partition's selected instruments at `time`. Throws Error if `catalog` ends earlier.
+Bytes restore_snapshot(JournalStore& store, const Catalog& catalog, const SymbolSelection& selection,
+                       PartitionId partition, Timestamp time);
+
 }  // namespace lomond

@@ -1,7 +1,6 @@
 #include "feed/journal_slice_source.h"
 
 #include "feed/book_restore.h"
-#include "protocol/itch.h"
 
 namespace lomond {
 
@@ -57,22 +56,8 @@ SliceIndex JournalSliceSource::find_slice(Timestamp time) {
 }
 
 Bytes JournalSliceSource::fetch_snapshot(PartitionId partition, Timestamp time) {
-  const SliceIndex index = find_slice(time);
-  const PartitionSet partitions = PartitionSet().set(partition);
-  PartitionNormalizer normalizer(config_.selection, false);
-  restore_books(store_, catalog_, index, partitions, 1,
-                [&](PartitionId, ByteSpan chunk) { normalizer.apply_chunk(chunk); });
-
-  JournalChunkSource source(store_, ReadMode::kCommitted, index);
-  source.require_manifest();
-  const Bytes chunk = std::move(source.read_chunks(partitions).chunks[partition]);
-  std::size_t size = 0;
-  for (const itch::MessageView message : itch::MessageRange(chunk)) {
-    if (message.get_timestamp() > time) break;
-    size += message.get_frame().size();
-  }
-  normalizer.apply_chunk(ByteSpan(chunk).first(size));
-  return normalizer.write_snapshot();
+  find_slice(time);  // Extends the catalog to that time.
+  return restore_snapshot(store_, catalog_, config_.selection, partition, time);
 }
 
 }  // namespace lomond

@@ -1,6 +1,5 @@
 #include "parity/compare/comparison.h"
 
-#include "adapters/session/client_tokens.h"
 #include "parity/compare/changed_settings.h"
 #include "parity/compare/checkpoint_cause.h"
 #include "parity/compare/divergence_context.h"
@@ -8,28 +7,25 @@
 namespace lomond {
 namespace {
 
-bool has_outside_client(const SessionPair& sessions) {
-  return std::ranges::any_of(
-      sessions, [](const SessionScan* session) { return session->header && is_outside_client(session->get_config()); });
-}
-
 Comparison evaluate_sessions(const SessionPair& sessions, const ReconciliationOptions& options) {
   const bool is_same_environment = sessions[0]->header && sessions[1]->header && have_same_environment(sessions);
   Evidence evidence;
   const Alignment alignment = evidence.check_pair(sessions, is_same_environment);
   const std::optional<Finding>& finding = evidence.get_finding();
-  // An outside client has inputs that its stream lacks, so different outputs prove nothing about it.
-  const bool is_finding_void = finding && finding->verdict == Verdict::kStrategy && has_outside_client(sessions);
+  const bool are_replayable = sessions[0]->coverage.is_replayable && sessions[1]->coverage.is_replayable;
+  // Different outputs prove nothing if a stream lacks some of the inputs.
+  const bool is_finding_void = finding && finding->verdict == Verdict::kStrategy && !are_replayable;
   const bool is_explained = finding && !is_finding_void && finding->source == Finding::Source::kEvent;
 
   Comparison comparison{.agreed_event_count = alignment.agreed_event_count, .divergence = alignment.difference};
   // Under changed rules, replays can still show that a changed setting changes the outputs.
   if (alignment.difference && !is_explained &&
       (!is_same_environment || sessions[0]->header->rules != sessions[1]->header->rules)) {
-    if (has_outside_client(sessions)) {
-      evidence.add_incomplete_reason("An outside client's code and market data are not recorded.");
-    } else {
+    if (are_replayable) {
       comparison.delays = reconcile_sessions(sessions, options, evidence);
+    } else {
+      evidence.add_incomplete_reason(
+          "The trader's code and market data are not recorded, so only `diff --orders` can compare these sessions.");
     }
   }
   check_resumed_sessions(sessions, options, evidence);

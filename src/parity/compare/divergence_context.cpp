@@ -1,6 +1,7 @@
 #include "parity/compare/divergence_context.h"
 
 #include "book/partition_normalizer.h"
+#include "feed/book_restore.h"
 #include "parity/compare/race.h"
 #include "runtime/depth_book.h"
 
@@ -14,15 +15,14 @@ constexpr Duration kMaxAnnotationDistance = 60 * kSecond;
 std::optional<BookSnapshot> read_book(const RunReader& run, Symbol symbol, Timestamp time) {
   if (symbol == Symbol()) return std::nullopt;
   const SymbolSelection selection{.symbols = {symbol}};
-  const auto slices = run.open_slices(selection);
-  const SliceIndex slice_index = slices->find_slice(time);
-  slices->release_slices(slice_index);
-  const std::span listings = slices->get_slice(slice_index).listings;
+  const Catalog& catalog = run.get_catalog();
+  const std::span listings = catalog.get_listings();
   const auto listing = std::ranges::find(listings, symbol, &Listing::symbol);
   if (listing == listings.end()) return std::nullopt;
   const Locate locate = listing->locate;
+  const Bytes snapshot = restore_snapshot(run.get_store(), catalog, selection, get_partition(locate), time);
   ImageBuffer image;
-  PartitionNormalizer(selection, false).normalize_chunk(slices->fetch_snapshot(get_partition(locate), time), image);
+  PartitionNormalizer(selection, false).normalize_chunk(snapshot, image);
   DepthBook book;
   for (const MarketEvent& event : get_instrument_events(image.get_bytes(), locate)) book.apply_event(event);
   return BookSnapshot{symbol, book.get_levels(locate, Side::kBuy, kBookLevelCount),

@@ -170,7 +170,11 @@ Difference locate_halt(const SessionScan& session) {
        event = reader.read_event()) {
     recent_events.add_event(*event);
   }
-  if (event == nullptr && reader.get_input_count() == event_index) event = reader.read_undelivered_input();
+  if (!session.get_halt()->is_at_input) {
+    event = nullptr;
+  } else if (event == nullptr && reader.get_input_count() == event_index) {
+    event = reader.read_undelivered_input();
+  }
   Difference position{.event_index = event_index, .preceding_events = recent_events.list_events()};
   if (event != nullptr) {
     position.events[0] = *event;

@@ -5,7 +5,7 @@ namespace lomond {
 OrderComparison compare_orders(const SessionPair& sessions) {
   OrderComparison comparison{.labels = {sessions[0]->label, sessions[1]->label}};
   const auto partial_session = std::ranges::find_if(
-      sessions, [](const SessionScan* session) { return !has_all_trading(*session) || !session->damage.empty(); });
+      sessions, [](const SessionScan* session) { return !session->has_all_trading() || !session->damage.empty(); });
   const bool are_both_whole = partial_session == sessions.end();
   if (!are_both_whole) comparison.explanation = (*partial_session)->explain_incompleteness();
   if (!sessions[0]->header || !sessions[1]->header) return comparison;

@@ -58,28 +58,42 @@ class InteractiveReplay {
     if (const auto mismatch = replay_.replay_inputs(stop_index_.value_or(UINT64_MAX)))
       return report_mismatch(*mismatch);
     if (const Input* input = replay_.get_next_input()) {
-      if (const auto result = stop_before_input(*input)) return *result;
+      if (const auto result = stop_before(describe_next_input(*input))) return *result;
       if (const auto mismatch = replay_.replay_inputs()) return report_mismatch(*mismatch);
     }
     const std::uint64_t input_count = replay_.get_input_count();
-    const bool has_failed = session_.get_halt() != nullptr && session_.get_halt()->cause == HaltCause::kStrategyFailure;
-    if (const Input* input = has_failed ? recorded_.read_undelivered_input() : nullptr) {
-      if (const auto result = stop_index_ == input_count ? stop_before_input(*input) : std::nullopt) return *result;
-      runner_.deliver_input(*input, input_count);
-      return {kIncomplete,
-              fmt::format("All outputs match the journal, and this build handles event {}, at which it ends. {}",
-                          input_count, session_.explain_incompleteness())};
-    }
+    if (const Halt* halt = session_.get_halt(); halt != nullptr && halt->cause == HaltCause::kStrategyFailure)
+      return repeat_failed_call(*halt);
     const std::string message = fmt::format("Replayed {} events. All outputs match the journal.", input_count);
     if (session_.is_complete()) return {kMatched, message};
     return {kIncomplete, fmt::format("{} {}", message, session_.explain_incompleteness())};
   }
 
+  // Makes the calls that can follow the stream's last event.
+  ReplayResult repeat_failed_call(const Halt& halt) {
+    const std::uint64_t event_index = replay_.get_input_count();
+    const Input* input = recorded_.read_undelivered_input();
+    std::string position = "on_stop";
+    if (input != nullptr) position = halt.is_at_input ? describe_next_input(*input) : "on_save";
+    if (const auto result = stop_index_ == event_index ? stop_before(position) : std::nullopt) return *result;
+    if (input == nullptr) {
+      runner_.stop_strategy();
+    } else {
+      if (!halt.is_at_input) runner_.save_state();
+      runner_.deliver_input(*input, event_index);
+    }
+    return {kIncomplete,
+            fmt::format("All outputs match the journal, and this build handles event {}, at which it ends. {}",
+                        event_index, session_.explain_incompleteness())};
+  }
+
+  std::string describe_next_input(const Input& input) {
+    return fmt::format("event {}, \"{}\" at {}", replay_.get_input_count(),
+                       describe_event(make_input_event(input, recorded_)), format_time_of_day(input.delivery_time));
+  }
+
   // Returns nullopt if a debugger has continued.
-  std::optional<ReplayResult> stop_before_input(const Input& input) {
-    const std::string position =
-        fmt::format("event {}, \"{}\" at {}", replay_.get_input_count(),
-                    describe_event(make_input_event(input, recorded_)), format_time_of_day(input.delivery_time));
+  std::optional<ReplayResult> stop_before(const std::string& position) {
     if (enter_debugger(position)) return std::nullopt;
     return ReplayResult{kMatched, fmt::format("Stopped before {}. All earlier outputs match the journal.", position)};
   }
@@ -130,6 +144,11 @@ StrategyConfig apply_defaults_of_rules(StrategyConfig strategy, const RuleVersio
 
 ReplayResult replay_session(const SessionScan& session, const ReplayOptions& options) {
   if (!session.header) return {kIncomplete, session.explain_incompleteness()};
+  if (!session.coverage.is_replayable) {
+    throw InputError(
+        "'{}' cannot be replayed, because the run does not have its code; `lomond export` shows its orders",
+        session.strategy_name);
+  }
   if (session.is_finished() && options.stop_index >= session.input_count) {
     throw InputError("--until {} is past the end: the session has {} events", *options.stop_index, session.input_count);
   }

@@ -2,7 +2,6 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "adapters/session/client_tokens.h"
 #include "parity/source/trading_reader.h"
 
 namespace lomond {
@@ -18,7 +17,7 @@ std::optional<UnequalPair> find_first_unequal_pair(const SessionPair& sessions, 
     for (const std::size_t side : {0, 1}) {
       if (events[side] != nullptr) {
         pair.events[side] = *events[side];
-      } else if (events[1 - side] == nullptr || !has_all_trading(*sessions[side])) {
+      } else if (events[1 - side] == nullptr || !sessions[side]->has_all_trading()) {
         return std::nullopt;
       }
     }
@@ -41,10 +40,6 @@ auto get_fill_terms(const SessionEvent& event) {
 
 }  // namespace
 
-bool has_all_trading(const SessionScan& session) {
-  return session.is_finished() || (session.header && is_outside_client(session.get_config()) && session.damage.empty());
-}
-
 TradingDifference compare_results(const SessionPair& sessions) {
   const auto [left, right] = sessions;
   if (!left->is_finished() || !right->is_finished()) return {};
@@ -59,7 +54,8 @@ TradingDifference compare_results(const SessionPair& sessions) {
       greatest = std::ranges::min(greatest, PositionDifference{symbol, quantity}, {}, get_rank);
     }
   }
-  return {right->end->profit - left->end->profit, greatest};
+  const Sides<std::optional<Money>> profits{left->get_profit(), right->get_profit()};
+  return {profits[0] && profits[1] ? std::optional(*profits[1] - *profits[0]) : std::nullopt, greatest};
 }
 
 std::optional<UnequalPair> find_first_differing_order(const SessionPair& sessions) {

@@ -31,9 +31,6 @@ struct TradingDifference {
   Sides<std::vector<SessionEvent>> timelines;  // Orders and reports around split_time.
 };
 
-// Returns whether the stream holds all of the session's trading. `lomond serve` can stop before the tape ends.
-bool has_all_trading(const SessionScan& session);
-
 // Sets `profit` and `position`, without reading the journal.
 TradingDifference compare_results(const SessionPair& sessions);
 

@@ -40,8 +40,7 @@ std::vector<Column> select_columns(const RunReader& run, const ExportRequest& re
   add_columns(kOrdinalColumn, kAskQuantityColumn, {kFeed, kInputs});
   add_columns(kTimerIdColumn, kTimerIdColumn, {kInputs, kOutputs});
   add_columns(kDeadlineColumn, kValueColumn, {kOutputs});
-  const bool is_served_run = run.get_contents().paths == std::vector<std::string>{"live"};
-  if (is_served_run) add_columns(kClientTokenColumn, kClientTokenColumn, {kReports, kInputs, kOutputs});
+  if (run.has_text_tokens()) add_columns(kClientTokenColumn, kClientTokenColumn, {kReports, kInputs, kOutputs});
   // The export of an earlier release's run stays byte for byte what that release wrote.
   if (run.get_contents().rules.normalization == 1) return columns;
   add_columns(kFeeColumn, kFeeColumn, {kReports, kInputs});
@@ -104,8 +103,7 @@ class Exporter {
   std::string export_strategy(const std::string& name) {
     const SessionScan session = scan_session(run_, request_.path, name);
     if (session.header) export_session(session);
-    // `lomond serve` usually stops before the tape ends, and its journal holds all that a client has received.
-    const bool is_complete = session.is_sealed || (client_tokens_ && session.damage.empty());
+    const bool is_complete = session.is_sealed || session.is_stopped();
     return is_complete ? "" : fmt::format("strategy '{}': {}", name, session.explain_incompleteness());
   }
 
@@ -130,7 +128,7 @@ class Exporter {
 
   void export_session(const SessionScan& session) {
     strategy_ = session.get_config().strategy;
-    if (is_outside_client(session.get_config())) read_client_tokens(session);
+    if (session.coverage.has_text_tokens) read_client_tokens(session);
     if (request_.stream == ExportStream::kInputs) {
       if (request_.format == ExportFormat::kRaw) wire_feed_.emplace(run_, session.get_config().strategy);
       EventReader reader(session);

@@ -265,8 +265,9 @@ std::string format_comparison(std::string_view strategy_name, const Comparison& 
   const TradingDifference& trading = comparison.trading;
   if (!trading.race.empty()) text += fmt::format("  {}\n", trading.race);
   if (const auto& position = trading.position) {
-    text += fmt::format("  P&L difference: {}; position difference: {} {}\n", format_price(*trading.profit),
-                        position->quantity, position->quantity == 0 ? "shares" : position->symbol.get_text());
+    text += fmt::format("  P&L difference: {}; position difference: {} {}\n",
+                        trading.profit ? format_price(*trading.profit) : "unknown", position->quantity,
+                        position->quantity == 0 ? "shares" : position->symbol.get_text());
   }
   if (is_detailed && comparison.divergence) text += format_details(comparison);
   return make_printable(text);

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include <condition_variable>
-#include <deque>
+#include <queue>
 
 #include "base/log.h"
 #include "base/parallel.h"
@@ -16,6 +16,12 @@ constexpr std::size_t kMinRemoteThreadCount = 16;
 
 std::size_t count_verdict_threads(const RunReader& run) {
   return run.get_location().is_journal_remote ? std::max(get_core_count(), kMinRemoteThreadCount) : get_core_count();
+}
+
+// The number of instruments is the best estimate of the size of a strategy's streams that the spec gives.
+std::size_t estimate_verdict_cost(const StrategySpec& strategy) {
+  const SymbolSelection& selection = strategy.sim.strategy.symbols;
+  return selection.is_all ? SIZE_MAX : selection.symbols.size();
 }
 
 }  // namespace
@@ -31,7 +37,7 @@ class RunEvaluator::Queue {
 
   void add_strategy(std::size_t index) {
     const std::scoped_lock lock(mutex_);
-    waiting_indices_.push_back(index);
+    waiting_strategies_.emplace(estimate_verdict_cost(strategies_[index]), index);
     changed_.notify_one();
   }
 
@@ -39,7 +45,7 @@ class RunEvaluator::Queue {
   void close_queue(bool discard_waiting) {
     const std::scoped_lock lock(mutex_);
     is_closed_ = true;
-    if (discard_waiting) waiting_indices_.clear();
+    if (discard_waiting) waiting_strategies_ = {};
     changed_.notify_all();
   }
 
@@ -68,15 +74,15 @@ class RunEvaluator::Queue {
  private:
   std::optional<std::size_t> take_index() {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return is_closed_ || !waiting_indices_.empty(); });
-    if (waiting_indices_.empty()) return std::nullopt;
-    const std::size_t index = waiting_indices_.front();
-    waiting_indices_.pop_front();
+    changed_.wait(lock, [this] { return is_closed_ || !waiting_strategies_.empty(); });
+    if (waiting_strategies_.empty()) return std::nullopt;
+    const std::size_t index = waiting_strategies_.top().second;
+    waiting_strategies_.pop();
     return index;
   }
 
   StrategyResult compute_result(const RunReader& run, std::size_t index) const {
-    return evaluate_strategy(run, strategies_[index], previous_, get_core_count() / strategies_.size());
+    return evaluate_strategy(run, strategies_[index], previous_);
   }
 
   void publish_result(std::size_t index, StrategyResult result) {
@@ -90,7 +96,7 @@ class RunEvaluator::Queue {
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable changed_;
   FileDescriptor file_;
-  std::deque<std::size_t> waiting_indices_;
+  std::priority_queue<std::pair<std::size_t, std::size_t>> waiting_strategies_;  // The cost and index of each.
   std::vector<std::optional<StrategyResult>> results_;
   bool is_closed_ = false;
 };

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "adapters/session/client_tokens.h"
 #include "base/parallel.h"
 #include "base/units.h"
 #include "parity/compare/child_replayer.h"
@@ -25,8 +24,7 @@ class RunCounters {
     for (const CounterValue& counter : physical_counters) values_[counter.name] = counter.value;
   }
 
-  void add_session(const std::optional<SessionEnd>& session_end) {
-    const SessionEnd end = session_end.value_or(SessionEnd());
+  void add_session(const SessionEnd& end) {
     const QueuePosition position = end.halt ? QueuePosition() : end.mark.position;
     const std::lock_guard lock(mutex_);
     values_["order_messages"] += end.totals.order_messages;
@@ -61,9 +59,7 @@ std::uint64_t count_orders_ended_by_halt(const SessionScan& session) {
 
 void write_totals_members(JsonWriter& json, const SessionScan& session) {
   json.write_value("event_count", session.input_count);
-  // The venue does not value the positions of an outside client.
-  const bool is_client = session.header && is_outside_client(session.get_config());
-  json.write_dollars("pnl", is_client ? std::nullopt : session.get_profit());
+  json.write_dollars("pnl", session.get_profit());
   json.write_dollars("fees", session.fills.fees);
   json.write_value("peak_position", session.peak_position.magnitude);
   json.write_value("peak_open_orders", session.peak_open_orders.magnitude);
@@ -113,15 +109,22 @@ void set_outcome(StrategyVerdicts& result, std::span<const std::string_view> key
     outcome.explanations.push_back(severe.trading.race.empty() ? severe.explanation : severe.trading.race);
 }
 
-StrategyVerdicts compare_paths(const RunReader& run, const StrategySpec& strategy, std::size_t thread_count) {
+StrategyVerdicts compare_paths(const RunReader& run, const StrategySpec& strategy) {
   const std::string& name = strategy.sim.strategy.name;
   PairScan sim_and_live;
   SessionScan replay;
-  run_in_parallel(2, thread_count, [&](std::size_t index) {
+  // The largest strategy decides when the last verdict comes, so each of the three streams gets a thread.
+  run_in_parallel(2, 2, [&](std::size_t index) {
     if (index == 0) sim_and_live = scan_sim_and_live(run, name, strategy.limits);
-    if (index == 1) replay = scan_session(run, "replay", name, &strategy.limits);
+    if (index == 1) replay = scan_session(run, "replay", name);
   });
   auto& [sim, live] = sim_and_live.sessions;
+  if (are_identical(live, replay)) {
+    replay.peak_position = live.peak_position;
+    replay.peak_open_orders = live.peak_open_orders;
+  } else {
+    replay = scan_session(run, "replay", name, &strategy.limits);
+  }
   const ReconciliationOptions options{replay_in_child_process, &replay};
   StrategyVerdicts result;
   result.comparisons.push_back(compare_sessions({&sim, &live}, options));
@@ -165,9 +168,10 @@ std::string format_summary_entry(const StrategyVerdicts& result) {
 
 StrategyResult format_result(const StrategyVerdicts& verdicts) {
   const std::string summary = format_summary_entry(verdicts);
-  return {verdicts.outcome, summary, format_report_section(verdicts, summary),
-          std::ranges::find(verdicts.sessions, "live", &SessionScan::path)->end,
-          std::ranges::any_of(verdicts.comparisons, &Comparison::has_read_error)};
+  return {.outcome = verdicts.outcome,
+          .summary = summary,
+          .report_section = format_report_section(verdicts, summary),
+          .has_read_error = std::ranges::any_of(verdicts.comparisons, &Comparison::has_read_error)};
 }
 
 auto get_importance(const StrategyOutcome& strategy) {
@@ -188,11 +192,12 @@ std::string format_verdict_cells(const StrategyOutcome& strategy, bool is_headin
 
 }  // namespace
 
-StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous,
-                                 std::size_t thread_count) {
-  StrategyVerdicts verdicts = compare_paths(run, strategy, thread_count);
+StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous) {
+  StrategyVerdicts verdicts = compare_paths(run, strategy);
   if (previous != nullptr) mark_changes(*previous, verdicts.outcome);
-  return format_result(verdicts);
+  StrategyResult result = format_result(verdicts);
+  result.live_end = std::ranges::find(verdicts.sessions, "live", &SessionScan::path)->end.value_or(SessionEnd());
+  return result;
 }
 
 RunOutcome write_run_results(const RunArchive& archive, std::span<const StrategyResult> results,
@@ -201,8 +206,7 @@ RunOutcome write_run_results(const RunArchive& archive, std::span<const Strategy
   RunOutcome outcome{.previous = previous};
   std::vector<std::string> summaries;
   for (const StrategyResult& result : results) {
-    // The gateways of outside clients count their orders themselves.
-    if (archive.get_record().kind != RunKind::kServe) counters.add_session(result.live_end);
+    if (result.live_end) counters.add_session(*result.live_end);
     outcome.strategies.push_back(result.outcome);
     outcome.result = std::max(outcome.result, result.outcome.get_result());
     summaries.push_back(result.summary);
@@ -234,8 +238,10 @@ void print_verdict_table(const RunOutcome& outcome) {
   const auto rows = std::span(outcome.strategies).first(std::min(outcome.strategies.size(), kMaxRowCount));
   std::size_t name_width = 8;
   for (const StrategyOutcome& row : rows) name_width = std::max(name_width, row.name.size());
-  const auto print_row = [&](const auto& name, const auto&... cells) {
-    fmt::print("{:{}}  {}{:>14}  {:>24}{}\n", name, name_width, cells...);
+  const bool has_differences = rows.front().verdicts.front().key == kSimVsLive;
+  const auto print_row = [&](const auto& name, const std::string& verdicts, const auto&... differences) {
+    fmt::print("{:{}}  {}{}\n", name, name_width, verdicts,
+               has_differences ? fmt::format("{:>14}  {:>24}{}", differences...) : "");
   };
   print_row("strategy", format_verdict_cells(rows.front(), true), "P&L difference", "peak position difference", "");
   for (const StrategyOutcome& row : rows) {
@@ -269,7 +275,7 @@ RunOutcome write_backtest_summary(const RunArchive& archive) {
   run_in_parallel(strategies.size(), get_core_count(), [&](std::size_t index) {
     const SessionScan session =
         scan_session(run, "sim", strategies[index].sim.strategy.name, &strategies[index].limits);
-    counters.add_session(session.end);
+    counters.add_session(session.end.value_or(SessionEnd()));
     std::vector<LimitBreach> breaches;
     find_session_breaches(session, breaches);
     if (!breaches.empty()) is_limit_exceeded = true;

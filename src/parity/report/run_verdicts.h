@@ -13,13 +13,12 @@ struct StrategyResult {
   StrategyOutcome outcome;
   std::string summary;  // The strategy's object in summary.json.
   std::string report_section;
-  std::optional<SessionEnd> live_end;
+  std::optional<SessionEnd> live_end;  // If present, its totals are added to the run's counters.
   bool has_read_error = false;
 };
 
 // Computes both verdicts, and checks the limits. `previous` may be null.
-StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous,
-                                 std::size_t thread_count);
+StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous);
 // Writes summary.json and report.html. `results` is in the order of the spec.
 RunOutcome write_run_results(const RunArchive& archive, std::span<const StrategyResult> results,
                              std::span<const CounterValue> physical_counters, const StoredOutcome* previous);

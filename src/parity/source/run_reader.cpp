@@ -1,12 +1,15 @@
 #include "parity/source/run_reader.h"
 
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "feed/journal_slice_source.h"
 #include "io/process.h"
 #include "runtime/listing_filter.h"
 
 namespace lomond {
 namespace {
+
+constexpr std::size_t kFeedCheckThreadCount = 4;
 
 RunContents describe_archive(const RunArchive& archive) {
   RunContents contents{.paths = {kPathNames.begin(), kPathNames.end()},
@@ -45,10 +48,23 @@ RunReader::RunReader(const RunArchive& archive)
 }
 
 JournalStore& RunReader::get_store() const {
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(store_mutex_);
   std::unique_ptr<JournalStore>& store = stores_[std::this_thread::get_id()];
-  if (!store) store = open_store_();
+  if (!store) store = cache_.wrap_store(lease_store());
   return *store;
+}
+
+std::shared_ptr<JournalStore> RunReader::lease_store() const {
+  const auto release_store = [this](JournalStore* store) {
+    const std::scoped_lock lock(idle_store_mutex_);
+    idle_stores_.emplace_back(store);
+  };
+  std::unique_lock lock(idle_store_mutex_);
+  if (idle_stores_.empty()) idle_stores_.push_back(open_store_());
+  std::unique_ptr<JournalStore> store = std::move(idle_stores_.back());
+  idle_stores_.pop_back();
+  lock.unlock();
+  return {store.release(), release_store};
 }
 
 std::unique_ptr<SliceSource> RunReader::open_slices(const SymbolSelection& selection, bool has_book_index) const {
@@ -56,13 +72,32 @@ std::unique_ptr<SliceSource> RunReader::open_slices(const SymbolSelection& selec
 }
 
 bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {
-  const auto is_partition_sealed = [&](const Listing& listing) {
-    const PartitionId partition = get_partition(listing.locate);
-    return !used_partitions_[partition] || check_feed_stream(partition_checks_[partition], get_chunk_stream(partition));
-  };
+  if (!check_feed_stream(manifest_check_, kManifestStream)) return false;
+  PartitionSet selected_partitions;
+  selected_partitions.set(get_partition(Listing().locate));
   ListingFilter filter(selection);
-  return check_feed_stream(manifest_check_, kManifestStream) && is_partition_sealed(Listing()) &&
-         std::ranges::all_of(filter.select_listings(listings_), is_partition_sealed);
+  for (const Listing& listing : filter.select_listings(catalog_.get_listings()))
+    selected_partitions.set(get_partition(listing.locate));
+  std::vector<PartitionId> partitions;
+  std::vector<PartitionId> unread_partitions;
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    if (!selected_partitions[partition] || !used_partitions_[partition]) continue;
+    partitions.push_back(partition);
+    if (!partition_checks_[partition].is_started) unread_partitions.push_back(partition);
+  }
+  // Callers that need the same partitions divide them, instead of waiting for each other at every one.
+  run_in_parallel(unread_partitions.size(), kFeedCheckThreadCount, [&](std::size_t index) {
+    FeedCheck& check = partition_checks_[unread_partitions[index]];
+    if (!check.is_started) read_feed_stream(check, get_chunk_stream(unread_partitions[index]));
+  });
+  return std::ranges::all_of(partitions, [&](PartitionId partition) {
+    return check_feed_stream(partition_checks_[partition], get_chunk_stream(partition));
+  });
+}
+
+const Catalog& RunReader::get_catalog() const {
+  check_feed_stream(manifest_check_, kManifestStream);
+  return catalog_;
 }
 
 std::uint64_t RunReader::get_feed_digest() const {
@@ -70,26 +105,34 @@ std::uint64_t RunReader::get_feed_digest() const {
   return feed_digest_;
 }
 
-bool RunReader::check_feed_stream(FeedCheck& check, const std::string& stream) const {
+void RunReader::add_manifest(const SliceManifest& manifest) const {
+  catalog_.add_manifest(manifest);
+  feed_digest_ = mix_bits(feed_digest_ ^ static_cast<std::uint64_t>(manifest.info.end_time));
+  for (const ChunkInfo& chunk : manifest.chunks) {
+    used_partitions_.set(chunk.partition);
+    feed_digest_ = mix_bits(feed_digest_ ^ chunk.hash);
+  }
+}
+
+void RunReader::read_feed_stream(FeedCheck& check, const std::string& stream) const {
   std::call_once(check.once, [&] {
+    check.is_started = true;
     try {
-      const auto source = get_store().open_source(stream, 0, ReadMode::kCommitted);
+      const auto store = lease_store();
+      const auto source = store->open_source(stream, 0, ReadMode::kCommitted);
       // Reading a record verifies its checksum.
       while (const auto record = source->read_record()) {
-        if (&check != &manifest_check_) continue;
-        const SliceManifest manifest = decode_manifest(*record);
-        std::ranges::copy(manifest.new_listings, std::back_inserter(listings_));
-        feed_digest_ = mix_bits(feed_digest_ ^ static_cast<std::uint64_t>(manifest.info.end_time));
-        for (const ChunkInfo& chunk : manifest.chunks) {
-          used_partitions_.set(chunk.partition);
-          feed_digest_ = mix_bits(feed_digest_ ^ chunk.hash);
-        }
+        if (&check == &manifest_check_) add_manifest(decode_manifest(*record));
       }
       check.is_sealed = source->is_sealed();
     } catch (const Error& error) {
       check.error = error.what();
     }
   });
+}
+
+bool RunReader::check_feed_stream(FeedCheck& check, const std::string& stream) const {
+  read_feed_stream(check, stream);
   if (!check.error.empty()) throw Error("{}", check.error);
   return check.is_sealed;
 }

@@ -1,11 +1,13 @@
 // Read access to a run, from its output directory or from a bundle.
 #pragma once
 
-#include <bitset>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <thread>
 
+#include "feed/manifest.h"
+#include "parity/source/record_cache.h"
 #include "spec/run_archive.h"
 #include "spec/strategy_selection.h"
 
@@ -49,36 +51,52 @@ class RunReader {
     return std::ranges::binary_search(contents_.strategy_names, name);
   }
 
-  // The calling thread's store. Each store has its own index and descriptors, so a thread opens only one.
+  // Whether exports have a column for text tokens, even if no session has started.
+  bool has_text_tokens() const { return contents_.paths == std::vector<std::string>{"live"}; }
+
+  // The calling thread's store. It reads through a cache that all threads share.
   JournalStore& get_store() const;
+  // Returns a store without that cache, for one pass over whole streams. It can move between threads, and is reused
+  // after its release. The reader outlives it.
+  std::shared_ptr<JournalStore> lease_store() const;
   std::unique_ptr<JournalStore> open_store() const { return open_store_(); }
   // The result belongs to the calling thread.
   std::unique_ptr<SliceSource> open_slices(const SymbolSelection& selection, bool has_book_index = false) const;
   // Reads the feed of these symbols to its end, each stream only once. Throws Error if it is damaged.
   bool is_feed_sealed(const SymbolSelection& selection) const;
-  // Covers the content and the boundaries of all slices. Throws Error if the manifests are damaged.
+  // Both read the manifests only once, and throw Error if they are damaged.
+  const Catalog& get_catalog() const;
+  // Covers the content and the boundaries of all slices.
   std::uint64_t get_feed_digest() const;
 
  private:
   struct FeedCheck {
     std::once_flag once;
+    std::atomic<bool> is_started = false;
     bool is_sealed = false;
     std::string error;
   };
 
+  // Returns when `check` has its result.
+  void read_feed_stream(FeedCheck& check, const std::string& stream) const;
+  // Returns whether the stream is sealed. Throws Error if it is damaged.
   bool check_feed_stream(FeedCheck& check, const std::string& stream) const;
+  void add_manifest(const SliceManifest& manifest) const;
 
   RunContents contents_;
   BaseNames base_names_;
   RunLocation location_;
   RunArchive::StoreOpener open_store_;
-  mutable std::mutex mutex_;
+  mutable RecordCache cache_;
+  mutable std::mutex idle_store_mutex_;
+  mutable std::vector<std::unique_ptr<JournalStore>> idle_stores_;
+  mutable std::mutex store_mutex_;
   mutable std::map<std::thread::id, std::unique_ptr<JournalStore>> stores_;
   mutable FeedCheck manifest_check_;
   mutable std::array<FeedCheck, kPartitionCount> partition_checks_;
-  mutable std::vector<Listing> listings_;
+  mutable Catalog catalog_;
   mutable std::uint64_t feed_digest_ = 0;
-  mutable std::bitset<kPartitionCount> used_partitions_;  // The others have no stream.
+  mutable PartitionSet used_partitions_;  // The others have no stream.
 };
 
 }  // namespace lomond

@@ -200,7 +200,8 @@ std::string describe_event(const SessionEvent& event) {
   append_column("", kTypeColumn);
   append_column(" order ", kClientOrderIdColumn);
   append_column(": ", kSideColumn);
-  for (const Column column : {kQuantityColumn, kSymbolColumn, kTimerIdColumn, kNameColumn}) append_column(" ", column);
+  append_column(row[kSideColumn] == Cell() && event.get_order() != nullptr ? " to " : " ", kQuantityColumn);
+  for (const Column column : {kSymbolColumn, kTimerIdColumn, kNameColumn}) append_column(" ", column);
   append_column(" at ", kPriceColumn);
   append_column(" for ", kDeadlineColumn);
   append_column(" every ", kPeriodColumn);

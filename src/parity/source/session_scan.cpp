@@ -3,11 +3,15 @@
 #include <deque>
 
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "runtime/session_reader.h"
 
 namespace lomond {
 namespace {
 
+constexpr std::size_t kBufferedFillCount = 8192;
+
+// Belongs to one thread at a time.
 class SessionScanner {
  public:
   SessionScanner(SessionScan& scan, const DivergenceLimits* limits) : scan_(scan), has_limits_(limits != nullptr) {
@@ -16,12 +20,15 @@ class SessionScanner {
     scan.peak_open_orders.limit = limits->max_peak_open_orders;
   }
 
-  // Scans as far as the next fill and returns it, or nullptr after the whole stream. Requires limits.
-  const SessionEvent* peek_fill() {
-    while (unread_fills_.empty() && scan_next_record()) {
+  // These four require limits.
+  bool needs_fills() const { return unread_fills_.empty() && !is_at_end_; }
+
+  void buffer_fills() {
+    while (unread_fills_.size() < kBufferedFillCount && scan_next_record()) {
     }
-    return unread_fills_.empty() ? nullptr : &unread_fills_.front();
   }
+
+  const SessionEvent* get_buffered_fill() const { return unread_fills_.empty() ? nullptr : &unread_fills_.front(); }
 
   void pop_fill() { unread_fills_.pop_front(); }
 
@@ -43,9 +50,11 @@ class SessionScanner {
   }
 
   bool read_header() {
-    source_ = scan_.open_records(0);
+    store_ = scan_.run->lease_store();
+    source_ = store_->open_source(scan_.get_stream(), 0, ReadMode::kCommitted);
     scan_.header = read_session_header(*source_);
     if (!scan_.header) return false;
+    scan_.coverage = get_session_coverage(*scan_.header);
     fills_.emplace(scan_.get_config().strategy, scan_.fills);
     for (const StartingPosition& start : scan_.get_config().strategy.starting_positions) {
       scan_.peak_position.add_value(start.quantity,
@@ -124,6 +133,7 @@ class SessionScanner {
 
   SessionScan& scan_;
   const bool has_limits_;
+  std::shared_ptr<JournalStore> store_;
   std::unique_ptr<RecordSource> source_;
   bool is_at_end_ = false;
   std::optional<FillSeriesBuilder> fills_;
@@ -135,18 +145,28 @@ class SessionScanner {
   std::deque<std::uint64_t> report_digests_{0};
 };
 
+void scan_both_sides(Sides<SessionScanner>& scanners, void (SessionScanner::*scan)()) {
+  run_in_parallel(scanners.size(), scanners.size(), [&](std::size_t side) { (scanners[side].*scan)(); });
+}
+
+// Returns the next fill of one side, or nullptr after its whole stream.
+const SessionEvent* peek_fill(Sides<SessionScanner>& scanners, std::size_t side) {
+  if (scanners[side].needs_fills()) scan_both_sides(scanners, &SessionScanner::buffer_fills);
+  return scanners[side].get_buffered_fill();
+}
+
 // Applies the fills of both sessions that have the earliest venue time to `differences`, and appends them to `fills`.
 void apply_earliest_fills(Sides<SessionScanner>& scanners,
                           boost::unordered_flat_map<std::uint64_t, Quantity>& differences,
                           std::vector<std::pair<std::size_t, SessionEvent>>& fills) {
   const auto get_next_time = [&](std::size_t side) {
-    const SessionEvent* fill = scanners[side].peek_fill();
+    const SessionEvent* fill = peek_fill(scanners, side);
     return fill != nullptr ? fill->get_report()->report.timestamp : kNever;
   };
   const Timestamp time = std::min({get_next_time(0), get_next_time(1), kNever - 1});
   for (const std::size_t side : {0, 1}) {
     for (; get_next_time(side) <= time; scanners[side].pop_fill()) {
-      const ReportInput& fill = *fills.emplace_back(side, *scanners[side].peek_fill()).second.get_report();
+      const ReportInput& fill = *fills.emplace_back(side, *peek_fill(scanners, side)).second.get_report();
       const Quantity shares = fill.report.shares;
       differences[fill.symbol.get_bits()] += (fill.side == Side::kBuy) == (side == 1) ? shares : -shares;
     }
@@ -173,6 +193,8 @@ std::string SessionScan::explain_incompleteness() const {
   }
   if (!damage.empty()) return fmt::format("The journal of {} is damaged: {}.", label, damage);
   if (!header) return fmt::format("{} has no session of this strategy.", label);
+  if (is_stopped())
+    return fmt::format("{} is not sealed, because its venue has not reached the end of the tape.", label);
   return fmt::format("The journal of {} is not sealed; it has {} events.", label, input_count);
 }
 
@@ -194,7 +216,7 @@ PairScan scan_sim_and_live(const RunReader& run, const std::string& strategy_nam
                                  SessionScanner(scans.sessions[1], &limits)};
   // The position of a session that stopped early is unknown from its last fill on.
   const auto has_stopped = [&](std::size_t side) {
-    return scanners[side].peek_fill() == nullptr && !scans.sessions[side].is_finished();
+    return peek_fill(scanners, side) == nullptr && !scans.sessions[side].is_finished();
   };
   boost::unordered_flat_map<std::uint64_t, Quantity> differences;
   for (std::vector<std::pair<std::size_t, SessionEvent>> fills;; fills.clear()) {
@@ -207,7 +229,7 @@ PairScan scan_sim_and_live(const RunReader& run, const std::string& strategy_nam
       });
     }
   }
-  for (SessionScanner& scanner : scanners) scanner.scan_remainder();
+  scan_both_sides(scanners, &SessionScanner::scan_remainder);
   return scans;
 }
 

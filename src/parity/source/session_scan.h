@@ -4,6 +4,7 @@
 #include "parity/source/exposure.h"
 #include "parity/source/fill_series.h"
 #include "parity/source/run_reader.h"
+#include "parity/source/session_coverage.h"
 #include "runtime/order_timing.h"
 #include "runtime/session_reader.h"
 
@@ -23,6 +24,7 @@ struct SessionScan {
   std::string label;  // Names the session in explanations.
 
   std::optional<SessionHeader> header;
+  SessionCoverage coverage;
   std::vector<ScannedMark> marks;  // Includes that of the SessionEnd, unless it is a halt.
   std::uint64_t input_count = 0;   // The last frontier.
   std::uint64_t report_count = 0;  // Includes reports that were not delivered.
@@ -41,7 +43,12 @@ struct SessionScan {
   bool is_finished() const { return end && !end->halt; }
   bool is_resumed() const { return end && !end->restored_event_indices.empty(); }
   bool is_complete() const { return is_finished() && is_sealed; }
-  std::optional<Money> get_profit() const { return is_finished() ? std::optional(end->profit) : std::nullopt; }
+  // Whether the session was stopped before the end of the tape, and its stream has all that it sent and received.
+  bool is_stopped() const { return coverage.is_whole_without_seal && !is_sealed && damage.empty(); }
+  bool has_all_trading() const { return is_finished() || is_stopped(); }
+  std::optional<Money> get_profit() const {
+    return is_finished() && coverage.has_profit ? std::optional(end->profit) : std::nullopt;
+  }
   // Returns one sentence that says why the session is not complete.
   std::string explain_incompleteness() const;
   // The result belongs to the calling thread. Record 0 is the header.
@@ -69,7 +76,7 @@ struct PairScan {
   Peak peak_position_difference;  // In one instrument, at one time of the venue.
 };
 
-// Reads each of the two streams once, in the order of their fills.
+// Reads each of the two streams once, on two threads.
 PairScan scan_sim_and_live(const RunReader& run, const std::string& strategy_name, const DivergenceLimits& limits);
 
 // Returns `value` at index `side`, and `other` at the other index.

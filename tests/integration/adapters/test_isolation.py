@@ -3,7 +3,6 @@
 import os
 import signal
 import textwrap
-from unittest.mock import ANY
 
 import pytest
 from harness import (export_rows, finish_program, generate_tape, get_plugin_path, read_status, read_summary,
@@ -113,7 +112,7 @@ def test_constructor_and_destructor_have_the_timeout(tmp_path, tape, command):
         "destructor": "def __del__(self):\n    time.sleep(3600)"}, 'callback_timeout = "2s"')
     reason = "the strategy exceeded cluster.callback_timeout = 2s, in the "
     assert halts == {"constructor": {"cause": "strategy_failure", "event_index": 0, "reason": reason + "constructor",
-                                     "input": ANY, "preceding_events": []},
+                                     "preceding_events": []},
                      "destructor": None}
     assert f"warning: sim/destructor: {reason}destructor" in errors
 
