@@ -123,11 +123,11 @@ def _create_memory_file(content: bytes) -> str:
 
 
 def _start_pdb_on_trap() -> None:
-    """For `lomond replay --pdb`. Python runs the handler of SIGTRAP when it next enters a callback."""
+    """For `lomond replay --pdb`. Python runs the handler of SIGTRAP on its next call, which may be to this module."""
     import pdb
     import signal
 
-    signal.signal(signal.SIGTRAP, lambda _, frame: pdb.Pdb().set_trace(frame))
+    signal.signal(signal.SIGTRAP, lambda _, frame: pdb.Pdb(skip=[__name__]).set_trace(frame))
 
 
 def _create_strategy(build_path: bytes, script: bytes, files: dict[bytes, bytes], parameters: object) -> Strategy:

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/planted_bug.h"
+
 namespace lomond {
 namespace {
 
@@ -19,6 +21,7 @@ void EventMerger::reset_streams(const std::vector<std::span<const MarketEvent>>&
   for (const std::span<const MarketEvent> events : streams) {
     if (!events.empty()) streams_.push_back({{events.front().key, events.data()}, events.data() + events.size()});
   }
+  if (is_bug_planted("repeat_feed_event") && streams_.size() == 1) streams_.push_back(streams_.front());
   batch_.resize(std::max(batch_.size(), 2 * kPrefetchDistance));
   merge_batch();
 }

@@ -11,6 +11,7 @@
 #include "adapters/session/local_venue.h"
 #include "adapters/session/remote_venue.h"
 #include "base/log.h"
+#include "base/planted_bug.h"
 #include "cluster/host/reload_client.h"
 #include "cluster/host/worker_pool.h"
 #include "cluster/host/worker_scheduler.h"
@@ -51,6 +52,8 @@ class Worker {
                        .wait_for_commits = launch_.has_dependent_steps(),
                        // A replay always starts at on_start, so that it checks the checkpoints of the other paths.
                        .checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0};
+    if (is_bug_planted("change_recovered_delay") && store_.open_source(stream_, 0, ReadMode::kCommitted)->read_record())
+      setup.header.config.environment.feed_delay = DelayDistribution::make_constant(21 * kMicrosecond);
     set_log_name(setup.stream);
     const HeapFill heap_fill(get_page().monitor, get_name(path_));
     prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());

@@ -11,6 +11,16 @@ const HALT_CAUSES = {
   feed_order: "A feed event was out of order",
   misdelivery: "The inputs differed after a restart",
 };
+const LOMOND_DEFECT_ADVICE = "This is a defect of Lomond, not of the trading code. Do not rely on this session's fills or P&L.";
+const VERDICT_ADVICE = { venue: LOMOND_DEFECT_ADVICE, adapter: LOMOND_DEFECT_ADVICE };
+const NONDETERMINISM_ADVICE = "Look for the system clock, unseeded random numbers, uninitialized memory, files or threads.";
+const HALT_ADVICE = {
+  nondeterminism: NONDETERMINISM_ADVICE,
+  worker_failure: "The strategy's own threads or a lack of memory on the machine can cause this. See the host's file in logs/.",
+  venue: LOMOND_DEFECT_ADVICE,
+  adapter: "The strategy is not the cause. Run it again, with a new output directory.",
+};
+const TYPES_WITH_TIME_IN_FORCE = ["submit", "modify", "accepted", "replaced"];
 const FIELD_WORDS = {
   time_in_force: { 0: "immediate or cancel", 99998: "day", 99999: "system hours", 0x8000004f: "on open", 0x80000043: "on close" },
   display: { Y: "displayed", A: "attributed", P: "post-only", L: "post-only, attributed" },
@@ -20,11 +30,15 @@ const getElement = (id) => document.getElementById(id);
 const readData = (id) => JSON.parse(getElement(id).textContent);
 const run = readData("run");
 
+// A run of `lomond serve` has outside clients, with no code to debug and no measured send times.
+const isServed = "live_vs_audit" in run.strategies[0];
+
 const getEventTime = (event) => event.delivery_timestamp ?? event.send_timestamp;
 const quoteForShell = (text) => (/^[\w./:+-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
 
 const createBadge = (verdict) => createHtml("span", { class: `badge ${verdict}` }, verdict);
 const createTime = (nanoseconds) => createHtml("time", {}, formatTime(nanoseconds));
+const createEventTime = (event) => !(isServed && (event.source === "output" || event.event_index === 0)) && createTime(getEventTime(event));
 const createSideLabels = (labels) => labels.map((label, side) => createHtml("span", { class: `side-${side}` }, label));
 const createRow = (cells, attributes = {}, tag = "td") =>
   createHtml("tr", attributes, cells.map((cell) => createHtml(tag, {}, cell)));
@@ -34,24 +48,38 @@ const createSection = (className, title, note, ...children) =>
   createHtml("section", { class: className }, createHtml("h3", {}, title, createHtml("small", {}, note)), children);
 
 const createChangeTag = (change) => change && createHtml("span", { class: `tag ${change}` }, change);
+// A line must not break inside an option.
 const createCommand = (purpose, command) =>
-  createHtml("p", { class: "command" }, createHtml("small", {}, purpose), createHtml("code", {}, command));
+  createHtml("p", { class: "command" }, createHtml("small", {}, purpose),
+    createHtml("code", {}, command.split(/(?<= )(-\S+)/).map((part, index) => (index % 2 ? createHtml("span", {}, part) : part))));
 const formatSession = (path) => quoteForShell(`${run.directory}:${path}`);
 const formatReplayCommand = (summary, path) => `lomond replay ${formatSession(path)} --strategy ${summary.name}`;
 
-// An outside client has no replay path, and no code to debug.
 function createDebugCommand(summary, path, { event_index: eventIndex, sequence }, purpose = `Debug ${path}`) {
-  if (!summary.replay) return null;
+  if (isServed) return null;
   const stop = eventIndex === undefined ? `--until-report ${sequence}` : `--until ${eventIndex}`;
   const command = `${formatReplayCommand(summary, path)} ${stop}`;
   return createCommand(purpose, /\.py(build)?$/.test(summary.build) ? `${command} --pdb` : `gdb -ex run --args ${command}`);
 }
 
-function createExplanation(comparison) {
-  // The section of a halt has the traceback.
-  const explanation = comparison.halts ? comparison.explanation.replace(/\n.*/s, " …") : comparison.explanation;
+// Returns the side whose halt decided the verdict, or -1.
+const findHaltedSide = ({ explanation }, labels) => labels.findIndex((label) => explanation.startsWith(`${label} halted`));
+
+// Returns a headline and further paragraphs. A halt's own section has its whole reason.
+function formatExplanation(comparison, labels) {
+  const { verdict, explanation, race, halts } = comparison;
+  const side = halts ? findHaltedSide(comparison, labels) : -1;
+  if (side < 0) return [race, explanation, explanation.endsWith("nondeterministic.") ? NONDETERMINISM_ADVICE : VERDICT_ADVICE[verdict]];
+  const { cause, event_index: eventIndex, reason } = [halts.left, halts.right][side];
+  // In a Python traceback, the exception follows the last indented line.
+  const message = reason.replace(/^.*\n {2}[^\n]*\n(?=\S)/s, "").split("\n")[0];
+  return [`${HALT_CAUSES[cause]}, at event ${formatNumber(eventIndex)} of ${labels[side]}${cause === "strategy_failure" ? `: ${message}` : "."}`,
+    VERDICT_ADVICE[verdict] ?? HALT_ADVICE[cause]];
+}
+
+function createExplanation(comparison, labels) {
   return createHtml("section", { class: `wide explanation ${comparison.verdict}` },
-    [comparison.race, explanation].map((text) => text && createHtml("p", {}, text)),
+    formatExplanation(comparison, labels).map((text) => text && createHtml("p", {}, text)),
     comparison.change && createHtml("p", {}, createChangeTag(comparison.change),
       comparison.previous_verdict ? `The previous run's verdict was ${comparison.previous_verdict}.` : "The previous run has no such verdict."),
     comparison.context_error && createHtml("p", {}, `Some context is missing: ${comparison.context_error}`));
@@ -77,16 +105,19 @@ function createFigures(summary, comparison, labels) {
   ];
   return createSection("wide", "Totals", paths.join(" / "), createHtml("div", { class: "figures" },
     figures.map((figure) => figure && createHtml("div", {}, createHtml("small", {}, figure[0]), createHtml("b", {}, figure[1])))),
+    isServed && [["Orders, with their tokens", "outputs"], ["Reports", "reports"]].map(([purpose, stream]) =>
+      createCommand(purpose, `lomond export ${formatSession("live")} --strategy ${summary.name} --stream ${stream} --format csv`)),
     summary.live.cancel_fill_races > 0 &&
       createDebugCommand(summary, "live", { sequence: "fill-after-cancel" }, "Debug a fill after a cancel"));
 }
 
 function createLimitBreaches(summary) {
   const fixedBreaches = summary.fixed_limit_breaches ?? [];
+  const formatLimit = (key, value) => (key === "max_pnl_difference" ? formatMoney : formatNumber)(value);
   return [
     summary.limit_breaches.map(({ key, limit, value, description, change, path, first_event: event }) =>
-      createSection("wide problem", [createChangeTag(change), `Limit exceeded: ${key}`],
-        `${formatNumber(value)} against a limit of ${formatNumber(limit)}`,
+      createSection("wide problem", [createChangeTag(change), `Limit exceeded${key.endsWith("_difference") ? "" : ` in ${path}`}: ${key}`],
+        `${formatLimit(key, value)} against a limit of ${formatLimit(key, limit)}`,
         createHtml("p", {}, description), event && createDebugCommand(summary, path, event))),
     fixedBreaches.length > 0 && createSection("wide", [createChangeTag("fixed"), "No longer exceeded"],
       fixedBreaches.map(({ key, path }) => (key ?? "a limit") + (path ? ` in ${path}` : "")).join(", ")),
@@ -105,7 +136,7 @@ function createHalts(summary) {
       createHtml("pre", {}, halt.reason),
       halt.input && createHtml("p", {}, `Input ${formatNumber(halt.event_index)}: `, createTime(getEventTime(halt.input)), ` ${halt.input.description}`),
       halt.context_error && createHtml("p", {}, `Some context is missing: ${halt.context_error}`),
-      createDebugCommand(summary, paths[0], halt),
+      ["strategy_failure", "nondeterminism"].includes(halt.cause) && createDebugCommand(summary, paths[0], halt),
       createHtml("div", { class: "context" }, createContext(halt, "")));
   });
 }
@@ -147,17 +178,19 @@ function createEventPair(title, note, pair, labels, ...children) {
 
 function createDivergentEvent(className, title, divergence, ...children) {
   const events = [divergence.left, divergence.right];
-  const isListed = (name) => !["description", "event_index", "code_meaning"].includes(name) &&
+  const isListed = (name) => !["description", "event_index", "code_meaning", "source"].includes(name) &&
     (divergence.fields.includes(name) || events.some((event) => event[name]));
   const names = [...new Set(events.flatMap(Object.keys).filter(isListed))];
   const formatField = (name, event) => {
     const value = event[name];
-    if (value === undefined) return "";
+    if (value === undefined || (name === "time_in_force" && !TYPES_WITH_TIME_IN_FORCE.includes(event.type))) return "";
     if (name.endsWith("timestamp") || name === "deadline") return formatTime(value);
     if (name === "code") return event.code_meaning ?? value;
     return name.endsWith("price") ? PRICE_FORMAT.format(value) : FIELD_WORDS[name]?.[value] ?? value;
   };
-  const createFieldRows = (isDiffering) => names.filter((name) => divergence.fields.includes(name) === isDiffering)
+  // Events of different types differ in nearly every field.
+  const highlightedNames = divergence.fields.includes("type") ? ["type"] : divergence.fields;
+  const createFieldRows = (isDiffering) => names.filter((name) => highlightedNames.includes(name) === isDiffering)
     .map((name) => createRow([name, ...events.map((event) => formatField(name, event))], { class: isDiffering ? "differs" : "" }));
   const range = [divergence.event_index, divergence.last_event_index].filter((index) => index !== undefined);
   return createSection(`wide ${className}`, title, `index ${range.map(formatNumber).join(" to ")}, at ${formatTime(divergence.timestamp)}`,
@@ -179,20 +212,26 @@ function createBook({ symbol, bids, asks }) {
 function createContext({ preceding_events: events, book, annotations }, note) {
   return [
     events?.length > 0 && createSection("", "Events before it", note,
-      createTable(null, events.map((event) => createRow([createTime(getEventTime(event)), event.description])))),
+      createTable(null, events.map((event) => createRow([createEventTime(event), event.description])))),
     book && createBook(book),
     annotations?.length > 0 && createSection("wide", "Physical events nearby", "they cost time and are never a cause",
       createTable(null, annotations.map(({ timestamp, text }) => createRow([createTime(timestamp), text])))),
   ];
 }
 
-function createRealDivergence(summary, { verdict, first_divergence: divergence }, labels) {
+function createRealDivergence(summary, comparison, labels) {
+  // A halt has no pair of differing events, and its own section has the context.
+  const haltOverrides = findHaltedSide(comparison, labels) >= 0 && { left: {}, right: {}, preceding_events: [], book: null };
+  const divergence = { ...comparison.first_divergence, ...haltOverrides };
+  const verdict = comparison.verdict;
   // The event index counts the inputs of `live`, unless `sim` failed its own check.
   const path = divergence.labels.includes("live") ? "live" : "sim";
-  return createDivergentEvent("problem divergence", "First divergent event", divergence,
+  const section = createDivergentEvent("problem divergence", "First divergent event", divergence,
     verdict === "strategy" && createCommand("Reproduce", formatReplayCommand(summary, path)),
-    summary.replay && createCommand("Compare", `lomond diff ${labels.map(formatSession).join(" ")} --strategy ${summary.name}`),
-    createDebugCommand(summary, path, divergence));
+    !isServed && createCommand("Compare", `lomond diff ${labels.map(formatSession).join(" ")} --strategy ${summary.name}`),
+    verdict === "strategy" ? createDebugCommand(summary, path, divergence)
+      : createCommand("For a bug report", `lomond bundle ${quoteForShell(run.directory)} --strategy ${summary.name} --output ${summary.name}.bundle`));
+  return [section, createContext(divergence, "equal in both")];
 }
 
 function createTradingLead(summary, comparison, labels) {
@@ -234,9 +273,9 @@ function createDetail(name, key, comparisonKeys) {
   return [
     createHtml("div", { class: "wide title" }, createHtml("h2", {}, name, " ", createHtml("small", {}, summary.build)),
       createHtml("div", { class: "title" }, comparisonKeys.map(createTab))),
-    isReal && [createExplanation(comparison), createRealDivergence(summary, comparison, labels), createContext(divergence, "equal in both")],
+    isReal && [createExplanation(comparison, labels), createRealDivergence(summary, comparison, labels)],
     createLimitBreaches(summary),
-    !isReal && createExplanation(comparison),
+    !isReal && createExplanation(comparison, labels),
     createHalts(summary),
     comparison.first_trading_difference && createTradingLead(summary, comparison, labels),
     createFigures(summary, comparison, labels),

@@ -2,6 +2,9 @@
 
 const COMPARISON_KEYS = Object.keys(run.strategies[0]).filter((key) => key.includes("_vs_"));
 const MAX_LISTED_NAME_COUNT = 4;
+const [ROW_NOUN, ROW_NOUN_PLURAL] = isServed ? ["client", "clients"] : ["strategy", "strategies"];
+
+const capitalizeWord = (word) => word[0].toUpperCase() + word.slice(1);
 
 const getSeverestVerdict = (strategy) =>
   VERDICTS.find((verdict) => COMPARISON_KEYS.some((key) => strategy[key] === verdict));
@@ -21,7 +24,7 @@ const createNumberColumn = (key, title, format) =>
 const COLUMNS = [
   {
     key: "name",
-    title: "Strategy",
+    title: capitalizeWord(ROW_NOUN),
     createCell: (strategy) => createHtml("span", {}, strategy.change !== "unchanged" && createChangeTag(strategy.change),
       strategy.is_limit_exceeded && createHtml("span", { class: "tag exceeded" }, "limit"), strategy.name),
     getRank: (strategy) => strategy.name.toLowerCase().replace(/\d+/g, (digits) => digits.padStart(20, "0")),
@@ -63,7 +66,7 @@ function showSelectedStrategy() {
   getElement("detail").scrollTop = 0;
   fillElement(getElement("detail"), {}, strategy
     ? createDetail(strategy.name, COMPARISON_KEYS.includes(key) ? key : getSeverestKey(strategy), COMPARISON_KEYS)
-    : [createSection("wide problem", `This run has no strategy named "${name}"`, "select one from the list")]);
+    : [createSection("wide problem", `This run has no ${ROW_NOUN} named "${name}"`, "select one from the list")]);
 }
 
 function selectStrategy(name, key) {
@@ -96,9 +99,9 @@ function formatHeadline() {
   const problems = [
     [countStrategies(REAL_VERDICTS), "real divergence in"],
     [countStrategies(["exceeded"]), "limit exceeded in"],
-    [countStrategies(["incomplete"]), "no verdict for"],
+    [countStrategies(["incomplete"]), isServed ? "unfinished session for" : "no verdict for"],
   ].filter(([count]) => count > 0).map(([count, text]) => `${text} ${formatNumber(count)}`);
-  const total = `${formatNumber(run.strategies.length)} ${run.strategies.length === 1 ? "strategy" : "strategies"}`;
+  const total = `${formatNumber(run.strategies.length)} ${run.strategies.length === 1 ? ROW_NOUN : ROW_NOUN_PLURAL}`;
   return problems.length > 0 ? `${problems.join(", ")} of ${total}` : `no real divergence in ${total}`;
 }
 
@@ -110,7 +113,7 @@ function createNameList(label, names) {
 
 function showHeader() {
   const { tape, tape_hash: tapeHash, clock, build, start_time: startTime, node_failures: failures } = run.run;
-  const result = run.result[0].toUpperCase() + run.result.slice(1);
+  const result = capitalizeWord(run.result);
   document.title = `${result}: ${tape}`;
   getElement("headline").replaceChildren(createHtml("span", { class: `result ${run.result}` }, result), `: ${formatHeadline()}`);
   fillElement(getElement("run-description"), {}, [
@@ -129,7 +132,8 @@ showHeader();
 getElement("filters").append(...Object.keys(FILTERS).map(createFilter));
 getElement("headings").append(...COLUMNS.map(createHeading));
 getElement("rows").append(...strategyRows.values());
-document.body.classList.toggle("served", COMPARISON_KEYS.length === 1);
+document.body.classList.toggle("served", isServed);
+fillElement(getElement("search"), { placeholder: `Search ${ROW_NOUN_PLURAL}`, "aria-label": `Search ${ROW_NOUN_PLURAL}` }, []);
 getElement("counters").append(
   createTable(null, Object.entries(run.counters).map(([name, value]) => createRow([name, formatNumber(value)]))));
 getElement("search").oninput = applyFilters;

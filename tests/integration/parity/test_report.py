@@ -8,8 +8,10 @@ import shlex
 import subprocess
 
 import pytest
-from harness import (NOISY_ENVIRONMENT, TIMEOUT_SECONDS, generate_tape, get_plugin_path, read_summary, run_program,
-                     run_spec)
+from harness import (NOISY_ENVIRONMENT, TIMEOUT_SECONDS, finish_program, generate_tape, get_plugin_path, read_summary,
+                     run_program, run_spec, start_program)
+from nasdaq_client import encode_enter
+from served_venue import ASK, ServedVenue
 
 MARKUP = "</script><img src=x onerror=document.title=1>"
 SPEC = NOISY_ENVIRONMENT + f"""
@@ -45,6 +47,39 @@ class Thrower(lomond.Strategy):
         if self.trade_count == 60:
             context.record_signal("process", os.getpid())
         assert self.trade_count < 90, "too many trades"
+"""
+FAILING_STRATEGY = """import os, lomond
+class Failing(lomond.Strategy):
+    def __init__(self, parameters):
+        self.failure, self.marker = parameters.get_string("failure", ""), parameters.get_string("marker", "")
+        self.trade_count = 0
+        if self.failure == "constructor":
+            os.abort()
+    def on_start(self, context):
+        assert self.failure != "on_start", "no model"
+    def on_trade(self, context, event):
+        self.trade_count += 1
+        if self.trade_count == 20:
+            context.record_signal("process", os.getpid() if self.failure == "nondeterminism" else 0)
+            context.submit_order(0, lomond.Side.BUY, event.ask_price, 100)
+        assert self.failure != "on_trade" or self.trade_count < 50, "no model"
+    def on_order_accepted(self, context, event):
+        if self.marker and not os.path.exists(self.marker):
+            open(self.marker, "w").close()
+            os.kill(os.getpid(), 9)
+    def on_save(self):
+        assert self.failure != "on_save" or self.trade_count == 0, "no model"
+        return b"%d" % self.trade_count
+    def on_load(self, state):
+        self.trade_count = int(state)
+    def on_stop(self, context):
+        assert self.failure != "on_stop", "no model"
+"""
+FAILING_CALLS = ["on_start", "on_trade", "on_save", "on_stop"]
+NOISY_QUOTER = NOISY_ENVIRONMENT + """[[strategy]]
+type = "market_maker"
+symbols = ["S0001"]
+environment.sim.report_delay = "25us"
 """
 CHROMIUM = ["chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
             "--disable-background-networking", "--disable-component-update", "--disable-sync"]
@@ -156,18 +191,106 @@ def test_columns_sort_and_links_keep_the_comparison(run, tmp_path):
     assert 'no strategy named "qouter"' in unknown_text
 
 
-def test_every_verdict_and_halt_cause_has_a_view(run, tmp_path):
-    texts = evaluate_script(run, tmp_path, """
-        const element = document.getElementById("strategy-random-thrower");
-        const data = JSON.parse(element.textContent);
-        return [["strategy_failure", "incomplete"], ["worker_failure", "incomplete"], ["nondeterminism", "strategy"],
-                ["venue", "venue"], ["adapter", "incomplete"], ["feed_order", "adapter"], ["misdelivery", "adapter"]]
-          .map(([cause, verdict]) => {
-            data.summary.sim.halt.cause = cause;
-            data.summary.sim_vs_live.verdict = verdict;
-            element.textContent = JSON.stringify(data);
-            selectStrategy("random-thrower", "sim_vs_live");
-            return detail.innerText;
-          });""")
-    assert len({re.search("Halted in sim: .*", text)[0] for text in texts}) == 7
-    assert not re.search("NaN|undefined", "".join(texts))
+def read_views(run, directory):
+    """Returns the view that a click on each row opens, after checking that no comparison shows an invalid value."""
+    views = evaluate_script(run, directory, """
+        return Object.fromEntries([...document.querySelectorAll("a.row")].map((row) => {
+          const markup = COMPARISON_KEYS.map((key) => (selectStrategy(row.title, key), detail.innerHTML)).join();
+          selectStrategy(...row.hash.slice(1).split("/"));
+          const commands = [...detail.querySelectorAll(".command")].reverse();
+          return [row.title, {
+            markup, text: detail.innerText, header: headline.innerText,
+            verdict: detail.querySelector("[aria-pressed=true] .badge").textContent,
+            explanation: detail.querySelector(".explanation").innerText,
+            is_problem_visible: detail.querySelector(".problem h3")?.getBoundingClientRect().bottom <= innerHeight,
+            commands: Object.fromEntries(commands.map((line) => [...line.children].map((part) => part.textContent)))}];
+        }));""")
+    assert not any(re.search("NaN|undefined|Infinity", view["markup"]) for view in views.values())
+    return views
+
+
+def run_offered_command(command, **options):
+    return run_program(*shlex.split(command)[1:], **options).stdout.decode()
+
+
+def format_failing_strategy(failure, marker=""):
+    return (f'[[strategy]]\nname = "{failure}"\npython = "failing.py"\nsymbols = ["S0001"]\n'
+            f'parameters = {{ failure = "{failure}", marker = "{marker}" }}\n')
+
+
+def run_small_spec(directory, text, **options):
+    (directory / "failing.py").write_text(FAILING_STRATEGY)
+    shape = "[cluster]\nslice_messages = 5000\ncheckpoint_slices = 2\n"
+    return run_spec(directory, generate_tape(directory / "day.itch", 20_000, 3), shape + text, **options)
+
+
+@pytest.fixture(scope="module")
+def halt_views(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("halts")
+    text = "".join(map(format_failing_strategy, ["constructor", *FAILING_CALLS]))
+    text += format_failing_strategy("nondeterminism", directory / "marker")
+    text += f'[[strategy]]\nname = "killed"\nlibrary = "{get_plugin_path("failing_strategy")}"\n'
+    return read_views(run_small_spec(directory, text + 'parameters.failure = "kill"', expected_status=1), directory)
+
+
+@pytest.mark.parametrize("call", FAILING_CALLS)
+def test_exception_leads_the_view_and_its_command_reaches_the_call(halt_views, call):
+    view = halt_views[call]
+    assert view["verdict"] == "incomplete" and view["is_problem_visible"]
+    assert re.fullmatch(r"The strategy failed, at event [\d,]+ of sim: AssertionError: no model", view["explanation"])
+    assert ("Input " in view["text"]) == (call == "on_trade")
+    process = start_program(*shlex.split(view["commands"]["Debug sim"])[1:], stdin=subprocess.PIPE)
+    output, _ = process.communicate(b"continue\n", timeout=TIMEOUT_SECONDS)
+    assert re.search(rf"{call}\(\).*\(Pdb\).*The strategy halted.*no model", output.decode(), re.DOTALL)
+
+
+def test_halt_shows_an_input_only_if_it_was_being_handled(halt_views):
+    for name, verdict, heading, has_input in [
+        ("constructor", "incomplete", "The strategy failed", False),
+        ("killed", "incomplete", "The strategy's process kept ending", True),
+        ("nondeterminism", "strategy", "The same inputs produced other outputs after a restart", True),
+    ]:
+        view = halt_views[name]
+        assert (view["verdict"], "Input " in view["text"]) == (verdict, has_input)
+        assert re.search(f"Halted in .*: {heading}", view["text"])
+
+
+@pytest.mark.parametrize("bug, expected_verdict, expected_halt", [
+    ("wrong_fill_price", "venue", None),
+    ("fill_twice", "venue", "A report contradicts the session's orders"),
+    ("late_report", "adapter", None),
+    ("drop_report", "incomplete", "The feed or the order connection failed"),
+    ("repeat_feed_event", "adapter", "A feed event was out of order"),
+    ("change_recovered_delay", "adapter", "The inputs differed after a restart"),
+])
+def test_defect_of_lomond_is_not_attributed_to_the_strategy(tmp_path, bug, expected_verdict, expected_halt):
+    text = format_failing_strategy("kill", tmp_path / "marker") if bug == "change_recovered_delay" else NOISY_QUOTER
+    is_divergence = expected_verdict != "incomplete"
+    run = run_small_spec(tmp_path, text, planted_bug=bug, expected_status=1 if is_divergence else 3)
+    [view] = read_views(run, tmp_path).values()
+    assert view["verdict"] == expected_verdict and view["is_problem_visible"]
+    assert set(re.findall("Halted in .*: (.*?)at event", view["text"])) == {expected_halt} - {None}
+    assert ("defect of Lomond" if is_divergence else "not the cause") in view["explanation"]
+    assert not {"Debug sim", "Debug live"} & set(view["commands"])
+    if is_divergence:
+        comparison = run_offered_command(view["commands"]["Compare"], planted_bug="none", expected_status=1)
+        assert f": {expected_verdict}, from event" in comparison
+        assert "Wrote" in run_offered_command(view["commands"]["For a bug report"], cwd=tmp_path)
+
+
+def test_served_run_has_a_view_of_each_client(tmp_path, private_network):
+    sessions = '[[session]]\nusername = "TRADER"\n[[session]]\nusername = "IDLE"\n'
+    with ServedVenue(tmp_path, sessions, duration_seconds=4, planted_bug="wrong_fill_price") as venue:
+        client = venue.start_session()
+        client.send_messages(*(encode_enter(f"take {index}", ASK) for index in range(20)))
+        client.read_reports(40)
+        finish_program(venue.process)
+    # The planted bug was in that process's audit too. Repeating the command repeats the audit.
+    assert b"P&L" not in run_program(*venue.command, planted_bug="none", expected_status=1).stdout
+    trader, idle = read_views(venue.output_directory, tmp_path).values()
+    assert (trader["verdict"], idle["verdict"]) == ("venue", "identical")
+    assert trader["header"] == "Failed: real divergence in 1 of 2 clients" and trader["is_problem_visible"]
+    assert re.search(r"price\s+100.11\s+100.10", trader["text"]) and "00:00:00" not in trader["text"]
+    assert "take 19" in run_offered_command(trader["commands"]["Orders, with their tokens"])
+    replay = run_program("replay", f"{venue.output_directory}:live", "--strategy", "TRADER", expected_status=2)
+    assert "does not have its code" in replay.stderr
