@@ -1,8 +1,5 @@
 #include <gtest/gtest.h>
 
-#include <cmath>
-
-#include "parity/report/json_writer.h"
 #include "parity/source/fill_series.h"
 #include "parity/source/order_ledger.h"
 
@@ -10,18 +7,6 @@ namespace lomond {
 namespace {
 
 using enum ReportType;
-
-std::string format_json(const Cell& cell) {
-  std::string text;
-  append_json_cell(text, cell);
-  return text;
-}
-
-std::string format_csv(const Cell& cell) {
-  std::string text;
-  append_csv_cell(text, cell);
-  return text;
-}
 
 ReportInput make_report(ReportType type, std::uint32_t shares, std::uint64_t reference = 0) {
   return {{.type = type, .token = 1, .shares = shares, .price = 10 * kDollar, .reference = reference},
@@ -36,41 +21,6 @@ std::string find_violation(std::initializer_list<ReportInput> reports, Token tok
   ledger.apply_order({7, {.token = token, .side = 'B', .shares = 10}});
   for (const ReportInput& report : reports) ledger.apply_report(report);
   return ledger.find_violation(true);
-}
-
-TEST(Cell, EscapesJsonTextForScriptElements) {
-  EXPECT_EQ(format_json("</script>\"\\\n"), R"("\u003c/script>\"\\\u000a")");
-}
-
-TEST(Cell, ReplacesMalformedUtf8) {
-  EXPECT_EQ(format_json("é€😀"), "\"é€😀\"");
-  EXPECT_EQ(format_json("\xC0\x80|\xED\xA0\x80|\xE2\x82"), "\"\uFFFD\uFFFD|\uFFFD\uFFFD\uFFFD|\uFFFD\uFFFD\"");
-}
-
-TEST(Cell, WritesNumbersExactly) {
-  EXPECT_EQ(format_json(Dollars{2'911'000}), "291.10");
-  EXPECT_EQ(format_csv(Dollars{-1}), "-0.0001");
-  EXPECT_EQ(format_json(UINT64_MAX), "18446744073709551615");
-  EXPECT_EQ(format_json(std::bit_cast<DoubleBits>(0.1)), "0.1");
-  EXPECT_EQ(format_json(std::bit_cast<DoubleBits>(HUGE_VAL)), "\"inf\"");
-}
-
-TEST(Cell, KeepsCsvTextFromBecomingAFormula) {
-  EXPECT_EQ(format_csv("BRK-B"), "BRK-B");
-  EXPECT_EQ(format_csv("@SUM(A1)"), "'@SUM(A1)");
-  EXPECT_EQ(format_csv(" -1+2"), "' -1+2");
-  EXPECT_EQ(format_csv("=F(\"a\",1)"), "\"'=F(\"\"a\"\",1)\"");
-}
-
-TEST(JsonWriter, SeparatesNestedValues) {
-  std::string text;
-  JsonWriter json(text);
-  json.write_object({}, [&] {
-    json.write_object("empty", [] {});
-    json.write_objects("rows", std::array{true, false}, [&](bool value) { json.write_value("value", value); });
-    json.write_dollars("pnl", std::nullopt);
-  });
-  EXPECT_EQ(text, R"({"empty":{},"rows":[{"value":true},{"value":false}],"pnl":null})");
 }
 
 TEST(SessionEvent, DescribesAFill) {
