@@ -54,7 +54,7 @@ fix. The diff's simulations had a copy of the faulty logic, and now use the same
 | The same | 1 of 3 with stalls | dumpcap discards buffered packets on SIGTERM; here the whole feed | f361eb8: it ends after a marker |
 | `test_work_of_lost_machines_moves_to_spares`, `test_kernel_loss_and_a_partition_change_no_byte` | 1 of 50 each, both with stalls | The run finished before the test injected its fault | 317bb1c: a strategy blocks until then |
 | `test_interrupted_run_leaves_no_process_and_resumes` | Only with an inserted delay | It required 26 processes, and 23 remain when `sim` has finished | a48afe4: it requires those 23 by name |
-| `test_client_that_stops_reading_harms_no_other` | 2 of 5 with 32 busy loops, 0 of 34 with 8 | The client sent nothing for 15 s, and the gateway disconnected it | 70a8d44: it sends heartbeats |
+| `test_client_that_stops_reading_affects_no_other` | 2 of 5 with 32 busy loops, 0 of 34 with 8 | The client sent nothing for 15 s, and the gateway disconnected it | 70a8d44: it sends heartbeats |
 
 The last took three attempts. Heartbeats only while reading failed in 3 of 3 runs, and also while waiting in 2 of 10, because encoding
 400,000 orders can take 15 s too. The final version passed 11 of 11.

@@ -46,7 +46,7 @@ bool preload_memory(std::span<const std::byte> memory, std::size_t message_count
 }
 
 // Returns the order reference if the message has one, and otherwise any number.
-std::uint64_t guess_reference(itch::MessageView message) {
+std::uint64_t predict_reference(itch::MessageView message) {
   return message.get_bytes().size() < itch::get_expected_length(itch::kOrderDelete) ? 0 : message.get_order_reference();
 }
 
@@ -252,13 +252,13 @@ template <bool kWritesEvents, typename History>
 void OrderBook::apply_batch(MessageBatch messages, MarketEvent* __restrict events, History& history) {
   const std::size_t prefetch_end = preload_arrays(messages.size()) ? 0 : messages.size();
   for (std::size_t index = 0; index < std::min(prefetch_end, 2 * kPrefetchDistance); ++index) {
-    references_.prefetch_bucket(guess_reference(messages[index]));
+    references_.prefetch_bucket(predict_reference(messages[index]));
   }
   // A message's bucket, then its order, then its neighbours are prefetched; each stage reads what the last one fetched.
   std::array<OrderSlot, 8> prefetched_slots{};
   for (std::size_t index = 0; index < messages.size(); ++index) {
     if (index + 2 * kPrefetchDistance < prefetch_end) {
-      references_.prefetch_bucket(guess_reference(messages[index + 2 * kPrefetchDistance]));
+      references_.prefetch_bucket(predict_reference(messages[index + 2 * kPrefetchDistance]));
     }
     // Among those scattered accesses, the hardware prefetcher falls behind on the sequential ones.
     if (index + 2 * kStreamPrefetchDistance < prefetch_end) {
@@ -268,7 +268,7 @@ void OrderBook::apply_batch(MessageBatch messages, MarketEvent* __restrict event
       history.prefetch_output();
     }
     if (index + kPrefetchDistance < prefetch_end) {
-      const OrderSlot slot = references_.guess_slot(guess_reference(messages[index + kPrefetchDistance]));
+      const OrderSlot slot = references_.predict_slot(predict_reference(messages[index + kPrefetchDistance]));
       __builtin_prefetch(&orders_[slot]);
       history.prefetch_link(slot);
       history.prefetch_neighbours(std::exchange(prefetched_slots[index % prefetched_slots.size()], slot));

@@ -29,7 +29,7 @@ class ReferenceTable {
   }
   std::span<const std::byte> get_memory() const { return std::as_bytes(std::span(buckets_)); }
   // Returns the probable slot of `reference`, or kNoSlot, without a branch and without reading an order.
-  OrderSlot guess_slot(std::uint64_t reference) const {
+  OrderSlot predict_slot(std::uint64_t reference) const {
     const std::uint64_t hash = hash_reference(reference);
     const Bucket& bucket = buckets_[get_home_index(hash)];
     const std::uint64_t lanes = bucket.match_tag(get_tag(hash));

@@ -63,14 +63,14 @@ std::string find_difference(const RunRecord& stored, const RunRecord& requested)
 }
 
 void check_resumable_versions(const RunRecord& stored, const Path& directory) {
-  constexpr std::string_view kRemedy =
+  constexpr std::string_view kHint =
       "This program can read the run but not resume it; use the release that started it, or choose another --output";
   if (const std::string rules = describe_rule_differences(stored.rules, kCurrentRules); !rules.empty()) {
-    throw InputError("the run in {} and this program have different rules: {}. {}", directory.string(), rules, kRemedy);
+    throw InputError("the run in {} and this program have different rules: {}. {}", directory.string(), rules, kHint);
   }
   if (stored.recovery_state_version != kRecoveryStateVersion) {
     throw InputError("the run in {} has recovery state version {}; expected {}. {}", directory.string(),
-                     stored.recovery_state_version, kRecoveryStateVersion, kRemedy);
+                     stored.recovery_state_version, kRecoveryStateVersion, kHint);
   }
 }
 

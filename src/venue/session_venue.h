@@ -15,8 +15,8 @@ struct ReportForecast {
   Timestamp end_time = 0;
 };
 
-// In an exchange the session sends orders and watermarks that no later order arrives before a given time; the venue
-// returns every report up to that time. The driver calls begin_exchange(), then advance_exchange() until kDone.
+// In an exchange the session sends orders and a watermark, before which no later order arrives. The venue returns every
+// report up to the watermark. The driver calls begin_exchange(), then advance_exchange() until kDone.
 // Reports do not depend on how orders and watermarks are batched, on slice boundaries, or on saving and restoring.
 class SessionVenue {
  public:

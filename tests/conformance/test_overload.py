@@ -90,7 +90,7 @@ def test_flood_beyond_capacity_gets_journalled_rejects(venue, username, client, 
     assert split_frames(export_stream(venue.output_directory, "live", "inputs", username)) == client.messages
 
 
-def test_client_that_stops_reading_harms_no_other(venue, client, unused_usernames):
+def test_client_that_stops_reading_affects_no_other(venue, client, unused_usernames):
     order_count = 400_000  # The answers exceed the socket buffers.
     with send_heartbeats(client):
         messages = [*encode_orders(order_count), encode_cancel("0")]

@@ -74,8 +74,8 @@ void balance_lanes(std::span<SessionLoad> sessions, std::size_t lane_count) {
     // The decrease in the sum of the squared loads, halved.
     const auto get_gain = [&](const SessionLoad& session) {
       const double difference = loads[session.lane_index] - *lightest;
-      const bool is_worthwhile = difference - session.load > kMinLaneImbalance * loads[session.lane_index];
-      return is_worthwhile ? session.load * (difference - session.load) : 0;
+      const bool reduces_imbalance = difference - session.load > kMinLaneImbalance * loads[session.lane_index];
+      return reduces_imbalance ? session.load * (difference - session.load) : 0;
     };
     const auto session = std::ranges::max_element(sessions, {}, get_gain);
     if (session == sessions.end() || get_gain(*session) <= 0) return;

@@ -78,12 +78,12 @@ class FeedSimulation final : PublisherOutput {
   };
 
   struct Host final : ReceiverOutput {
-    Host(FeedSimulation& simulation, std::size_t index, const PacketFaultConfig& faults)
-        : world(simulation), endpoint{.port = static_cast<std::uint16_t>(index)}, injector(faults, index) {}
+    Host(FeedSimulation& owner, std::size_t index, const PacketFaultConfig& faults)
+        : parent(owner), endpoint{.port = static_cast<std::uint16_t>(index)}, injector(faults, index) {}
 
     // Resumes with the chunks that it has not taken, as a host does from its journal.
     void restart_host() {
-      receiver.emplace(ReceiverConfig{kRunTag, endpoint, world.scenario_.credit, world.scenario_.max_buffer_size},
+      receiver.emplace(ReceiverConfig{kRunTag, endpoint, parent.scenario_.credit, parent.scenario_.max_buffer_size},
                        *this);
       for (const ChunkInfo& info : awaited_chunks) receiver->expect_chunk(info);
       reset_connection();
@@ -91,15 +91,15 @@ class FeedSimulation final : PublisherOutput {
 
     void reset_connection() {
       receiver->handle_disconnect();
-      if (world.publisher_) world.publisher_->remove_subscriber(connection_id);
-      connection_id = ++world.connection_count_;
-      if (world.publisher_) deliver_in_order([this] { receiver->handle_connect(); });
+      if (parent.publisher_) parent.publisher_->remove_subscriber(connection_id);
+      connection_id = ++parent.connection_count_;
+      if (parent.publisher_) deliver_in_order([this] { receiver->handle_connect(); });
     }
 
     void deliver_in_order(std::function<void()> handler) {
-      downstream_time = std::max(downstream_time, world.draw_arrival_time());
+      downstream_time = std::max(downstream_time, parent.draw_arrival_time());
       // After a stall, a host reads its datagram sockets before its connection.
-      world.events_.emplace(std::max(downstream_time, stall_end_time + 1), [=, this, id = connection_id] {
+      parent.events_.emplace(std::max(downstream_time, stall_end_time + 1), [=, this, id = connection_id] {
         if (id != connection_id) return;
         handler();
         update_host();
@@ -108,10 +108,10 @@ class FeedSimulation final : PublisherOutput {
 
     void deliver_packet(Bytes packet, Timestamp arrival_time) {
       downstream_time = std::max(downstream_time, arrival_time);
-      if (packet.size() > moldudp64::kHeaderSize && world.random_.draw_boolean(world.scenario_.corruption)) {
+      if (packet.size() > moldudp64::kHeaderSize && parent.random_.draw_boolean(parent.scenario_.corruption)) {
         ++packet.back();
       }
-      world.events_.emplace(std::max(arrival_time, stall_end_time), [this, packet] {
+      parent.events_.emplace(std::max(arrival_time, stall_end_time), [this, packet] {
         ++outcome.packet_count;
         injector.pass_packet(packet, [this](ByteSpan bytes) { receiver->handle_packet(bytes); });
         update_host();
@@ -120,42 +120,42 @@ class FeedSimulation final : PublisherOutput {
 
     void send_rerequest(const moldudp64::Header& request) override {
       ++outcome.request_count;
-      ++world.branches_["rerequest"];
+      ++parent.branches_["rerequest"];
       Bytes datagram;
       moldudp64::append_header(datagram, request);
-      world.events_.emplace(world.draw_arrival_time(), [this, datagram] {
-        if (world.publisher_) world.publisher_->handle_rerequest(endpoint, datagram, world.now_);
+      parent.events_.emplace(parent.draw_arrival_time(), [this, datagram] {
+        if (parent.publisher_) parent.publisher_->handle_rerequest(endpoint, datagram, parent.now_);
       });
     }
 
     void send_message(const FeedHostMessage& message) override {
       outcome.request_count += std::holds_alternative<FeedReplayRequest>(message);
-      upstream_time = std::max(upstream_time, world.draw_arrival_time());
-      world.events_.emplace(upstream_time, [this, message, id = connection_id] {
+      upstream_time = std::max(upstream_time, parent.draw_arrival_time());
+      parent.events_.emplace(upstream_time, [this, message, id = connection_id] {
         if (id != connection_id) return;
-        world.publisher_->handle_message(id, message);
-        world.update_engine();
+        parent.publisher_->handle_message(id, message);
+        parent.update_engine();
       });
     }
 
     void update_host() {
       const SliceIndex previous_slice = slice_index;
-      while (slice_index < world.slices_.size() && take_chunks()) expect_next_tick();
-      if (slice_index != previous_slice) world.update_engine();
-      world.schedule_wakeup(wakeup, receiver->send_requests(world.now_), [this] { update_host(); });
+      while (slice_index < parent.slices_.size() && take_chunks()) expect_next_tick();
+      if (slice_index != previous_slice) parent.update_engine();
+      parent.schedule_wakeup(wakeup, receiver->send_requests(parent.now_), [this] { update_host(); });
     }
 
     bool take_chunks() {
       for (; !awaited_chunks.empty() && receiver->is_chunk_ready(awaited_chunks.back()); awaited_chunks.pop_back()) {
         const ChunkInfo& info = awaited_chunks.back();
-        const FeedReceiver::ChunkResult result = receiver->take_chunk(info, world.now_);
+        const FeedReceiver::ChunkResult result = receiver->take_chunk(info, parent.now_);
         if (const auto* chunk = std::get_if<Bytes>(&result)) {
           append_bytes(outcome.delivered[info.partition], *chunk);
-          world.branches_["recovered gap"] += receiver->take_recovered_gaps(info).size();
+          parent.branches_["recovered gap"] += receiver->take_recovered_gaps(info).size();
         } else if (const auto* failure = std::get_if<PartitionFailure>(&result)) {
           outcome.failures.emplace(info.partition, failure->message);
         } else {
-          ++world.branches_["hash mismatch"];
+          ++parent.branches_["hash mismatch"];
           break;
         }
       }
@@ -164,17 +164,17 @@ class FeedSimulation final : PublisherOutput {
 
     // In virtual time a slice is one tick.
     void expect_next_tick() {
-      if (tick_count == std::max<std::size_t>(1, world.slices_[slice_index].manifest.ticks.size())) {
+      if (tick_count == std::max<std::size_t>(1, parent.slices_[slice_index].manifest.ticks.size())) {
         tick_count = 0;
-        if (++slice_index == world.slices_.size()) return;
+        if (++slice_index == parent.slices_.size()) return;
       }
-      const SliceManifest& manifest = world.slices_[slice_index].manifest;
+      const SliceManifest& manifest = parent.slices_[slice_index].manifest;
       awaited_chunks = manifest.ticks.empty() ? manifest.chunks : manifest.ticks[tick_count].chunks;
       ++tick_count;
       for (const ChunkInfo& info : awaited_chunks) receiver->expect_chunk(info);
     }
 
-    FeedSimulation& world;
+    FeedSimulation& parent;
     Endpoint endpoint;
     PacketFaultInjector injector;
     std::optional<FeedReceiver> receiver;
