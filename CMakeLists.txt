@@ -26,7 +26,7 @@ lomond_add_module(cluster lomond_adapters lomond_spec)
 # These configure or instantiate a library, which must precede any other use of its headers.
 set_source_files_properties(src/base/fmt_library.cpp src/base/hash_avx2.cpp src/spec/toml_file.cpp
                             src/parity/report/stored_outcome.cpp
-                            PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+                            PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON SKIP_PRECOMPILE_HEADERS ON)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(src/base/hash_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
 endif()
@@ -36,6 +36,7 @@ lomond_embed_files(src/parity/report/template.cpp src/parity/report/report.html 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_library(lomond_cli OBJECT ${cli_sources})
 target_link_libraries(lomond_cli PUBLIC lomond_cluster lomond_parity)
+target_precompile_headers(lomond_cli REUSE_FROM library_headers)
 target_compile_definitions(lomond_cli PRIVATE LOMOND_VERSION="${PROJECT_VERSION}")
 lomond_embed_files(src/cli/init_command.cpp examples/starter/CMakeLists.txt examples/starter/quoter.cpp
                    examples/starter/quoter.py examples/starter/run.toml python/lomond.pyi)

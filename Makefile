@@ -1,5 +1,6 @@
 PREFIX ?= /usr/local
-# ON compiles each target as one translation unit, for a faster full build. OFF makes incremental builds faster.
+# ON compiles each target as one translation unit, with precompiled headers, for a faster full build. OFF makes
+# incremental builds faster.
 UNITY ?= ON
 
 PYTHON := /usr/bin/python3
@@ -16,11 +17,13 @@ TEST_PACKAGES := libgtest-dev clang-19 clang-format-19 clang-tidy-19 libclang-rt
 # $(call run_ctest,BUILD_DIRECTORY)
 run_ctest = GTEST_OUTPUT="xml:$(RESULT_DIRECTORY)/$(1)/" \
   ctest --test-dir $(1) --output-on-failure --no-tests=error --parallel $(CORE_COUNT)
-CONFIGURE := cmake -S . -G Ninja -DCMAKE_UNITY_BUILD=$(UNITY)
+CONFIGURE := cmake -S . -G Ninja -DCMAKE_UNITY_BUILD=$(UNITY) -DLOMOND_PRECOMPILE_HEADERS=$(UNITY)
 CONFIGURE_WITH_CLANG := $(CONFIGURE) -DCMAKE_CXX_COMPILER=clang++-19
+# Runs stages one after another, also after a failure, without repeating their prerequisites.
+STAGE_OPTIONS := --jobs=1 --keep-going --old-file=test-dependencies --old-file=test-programs
 
 .PHONY: all configure install package demo test test-dependencies test-programs test-cpp test-python lint \
-  sanitizer-programs sanitize
+  sanitizer-programs sanitize gcc-stages clang-stages
 
 all: configure
 	cmake --build build
@@ -41,11 +44,18 @@ demo: all
 	build/lomond tape generate --messages 2000000 --instruments 200 --seed 1 --output build/demo.itch
 	build/lomond run examples/demo.toml --output demo-output; test $$? -eq 1
 
-# The Python tests mostly wait, so the other stages run concurrently with them and compile at a low priority.
+# The Python tests often wait, so they start as early as possible, and the clang stages compile meanwhile at a low
+# priority.
 test:
 	rm -rf "$(RESULT_DIRECTORY)"
-	$(MAKE) --no-print-directory --jobs=2 --output-sync=line --keep-going test-programs test-python test-cpp lint sanitize; \
+	$(MAKE) --no-print-directory --jobs=2 --output-sync=line --keep-going gcc-stages clang-stages; \
 	  $(PYTHON) scripts/summarize_tests.py "$(RESULT_DIRECTORY)" --exit-status $$?
+
+gcc-stages: test-programs
+	$(MAKE) $(STAGE_OPTIONS) test-python test-cpp
+
+clang-stages: test-dependencies
+	$(MAKE) $(STAGE_OPTIONS) lint sanitize
 
 test-dependencies: configure
 	@scripts/install_packages.sh $(TEST_PACKAGES)
@@ -60,11 +70,14 @@ test-cpp: test-programs
 test-python: test-programs
 	$(PYTHON) -m pytest -q -n $(CORE_COUNT) --dist loadfile --durations 15 --junitxml "$(RESULT_DIRECTORY)/pytest.xml"
 
+# Delayed parsing skips the templates that a unit does not instantiate, which are most of each library header.
 lint: test-dependencies
 	find $(SOURCE_DIRECTORIES) -name '*.cpp' -o -name '*.h' | xargs clang-format-19 --dry-run --Werror
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
-	nice -n 19 run-clang-tidy-19 -p build -quiet -j $(CORE_COUNT) -extra-arg=-Wno-unknown-warning-option
+	$(CONFIGURE_WITH_CLANG) -B build-lint -DLOMOND_PRECOMPILE_HEADERS=OFF
+	nice -n 19 run-clang-tidy-19 -p build-lint -quiet -j $(CORE_COUNT) -extra-arg=-fdelayed-template-parsing \
+	  -extra-arg=-Wno-delayed-template-parsing-in-cxx20
 
 sanitizer-programs: test-dependencies
 	$(CONFIGURE_WITH_CLANG) -B build-asan -DLOMOND_SANITIZERS=address,undefined
@@ -72,7 +85,7 @@ sanitizer-programs: test-dependencies
 	$(CONFIGURE_WITH_CLANG) -B build-tsan -DLOMOND_SANITIZERS=thread
 	nice -n 19 cmake --build build-tsan --parallel $(CORE_COUNT) --target threaded_tests
 
-sanitize: export LOMOND_SEED_COUNT ?= 20
+sanitize: export LOMOND_MAX_SEED_COUNT ?= 20
 sanitize: sanitizer-programs
 	$(call run_ctest,build-asan)
 	$(call run_ctest,build-tsan) --label-regex threaded

@@ -33,6 +33,26 @@ else()
 endif()
 include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
 
+option(LOMOND_PRECOMPILE_HEADERS "Parse the common library headers once; hides a missing #include" OFF)
+if(NOT LOMOND_PRECOMPILE_HEADERS)
+  set(CMAKE_DISABLE_PRECOMPILE_HEADERS ON)
+endif()
+
+# Defines a target whose precompiled header those with equal compile options can reuse. Further arguments are headers.
+function(lomond_add_precompiled_header name)
+  set(source ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
+  file(CONFIGURE OUTPUT ${source} CONTENT "")
+  add_library(${name} OBJECT EXCLUDE_FROM_ALL ${source})
+  set_target_properties(${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+  target_precompile_headers(
+    ${name} PRIVATE <algorithm> <atomic> <bitset> <chrono> <cmath> <condition_variable> <deque> <filesystem> <fstream>
+    <functional> <future> <list> <map> <memory> <mutex> <numeric> <optional> <ranges> <set> <span> <thread> <variant>
+    <boost/circular_buffer.hpp> <boost/container/small_vector.hpp> <boost/pfr/core.hpp>
+    <boost/unordered/unordered_flat_map.hpp> <boost/unordered/unordered_flat_set.hpp> <fmt/core.h> ${ARGN})
+endfunction()
+
+lomond_add_precompiled_header(library_headers)
+
 # Sets `result` to those of the further arguments that call is_bug_planted; see src/base/planted_bug.h.
 function(lomond_find_bug_sites result)
   set(${result} "")
@@ -57,6 +77,7 @@ function(lomond_add_library name directory)
   endif()
   add_library(${library} STATIC ${sources})
   target_link_libraries(${library} PUBLIC ${ARGN})
+  target_precompile_headers(${library} REUSE_FROM library_headers)
 
   add_library(${library}_with_bugs INTERFACE)
   list(TRANSFORM ARGN APPEND _with_bugs REGEX "^lomond_" OUTPUT_VARIABLE test_dependencies)
@@ -67,7 +88,9 @@ function(lomond_add_library name directory)
     add_library(${library}_bugs_on OBJECT EXCLUDE_FROM_ALL ${bug_sites})
     target_sources(${library}_with_bugs INTERFACE $<TARGET_OBJECTS:${library}_bugs_on>)
     target_compile_definitions(${library}_bugs_on PRIVATE LOMOND_PLANTED_BUGS)
-    target_compile_options(${library}_bugs_on PRIVATE -O1)
+    target_compile_options(${library}_bugs_on PRIVATE $<$<CONFIG:Release>:-O1>)
+    target_precompile_headers(${library}_bugs_off REUSE_FROM library_headers)
+    target_precompile_headers(${library}_bugs_on REUSE_FROM library_headers)
     # clang-tidy reads these sources once.
     set_target_properties(${library}_bugs_off PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
   endif()

@@ -10,6 +10,10 @@ add_custom_target(cpp_tests)
 add_custom_target(test_programs)
 add_dependencies(test_programs cpp_tests lomond_with_bugs)
 
+# Optimizing GoogleTest's macros triples the compile time of a unit test.
+lomond_add_precompiled_header(unit_test_headers <gtest/gtest.h>)
+target_compile_options(unit_test_headers PRIVATE -O0)
+
 # tests/<suite>/<module>/ builds <module>_<suite>_test against lomond_<module>.
 foreach(suite unit simulation)
   file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/${suite} ${suite}/*)
@@ -18,10 +22,16 @@ foreach(suite unit simulation)
     file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${suite}/${module}/*.cpp)
     add_executable(${name} ${sources})
     target_link_libraries(${name} PRIVATE lomond_${module}_with_bugs gtest_main gtest)
-    # Optimizing GoogleTest's macros triples the compile time of a unit test.
-    target_compile_options(${name} PRIVATE $<IF:$<STREQUAL:${suite},unit>,-O0,-O1>)
     add_test(NAME ${name} COMMAND ${name})
     add_dependencies(cpp_tests ${name})
+    if(suite STREQUAL unit)
+      target_compile_options(${name} PRIVATE -O0)
+      target_precompile_headers(${name} REUSE_FROM unit_test_headers)
+    else()
+      target_compile_options(${name} PRIVATE -O1)
+      # The long tests start first, so that none of them runs alone at the end.
+      set_tests_properties(${name} PROPERTIES COST 1)
+    endif()
   endforeach()
 endforeach()
 

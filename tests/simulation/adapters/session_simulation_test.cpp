@@ -446,7 +446,7 @@ constexpr std::uint64_t kForecastSeedCount = 30;
 TEST(SessionSimulation, DetectsDeliveryFromAnUnsavedForecast) {
   setenv("LOMOND_PLANTED_BUG", "unsaved_forecast", 1);
   int unsaved_input_count = 0;
-  for (std::uint64_t seed = 0; seed < kForecastSeedCount; ++seed) {
+  for (std::uint64_t seed = 0; seed < kForecastSeedCount && unsaved_input_count == 0; ++seed) {
     Simulation simulation(seed);
     simulation.run_with_faults();
     unsaved_input_count += simulation.unsaved_input_count;

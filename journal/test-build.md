@@ -1,0 +1,43 @@
+# The test build
+
+## Planted bugs outside the product
+
+Fifteen planted bugs, three of which break the quorum, were compiled into `lomond`. A weak `is_bug_planted` returned false there, and
+tests linked a strong one. The branches and the names were thus in the released binary, behind flags in writable memory.
+
+| Option | Assessment |
+|---|---|
+| Compile the whole program again with a definition | Not built. The optimized build with its tests takes 10.6 CPU minutes |
+| Compile the five affected modules again | Not built. They were about 40% of the product's compile time in one ninja log |
+| Link second copies of the affected files first, and allow duplicate symbols | Not built. A unity build inlines the product's copy into its callers, so a bug could silently not apply |
+| Hooks, with each defect's code in `tests/` | Not built. Each bug needs a hook with access to private state, and the hooks stay in the product |
+| **Give the affected files of a module their own object file, and compile that twice** | Chosen. The linker takes an archive member only for an undefined symbol, so the test's copy replaces it |
+
+The product's `is_bug_planted` is `consteval`, so that the names are absent also without optimization. The cost is two more small translation units per
+affected module, and no inlining between those files and the rest of their module. The effect of that on speed was not measured.
+
+## Checks that abort, and bugs that must be caught
+
+The journal simulation counts a planted bug as caught only if a client gets a wrong answer. It skipped seeds on which the product threw
+first. With checks that abort, it runs each such seed in a child process instead. The check on decreasing votes exempts
+`acknowledge_before_flush`, which could otherwise stop the replica before any client is harmed.
+
+The first plan was to abort if a session's orders cross each other. But an overlay reaches the engine from a worker's checkpoint, so one
+strategy's damaged process could then stop an engine that all share. That condition is an `Error` for the request.
+
+## The time of `make test`
+
+One run took 34 minutes and 48 CPU minutes on 2 cores, half of it in compilers and clang-tidy. CPU seconds for one small unit test,
+one measurement each:
+
+| Tool | Before | After | Change |
+|---|---|---|---|
+| g++ `-O0` | 5.8 | 2.8 | Precompiled library headers, which take 12.8 s to build |
+| clang with sanitizers | 3.9 | 2.5 | The same, 4.2 s to build |
+| clang-tidy | 5.9 | 5.4 | The same. Rejected: the checks still visit every declaration |
+| clang-tidy | 5.9 | 4.5 | `-fdelayed-template-parsing`, which skips templates that the unit does not instantiate |
+
+`make sanitize` set the seed count to 20 to shorten the simulations. That also raised the two tests on large tapes from 5 and 3 seeds to 20, and
+they took 121 of the 739 s under AddressSanitizer. The value is now a limit.
+
+`make` had also started the sanitizer builds before pytest, so the stage that waits most ran last. It now starts when the program is built.
