@@ -27,6 +27,11 @@ class RecordSource {
   // Returns the next record, valid until the next call, or nullopt at the end. Throws Error, naming the stream and
   // the record index, if a committed record has no intact copy.
   virtual std::optional<ByteSpan> read_record() = 0;
+  // As read_record until it returns nullopt, but a remote source has the records verified where they are stored.
+  virtual void verify_remaining_records() {
+    while (read_record()) {
+    }
+  }
   // After read_record returned nullopt: whether the stream ended with a valid seal.
   virtual bool is_sealed() const = 0;
 };
@@ -54,6 +59,8 @@ class RecordSink {
 enum class ReadMode : std::uint8_t {
   kCommitted,  // Ends after the last committed record. Includes every commit that preceded open_source.
   kFollow,     // Waits for further records, and for the stream to exist, until the seal.
+  // As kFollow, but a reader of replicas that has caught up pauses for 5% of its age, and for at most a second.
+  kFollowInBatches,
 };
 
 enum class StreamClass : std::uint8_t {

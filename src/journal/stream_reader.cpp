@@ -11,6 +11,10 @@ constexpr std::size_t kGroupPrefetchSize = 16 << 20;
 constexpr std::size_t kMinPrefetchSize = 16 << 10;
 constexpr std::size_t kMaxPrefetchSize = 512 << 10;
 constexpr Duration kProbeDelay = 40 * kMillisecond;
+// A follower that has caught up expects silence, and each probe costs two requests and two replies.
+constexpr Duration kIdleProbeDelay = 2 * kSecond;
+constexpr Duration kMaxFollowerPause = kSecond;
+constexpr int kReaderAgePerPause = 20;
 constexpr Duration kMaxQueueingDelay = 500 * kMillisecond;
 constexpr Duration kFailoverDelay = 10 * kMillisecond;
 constexpr Duration kQueryPeriod = 20 * kMillisecond;
@@ -60,7 +64,11 @@ void StreamReader::handle_records(const RecordsReply& reply) {
     buffered_size_ += batches_.emplace_back(batch).get_size();
     next_index_ = batch.end_index;
     digest_ = batch.end_digest;
-    is_caught_up_ = reply.successor == RecordsReply::Successor::kUncommitted;
+    is_caught_up_ = mode_ != ReadMode::kCommitted && reply.successor == RecordsReply::Successor::kUncommitted;
+    if (is_caught_up_ && mode_ == ReadMode::kFollowInBatches) {
+      const Timestamp now = group_.environment.get_time();
+      pause_end_time_ = now + std::min(kMaxFollowerPause, (now - start_time_) / kReaderAgePerPause);
+    }
     availability_time_ = kNever;
     stalled_query_count_ = 0;
   }
@@ -125,7 +133,7 @@ void StreamReader::settle_takeover() {
 
 void StreamReader::request_records() {
   const std::size_t max_size = std::clamp(kGroupPrefetchSize / group_.reader_count, kMinPrefetchSize, kMaxPrefetchSize);
-  if (buffered_size_ >= max_size) return;
+  if (buffered_size_ >= max_size || !group_.poll_deadline(pause_end_time_)) return;
   const auto is_reading = [this](const ReplicaProgress& replica) {
     return replica.requested_index == next_index_ && replica.are_records_requested;
   };
@@ -155,7 +163,7 @@ void StreamReader::request_records() {
 // While the source delivers to the client's other readers, the reply is probably just queued behind theirs.
 Timestamp StreamReader::get_probe_deadline() const {
   return std::clamp(group_.get_last_records_time(source_index_), request_time_, request_time_ + kMaxQueueingDelay) +
-         kProbeDelay;
+         (is_caught_up_ ? kIdleProbeDelay : kProbeDelay);
 }
 
 void StreamReader::send_read(int replica_index, std::size_t max_size) {
@@ -165,8 +173,8 @@ void StreamReader::send_read(int replica_index, std::size_t max_size) {
     source_index_ = group_.read_replica_index = replica_index;
     request_time_ = group_.environment.get_time();
   }
-  const bool is_batched = is_caught_up_ && mode_ == ReadMode::kFollow;
-  group_.environment.send_request(replica_index, ReadRequest{session_id_, stream_, next_index_, max_size, is_batched});
+  group_.environment.send_request(replica_index,
+                                  ReadRequest{session_id_, stream_, next_index_, max_size, is_caught_up_});
 }
 
 }  // namespace lomond::journal

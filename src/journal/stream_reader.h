@@ -53,7 +53,9 @@ class StreamReader final : public ClientSession {
   std::uint64_t next_index_;
   std::optional<std::uint64_t> digest_;
   Ending ending_ = Ending::kNone;
-  bool is_caught_up_ = false;
+  bool is_caught_up_ = false;  // Only if it follows the stream.
+  const Timestamp start_time_ = group_.environment.get_time();
+  Timestamp pause_end_time_ = 0;
   int source_index_ = 0;  // The replica that was last asked for records, at request_time_.
   Timestamp request_time_ = 0;
   Timestamp availability_time_ = kNever;

@@ -1,6 +1,5 @@
 #include "adapters/checks/venue_audit.h"
 
-#include "adapters/drivers/paced_source.h"
 #include "adapters/session/local_venue.h"
 #include "base/counters.h"
 #include "runtime/halt_error.h"
@@ -53,7 +52,7 @@ class VenueAuditor {
   }
 
   CheckResult audit_stream(JournalStore& store) {
-    const auto source = open_paced_source(store, audit_.stream, state_.record_count, audit_.mode);
+    const auto source = store.open_source(audit_.stream, state_.record_count, audit_.mode);
     SessionEntry entry;
     while (const auto record = source->read_record()) {
       for (Decoder decoder(*record); !decoder.is_at_end();) {

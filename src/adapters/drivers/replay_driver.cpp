@@ -1,6 +1,5 @@
 #include "adapters/drivers/replay_driver.h"
 
-#include "adapters/drivers/paced_source.h"
 #include "runtime/halt_error.h"
 
 namespace lomond {
@@ -12,8 +11,7 @@ void ReplayDriver::recover_entry(const SessionEntry& entry) {
 void ReplayDriver::drive_session() {
   // After a recovery, the last consumed record is read again for its frontier and end; its inputs are present.
   bool is_consumed = position_.record_count > 1;
-  const auto source =
-      open_paced_source(store_, original_stream_, position_.record_count - (is_consumed ? 1 : 0), mode_);
+  const auto source = store_.open_source(original_stream_, position_.record_count - (is_consumed ? 1 : 0), mode_);
   std::uint64_t frontier = 0;
   std::optional<SessionEnd> end;
   SessionEntry entry;

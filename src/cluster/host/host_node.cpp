@@ -59,7 +59,7 @@ class Host {
 
   void follow_catalog() {
     const auto store = context_.get_directory().open_journal();
-    JournalChunkSource source(*store, ReadMode::kFollow);
+    JournalChunkSource source(*store, ReadMode::kFollowInBatches);
     while (const SliceManifest* manifest = source.read_manifest()) ring_.add_catalog_entry(manifest->info);
   }
 

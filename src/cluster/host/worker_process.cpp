@@ -4,7 +4,6 @@
 #include "adapters/checks/session_replay.h"
 #include "adapters/checks/venue_audit.h"
 #include "adapters/drivers/order_loop.h"
-#include "adapters/drivers/paced_source.h"
 #include "adapters/drivers/replay_driver.h"
 #include "adapters/drivers/simulation.h"
 #include "adapters/drivers/wall_clock_loop.h"
@@ -61,7 +60,7 @@ class Worker {
     if (path_ == SessionPath::kLive) {
       run_live_session(setup);
     } else if (path_ == SessionPath::kReplay) {
-      ReplayDriver driver(store_, get_original_stream(), ReadMode::kFollow);
+      ReplayDriver driver(store_, get_original_stream(), ReadMode::kFollowInBatches);
       run_session(setup, store_, slices_, driver, get_page().monitor);
     } else if (path_ == SessionPath::kSim) {
       run_simulation(setup, store_, slices_, get_page().monitor);
@@ -129,11 +128,11 @@ class Worker {
       save_result(CheckAborted{monitor.fatal_reason.data()});
     } else if (is_audit(path_)) {
       save_result(run_venue_audit(
-          {launch_.config, get_original_stream(), ReadMode::kFollow, &writer, launch_.shape.checkpoint_slices}, store_,
-          slices_));
+          {launch_.config, get_original_stream(), ReadMode::kFollowInBatches, &writer, launch_.shape.checkpoint_slices},
+          store_, slices_));
     } else {
       run_replay_check({launch_.config.strategy, setup.create_strategy, save_result},
-                       *open_paced_source(store_, get_original_stream(), 0, ReadMode::kFollow), slices_, monitor);
+                       *store_.open_source(get_original_stream(), 0, ReadMode::kFollowInBatches), slices_, monitor);
     }
   }
 

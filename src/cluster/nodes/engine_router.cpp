@@ -11,7 +11,7 @@ EngineRouter::EngineRouter(EventLoop& loop, const ClusterDirectory& directory)
   start_thread([this, &loop, &directory] {
     set_thread_class(ThreadClass::kNormal);
     const auto store = directory.open_journal();
-    JournalChunkSource source(*store, ReadMode::kFollow);
+    JournalChunkSource source(*store, ReadMode::kFollowInBatches);
     while (const SliceManifest* manifest = source.read_manifest()) {
       loop.post_callback([this, copy = *manifest] { add_manifest(copy); });
     }
