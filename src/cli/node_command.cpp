@@ -1,8 +1,10 @@
 // `lomond node`, and the internal commands with which the program starts its own processes.
 #include "cli/command.h"
+#include "cli/remote_evaluator.h"
 #include "cluster/backtest.h"
 #include "cluster/control/agent.h"
 #include "cluster/control/preflight.h"
+#include "cluster/control/remote_tape.h"
 #include "cluster/nodes/node_context.h"
 
 namespace lomond {
@@ -34,6 +36,8 @@ CommandRegistration register_process(const char* name, void (*run_process)()) {
 [[maybe_unused]] const std::array kProcesses{register_process("internal-node", run_node_process),
                                              register_process("internal-worker", run_worker_process),
                                              register_process("internal-check", run_strategy_check_process),
+                                             register_process(kTapeTaskCommand, run_tape_task),
+                                             register_process(kVerdictTaskCommand, run_verdict_task),
                                              register_process("internal-backtest", run_backtest_process)};
 
 }  // namespace

@@ -1,4 +1,5 @@
 // `lomond run` and `lomond backtest`.
+#include "cli/remote_evaluator.h"
 #include "cli/spec_arguments.h"
 #include "cluster/backtest.h"
 #include "cluster/control/launcher.h"
@@ -16,7 +17,7 @@ ExitStatus get_exit_status(const RunOutcome& outcome) {
 }
 
 ExitStatus run_parity_job(const Arguments& arguments) {
-  RunSpec spec = load_checked_spec(arguments);
+  RunSpec spec = load_checked_spec(arguments, RunKind::kParity);
   std::optional<StoredOutcome> previous;
   if (arguments.has_option("--previous")) previous = read_stored_outcome(arguments.get_text("--previous"));
   const ClusterLayout layout = prepare_run_layout(arguments, RunKind::kParity, spec);
@@ -25,8 +26,14 @@ ExitStatus run_parity_job(const Arguments& arguments) {
   if (cluster_file.empty()) enter_private_network();
   auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file);
   const std::optional<RunStatus> finished_status = report_earlier_run(archive);
-  RunEvaluator evaluator(archive, previous ? &*previous : nullptr, [&] { return open_run(archive.get_directory()); });
-  const RunObserver observer{.on_strategy_sealed = std::bind_front(&RunEvaluator::start_strategy, &evaluator)};
+  const StoredOutcome* previous_outcome = previous ? &*previous : nullptr;
+  RemoteEvaluator remote_evaluator(archive, layout.cluster, previous_outcome);
+  RunEvaluator evaluator(archive, previous_outcome, [&] { return open_run(archive.get_directory()); });
+  const RunObserver observer{.on_strategy_sealed = [&](std::size_t index, const std::string& machine_name) {
+    if (cluster_file.empty()) return evaluator.start_strategy(index);
+    evaluator.start_strategy(
+        index, std::bind_front(&RemoteEvaluator::evaluate_on_machine, &remote_evaluator, machine_name, index));
+  }};
   RunStatus status = finished_status ? *finished_status
                                      : run_cluster(archive, layout, arguments.values.at("--abandon-disk"), observer);
   archive.confirm_tape();
@@ -41,7 +48,7 @@ ExitStatus run_parity_job(const Arguments& arguments) {
 }
 
 ExitStatus run_backtest_job(const Arguments& arguments) {
-  RunSpec spec = load_checked_spec(arguments);
+  RunSpec spec = load_checked_spec(arguments, RunKind::kBacktest);
   apply_default_shape(spec);
   auto archive = create_or_resume_run(arguments, RunKind::kBacktest, spec);
   run_backtest(archive);

@@ -24,7 +24,7 @@ RunStatus serve_until_stopped(const RunArchive& archive, const ClusterLayout& la
 }
 
 ExitStatus serve_venue(const Arguments& arguments) {
-  RunSpec spec = load_checked_spec(arguments, false);
+  RunSpec spec = load_checked_spec(arguments, RunKind::kServe);
   spec.clock = ClockMode::kWall;
   spec.strategies.clear();
   check_against_tape(spec);  // [wall] applies only now, unless the spec selects the wall clock.

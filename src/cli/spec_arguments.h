@@ -4,7 +4,9 @@
 #include "cli/command.h"
 #include "cluster/control/cluster_layout.h"
 #include "cluster/control/preflight.h"
+#include "cluster/control/remote_tape.h"
 #include "cluster/control/run_status.h"
+#include "spec/tape_check.h"
 
 namespace lomond {
 
@@ -27,20 +29,24 @@ inline std::vector<CommandOption> get_cluster_options() {
            "Resume without the journal files of this machine, or of this replica of a local run"}};
 }
 
-inline RunSpec load_checked_spec(const Arguments& arguments, bool is_strategy_required = true) {
-  SpecOverrides overrides{.seed = arguments.get_integer("--seed"),
-                          .engines = arguments.get_integer("--engines", 1, kPartitionCount),
-                          .strategies = arguments.values.at("--strategy"),
-                          .is_strategy_required = is_strategy_required};
-  if (arguments.has_option("--tape")) overrides.tape = arguments.get_text("--tape");
-  RunSpec spec = load_run_spec(arguments.get_text("SPEC"), overrides);
-  check_run_inputs(spec);
-  return spec;
-}
-
 // Returns the value of --cluster, or an empty path.
 inline Path get_cluster_file(const Arguments& arguments) {
   return arguments.has_option("--cluster") ? arguments.get_text("--cluster") : "";
+}
+
+// prepare_run_layout checks the spec against a tape that is on another machine.
+inline RunSpec load_checked_spec(const Arguments& arguments, RunKind kind) {
+  const Path cluster_file = kind == RunKind::kParity ? get_cluster_file(arguments) : Path();
+  SpecOverrides overrides{.seed = arguments.get_integer("--seed"),
+                          .engines = arguments.get_integer("--engines", 1, kPartitionCount),
+                          .strategies = arguments.values.at("--strategy"),
+                          .is_strategy_required = kind != RunKind::kServe,
+                          .is_local_tape_required = cluster_file.empty()};
+  if (arguments.has_option("--tape")) overrides.tape = arguments.get_text("--tape");
+  RunSpec spec = load_run_spec(arguments.get_text("SPEC"), overrides);
+  check_strategies(spec);
+  if (!is_tape_remote(spec, cluster_file)) check_against_tape(spec);
+  return spec;
 }
 
 // Completes spec.cluster. A finished run starts no nodes, so its machines need not exist any more.
@@ -55,7 +61,10 @@ inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind
 
 inline RunArchive create_or_resume_run(const Arguments& arguments, RunKind kind, const RunSpec& spec,
                                        const Path& cluster_file = {}) {
-  return RunArchive::create_or_resume(arguments.get_text("--output"), kind, spec, cluster_file,
+  const std::shared_ptr<TapeFile> tape = is_tape_remote(spec, cluster_file)
+                                             ? std::make_shared<RemoteTape>(spec, load_cluster_file(cluster_file))
+                                             : std::make_shared<TapeFile>(spec.tape_path);
+  return RunArchive::create_or_resume(arguments.get_text("--output"), kind, spec, tape, cluster_file,
                                       arguments.has_option("--allow-different-build"));
 }
 

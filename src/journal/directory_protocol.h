@@ -25,6 +25,14 @@ struct CopyRecordsRequest {
   std::uint64_t max_size = 0;  // The reply ends with the segment that reaches this size.
 };
 
+// Answered by a CopyCheckReply if the replica has an intact copy of every committed record of proven_state.
+struct CopyCheckRequest {
+  std::string stream;
+  StreamState proven_state;
+};
+
+struct CopyCheckReply {};
+
 struct StreamNamesRequest {
   std::string excluded_prefix;
 };
@@ -37,7 +45,7 @@ struct FailureReply {
   std::string reason;
 };
 
-using DirectoryRequest = std::variant<CopyStateRequest, CopyRecordsRequest, StreamNamesRequest>;
-using DirectoryReply = std::variant<FailureReply, CopyStateReply, RecordBatch, StreamNamesReply>;
+using DirectoryRequest = std::variant<CopyStateRequest, CopyRecordsRequest, CopyCheckRequest, StreamNamesRequest>;
+using DirectoryReply = std::variant<FailureReply, CopyStateReply, RecordBatch, CopyCheckReply, StreamNamesReply>;
 
 }  // namespace lomond::journal

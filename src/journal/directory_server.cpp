@@ -32,19 +32,38 @@ DirectoryReply DirectoryServer::answer_request(const DirectoryRequest& request) 
     std::erase_if(reply.names, [&](const std::string& name) { return name.starts_with(listing->excluded_prefix); });
     return reply;
   }
-  const auto& read_request = std::get<CopyRecordsRequest>(request);
+  if (const auto* check = std::get_if<CopyCheckRequest>(&request)) {
+    check_copy(*check);
+    return CopyCheckReply{};
+  }
+  return read_records(std::get<CopyRecordsRequest>(request));
+}
+
+RecordBatch DirectoryServer::read_records(const CopyRecordsRequest& request) {
+  const auto read_log = [&](StreamLog& log) {
+    merge_commit_length(log.state, request.proven_state);
+    records_ = replica_.read_records(log, request.first_index, request.max_size);
+    return records_.get_batch();
+  };
   try {
-    return read_records(read_request, logs_[read_request.stream]);
+    return read_log(logs_[request.stream]);
   } catch (const Error&) {
     // A running replica extends its files, and rewrites them when it repairs them.
-    return read_records(read_request, reload_log(read_request.stream));
+    return read_log(reload_log(request.stream));
   }
 }
 
-RecordBatch DirectoryServer::read_records(const CopyRecordsRequest& request, StreamLog& log) {
-  merge_commit_length(log.state, request.proven_state);
-  records_ = replica_.read_records(log, request.first_index, request.max_size);
-  return records_.get_batch();
+void DirectoryServer::check_copy(const CopyCheckRequest& request) {
+  constexpr std::size_t kCheckedBatchSize = 1 << 20;
+  CheckedPrefix& prefix = checked_prefixes_[request.stream];
+  while (prefix.record_count < request.proven_state.get_committed_record_count()) {
+    const RecordBatch batch =
+        read_records({request.stream, request.proven_state, prefix.record_count, kCheckedBatchSize});
+    verify_batch(batch);
+    if (batch.first_index != prefix.record_count || prefix.digest.value_or(batch.first_digest) != batch.first_digest)
+      throw Error("stream {}: record {} breaks the hash chain", request.stream, prefix.record_count);
+    prefix = {batch.end_index, batch.end_digest};
+  }
 }
 
 StreamLog& DirectoryServer::reload_log(const std::string& stream) {

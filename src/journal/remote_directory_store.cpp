@@ -33,6 +33,15 @@ class RemoteDirectoryStore::Source final : public BatchSource {
   bool is_sealed() const override { return prefix_.is_sealed; }
   bool is_bulk() const { return request_.proven_state.is_bulk; }
 
+  void verify_remaining_records() override {
+    const auto failures =
+        store_.query_group(group_index_, CopyCheckRequest{request_.stream, request_.proven_state},
+                           {replica_index_, kReadHedgingDelay}, [](int, const auto&) { return true; });
+    if (!failures) request_.first_index = prefix_.record_count;
+    // Copies that are each damaged can still have every record between them.
+    RecordSource::verify_remaining_records();
+  }
+
  private:
   void query_copies() {
     std::array<StreamState, kReplicaCount> stored_states;

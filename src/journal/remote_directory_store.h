@@ -14,6 +14,8 @@ namespace lomond {
 struct DirectoryServerStatus {
   std::optional<Endpoint> endpoint;
   std::string failure;  // Why readers must not wait for the server.
+
+  bool operator==(const DirectoryServerStatus&) const = default;
 };
 
 class RemoteDirectoryStore final : public JournalStore {

@@ -34,15 +34,16 @@ void check_directory_is_unused(const Path& directory) {
   }
 }
 
-void check_resumed_tape(const RunRecord& stored, const Path& tape_path, const Path& directory) {
-  const std::optional<bool> is_same_tape = is_tape_of_run(tape_path, stored);
-  if (!is_same_tape.has_value()) {
+void check_resumed_tape(const RunRecord& stored, const TapeFile& tape, const Path& directory) {
+  const TapeMatch match = tape.compare_with_run(stored);
+  if (match == TapeMatch::kUnavailable) throw Error("the tape {} is no longer readable", tape.get_path().string());
+  if (match == TapeMatch::kUnhashed) {
     throw InputError(
         "the tape {} was modified or replaced, and the run in {} stopped before it had hashed the original; choose "
         "another --output or delete it",
-        tape_path.string(), directory.string());
+        tape.get_path().string(), directory.string());
   }
-  if (!*is_same_tape)
+  if (match == TapeMatch::kDifferent)
     throw InputError("{} holds a run with a different tape; choose another --output or delete it", directory.string());
 }
 
@@ -99,27 +100,28 @@ std::string Annotation::get_failed_node() const {
 // Adds the tape's hash to run.bin while the run proceeds. Destroying it stops the work.
 class RunArchive::TapeHasher {
  public:
-  TapeHasher(const Path& directory, const RunRecord& record) {
+  TapeHasher(const Path& directory, const RunRecord& record, const std::shared_ptr<const TapeFile>& tape) {
     // The thread inherits this mask, so that signals reach the launcher's event loop.
     sigset_t all_signals;
     sigset_t previous_mask;
     sigfillset(&all_signals);
     pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
-    hash_ = std::async(std::launch::async, record_hash, directory, record, stop_source_.get_token());
+    hash_ = std::async(std::launch::async, record_hash, directory, record, tape, stop_source_.get_token());
     pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   }
   TapeHasher(const TapeHasher&) = delete;
   TapeHasher& operator=(const TapeHasher&) = delete;
   ~TapeHasher() { stop_source_.request_stop(); }
 
-  // Returns nullopt if the tape changed while it was read.
+  // Returns nullopt if the tape changed or became unavailable while it was read.
   std::optional<std::uint64_t> wait_for_hash() const { return hash_.get(); }
 
  private:
   static std::optional<std::uint64_t> record_hash(const Path& directory, RunRecord record,
+                                                  const std::shared_ptr<const TapeFile>& tape,
                                                   const std::stop_token& stop_token) {
-    record.tape_hash = hash_tape(record.spec.tape_path, kBackgroundHashThreadCount, stop_token);
-    if (!record.tape_hash || fingerprint_tape(record.spec.tape_path) != record.tape_fingerprint) return std::nullopt;
+    record.tape_hash = tape->compute_hash(kBackgroundHashThreadCount, stop_token);
+    if (!record.tape_hash || tape->read_fingerprint() != record.tape_fingerprint) return std::nullopt;
     write_run_record(directory, record);
     return record.tape_hash;
   }
@@ -138,11 +140,14 @@ RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::abso
 }
 
 RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec,
-                                        const Path& cluster_file, bool allow_different_build) {
+                                        const std::shared_ptr<const TapeFile>& tape, const Path& cluster_file,
+                                        bool allow_different_build) {
+  const std::optional<std::uint64_t> tape_fingerprint = tape->read_fingerprint();
+  if (!tape_fingerprint) throw InputError("the tape {} is not a file", spec.tape_path);
   RunRecord record{kind,
                    hash_bytes(generate_key()),
                    get_program_hash(),
-                   fingerprint_tape(spec.tape_path),
+                   *tape_fingerprint,
                    cluster_file.empty() ? "" : std::filesystem::canonical(cluster_file).string(),
                    spec,
                    kCurrentRules,
@@ -167,7 +172,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
       throw InputError("{} holds a run of a different build of lomond; resume it with that build or add {}",
                        directory.string(), "--allow-different-build");
     }
-    check_resumed_tape(stored, spec.tape_path, directory);
+    check_resumed_tape(stored, *tape, directory);
     record.tape_hash = stored.tape_hash;
     record.start_time = stored.start_time;
     record.program_hash = stored.program_hash;
@@ -177,8 +182,8 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
     record.spec.cluster.slice_messages = stored.spec.cluster.slice_messages;
     record.spec.cluster.checkpoint_slices = stored.spec.cluster.checkpoint_slices;
   }
-  if (!record.tape_hash && std::filesystem::file_size(spec.tape_path) <= kMaxForegroundHashSize) {
-    record.tape_hash = hash_tape(spec.tape_path, get_core_count());
+  if (!record.tape_hash && tape->get_size() <= kMaxForegroundHashSize) {
+    record.tape_hash = tape->compute_hash(get_core_count(), {});
   }
   write_run_record(directory, record);
   flush_directory(directory / "..");
@@ -187,18 +192,19 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   archive_builds(archive.get_builds_directory(), spec);
   write_shared_inputs(list_shared_inputs(spec), directory);
   archive.lock_ = std::move(lock);
+  archive.tape_ = tape;
   archive.is_resumed_ = is_resumed;
-  if (!record.tape_hash) archive.tape_hasher_ = std::make_shared<TapeHasher>(archive.directory_, record);
+  if (!record.tape_hash) archive.tape_hasher_ = std::make_shared<TapeHasher>(archive.directory_, record, tape);
   return archive;
 }
 
 void RunArchive::confirm_tape() {
   if (tape_hasher_) record_.tape_hash = tape_hasher_->wait_for_hash();
-  // A tape that was deleted after the sequencer had read it has changed no result.
-  const Path tape_path = record_.spec.tape_path;
-  if (!std::filesystem::exists(tape_path) || is_tape_of_run(tape_path, record_).value_or(false)) return;
+  // A tape that was deleted or lost after the sequencer had read it has changed no result.
+  const TapeMatch match = tape_->compare_with_run(record_);
+  if (match == TapeMatch::kSame || match == TapeMatch::kUnavailable) return;
   throw InputError("the tape {} changed during the run; restore it and repeat the command, or choose another --output",
-                   tape_path.string());
+                   record_.spec.tape_path);
 }
 
 bool RunArchive::is_journal_remote() const {

@@ -8,6 +8,8 @@
 
 namespace lomond {
 
+class TapeFile;
+
 // Identifies this build of lomond, which contains the venue and the bundled strategies.
 std::uint64_t get_program_hash();
 
@@ -28,7 +30,8 @@ class RunArchive {
   explicit RunArchive(const Path& directory);
   // Creates the directory, or opens it if it holds a run with the same results. Otherwise throws InputError.
   // A run that is resumed with `allow_different_build` keeps the program_hash of the build that created it.
-  static RunArchive create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec, const Path& cluster_file,
+  static RunArchive create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec,
+                                     const std::shared_ptr<const TapeFile>& tape, const Path& cluster_file,
                                      bool allow_different_build);
 
   // After create_or_resume: whether the directory held the run already.
@@ -60,6 +63,7 @@ class RunArchive {
   RunRecord record_;
   StoreOpener open_store_;
   std::shared_ptr<FileDescriptor> lock_;
+  std::shared_ptr<const TapeFile> tape_;
   std::shared_ptr<TapeHasher> tape_hasher_;  // It writes run.bin, so it ends before lock_.
   bool is_resumed_ = false;
 };

@@ -25,7 +25,10 @@ std::span<const TomlValue> get_limited_elements(const TomlValue& parent, std::st
 }
 
 std::string resolve_tape_path(const TomlValue& root, const SpecOverrides& overrides) {
-  if (!overrides.tape) return root.get_value("tape").get_file_path();
+  if (!overrides.tape) {
+    const TomlValue& tape = root.get_value("tape");
+    return overrides.is_local_tape_required ? tape.get_file_path() : tape.get_path();
+  }
   root.find_value("tape");  // Makes the key known.
   return std::filesystem::absolute(*overrides.tape);
 }

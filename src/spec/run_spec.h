@@ -122,6 +122,7 @@ struct SpecOverrides {
   std::optional<std::uint32_t> engines;
   std::vector<std::string> strategies;  // If not empty, only the matches of these patterns are kept.
   bool is_strategy_required = true;     // False for `lomond serve`.
+  bool is_local_tape_required = true;
 };
 
 // Throws InputError with the file, the line and the likely fix.

@@ -28,18 +28,16 @@ ByteSpan read_tape_block(const FileDescriptor& file, std::size_t block_index, By
 
 }  // namespace
 
-std::uint64_t fingerprint_tape(const Path& path) {
+std::optional<std::uint64_t> TapeFile::read_fingerprint() const {
   struct stat status{};
-  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) {
-    throw InputError("the tape {} is not a file", path.string());
-  }
+  if (stat(path_.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
   return hash_bytes(encode_value(status.st_ino, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
                                  status.st_ctim.tv_sec, status.st_ctim.tv_nsec));
 }
 
-std::optional<std::uint64_t> hash_tape(const Path& path, std::size_t thread_count, const std::stop_token& stop_token) {
-  const FileDescriptor file = open_file(path, O_RDONLY);
-  std::vector<std::uint64_t> hashes((std::filesystem::file_size(path) + kTapeBlockSize - 1) / kTapeBlockSize);
+std::optional<std::uint64_t> TapeFile::compute_hash(std::size_t thread_count, const std::stop_token& stop_token) const {
+  const FileDescriptor file = open_file(path_, O_RDONLY);
+  std::vector<std::uint64_t> hashes((std::filesystem::file_size(path_) + kTapeBlockSize - 1) / kTapeBlockSize);
   const std::size_t task_count = (hashes.size() + kTapeBlocksPerTask - 1) / kTapeBlocksPerTask;
   run_in_parallel(task_count, thread_count, [&](std::size_t task_index) {
     if (stop_token.stop_requested()) return;
@@ -53,10 +51,14 @@ std::optional<std::uint64_t> hash_tape(const Path& path, std::size_t thread_coun
   return hash_bytes({reinterpret_cast<const std::uint8_t*>(hashes.data()), hashes.size() * sizeof(std::uint64_t)});
 }
 
-std::optional<bool> is_tape_of_run(const Path& path, const RunRecord& record) {
-  if (fingerprint_tape(path) == record.tape_fingerprint) return true;
-  if (!record.tape_hash) return std::nullopt;
-  return hash_tape(path, get_core_count()) == record.tape_hash;
+TapeMatch TapeFile::compare_with_run(const RunRecord& record) const {
+  const std::optional<std::uint64_t> fingerprint = read_fingerprint();
+  if (!fingerprint) return TapeMatch::kUnavailable;
+  if (fingerprint == record.tape_fingerprint) return TapeMatch::kSame;
+  if (!record.tape_hash) return TapeMatch::kUnhashed;
+  const std::optional<std::uint64_t> hash = compute_hash(get_core_count(), {});
+  if (!hash) return TapeMatch::kUnavailable;
+  return hash == record.tape_hash ? TapeMatch::kSame : TapeMatch::kDifferent;
 }
 
 }  // namespace lomond

@@ -7,16 +7,32 @@
 
 namespace lomond {
 
-// Hashes the file's inode, size and times. Every write changes the result, and so does a copy. Throws InputError unless
-// `path` is a regular file.
-std::uint64_t fingerprint_tape(const Path& path);
+enum class TapeMatch : std::uint8_t {
+  kSame,
+  kDifferent,
+  kUnhashed,  // The record has another fingerprint and no hash.
+  kUnavailable,
+};
 
-// Returns the XXH3 of the little-endian XXH3s of the file's 1 MiB blocks, or nullopt after a stop request.
-std::optional<std::uint64_t> hash_tape(const Path& path, std::size_t thread_count,
-                                       const std::stop_token& stop_token = {});
+// A tape on this machine, unless a subclass reads it elsewhere. Any thread may call any member.
+class TapeFile {
+ public:
+  explicit TapeFile(Path path) : path_(std::move(path)) {}
+  virtual ~TapeFile() = default;
 
-// Returns whether the file has the content of the record's tape, or nullopt if the record has another fingerprint and
-// no hash. It reads the file only if the fingerprint differs.
-std::optional<bool> is_tape_of_run(const Path& path, const RunRecord& record);
+  const Path& get_path() const { return path_; }
+  virtual std::uint64_t get_size() const { return std::filesystem::file_size(path_); }
+  // Hashes the file's inode, size and times. Every write changes the result, and so does a copy. Returns nullopt unless
+  // the path names a regular file.
+  virtual std::optional<std::uint64_t> read_fingerprint() const;
+  // Returns the XXH3 of the little-endian XXH3s of the file's 1 MiB blocks, or nullopt after a stop request.
+  virtual std::optional<std::uint64_t> compute_hash(std::size_t thread_count, const std::stop_token& stop_token) const;
+
+  // Reads the file only if its fingerprint differs from the record's.
+  TapeMatch compare_with_run(const RunRecord& record) const;
+
+ private:
+  Path path_;
+};
 
 }  // namespace lomond

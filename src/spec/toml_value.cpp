@@ -129,11 +129,18 @@ std::size_t TomlValue::get_choice(const std::vector<std::string>& names) const {
   throw make_error("unknown {} {}{}", get_key(), quote_text(text), suggest_or_list_names(text, names));
 }
 
-Path TomlValue::get_file_path() const {
+Path TomlValue::get_path() const {
   const Path path = std::filesystem::absolute(*file_path_).parent_path() / get_string();
   std::error_code error;
+  const Path directory = std::filesystem::canonical(path.parent_path(), error);
+  return error ? path : directory / path.filename();
+}
+
+Path TomlValue::get_file_path() const {
+  Path path = get_path();
+  std::error_code error;
   if (std::filesystem::is_directory(path, error)) error = std::make_error_code(std::errc::is_a_directory);
-  if (!error) return std::filesystem::canonical(path.parent_path()) / path.filename();
+  if (!error) return path;
   throw make_error("'{}': cannot read {}: {}{}", get_key(), path.string(), error.message(),
                    Path(get_string()).is_relative() ? "; the path is relative to the directory of this file" : "");
 }

@@ -46,7 +46,9 @@ class TomlValue {
   Timestamp get_time_of_day() const;
   // Returns the index of the string in `names`, which are lower case. The string may have any letter case.
   std::size_t get_choice(const std::vector<std::string>& names) const;
-  // Returns the absolute path of an existing file. The string is relative to the TOML file.
+  // Returns an absolute path. The string is relative to the TOML file.
+  Path get_path() const;
+  // As get_path, but the file must exist.
   Path get_file_path() const;
   std::string get_file_content(std::size_t max_size) const;
 

@@ -8,6 +8,7 @@
 #include "cluster/control/machine_lease.h"
 #include "cluster/control/metric_set.h"
 #include "cluster/control/metrics_server.h"
+#include "cluster/control/remote_task.h"
 #include "cluster/control/supervisor.h"
 
 namespace lomond {
@@ -27,7 +28,10 @@ class Agent {
         data_directory_(std::move(data_directory)),
         server_(
             loop, listen_tcp(endpoint), secret, [this](auto id, ByteSpan frame) { handle_frame(id, frame); },
-            [this](auto id) { runs_.erase(id); }),
+            [this](auto id) {
+              runs_.erase(id);
+              tasks_.erase(id);
+            }),
         metrics_(loop, listen_tcp(get_endpoint(1)), [this] { return format_metrics(); }) {}
 
  private:
@@ -64,6 +68,7 @@ class Agent {
       std::visit(Overloaded{[&](const Heartbeat& heartbeat) { handle_heartbeat(id, heartbeat); },
                             [&](const OpenRun& request) { open_run(id, request); },
                             [&](const MachineCommand& command) { handle_command(runs_.at(id), command); },
+                            [&](const StartTask& task) { start_task(id, task); },
                             [&](const DeleteRun& request) {
                               std::filesystem::remove_all(get_run_directory(request.run_id));
                               send_reply(id, NodesStopped{});
@@ -106,6 +111,11 @@ class Agent {
       run.suspension_time.reset();
     }
     run.supervisor->handle_command(command);
+  }
+
+  void start_task(ChannelId id, const StartTask& task) {
+    tasks_.try_emplace(id, loop_, task, get_run_directory(task.run_id),
+                       [this, id](const TaskResult& result) { send_reply(id, result); });
   }
 
   void close_run(ChannelId id, const std::string& reason) {
@@ -162,6 +172,7 @@ class Agent {
   Path data_directory_;
   const std::uint32_t core_count_ = get_core_count();
   std::map<ChannelId, Run> runs_;
+  std::map<ChannelId, TaskProcess> tasks_;
   ChannelServer server_;
   MetricsServer metrics_;
 };

@@ -4,6 +4,7 @@
 
 #include "cluster/control/fault_schedule.h"
 #include "cluster/control/remote_machine.h"
+#include "cluster/control/remote_tape.h"
 
 namespace lomond {
 namespace {
@@ -169,7 +170,14 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
     throw InputError("{}: {}", cluster_file.string(), error.what());
   }
   fetch_core_counts(cluster);
-  const TapeProfile profile = kind == RunKind::kParity ? read_tape_profile(spec.tape_path) : TapeProfile();
+  TapeProfile profile;
+  if (is_tape_remote(spec, cluster_file)) {
+    TapeSurvey survey = RemoteTape(spec, cluster).survey_tape(spec);
+    profile = std::move(survey.profile);
+    spec.cluster.slice_messages = survey.slice_messages;
+  } else if (kind == RunKind::kParity) {
+    profile = read_tape_profile(spec.tape_path);
+  }
   return plan_layout(spec, kind, cluster, profile, stored.machines);
 }
 

@@ -97,7 +97,10 @@ class Launcher {
       fmt::print(stderr, "{}warning: {}\n", is_terminal_ ? "\r\33[K" : "", warning);
       archive_.append_annotation({report.status.tape_time, warning});
     }
-    for (const SessionAssignment& session : report.status.sealed_sessions) seals_.add_seal(session);
+    for (const SessionAssignment& session : report.status.sealed_sessions) {
+      seals_.add_seal(session);
+      sealing_machines_[session.strategy_index] = deployment_.get_machine_name(report.node_index);
+    }
     NodeStatus& status = statuses_[report.node_index];
     // A restarted host repeats work, but what it has saved stays saved.
     if (report.status.progress >= status.progress && !status.is_done) status = report.status;
@@ -185,7 +188,8 @@ class Launcher {
   void announce_sealed_strategies() {
     const bool is_feed_sealed = statuses_[get_node_index(archive_.get_spec().cluster, Role::kSequencer, 0)].is_done;
     if (!is_feed_sealed || !observer_.on_strategy_sealed) return;
-    for (const std::uint32_t index : seals_.take_sealed_strategies()) observer_.on_strategy_sealed(index);
+    for (const std::uint32_t index : seals_.take_sealed_strategies())
+      observer_.on_strategy_sealed(index, sealing_machines_.at(index));
   }
 
   void publish_status() {
@@ -224,6 +228,7 @@ class Launcher {
   Deployment deployment_;
   FaultSchedule faults_;
   SealTracker seals_{deployment_.get_topology()};
+  std::map<std::uint32_t, std::string> sealing_machines_;  // By strategy.
   std::vector<NodeStatus> statuses_;
   std::set<NodeIndex> unready_nodes_;
   NodeStatus slowest_;

@@ -10,8 +10,9 @@ namespace lomond {
 struct RunObserver {
   // When every node has been ready, and again whenever a node has moved.
   std::function<void(const Deployment&)> on_ready;
-  // At most once per strategy, after its sessions, its checks and the feed are sealed.
-  std::function<void(std::size_t strategy_index)> on_strategy_sealed;
+  // At most once per strategy, after its sessions, its checks and the feed are sealed. The last of its sessions
+  // ended on machine_name.
+  std::function<void(std::size_t strategy_index, const std::string& machine_name)> on_strategy_sealed;
 };
 
 // Returns after every stream is sealed and the nodes have stopped. Throws Error if the run is interrupted or a node

@@ -8,7 +8,6 @@
 #include "runtime/halt_error.h"
 #include "runtime/strategy_loader.h"
 #include "runtime/strategy_runner.h"
-#include "spec/tape_check.h"
 
 namespace lomond {
 namespace {
@@ -22,6 +21,8 @@ struct CheckPage {
   CallMonitor monitor;
   std::size_t next_strategy_index = 0;
 };
+
+}  // namespace
 
 // A constructor or destructor that crashes or hangs is not an input error: the run reports that strategy, and another
 // process checks the remaining ones.
@@ -47,13 +48,6 @@ void check_strategies(const RunSpec& spec) {
   }
   lseek(message.get(), 0, SEEK_SET);
   if (const std::string text = read_all(message.get()); !text.empty()) throw InputError("{}", text);
-}
-
-}  // namespace
-
-void check_run_inputs(const RunSpec& spec) {
-  check_strategies(spec);
-  check_against_tape(spec);
 }
 
 void run_strategy_check_process() {

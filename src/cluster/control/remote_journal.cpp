@@ -46,10 +46,19 @@ RemoteJournal::RemoteJournal(const RunArchive& archive)
   });
 }
 
+void RemoteJournal::wait_for_groups() const {
+  for (std::size_t index = 0; index < statuses_.size() / kGroupSize; ++index) wait_for_group(index);
+}
+
 std::unique_ptr<RemoteDirectoryStore> RemoteJournal::open_store() const {
-  const std::size_t group_count = statuses_.size() / kGroupSize;
-  for (std::size_t group_index = 0; group_index < group_count; ++group_index) wait_for_group(group_index);
-  return std::make_unique<RemoteDirectoryStore>(group_count, key_, std::bind_front(&RemoteJournal::get_status, this));
+  wait_for_groups();
+  return std::make_unique<RemoteDirectoryStore>(statuses_.size() / kGroupSize, key_,
+                                                std::bind_front(&RemoteJournal::get_status, this));
+}
+
+std::vector<DirectoryServerStatus> RemoteJournal::get_statuses() const {
+  const std::scoped_lock lock(mutex_);
+  return statuses_;
 }
 
 void RemoteJournal::copy_streams(const Path& journal_directory) const {

@@ -16,7 +16,11 @@ class RemoteJournal {
   explicit RemoteJournal(const RunArchive& archive);
 
   // Returns once each group has one reachable machine. Throws Error if a group has none.
+  void wait_for_groups() const;
+  // Calls wait_for_groups.
   std::unique_ptr<RemoteDirectoryStore> open_store() const;
+  // By replica.
+  std::vector<DirectoryServerStatus> get_statuses() const;
   // Writes one verified copy of every stream, except the sessions' checkpoints, as a local journal.
   void copy_streams(const Path& journal_directory) const;
 

@@ -36,6 +36,7 @@ void RemoteMachine::handle_frame(ByteSpan frame) {
   has_answered_ = true;
   std::visit(Overloaded{[&](const std::string& reason) { handlers_.on_refusal(reason); },
                         [&](const MachineEvent& event) { handlers_.on_event(event); },
+                        [&](const TaskResult& result) { handlers_.on_task_result(result); },
                         [&](const Heartbeat& heartbeat) { last_heartbeat_ = heartbeat; }},
              decode_value<AgentReply>(frame));
 }

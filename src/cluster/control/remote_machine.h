@@ -12,6 +12,7 @@ class RemoteMachine final : public Machine {
     EventHandler on_event;
     std::function<void(const std::string& reason)> on_refusal;
     EventLoop::Callback on_loss;  // It may destroy this object.
+    std::function<void(const TaskResult&)> on_task_result;
   };
 
   // Sends `greeting` on every connection. The machine is lost after loss_timeout without a reply. Each loss closes the

@@ -32,8 +32,8 @@ void run_sequencer_node(NodeContext& context) {
                            .slice_messages = spec.cluster.slice_messages,
                            .checkpoint_slices = spec.cluster.checkpoint_slices,
                            .thread_count = get_bulk_thread_count()};
-    // On a cluster, this machine has its own copy of the launcher's tape.
-    if (!is_tape_of_run(config.tape_path, context.get_record()).value_or(true)) {
+    // On a cluster, the run may have started with another machine's copy of the tape.
+    if (TapeFile(config.tape_path).compare_with_run(context.get_record()) == TapeMatch::kDifferent) {
       throw InputError("the sequencer's tape {} differs from the one with which the run started",
                        config.tape_path.string());
     }

@@ -13,6 +13,7 @@ namespace {
 
 // A reader of a remote journal mostly waits for round trips.
 constexpr std::size_t kMinRemoteThreadCount = 16;
+constexpr std::size_t kMaxDelegatingThreadCount = 256;
 
 std::size_t count_verdict_threads(const RunReader& run) {
   return run.get_location().is_journal_remote ? std::max(get_core_count(), kMinRemoteThreadCount) : get_core_count();
@@ -33,10 +34,12 @@ class RunEvaluator::Queue {
       : strategies_(archive.get_spec().strategies),
         previous_(previous),
         file_(open_file(archive.get_directory() / "verdicts.jsonl", O_WRONLY | O_CREAT | O_TRUNC)),
+        delegates_(strategies_.size()),
         results_(strategies_.size()) {}
 
-  void add_strategy(std::size_t index) {
+  void add_strategy(std::size_t index, const Delegate& delegate) {
     const std::scoped_lock lock(mutex_);
+    delegates_[index] = delegate;
     waiting_strategies_.emplace(estimate_verdict_cost(strategies_[index]), index);
     changed_.notify_one();
   }
@@ -53,7 +56,8 @@ class RunEvaluator::Queue {
   void evaluate_waiting_strategies(const RunReader& run) {
     while (const std::optional<std::size_t> index = take_index()) {
       try {
-        StrategyResult result = compute_result(run, *index);
+        const Delegate& delegate = delegates_[*index];
+        StrategyResult result = delegate ? delegate(run.get_contents()) : compute_result(run, *index);
         if (!result.has_read_error) publish_result(*index, std::move(result));
       } catch (const std::exception& error) {
         log_error("the verdicts of {} are postponed: {}", strategies_[*index].sim.strategy.name, error.what());
@@ -97,6 +101,7 @@ class RunEvaluator::Queue {
   std::condition_variable changed_;
   FileDescriptor file_;
   std::priority_queue<std::pair<std::size_t, std::size_t>> waiting_strategies_;  // The cost and index of each.
+  std::vector<Delegate> delegates_;  // Each is constant once its strategy waits.
   std::vector<std::optional<StrategyResult>> results_;
   bool is_closed_ = false;
 };
@@ -110,10 +115,10 @@ RunEvaluator::RunEvaluator(const RunArchive& archive, const StoredOutcome* previ
 
 RunEvaluator::~RunEvaluator() { queue_->close_queue(true); }
 
-void RunEvaluator::start_strategy(std::size_t strategy_index) {
+void RunEvaluator::start_strategy(std::size_t strategy_index, const Delegate& delegate) {
   if (!running_reader_) running_reader_ = std::make_shared<const RunReader>(open_archive_());
-  queue_->add_strategy(strategy_index);
-  if (threads_.size() < count_verdict_threads(*running_reader_))
+  queue_->add_strategy(strategy_index, delegate);
+  if (threads_.size() < (delegate ? kMaxDelegatingThreadCount : count_verdict_threads(*running_reader_)))
     threads_.emplace_back([queue = queue_, run = running_reader_] { queue->evaluate_waiting_strategies(*run); });
 }
 

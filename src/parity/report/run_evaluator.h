@@ -7,6 +7,9 @@ namespace lomond {
 
 class RunEvaluator {
  public:
+  // Evaluates one strategy on another machine.
+  using Delegate = std::function<StrategyResult(const RunContents&)>;
+
   // open_archive returns the running run with a readable journal. `previous` may be null.
   RunEvaluator(const RunArchive& archive, const StoredOutcome* previous, std::function<RunArchive()> open_archive);
   RunEvaluator(const RunEvaluator&) = delete;
@@ -14,8 +17,8 @@ class RunEvaluator {
   ~RunEvaluator();
 
   // Evaluates the strategy on another thread, and appends the result to verdicts.jsonl. Requires that the feed is
-  // sealed.
-  void start_strategy(std::size_t strategy_index);
+  // sealed. `delegate` may be empty. If it throws, finish_run evaluates the strategy.
+  void start_strategy(std::size_t strategy_index, const Delegate& delegate = {});
   // After the run has ended: evaluates the remaining strategies, and writes summary.json and report.html.
   RunOutcome finish_run(const RunArchive& finished_run, std::span<const CounterValue> physical_counters);
 

@@ -25,7 +25,7 @@ std::string_view get_result_name(RunResult result);
 std::string_view get_change_name(Change change);
 
 struct VerdictOutcome {
-  std::string_view key;
+  std::string key;
   Verdict verdict = Verdict::kIncomplete;
   std::optional<Verdict> previous_verdict;
   std::optional<Change> change;

@@ -96,7 +96,7 @@ void set_outcome(StrategyVerdicts& result, std::span<const std::string_view> key
   StrategyOutcome& outcome = result.outcome;
   outcome.name = result.sessions[0].strategy_name;
   for (std::size_t index = 0; index < keys.size(); ++index)
-    outcome.verdicts.push_back({keys[index], result.comparisons[index].verdict});
+    outcome.verdicts.push_back({std::string(keys[index]), result.comparisons[index].verdict});
   outcome.breaches = list_breach_outcomes(result.breaches);
   outcome.pnl_difference = result.comparisons[0].trading.profit;
   for (const SessionScan& session : result.sessions) {

@@ -16,7 +16,7 @@ StrategyOutcome parse_strategy_outcome(const nlohmann::json& entry) {
   StrategyOutcome strategy{entry.at("name").get<std::string>()};
   for (const std::string_view key : {kSimVsLive, kLiveVsReplay, kLiveVsAudit}) {
     if (entry.contains(key))
-      strategy.verdicts.push_back({key, parse_verdict(entry.at(key).at("verdict").get<std::string>())});
+      strategy.verdicts.push_back({std::string(key), parse_verdict(entry.at(key).at("verdict").get<std::string>())});
   }
   for (const nlohmann::json& breach : entry.value("limit_breaches", nlohmann::json::array()))
     strategy.breaches.push_back(make_breach_outcome(breach.at("key").get<std::string>(), breach.value("path", "")));

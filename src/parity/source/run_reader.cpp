@@ -120,9 +120,10 @@ void RunReader::read_feed_stream(FeedCheck& check, const std::string& stream) co
     try {
       const auto store = lease_store();
       const auto source = store->open_source(stream, 0, ReadMode::kCommitted);
-      // Reading a record verifies its checksum.
-      while (const auto record = source->read_record()) {
-        if (&check == &manifest_check_) add_manifest(decode_manifest(*record));
+      if (&check == &manifest_check_) {
+        while (const auto record = source->read_record()) add_manifest(decode_manifest(*record));
+      } else {
+        source->verify_remaining_records();
       }
       check.is_sealed = source->is_sealed();
     } catch (const Error& error) {

@@ -1,0 +1,60 @@
+#include "cli/remote_evaluator.h"
+
+#include "cluster/control/remote_task.h"
+#include "io/scheduling.h"
+
+namespace lomond {
+namespace {
+
+struct VerdictRequest {
+  RunContents contents;
+  StrategySpec strategy;
+  std::optional<std::vector<StrategyOutcome>> previous;  // With --previous: that run's outcome, if it has one.
+  SecretKey key{};
+  std::vector<DirectoryServerStatus> servers;
+};
+
+}  // namespace
+
+StrategyResult RemoteEvaluator::evaluate_on_machine(const std::string& machine_name, std::size_t strategy_index,
+                                                    const RunContents& contents) {
+  std::call_once(journal_flag_, [this] { journal_.emplace(archive_); });
+  const RunRecord& record = archive_.get_record();
+  VerdictRequest request{.contents = contents,
+                         .strategy = record.spec.strategies[strategy_index],
+                         .key = derive_run_key(cluster_.secret, record.run_id)};
+  if (previous_ != nullptr) {
+    request.previous.emplace();
+    const auto entry = previous_->strategies.find(request.strategy.sim.strategy.name);
+    if (entry != previous_->strategies.end()) request.previous->push_back(entry->second);
+  }
+  const MachineSpec& machine = *std::ranges::find(cluster_.machines, machine_name, &MachineSpec::name);
+  journal_->wait_for_groups();
+  for (;;) {
+    // The task could wait forever for a server that has started or failed since, so each such change restarts it.
+    request.servers = journal_->get_statuses();
+    const std::optional<Bytes> output = run_remote_task(
+        machine, cluster_.secret, {kVerdictTaskCommand, record.run_id, encode_value(request)},
+        record.spec.cluster.failure_timeout, [&] { return journal_->get_statuses() != request.servers; });
+    if (output) return decode_value<StrategyResult>(*output);
+  }
+}
+
+void run_verdict_task() {
+  set_thread_class(ThreadClass::kBulk);
+  serve_task([](ByteSpan input, const Path& run_directory) {
+    const auto request = decode_value<VerdictRequest>(input);
+    add_shared_inputs_of_run(run_directory);
+    const auto get_status = [&](std::size_t replica_number) { return request.servers[replica_number]; };
+    const RunReader run(request.contents, {run_directory, run_directory / "builds", true}, [&] {
+      return std::make_unique<RemoteDirectoryStore>(request.servers.size() / journal::kReplicaCount, request.key,
+                                                    get_status);
+    });
+    StoredOutcome previous;
+    for (const StrategyOutcome& outcome : request.previous.value_or(std::vector<StrategyOutcome>()))
+      previous.strategies[outcome.name] = outcome;
+    return encode_value(evaluate_strategy(run, request.strategy, request.previous ? &previous : nullptr));
+  });
+}
+
+}  // namespace lomond

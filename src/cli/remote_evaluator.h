@@ -1,0 +1,33 @@
+// Computes each strategy's verdicts on a machine of the cluster, so that the launcher need not read the journal.
+#pragma once
+
+#include "cluster/control/remote_journal.h"
+#include "parity/report/run_verdicts.h"
+
+namespace lomond {
+
+inline constexpr const char* kVerdictTaskCommand = "internal-verdict";
+
+class RemoteEvaluator {
+ public:
+  // `previous` may be null.
+  RemoteEvaluator(const RunArchive& archive, const ClusterFile& cluster, const StoredOutcome* previous)
+      : archive_(archive), cluster_(cluster), previous_(previous) {}
+
+  // The machine must have run a node of the run, so that it has the builds. Throws Error if it fails or does not
+  // answer. Any thread may call it.
+  StrategyResult evaluate_on_machine(const std::string& machine_name, std::size_t strategy_index,
+                                     const RunContents& contents);
+
+ private:
+  const RunArchive& archive_;
+  const ClusterFile& cluster_;
+  const StoredOutcome* previous_;
+  std::once_flag journal_flag_;
+  std::optional<RemoteJournal> journal_;
+};
+
+// The process of kVerdictTaskCommand.
+void run_verdict_task();
+
+}  // namespace lomond
