@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from export_hashes import print_export_hashes
 from night_spec import ENVIRONMENT, FULL_MESSAGE_COUNT, INSTRUMENT_COUNT, Strategy, draw_strategies, format_kills
 
 PROGRAM = Path(__file__).resolve().parents[1] / "build" / "lomond"
@@ -33,15 +34,18 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--cluster", type=Path, help="a cluster file")
     parser.add_argument("--program", type=Path, default=PROGRAM, help="another build of lomond, to compare with")
     parser.add_argument("--directory", type=Path, help="keep the tape, spec and output here; reuse the tape")
+    parser.add_argument("--compress-tape", action="store_true", help="the full tape then has 11 GB instead of 25")
+    parser.add_argument("--hashes", action="store_true", help="afterwards, print hashes of the deterministic exports")
     return parser.parse_args()
 
 
 def write_inputs(arguments: argparse.Namespace, directory: Path) -> list[Strategy]:
-    if not (directory / "day.itch").exists():
+    tape = directory / ("day.itch.zst" if arguments.compress_tape else "day.itch")
+    if not tape.exists():
         subprocess.run([PROGRAM, "tape", "generate", f"--messages={round(FULL_MESSAGE_COUNT * arguments.scale)}",
                         f"--instruments={INSTRUMENT_COUNT}", f"--seed={arguments.seed}", *arguments.tape_option,
-                        "--output", directory / "day.itch"], check=True, stdout=subprocess.DEVNULL)
-        subprocess.run(["sync", directory / "day.itch"], check=True)
+                        "--output", tape], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(["sync", tape], check=True)
     strategies = draw_strategies(arguments.seed, arguments.scale, arguments.strategies, arguments.shape == "baskets")
     if arguments.shape == "fast_timers":
         strategies += [Strategy(f"timer-{index}", "market_maker", ["S0050"], {"timer_period": "1ms"})
@@ -51,7 +55,7 @@ def write_inputs(arguments: argparse.Namespace, directory: Path) -> list[Strateg
     if arguments.shape == "expensive":
         strategies.append(Strategy("expensive", str(Path(__file__).resolve().with_name("expensive_strategy.py")),
                                    ["S0001"], {}))
-    lines = ['tape = "day.itch"', f"seed = {arguments.seed}", f"cluster.engines = {arguments.engines}",
+    lines = [f'tape = "{tape.name}"', f"seed = {arguments.seed}", f"cluster.engines = {arguments.engines}",
              *arguments.setting, ENVIRONMENT, "" if arguments.no_kills else format_kills(arguments.scale),
              *(strategy.format_entry() for strategy in strategies)]
     (directory / "night.toml").write_text("\n".join(lines))
@@ -115,6 +119,8 @@ def run_night(arguments: argparse.Namespace, directory: Path) -> int:
     wrong_verdicts = find_wrong_verdicts(summary, strategies)
     print(f"scale {arguments.scale}, seed {arguments.seed}: {len(wrong_verdicts)} wrong verdicts", *wrong_verdicts[:5])
     print(f"{seconds:.1f} s to the last verdict")
+    if arguments.hashes:
+        print_export_hashes(arguments.program, output_directory)
     return 1 if wrong_verdicts else 0
 
 
