@@ -2,8 +2,9 @@
 
 import secrets
 import subprocess
+from contextlib import contextmanager
 
-from harness import start_program
+from harness import start_program, wait_for_progress, write_spec
 
 
 def run_shell(script, prefix=()):
@@ -60,3 +61,25 @@ class MachineNetwork:
         for number in list(self.agents):
             self.power_off_machine(number)
         run_shell("ip link delete bridge0")
+
+
+def start_cluster_run(network, tape, spec_text, *arguments, **options):
+    """Returns the launcher and its output directory."""
+    spec, output_directory = write_spec(network.directory, tape, spec_text)
+    command = ["run", spec, "--output", output_directory, "--cluster", network.cluster_file, *arguments]
+    return start_program(*command, **options), output_directory
+
+
+@contextmanager
+def start_held_run(network, tape, spec_text, **options):
+    """Enters the context at 20% of the tape. The run cannot pass the middle of the tape before the context ends.
+
+    The last strategy of spec_text must be the plugin failing_strategy.
+    """
+    hold_file = network.directory / "hold"
+    hold_file.touch()
+    launcher, output_directory = start_cluster_run(
+        network, tape, f'{spec_text}parameters.hold_file = "{hold_file}"', **options)
+    wait_for_progress(output_directory, 0.2)
+    yield launcher, output_directory
+    hold_file.unlink()

@@ -24,6 +24,8 @@ constexpr std::size_t kMaxRepliesPerPass = 8;
 constexpr Duration kRelayPollPeriod = 2 * kMillisecond;
 // The longest time for which a request waits for an urgent one to share its flush.
 constexpr Duration kMaxDeferral = 8 * kMillisecond;
+// After a reply, a batch waits for that writer's next request for the commit's duration divided by this.
+constexpr int kCommitDurationPerWait = 4;
 // A CoreWaker gets no turn while a long computation has its core. A direct wake-up preempts that.
 constexpr Duration kMaxDelegatedWakeupDelay = 250 * kMicrosecond;
 
@@ -34,7 +36,8 @@ constexpr Duration kMaxDelegatedWakeupDelay = 250 * kMicrosecond;
 class CommitRelay::Implementation {
  public:
   Implementation(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key, double max_lead)
-      : connections_(std::move(groups), key),
+      : group_count_(groups.size()),
+        connections_(std::move(groups), key),
         max_lead_(max_lead),
         wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
     connections_.get_loop().watch_descriptor(wakeup_.get(), EPOLLIN | EPOLLET,
@@ -49,6 +52,7 @@ class CommitRelay::Implementation {
           const auto is_replaced = [&](const auto& other) { return other->stream == client->stream; };
           for (Clients* clients : {&running_, &committing_, &committed_}) std::erase_if(*clients, is_replaced);
           std::ranges::make_heap(committed_, std::greater(), get_reply_rank);
+          client->group_index = journal::get_group_index(client->stream, group_count_);
           client->update_position();
           running_.push_back(client);
           round_time_ = 0;
@@ -62,6 +66,8 @@ class CommitRelay::Implementation {
       wakers_[core] = std::make_unique<CoreWaker>(core);
     }
   }
+
+  void enable_batching() { batches_.resize(group_count_); }
 
   void run_once() {
     const Timestamp now = get_monotonic_time();
@@ -88,12 +94,25 @@ class CommitRelay::Implementation {
     double reply_rank = 0;
     bool is_deferred = false;  // Its request waits for an urgent one.
     Timestamp wakeup_deadline = 0;
+    Timestamp request_time = 0;
+    Timestamp batch_deadline = 0;  // Until then, its group's batch waits for its next request.
+    std::size_t group_index = 0;
     std::string stream;
     WriterPolicy policy;
     std::optional<StreamWriter> writer;
     Bytes record;
   };
   using Clients = std::vector<std::shared_ptr<Client>>;
+
+  // The records that wait to be sent to one journal group. Only dependent writers delay them.
+  struct Batch {
+    Timestamp request_deadline = 0;  // For the writers that have just got their replies.
+    Timestamp commit_deadline = 0;   // For the previous batch.
+    double min_position = kUnpaced;
+    bool has_slowest_writer = false;
+
+    Timestamp get_send_time() const { return std::max(request_deadline, has_slowest_writer ? 0 : commit_deadline); }
+  };
 
   static double get_reply_rank(const std::shared_ptr<Client>& client) { return client->reply_rank; }
 
@@ -116,8 +135,40 @@ class CommitRelay::Implementation {
     if (has_urgent_request()) round_time_ = 0;
   }
 
+  void update_batches() {
+    std::ranges::fill(batches_, Batch());
+    for (const auto& client : committing_) {
+      if (!client->policy.is_dependent) continue;
+      Batch& batch = batches_[client->group_index];
+      batch.commit_deadline = std::max(batch.commit_deadline, client->request_time + kMaxDeferral);
+      batch.min_position = std::min(batch.min_position, client->position);
+    }
+    for (const auto& client : running_) {
+      if (!client->policy.is_dependent) continue;
+      Batch& batch = batches_[client->group_index];
+      if (client->mailbox.request != RelayRequest::kNone) {
+        client->update_position();
+        batch.has_slowest_writer |= client->position <= batch.min_position;
+      } else if (!client->is_deferred) {
+        batch.request_deadline = std::max(batch.request_deadline, client->batch_deadline);
+      }
+    }
+  }
+
+  // Returns true, and schedules another round, if the client's record must wait for its batch.
+  bool hold_record(const Client& client) {
+    const Timestamp send_time = batches_.empty() ? 0 : batches_[client.group_index].get_send_time();
+    if (send_time <= round_start_time_) return false;
+    round_time_ = std::min(round_time_, send_time);
+    has_held_record_ = true;
+    return true;
+  }
+
   void start_round() {
     round_time_ = kNever;
+    round_start_time_ = get_monotonic_time();
+    has_held_record_ = false;
+    if (!batches_.empty()) update_batches();
     bool has_paced_request = false;
     std::erase_if(running_, [&](const auto& client) {
       const bool has_request = read_request(*client);
@@ -143,7 +194,8 @@ class CommitRelay::Implementation {
   bool read_request(Client& client) {
     RelayMailbox& mailbox = client.mailbox;
     const RelayRequest request = mailbox.request;
-    if (request == RelayRequest::kNone) return false;
+    if (request == RelayRequest::kNone || (request == RelayRequest::kRecordEnd && hold_record(client))) return false;
+    client.request_time = round_start_time_;
     client.update_position();
     auto& writer = client.writer;
     const ByteSpan payload = ByteSpan(mailbox.payload).first(mailbox.payload_size);
@@ -199,6 +251,9 @@ class CommitRelay::Implementation {
     // A sealed client's mailbox is unmapped before a CoreWaker could use it.
     if (is_sealed) return mailbox.reply_signal.notify_all();
     wake_writer(client);
+    const Duration commit_duration = std::min(last_reply_time_ - client->request_time, kMaxDeferral);
+    client->batch_deadline = last_reply_time_ + commit_duration / kCommitDurationPerWait;
+    if (has_held_record_) round_time_ = 0;
     running_.push_back(std::move(client));
   }
 
@@ -228,6 +283,7 @@ class CommitRelay::Implementation {
     }
   }
 
+  const std::size_t group_count_;
   journal::JournalConnections connections_;
   const double max_lead_;
   FileDescriptor wakeup_;
@@ -239,6 +295,10 @@ class CommitRelay::Implementation {
   std::size_t deferred_count_ = 0;  // Of the running clients.
   Timestamp round_time_ = kNever;
   double last_unpaced_rank_ = -0x1p53;  // Unpaced clients are answered first, in the order of their commits.
+
+  std::vector<Batch> batches_;  // By group. Empty without batching.
+  Timestamp round_start_time_ = 0;
+  bool has_held_record_ = false;
 
   bool may_poll_ = false;
   bool is_polling_ = false;
@@ -262,6 +322,8 @@ FileDescriptor CommitRelay::connect_stream(const std::string& stream, WriterPoli
 int CommitRelay::get_wakeup_descriptor() const { return implementation_->get_wakeup_descriptor(); }
 
 void CommitRelay::enable_polling(const CoreList& lane_cores) { implementation_->enable_polling(lane_cores); }
+
+void CommitRelay::enable_batching() { implementation_->enable_batching(); }
 
 void CommitRelay::run_once() { implementation_->run_once(); }
 

@@ -31,6 +31,10 @@ class CommitRelay {
   // Makes the relay poll while it has traffic, and wake the writers on lane_cores through a polling thread on each.
   // Only the relay's thread may call it, which must have a core to itself.
   void enable_polling(const CoreList& lane_cores);
+  // For replicas on other machines, where a packet costs more than a step. The writers of one journal group then commit
+  // together: a record waits for the commits of slower writers, and briefly for the writers that have just resumed.
+  // Only the relay's thread may call it.
+  void enable_batching();
   // Relays what is pending, after waiting for it.
   void run_once();
 

@@ -60,13 +60,12 @@ class LayoutPlanner {
         kind_(kind),
         requested_shape_(spec.cluster),
         machines_(cluster.machines),
-        model_(spec.strategies, profile),
+        model_(spec.strategies, profile, spec.cluster.journal_groups),
         placed_replica_count_(replica_machines.size()),
         layout_{cluster, {}, replica_machines} {}
 
   ClusterLayout plan_nodes() {
     spec_.cluster.is_unicast |= layout_.cluster.is_unicast;
-    set_service_counts(spec_, kind_, machines_);
     apply_default_shape(spec_);
     if (kind_ == RunKind::kParity && requested_shape_.hosts == 0) {
       plan_host_per_machine();
@@ -185,6 +184,7 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
 
 ClusterLayout plan_layout(RunSpec& spec, RunKind kind, const ClusterFile& cluster, const TapeProfile& profile,
                           const std::vector<MachineIndex>& replica_machines) {
+  set_service_counts(spec, kind, cluster.machines);
   return LayoutPlanner(spec, kind, cluster, profile, replica_machines).plan_nodes();
 }
 

@@ -88,12 +88,13 @@ void WorkerPool::start_relays() {
   const bool has_ticks = context_.get_clock_policy().uses_ticks(path);
   while (relays_.size() < std::clamp<std::size_t>(has_ticks ? get_core_count() / 8 : 1, 1, 4)) {
     relays_.emplace_back(context_.get_directory().get_journal_groups(), context_.get_launch().key, get_max_lead());
-    start_thread([this, path, &layout = context_.get_lane_layout(), &relay = relays_.back()] {
+    start_thread([this, path, has_ticks, &layout = context_.get_lane_layout(), &relay = relays_.back()] {
       pthread_setname_np(pthread_self(), "lomond-relay");
       if (path != SessionPath::kReplay && !layout.relay_cores.empty()) {
         set_thread_cores(select_core(layout.relay_cores, path == SessionPath::kLive ? 0 : 1));
         relay.enable_polling(cores_.lanes);
       }
+      if (!has_ticks && !context_.get_record().cluster_file.empty()) relay.enable_batching();
       for (;;) relay.run_once();
     });
   }

@@ -1,15 +1,18 @@
-"""The default layout on several machines, and the failover of a silent machine's nodes with default timeouts."""
+"""The default layout and timeouts on several machines: what runs where, and the failover of a silent machine."""
 
 import os
+import shutil
 import signal
 import subprocess
 import time
 from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
 from harness import (NOISY_ENVIRONMENT, digest_exports, finish_program, generate_tape, get_plugin_path, read_status,
-                     run_spec, start_program, wait_for_progress, wait_until, write_spec)
+                     read_summary, start_program, wait_until)
+from machine_network import run_shell, start_cluster_run, start_held_run
 
 SPEC = NOISY_ENVIRONMENT + f"""
 [cluster]
@@ -35,21 +38,10 @@ def tape(tmp_path_factory):
     return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 40_000, 12)
 
 
-@pytest.fixture(scope="module")
-def expected_digests(tmp_path_factory, tape):
-    return digest_exports(run_spec(tmp_path_factory.mktemp("local"), tape, SPEC))
-
-
-class HeldRun:
-    """A run on six machines that cannot pass the middle of the tape while hold_file exists."""
-
-    def __init__(self, network, tape):
-        network.start_machines(6, MACHINES)
-        self.hold_file = network.directory / "hold"
-        self.hold_file.touch()
-        spec, self.directory = write_spec(network.directory, tape, f'{SPEC}parameters.hold_file = "{self.hold_file}"')
-        self.launcher = start_program("run", spec, "--output", self.directory, "--cluster", network.cluster_file)
-        wait_for_progress(self.directory, 0.2)
+@dataclass
+class ClusterRun:
+    launcher: subprocess.Popen
+    directory: Path
 
     def read_nodes(self, field):
         return {node["name"]: node[field] for node in read_status(self.directory)["nodes"]}
@@ -59,10 +51,11 @@ class HeldRun:
 
 
 @contextmanager
-def hold_run(network, tape, expected_digests):
-    run = HeldRun(network, tape)
-    yield run
-    run.hold_file.unlink()
+def hold_run(network, tape, expected_digests, **options):
+    network.start_machines(6, MACHINES)
+    with start_held_run(network, tape, SPEC, **options) as (launcher, output_directory):
+        run = ClusterRun(launcher, output_directory)
+        yield run
     finish_program(run.launcher)
     assert digest_exports(run.directory) == expected_digests
 
@@ -122,3 +115,41 @@ def test_run_resumes_on_fewer_machines(network, tape, expected_digests):
         run.launcher = start_program(*run.launcher.args[1:])
         wait_until(lambda: read_status(run.directory)["state"] == "running")
     check_local_gateways(run.read_nodes("machine"), 2)
+
+
+def hide_directory(directory):
+    """Returns the prefix of a command to which the directory appears empty."""
+    return ["unshare", "--mount", "sh", "-ec", f'mount -t tmpfs none {directory}; exec "$@"', "sh"]
+
+
+def test_launcher_without_the_tape_checks_it_and_resumes(network, tape, expected_digests, local_run):
+    prefix = hide_directory(tape.parent)
+    with hold_run(network, tape, expected_digests, prefix=prefix) as run:
+        run.launcher.kill()
+        finish_program(run.launcher, -signal.SIGKILL)
+        run.launcher = start_program(*run.launcher.args[len(prefix) + 1:], prefix=prefix)
+        wait_until(lambda: read_status(run.directory)["state"] == "running")
+    assert read_summary(run.directory)["run"]["tape_hash"] == read_summary(local_run)["run"]["tape_hash"]
+
+    def read_error(tape_path, spec_text):
+        return finish_program(start_cluster_run(network, tape_path, spec_text, prefix=prefix)[0], 2).stderr
+
+    (network.directory / "hold").touch()
+    spec_text = (run.directory / "spec.toml").read_text().partition("\n")[2]
+    assert "different tape" in read_error(generate_tape(tape.with_name("other.itch"), 5_000, 12), spec_text)
+    assert "machine machine1: the tape" in read_error(tape.with_name("absent.itch"), spec_text)
+    shutil.rmtree(run.directory)
+    assert "does not list the symbol 'S0099'" in read_error(tape, SPEC.replace("S0001", "S0099"))
+    assert not run.directory.exists()
+
+
+def test_launcher_reads_no_journal_for_the_verdicts(network, tape, local_run):
+    network.start_machines(6, MACHINES)
+    for number in (1, 2, 3):
+        run_shell("nft 'add table ip filter; add chain ip filter input { type filter hook input priority 0; };"
+                  "add rule ip filter input ip saddr 192.0.2.100 tcp dport != 7400 drop'", network.get_prefix(number))
+    launcher, output_directory = start_cluster_run(network, tape, SPEC, "--previous", local_run)
+    finish_program(launcher)
+    for strategy, expected in zip(*(read_summary(run)["strategies"] for run in (output_directory, local_run)),
+                                  strict=True):
+        assert (strategy["change"], strategy["live"]) == ("unchanged", expected["live"])

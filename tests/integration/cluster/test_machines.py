@@ -8,14 +8,13 @@ import signal
 import socket
 import subprocess
 import time
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, suppress
 from http.client import HTTPConnection
 
 import pytest
 from harness import (NOISY_ENVIRONMENT, PROGRAM, digest_exports, finish_program, generate_tape, get_plugin_path,
-                     read_status, read_summary, read_verdicts, run_program, run_spec, start_program, wait_for_progress,
-                     wait_until, write_spec)
-from machine_network import run_shell
+                     read_status, read_summary, read_verdicts, run_program, start_program, wait_until, write_spec)
+from machine_network import run_shell, start_cluster_run, start_held_run
 
 SPEC = NOISY_ENVIRONMENT + f"""
 [cluster]
@@ -52,11 +51,6 @@ def tape(tmp_path_factory):
     return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 150_000, 12)
 
 
-@pytest.fixture(scope="module")
-def expected_digests(tmp_path_factory, tape):
-    return digest_exports(run_spec(tmp_path_factory.mktemp("local"), tape, SPEC))
-
-
 def start_agents_without_spares(network):
     network.start_machines(5, MACHINES[:MACHINES.rindex("[[machine]]")])
 
@@ -72,29 +66,13 @@ def fetch_metrics():
         return connection.getresponse().read()
 
 
-def start_run(network, tape, text=SPEC):
-    spec, output_directory = write_spec(network.directory, tape, text)
-    return start_program("run", spec, "--output", output_directory, "--cluster", network.cluster_file), output_directory
-
-
-@contextmanager
-def start_held_run(network, tape):
-    """Enters the context at 20% of the tape. The run cannot pass the middle of the tape before the context ends."""
-    hold_file = network.directory / "hold"
-    hold_file.touch()
-    launcher, output_directory = start_run(network, tape, f'{SPEC}parameters.hold_file = "{hold_file}"')
-    wait_for_progress(output_directory, 0.2)
-    yield launcher, output_directory
-    hold_file.unlink()
-
-
 @pytest.mark.parametrize("feed", ["multicast", "unicast"])
 def test_kernel_loss_and_a_partition_change_no_byte(network, tape, expected_digests, feed):
     start_agents(network, feed)
     for number in (4, 5):
         run_shell("nft 'add table ip loss; add chain ip loss input { type filter hook input priority 0; };"
                   "add rule ip loss input meta l4proto udp numgen random mod 100 < 5 drop'", network.get_prefix(number))
-    with start_held_run(network, tape) as (launcher, output_directory):
+    with start_held_run(network, tape, SPEC) as (launcher, output_directory):
         network.disconnect_machine(2)
         metrics = fetch_metrics()
     time.sleep(0.5)
@@ -111,7 +89,7 @@ def test_kernel_loss_and_a_partition_change_no_byte(network, tape, expected_dige
 
 def test_loss_of_two_machines_in_a_progressing_run_changes_no_byte(network, tape, expected_digests):
     start_agents(network, "multicast")
-    with start_held_run(network, tape) as (launcher, output_directory):
+    with start_held_run(network, tape, SPEC) as (launcher, output_directory):
         network.agents[1].kill()
         network.disconnect_machine(4)
     finish_program(launcher)
@@ -120,7 +98,7 @@ def test_loss_of_two_machines_in_a_progressing_run_changes_no_byte(network, tape
 
 def test_work_of_lost_machines_moves_to_spares(network, tape, expected_digests):
     start_agents(network, "multicast")
-    with start_held_run(network, tape) as (launcher, output_directory):
+    with start_held_run(network, tape, SPEC) as (launcher, output_directory):
         network.agents[1].kill()
         network.disconnect_machine(4)
         # The other nodes move sooner than the replica, so a run that is not held can finish on two replicas first.
@@ -157,7 +135,7 @@ def kill_replica(output_directory, index):
 
 def test_run_finishes_on_two_journal_machines_and_is_collected_from_one(network, tape, expected_digests):
     start_agents_without_spares(network)
-    with start_held_run(network, tape) as (launcher, output_directory):
+    with start_held_run(network, tape, SPEC) as (launcher, output_directory):
         wait_for_all_replicas(launcher, output_directory)
         # A reader of the running run does not disturb it.
         run_program("diff", f"{output_directory}:sim", f"{output_directory}:live", expected_status=3)
@@ -193,7 +171,7 @@ def test_run_finishes_on_two_journal_machines_and_is_collected_from_one(network,
 
 def test_returning_machine_restores_the_third_copy(network, tape, expected_digests):
     start_agents_without_spares(network)
-    with start_held_run(network, tape) as (launcher, output_directory):
+    with start_held_run(network, tape, SPEC) as (launcher, output_directory):
         wait_for_all_replicas(launcher, output_directory)
         network.power_off_machine(1)
         wait_for_replica(launcher, output_directory, 0, "machine1", "failed")
@@ -217,7 +195,7 @@ def test_returning_machine_restores_the_third_copy(network, tape, expected_diges
 
 def test_replica_with_an_unreadable_directory_moves_to_a_spare(network, tape, expected_digests):
     start_agents(network, "unicast")
-    with start_held_run(network, tape) as (launcher, output_directory):
+    with start_held_run(network, tape, SPEC) as (launcher, output_directory):
         wait_for_all_replicas(launcher, output_directory)
         [disk] = network.directory.glob("data2/run-*/journal/journal-1")
         disk.rename(network.directory / "detached")
@@ -232,7 +210,7 @@ def test_replica_with_an_unreadable_directory_moves_to_a_spare(network, tape, ex
 def test_abandoned_machine_resumes_on_two_machines_until_a_spare_appears(network, tape, expected_digests):
     network.start_machines(3, """machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]" },
                                             { name = "machine4", address = "192.0.2.4", spare = true }]""")
-    with start_held_run(network, tape) as (launcher, output_directory):
+    with start_held_run(network, tape, SPEC) as (launcher, output_directory):
         launcher.kill()
         finish_program(launcher, -signal.SIGKILL)
         network.power_off_machine(1)
@@ -276,5 +254,5 @@ def test_another_build_or_secret_is_refused(network, tape):
 
     shutil.rmtree(output_directory)
     (network.directory / "secret").write_text(secrets.token_hex())
-    assert "secret" in finish_program(start_run(network, tape)[0], expected_status=3).stderr
+    assert "secret" in finish_program(start_cluster_run(network, tape, SPEC)[0], expected_status=3).stderr
     assert not list(network.directory.glob("data*/run-*"))

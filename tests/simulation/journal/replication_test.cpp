@@ -137,6 +137,25 @@ TEST(ScenarioTest, DeliversNothingBeforeSecondFlush) {
   EXPECT_TRUE(scenario.replicas[1].is_synchronized());
 }
 
+TEST(ScenarioTest, FollowerInBatchesPausesAndLeavesASilentReplica) {
+  Scenario scenario;
+  CheckedReader reader(scenario.clients[1], scenario.oracle, 0, ReadMode::kFollowInBatches);
+  const auto count_records_after = [&](Duration duration) {
+    scenario.simulator.run_for(duration);
+    reader.check_progress();
+    return reader.get_next_index();
+  };
+  EXPECT_EQ(count_records_after(20 * kSecond), 0);
+  scenario.writer.append_random_record();
+  EXPECT_EQ(count_records_after(300 * kMillisecond), 1);
+  scenario.writer.append_random_record();
+  EXPECT_EQ(count_records_after(500 * kMillisecond), 1);
+  EXPECT_EQ(count_records_after(700 * kMillisecond), 2);
+  scenario.block_messages_to(scenario.clients[1].group.read_replica_index);
+  scenario.writer.append_random_record();
+  EXPECT_EQ(count_records_after(4 * kSecond), 3);
+}
+
 TEST(ScenarioTest, DiscardsAcknowledgementOfReplicaThatLostItsDisk) {
   Scenario scenario;
   auto& is_blocked = scenario.simulator.is_blocked;

@@ -16,8 +16,9 @@ namespace {
 using journal::RelayMailbox;
 using journal::RelayRequest;
 
-// The parameter enables polling.
-class CommitRelayTest : public testing::TestWithParam<bool> {
+enum class RelayMode : std::uint8_t { kPlain, kPolling, kBatching };
+
+class CommitRelayTest : public testing::TestWithParam<RelayMode> {
  protected:
   static constexpr double kMaxLead = 4;
 
@@ -77,8 +78,9 @@ class CommitRelayTest : public testing::TestWithParam<bool> {
   ReplicaProcesses replicas_{directory_.get_path()};
   std::unique_ptr<JournalStore> store_ = replicas_.connect();
   CommitRelay relay_{{replicas_.get_resolvers()}, ReplicaProcesses::kKey, kMaxLead};
-  std::jthread relay_thread_{[this, is_polling = GetParam()](const std::stop_token& token) {
-    if (is_polling) relay_.enable_polling(get_thread_cores());
+  std::jthread relay_thread_{[this, mode = GetParam()](const std::stop_token& token) {
+    if (mode == RelayMode::kPolling) relay_.enable_polling(get_thread_cores());
+    if (mode == RelayMode::kBatching) relay_.enable_batching();
     while (!token.stop_requested()) relay_.run_once();
   }};
 };
@@ -140,7 +142,22 @@ TEST_P(CommitRelayTest, HoldsTheLeaderUntilTheSlowestAdvancesOrSeals) {
   EXPECT_EQ(leader.sink->get_record_count(), 2);
 }
 
-INSTANTIATE_TEST_SUITE_P(Polling, CommitRelayTest, testing::Bool());
+TEST_P(CommitRelayTest, CommitsWhileASlowerWriterCommitsOrStops) {
+  leader_position = 1;
+  const Writer slowest = open_paced_writer("slowest", slowest_position);
+  const Writer leader = open_paced_writer("leader", leader_position);
+  std::vector<Bytes> expected;
+  for (std::uint8_t index = 0; index < 20; ++index) {
+    if (index < 10) slowest.sink->append_record(Bytes{index});
+    leader.sink->append_record(expected.emplace_back(1, index));
+  }
+  leader.sink->wait_for_commit();
+  EXPECT_EQ(read_records("leader"), expected);
+  EXPECT_EQ(slowest.sink->get_record_count(), 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, CommitRelayTest,
+                         testing::Values(RelayMode::kPlain, RelayMode::kPolling, RelayMode::kBatching));
 
 }  // namespace
 }  // namespace lomond

@@ -6,6 +6,7 @@
 
 #include "journal/directory_server.h"
 #include "journal/directory_store.h"
+#include "journal/file_disk.h"
 #include "tests/unit/journal/replica_processes.h"
 
 namespace lomond {
@@ -103,6 +104,22 @@ TEST_F(RemoteDirectoryStoreTest, ContinuesOnAnotherCopyWhenAServerFallsSilent) {
   start_server(1);
   servers[2] = {};
   expect_records(*source, 1, true);
+}
+
+TEST_F(RemoteDirectoryStoreTest, VerificationAtTheServerNeedsAnIntactCopy) {
+  shut_down_replicas();
+  const Path segment_file = FileDisk(replicas.get_directory(2)).get_path(kSegmentFile);
+  std::string content = read_file(segment_file);
+  content[content.size() / 2] ^= 1;
+  replace_file(segment_file, content);
+  statuses.fill({.failure = "it does not answer"});
+  start_server(2);
+  const auto source = open_source("sealed");
+  EXPECT_THROW(source->verify_remaining_records(), Error);
+  start_server(1);
+  source->verify_remaining_records();
+  EXPECT_FALSE(source->read_record());
+  EXPECT_TRUE(source->is_sealed());
 }
 
 TEST_F(RemoteDirectoryStoreTest, RefusesAStaleCopyAloneAndProvesCommitsFromTheLogsOfKilledReplicas) {
