@@ -22,6 +22,28 @@ std::uint64_t derive_source_key(const SessionConfig& config, std::string_view so
   return hash_bytes(to_bytes(source), hash_bytes(to_bytes(config.get_delay_name()), config.environment_seed));
 }
 
+// Returns the least of a block of draws. The compiler vectorizes the loop.
+[[gnu::always_inline]] inline std::uint64_t find_min_draw(std::uint64_t key, std::uint64_t first_counter) {
+  std::uint64_t minimum = UINT64_MAX;
+  for (std::uint64_t offset = 0; offset < kFeedDelayBlockSize; ++offset) {
+    minimum = std::min(minimum, draw_random(key, first_counter + offset));
+  }
+  return minimum;
+}
+
+#ifdef __x86_64__
+[[gnu::target("avx512dq")]] std::uint64_t find_min_draw_with_avx512(std::uint64_t key, std::uint64_t first_counter) {
+  return find_min_draw(key, first_counter);
+}
+#endif
+
+std::uint64_t dispatch_min_draw(std::uint64_t key, std::uint64_t first_counter) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx512dq")) return find_min_draw_with_avx512(key, first_counter);
+#endif
+  return find_min_draw(key, first_counter);
+}
+
 }  // namespace
 
 DelaySampler::DelaySampler(const DelayDistribution& distribution, std::uint64_t key)
@@ -47,6 +69,14 @@ Duration DelaySampler::draw_variable_delay(std::uint64_t sequence) const {
   return (quantile[0] + offset + (1 << (kFractionBits - 1))) >> kFractionBits;
 }
 
+void DelaySampler::draw_delays(std::uint64_t first_sequence, std::span<Duration> delays) const {
+  if (kind_ == DelayDistribution::Kind::kConstant) {
+    std::ranges::fill(delays, constant_delay_);
+  } else {
+    for (Duration& delay : delays) delay = draw_variable_delay(first_sequence++);
+  }
+}
+
 Environment::Environment(const SessionConfig& config)
     : order_(config.environment.order_delay, derive_source_key(config, "order")),
       report_(config.environment.report_delay, derive_source_key(config, "report")),
@@ -55,5 +85,15 @@ Environment::Environment(const SessionConfig& config)
       timer_(config.environment.timer_delay, derive_source_key(config, "timer")),
       loss_key_(derive_source_key(config, "loss")),
       loss_threshold_(static_cast<std::uint64_t>(config.environment.feed_loss * 0x1p63)) {}
+
+void Environment::draw_feed_delays(std::uint64_t first_sequence, FeedDelayBlock& delays) const {
+  feed_.draw_delays(first_sequence, delays);
+  const auto is_loss = [this](std::uint64_t draw) { return draw >> 1 < loss_threshold_; };
+  if (loss_threshold_ == 0 || !is_loss(dispatch_min_draw(loss_key_, first_sequence))) return;
+  for (std::uint64_t sequence = first_sequence; Duration& delay : delays) {
+    if (is_loss(draw_random(loss_key_, sequence))) delay += recovery_.draw_delay(sequence);
+    ++sequence;
+  }
+}
 
 }  // namespace lomond

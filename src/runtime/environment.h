@@ -13,6 +13,7 @@ class DelaySampler {
   Duration draw_delay(std::uint64_t sequence) const {
     return kind_ == DelayDistribution::Kind::kConstant ? constant_delay_ : draw_variable_delay(sequence);
   }
+  void draw_delays(std::uint64_t first_sequence, std::span<Duration> delays) const;
 
  private:
   static constexpr int kQuantileBits = 8;
@@ -27,15 +28,15 @@ class DelaySampler {
   std::span<const Duration> samples_;  // For kEmpirical.
 };
 
+inline constexpr std::size_t kFeedDelayBlockSize = 64;
+using FeedDelayBlock = std::array<Duration, kFeedDelayBlockSize>;
+
 class Environment {
  public:
   explicit Environment(const SessionConfig& config);
 
-  // Includes the recovery delay if the event is drawn as lost.
-  [[gnu::always_inline]] Duration draw_feed_delay(std::uint64_t sequence) const {
-    const bool is_lost = loss_threshold_ != 0 && draw_random(loss_key_, sequence) >> 1 < loss_threshold_;
-    return feed_.draw_delay(sequence) + (is_lost ? recovery_.draw_delay(sequence) : 0);
-  }
+  // Draws the delays of the feed events from first_sequence on. That of a lost event includes the recovery delay.
+  void draw_feed_delays(std::uint64_t first_sequence, FeedDelayBlock& delays) const;
   // At least 1 ns, so that a report never sorts before its cause.
   Duration draw_order_delay(std::uint64_t sequence) const { return std::max<Duration>(1, order_.draw_delay(sequence)); }
   Duration draw_report_delay(std::uint64_t sequence) const {

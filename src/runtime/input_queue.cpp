@@ -13,6 +13,7 @@ InputQueue::InputQueue(const SessionHeader& header, SliceSource& slices, QueuePo
       feed_(header.config.strategy, slices, position_.next_key, header.rules) {
   position_.time = std::max(position_.time, header.config.strategy.start_time);
   position_.last_feed_time = std::max(position_.last_feed_time, header.config.strategy.start_time);
+  environment_.draw_feed_delays(position_.feed_count - position_.feed_count % kFeedDelayBlockSize, feed_delays_);
   for (const auto& timer : std::exchange(position_.timers, {})) {
     timers_by_id_[timer.timer_id] = timers_.insert(timer).first;
   }

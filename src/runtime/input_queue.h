@@ -61,11 +61,13 @@ class InputQueue {
     if (is_stamped_) [[unlikely]] {
       return find_feed_stamp(time);
     }
-    return std::max(position_.last_feed_time, time + environment_.draw_feed_delay(position_.feed_count));
+    return std::max(position_.last_feed_time, time + feed_delays_[position_.feed_count % kFeedDelayBlockSize]);
   }
 
   [[gnu::always_inline]] Input take_feed_event(Timestamp time) {
-    ++position_.feed_count;
+    if (++position_.feed_count % kFeedDelayBlockSize == 0) [[unlikely]] {
+      environment_.draw_feed_delays(position_.feed_count, feed_delays_);
+    }
     position_.last_feed_time = time;
     const MarketEvent* event = feed_.take_event();
     return count_input({.delivery_time = time, .event = event, .ends_snapshot = feed_.ends_snapshot(*event)});
@@ -94,6 +96,7 @@ class InputQueue {
   // No report or timer precedes a feed event that is delivered at or before this time.
   Timestamp feed_run_end_ = -1;
   std::uint64_t next_command_input_count_ = 0;
+  FeedDelayBlock feed_delays_;  // Of the block that has the next feed event.
   Input input_;
   ReportInput current_report_;
   boost::circular_buffer<ReportInput> reports_;  // A deque would allocate for every four reports.
