@@ -46,7 +46,7 @@ Bytes& Connection::get_output() {
   if (!is_open()) {
     output_.clear();
   } else if (!deferred_work_.is_scheduled()) {
-    deferred_work_.schedule_once(0);
+    deferred_work_.schedule_once(send_delay_);
   }
   return output_;
 }
@@ -129,7 +129,9 @@ void Connection::run_deferred_work() {
 }
 
 void Connection::update_events() {
-  std::uint32_t events = (is_input_paused_ ? 0U : +EPOLLIN) | (get_backlog_size() > 0 ? +EPOLLOUT : 0U);
+  // Output that has not been offered to the socket yet usually fits.
+  const bool is_socket_full = get_backlog_size() > 0 && (!deferred_work_.is_scheduled() || (events_ & EPOLLOUT) != 0);
+  std::uint32_t events = (is_input_paused_ ? 0U : +EPOLLIN) | (is_socket_full ? +EPOLLOUT : 0U);
   if (fault_retry_.is_scheduled()) events = 0;
   if (is_open() && std::exchange(events_, events) != events) loop_.change_events(socket_.get(), events);
 }

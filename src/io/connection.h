@@ -28,6 +28,8 @@ class Connection {
   void send_bytes(ByteSpan bytes) { append_bytes(get_output(), bytes); }
   // Sends queued output now, as far as the socket accepts it.
   void flush_output();
+  // Collects later output for this long before it is sent.
+  void set_send_delay(Duration delay) { send_delay_ = delay; }
   // Bytes that the socket has not accepted yet.
   std::size_t get_backlog_size() const { return output_.size() - sent_size_; }
   // Reads what has arrived, without asking the loop whether there is any.
@@ -53,6 +55,7 @@ class Connection {
   CloseHandler on_close_;
   Timer deferred_work_;
   Timer fault_retry_;
+  Duration send_delay_ = 0;
   Bytes input_;
   std::size_t input_size_ = 0;
   Bytes output_;

@@ -43,6 +43,7 @@ void set_thread_class(ThreadClass thread_class) {
   constexpr int kBulkNiceness = 5;
   const int niceness = getpriority(PRIO_PROCESS, 0);
   const bool is_urgent = thread_class == ThreadClass::kUrgent;
+  const int background_policy = thread_class == ThreadClass::kIdle ? SCHED_IDLE : SCHED_BATCH;
   // glibc 2.36 declares neither sched_setattr nor its argument.
   const struct {
     std::uint32_t size, policy;
@@ -50,16 +51,16 @@ void set_thread_class(ThreadClass thread_class) {
     std::int32_t niceness, priority;
     std::uint64_t runtime_ns, deadline_ns, period_ns;
   } attributes{.size = sizeof(attributes),
-               .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : SCHED_BATCH),
+               .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : background_policy),
                .niceness = thread_class == ThreadClass::kBulk ? std::max(niceness, kBulkNiceness) : niceness,
                .runtime_ns = is_urgent ? 100'000U : 0U};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-void pin_polling_thread(const CoreList& cores) {
+void pin_polling_thread(const CoreList& cores, ThreadClass thread_class) {
   if (cores.empty()) return;
   set_thread_cores(cores);
-  set_thread_class(ThreadClass::kNormal);
+  set_thread_class(thread_class);
   is_spinning_enabled = true;
 }
 

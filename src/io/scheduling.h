@@ -12,6 +12,7 @@ enum class ThreadClass : std::uint8_t {
   kUrgent,  // On a dependent step. A short time slice makes Linux 6.12 and later run it as soon as it wakes.
   kNormal,  // Does not preempt other threads when it wakes.
   kBulk,    // As kNormal, with a lower weight for good.
+  kIdle,    // Has the lowest weight, and any thread that wakes may preempt it.
 };
 
 using CoreList = std::vector<int>;
@@ -25,8 +26,8 @@ void set_thread_class(ThreadClass thread_class);
 std::int64_t get_thread_cpu_time();
 
 // Moves the thread to `cores`, and makes it alone poll briefly before it sleeps, because waking a halted core takes 30
-// to 80 us. Polling threads yield to each other instead of preempting. Does nothing if `cores` is empty.
-void pin_polling_thread(const CoreList& cores);
+// to 80 us. Polling threads yield to each other. Does nothing if `cores` is empty.
+void pin_polling_thread(const CoreList& cores, ThreadClass thread_class = ThreadClass::kNormal);
 // Returns true if the thread may spin and is_done returns true within 2 ms.
 bool spin_until(const std::function<bool()>& is_done);
 

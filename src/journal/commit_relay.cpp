@@ -31,7 +31,7 @@ constexpr Duration kMaxDelegatedWakeupDelay = 250 * kMicrosecond;
 
 }  // namespace
 
-// Requests travel in rounds. Only urgent writers start one: dependent ones that are unpaced or within max_lead / 2 of
+// Requests travel in rounds. Only urgent writers start one: dependent ones that are unpaced or within max_lead / 4 of
 // the slowest.
 class CommitRelay::Implementation {
  public:
@@ -200,8 +200,9 @@ class CommitRelay::Implementation {
     auto& writer = client.writer;
     const ByteSpan payload = ByteSpan(mailbox.payload).first(mailbox.payload_size);
     if (request == RelayRequest::kOpen) {
-      writer.emplace(connections_.get_group(client.stream).client, client.stream, false, journal::get_wall_clock_time(),
-                     StreamWriter::Owner::kWriter);
+      journal::GroupConnection& group = connections_.get_group(client.stream);
+      group.may_delay_requests = true;
+      writer.emplace(group.client, client.stream, false, journal::get_wall_clock_time(), StreamWriter::Owner::kWriter);
     } else if (request > RelayRequest::kSeal || !writer || writer->get_phase() != StreamWriter::Phase::kWriting ||
                client.record.size() + payload.size() > kMaxRecordSize) {
       writer.reset();
@@ -240,7 +241,7 @@ class CommitRelay::Implementation {
     const auto& writer = client->writer;
     RelayMailbox& mailbox = client->mailbox;
     const bool is_sealed = writer && writer->is_sealed();
-    client->is_deferred = get_reply_rank(client) > min_position_ + max_lead_ / 2;
+    client->is_deferred = get_reply_rank(client) > min_position_ + max_lead_ / 4;
     deferred_count_ += client->is_deferred ? 1 : 0;
     mailbox.is_polled.store(client->is_deferred || (is_polling_ && client->policy.is_dependent),
                             std::memory_order_relaxed);

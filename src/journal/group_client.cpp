@@ -23,8 +23,16 @@ void GroupClient::handle_connect(int replica_index) { environment.send_request(r
 void GroupClient::handle_disconnect(int replica_index) { change_view(replica_index, std::nullopt); }
 
 void GroupClient::handle_reply(int replica_index, const Reply& reply) {
-  if (const auto* view = std::get_if<ViewReply>(&reply)) return change_view(replica_index, view->incarnations);
-  if (std::holds_alternative<RecordsReply>(reply)) last_records_times_[replica_index] = environment.get_time();
+  if (const auto* view = std::get_if<ViewReply>(&reply)) {
+    if (view->is_trailing) trailing_replica_index_ = read_replica_index = replica_index;
+    return change_view(replica_index, view->incarnations);
+  }
+  if (std::holds_alternative<FlushReply>(reply)) flush_times_[replica_index] = environment.get_time();
+  if (std::holds_alternative<RecordsReply>(reply)) {
+    last_records_times_[replica_index] = environment.get_time();
+    // A reader that has failed over returns when the late reply arrives.
+    if (replica_index == trailing_replica_index_) read_replica_index = replica_index;
+  }
   const auto get_session_id = [&](const auto& message) -> SessionId {
     if constexpr (requires { message.session_id; }) return message.session_id;
     throw Error("replica {} sent the unexpected reply type {}", replica_index, reply.index());
@@ -42,6 +50,15 @@ void GroupClient::change_view(int replica_index, std::optional<Incarnations> vie
     for (const auto& [id, session] : sessions_) session->reset_replica(replica_index);
   }
   handle_wakeup();
+}
+
+// If one of the other two stops flushing, commits wait for the trailing replica until that is two delays ahead of it.
+Duration GroupClient::get_append_delay(int replica_index) const {
+  if (replica_index != trailing_replica_index_) return 0;
+  for (int index = 0; index < kReplicaCount; ++index) {
+    if (!is_available(index) || flush_times_[index] + 2 * kTrailingDelay < flush_times_[replica_index]) return 0;
+  }
+  return kTrailingDelay;
 }
 
 void GroupClient::handle_wakeup() {

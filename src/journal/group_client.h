@@ -20,6 +20,8 @@ class ClientEnvironment {
   virtual Timestamp get_time() const = 0;
 };
 
+inline constexpr Duration kTrailingDelay = 8 * kMillisecond;
+
 class GroupClient;
 
 // A writer or a reader.
@@ -57,6 +59,8 @@ class GroupClient {
 
   bool is_available(int replica_index) const { return views_[replica_index].has_value(); }
   Timestamp get_last_records_time(int replica_index) const { return last_records_times_[replica_index]; }
+  // Returns how long requests to the replica may wait for others, without delaying a commit.
+  Duration get_append_delay(int replica_index) const;
   // Rounds `time` up, so that hundreds of sessions share a wake-up.
   void request_wakeup(Timestamp time) {
     wakeup_time_ = std::min(wakeup_time_, (time / kMillisecond + 1) * kMillisecond);
@@ -90,6 +94,8 @@ class GroupClient {
 
   std::array<std::optional<Incarnations>, kReplicaCount> views_;
   std::array<Timestamp, kReplicaCount> last_records_times_{};
+  std::array<Timestamp, kReplicaCount> flush_times_{};  // Of the last FlushReply.
+  std::optional<int> trailing_replica_index_;
   std::map<SessionId, ClientSession*> sessions_;
   SessionId next_session_id_ = 0;
   Timestamp wakeup_time_ = kNever;

@@ -19,7 +19,9 @@ class GroupConnection final : public ClientEnvironment {
   }
 
   void send_request(int replica_index, const Request& request) override {
-    send_message(channels_[replica_index]->get_channel(), request);
+    Channel* channel = channels_[replica_index]->get_channel();
+    if (may_delay_requests && channel != nullptr) channel->set_send_delay(client.get_append_delay(replica_index));
+    send_message(channel, request);
   }
   bool is_congested(int replica_index) const override { return get_backlog_size(replica_index) > kMaxBacklogSize; }
   Timestamp get_time() const override { return get_monotonic_time(); }
@@ -36,6 +38,7 @@ class GroupConnection final : public ClientEnvironment {
   }
 
   GroupClient client;
+  bool may_delay_requests = false;  // Requires that the loop keeps running.
 
  private:
   static constexpr std::size_t kMaxBacklogSize = 4 << 20;

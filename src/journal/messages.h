@@ -14,7 +14,7 @@ using SessionId = std::uint64_t;
 // The latest incarnation of each replica that the sender knows. Each start of a replica is a new incarnation.
 using Incarnations = std::array<std::uint64_t, kReplicaCount>;
 
-inline constexpr std::uint32_t kProtocolVersion = 2;
+inline constexpr std::uint32_t kProtocolVersion = 3;
 
 // A client's first request. It sends no other before the ViewReply.
 struct HelloRequest {
@@ -78,6 +78,7 @@ using Request = std::variant<HelloRequest, FenceRequest, AdoptRequest, AppendReq
 // Sent once the replica serves, and whenever it learns of a new incarnation.
 struct ViewReply {
   Incarnations incarnations;
+  bool is_trailing = false;  // See ReplicaConfig.
 };
 
 struct StateReply {

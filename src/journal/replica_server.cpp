@@ -21,13 +21,12 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
         disk_(config_.directory),
         batch_timer_(loop, [this] { run_step(&Replica::finish_batch); }),
         tick_timer_(loop, [this] { run_step(&Replica::handle_tick); }),
-        tasks_(loop, [this] { schedule_batch(); }) {
+        tasks_(
+            loop, [this] { schedule_batch(); }, config_.log_cores, !config_.log_cores.empty() && !config_.is_trailing) {
     // Verifying a large disk takes seconds, during which the loop's other users must keep running.
     tasks_.start_task(kWriteQueue, [this] {
       disk_.open_for_writing(config_.drop_unflushed_writes);
-      StorageLimits limits;
-      if (!config_.log_cores.empty()) limits.max_blocking_write_size = 0;
-      storage_.emplace(disk_, tasks_, limits);
+      storage_.emplace(disk_, tasks_, config_.log_cores.empty() ? StorageLimits() : get_log_core_limits());
       return [this] { start_replica(); };
     });
   }
@@ -53,10 +52,6 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   void start_replica() {
     if (const auto& damage = storage_->get_damage()) log_error("{}; recovering from the peers", *damage);
     replica_.emplace(config_.replica_index, get_wall_clock_time(), *storage_, static_cast<ReplicaNetwork&>(*this));
-    tasks_.start_task(kLogQueue, [this] {
-      set_thread_cores(config_.log_cores);
-      return [] {};
-    });
     server_.emplace(
         loop_, std::move(listening_socket_), config_.key,
         [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },
@@ -100,6 +95,9 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     Channel* channel = server_->find_channel(connection_id);
     if (channel == nullptr) return;
     if (std::holds_alternative<GossipReply>(reply)) return send_gossip(connection_id, *channel, reply);
+    if (const auto* view = std::get_if<ViewReply>(&reply)) {
+      return send_message(channel, Reply(ViewReply{view->incarnations, config_.is_trailing}));
+    }
     if (std::holds_alternative<FlushReply>(reply)) acknowledged_ids_.insert(connection_id);
     send_message(channel, reply);
   }

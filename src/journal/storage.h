@@ -14,10 +14,16 @@ struct StorageLimits {
   std::size_t segment_write_size = 2 << 20;  // Segments that no commit waits for are collected up to this size.
   std::size_t max_backlog_size = 256 << 20;  // Of records that wait for the segment file, or for the log.
   std::size_t writeback_size = 128 << 10;  // Segments that no commit waits for reach the device in parts of this size.
-  // Larger writes to the log run in the background. A replica with a core of its own uses 0; without one, that adds
+  // Larger writes to the log run in the background. Without a reserved core, that adds
   // 10% to a commit in bursts that fill every core (journal/journal-latency.md).
   std::size_t max_blocking_write_size = 1 << 20;
 };
+
+// For a replica with a reserved core for its log, whose clients want the lowest mean commit time. Few large segment
+// writes delay fewer commits than many small ones, each for longer.
+inline StorageLimits get_log_core_limits() {
+  return {.segment_write_size = 4 << 20, .writeback_size = SIZE_MAX, .max_blocking_write_size = 0};
+}
 
 struct StoredStream {
   StreamLog log;

@@ -90,7 +90,7 @@ void Environment::draw_feed_delays(std::uint64_t first_sequence, FeedDelayBlock&
   feed_.draw_delays(first_sequence, delays);
   const auto is_loss = [this](std::uint64_t draw) { return draw >> 1 < loss_threshold_; };
   if (loss_threshold_ == 0 || !is_loss(dispatch_min_draw(loss_key_, first_sequence))) return;
-  for (std::uint64_t sequence = first_sequence; Duration& delay : delays) {
+  for (std::uint64_t sequence = first_sequence; Duration & delay : delays) {
     if (is_loss(draw_random(loss_key_, sequence))) delay += recovery_.draw_delay(sequence);
     ++sequence;
   }

@@ -11,15 +11,16 @@ constexpr double kMinLaneImbalance = 0.08;
 // With fewer cores, those that poll would leave too few for the rest. Pinning without polling gains nothing.
 constexpr std::size_t kMinPollingCoreCount = 16;
 constexpr std::size_t kReplicaCoreCount = 3;
+constexpr std::size_t kLogCoreCount = 1;
 constexpr std::size_t kRelayCoreCount = 2;
 // Each stage's share of the other cores follows its share of the CPU time of a step.
 constexpr double kGatewayShare = 0.11;
-constexpr double kEngineShare = 0.08;
-constexpr double kLiveLaneShare = 0.26;
-constexpr double kSimLaneShare = 0.19;
+constexpr double kEngineShare = 0.11;
+constexpr double kLiveLaneShare = 0.27;
+constexpr double kSimLaneShare = 0.17;
 
 std::size_t count_stage_cores(double share, std::size_t core_count, std::size_t strategy_count) {
-  const auto other_core_count = static_cast<double>(core_count - kReplicaCoreCount - kRelayCoreCount);
+  const auto other_core_count = static_cast<double>(core_count - kReplicaCoreCount - kLogCoreCount - kRelayCoreCount);
   return std::min<std::size_t>(std::lround(share * other_core_count), strategy_count);
 }
 
@@ -44,7 +45,7 @@ LaneLayout plan_lane_layout(const RunRecord& record, CoreList cores) {
   }
   // Simultaneous small runs get different cores. The last core, which a disk with one queue interrupts, stays last.
   std::rotate(cores.begin(), cores.begin() + static_cast<std::ptrdiff_t>(record.run_id % cores.size()),
-              cores.end() - 1);
+              cores.end() - kLogCoreCount);
   auto next_core = cores.begin();
   const auto take_cores = [&](std::size_t count) {
     const auto first_core = next_core;
@@ -59,8 +60,9 @@ LaneLayout plan_lane_layout(const RunRecord& record, CoreList cores) {
                     .gateway_cores = take_share(kGatewayShare),
                     .engine_cores = take_share(kEngineShare),
                     .replica_cores = take_cores(kReplicaCoreCount),
+                    .log_cores = {cores.back()},
                     .relay_cores = take_cores(kRelayCoreCount),
-                    .shared_cores = {next_core, cores.end()}};
+                    .shared_cores = {next_core, cores.end() - kLogCoreCount}};
   layout.spare_cores = layout.live_lane_cores;
   std::ranges::copy(layout.sim_lane_cores, std::back_inserter(layout.spare_cores));
   return layout;

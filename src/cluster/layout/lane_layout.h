@@ -15,6 +15,7 @@ struct LaneLayout {
   CoreList gateway_cores;
   CoreList engine_cores;
   CoreList replica_cores;
+  CoreList log_cores;     // For the log threads of all replicas.
   CoreList relay_cores;   // Of `live` and `sim`.
   CoreList shared_cores;  // For the feed, the replays and the workers that are on no lane.
   CoreList spare_cores;   // Workers also use these while the shared cores are saturated.

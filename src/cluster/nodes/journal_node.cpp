@@ -6,6 +6,8 @@
 namespace lomond {
 namespace {
 
+constexpr std::uint32_t kTrailingReplicaIndex = 2;
+
 bool can_lose_power(const FaultConfig& faults) {
   return faults.random_events > 0 ||
          std::ranges::count(faults.events, FaultAction::kPowerLoss, &FaultEvent::action) > 0;
@@ -28,7 +30,7 @@ Path get_replica_directory(const NodeContext& context) {
 void run_journal_node(NodeContext& context) {
   if (context.get_launch().plan.is_read_only) serve_replica_files(context);
   const NodeSpec& node = context.get_node();
-  const CoreList cores = select_core(context.get_lane_layout().replica_cores, node.role_index);
+  const LaneLayout& layout = context.get_lane_layout();
   EventLoop loop;
   ReplicaServer server(loop, NodeContext::take_socket(Service::kInternal),
                        {.directory = get_replica_directory(context),
@@ -36,9 +38,9 @@ void run_journal_node(NodeContext& context) {
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,
                         .drop_unflushed_writes = can_lose_power(context.get_spec().faults),
-                        .log_cores = cores});
-  // The log thread, which stays urgent, preempts this one.
-  pin_polling_thread(cores);
+                        .log_cores = layout.log_cores,
+                        .is_trailing = !layout.log_cores.empty() && node.role_index == kTrailingReplicaIndex});
+  pin_polling_thread(select_core(layout.replica_cores, node.role_index));
   // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
   int remaining_poll_count = 200;
   Timer shutdown_poll(loop, [&] {

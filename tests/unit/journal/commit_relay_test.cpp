@@ -67,6 +67,7 @@ class CommitRelayTest : public testing::TestWithParam<RelayMode> {
   }
 
   void wake_relay() const { eventfd_write(relay_.get_wakeup_descriptor(), 1); }
+  ReplicaProcesses& get_replicas() { return replicas_; }
   JournalStore& get_store() const { return *store_; }
 
   std::atomic<double> slowest_position = 0;
@@ -75,7 +76,8 @@ class CommitRelayTest : public testing::TestWithParam<RelayMode> {
  private:
   std::atomic<int> position_read_count_ = 0;
   TemporaryDirectory directory_;
-  ReplicaProcesses replicas_{directory_.get_path()};
+  ReplicaProcesses replicas_{directory_.get_path(), 0,
+                             GetParam() == RelayMode::kPolling ? get_thread_cores() : CoreList()};
   std::unique_ptr<JournalStore> store_ = replicas_.connect();
   CommitRelay relay_{{replicas_.get_resolvers()}, ReplicaProcesses::kKey, kMaxLead};
   std::jthread relay_thread_{[this, mode = GetParam()](const std::stop_token& token) {
@@ -113,6 +115,26 @@ TEST_P(CommitRelayTest, RestartedWriterContinuesUntilAnotherFencesIt) {
   restarted_writer.sink->append_record(Bytes{2});
   EXPECT_THROW(restarted_writer.sink->wait_for_commit(), FencedError);
   EXPECT_EQ(read_records("a"), std::vector<Bytes>{Bytes{1}});
+}
+
+TEST_P(CommitRelayTest, CommitsWhileAnyReplicaIsPausedOrDown) {
+  const Writer writer = open_writer("a");
+  std::vector<Bytes> expected;
+  const auto commit_records = [&] {
+    for (int count = 0; count < 5; ++count) {
+      writer.sink->append_record(expected.emplace_back(1, expected.size()));
+      writer.sink->wait_for_commit();
+    }
+  };
+  for (int index = 0; index < 3; ++index) {
+    get_replicas().wait_until_serving();
+    get_replicas().pause_replica(index);
+    commit_records();
+    get_replicas().stop_replica(index, SIGKILL);
+    commit_records();
+    get_replicas().start_replica(index);
+  }
+  EXPECT_EQ(read_records("a"), expected);
 }
 
 TEST_P(CommitRelayTest, InvalidRequestFencesOnlyItsWriter) {

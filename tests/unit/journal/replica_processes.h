@@ -11,6 +11,7 @@
 #include <csignal>
 
 #include "io/temporary_directory.h"
+#include "journal/journal_connections.h"
 #include "journal/replica_server.h"
 #include "journal/replicated_store.h"
 
@@ -21,8 +22,9 @@ class ReplicaProcesses {
  public:
   static inline const SecretKey kKey = generate_key();
 
-  explicit ReplicaProcesses(Path journal_directory, int group_index = 0)
-      : journal_directory_(std::move(journal_directory)), group_index_(group_index) {
+  // With log_cores, the last replica trails, as on a large machine.
+  explicit ReplicaProcesses(Path journal_directory, int group_index = 0, CoreList log_cores = {})
+      : journal_directory_(std::move(journal_directory)), group_index_(group_index), log_cores_(std::move(log_cores)) {
     for (int index = 0; index < 3; ++index) {
       sockets_[index] = listen_tcp({});
       resolvers_[index] = [endpoint = get_local_endpoint(sockets_[index].get())] { return endpoint; };
@@ -48,6 +50,14 @@ class ReplicaProcesses {
       replace_file(journal_directory_ / "error", error.what());
     }
     _exit(0);
+  }
+
+  void wait_until_serving() const {
+    EventLoop loop;
+    journal::GroupConnection group(loop, resolvers_, kKey);
+    for (int index = 0; index < 3; ++index) {
+      while (!group.client.is_available(index)) loop.run_once();
+    }
   }
 
   void send_signal(int index, int signal_number) const {
@@ -96,13 +106,20 @@ class ReplicaProcesses {
     EventLoop loop;
     bool is_terminated = false;
     loop.watch_descriptor(signalfd(-1, &signals, 0), EPOLLIN, [&](std::uint32_t) { is_terminated = true; });
-    ReplicaServer server(loop, FileDescriptor(kSocketDescriptor), {get_directory(index), index, resolvers_, kKey});
+    ReplicaServer server(loop, FileDescriptor(kSocketDescriptor),
+                         {.directory = get_directory(index),
+                          .replica_index = index,
+                          .replicas = resolvers_,
+                          .key = kKey,
+                          .log_cores = log_cores_,
+                          .is_trailing = index == 2 && !log_cores_.empty()});
     while (!is_terminated) loop.run_once();
     server.shut_down();
   }
 
   Path journal_directory_;
   int group_index_;
+  CoreList log_cores_;
   std::array<FileDescriptor, 3> sockets_;
   std::array<EndpointResolver, 3> resolvers_;
   std::array<pid_t, 3> process_ids_{};

@@ -32,13 +32,13 @@ TEST(LaneLayoutTest, GivesEachStageItsOwnCoresOnALargeMachine) {
       CoreList assigned_cores;
       for (const CoreList& stage :
            {layout.live_lane_cores, layout.sim_lane_cores, layout.gateway_cores, layout.engine_cores,
-            layout.replica_cores, layout.relay_cores, layout.shared_cores}) {
+            layout.replica_cores, layout.log_cores, layout.relay_cores, layout.shared_cores}) {
         EXPECT_FALSE(stage.empty());
         std::ranges::copy(stage, std::back_inserter(assigned_cores));
       }
       EXPECT_TRUE(std::ranges::is_permutation(assigned_cores, cores));
       EXPECT_EQ(layout.gateway_cores.size(), count_gateways(core_count, strategy_count));
-      EXPECT_EQ(layout.shared_cores.back(), cores.back());
+      EXPECT_EQ(layout.log_cores, CoreList{cores.back()});
     }
   }
 }
