@@ -35,6 +35,7 @@ CommandRegistration register_process(const char* name, void (*run_process)()) {
 
 [[maybe_unused]] const std::array kProcesses{register_process("internal-node", run_node_process),
                                              register_process("internal-worker", run_worker_process),
+                                             register_process("internal-predictor", run_predictor_process),
                                              register_process("internal-check", run_strategy_check_process),
                                              register_process(kTapeTaskCommand, run_tape_task),
                                              register_process(kVerdictTaskCommand, run_verdict_task),

@@ -16,8 +16,20 @@ ExitStatus get_exit_status(const RunOutcome& outcome) {
   return outcome.result == RunResult::kIncomplete ? ExitStatus::kIncomplete : ExitStatus::kSuccess;
 }
 
+// Only a wrong path is an error. A damaged run merely predicts less.
+Path find_prediction_directory(const Path& directory) {
+  if (!std::filesystem::is_regular_file(directory / kRunRecordFile)) {
+    throw InputError("--predict-from {} is not the output directory of a run: it has no {}", directory.string(),
+                     kRunRecordFile);
+  }
+  return std::filesystem::canonical(directory);
+}
+
 ExitStatus run_parity_job(const Arguments& arguments) {
   RunSpec spec = load_checked_spec(arguments, RunKind::kParity);
+  if (arguments.has_option("--predict-from")) {
+    spec.cluster.prediction_directory = find_prediction_directory(arguments.get_text("--predict-from"));
+  }
   std::optional<StoredOutcome> previous;
   if (arguments.has_option("--previous")) previous = read_stored_outcome(arguments.get_text("--previous"));
   const ClusterLayout layout = prepare_run_layout(arguments, RunKind::kParity, spec);
@@ -62,6 +74,8 @@ std::vector<CommandOption> get_run_options() {
   std::vector<CommandOption> options = add_spec_options(get_cluster_options());
   options.push_back({"--previous", OptionKind::kOptional, "DIR",
                      "Mark each verdict and limit breach as new, unchanged or fixed since this run"});
+  options.push_back({"--predict-from", OptionKind::kOptional, "DIR",
+                     "Run faster while strategies repeat their orders of this run. It changes no result"});
   return options;
 }
 

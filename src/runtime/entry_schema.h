@@ -86,6 +86,16 @@ template <> struct Schema<Output> : StructSchema<Positional{3},
     Field<2, &Output::time>,
     Field<3, &Output::command>> {};
 
+template <> struct Schema<PredictedOrder> : StructSchema<Positional{2},
+    Field<1, &PredictedOrder::arrival_time>,
+    Field<2, &PredictedOrder::output>> {};
+
+template <> struct Schema<SavedPrediction> : StructSchema<Positional{4},
+    Field<1, &SavedPrediction::order_count>,
+    Field<2, &SavedPrediction::end_time>,
+    Field<3, &SavedPrediction::orders>,
+    Field<4, &SavedPrediction::timers>> {};
+
 template <> struct Schema<InheritedTimer> : StructSchema<Positional{1},
     Field<1, &InheritedTimer::output>> {};
 

@@ -16,6 +16,7 @@ class OrderTracker {
   std::optional<OrderOutput> modify_order(ClientOrderId client_order_id, Price price, Quantity quantity);
   std::optional<OrderOutput> reduce_order(ClientOrderId client_order_id, Quantity quantity);
 
+  bool is_token_open(Token token) const { return ids_by_token_.contains(token); }
   // Finds the order of a report that has arrived. Throws HaltError if its token is not open.
   ReportInput identify_report(const Report& report, Timestamp delivery_time) const;
   // Applies a report that is being delivered. Throws HaltError if it would overfill or reopen an order.

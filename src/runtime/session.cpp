@@ -256,8 +256,9 @@ void Session::collect_outputs() {
   std::vector<Output>& outputs = runner_->get_context().get_outputs();
   for (Output& output : outputs) {
     if (const auto* order = std::get_if<OrderOutput>(&output.command)) {
-      driver_.handle_order(output.time, order->message);
+      driver_.handle_order(output.time, *order);
     } else if (const auto* timer = std::get_if<TimerOutput>(&output.command); timer != nullptr && !timer->is_cancel) {
+      if (saved_timer_id_ == last_timer_id_ && driver_.is_timer_saved(*timer)) saved_timer_id_ = timer->timer_id;
       last_timer_id_ = timer->timer_id;
     }
     const SessionEntry entry = std::move(output);

@@ -22,7 +22,9 @@ class SessionDriver {
   // Receives each entry that recovery reads, starting with the latest checkpoint's driver entry.
   virtual void recover_entry(const SessionEntry& entry) = 0;
   // Receives each new order. Orders that recovery repeats come through recover_entry instead.
-  virtual void handle_order(Timestamp send_time, const OrderMessage& message) = 0;
+  virtual void handle_order(Timestamp send_time, const OrderOutput& order) = 0;
+  // Whether a committed entry already holds this new command, so that the timer may fire without another commit.
+  virtual bool is_timer_saved(const TimerOutput& /*timer*/) const { return false; }
   // Delivers all remaining inputs.
   virtual void drive_session() = 0;
 };

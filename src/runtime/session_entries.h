@@ -30,8 +30,8 @@ struct ReportInput {
   bool operator==(const ReportInput&) const = default;
 };
 
-// The reports that follow the first report_count if the session sends no further order. Each that is delivered also
-// becomes a ReportInput, which need not commit first.
+// The reports that follow the first report_count if the session sends no further order, or exactly those of the current
+// SavedPrediction. Each that is delivered also becomes a ReportInput, which need not commit first.
 struct SavedForecast {
   std::uint64_t report_count = 0;
   std::vector<ReportInput> reports;
@@ -66,6 +66,22 @@ struct Output {
   std::variant<OrderOutput, TimerOutput, SignalOutput> command;
 
   bool operator==(const Output&) const = default;
+};
+
+struct PredictedOrder {
+  Timestamp arrival_time = 0;
+  OrderOutput output;
+
+  bool operator==(const PredictedOrder&) const = default;
+};
+
+// The orders that are expected to follow the first order_count and to arrive before end_time, and the timers that are
+// expected to be set. An end_time of 0 withdraws the previous prediction and its forecast.
+struct SavedPrediction {
+  std::uint64_t order_count = 0;
+  Timestamp end_time = 0;
+  std::vector<PredictedOrder> orders;
+  std::vector<TimerOutput> timers;
 };
 
 // A timer command of the session that a replay follows.
@@ -185,6 +201,6 @@ struct SessionEnd {
 
 using SessionEntry =
     std::variant<Frontier, Output, ReportInput, InheritedTimer, DeliveryStamp, ArrivalStamp, Mark, VenueCheckpoint,
-                 ReplayPosition, SessionEnd, ClientToken, FrontierDigest, SavedForecast>;
+                 ReplayPosition, SessionEnd, ClientToken, FrontierDigest, SavedForecast, SavedPrediction>;
 
 }  // namespace lomond

@@ -7,7 +7,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kSessionFormatVersion = 3;
+constexpr std::uint32_t kSessionFormatVersion = 4;
 constexpr std::uint32_t kLastPositionalHeaderVersion = 2;
 
 template <std::uint8_t kEntryIndex, typename Type>
@@ -61,7 +61,8 @@ using StoredEntries = EntryTable<
     PositionalEntry<10, ClientToken>,
     PositionalEntry<11, FrontierDigest>,
     PositionalEntry<12, SavedForecast>,
-    TaggedEntry<13, SessionEnd>>;
+    TaggedEntry<13, SessionEnd>,
+    PositionalEntry<14, SavedPrediction>>;
 // clang-format on
 
 }  // namespace

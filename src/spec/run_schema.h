@@ -19,7 +19,9 @@ template <> struct Schema<ClusterShape> : StructSchema<Positional{10},
     Field<9, &ClusterShape::failure_timeout>,
     Field<10, &ClusterShape::callback_timeout>,
     Field<11, &ClusterShape::strategy_memory_mib>,
-    Field<12, &ClusterShape::strategy_log_mib>> {};
+    Field<12, &ClusterShape::strategy_log_mib>,
+    Field<13, &ClusterShape::has_predictors>,
+    Field<14, &ClusterShape::prediction_directory>> {};
 
 template <> struct Schema<PacketFaultRates> : StructSchema<Positional{5},
     Field<1, &PacketFaultRates::loss>,

@@ -47,6 +47,7 @@ ClusterShape parse_cluster(const TomlValue& table) {
   table.read_duration("callback_timeout", shape.callback_timeout, 10 * kMillisecond, kMaxWallDuration);
   table.read_integer("strategy_memory_mib", shape.strategy_memory_mib, 64, 100'000'000);
   table.read_integer("strategy_log_mib", shape.strategy_log_mib, 1, 100'000'000);
+  if (const TomlValue* predictor = table.find_value("predictor")) shape.has_predictors = predictor->get_boolean();
   return shape;
 }
 

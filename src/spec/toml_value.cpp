@@ -93,6 +93,12 @@ const std::string& TomlValue::get_string() const {
   return *text;
 }
 
+bool TomlValue::get_boolean() const {
+  const auto* value = std::get_if<bool>(&scalar_);
+  if (value == nullptr) throw make_type_error("true or false, without quotes");
+  return *value;
+}
+
 std::int64_t TomlValue::get_integer(std::int64_t minimum, std::int64_t maximum) const {
   const auto* value = std::get_if<std::int64_t>(&scalar_);
   if (value != nullptr && *value >= minimum && *value <= maximum) return *value;

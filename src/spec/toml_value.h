@@ -40,6 +40,7 @@ class TomlValue {
 
   const Scalar& get_scalar() const;
   const std::string& get_string() const;
+  bool get_boolean() const;
   std::int64_t get_integer(std::int64_t minimum, std::int64_t maximum) const;
   double get_number(double minimum, double maximum) const;
   Duration get_duration(Duration minimum, Duration maximum) const;

@@ -281,8 +281,7 @@ void RequestDispatcher::update_routes(InstrumentIndex index, const MatchReport& 
 }
 
 void RequestDispatcher::merge_report(const MatchReport& entry, Locate locate) {
-  const std::uint64_t cause =
-      static_cast<std::uint64_t>(entry.phase) << 48 | std::uint64_t{entry.sequence} << 16 | locate;
+  const std::uint64_t cause = MergedReport::make_cause(entry.phase, entry.sequence, locate);
   merged_reports_.push_back({entry.report.timestamp, cause, &entry.report});
 }
 

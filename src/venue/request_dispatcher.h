@@ -23,6 +23,12 @@ struct MergedReport {
   std::uint64_t cause;   // Phase, sequence and locate, from most to least significant.
   const Report* report;  // Reports that tie on the other fields are in one array, in their order.
 
+  static std::uint64_t make_cause(ReportPhase phase, std::uint32_t sequence, Locate locate) {
+    return static_cast<std::uint64_t>(phase) << 48 | std::uint64_t{sequence} << 16 | locate;
+  }
+  bool precedes_order(Timestamp arrival_time, std::uint32_t inbound_index) const {
+    return std::pair(timestamp, cause) < std::pair(arrival_time, make_cause(ReportPhase::kInbound, inbound_index, 0));
+  }
   auto operator<=>(const MergedReport&) const = default;
 };
 

@@ -73,6 +73,8 @@ class SessionVenue::Implementation {
     orders_.assign(orders.begin(), orders.end());
     next_order_index_ = 0;
     reports_.clear();
+    inbound_indices_.clear();
+    preceding_report_counts_.clear();
   }
 
   Step advance_exchange() {
@@ -91,6 +93,7 @@ class SessionVenue::Implementation {
       is_awaiting_results_ = !dispatcher_.get_requests().empty();
       if (is_awaiting_results_) return Step::kNeedResults;
       for (const MergedReport& entry : dispatcher_.finish_round()) {
+        record_preceding_orders(entry);
         publish_report(*entry.report, reports_, state_.last_match_number);
       }
       if (dispatcher_.is_round_full()) continue;
@@ -141,6 +144,7 @@ class SessionVenue::Implementation {
       if (time >= slice_->end_time) break;
       state_.last_inbound_index = time == state_.last_arrival_time ? state_.last_inbound_index + 1 : 0;
       state_.last_arrival_time = time;
+      inbound_indices_.push_back(state_.last_inbound_index);
       route_command(
           {.order = orders_[next_order_index_],
            .inbound_index = state_.last_inbound_index,
@@ -195,6 +199,13 @@ class SessionVenue::Implementation {
                                                                     : reject_reason::kInvalidSide;
   }
 
+  void record_preceding_orders(const MergedReport& entry) {
+    for (std::size_t index = preceding_report_counts_.size(); index < inbound_indices_.size(); ++index) {
+      if (entry.precedes_order(orders_[index].arrival_time, inbound_indices_[index])) return;
+      preceding_report_counts_.push_back(reports_.size());
+    }
+  }
+
   void publish_report(const Report& unnumbered_report, std::vector<Report>& reports, std::uint64_t& last_match_number) {
     Report& report = reports.emplace_back(unnumbered_report);
     if (report.type == ReportType::kAccepted || report.type == ReportType::kReplaced) {
@@ -243,6 +254,8 @@ class SessionVenue::Implementation {
   std::uint32_t next_order_index_ = 0;
   bool is_awaiting_results_ = false;
   std::vector<Report> reports_;
+  std::vector<std::uint32_t> inbound_indices_;        // Of the routed orders.
+  std::vector<std::size_t> preceding_report_counts_;  // Of the orders that a report follows.
 };
 
 SessionVenue::SessionVenue(const VenueLimits& limits, Timestamp start_time, SliceIndex first_slice,
@@ -295,6 +308,11 @@ std::span<MatchRequest> SessionVenue::get_requests() { return implementation_->d
 std::span<MatchResult> SessionVenue::get_results() { return implementation_->dispatcher_.get_results(); }
 std::span<const Report> SessionVenue::get_reports() const { return implementation_->reports_; }
 Timestamp SessionVenue::get_next_report_time() const { return implementation_->state_.next_report_time; }
+
+std::size_t SessionVenue::count_reports_before(std::size_t order_index) const {
+  const std::vector<std::size_t>& counts = implementation_->preceding_report_counts_;
+  return order_index < counts.size() ? counts[order_index] : get_reports().size();
+}
 
 Bytes SessionVenue::save_state() const {
   LOMOND_CHECK(!implementation_->is_awaiting_results_, "an exchange is in progress in slice {}", get_slice_index());

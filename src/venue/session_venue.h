@@ -40,7 +40,7 @@ class SessionVenue {
   void begin_exchange(std::span<const TimedOrder> orders, Timestamp watermark);
   // Sets how far beyond its watermark each later exchange forecasts. It is 0 at first, and at most a minute.
   void set_forecast_duration(Duration duration);
-  // Requires that the previous step has been served.
+  // Requires that the previous step has been served. After kDone, it changes nothing.
   Step advance_exchange();
   // Serves the remaining steps in this process. `slices` has indexed images; releasing them is up to the caller.
   void complete_exchange(SliceSource& slices, const ListingSelector& select_listings);
@@ -58,6 +58,9 @@ class SessionVenue {
 
   // Returns the reports of the finished exchange in canonical order; valid until the next begin_exchange().
   std::span<const Report> get_reports() const;
+  // Returns how many of get_reports() precede this order of the exchange, and so depend only on the earlier orders.
+  // Requires that the exchange has not reached the end of the tape.
+  std::size_t count_reports_before(std::size_t order_index) const;
   // Without further orders, no report is earlier than this. It is later than the watermark: start_time until that has
   // been reached, then at most the current slice's end_time, and kNever after the end of the tape.
   Timestamp get_next_report_time() const;

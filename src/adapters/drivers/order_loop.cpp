@@ -19,7 +19,7 @@ void OrderLoop::drive_session() {
   begin_exchange(0);
   do {
     complete_steps();
-  } while (advance_session());
+  } while (begin_prediction() || advance_session());
 }
 
 // Delivers inputs until the session needs a step. Returns false after the last input.

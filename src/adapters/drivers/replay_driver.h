@@ -12,7 +12,7 @@ class ReplayDriver final : public SessionDriver {
 
   void attach_session(Session& session) override { session_ = &session; }
   void recover_entry(const SessionEntry& entry) override;
-  void handle_order(Timestamp /*send_time*/, const OrderMessage& /*message*/) override {}
+  void handle_order(Timestamp /*send_time*/, const OrderOutput& /*order*/) override {}
   void drive_session() override;
 
  private:

@@ -18,7 +18,7 @@ void VenueClient::attach_session(Session& session) {
 void VenueClient::recover_entry(const SessionEntry& entry) {
   std::visit(Overloaded{[&](const Output& output) {
                           const auto* order = std::get_if<OrderOutput>(&output.command);
-                          if (order != nullptr) handle_order(output.time, order->message);
+                          if (order != nullptr) handle_order(output.time, *order);
                         },
                         [&](const ReportInput& input) {
                           log_.add_report(input);
@@ -29,6 +29,11 @@ void VenueClient::recover_entry(const SessionEntry& entry) {
                           saved_reports_.assign(forecast.reports.rbegin(), forecast.reports.rend());
                           recovered_report_count_ = forecast.report_count + forecast.reports.size();
                         },
+                        [&](const SavedPrediction& prediction) {
+                          prediction_.set_prediction(prediction, session_->get_orders());
+                          if (!prediction_.is_active()) prediction_reader_.reset();
+                          clear_saved_reports();
+                        },
                         [&](const ArrivalStamp& stamp) { log_.stamp_next_order(stamp.time); },
                         [&](const VenueCheckpoint& checkpoint) {
                           log_.set_checkpoint(checkpoint);
@@ -38,16 +43,19 @@ void VenueClient::recover_entry(const SessionEntry& entry) {
              entry);
 }
 
-void VenueClient::handle_order(Timestamp send_time, const OrderMessage& message) {
-  log_.add_order({get_arrival_time(send_time), message});
-  clear_saved_reports();
+void VenueClient::handle_order(Timestamp send_time, const OrderOutput& order) {
+  const Timestamp arrival_time = get_arrival_time(send_time);
+  log_.add_order({arrival_time, order.message});
+  forecast_count_ = 0;
+  if (prediction_.is_active()) prediction_.confirm_order({arrival_time, order});
+  if (!prediction_.is_active()) clear_saved_reports();
 }
 
 void VenueClient::complete_steps() {
   while (step_.needs_commit || step_.request) {
     const SessionStep step = std::exchange(step_, {});
     if (step.needs_commit) session_->start_commit();
-    if (step.request) link_.start_exchange(*step.request);
+    if (step.request && !step.is_serial) link_.start_exchange(*step.request);
     // The commit usually takes longer, so this order needs one wake-up.
     if (step.needs_commit) {
       session_->finish_commit();
@@ -63,29 +71,70 @@ void VenueClient::complete_steps() {
 }
 
 void VenueClient::begin_exchange(Timestamp watermark, Duration forecast_duration) {
-  step_.request = log_.make_request(watermark, forecast_duration);
-  if (predictor_ == nullptr) return;
-  try {
-    save_prediction(*step_.request);
-  } catch (const HaltError&) {
-    // Only the venue's reply and the delivered feed may halt a session.
-    predictor_ = nullptr;
+  if (prediction_.is_active()) {
+    static Counter& step_count = get_counter("predicted_steps");
+    prediction_.confirm_watermark(log_.make_request(watermark).watermark);
+    if (prediction_.is_active()) ++step_count;
+  }
+  if (prediction_.has_failed()) withdraw_prediction();
+  set_request(watermark, forecast_duration);
+  save_local_reports();
+}
+
+bool VenueClient::begin_prediction() {
+  if (!prediction_reader_ || prediction_.is_active() || log_.get_first_unanswered_order() != nullptr) return false;
+  // A prediction replaces the saved reports, and the venue has yet to reproduce the recovered ones.
+  if (log_.get_position().report_count < recovered_report_count_) return false;
+  std::optional<SavedPrediction> prediction = prediction_reader_->read_prediction(
+      log_.get_position(), log_.get_checkpoint().slice_index, session_->get_queue().get_time());
+  if (!prediction) return false;
+  session_->add_entry(*prediction);
+  prediction_.set_prediction(std::move(*prediction), session_->get_orders());
+  clear_saved_reports();
+  set_request(0, 0, true);
+  save_local_reports();
+  return true;
+}
+
+void VenueClient::withdraw_prediction() {
+  ++get_counter("failed_predictions");
+  session_->add_entry(SavedPrediction{log_.get_position().order_count});
+  prediction_ = {};
+  prediction_reader_.reset();
+  clear_saved_reports();
+  log_.require_restore();
+  request_commit();
+  step_.is_serial = true;
+}
+
+void VenueClient::set_request(Timestamp watermark, Duration forecast_duration, bool is_prediction_new) {
+  ExchangeRequest& request = step_.request.emplace(log_.make_request(watermark, forecast_duration));
+  if (prediction_.is_active() && (is_prediction_new || request.checkpoint != nullptr)) {
+    request.predicted_orders = prediction_.get_remaining_orders();
+    request.prediction_end_time = prediction_.get_end_time();
   }
 }
 
-void VenueClient::save_prediction(const ExchangeRequest& request) {
-  const ExchangeReply& prediction = *predictor_->exchange_orders(request);
-  const auto reports = log_.find_new_reports(prediction);
-  // A reply with a checkpoint needs a commit of its own anyway.
-  if (!reports || !prediction.state.empty()) return;
-  predicted_reports_.assign(reports->begin(), reports->end());
-  std::ranges::copy(prediction.forecast.reports, std::back_inserter(predicted_reports_));
-  if (save_reports(predicted_reports_)) request_commit();
+void VenueClient::save_local_reports() {
+  if (local_venue_ == nullptr) return;
+  try {
+    const ExchangeReply& reply = *local_venue_->exchange_orders(*step_.request);
+    const auto reports = log_.find_new_reports(reply);
+    // A reply with a checkpoint needs a commit of its own anyway.
+    if (!reports || !reply.state.empty()) return;
+    local_reports_.assign(reports->begin(), reports->end());
+    std::ranges::copy(reply.get_expected_reports(), std::back_inserter(local_reports_));
+    if (save_reports(local_reports_)) request_commit();
+  } catch (const HaltError&) {
+    // Only the venue's reply and the delivered feed may halt a session, so nothing else may read ahead any more.
+    local_venue_ = nullptr;
+    prediction_reader_.reset();
+  }
 }
 
 void VenueClient::handle_lost_session(const ExchangeRequest& request) {
   log_.require_restore();
-  step_.request = log_.make_request(request.watermark, request.forecast_duration);
+  set_request(request.watermark, request.forecast_duration);
 }
 
 void VenueClient::handle_reply(const ExchangeReply& reply) {
@@ -110,7 +159,7 @@ void VenueClient::handle_reply(const ExchangeReply& reply) {
   }
   log_.finish_exchange(reply);
   next_report_time_ = reply.next_report_time;
-  save_reports(reply.forecast.reports);
+  save_reports(reply.get_expected_reports());
   forecast_count_ = reply.forecast.reports.size();
   forecast_end_time_ = reply.forecast.end_time;
 
@@ -145,22 +194,31 @@ std::size_t VenueClient::count_saved_reports(std::span<const Report> reports) co
 // Adds a SavedForecast and returns true, unless `reports` are saved already.
 bool VenueClient::save_reports(std::span<const Report> reports) {
   if (count_saved_reports(reports) == reports.size()) return false;
+  const OrderTracker& orders = session_->get_orders();
   auto& forecast = std::get<SavedForecast>(forecast_entry_);
   forecast.report_count = log_.get_position().report_count;
   forecast.reports.clear();
   Timestamp delivery_time = log_.get_position().last_delivery_time;
   for (const Report& report : reports) {
     delivery_time = get_delivery_time(forecast.report_count + forecast.reports.size(), report.timestamp, delivery_time);
-    forecast.reports.push_back(session_->get_orders().identify_report(report, delivery_time));
+    forecast.reports.push_back(prediction_.is_active() && !orders.is_token_open(report.token)
+                                   ? prediction_.identify_report(report, delivery_time)
+                                   : orders.identify_report(report, delivery_time));
   }
   saved_reports_.assign(forecast.reports.rbegin(), forecast.reports.rend());
-  if (!is_bug_planted("unsaved_forecast")) session_->add_entry(forecast_entry_);
+  if (is_bug_planted("unsaved_forecast") || (is_bug_planted("unsaved_prediction") && prediction_.is_active()))
+    return true;
+  session_->add_entry(forecast_entry_);
   return true;
 }
 
 void VenueClient::add_saved_report() {
-  session_->add_saved_report(saved_reports_.back());
-  log_.add_report(saved_reports_.back());
+  const ReportInput& input = saved_reports_.back();
+  LOMOND_CHECK(!prediction_.is_active() ||
+                   input == session_->get_orders().identify_report(input.report, input.get_delivery_time()),
+               "the prediction has client_order_id={} for token {}", input.client_order_id, input.report.token);
+  session_->add_saved_report(input);
+  log_.add_report(input);
   saved_reports_.pop_back();
 }
 

@@ -1,7 +1,9 @@
 // A strategy session's exchanges with the venue, as a state machine: begin_exchange and the handlers change the
-// pending step, and only complete_steps waits. See journal/overlapped-commit.md.
+// pending step, and only complete_steps waits. See journal/overlapped-commit.md and journal/predicted-orders.md.
 #pragma once
 
+#include "adapters/prediction/prediction_reader.h"
+#include "adapters/prediction/prediction_tracker.h"
 #include "adapters/session/venue_log.h"
 #include "runtime/session.h"
 
@@ -11,17 +13,22 @@ namespace lomond {
 struct SessionStep {
   bool needs_commit = false;
   std::optional<ExchangeRequest> request;
+  bool is_serial = false;  // The request is sent only after the commit.
 };
 
 class VenueClient : public SessionDriver {
  public:
   void attach_session(Session& session) override;
   void recover_entry(const SessionEntry& entry) override;
-  void handle_order(Timestamp send_time, const OrderMessage& message) override;
+  void handle_order(Timestamp send_time, const OrderOutput& order) override;
+  bool is_timer_saved(const TimerOutput& timer) const override { return prediction_.has_timer(timer); }
 
-  // Each exchange first runs on `predictor`, whose reports commit while the orders travel. Only the venue's own
-  // reports are delivered; those that differ from the prediction need another commit. Requires virtual time.
-  void set_predictor(VenueLink& predictor) { predictor_ = &predictor; }
+  // Each exchange first runs on `venue`, whose reports commit while the orders travel. Only the venue's own
+  // reports are delivered; those that differ from the saved ones need another commit. Requires virtual time.
+  void set_local_venue(VenueLink& venue) { local_venue_ = &venue; }
+  // The reports of the orders that `reader` predicts commit ahead of their steps. It may be null. Requires virtual
+  // time.
+  void set_prediction_reader(std::unique_ptr<PredictionReader> reader) { prediction_reader_ = std::move(reader); }
 
  protected:
   VenueClient(const SessionConfig& config, VenueLink& link);
@@ -39,6 +46,8 @@ class VenueClient : public SessionDriver {
 
   // Makes the pending step send the unanswered orders. Its reply adds the new reports to the session.
   void begin_exchange(Timestamp watermark, Duration forecast_duration = 0);
+  // Makes the pending step save the next predicted orders and have them matched. Returns false if none are due.
+  bool begin_prediction();
   void request_commit() { step_.needs_commit = true; }
   // Performs the pending step and those that follow from it.
   void complete_steps();
@@ -54,14 +63,18 @@ class VenueClient : public SessionDriver {
   void handle_reply(const ExchangeReply& reply);
   void handle_lost_session(const ExchangeRequest& request);
   void handle_commit();
-  void save_prediction(const ExchangeRequest& request);
+  void withdraw_prediction();
+  void set_request(Timestamp watermark, Duration forecast_duration, bool is_prediction_new = false);
+  void save_local_reports();
   bool save_reports(std::span<const Report> reports);
   std::size_t count_saved_reports(std::span<const Report> reports) const;
   void add_saved_report();
   void clear_saved_reports();
 
   VenueLink& link_;
-  VenueLink* predictor_ = nullptr;
+  VenueLink* local_venue_ = nullptr;
+  std::unique_ptr<PredictionReader> prediction_reader_;
+  PredictionTracker prediction_;
   SessionStep step_;
   std::optional<SessionEntry> uncommitted_checkpoint_;
 
@@ -72,7 +85,7 @@ class VenueClient : public SessionDriver {
   Timestamp forecast_end_time_ = 0;
 
   // Kept for their capacity.
-  std::vector<Report> predicted_reports_;
+  std::vector<Report> local_reports_;
   SessionEntry forecast_entry_ = SavedForecast{};
 };
 

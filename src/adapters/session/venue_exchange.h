@@ -2,7 +2,7 @@
 // come from and where match requests run.
 #pragma once
 
-#include "adapters/session/venue_link.h"
+#include "adapters/session/predicted_exchange.h"
 #include "runtime/listing_filter.h"
 #include "venue/session_venue.h"
 
@@ -33,6 +33,7 @@ class VenueExchange {
   std::vector<StartingPosition> starting_positions_;
   ListingFilter listing_filter_;
   std::optional<SessionVenue> venue_;
+  std::optional<PredictedExchange> predicted_exchange_;  // While it is present, venue_ is ahead of the session.
   ExchangeReply reply_;
 };
 

@@ -14,6 +14,12 @@ struct ExchangeRequest {
   // No later order arrives before this time. On the wall clock, the venue raises it to the current time.
   Timestamp watermark = 0;
   Duration forecast_duration = 0;
+  // If prediction_end_time is later than the watermark, the venue matches ahead to it. Later requests must then bring
+  // exactly predicted_orders before that time, or carry a checkpoint.
+  std::span<const TimedOrder> predicted_orders;
+  Timestamp prediction_end_time = 0;
+
+  bool has_prediction() const { return prediction_end_time > std::max<Timestamp>(watermark, 0); }
 };
 
 struct ExchangeReply {
@@ -23,6 +29,12 @@ struct ExchangeReply {
   SliceIndex slice_index = 0;
   Bytes state;  // Present if the exchange moved to another slice.
   ReportForecast forecast;
+  // For a request with a prediction: the reports that follow if it holds. A gateway does not send them.
+  std::span<const Report> predicted_reports;
+
+  std::span<const Report> get_expected_reports() const {
+    return predicted_reports.empty() ? forecast.reports : predicted_reports;
+  }
 };
 
 class VenueLink {

@@ -20,6 +20,9 @@ constexpr char kWatermarkTag = 'P';   // watermark, forecast_duration; ends a re
 constexpr char kForecastTag = 'F';    // A forecast report's OUCH message, in hexadecimal.
 constexpr char kNextReportTag = 'N';  // watermark, next_report_time, slice_index, digest, forecast end; ends a reply
 
+constexpr char kPredictionTag = 'E';      // prediction_end_time
+constexpr char kPredictedOrderTag = 'O';  // A predicted order's OUCH message, in hexadecimal.
+
 constexpr std::size_t kHexadecimalPartSize = 16 << 10;
 
 template <typename... Numbers>
@@ -108,13 +111,21 @@ void append_request(Bytes& output, const ExchangeRequest& request) {
   }
   Timestamp arrival_time = -1;
   Bytes message;
-  for (const TimedOrder& order : request.orders) {
-    if (std::exchange(arrival_time, order.arrival_time) != order.arrival_time)
-      append_numbers(output, kArrivalTag, arrival_time);
+  const auto encode_order = [&](const TimedOrder& order) {
+    if (order.arrival_time != arrival_time) append_numbers(output, kArrivalTag, order.arrival_time);
+    arrival_time = order.arrival_time;
     message.clear();
     ouch::append_order(message, order.message);
+  };
+  for (const TimedOrder& order : request.orders) {
+    encode_order(order);
     append_packet(output, PacketType::kUnsequencedData, message);
   }
+  for (const TimedOrder& order : request.predicted_orders) {
+    encode_order(order);
+    append_hexadecimal(output, kPredictedOrderTag, message);
+  }
+  if (request.has_prediction()) append_numbers(output, kPredictionTag, request.prediction_end_time);
   append_numbers(output, kWatermarkTag, request.watermark, request.forecast_duration);
 }
 
@@ -148,6 +159,12 @@ bool RequestParser::parse_packet(const soupbintcp::Packet& packet) {
   } else if (has_tag(packet, kWatermarkTag)) {
     parse_numbers(packet.payload, watermark, forecast_duration);
     return true;
+  } else if (has_tag(packet, kPredictedOrderTag)) {
+    Bytes message;
+    parse_hexadecimal(packet.payload, message);
+    predicted_orders.push_back({arrival_time, ouch::parse_order(message)});
+  } else if (has_tag(packet, kPredictionTag)) {
+    parse_numbers(packet.payload, prediction_end_time);
   }
   return false;
 }
@@ -155,6 +172,8 @@ bool RequestParser::parse_packet(const soupbintcp::Packet& packet) {
 void RequestParser::clear_request() {
   checkpoint.reset();
   orders.clear();
+  predicted_orders.clear();
+  prediction_end_time = 0;
 }
 
 bool ReplyParser::parse_packet(const soupbintcp::Packet& packet) {

@@ -28,10 +28,17 @@ struct RequestParser {
   Timestamp watermark = 0;
   Duration forecast_duration = 0;
   Timestamp arrival_time = 0;
+  std::vector<TimedOrder> predicted_orders;
+  Timestamp prediction_end_time = 0;
 
   bool parse_packet(const soupbintcp::Packet& packet);
   ExchangeRequest get_request() const {
-    return {checkpoint ? &*checkpoint : nullptr, orders, watermark, forecast_duration};
+    return {checkpoint ? &*checkpoint : nullptr,
+            orders,
+            watermark,
+            forecast_duration,
+            predicted_orders,
+            prediction_end_time};
   }
   void clear_request();
 };

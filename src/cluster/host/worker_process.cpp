@@ -5,7 +5,6 @@
 #include "adapters/checks/venue_audit.h"
 #include "adapters/drivers/order_loop.h"
 #include "adapters/drivers/replay_driver.h"
-#include "adapters/drivers/simulation.h"
 #include "adapters/drivers/wall_clock_loop.h"
 #include "adapters/session/local_venue.h"
 #include "adapters/session/remote_venue.h"
@@ -15,6 +14,7 @@
 #include "cluster/host/worker_pool.h"
 #include "cluster/host/worker_scheduler.h"
 #include "cluster/nodes/feed_network.h"
+#include "cluster/prediction/predictor.h"
 #include "feed/glimpse_client.h"
 #include "feed/journal_slice_source.h"
 #include "journal/relayed_store.h"
@@ -63,7 +63,10 @@ class Worker {
       ReplayDriver driver(store_, get_original_stream(), ReadMode::kFollowInBatches);
       run_session(setup, store_, slices_, driver, get_page().monitor);
     } else if (path_ == SessionPath::kSim) {
-      run_simulation(setup, store_, slices_, get_page().monitor);
+      LocalVenue venue(config, slices_);
+      OrderLoop loop(config, venue);
+      loop.set_prediction_reader(open_predictions());
+      run_session(setup, store_, slices_, loop, get_page().monitor);
     } else if (CheckWriter writer(store_, stream_); !writer.has_result()) {
       run_check(setup, writer);
     }
@@ -110,10 +113,23 @@ class Worker {
       run_session(setup, store_, journal_slices_, loop, get_page().monitor);
     } else {
       OrderLoop loop(launch_.config, venue);
-      LocalVenue predictor(launch_.config, slices_);
-      loop.set_predictor(predictor);
+      LocalVenue local_venue(launch_.config, slices_);
+      loop.set_local_venue(local_venue);
+      loop.set_prediction_reader(open_predictions());
       run_session(setup, store_, slices_, loop, get_page().monitor);
     }
+  }
+
+  // Returns null if the run predicts no orders.
+  std::unique_ptr<PredictionReader> open_predictions() {
+    std::unique_ptr<PredictionSource> source;
+    if (!launch_.shape.prediction_directory.empty()) {
+      source = open_prediction_stream(store_, stream_);
+    } else if (launch_.shape.has_predictors) {
+      source = start_predictor(
+          {launch_.config, path_, launch_.shape, launch_.key, launch_.builds_directory, launch_.host_index});
+    }
+    return source ? std::make_unique<PredictionReader>(launch_.config, slices_, std::move(source)) : nullptr;
   }
 
   std::string get_original_stream() const {

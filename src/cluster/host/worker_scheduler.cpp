@@ -12,7 +12,9 @@ constexpr Duration kMaxLaneStepDuration = 250 * kMicrosecond;
 }  // namespace
 
 void WorkerScheduler::update_schedule() {
-  static const Counter& step_count = get_counter("dependent_commits");
+  static const Counter& commit_count = get_counter("dependent_commits");
+  static const Counter& predicted_step_count = get_counter("predicted_steps");
+  const std::uint64_t step_count = commit_count + predicted_step_count;
   const Duration cpu_duration = get_thread_cpu_time() - last_cpu_time_;
   last_cpu_time_ += cpu_duration;
   recent_cpu_time_ = recent_cpu_time_ / 2 + static_cast<double>(cpu_duration);

@@ -2,6 +2,7 @@
 #include <condition_variable>
 
 #include "cluster/nodes/window_client.h"
+#include "cluster/prediction/prediction_import.h"
 #include "feed/sequencer.h"
 #include "spec/tape_identity.h"
 
@@ -44,6 +45,7 @@ void run_sequencer_node(NodeContext& context) {
     run_sequencer(*context.get_directory().open_journal(), config);
     context.update_status([](NodeStatus& status) { status.is_done = true; });
   });
+  if (!context.get_spec().cluster.prediction_directory.empty()) start_thread([&] { import_predictions(context); });
   context.set_ready();
   loop.run_forever();
 }

@@ -270,8 +270,8 @@ class Simulation {
       OrderLoop loop(config_, venue);
       LocalVenue predictor(config_, slices);
       WrongPredictor wrong_predictor(predictor, random_);
-      if (prediction == Prediction::kCorrect) loop.set_predictor(predictor);
-      if (prediction == Prediction::kSometimesWrong) loop.set_predictor(wrong_predictor);
+      if (prediction == Prediction::kCorrect) loop.set_local_venue(predictor);
+      if (prediction == Prediction::kSometimesWrong) loop.set_local_venue(wrong_predictor);
       return run_session(setup, faulty_store_, slices, loop, monitor_);
     });
   }
@@ -291,7 +291,7 @@ class Simulation {
       CrashingVenue venue(config_, slices);
       LocalVenue predictor(config_, slices);
       OrderLoop loop(config_, venue);
-      loop.set_predictor(predictor);
+      loop.set_local_venue(predictor);
       EXPECT_THROW(run_session(setup, store_, slices, loop, monitor_), SimulatedCrash);
       if (!venue.is_prediction_saved) return std::nullopt;
     }

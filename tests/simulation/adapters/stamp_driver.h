@@ -12,7 +12,7 @@ class StampDriver final : public SessionDriver {
   StampDriver(Timestamp start_time, Timestamp end_time) : last_stamp_{start_time}, end_time_(end_time) {}
 
   void attach_session(Session& session) override { session_ = &session; }
-  void handle_order(Timestamp /*send_time*/, const OrderMessage& /*message*/) override {}
+  void handle_order(Timestamp /*send_time*/, const OrderOutput& /*order*/) override {}
 
   void recover_entry(const SessionEntry& entry) override {
     if (const auto* stamp = std::get_if<DeliveryStamp>(&entry)) last_stamp_ = *stamp;

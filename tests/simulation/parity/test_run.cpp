@@ -168,12 +168,12 @@ class StampingDriver final : public SessionDriver {
   void recover_entry(const SessionEntry& entry) override { driver_.recover_entry(entry); }
   void drive_session() override { driver_.drive_session(); }
 
-  void handle_order(Timestamp send_time, const OrderMessage& message) override {
+  void handle_order(Timestamp send_time, const OrderOutput& order) override {
     const bool is_defective = plant_.defect == kEarlyArrivalStamp && order_count_ == plant_.ordinal;
     if (is_defective) log_defect_(session_->get_queue().get_input_count() - 1);
     arrival_time_ = timing_.get_arrival_time(order_count_++, send_time, arrival_time_);
     session_->add_entry(ArrivalStamp{is_defective ? send_time - 1 : arrival_time_});
-    driver_.handle_order(send_time, message);
+    driver_.handle_order(send_time, order);
   }
 
  private:

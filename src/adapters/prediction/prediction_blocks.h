@@ -1,0 +1,50 @@
+// The orders and timers of one run of a session, in the form in which they reach another run of it.
+#pragma once
+
+#include <functional>
+
+#include "journal/store.h"
+#include "runtime/session_entries.h"
+
+namespace lomond {
+
+struct PredictionBlock {
+  Timestamp end_time = 0;  // No order of a later block arrives before it.
+  std::vector<Output> outputs;
+};
+
+// Throws Error if `encoding` is damaged or has another format version.
+PredictionBlock decode_prediction_block(ByteSpan encoding);
+
+// Converts the records of a session stream to encoded blocks.
+class PredictionWriter {
+ public:
+  explicit PredictionWriter(std::function<void(ByteSpan)> write_block) : write_block_(std::move(write_block)) {}
+
+  // Takes each record after the header. Returns whether the session's venue has moved to another slice in it.
+  bool add_record(ByteSpan record);
+  // Writes the open block, even if it is not full.
+  void flush_block();
+
+ private:
+  std::function<void(ByteSpan)> write_block_;
+  Timestamp end_time_ = 0;
+  Bytes entries_;
+};
+
+class PredictionSource {
+ public:
+  virtual ~PredictionSource() = default;
+
+  // Returns false if read_block would wait for a predictor, which may be far behind.
+  virtual bool is_block_ready() { return true; }
+  // Returns the next encoded block, valid until the next call, or nullopt at the end. It may throw Error.
+  virtual std::optional<ByteSpan> read_block() = 0;
+};
+
+// Returns the name of the stream that holds the blocks for a session.
+std::string get_prediction_stream(const std::string& session_stream);
+// Follows that stream until its seal.
+std::unique_ptr<PredictionSource> open_prediction_stream(JournalStore& store, const std::string& session_stream);
+
+}  // namespace lomond

@@ -1,0 +1,40 @@
+// Cuts a source's orders and timers into the predictions that a session saves.
+#pragma once
+
+#include <deque>
+
+#include "adapters/prediction/prediction_blocks.h"
+#include "runtime/order_timing.h"
+
+namespace lomond {
+
+class PredictionReader {
+ public:
+  // A prediction has at most max_count orders, and as many timers.
+  PredictionReader(const SessionConfig& config, SliceSource& slices, std::unique_ptr<PredictionSource> source,
+                   std::size_t max_count = 4096);
+
+  // Returns what follows the orders of `position` within venue_slice, or nullopt if nothing is known to. `time` is the
+  // delivery time of the last input. Requires that all orders are answered.
+  std::optional<SavedPrediction> read_prediction(const VenueCheckpoint& position, SliceIndex venue_slice,
+                                                 Timestamp time);
+
+ private:
+  void read_block();
+  void drop_past_outputs(std::uint64_t order_count, Timestamp time);
+  Timestamp find_limit_time() const;
+
+  OrderTiming timing_;
+  SliceSource& slices_;
+  std::unique_ptr<PredictionSource> source_;
+  std::size_t max_count_;
+  std::deque<Output> orders_;
+  std::deque<Output> timers_;
+  std::uint64_t dropped_order_count_ = 0;
+  Timestamp known_end_time_;  // Every order that arrives earlier has been read.
+  Timestamp next_attempt_time_ = 0;
+  // After a restart of the worker, its predictor starts again at on_start. The session does not wait for that.
+  bool has_source_caught_up_ = false;
+};
+
+}  // namespace lomond

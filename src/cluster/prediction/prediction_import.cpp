@@ -1,0 +1,81 @@
+#include "cluster/prediction/prediction_import.h"
+
+#include "adapters/prediction/prediction_blocks.h"
+#include "base/parallel.h"
+#include "cluster/control/open_run.h"
+#include "runtime/session_reader.h"
+
+namespace lomond {
+namespace {
+
+// A session cannot start before its stream has. Short streams mostly wait for round trips, so few cores need as many.
+constexpr std::size_t kImportThreadCount = 16;
+
+class PredictionImporter {
+ public:
+  explicit PredictionImporter(NodeContext& context) : context_(context), spec_(context.get_spec()) {
+    run_or_warn([this] { earlier_run_ = open_run(spec_.cluster.prediction_directory); });
+  }
+
+  std::size_t get_session_count() const { return 2 * spec_.strategies.size(); }
+
+  // Several threads may call it, and share the sessions.
+  void import_sessions() {
+    const auto journal = context_.get_directory().open_journal();
+    std::unique_ptr<JournalStore> earlier_journal;
+    if (earlier_run_) run_or_warn([&] { earlier_journal = earlier_run_->open_store(); });
+    for (std::size_t index = next_index_++; index < get_session_count(); index = next_index_++) {
+      const std::string& name = spec_.strategies[index / 2].sim.strategy.name;
+      const std::string stream = get_session_stream(index % 2 == 0 ? "live" : "sim", name);
+      const auto sink = journal->open_sink(get_prediction_stream(stream), StreamClass::kBulk);
+      if (earlier_journal && !sink->is_sealed()) {
+        const bool is_backtest = earlier_run_->get_record().kind == RunKind::kBacktest;
+        run_or_warn(
+            [&] { copy_orders(*earlier_journal, is_backtest ? get_session_stream("sim", name) : stream, *sink); });
+      }
+      sink->seal_stream();
+    }
+  }
+
+ private:
+  static void copy_orders(JournalStore& earlier_journal, const std::string& stream, RecordSink& sink) {
+    const std::uint64_t saved_count = sink.get_record_count();
+    std::uint64_t block_count = 0;
+    PredictionWriter writer([&](ByteSpan block) {
+      if (++block_count > saved_count) sink.append_record(block);
+    });
+    const auto source = earlier_journal.open_source(stream, 1, ReadMode::kCommitted);
+    while (const auto record = source->read_record()) writer.add_record(*record);
+    writer.flush_block();
+  }
+
+  void run_or_warn(const std::function<void()>& operation) {
+    try {
+      operation();
+    } catch (const std::exception& error) {
+      std::call_once(warning_flag_, [&] {
+        context_.update_status([&](NodeStatus& status) {
+          status.warnings.push_back(fmt::format("--predict-from {} lacks orders, which costs only time: {}",
+                                                spec_.cluster.prediction_directory, error.what()));
+        });
+      });
+    }
+  }
+
+  NodeContext& context_;
+  const RunSpec& spec_;
+  std::once_flag warning_flag_;
+  std::optional<RunArchive> earlier_run_;
+  std::atomic<std::size_t> next_index_ = 0;
+};
+
+}  // namespace
+
+void import_predictions(NodeContext& context) {
+  set_thread_class(ThreadClass::kNormal);
+  PredictionImporter importer(context);
+  const std::size_t thread_count = std::min(kImportThreadCount, importer.get_session_count());
+  run_in_parallel(thread_count, thread_count, [&](std::size_t) { importer.import_sessions(); });
+}
+
+}  // namespace lomond
