@@ -60,7 +60,8 @@ def check_saved_session(rows: list[Row], saved: SavedSession, has_stamps: bool,
             is_saved = not has_stamps or row.key >> 16 < saved.delivery_stamps.get(row.time, 0)
             max_feed_count = next(callback_indices, NO_LIMIT)
         elif isinstance(row, Timer):
-            is_saved = (saved.timers.get(row.timer_id) == timers[row.timer_id]
+            is_predicted = (row.timer_id, *timers[row.timer_id]) in saved.predicted_timers
+            is_saved = ((is_predicted or saved.timers.get(row.timer_id) == timers[row.timer_id])
                         and (not has_stamps or row.time in saved.delivery_stamps))
         elif isinstance(row, Report):
             report = next(saved_reports, None)

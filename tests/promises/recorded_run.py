@@ -20,6 +20,8 @@ class RecordedRun(Cluster):
 
     def __init__(self, directory: Path, tape: Tape, scenario: Scenario, planted_bug: str = "",
                  program: Path = PROGRAM) -> None:
+        if scenario.prediction_directory:
+            self.launcher_arguments = ["--predict-from", scenario.prediction_directory]
         super().__init__(directory, scenario.format_spec(tape.path, PLUGIN), planted_bug, program)
         self.tape = tape
         self.scenario = scenario

@@ -75,6 +75,7 @@ class Scenario:
     events: list[Settings] = field(default_factory=list)
     random_event_count: int = 0
     strategies: list[Strategy] = field(default_factory=STRATEGIES.copy)
+    prediction_directory: Path | None = None
 
     def format_spec(self, tape: Path, plugin: Path) -> str:
         # Never fires. It selects storage that drops unflushed writes, so that every SIGKILL is a power loss.

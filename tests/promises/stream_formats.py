@@ -7,9 +7,12 @@ from typing import NamedTuple
 from promises.encoding import Decoder, hash_bytes
 
 (FRONTIER, OUTPUT, REPORT_INPUT, INHERITED_TIMER, DELIVERY_STAMP, ARRIVAL_STAMP, MARK, VENUE_CHECKPOINT,
- REPLAY_POSITION, POSITIONAL_SESSION_END, CLIENT_TOKEN, FRONTIER_DIGEST, SAVED_FORECAST, SESSION_END) = range(14)
+ REPLAY_POSITION, POSITIONAL_SESSION_END, CLIENT_TOKEN, FRONTIER_DIGEST, SAVED_FORECAST, SESSION_END,
+ SAVED_PREDICTION) = range(15)
 ORDER_COMMAND, TIMER_COMMAND, SIGNAL_COMMAND = range(3)
 CHUNK_INFO_LAYOUT = "uuuuu"
+ORDER_LAYOUT = "u1uu81uuu1"
+TIMER_LAYOUT = "uss1"
 TAPE_HASH_TAG = 9
 
 
@@ -30,6 +33,8 @@ class SavedReport(NamedTuple):
 class SavedSession:
     reports: list[SavedReport] = field(default_factory=list)
     timers: dict[int, tuple[int, int]] = field(default_factory=dict)  # Deadline and period by timer id.
+    predicted_timers: set[tuple[int, int, int]] = field(default_factory=set)  # Timer id, deadline and period.
+    order_count: int = 0
     delivery_stamps: dict[int, int] = field(default_factory=dict)  # The end of the feed by delivery time.
     frontiers: dict[int, int] = field(default_factory=dict)  # The inputs delivered before each record, by its index.
 
@@ -46,19 +51,30 @@ def read_run_record(output_directory: Path) -> dict[int, list[int | bytes]]:
     return decoder.read_message()
 
 
-def read_output(decoder: Decoder, session: SavedSession) -> int:
-    """Returns the type of the command."""
+def read_output(decoder: Decoder, session: SavedSession) -> list[int] | None:
+    """Returns the fields of an order, and None for another command."""
     _input_count, _time, command = decoder.read_fields("usu")
     if command == ORDER_COMMAND:
-        decoder.read_fields("u1uu81uuu1")
-    elif command == SIGNAL_COMMAND:
+        session.order_count += 1
+        return decoder.read_fields(ORDER_LAYOUT)
+    if command == SIGNAL_COMMAND:
         decoder.read_string()
         decoder.read_unsigned()
     else:
-        timer_id, deadline, period, is_cancel = decoder.read_fields("uss1")
+        timer_id, deadline, period, is_cancel = decoder.read_fields(TIMER_LAYOUT)
         if not is_cancel:
             session.timers[timer_id] = deadline, period
-    return command
+    return None
+
+
+def read_prediction(decoder: Decoder, session: SavedSession) -> list[list[int]]:
+    """Returns the fields of the predicted orders."""
+    order_count, _end_time = decoder.read_fields("us")
+    assert order_count == session.order_count
+    orders = [order for _arrival_time, *order in decoder.read_vector("s" + ORDER_LAYOUT)]
+    for timer_id, deadline, period, _is_cancel in decoder.read_vector(TIMER_LAYOUT):
+        session.predicted_timers.add((timer_id, deadline, period))
+    return orders
 
 
 def read_report(decoder: Decoder, record_index: int) -> SavedReport:
@@ -80,13 +96,19 @@ def decode_session(records: list[bytes]) -> SavedSession:
     """Decodes a `live` or `sim` stream. Its reports end with those of a forecast that is still valid."""
     session = SavedSession()
     forecast: list[SavedReport] = []
+    predicted_orders: list[list[int]] = []
     for record_index, decoder in enumerate(map(Decoder, records[1:]), 1):
         while not decoder.is_at_end():
             if (entry := decoder.read_unsigned()) in (POSITIONAL_SESSION_END, SESSION_END):
                 return session
             if entry == OUTPUT:
-                if read_output(decoder, session) == ORDER_COMMAND:
-                    forecast = []
+                order = read_output(decoder, session)
+                if order in predicted_orders[:1]:
+                    predicted_orders.pop(0)
+                elif order:
+                    forecast, predicted_orders = [], []
+            elif entry == SAVED_PREDICTION:
+                forecast, predicted_orders = [], read_prediction(decoder, session)
             elif entry == REPORT_INPUT:
                 report = read_report(decoder, record_index)
                 if not forecast or forecast[0][:-1] != report[:-1]:

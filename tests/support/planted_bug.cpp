@@ -15,7 +15,7 @@ bool is_strategy_process() {
   std::ifstream command_line("/proc/self/cmdline");
   std::string subcommand;
   for (int index = 0; index < 2; ++index) std::getline(command_line, subcommand, '\0');
-  return subcommand == "internal-worker" || subcommand == "internal-backtest";
+  return subcommand == "internal-worker" || subcommand == "internal-backtest" || subcommand == "internal-predictor";
 }
 
 bool is_live_worker() {

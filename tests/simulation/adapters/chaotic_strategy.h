@@ -14,6 +14,7 @@ class ChaoticStrategy final : public Strategy {
   struct InputObserver {
     std::function<void(std::uint64_t report_index, const OrderEvent& event, Timestamp clock_time)> on_report;
     std::function<void(TimerId timer_id)> on_timer;
+    std::function<void(TimerId timer_id, Timestamp deadline, Duration period)> on_set_timer;
   };
 
   explicit ChaoticStrategy(InputObserver observer) : observer_(std::move(observer)) {}
@@ -58,7 +59,9 @@ class ChaoticStrategy final : public Strategy {
     const auto delay = static_cast<Duration>(random.draw_below(4)) * kMillisecond;
     const auto orders = context.get_open_orders(instrument_id);
     if (action == 0) {
-      context.set_timer(context.get_time() + delay, random.draw_boolean(0.3) ? delay : 0);
+      const Timestamp deadline = context.get_time() + delay;
+      const Duration period = random.draw_boolean(0.3) ? delay : 0;
+      observer_.on_set_timer(context.set_timer(deadline, period), deadline, period);
     } else if (action <= 2 || orders.empty()) {
       const Side side = random.draw_boolean(0.5) ? Side::kBuy : Side::kSell;
       const TimeInForce time_in_force = std::array{kImmediateOrCancel, 1U, kDay, kSystemHours}[random.draw_below(4)];

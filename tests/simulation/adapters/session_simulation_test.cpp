@@ -3,15 +3,14 @@
 
 #include "adapters/drivers/order_loop.h"
 #include "adapters/drivers/replay_driver.h"
-#include "adapters/session/local_venue.h"
-#include "adapters/session/watermark_protocol.h"
-#include "base/counters.h"
 #include "feed/journal_slice_source.h"
 #include "feed/sequencer.h"
 #include "io/process.h"
 #include "journal/memory_store.h"
 #include "tape/generator/tape_generator.h"
+#include "tests/simulation/adapters/altered_predictions.h"
 #include "tests/simulation/adapters/chaotic_strategy.h"
+#include "tests/simulation/adapters/faulty_venues.h"
 #include "tests/simulation/adapters/stamp_driver.h"
 #include "tests/support/seeds.h"
 
@@ -20,202 +19,7 @@ namespace {
 
 constexpr Timestamp kOpeningTime = 34'200 * kSecond;
 
-struct SimulatedCrash {};
-
-// Crashes before or after any write, and tracks which inputs of the stream "faulty" are committed.
-class CrashingStore final : public JournalStore {
- public:
-  CrashingStore(JournalStore& store, Random& random) : store_(store), random_(random) {}
-
-  std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t index, ReadMode mode) override {
-    return store_.open_source(stream, index, mode);
-  }
-  std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) override {
-    return std::make_unique<Sink>(*this, store_.open_sink(stream, stream_class), stream);
-  }
-
-  bool is_report_saved(std::uint64_t index, const OrderEvent& event, Timestamp delivery_time) const {
-    if (index >= reports_.size() + forecast_.size()) return false;
-    const ReportInput& saved = index < reports_.size() ? reports_[index] : forecast_[index - reports_.size()];
-    return saved.client_order_id == event.client_order_id && saved.report.timestamp == event.exchange_timestamp &&
-           saved.report.code == event.code && saved.get_delivery_time() == delivery_time;
-  }
-  bool is_timer_saved(TimerId timer_id) const { return timer_id <= last_timer_id_; }
-
-  double crash_probability = 0;
-
- private:
-  class Sink final : public RecordSink {
-   public:
-    Sink(CrashingStore& store, std::unique_ptr<RecordSink> sink, const std::string& stream)
-        : store_(store),
-          sink_(std::move(sink)),
-          is_tracked_(stream == "faulty"),
-          holds_checkpoints_(stream.starts_with("checkpoint/")) {}
-
-    void append_record(ByteSpan record) override {
-      if (is_tracked_ && get_record_count() > 0) append_bytes(uncommitted_, record);
-      sink_->append_record(record);
-      // A session never waits for its checkpoints, but replicas commit them anyway. A crash loses every other one.
-      if (holds_checkpoints_ && get_record_count() % 2 == 1) sink_->wait_for_commit();
-      if (!store_.random_.draw_boolean(store_.crash_probability)) return;
-      // An unacknowledged record may or may not survive.
-      if (store_.random_.draw_boolean(0.5)) wait_for_commit();
-      throw SimulatedCrash{};
-    }
-
-    void wait_for_commit() override {
-      sink_->wait_for_commit();
-      SessionEntry entry;
-      for (Decoder decoder(uncommitted_); !decoder.is_at_end();) {
-        decode_session_entry(decoder, entry);
-        const auto* output = std::get_if<Output>(&entry);
-        const auto* timer = output != nullptr ? std::get_if<TimerOutput>(&output->command) : nullptr;
-        store_.last_timer_id_ = std::max(store_.last_timer_id_, timer != nullptr ? timer->timer_id : 0);
-        if (output != nullptr && std::holds_alternative<OrderOutput>(output->command)) store_.forecast_.clear();
-        track_reports(entry);
-      }
-      uncommitted_.clear();
-    }
-
-    void seal_stream() override { sink_->seal_stream(); }
-    std::uint64_t get_record_count() const override { return sink_->get_record_count(); }
-    bool is_sealed() const override { return sink_->is_sealed(); }
-
-   private:
-    void track_reports(const SessionEntry& entry) {
-      auto& forecast = store_.forecast_;
-      if (const auto* saved = std::get_if<SavedForecast>(&entry)) {
-        EXPECT_EQ(saved->report_count, store_.reports_.size());
-        forecast.assign(saved->reports.begin(), saved->reports.end());
-      } else if (const auto* report = std::get_if<ReportInput>(&entry)) {
-        store_.reports_.push_back(*report);
-        if (forecast.empty() || forecast.front() != *report) return forecast.clear();
-        forecast.pop_front();
-        ++get_counter("forecast_reports_confirmed");
-      }
-    }
-
-    CrashingStore& store_;
-    std::unique_ptr<RecordSink> sink_;
-    bool is_tracked_;
-    bool holds_checkpoints_;
-    Bytes uncommitted_;
-  };
-
-  JournalStore& store_;
-  Random& random_;
-  std::vector<ReportInput> reports_;
-  std::deque<ReportInput> forecast_;  // Follows reports_.
-  TimerId last_timer_id_ = 0;
-};
-
-// Passes exchanges through their wire form, and sometimes loses the reply.
-class UnreliableVenue final : public VenueLink {
- public:
-  UnreliableVenue(const SessionConfig& config, SliceSource& slices, Random& random)
-      : venue_(config, slices), random_(random) {}
-
-  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
-    RequestParser received;
-    append_request(wire_, request);
-    parse_wire(received);
-    const ExchangeReply& reply = *venue_.exchange_orders(received.get_request());
-    if (random_.draw_boolean(0.02)) return nullptr;
-    reply_.clear_reply();
-    append_reply(wire_, reply, digest_reply(digest_orders(received.orders), reply));
-    parse_wire(reply_);
-    EXPECT_TRUE(reply_.matches_request(request));
-    return &reply_.reply;
-  }
-
- private:
-  void parse_wire(auto& parser) {
-    for (ByteSpan input = wire_; !parser.parse_packet(soupbintcp::take_packet(input).value());) {
-    }
-    wire_.clear();
-  }
-
-  LocalVenue venue_;
-  Random& random_;
-  Bytes wire_;
-  ReplyParser reply_;
-};
-
-// Forecasts other prices than it reports later.
-class WrongForecastVenue final : public VenueLink {
- public:
-  WrongForecastVenue(const SessionConfig& config, SliceSource& slices) : venue_(config, slices) {}
-
-  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
-    reply_ = *venue_.exchange_orders(request);
-    for (Report& report : reply_.forecast.reports) report.price += kCent;
-    return &reply_;
-  }
-
- private:
-  LocalVenue venue_;
-  ExchangeReply reply_;
-};
-
 enum class Prediction : std::uint8_t { kNone, kCorrect, kSometimesWrong };
-
-// Changes, drops or repeats a report in some of its replies.
-class WrongPredictor final : public VenueLink {
- public:
-  WrongPredictor(VenueLink& venue, Random& random) : venue_(venue), random_(random) {}
-
-  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
-    reply_ = *venue_.exchange_orders(request);
-    std::vector<Report>& reports = random_.draw_boolean(0.5) ? reply_.reports : reply_.forecast.reports;
-    if (reports.empty()) return &reply_;
-    const std::uint64_t defect_index = random_.draw_below(10);
-    if (defect_index == 0) reports.back().price += kCent;
-    if (defect_index == 1) reports.pop_back();
-    if (defect_index == 2) reports.push_back(reports.back());
-    return &reply_;
-  }
-
- private:
-  VenueLink& venue_;
-  Random& random_;
-  ExchangeReply reply_;
-};
-
-// Answers each order a nanosecond later than the venue that an earlier worker used.
-class ChangedVenue final : public VenueLink {
- public:
-  ChangedVenue(const SessionConfig& config, SliceSource& slices) : venue_(config, slices) {}
-
-  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
-    reply_ = *venue_.exchange_orders(request);
-    for (Report& report : reply_.reports) report.timestamp += report.type == ReportType::kSystem ? 0 : 1;
-    return &reply_;
-  }
-
- private:
-  LocalVenue venue_;
-  ExchangeReply reply_;
-};
-
-// Crashes after the prediction of the first orders has committed, when their reports could have been delivered.
-class CrashingVenue final : public VenueLink {
- public:
-  CrashingVenue(const SessionConfig& config, SliceSource& slices) : venue_(config, slices) {}
-
-  void start_exchange(const ExchangeRequest& /*request*/) override { commit_count_ = get_counter("dependent_commits"); }
-  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
-    if (request.orders.empty()) return venue_.exchange_orders(request);
-    is_prediction_saved = get_counter("dependent_commits") > commit_count_;
-    throw SimulatedCrash{};
-  }
-
-  bool is_prediction_saved = false;
-
- private:
-  LocalVenue venue_;
-  std::uint64_t commit_count_ = 0;
-};
 
 SessionConfig draw_config(Random& random) {
   const auto draw_delay = [&](Duration maximum) {
@@ -239,7 +43,7 @@ SessionConfig draw_config(Random& random) {
 
 class Simulation {
  public:
-  explicit Simulation(std::uint64_t seed)
+  explicit Simulation(std::uint64_t seed, std::uint32_t min_slice_messages = 20)
       : random_(seed), config_(draw_config(random_)), faulty_store_(store_, random_) {
     const FileDescriptor tape = create_memory_file(0);
     generate_tape({2000, 3, seed, 2 * kSecond}, TapeCompression::kNone, 1,
@@ -247,7 +51,7 @@ class Simulation {
     const Path path = fmt::format("/proc/self/fd/{}", tape.get());
     run_sequencer(reference_store_, {.tape_path = path, .compression = ChunkCompression::kNone});
     run_sequencer(store_, {.tape_path = path,
-                           .slice_messages = static_cast<std::uint32_t>(20 + random_.draw_below(300)),
+                           .slice_messages = static_cast<std::uint32_t>(min_slice_messages + random_.draw_below(300)),
                            .checkpoint_slices = 4,
                            .compression = ChunkCompression::kNone});
   }
@@ -276,6 +80,30 @@ class Simulation {
     });
   }
 
+  // Returns the orders of the reference run. The defect is in the first, the last or a random one of order_count.
+  std::unique_ptr<PredictionSource> predict_orders(PredictionDefect defect, std::uint64_t order_count = 1) {
+    const std::array<std::uint64_t, 3> indices{0, order_count - 1, random_.draw_below(order_count)};
+    return std::make_unique<AlteredPredictions>(*reference_store_.open_source("reference", 1, ReadMode::kCommitted),
+                                                defect, indices[random_.draw_below(3)], random_);
+  }
+
+  // Each worker gets a new source.
+  SessionEnd run_with_predicted_orders(bool is_live, double crash_probability,
+                                       const std::function<std::unique_ptr<PredictionSource>()>& open_source) {
+    const SessionSetup setup = make_setup("faulty");
+    const std::size_t max_count =
+        crash_probability > 0 && random_.draw_boolean(0.5) ? 1 + random_.draw_below(20) : 4096;
+    return retry_after_crashes(crash_probability, [&](SliceSource& slices) {
+      UnreliableVenue gateway(config_, slices, random_);
+      LocalVenue local_venue(config_, slices);
+      RandomCrashVenue venue(is_live ? static_cast<VenueLink&>(gateway) : local_venue, random_, crash_probability / 5);
+      OrderLoop loop(config_, venue);
+      if (is_live) loop.set_local_venue(local_venue);
+      loop.set_prediction_reader(std::make_unique<PredictionReader>(config_, slices, open_source(), max_count));
+      return run_session(setup, faulty_store_, slices, loop, monitor_);
+    });
+  }
+
   SessionEnd run_with_wrong_forecasts() {
     JournalSliceSource slices(store_, ReadMode::kCommitted, config_.strategy.symbols, true);
     WrongForecastVenue venue(config_, slices);
@@ -284,7 +112,7 @@ class Simulation {
   }
 
   // Returns nullopt if the first orders had no prediction.
-  std::optional<SessionEnd> recover_with_changed_venue() {
+  std::optional<SessionEnd> recover_with_changed_venue(bool has_predicted_orders) {
     const SessionSetup setup = make_setup("changed_venue");
     {
       JournalSliceSource slices(store_, ReadMode::kCommitted, config_.strategy.symbols, true);
@@ -292,6 +120,11 @@ class Simulation {
       LocalVenue predictor(config_, slices);
       OrderLoop loop(config_, venue);
       loop.set_local_venue(predictor);
+      if (has_predicted_orders) {
+        run_reference();
+        loop.set_prediction_reader(
+            std::make_unique<PredictionReader>(config_, slices, predict_orders(PredictionDefect::kNone)));
+      }
       EXPECT_THROW(run_session(setup, store_, slices, loop, monitor_), SimulatedCrash);
       if (!venue.is_prediction_saved) return std::nullopt;
     }
@@ -331,7 +164,8 @@ class Simulation {
         [=, this](std::uint64_t index, const OrderEvent& event, Timestamp clock_time) {
           count_input(faulty_store_.is_report_saved(index, event, clock_time - config_.environment.clock_offset));
         },
-        [=, this](TimerId timer_id) { count_input(faulty_store_.is_timer_saved(timer_id)); }};
+        [=, this](TimerId timer_id) { count_input(faulty_store_.is_timer_saved(timers_.at(timer_id))); },
+        [this](TimerId id, Timestamp deadline, Duration period) { timers_[id] = {id, deadline, period}; }};
     return {.header = {config_},
             .stream = stream,
             .create_strategy = [observer] { return std::make_unique<ChaoticStrategy>(observer); },
@@ -355,6 +189,7 @@ class Simulation {
   MemoryStore store_;
   CrashingStore faulty_store_;
   CallMonitor monitor_;
+  std::map<TimerId, TimerOutput> timers_;
 };
 
 std::string describe_result(const SessionEnd& end) {
@@ -409,16 +244,73 @@ TEST(SessionSimulation, DetectsDeliveryFromAnUnsavedPrediction) {
 }
 
 TEST(SessionSimulation, RecoveryHaltsIfTheVenueContradictsASavedPrediction) {
-  int recovery_count = 0;
-  for (std::uint64_t seed = 0; seed < 10; ++seed) {
-    const std::optional<SessionEnd> end = Simulation(seed).recover_with_changed_venue();
-    if (!end) continue;
-    ++recovery_count;
-    ASSERT_TRUE(end->halt) << "seed=" << seed;
-    EXPECT_EQ(end->halt->cause, HaltCause::kVenue);
-    EXPECT_NE(end->halt->reason.find("saved report"), std::string::npos) << end->halt->reason;
+  for (const bool has_predicted_orders : {false, true}) {
+    int recovery_count = 0;
+    for (std::uint64_t seed = 0; seed < 10; ++seed) {
+      const std::optional<SessionEnd> end = Simulation(seed).recover_with_changed_venue(has_predicted_orders);
+      if (!end) continue;
+      ++recovery_count;
+      ASSERT_TRUE(end->halt) << "seed=" << seed;
+      EXPECT_EQ(end->halt->cause, HaltCause::kVenue);
+      EXPECT_NE(end->halt->reason.find("saved report"), std::string::npos) << end->halt->reason;
+    }
+    EXPECT_GT(recovery_count, 0);
   }
-  EXPECT_GT(recovery_count, 0);
+}
+
+TEST(SessionSimulation, PredictedOrdersChangeNoInputOrOutput) {
+  constexpr auto kDefectCount = static_cast<std::uint64_t>(PredictionDefect::kCount);
+  Simulation other_tape(UINT32_MAX);
+  other_tape.run_reference();
+  for (const std::uint64_t seed : get_test_seeds(104)) {
+    SCOPED_TRACE(fmt::format("reproduce with LOMOND_FIRST_SEED={} LOMOND_SEED_COUNT=1", seed));
+    const auto defect = static_cast<PredictionDefect>(seed / 2 % (kDefectCount + 1));
+    Simulation simulation(seed);
+    const SessionEnd expected = simulation.run_reference();
+    const std::uint64_t failure_count = get_counter("failed_predictions");
+    const SessionEnd actual = simulation.run_with_predicted_orders(seed % 2 == 1, 0.05, [&] {
+      if (defect == PredictionDefect::kCount) return other_tape.predict_orders(PredictionDefect::kNone);
+      return simulation.predict_orders(defect, expected.totals.order_messages);
+    });
+    ASSERT_EQ(describe_result(actual), describe_result(expected));
+    ASSERT_EQ(describe_result(simulation.replay_with_faults()), describe_result(expected));
+    ASSERT_EQ(simulation.unsaved_input_count, 0);
+    if (defect <= PredictionDefect::kTimerDeadlines) {
+      ASSERT_EQ(get_counter("failed_predictions"), failure_count);
+    }
+  }
+  for (const char* branch : {"predicted_steps", "failed_predictions", "predictions_restored"}) {
+    fmt::print("{}: {}\n", branch, get_counter(branch).load());
+    EXPECT_GT(get_counter(branch), 0U);
+  }
+}
+
+TEST(SessionSimulation, CorrectlyPredictedStepsNeedNoCommit) {
+  const Counter& commit_count = get_counter("dependent_commits");
+  const Counter& step_count = get_counter("predicted_steps");
+  for (const bool is_live : {false, true}) {
+    const std::uint64_t first_commit_count = commit_count;
+    const std::uint64_t first_step_count = step_count;
+    for (std::uint64_t seed = 0; seed < 5; ++seed) {
+      Simulation simulation(seed, 1000);
+      simulation.run_reference();
+      simulation.run_with_predicted_orders(is_live, 0,
+                                           [&] { return simulation.predict_orders(PredictionDefect::kNone); });
+    }
+    EXPECT_LT(10 * (commit_count - first_commit_count), step_count - first_step_count) << "is_live=" << is_live;
+  }
+}
+
+TEST(SessionSimulation, DetectsDeliveryOfUnsavedReportsOfPredictedOrders) {
+  setenv("LOMOND_PLANTED_BUG", "unsaved_prediction", 1);
+  for (const bool is_live : {false, true}) {
+    Simulation simulation(1);
+    simulation.run_reference();
+    simulation.run_with_predicted_orders(is_live, 0,
+                                         [&] { return simulation.predict_orders(PredictionDefect::kNone); });
+    EXPECT_GT(simulation.unsaved_input_count, 0) << "is_live=" << is_live;
+  }
+  unsetenv("LOMOND_PLANTED_BUG");
 }
 
 TEST(SessionSimulation, CheckpointsKeepDeliveryStamps) {

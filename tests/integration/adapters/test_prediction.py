@@ -1,0 +1,155 @@
+"""--predict-from and cluster.predictor change the number of commits, and no result."""
+
+import shutil
+
+import pytest
+from harness import (NOISY_ENVIRONMENT, digest_exports, generate_tape, read_status, read_summary, read_verdicts,
+                     run_program, run_spec, write_spec)
+
+PREDICTOR = "cluster.predictor = true\n"
+SETTINGS = "cluster.slice_messages = 4000\n" + NOISY_ENVIRONMENT + '[environment.sim]\nreport_delay = "4ms"\n'
+QUOTER = """[[strategy]]
+name = "quoter"
+type = "market_maker"
+symbols = ["S0001", "S0002"]
+parameters = { timer_period = "20ms", requote_interval = "20ms", refresh_quotes = true, use_one_shot_timers = true }
+"""
+SPEC = SETTINGS + QUOTER
+ORDER_COUNT = 100
+# The index of the order that the later build changes, by strategy name.
+CHANGED_ORDER_INDICES = {"first": 0, "middle": ORDER_COUNT // 2, "last": ORDER_COUNT - 1, "none": ORDER_COUNT}
+BUYER = f"""
+import lomond
+
+
+class Buyer(lomond.Strategy):
+    update_count = 0
+
+    def on_book_update(self, context, event):
+        order_index, remainder = divmod(self.update_count, 20)
+        self.update_count += 1
+        if remainder == 19 and order_index < {ORDER_COUNT}:
+            quantity = 200 if order_index == CHANGED_ORDER_INDEX else 100
+            context.submit_order(event.instrument_id, lomond.Side.BUY, event.bid_price, quantity)
+"""
+
+
+@pytest.fixture(scope="module")
+def tape(tmp_path_factory):
+    return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 20_000, 6)
+
+
+@pytest.fixture(scope="module")
+def plain_run(tmp_path_factory, tape):
+    return run_spec(tmp_path_factory.mktemp("plain"), tape, SPEC)
+
+
+def read_results(run):
+    """Returns the exports, totals and verdicts, without the annotations of physical events."""
+    strategies = read_summary(run)["strategies"]
+    for strategy in strategies:
+        (strategy["sim_vs_live"]["first_divergence"] or {}).pop("annotations", None)
+    return strategies, [digest_exports(run, path) for path in ("sim", "live", "replay")]
+
+
+def read_session_counter(run, stream, name):
+    return read_status(run)["sessions"][stream].get(name, 0)
+
+
+@pytest.mark.parametrize("has_predictor", [False, True])
+def test_correct_prediction_removes_the_commits_of_steps(tmp_path, tape, plain_run, has_predictor):
+    arguments = [PREDICTOR + SPEC] if has_predictor else [SPEC, "--predict-from", plain_run]
+    run = run_spec(tmp_path, tape, *arguments)
+    assert read_results(run) == read_results(plain_run)
+    for stream in ("sim/quoter", "live/quoter"):
+        assert read_session_counter(run, stream, "failed_predictions") == 0
+        commit_counts = [read_session_counter(directory, stream, "dependent_commits") for directory in (run, plain_run)]
+        assert 10 * commit_counts[0] < commit_counts[1]
+    step_count = read_session_counter(run, "live/quoter", "predicted_steps")
+    assert read_session_counter(run, "live/quoter", "venue_exchanges") > step_count > 100
+    run_program("verify", run)
+
+
+def test_backtest_predicts_the_path_with_its_environment(tmp_path, tape, plain_run):
+    backtest = run_spec(tmp_path, tape, SPEC, name="backtest", command="backtest")
+    run = run_spec(tmp_path, tape, SPEC, "--predict-from", backtest)
+    assert read_results(run) == read_results(plain_run)
+    assert [read_session_counter(run, f"{path}/quoter", "failed_predictions") for path in ("sim", "live")] == [0, 1]
+    assert read_session_counter(run, "sim/quoter", "predicted_steps") > 100
+
+
+def test_other_build_that_changes_the_first_a_middle_the_last_or_no_order(tmp_path, tape):
+    def run_build(run_name, changed_order_indices, *arguments):
+        text = SETTINGS
+        for name, index in changed_order_indices.items():
+            (tmp_path / f"{name}.py").write_text(BUYER.replace("CHANGED_ORDER_INDEX", str(index)))
+            text += f'[[strategy]]\nname = "{name}"\npython = "{name}.py"\nsymbols = ["S0001"]\n'
+        return run_spec(tmp_path, tape, text, *arguments, name=run_name)
+
+    earlier_run = run_build("earlier", dict.fromkeys(CHANGED_ORDER_INDICES, -1))
+    strategies = CHANGED_ORDER_INDICES | {"added": 0}
+    run = run_build("predicted", strategies, "--predict-from", earlier_run)
+    assert read_results(run) == read_results(run_build("plain", strategies))
+    for path in ("sim", "live"):
+        failure_counts, step_counts = ([read_session_counter(run, f"{path}/{name}", counter) for name in strategies]
+                                       for counter in ("failed_predictions", "predicted_steps"))
+        assert failure_counts == [1, 1, 1, 0, 0]
+        assert step_counts[4] <= step_counts[0] < step_counts[1] < step_counts[2] < step_counts[3]
+
+
+def test_prediction_from_another_tape(tmp_path, tape, plain_run):
+    other_run = run_spec(tmp_path, generate_tape(tmp_path / "other.itch", 20_000, 6, seed=2), SPEC, name="other")
+    run = run_spec(tmp_path, tape, SPEC, "--predict-from", other_run)
+    assert read_results(run) == read_results(plain_run)
+    assert read_summary(run)["counters"]["failed_predictions"] == 2
+
+
+def corrupt_file(path):
+    content = bytearray(path.read_bytes())
+    for offset in range(len(content.rstrip(b"\0")) // 2, len(content), 61):
+        content[offset] ^= 0x10
+    path.write_bytes(content)
+
+
+@pytest.mark.parametrize("pattern, damage", [
+    ("journal/*/*", corrupt_file), ("journal", shutil.rmtree), ("run.bin", corrupt_file)])
+def test_damaged_run_gives_a_warning(tmp_path, tape, plain_run, pattern, damage):
+    damaged_run = shutil.copytree(plain_run, tmp_path / "damaged")
+    for path in damaged_run.glob(pattern):
+        damage(path)
+    spec, run = write_spec(tmp_path, tape, SPEC)
+    errors = run_program("run", spec, "--output", run, "--predict-from", damaged_run).stderr
+    assert errors.count(f"warning: --predict-from {damaged_run} lacks orders") == 1
+    assert read_results(run) == read_results(plain_run)
+
+
+def test_invalid_settings_are_refused(tmp_path, tape):
+    spec, run = write_spec(tmp_path, tape, SPEC)
+    result = run_program("run", spec, "--output", run, "--predict-from", tmp_path / "absent", expected_status=2)
+    assert "absent is not the output directory of a run" in result.stderr
+    write_spec(tmp_path, tape, 'cluster.predictor = "yes"\n' + SPEC)
+    assert "true or false" in run_program("run", spec, "--output", run, expected_status=2).stderr
+    assert not run.exists()
+
+
+def test_nondeterministic_strategy_still_gets_the_verdict_strategy(tmp_path, tape):
+    text = '[[strategy]]\nname = "defective"\ntype = "clock_reader"\nsymbols = ["S0001"]\n'
+    first_run = run_spec(tmp_path, tape, PREDICTOR + text, name="first", expected_status=1)
+    for run in (first_run, run_spec(tmp_path, tape, text, "--predict-from", first_run, expected_status=1)):
+        assert read_verdicts(run) == {"defective": ("strategy", "strategy")}
+        assert read_summary(run)["counters"]["failed_predictions"] == 2
+
+
+@pytest.mark.parametrize("bug, expected_status", [
+    ("wrong_fill_price", 1), ("missing_fill", 1), ("fill_twice", 1), ("late_report", 1), ("drop_report", 3),
+    ("duplicate_report", 3)])
+def test_planted_bug_is_found_at_the_same_event(tmp_path, tape, plain_run, bug, expected_status):
+    def find_bug(name, *arguments):
+        run = run_spec(tmp_path, tape, *arguments, name=name, planted_bug=bug, expected_status=expected_status)
+        comparison = read_summary(run)["strategies"][0]["sim_vs_live"]
+        return comparison["verdict"], (comparison["first_divergence"] or {}).get("event_index"), comparison["halts"]
+
+    expected = find_bug("plain", SPEC)
+    assert expected[0] in ("venue", "adapter", "incomplete")
+    assert find_bug("predicted", SPEC, "--predict-from", plain_run) == expected
+    assert find_bug("predictor", PREDICTOR + SPEC) == expected
