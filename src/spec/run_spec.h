@@ -25,6 +25,8 @@ struct ClusterShape {
   // and because a predictor costs a backtest's CPU time and sees unsaved inputs.
   bool has_predictors = false;       // predictor
   std::string prediction_directory;  // --predict-from, as an absolute path. It takes precedence.
+
+  bool predicts_orders() const { return has_predictors || !prediction_directory.empty(); }
 };
 
 // Probabilities per feed packet and receiver.

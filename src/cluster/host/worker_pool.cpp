@@ -230,6 +230,8 @@ void WorkerPool::start_worker(Worker& worker) {
       return worker.get_page().window_index == kMainWindow ? read_position(worker) : CommitRelay::kUnpaced;
     };
   }
+  // With deferred records, a replay would be slower than a live session whose orders are predicted.
+  if (worker.launch.shape.predicts_orders()) policy.is_dependent = true;
   CommitRelay& relay = relays_[worker.launch.assignment.strategy_index % relays_.size()];
   const FileDescriptor mailbox = relay.connect_stream(worker.stream, std::move(policy));
   const ChildOptions options{{"internal-worker", worker.stream},

@@ -10,11 +10,11 @@
 #include "adapters/session/remote_venue.h"
 #include "base/log.h"
 #include "base/planted_bug.h"
+#include "cluster/host/predictor.h"
 #include "cluster/host/reload_client.h"
 #include "cluster/host/worker_pool.h"
 #include "cluster/host/worker_scheduler.h"
 #include "cluster/nodes/feed_network.h"
-#include "cluster/prediction/predictor.h"
 #include "feed/glimpse_client.h"
 #include "feed/journal_slice_source.h"
 #include "journal/relayed_store.h"
@@ -126,8 +126,11 @@ class Worker {
     if (!launch_.shape.prediction_directory.empty()) {
       source = open_prediction_stream(store_, stream_);
     } else if (launch_.shape.has_predictors) {
+      // The lanes are idle while their workers wait for predictors.
+      CoreList cores = launch_.cores.shared;
+      std::ranges::copy(launch_.cores.spare, std::back_inserter(cores));
       source = start_predictor(
-          {launch_.config, path_, launch_.shape, launch_.key, launch_.builds_directory, launch_.host_index});
+          {launch_.config, path_, launch_.shape, launch_.key, launch_.builds_directory, launch_.host_index, cores});
     }
     return source ? std::make_unique<PredictionReader>(launch_.config, slices_, std::move(source)) : nullptr;
   }

@@ -1,8 +1,8 @@
 // The sequencer: journals the tape, a little ahead of the live path.
 #include <condition_variable>
 
+#include "cluster/nodes/prediction_import.h"
 #include "cluster/nodes/window_client.h"
-#include "cluster/prediction/prediction_import.h"
 #include "feed/sequencer.h"
 #include "spec/tape_identity.h"
 

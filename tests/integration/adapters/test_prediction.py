@@ -106,7 +106,7 @@ def test_prediction_from_another_tape(tmp_path, tape, plain_run):
 
 def corrupt_file(path):
     content = bytearray(path.read_bytes())
-    for offset in range(len(content.rstrip(b"\0")) // 2, len(content), 61):
+    for offset in range(60, len(content), 61):
         content[offset] ^= 0x10
     path.write_bytes(content)
 
@@ -147,7 +147,8 @@ def test_planted_bug_is_found_at_the_same_event(tmp_path, tape, plain_run, bug, 
     def find_bug(name, *arguments):
         run = run_spec(tmp_path, tape, *arguments, name=name, planted_bug=bug, expected_status=expected_status)
         comparison = read_summary(run)["strategies"][0]["sim_vs_live"]
-        return comparison["verdict"], (comparison["first_divergence"] or {}).get("event_index"), comparison["halts"]
+        event_index = (comparison["first_divergence"] or {}).get("event_index")
+        return comparison["verdict"], event_index, comparison.get("halts")
 
     expected = find_bug("plain", SPEC)
     assert expected[0] in ("venue", "adapter", "incomplete")

@@ -1,4 +1,4 @@
-#include "cluster/prediction/predictor.h"
+#include "cluster/host/predictor.h"
 
 #include <fcntl.h>
 #include <poll.h>
@@ -105,7 +105,6 @@ class Predictor final : public PredictionSource {
     } catch (const Error& error) {
       log_error("the predictor has failed: {}", error.what());
     }
-    get_counter("cpu_ms.predictor") += process_.take_cpu_milliseconds();
     shutdown(child_socket_.get(), SHUT_WR);
   }
 
@@ -142,6 +141,7 @@ void run_predictor_process() {
   prctl(PR_SET_NAME, "lomond-predict");
   set_thread_class(ThreadClass::kBulk);
   const auto launch = decode_value<PredictorLaunch>(to_bytes(read_all(STDIN_FILENO)));
+  set_thread_cores(launch.cores);
   const StrategyConfig& strategy = launch.config.strategy;
   add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
   const SharedMapping mapping(kPredictorMonitorDescriptor, true);

@@ -1,4 +1,4 @@
-#include "cluster/prediction/prediction_import.h"
+#include "cluster/nodes/prediction_import.h"
 
 #include "adapters/prediction/prediction_blocks.h"
 #include "base/parallel.h"

@@ -4,6 +4,7 @@
 #include "adapters/prediction/prediction_blocks.h"
 #include "cluster/layout/topology.h"
 #include "io/channel.h"
+#include "io/scheduling.h"
 
 namespace lomond {
 
@@ -15,6 +16,7 @@ struct PredictorLaunch {
   SecretKey key{};
   std::string builds_directory;
   NodeIndex host_index = 0;
+  CoreList cores;
 };
 
 // The process has a strategy's limits. However it ends, the source just ends too. Destroying the source kills it.
