@@ -39,3 +39,26 @@ build on a loaded two-core machine, in alternating runs. It costs up to about 16
 
 The first guess was that the first differing order would lead to both defects. For the second it was a harmless race at event 849, while the
 ignored fill was event 365. The report therefore also offers `--until-report fill-after-cancel`. The debugging and the rerun used subsets of the 300.
+
+## Views from real runs
+
+The views of most halts and of `venue` and `adapter` were first tested by editing one field of another verdict's data. All passed. Screenshots of
+real runs, and running each offered command, then showed these faults:
+
+| Fault | Change |
+|---|---|
+| The headline of a Python failure ended at "Traceback (most recent call last): …" | It has the exception |
+| A halt in a constructor, `on_start`, `on_save` or the transport showed the next input as its own | A halt stores `is_at_input`. Parsing the reason was rejected, because it contains the strategy's own text |
+| The command for a failure in `on_save` or `on_stop` never made that call | `replay` makes it |
+| `--pdb` stopped in the loader instead of `on_start` or `on_save` | pdb skips the loader's module |
+| A defect of Lomond offered to debug the strategy | The view says whose defect it is, and offers a bundle |
+| A fill showed the time in force "immediate or cancel", among eleven differing fields | Events of different types highlight only the type |
+| The report of `serve` had "strategies", send times of 00:00:00, and no way to the client's tokens | It has clients, omits those times, and offers the exports |
+
+The first version of `is_at_input` was lost where `replay` inherits the halt of `live`, so one halt appeared twice.
+
+## Outside clients
+
+Five places tested whether a session was an outside client's, and two more should have: `diff` gave a P&L difference of 0, and `replay` reported an
+unknown strategy type. `SessionCoverage` now states once what a stream records. Deriving it from a run's list of paths was rejected, because a reader with only
+`live` need not be that of `serve`.

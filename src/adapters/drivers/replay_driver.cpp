@@ -36,7 +36,11 @@ void ReplayDriver::drive_session() {
     while (session_->deliver_inputs(kNever, frontier)) {
     }
   }
-  if (end->halt) throw HaltError(end->halt->cause, "{}", end->halt->reason);
+  if (end->halt) {
+    const HaltError error(end->halt->cause, "{}", end->halt->reason);
+    if (end->halt->is_at_input) throw InputHaltError(error);
+    throw HaltError(error);
+  }
   if (session_->get_queue().take_input(kNever) != nullptr)
     throw HaltError(HaltCause::kMisdelivery, "stream {} ends before its last input", original_stream_);
 }

@@ -238,7 +238,7 @@ def test_exception_leads_the_view_and_its_command_reaches_the_call(halt_views, c
     view = halt_views[call]
     assert view["verdict"] == "incomplete" and view["is_problem_visible"]
     assert re.fullmatch(r"The strategy failed, at event [\d,]+ of sim: AssertionError: no model", view["explanation"])
-    assert ("Input " in view["text"]) == (call == "on_trade")
+    assert "Halted in sim, live, replay" in view["text"] and ("Input " in view["text"]) == (call == "on_trade")
     process = start_program(*shlex.split(view["commands"]["Debug sim"])[1:], stdin=subprocess.PIPE)
     output, _ = process.communicate(b"continue\n", timeout=TIMEOUT_SECONDS)
     assert re.search(rf"{call}\(\).*\(Pdb\).*The strategy halted.*no model", output.decode(), re.DOTALL)
