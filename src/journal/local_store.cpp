@@ -16,6 +16,9 @@ namespace {
 
 using namespace journal;
 
+// The kernel caches a write of this size in large pages, at less than half the CPU time per byte of a single block.
+constexpr std::size_t kBulkWriteSize = 1 << 20;
+
 class FileLock {
  public:
   explicit FileLock(const FileDescriptor& file) : descriptor_(file.get()) {
@@ -53,13 +56,15 @@ class LocalStore final : public JournalStore {
     std::filesystem::resize_file(path_, size);  // A writer was killed during its write.
   }
 
-  // Starts the writeback of each window that the frame completes, so that little remains for flush_file.
-  void append_frame(ByteSpan frame) {
+  // Starts the writeback of each window that the frames complete, so that little remains for flush_file.
+  void append_frames(ByteSpan frames) {
     constexpr off_t kWindowSize = 8 << 20;
     const auto offset = static_cast<off_t>(scanner_.get_segment_file_size());
-    write_at_offset(file_, path_, offset, frame);
+    // This only saves the bookkeeping of delayed allocation, so the write reports any failure.
+    if (frames.size() >= kBulkWriteSize) fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, offset, std::ssize(frames));
+    write_at_offset(file_, path_, offset, frames);
     const off_t start = offset / kWindowSize * kWindowSize;
-    const off_t end = (offset + std::ssize(frame)) / kWindowSize * kWindowSize;
+    const off_t end = (offset + std::ssize(frames)) / kWindowSize * kWindowSize;
     if (start < end)
       check_system_call(sync_file_range(file_.get(), start, end - start, SYNC_FILE_RANGE_WRITE), "sync_file_range");
   }
@@ -76,6 +81,7 @@ class LocalStore final : public JournalStore {
   DiskScanner scanner_{PayloadCheck::kNone};
   std::unique_ptr<JournalStore> reader_;
   std::set<Sink*> unsealed_sinks_;
+  std::vector<Sink*> full_sinks_;  // Bulk sinks with a full block, which wait for the next write.
   bool is_directory_flushed_ = false;
 };
 
@@ -89,7 +95,9 @@ class LocalStore::Sink final : public RecordSink {
     state_.fence_epoch = {state_.fence_epoch.number + 1, 1};
     state_.history.push_back({state_.fence_epoch, state_.get_length()});
     records_ = RecordBuffer(state_.record_count, state_.digest);
-    store_.append_frame(cut_frame());
+    Bytes frame;
+    cut_frame(frame);
+    store_.append_frames(frame);
     if (!state_.is_sealed) store_.unsealed_sinks_.insert(this);
   }
 
@@ -100,12 +108,17 @@ class LocalStore::Sink final : public RecordSink {
       log_error("the last records of stream {} are not saved: {}", stream_, error.what());
       store_.unsealed_sinks_.erase(this);
     }
+    std::erase(store_.full_sinks_, this);
   }
 
   void append_record(ByteSpan record) override {
     if (state_.is_sealed) throw Error("cannot append to stream {}: it is sealed", stream_);
+    records_.reserve(2 * kDefaultBlockSize);
     records_.append_record(record);
-    if (records_.get_size() >= kDefaultBlockSize) write_segment();
+    if (records_.get_size() < kDefaultBlockSize) return;
+    if (!state_.is_bulk) return write_segment();
+    if (std::ranges::count(store_.full_sinks_, this) == 0) store_.full_sinks_.push_back(this);
+    if (count_waiting_bytes() >= kBulkWriteSize) write_segment();
   }
 
   void wait_for_commit() override {}
@@ -121,20 +134,39 @@ class LocalStore::Sink final : public RecordSink {
   }
 
  private:
-  Bytes cut_frame() {
+  std::size_t count_waiting_bytes() const {
+    std::size_t size = 0;
+    for (const Sink* sink : store_.full_sinks_) size += sink->records_.get_size();
+    return size;
+  }
+
+  void cut_frame(Bytes& output) {
     const RecordBatch batch = records_.get_batch();
     state_.record_count = batch.end_index;
     state_.digest = batch.end_digest;
     state_.commit_length = state_.get_length();
-    Bytes frame;
-    append_segment_frame(frame, {{stream_, 0, batch.first_index, batch.first_digest, state_},
-                                 std::exchange(records_, {batch.end_index, batch.end_digest})});
-    return frame;
+    append_segment_frame(output, {{stream_, 0, batch.first_index, batch.first_digest, state_},
+                                  std::exchange(records_, {batch.end_index, batch.end_digest})});
   }
 
+  // Requires the lock. A sink that may not write keeps its block, and throws at its own next write.
+  void cut_waiting_frames(Bytes& output) {
+    for (Sink* sink : store_.full_sinks_) {
+      const StreamState stored = store_.scanner_.get_segment_state(sink->stream_);
+      if (stored.fence_epoch == sink->state_.fence_epoch && stored.record_count == sink->state_.record_count) {
+        sink->cut_frame(output);
+      }
+    }
+    store_.full_sinks_.clear();
+  }
+
+  // Also writes the full blocks of the other sinks.
   void write_segment() {
     const std::uint64_t first_index = state_.record_count;
-    const Bytes frame = cut_frame();
+    std::erase(store_.full_sinks_, this);
+    Bytes frames;
+    frames.reserve(records_.get_size() + count_waiting_bytes() + kDefaultBlockSize);
+    cut_frame(frames);
     const FileLock lock(store_.file_);
     store_.scan_to_end();
     const StreamState stored = store_.scanner_.get_segment_state(stream_);
@@ -145,7 +177,8 @@ class LocalStore::Sink final : public RecordSink {
       throw Error("{} has {} records of stream {}; expected {}", store_.path_.string(), stored.record_count, stream_,
                   first_index);
     }
-    store_.append_frame(frame);
+    cut_waiting_frames(frames);
+    store_.append_frames(frames);
   }
 
   // Streams that are sealed one after the other share a flush.
