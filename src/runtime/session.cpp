@@ -72,6 +72,10 @@ void Session::start_or_recover(SliceSource& slices) {
     driver_.attach_session(*this);
     runner_->start_strategy();
   }
+  // A takeover at the first checkpoint would become part of the recorded delays.
+  if (!checkpoint_sink_ && setup_.checkpoint_slices > 0 && setup_.header.config.clock == ClockMode::kWall) {
+    checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
+  }
   if (is_recovering_) recover_records(first_record_index);
   collect_outputs();
 }

@@ -17,7 +17,6 @@ WallClockLoop::WallClockLoop(const SessionConfig& config, VenueLink& link, RingS
       first_slice_(find_journal_slice(ticks.get_ring(), config.strategy.start_time)),
       last_stamp_{config.strategy.start_time} {
   ticks.retain_venue_slices(first_slice_);
-  clock_ = ticks.wait_for_clock();
 }
 
 void WallClockLoop::recover_entry(const SessionEntry& entry) {
@@ -26,6 +25,7 @@ void WallClockLoop::recover_entry(const SessionEntry& entry) {
 }
 
 void WallClockLoop::drive_session() {
+  clock_ = ticks_.wait_for_clock();
   InputQueue& queue = session_->get_queue();
   // A predecessor may have delivered every stamped input, and released its ticks, without committing a frontier.
   while (session_->deliver_inputs(kNever)) {

@@ -8,10 +8,10 @@ namespace lomond {
 
 class WallClockLoop final : public VenueClient {
  public:
-  // Waits until the clock has started.
   WallClockLoop(const SessionConfig& config, VenueLink& link, RingSource& ticks);
 
   void recover_entry(const SessionEntry& entry) override;
+  // The clock starts when every session has called this, so it waits for their constructors and on_start.
   void drive_session() override;
 
  private:

@@ -57,6 +57,11 @@ void RingSource::release_slices(SliceIndex index) {
 
 SliceIndex RingSource::find_slice(Timestamp time) {
   if (!options_.has_ticks) return find_journal_slice(ring_, time, [this](SliceIndex bound) { release_slices(bound); });
+  if (!ring_.is_clock_started) return page_.low;
+  if (!page_.is_ready) {
+    page_.recovery_slice = find_journal_slice(ring_, time);
+    page_.is_ready = true;
+  }
   for (;; release_slices(page_.low + 1)) {
     const SliceInfo& info = wait_for_slice(page_.low).info;
     if (time < info.end_time || info.is_last) return info.index;
@@ -74,6 +79,8 @@ void RingSource::retain_venue_slices(SliceIndex index) {
 }
 
 TapeClock RingSource::wait_for_clock() {
+  // The sequencer's load would become part of the recorded delays, so the clock starts after its last slice.
+  if (!ring_.is_clock_started) find_journal_slice(ring_, kNever - 1);
   page_.is_ready = true;
   wake_host();
   ring_.catalog_signal.wait_until([&] { return ring_.is_clock_started.load(); });

@@ -31,12 +31,16 @@ class RingSource final : public SliceSource {
   const SliceView& get_slice(SliceIndex index) override;
   void release_slices(SliceIndex index) override;
   // Releases the slices before the result, so that waiting for a late start holds no one up.
+  // Before the wall clock has started, it returns the first tick, because no later one can arrive.
   SliceIndex find_slice(Timestamp time) override;
   Bytes fetch_snapshot(PartitionId partition, Timestamp time) override;
 
   // The remaining members serve the wall clock.
   const RingHeader& get_ring() const { return ring_; }
   void retain_venue_slices(SliceIndex index);
+  // Returns the ring, unless a predecessor has released some of it. The workers of a restarted host thus share its
+  // books.
+  SliceSource& select_recovery_source() { return first_ring_slice_ == 0 ? *this : journal_slices_; }
   TapeClock wait_for_clock();
   // Returns the time before which the ring has every feed message, after waiting up to `timeout` for it to change.
   Timestamp poll_feed_end_time(Duration timeout);

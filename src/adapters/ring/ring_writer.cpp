@@ -47,6 +47,15 @@ RingWriter::RingWriter()
   free_ranges_[allocated_end_] = size_ - allocated_end_;
 }
 
+void RingWriter::reserve_memory(std::size_t size) {
+  const std::scoped_lock lock(mutex_);
+  allocate_pages(std::min(allocated_end_ + size, size_));
+}
+
+void RingWriter::allocate_pages(std::size_t end_offset) {
+  for (; allocated_end_ < end_offset; allocated_end_ += kHugePageSize) mapping_.allocate_huge_page(allocated_end_);
+}
+
 RingBlock RingWriter::allocate_block(std::size_t size) {
   const std::scoped_lock lock(mutex_);
   const auto range = std::ranges::find_if(free_ranges_, [&](const auto& entry) { return entry.second >= size; });
@@ -55,7 +64,7 @@ RingBlock RingWriter::allocate_block(std::size_t size) {
   if (range->second > size) free_ranges_[offset + size] = range->second - size;
   free_ranges_.erase(range);
   used_size_ += size;
-  for (; allocated_end_ < offset + size; allocated_end_ += kHugePageSize) mapping_.allocate_huge_page(allocated_end_);
+  allocate_pages(offset + size);
   return {mapping_.get_data() + offset, [=, this](std::uint8_t*) { free_range(offset, size); }};
 }
 

@@ -30,6 +30,8 @@ class RingWriter {
   Extent get_extent(ByteSpan bytes) const;
   double get_used_share() const { return static_cast<double>(used_size_) / static_cast<double>(size_); }
 
+  // Allocates `size` more bytes of pages now instead of at their first use, or as many as the ring has.
+  void reserve_memory(std::size_t size);
   // Throws Error if the ring is full.
   RingBlock allocate_block(std::size_t size);
   // `listings` starts at the start of the tape.
@@ -41,6 +43,7 @@ class RingWriter {
   void start_clock(const TapeClock& clock);
 
  private:
+  void allocate_pages(std::size_t end_offset);
   void free_range(std::size_t offset, std::size_t size);
 
   std::size_t size_;

@@ -57,6 +57,8 @@ struct WorkerPage {
   std::atomic<SliceIndex> end;  // It needs the slices below this index.
   // On the wall clock the ring holds ticks, and this is the journal slice that the session's venue needs.
   std::atomic<SliceIndex> venue_slice;
+  // On the wall clock: the journal slice at which the ring of a restarted host must start. Valid once is_ready.
+  std::atomic<SliceIndex> recovery_slice = kMaxSliceCount;
   // The host sets window_index and then increments move_count. Slices that the worker has already read stay valid.
   std::atomic<WindowIndex> window_index;
   std::atomic<std::uint32_t> move_count;

@@ -29,7 +29,12 @@ class LiveFeed final : public ChunkSource {
   const SliceManifest* read_manifest() override {
     if (next_slice_ == source_end_) open_next_source();
     ++next_slice_;
-    return source_->read_manifest();
+    const SliceManifest* manifest = source_->read_manifest();
+    if (!config_.network.pacing || manifest == nullptr) return manifest;
+    // On the wall clock, the ring numbers the journal's slices and the ticks after them together, from 0.
+    renumbered_manifest_ = *manifest;
+    renumbered_manifest_.info.index = renumbered_count_++;
+    return &renumbered_manifest_;
   }
   SliceChunks read_chunks(const PartitionSet& partitions) override { return source_->read_chunks(partitions); }
 
@@ -54,6 +59,8 @@ class LiveFeed final : public ChunkSource {
   SliceIndex next_slice_;
   SliceIndex source_end_;
   std::unique_ptr<ChunkSource> source_;
+  SliceManifest renumbered_manifest_;
+  SliceIndex renumbered_count_ = 0;
 };
 
 }  // namespace

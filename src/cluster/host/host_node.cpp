@@ -45,10 +45,13 @@ class Host {
     windows_.emplace(loop_, context_, ring_, feed_, *pool_, [this] { update_demand(); });
     context_.set_fault_handler([this](FaultAction) { loop_.post_callback([this] { pool_->kill_one_worker(); }); });
     context_.set_ready();
+    update_demand();
   }
 
   void update_demand() {
-    const WindowReport report = windows_->update_demand();
+    WindowReport report = windows_->update_demand();
+    // The workers of the other paths do not wait for the clock, so it only waits until their processes exist.
+    if (!is_live_) report.is_ready = true;
     if (window_client_) window_client_->send_report(report);
     if (std::min(report.demand.low, report.trailing_low) != kNoSlice) return;
     context_.update_status([](NodeStatus& status) {

@@ -47,7 +47,7 @@ void HostWindow::set_demand(const PoolDemand& demand) {
   // A strategy that hangs releases no slice, which would have named it.
   if (index_ != kMainWindow && demand.is_slowest_window && !demand_.is_slowest_window)
     context_.update_status([&](NodeStatus& status) { status.slowest_strategy = demand.slowest_strategy; });
-  if (demand_.slices != demand.slices) demand_changed_.notify_all();
+  if (demand_.slices != demand.slices || demand_.is_ready != demand.is_ready) demand_changed_.notify_all();
   demand_ = demand;
 }
 
@@ -66,11 +66,15 @@ SliceDemand HostWindow::get_engine_demand() {
 SliceIndex HostWindow::wait_for_first_slice() {
   if (has_ticks_) {
     const RingHeader& header = ring_.get_header();
-    const SliceIndex index =
+    const SliceIndex live_slice =
         std::max(header.first_live_slice, find_journal_slice(header, context_.get_spec().wall.start_time - 1));
-    const std::scoped_lock lock(mutex_);
-    tick_demand_ = {index, index + 1};
-    return index;
+    std::unique_lock lock(mutex_);
+    tick_demand_ = {live_slice, live_slice + 1};
+    if (!header.is_clock_started) return live_slice;
+    demand_changed_.wait(lock, [&] { return demand_.is_ready; });
+    const SliceIndex first_slice = std::min(live_slice, demand_.recovery_slice);
+    first_tick_index_ = live_slice - first_slice;
+    return first_slice;
   }
   // Workers release what their checkpoints cover before they ask for a slice.
   std::unique_lock lock(mutex_);
@@ -81,8 +85,8 @@ SliceIndex HostWindow::wait_for_first_slice() {
 
 SliceIndex HostWindow::wait_for_space(SliceIndex index) {
   const ClusterShape& shape = context_.get_spec().cluster;
-  const SliceIndex window_size = has_ticks_ ? kWindowTicks : shape.window_slices;
   std::unique_lock lock(mutex_);
+  const SliceIndex window_size = has_ticks_ && index >= first_tick_index_ ? kWindowTicks : shape.window_slices;
   for (;;) {
     const auto [low, end] = demand_.slices;
     for (; !retained_.empty() && retained_.front().memory.index < low; retained_.pop_front())
@@ -117,6 +121,11 @@ void HostWindow::publish_slice(RingSlice memory, const SliceManifest& manifest) 
   retained_.push_back(std::move(slice));
 }
 
+void HostWindow::wake_workers() {
+  if (const std::scoped_lock lock(mutex_); is_throttled_) return;
+  get_slice_signal().notify_all();
+}
+
 void HostWindow::release_slice(const RetainedSlice& slice) {
   tick_demand_ = slice.journal_slices;
   if (!demand_.is_slowest_window) return;
@@ -132,12 +141,18 @@ void HostWindow::end_throttling() {
   const std::scoped_lock lock(mutex_);
   is_throttled_ = false;
   demand_changed_.notify_all();
+  get_slice_signal().notify_all();
 }
 
 void HostWindow::throttle_slice() {
+  const std::ptrdiff_t worker_count = std::ssize(context_.get_node().sessions);
+  const std::chrono::nanoseconds delay = kThrottledTimePerMessage * context_.get_spec().cluster.slice_messages;
+  get_slice_signal().count_change();
   std::unique_lock lock(mutex_);
-  demand_changed_.wait_for(lock, kThrottledTimePerMessage * context_.get_spec().cluster.slice_messages,
-                           [this] { return !is_throttled_; });
+  for (std::ptrdiff_t index = 0; index < worker_count && is_throttled_; ++index) {
+    get_slice_signal().wake_first_waiters(1);
+    demand_changed_.wait_for(lock, delay / worker_count, [this] { return !is_throttled_; });
+  }
 }
 
 }  // namespace lomond

@@ -35,9 +35,12 @@ class HostWindow {
   SliceIndex wait_for_space(SliceIndex index);
   // Requires the slices in order. The caller must then call wake_workers.
   void publish_slice(RingSlice memory, const SliceManifest& manifest);
-  void wake_workers() { ring_.get_header().windows[index_].slice_signal.notify_all(); }
+  // Does nothing while the host is throttled.
+  void wake_workers();
+  Futex& get_slice_signal() const { return ring_.get_header().windows[index_].slice_signal; }
 
-  // On the wall clock, delays a `sim` or `replay` host after a slice, until end_throttling.
+  // On the wall clock, delays a `sim` or `replay` host after a slice, until end_throttling. It wakes the workers one at
+  // a time during that delay, so that they never occupy all cores.
   void throttle_slice();
   void end_throttling();
 
@@ -60,7 +63,8 @@ class HostWindow {
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable demand_changed_;
   bool is_throttled_;
-  PoolDemand demand_{.slices = {}};
+  PoolDemand demand_{.slices = {}, .is_ready = false};
+  SliceIndex first_tick_index_ = 0;  // In the ring. Whole journal slices precede it, from which the workers recover.
   std::deque<RetainedSlice> retained_;
   SliceIndex next_slice_ = 0;
   bool is_full_ = false;

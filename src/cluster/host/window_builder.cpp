@@ -5,6 +5,9 @@
 namespace lomond {
 namespace {
 
+// Allocating a page of the ring stalls every shard for milliseconds, so this much per shard precedes the first tick.
+constexpr std::size_t kReservedTickMemorySize = 16 << 20;
+
 // A tick is too short to be divided among threads that start for it. So each shard has threads of its own, which
 // receive and normalize the partitions of some engines.
 std::size_t choose_tick_shard_count(const ClusterShape& shape) {
@@ -16,7 +19,11 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   explicit WindowBuilder(WindowBuilderConfig config) : config_(std::move(config)) {}
 
   void start_shards() {
-    if (!has_ticks_) set_thread_class(ThreadClass::kBulk);
+    if (has_ticks_) {
+      config_.ring.reserve_memory(shard_count_ * kReservedTickMemorySize);
+    } else {
+      set_thread_class(ThreadClass::kBulk);
+    }
     const SliceIndex first_slice = config_.first_slice ? *config_.first_slice : window_.wait_for_first_slice();
     if (first_slice == kNoSlice) return;
     for (std::size_t shard_index = 0; shard_index < shard_count_; ++shard_index) {
@@ -40,6 +47,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       const auto part = builder.build_slice(
           [&](PartitionId, std::size_t size) { return assembler_.allocate_memory(shard_index, size); });
       if (!part) return window_.wait_for_space(kNoSlice - 1);
+      LOMOND_CHECK(part->view.info.index == index, "built slice {}; expected {}", part->view.info.index, index);
       std::optional<RingSlice> slice = assembler_.add_part(shard_index, *part);
       if (!slice) continue;
       // No later slice completes without this shard, so slices are published in order.

@@ -23,6 +23,7 @@ WindowSet::WindowSet(EventLoop& loop, NodeContext& context, RingWriter& ring, Ho
       has_ticks_(context.get_clock_policy().uses_ticks(context.get_node().path)) {
   const auto window = std::make_shared<HostWindow>(context, ring, kMainWindow, has_ticks_);
   slots_[kMainWindow].window = window;
+  if (has_ticks_) tick_waker_.emplace(window->get_slice_signal(), context.get_node().sessions.size());
   start_window_builder(
       {context, ring, feed, window, context.get_node().sessions, std::nullopt, [this] { handle_main_advance(); }});
   if (context.get_clock_policy().has_trailing_windows()) sample_timer_.schedule_periodic(kActivitySampleInterval);
@@ -30,8 +31,7 @@ WindowSet::WindowSet(EventLoop& loop, NodeContext& context, RingWriter& ring, Ho
 
 // Runs on a builder's thread.
 void WindowSet::handle_main_advance() {
-  // Waking hundreds of processes takes about as long as a tick, so shards leave it to the loop's thread.
-  if (has_ticks_) return loop_.post_callback([this] { wakeup_timer_.schedule_once(0); });
+  if (has_ticks_) return tick_waker_->wake_workers();
   slots_[kMainWindow].window->wake_workers();
   loop_.post_callback(on_change_);  // The engines may be keeping slices only for the builder.
 }

@@ -1,6 +1,7 @@
 // A host's windows. It moves lagging sessions to trailing windows, and back when they have caught up.
 #pragma once
 
+#include "cluster/host/tick_waker.h"
 #include "cluster/host/window_builder.h"
 
 namespace lomond {
@@ -44,7 +45,7 @@ class WindowSet {
   std::uint32_t sample_count_ = 0;     // Of this period.
   std::uint32_t peer_wait_count_ = 0;  // Those of them with is_peer_waiting_.
   Timer sample_timer_{loop_, [this] { sample_activity(); }};
-  Timer wakeup_timer_{loop_, [this] { slots_[kMainWindow].window->wake_workers(); }};
+  std::optional<TickWaker> tick_waker_;
 };
 
 }  // namespace lomond

@@ -114,6 +114,7 @@ std::array<PoolDemand, kMaxWindowCount> WorkerPool::update_demand() {
     demand.slices.merge_demand(slices);
     demand.venue_slice = std::min<SliceIndex>(demand.venue_slice, page.venue_slice);
     demand.is_ready = demand.is_ready && page.is_ready;
+    demand.recovery_slice = std::min<SliceIndex>(demand.recovery_slice, page.recovery_slice);
   }
   for (PoolDemand& demand : demands) demand.is_slowest_window = demand.slices.low == lowest_slice;
   for (const Worker& worker : workers_) {

@@ -46,6 +46,7 @@ inline constexpr int kCountersDescriptor = kNodeTableDescriptor + 6;
 struct PoolDemand {
   SliceDemand slices{kNoSlice};
   SliceIndex venue_slice = kNoSlice;
+  SliceIndex recovery_slice = kNoSlice;
   bool is_ready = true;
   std::string_view slowest_strategy;
   bool is_slowest_window = false;

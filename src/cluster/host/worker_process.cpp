@@ -108,9 +108,8 @@ class Worker {
         },
         login_);
     if (launch_.has_ticks()) {
-      // Recovery reads the journal's slices; the loop then switches to ticks.
       WallClockLoop loop(launch_.config, venue, slices_);
-      run_session(setup, store_, journal_slices_, loop, get_page().monitor);
+      run_session(setup, store_, slices_.select_recovery_source(), loop, get_page().monitor);
     } else {
       OrderLoop loop(launch_.config, venue);
       LocalVenue local_venue(launch_.config, slices_);

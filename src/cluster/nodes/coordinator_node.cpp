@@ -61,7 +61,7 @@ class Coordinator {
       const NodeSpec& node = context_.get_topology()[index];
       const WindowReport& report = nodes_[index].report;
       if (node.holds_window) demand.merge_demand(report.demand);
-      if (node.holds_window) is_ready = is_ready && report.is_ready;
+      if (node.holds_window || node.role == Role::kHost) is_ready = is_ready && report.is_ready;
       trailing_low = std::min(trailing_low, report.trailing_low);
       first_tick_time = std::max(first_tick_time, report.first_tick_time);
     }
