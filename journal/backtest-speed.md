@@ -109,3 +109,44 @@ of the loaded 2-core machine. CPU seconds for 20 M messages, against ff1ff29:
 
 Neither ratio compares equal work. The first book is very deep, which probably makes the peer's queues slow; it was not profiled. In the other
 rows the peer reads one file per symbol, whose conversion is not timed, journals nothing, and runs each symbol as a backtest of its own.
+
+## Quoting one of 2,000
+
+The published rate fell from 16-19 M messages/s at a2904a6 to 12.4. That was mostly a difference between VMs. Run alternately on one of them, a2904a6 (g++)
+took 1.42, 1.42 and 1.46 s, and 7943856 (clang) 1.16, 1.38 and 1.44 s. On the 2-core machine they took 0.95-0.96 and 1.03-1.14 CPU seconds. The new hash of the
+whole tape is 5% of the profile.
+
+The 60 ns of a message there were: 20 in the kernel to cache and write the journal, 11 to validate and cut, 6 to copy, 4 to hash, 2 to read, 3 for the tape's hash,
+4 for the strategy, and the rest in allocation and lookups. Writing 620 MB to ext4 alone took this much system time, in two runs:
+
+| Writes | Seconds |
+|---|---|
+| 90 KB, as one per block was | 0.40, 0.41 |
+| 90 KB after `fallocate` | 0.32, 0.31 |
+| 1 MiB | 0.25, 0.23 |
+| **1 MiB after `fallocate`** | **0.14, 0.16** |
+| 2 MiB with `O_DIRECT` | 0.08, 0.08. Not used, because the strategy would then read its feed from the disk |
+
+The local journal now writes the full blocks of all bulk streams together. Alternately on two VMs, the backtest went from 1.28-1.83 s to 1.11-1.36 s, and from
+1.16-1.44 s to 0.91-1.18 s. **On the loaded 2-core machine, system time rose** from 0.71 to 0.93 s, in the copy into new pages. The likely cause is that large
+pages come from memory that the hypervisor has reclaimed.
+
+| Tried, not kept | Result |
+|---|---|
+| Huffman coding only for the session stream, whose zstd takes 8% when quoting all | 7.1, 9.6 and 10.2 s against 7.8, 10.1 and 11.0, together with the larger writes. That is within the noise, and the run grows from 668 to 711 MiB |
+| Huge pages for the heap, again | User time fell by 7 to 9% and system time rose, for a net 0 to 5% |
+
+## hftbacktest, with conversion
+
+Version 0.9.4 (5f3ec40) was built with `rustc -C opt-level=3` after removing its external crates; it read raw event files, and used `HashMapMarketDepth`
+and its FIFO queue model. A converter in Rust, written for this comparison, turned the ITCH file into one such file per quoted symbol. CPU seconds for 20 M
+messages, alternately on one core of the 32-core VM. Our time after conversion is the part of a separate profile from the strategy's start on.
+
+| Quoting | Its conversion | Its run | Ours, whole | Ours after conversion | Order messages: theirs; ours |
+|---|---|---|---|---|---|
+| 1 of 2,000 | 0.17, 0.17, 0.17 | 0.31, 0.37, 0.38 | 0.90, 1.12, 1.18 | 0.14, 0.17, 0.18 | 3,879; 3,633 |
+| All 2,000 | 2.1, 2.1, 4.3 | 7.3, 7.5, 7.7 | 7.3, 7.9, 9.9 | 7.4, 7.7, 7.9 | 1.45 M; 1.55 M |
+
+Twice its speed with conversion would leave 13 ns per message when quoting one. Reading and journalling the whole tape costs the kernel alone 10 ns at best.
+When quoting all, books take about a quarter of our strategy's process, so even free books and a free journal would not double the speed. It runs one symbol
+at a time from its cache, which a strategy that sees 2,000 instruments in tape order cannot do.

@@ -68,8 +68,20 @@ Acknowledgement latency in ms of `bench/serve_latency.py --seconds 8 --kill NODE
 | Engine | 1.5 | 6.2 | 71 | 79 |
 | Gateway | 1.5 | 39 | 110 | 117 |
 
+## One recovery per host
+
+A host kill at 2 M messages/s stalled the feed for 8.1 s. Each of the 300 workers read all manifests twice, with their ticks, and then decoded and
+normalized up to 32 slices for itself. Making that cheaper per worker would have left an estimated 2 GB of reads from the replicas.
+
+Each worker now tells a restarted host the slice of its checkpoint. The host builds the journal's slices from the oldest of those on, as it does in virtual
+time, and numbers the ticks after them. They stay whole slices under `window_slices`, because 4,096 ticks of backlog would take 2 GB of new pages.
+`bench/wall_clock.py --seconds 15 --rate 2000000 --seed 3103 --kill host-0` then stalled for 1.05 s, with 301 checkpoints restored and no wrong verdict.
+
+That run preceded the merge with trailing windows. The first merge lost the renumbering: ticks restarted at 0 after the journal's slices, and 295
+verdicts were wrong. `test_every_role_fails_in_a_burst_and_again_during_recovery[wall]` failed on it too. The builder now checks each slice's index.
+The stall was not measured again after that fix.
+
 ## What remains
 
-- After a host kill on the wall clock, each of the 300 workers reads and normalizes up to 32 slices for itself. In virtual time the host
-  does that once. The replicas' reads may be the limit: they used 97 core-seconds, against about 72 without a host kill.
+- A restarted host or engine reads every earlier manifest, with its ticks, so its recovery grows with the length of a wall-clock run.
 - A strategy without `on_save` still recovers from its start, and holds the window meanwhile.

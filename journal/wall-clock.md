@@ -102,7 +102,38 @@ they printed the hosts' own gap recovery: at most 0.51, 8.2, 16 and 33 ms for 3,
 Reading the multicast socket once per burst does not change virtual time: `bench/night.py --scale 0.01 --no-kills` took 9.9, 9.0 and
 9.0 s with it, and alternately 9.5, 9.0 and 9.5 s without.
 
+## The tail at 2 M messages/s
+
+With strategies that follow the price, the feed's p99 was 137 ms, and every latency above 50 ms was in the first second. The clock started
+when the live workers existed. They had yet to open their streams and construct their strategies, the `replay` host was starting 1,200 workers,
+and the sequencer was writing the feed through the same replicas. The clock now waits for all three; they were not measured apart.
+
+The experiments below are single runs of 6 s, with the time at which the host completes each tick traced. Those marked * had 3 to 5 cores of steal
+time, so only their large differences count. Latencies are the feed's, in ms.
+
+| Change | Without | With |
+|---|---|---|
+| The ring's first pages are allocated before the first tick.* A new huge page stalls all shards, and the stall makes the ring grow further | Ticks complete up to 150 late at the open | 15 to 35 |
+| Throttled hosts wake one worker at a time* | Peaks of 39 to 73 around their slices | 14 to 31 in the same periods |
+| A session opens its checkpoint stream before the clock starts, and reads no manifests. The first checkpoint used to do 300 takeovers | A peak of 57 to 105 at the first checkpoint | 17 to 53 |
+| Eight threads wake the workers, instead of the host's loop, which also checks 300 processes every 100 ms* | From tick to stamp, p50 4.0 | 2.6 to 3.3, with less steal time |
+
+| Tried, not kept | Result |
+|---|---|
+| Busy ticks of 2 ms; 1 ms | p50 5.0; 6.4, against 5.4. The host completes ticks later at the open, and 2 to 4 more cores are busy |
+| Eight relays, with ticks of 4, 3 and 2 ms | p50 5.6, 5.0 and 5.0, against 5.2 to 5.3. The maxima of quiet periods stay at 10 to 16 |
+| Live workers with `SCHED_BATCH` | p50 4.7 against 5.0 |
+| Twelve cores without workers* | p50 8.8 against 7.4 |
+| A `SCHED_IDLE` loop on every core, so that none halts | p50 9.2, and exchanges take 3 ms instead of 1 |
+
+Three runs of `bench/wall_clock.py --seconds 15 --rate 2000000` now have a p99 of 15, 16 and 19 ms, and maxima of 25, 32 and 42 ms.
+
 ## What remains
 
-- The last verdict comes after 97 to 111 s. Reconciliation builds each strategy's books again, twice.
+- **A p99 of 5 ms is beyond this design.** A message waits up to 4 ms for its tick and 2 ms for the host. A worker stamps nothing while it waits
+  for a commit (2.6 ms at 80,000 commits/s) or an exchange (1 ms). That sums to 9.6 ms before any jitter, and to 6.6 ms with ticks of 1 ms. Stamping on
+  the host would lower the figure without running any callback sooner, so it was not built.
+- In three of five runs of 6 s, and in none of 15 s, all sampled sessions stopped for about 100 ms half a second after the clock started. Ticks were
+  on time and no exchange exceeded 31 ms, which leaves the commits. The cause was not found.
+- 4 M messages/s was not measured again.
 - [recovery-time.md](recovery-time.md) explains the unanswered requests, and measures host and worker kills.
