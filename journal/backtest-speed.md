@@ -129,7 +129,8 @@ The 60 ns of a message there were: 20 in the kernel to cache and write the journ
 
 The local journal now writes the full blocks of all bulk streams together. Alternately on two VMs, the backtest went from 1.28-1.83 s to 1.11-1.36 s, and from
 1.16-1.44 s to 0.91-1.18 s. **On the loaded 2-core machine, system time rose** from 0.71 to 0.93 s, in the copy into new pages. The likely cause is that large
-pages come from memory that the hypervisor has reclaimed.
+pages come from memory that the hypervisor has reclaimed. In the measured builds, a waiting block could still grow, which made damage lose more records.
+A further record now triggers the write; that was not timed.
 
 | Tried, not kept | Result |
 |---|---|

@@ -113,11 +113,13 @@ class LocalStore::Sink final : public RecordSink {
 
   void append_record(ByteSpan record) override {
     if (state_.is_sealed) throw Error("cannot append to stream {}: it is sealed", stream_);
+    // A waiting block must not grow, because damage loses all of its records.
+    if (records_.get_size() >= kDefaultBlockSize) write_segment();
     records_.reserve(2 * kDefaultBlockSize);
     records_.append_record(record);
     if (records_.get_size() < kDefaultBlockSize) return;
     if (!state_.is_bulk) return write_segment();
-    if (std::ranges::count(store_.full_sinks_, this) == 0) store_.full_sinks_.push_back(this);
+    store_.full_sinks_.push_back(this);
     if (count_waiting_bytes() >= kBulkWriteSize) write_segment();
   }
 

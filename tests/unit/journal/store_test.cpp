@@ -173,13 +173,14 @@ TEST_F(LocalJournalTest, StoresThatShareAScanReadWhileOthersRescan) {
 TEST_F(LocalJournalTest, SharedWriteOmitsTheBlockOfAFencedSink) {
   const auto fenced_sink = store_->open_sink("fenced", kBulk);
   const auto waiting_sink = store_->open_sink("waiting", kBulk);
-  commit_records(*fenced_sink, records_);
-  commit_records(*waiting_sink, records_);
+  const Records full_block{Bytes(100'000, 'x')};
+  commit_records(*fenced_sink, full_block);
+  commit_records(*waiting_sink, full_block);
   create_local_journal(path_)->open_sink("fenced", kBulk);
   write_sealed_stream(*store_, "sealed", kBulk, records_);
 
   const auto reader = open_journal_directory(path_);
-  expect_stream(*reader, "waiting", records_, false);
+  expect_stream(*reader, "waiting", full_block, false);
   expect_stream(*reader, "fenced", {}, false);
   EXPECT_THROW(fenced_sink->seal_stream(), FencedError);
 }
