@@ -19,9 +19,13 @@ using journal::RelayMailbox;
 using journal::RelayRequest;
 using journal::StreamWriter;
 
+// Of max_lead. A writer that is further ahead of the slowest is not urgent.
+constexpr double kUrgentLeadShare = 0.1;
 // Each reply wakes a process, so a long series of them would delay the slowest writer's next request.
 constexpr std::size_t kMaxRepliesPerPass = 8;
 constexpr Duration kRelayPollPeriod = 2 * kMillisecond;
+// A polling relay sends the other writers' records this often, so that few of them are in the way of an urgent one.
+constexpr Duration kPollingRoundPeriod = 60 * kMicrosecond;
 // The longest time for which a request waits for an urgent one to share its flush.
 constexpr Duration kMaxDeferral = 8 * kMillisecond;
 // After a reply, a batch waits for that writer's next request for the commit's duration divided by this.
@@ -31,8 +35,7 @@ constexpr Duration kMaxDelegatedWakeupDelay = 250 * kMicrosecond;
 
 }  // namespace
 
-// Requests travel in rounds. Only urgent writers start one: dependent ones that are unpaced or within max_lead / 4 of
-// the slowest.
+// Requests travel in rounds. Only urgent writers start one: dependent ones that are unpaced or close to the slowest.
 class CommitRelay::Implementation {
  public:
   Implementation(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key, double max_lead)
@@ -69,6 +72,11 @@ class CommitRelay::Implementation {
 
   void enable_batching() { batches_.resize(group_count_); }
 
+  void enable_flush_requests() {
+    flushed_group_ = &connections_.get_group(0).client;
+    flushed_group_->defers_flushes = true;
+  }
+
   void run_once() {
     const Timestamp now = get_monotonic_time();
     if (may_poll_) poll_mailboxes(now);
@@ -77,8 +85,9 @@ class CommitRelay::Implementation {
     if (round_time_ <= get_monotonic_time()) start_round();
     collect_commits();
     for (std::size_t count = 0; count < kMaxRepliesPerPass && has_due_reply(); ++count) send_next_reply();
+    request_flush_if_due();
     if (round_time_ == kNever && (deferred_count_ > 0 || !committed_.empty())) {
-      round_time_ = get_monotonic_time() + kRelayPollPeriod;
+      round_time_ = get_monotonic_time() + (is_polling_ ? kPollingRoundPeriod : kRelayPollPeriod);
     }
   }
 
@@ -87,6 +96,7 @@ class CommitRelay::Implementation {
     Client(std::string name, int mailbox_descriptor, WriterPolicy writer_policy)
         : mapping(mailbox_descriptor, true), stream(std::move(name)), policy(std::move(writer_policy)) {}
     void update_position() { position = policy.read_position ? policy.read_position() : kUnpaced; }
+    bool is_urgent() const { return policy.is_dependent && !is_deferred; }
 
     SharedMapping mapping;
     RelayMailbox& mailbox = *mapping.get_data<RelayMailbox>();
@@ -116,9 +126,11 @@ class CommitRelay::Implementation {
 
   static double get_reply_rank(const std::shared_ptr<Client>& client) { return client->reply_rank; }
 
+  bool is_ahead(double position) const { return position > min_position_ + kUrgentLeadShare * max_lead_; }
+
   bool has_urgent_request() const {
     return std::ranges::any_of(running_, [](const auto& client) {
-      return client->policy.is_dependent && !client->is_deferred && client->mailbox.request != RelayRequest::kNone;
+      return client->is_urgent() && client->mailbox.request != RelayRequest::kNone;
     });
   }
 
@@ -164,6 +176,24 @@ class CommitRelay::Implementation {
     return true;
   }
 
+  void request_flush_if_due() {
+    if (flushed_group_ == nullptr || !has_unflushed_urgent_record_) return;
+    const Timestamp now = get_monotonic_time();
+    const auto is_flushing = [&](const auto& client) {
+      return client->is_urgent() && client->request_time <= flush_request_time_ &&
+             now < flush_request_time_ + kRelayPollPeriod;
+    };
+    const auto is_returning = [&](const auto& client) { return client->is_urgent() && now < client->batch_deadline; };
+    const bool has_urgent_reply = !committed_.empty() && !is_ahead(get_reply_rank(committed_.front()));
+    if (is_polling_ && (has_urgent_reply || std::ranges::any_of(committing_, is_flushing) ||
+                        std::ranges::any_of(running_, is_returning))) {
+      return;
+    }
+    flushed_group_->request_flush();
+    flush_request_time_ = now;
+    has_unflushed_urgent_record_ = false;
+  }
+
   void start_round() {
     round_time_ = kNever;
     round_start_time_ = get_monotonic_time();
@@ -173,9 +203,11 @@ class CommitRelay::Implementation {
     std::erase_if(running_, [&](const auto& client) {
       const bool has_request = read_request(*client);
       if (has_request) committing_.push_back(client);
+      has_unflushed_urgent_record_ |= has_request && client->is_urgent();
       has_paced_request |= has_request && client->position != kUnpaced;
       return has_request;
     });
+    request_flush_if_due();
     connections_.send_output();
     min_position_ = kUnpaced;
     deferred_count_ = 0;
@@ -241,7 +273,7 @@ class CommitRelay::Implementation {
     const auto& writer = client->writer;
     RelayMailbox& mailbox = client->mailbox;
     const bool is_sealed = writer && writer->is_sealed();
-    client->is_deferred = get_reply_rank(client) > min_position_ + max_lead_ / 4;
+    client->is_deferred = is_ahead(get_reply_rank(client));
     deferred_count_ += client->is_deferred ? 1 : 0;
     mailbox.is_polled.store(client->is_deferred || (is_polling_ && client->policy.is_dependent),
                             std::memory_order_relaxed);
@@ -301,6 +333,10 @@ class CommitRelay::Implementation {
   Timestamp round_start_time_ = 0;
   bool has_held_record_ = false;
 
+  journal::GroupClient* flushed_group_ = nullptr;  // Set if the relay requests its flushes.
+  Timestamp flush_request_time_ = 0;
+  bool has_unflushed_urgent_record_ = false;
+
   bool may_poll_ = false;
   bool is_polling_ = false;
   Timestamp last_reply_time_ = 0;
@@ -325,6 +361,8 @@ int CommitRelay::get_wakeup_descriptor() const { return implementation_->get_wak
 void CommitRelay::enable_polling(const CoreList& lane_cores) { implementation_->enable_polling(lane_cores); }
 
 void CommitRelay::enable_batching() { implementation_->enable_batching(); }
+
+void CommitRelay::enable_flush_requests() { implementation_->enable_flush_requests(); }
 
 void CommitRelay::run_once() { implementation_->run_once(); }
 

@@ -35,6 +35,10 @@ class CommitRelay {
   // together: a record waits for the commits of slower writers, and briefly for the writers that have just resumed.
   // Only the relay's thread may call it.
   void enable_batching();
+  // For one journal group on this machine. Records then start no flush by themselves. The relay requests one when its
+  // urgent writers have all returned, so that none of them waits for a flush that it has just missed. Only the relay's
+  // thread may call it.
+  void enable_flush_requests();
   // Relays what is pending, after waiting for it.
   void run_once();
 

@@ -61,6 +61,12 @@ Duration GroupClient::get_append_delay(int replica_index) const {
   return kTrailingDelay;
 }
 
+void GroupClient::request_flush() {
+  for (int index = 0; index < kReplicaCount; ++index) {
+    if (is_available(index) && get_append_delay(index) == 0) environment.send_request(index, FlushRequest{});
+  }
+}
+
 void GroupClient::handle_wakeup() {
   wakeup_time_ = kNever;
   for (const auto& [id, session] : sessions_) session->advance_state();

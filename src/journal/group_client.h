@@ -61,6 +61,8 @@ class GroupClient {
   Timestamp get_last_records_time(int replica_index) const { return last_records_times_[replica_index]; }
   // Returns how long requests to the replica may wait for others, without delaying a commit.
   Duration get_append_delay(int replica_index) const;
+  // Makes the replicas that a commit waits for flush the deferred appends.
+  void request_flush();
   // Rounds `time` up, so that hundreds of sessions share a wake-up.
   void request_wakeup(Timestamp time) {
     wakeup_time_ = std::min(wakeup_time_, (time / kMillisecond + 1) * kMillisecond);
@@ -84,6 +86,7 @@ class GroupClient {
   ClientEnvironment& environment;
   Random random;
   int read_replica_index;  // Shared, so that only one reader has to detect an unresponsive replica.
+  bool defers_flushes = false;  // Sets AppendRequest::is_deferred.
   std::size_t reader_count = 0;
   std::size_t uncommitted_size = 0;  // Of all writers.
 

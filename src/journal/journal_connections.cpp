@@ -8,7 +8,10 @@ constexpr Duration kPollPeriod = kMillisecond;
 
 GroupConnection& JournalConnections::get_group(const std::string& stream) {
   validate_stream_name(stream);
-  const std::size_t index = get_group_index(stream, groups_.size());
+  return get_group(get_group_index(stream, groups_.size()));
+}
+
+GroupConnection& JournalConnections::get_group(std::size_t index) {
   if (!groups_[index]) groups_[index] = std::make_unique<GroupConnection>(loop_, resolvers_[index], key_);
   return *groups_[index];
 }

@@ -59,6 +59,7 @@ class JournalConnections {
   EventLoop& get_loop() { return loop_; }
   // Starts connecting on first use.
   GroupConnection& get_group(const std::string& stream);
+  GroupConnection& get_group(std::size_t index);
   // Handles replies and deadlines, and waits for them until `deadline` at most.
   void run_loop(Timestamp deadline);
   // Sends queued requests without waiting.

@@ -39,7 +39,13 @@ struct AppendRequest {
   SessionId session_id;
   std::uint64_t commit_length;
   RecordBatch batch;  // Empty for the seal.
+  // It starts no write to the log, but joins the next one. That follows a FlushRequest, or another request that needs
+  // one, or a short timeout.
+  bool is_deferred = false;
 };
+
+// Starts the write of the deferred appends. It has no reply of its own.
+struct FlushRequest {};
 
 // Answered by a StateReply.
 struct QueryRequest {
@@ -73,7 +79,7 @@ struct TransferRequest {
 };
 
 using Request = std::variant<HelloRequest, FenceRequest, AdoptRequest, AppendRequest, QueryRequest, ReadRequest,
-                             CloseRequest, SubscribeRequest, TransferRequest>;
+                             CloseRequest, SubscribeRequest, TransferRequest, FlushRequest>;
 
 // Sent once the replica serves, and whenever it learns of a new incarnation.
 struct ViewReply {

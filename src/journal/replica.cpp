@@ -55,11 +55,17 @@ void Replica::handle_disconnect(ConnectionId connection_id) {
 }
 
 void Replica::finish_batch() {
-  if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes();
+  if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes(!is_flush_due_);
+  is_flush_due_ = false;
   if (!is_serving_) finish_recovery();
   if (std::exchange(are_transfers_due_, false)) request_transfers();
   request_resends();
   publish_changes(urgent_streams_);
+}
+
+void Replica::flush_deferred_appends() {
+  is_flush_due_ = true;
+  finish_batch();
 }
 
 void Replica::handle_tick() {
@@ -71,7 +77,7 @@ void Replica::handle_tick() {
   finish_batch();
 }
 
-bool Replica::is_tick_needed() const { return !changed_streams_.empty() || !lagging_streams_.empty(); }
+bool Replica::is_tick_needed() const { return !changed_streams_.empty() || !lagging_streams_.empty() || storage_.has_deferred_changes(); }
 
 void Replica::mark_changed(Stream& stream, bool is_urgent) {
   if (is_urgent || stream.state.is_bulk || stream.state.is_sealed) {
@@ -141,8 +147,10 @@ void Replica::handle_message(ConnectionId connection_id, const AppendRequest& re
   state.is_sealed = batch.records.empty();
   state.commit_length = std::max(state.commit_length, std::min(request.commit_length, batch.first_index));
   stream->transfer_due_tick = tick_ + kTransferDelayTicks;
-  save_stream(*stream);
+  save_stream(*stream, request.is_deferred);
 }
+
+void Replica::handle_message(ConnectionId /*connection_id*/, const FlushRequest& /*request*/) { is_flush_due_ = true; }
 
 void Replica::drop_append(Stream& stream, std::uint64_t index) {
   stream.writer->first_dropped_index = std::min(index, stream.writer->first_dropped_index.value_or(index));
@@ -244,7 +252,8 @@ void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBa
   save_stream(stream);
 }
 
-void Replica::save_stream(Stream& stream) {
+void Replica::save_stream(Stream& stream, bool may_defer) {
+  is_flush_due_ |= !may_defer;
   storage_.save_stream(stream.stored);
   if (is_bug_planted("acknowledge_before_flush")) {
     stream.stored.flushed_fence = stream.state.fence_epoch;

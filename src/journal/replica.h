@@ -47,6 +47,8 @@ class Replica {
 
   // Must follow each batch of the calls above and of task completions. All their changes share one flush.
   void finish_batch();
+  // As finish_batch after a FlushRequest. A tick also does this.
+  void flush_deferred_appends();
   // Must be called kTickPeriod after is_tick_needed becomes true.
   void handle_tick();
   bool is_tick_needed() const;
@@ -111,11 +113,12 @@ class Replica {
   void handle_message(ConnectionId connection_id, const QueryRequest& request);
   void handle_message(ConnectionId connection_id, const ReadRequest& request);
   void handle_message(ConnectionId connection_id, const CloseRequest& request);
+  void handle_message(ConnectionId connection_id, const FlushRequest& request);
   static void close_session(Stream& stream, SessionKey key);
   void send_state(const Stream& stream, SessionKey key, Epoch requested_epoch, bool is_preempted = false);
   void raise_fence(Stream& stream, Epoch epoch, bool is_bulk);
   void copy_log(Stream& stream, const StreamState& source, const RecordBatch& batch);
-  void save_stream(Stream& stream);
+  void save_stream(Stream& stream, bool may_defer = false);
   void acknowledge_flush(Stream& stream);
   void drop_append(Stream& stream, std::uint64_t index);
   void request_resends();
@@ -162,6 +165,7 @@ class Replica {
   std::set<std::size_t> lagging_streams_;      // A peer has a greater log.
   std::set<std::size_t> interrupted_streams_;  // An append was dropped.
   std::size_t last_transfer_index_ = 0;
+  bool is_flush_due_ = false;
   bool are_transfers_due_ = false;
 };
 

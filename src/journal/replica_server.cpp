@@ -21,6 +21,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
         disk_(config_.directory),
         batch_timer_(loop, [this] { run_step(&Replica::finish_batch); }),
         tick_timer_(loop, [this] { run_step(&Replica::handle_tick); }),
+        deferral_timer_(loop, [this] { run_step(&Replica::flush_deferred_appends); }),
         tasks_(
             loop, [this] { schedule_batch(); }, config_.log_cores, !config_.log_cores.empty() && !config_.is_trailing) {
     // Verifying a large disk takes seconds, during which the loop's other users must keep running.
@@ -42,6 +43,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   }
 
  private:
+  static constexpr Duration kMaxFlushDeferral = kMillisecond;
   static constexpr std::size_t kMaxStalledGossipSize = 32 << 20;
 
   struct GossipBacklog {
@@ -88,6 +90,11 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     // Acknowledgements go first. Each reply to a reader may be large, and wakes a process.
     for (const ConnectionId id : acknowledged_ids_) server_->find_channel(id)->flush_output();
     acknowledged_ids_.clear();
+    if (!storage_->has_deferred_changes()) {
+      deferral_timer_.cancel();
+    } else if (!deferral_timer_.is_scheduled()) {
+      deferral_timer_.schedule_once(kMaxFlushDeferral);
+    }
     if (replica_->is_tick_needed() && !tick_timer_.is_scheduled()) tick_timer_.schedule_once(Replica::kTickPeriod);
   }
 
@@ -129,6 +136,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   boost::container::flat_set<ConnectionId> acknowledged_ids_;  // These have an unsent FlushReply.
   Timer batch_timer_;
   Timer tick_timer_;
+  Timer deferral_timer_;
   bool is_shut_down_ = false;
   ThreadTaskRunner tasks_;  // Last, because its threads use the other members.
 };

@@ -20,20 +20,31 @@ void WriteAheadLog::add_update(std::size_t stream_index, const StreamLog& log, s
 void WriteAheadLog::submit_updates() {
   if (added_.states.empty()) return;
   const bool is_blocking = backlog_size_ == 0 && added_.updates.size() <= max_blocking_write_size_;
-  backlog_size_ += added_.updates.size();
   std::unique_lock lock(queue_mutex_);
   const bool has_waiting_task = !queued_.states.empty();
-  queued_.generation = added_.generation;
-  append_bytes(queued_.updates, added_.updates);
-  queued_.states.insert(queued_.states.end(), added_.states.begin(), added_.states.end());
+  queue_updates();
   lock.unlock();
-  added_.updates.clear();
-  added_.states.clear();
   if (is_blocking) {
     write_queued_updates()();
   } else if (!has_waiting_task) {
     tasks_.start_task(kLogQueue, [this] { return write_queued_updates(); });
   }
+}
+
+void WriteAheadLog::join_waiting_write() {
+  if (added_.states.empty()) return;
+  const std::scoped_lock lock(queue_mutex_);
+  if (!queued_.states.empty()) queue_updates();
+}
+
+// Requires queue_mutex_.
+void WriteAheadLog::queue_updates() {
+  backlog_size_ += added_.updates.size();
+  queued_.generation = added_.generation;
+  append_bytes(queued_.updates, added_.updates);
+  queued_.states.insert(queued_.states.end(), added_.states.begin(), added_.states.end());
+  added_.updates.clear();
+  added_.states.clear();
 }
 
 void WriteAheadLog::switch_file() {

@@ -94,6 +94,7 @@ void WorkerPool::start_relays() {
         set_thread_cores(select_core(layout.relay_cores, path == SessionPath::kLive ? 0 : 1));
         relay.enable_polling(cores_.lanes);
       }
+      if (!layout.relay_cores.empty()) relay.enable_flush_requests();
       if (!has_ticks && !context_.get_record().cluster_file.empty()) relay.enable_batching();
       for (;;) relay.run_once();
     });

@@ -168,6 +168,10 @@ class RandomRun {
     if (!writer.is_writing() || writer.writer.is_sealed() || writer.client.paused_until > simulator_.get_time()) return;
     if (writer.writer.is_committed() && random_.draw_boolean(0.003)) return writer.writer.append_seal();
     if (writer.writer.get_uncommitted_size() > 6000) return;
+    if (append_mode_ == AppendMode::kDeferred) {
+      writer.client.group.defers_flushes = random_.draw_boolean(0.8);
+      if (random_.draw_boolean(0.3)) writer.client.group.request_flush();
+    }
     std::size_t count = random_.draw_boolean(0.05) ? 40 : 1 + random_.draw_below(3);
     if (append_mode_ == AppendMode::kBatches) return writer.append_random_records(count);
     for (; count > 0; --count) writer.append_random_record();

@@ -81,7 +81,10 @@ class CommitRelayTest : public testing::TestWithParam<RelayMode> {
   std::unique_ptr<JournalStore> store_ = replicas_.connect();
   CommitRelay relay_{{replicas_.get_resolvers()}, ReplicaProcesses::kKey, kMaxLead};
   std::jthread relay_thread_{[this, mode = GetParam()](const std::stop_token& token) {
-    if (mode == RelayMode::kPolling) relay_.enable_polling(get_thread_cores());
+    if (mode == RelayMode::kPolling) {
+ relay_.enable_polling(get_thread_cores());
+ relay_.enable_flush_requests();
+}
     if (mode == RelayMode::kBatching) relay_.enable_batching();
     while (!token.stop_requested()) relay_.run_once();
   }};
