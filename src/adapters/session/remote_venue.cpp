@@ -7,14 +7,22 @@
 namespace lomond {
 namespace {
 constexpr Duration kReconnectDelay = 20 * kMillisecond;
-}
+constexpr std::size_t kMinBurstOrderCount = 48;
+constexpr int kRecentExchangeCount = 1'000;
+}  // namespace
 
 void RemoteVenue::start_exchange(const ExchangeRequest& request) {
   is_request_sent_ = true;
   has_reply_ = false;
   parser_.clear_reply();
-  if (request.checkpoint != nullptr) connect_gateway(request.checkpoint->report_count + 1);
-  if (resolve_gateway_() != endpoint_) return connection_.reset();
+  if (request.checkpoint != nullptr) {
+    connect_gateway(request.checkpoint->report_count + 1);
+  } else if (request.orders.size() >= kMinBurstOrderCount) {
+    remaining_burst_exchange_count_ = kRecentExchangeCount;
+  } else if (remaining_burst_exchange_count_ > 0) {
+    --remaining_burst_exchange_count_;
+  }
+  if (find_gateway() != endpoint_) return connection_.reset();
   append_request(connection_->get_output(), request);
   loop_.run_due_timers();
 }
@@ -29,7 +37,7 @@ const ExchangeReply* RemoteVenue::exchange_orders(const ExchangeRequest& request
   if (!connection_) return nullptr;
   // After a commit, the reply has usually arrived.
   connection_->poll_input();
-  while (!has_reply_ && connection_->is_open() && resolve_gateway_() == endpoint_) loop_.run_once(kSecond);
+  while (!has_reply_ && connection_->is_open() && find_gateway() == endpoint_) loop_.run_once(kSecond);
   if (!has_reply_) {
     if (!connection_->is_open()) sleep_for(kReconnectDelay);
     return nullptr;
@@ -45,7 +53,7 @@ const ExchangeReply* RemoteVenue::exchange_orders(const ExchangeRequest& request
 }
 
 void RemoteVenue::connect_gateway(std::uint64_t next_sequence) {
-  endpoint_ = resolve_gateway_();
+  endpoint_ = find_gateway();
   connection_.emplace(
       loop_, connect_tcp(endpoint_), [this](ByteSpan input) { return handle_input(input); },
       [](const std::string& reason) { log_info("gateway connection ended: {}", reason); });

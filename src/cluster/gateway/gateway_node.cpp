@@ -10,7 +10,8 @@ void run_gateway_node(NodeContext& context) {
   TapeClock clock;
   WindowClient window_client(loop, context, [&](const FlowWindow& window) { clock = window.clock; });
   EngineRouter router(loop, context.get_directory());
-  pin_polling_thread(select_core(context.get_lane_layout().gateway_cores, context.get_node().role_index));
+  const CoreList& cores = context.get_lane_layout().gateway_cores;
+  if (const std::size_t index = context.get_node().role_index; index < cores.size()) pin_polling_thread({cores[index]});
   if (context.get_record().kind == RunKind::kServe) {
     ClientGateway gateway(loop, context, router, clock, window_client);
     loop.run_forever();

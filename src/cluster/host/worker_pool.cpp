@@ -18,7 +18,7 @@ constexpr Duration kSaturationCheckInterval = kSecond;
 
 WorkerCores select_worker_cores(const LaneLayout& layout, SessionPath path) {
   return {path == SessionPath::kLive ? layout.live_lane_cores : layout.sim_lane_cores, layout.shared_cores,
-          layout.spare_cores};
+          layout.spare_cores, layout.gateway_cores.size()};
 }
 
 }  // namespace
@@ -58,7 +58,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
       wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       on_demand_change_(std::move(on_demand_change)),
       cores_(select_worker_cores(context.get_lane_layout(), context.get_node().path)),
-      lane_count_(cores_.lanes.empty() ? context.get_node().gateway_indices.size() : cores_.lanes.size()),
+      lane_count_(std::max<std::size_t>(cores_.lanes.size(), 1)),
       limit_check_(loop, [this] { enforce_limits(); }) {
   loop.watch_descriptor(wakeup_.get(), EPOLLIN, [this](std::uint32_t) {
     eventfd_t count = 0;

@@ -23,8 +23,7 @@ void WorkerScheduler::update_schedule() {
   if (is_on_lane_) page_.lane_cpu_time += cpu_duration;
 
   is_on_lane_ = !cores_.lanes.empty() && recent_cpu_time_ < recent_step_count_ * kMaxLaneStepDuration;
-  lane_index_ = page_.lane_index;
-  CoreList cores = is_on_lane_ ? select_core(cores_.lanes, lane_index_) : cores_.shared;
+  CoreList cores = is_on_lane_ ? select_core(cores_.lanes, page_.lane_index) : cores_.shared;
   if (!is_on_lane_ && page_.may_use_spare_cores) std::ranges::copy(cores_.spare, std::back_inserter(cores));
   if (cores != current_cores_) set_thread_cores(cores);
   current_cores_ = std::move(cores);

@@ -11,22 +11,21 @@ struct WorkerCores {
   CoreList lanes;
   CoreList shared;
   CoreList spare;
+  std::size_t polling_gateway_count = 0;
 };
 
 class WorkerScheduler {
  public:
   WorkerScheduler(WorkerPage& page, WorkerCores cores)
-      : page_(page), cores_(std::move(cores)), current_cores_(cores_.shared), lane_index_(page.lane_index) {}
+      : page_(page), cores_(std::move(cores)), current_cores_(cores_.shared) {}
 
-  // Call it on the session's thread, between slices. Moving to another gateway is cheapest then.
+  // Call it on the session's thread, between slices.
   void update_schedule();
-  std::uint32_t get_lane_index() const { return lane_index_; }
 
  private:
   WorkerPage& page_;
   const WorkerCores cores_;
   CoreList current_cores_;
-  std::uint32_t lane_index_;
   bool is_on_lane_ = false;
   std::optional<bool> is_urgent_;
   Duration last_cpu_time_ = 0;

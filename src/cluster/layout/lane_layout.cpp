@@ -13,10 +13,11 @@ constexpr std::size_t kMinPollingCoreCount = 16;
 constexpr std::size_t kReplicaCoreCount = 3;
 constexpr std::size_t kLogCoreCount = 1;
 constexpr std::size_t kRelayCoreCount = 2;
+constexpr std::size_t kCoresPerBurstGateway = 16;
 // Each stage's share of the other cores follows its share of the CPU time of a step.
-constexpr double kGatewayShare = 0.11;
+constexpr double kGatewayShare = 0.15;
 constexpr double kEngineShare = 0.11;
-constexpr double kLiveLaneShare = 0.27;
+constexpr double kLiveLaneShare = 0.24;
 constexpr double kSimLaneShare = 0.17;
 
 std::size_t count_stage_cores(double share, std::size_t core_count, std::size_t strategy_count) {
@@ -32,7 +33,15 @@ CoreList select_core(const CoreList& cores, std::size_t index) {
 
 std::size_t count_gateways(std::size_t core_count, std::size_t strategy_count) {
   if (core_count < kMinPollingCoreCount) return std::min(core_count, strategy_count) / 4;
-  return count_stage_cores(kGatewayShare, core_count, strategy_count);
+  return count_stage_cores(kGatewayShare, core_count, strategy_count) + std::min(core_count, strategy_count) / kCoresPerBurstGateway;
+}
+
+std::uint32_t select_gateway(std::span<const std::uint32_t> gateway_indices, std::size_t polling_count,
+                             std::size_t strategy_index, bool has_bursts) {
+  if (polling_count > 0 && polling_count < gateway_indices.size()) {
+    gateway_indices = has_bursts ? gateway_indices.subspan(polling_count) : gateway_indices.first(polling_count);
+  }
+  return gateway_indices[strategy_index % gateway_indices.size()];
 }
 
 LaneLayout plan_lane_layout(const RunRecord& record, CoreList cores) {

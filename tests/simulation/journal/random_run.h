@@ -5,7 +5,7 @@
 
 namespace lomond::journal {
 
-enum class AppendMode : std::uint8_t { kSingleRecords, kBatches };
+enum class AppendMode : std::uint8_t { kSingleRecords, kBatches, kDeferred };
 
 // Returns a digest of the run. Throws SafetyViolation for a wrong answer, and another exception for a broken
 // invariant or a lack of progress.

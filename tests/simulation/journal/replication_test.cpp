@@ -46,6 +46,11 @@ TEST(RandomRunTest, KeepsBatchedCommitsAndMakesProgress) {
                  [](std::uint64_t seed) { simulate_random_run(seed, AppendMode::kBatches); });
 }
 
+TEST(RandomRunTest, KeepsCommitsWithDeferredFlushes) {
+  simulate_seeds(get_test_seeds(kDefaultSeedCount / 4, 0),
+                 [](std::uint64_t seed) { simulate_random_run(seed, AppendMode::kDeferred); });
+}
+
 TEST(RandomRunTest, FinishesWithAReplicaThatNeverReturns) {
   simulate_seeds(get_test_seeds(kDefaultSeedCount / 2, 0), [](std::uint64_t seed) {
     simulate_permanent_replica_loss(seed, seed % 2 == 0 ? AppendMode::kSingleRecords : AppendMode::kBatches);

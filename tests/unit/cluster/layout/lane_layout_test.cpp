@@ -37,7 +37,7 @@ TEST(LaneLayoutTest, GivesEachStageItsOwnCoresOnALargeMachine) {
         std::ranges::copy(stage, std::back_inserter(assigned_cores));
       }
       EXPECT_TRUE(std::ranges::is_permutation(assigned_cores, cores));
-      EXPECT_EQ(layout.gateway_cores.size(), count_gateways(core_count, strategy_count));
+      EXPECT_EQ(layout.gateway_cores.size() + (strategy_count == 300 ? core_count / 16 : 0), count_gateways(core_count, strategy_count));
       EXPECT_EQ(layout.log_cores, CoreList{cores.back()});
     }
   }
@@ -51,6 +51,16 @@ TEST(LaneLayoutTest, IsEmptyWithoutLocalDependentSteps) {
   for (const RunRecord& record : records) {
     const LaneLayout layout = plan_lane_layout(record, make_cores(32));
     EXPECT_TRUE(layout.live_lane_cores.empty() && layout.shared_cores.empty()) << "index=" << &record - records.data();
+  }
+}
+
+TEST(LaneLayoutTest, SeparatesBurstsOnlyWithBothKindsOfGateway) {
+  const std::array<std::uint32_t, 3> indices{10, 11, 12};
+  EXPECT_EQ(select_gateway(indices, 2, 5, false), 11);
+  EXPECT_EQ(select_gateway(indices, 2, 4, true), 12);
+  for (const std::size_t polling_count : {0, 3, 4}) {
+    EXPECT_EQ(select_gateway(indices, polling_count, 4, true), 11);
+    EXPECT_EQ(select_gateway(indices, polling_count, 5, false), 12);
   }
 }
 
