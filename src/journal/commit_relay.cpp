@@ -25,7 +25,9 @@ constexpr double kUrgentLeadShare = 0.1;
 constexpr std::size_t kMaxRepliesPerPass = 8;
 constexpr Duration kRelayPollPeriod = 2 * kMillisecond;
 // A polling relay sends the other writers' records this often, so that few of them are in the way of an urgent one.
-constexpr Duration kPollingRoundPeriod = 60 * kMicrosecond;
+constexpr Duration kPollingRoundPeriod = 150 * kMicrosecond;
+// A request for a flush waits this long after an urgent writer's reply for its next record.
+constexpr Duration kMaxReturnWait = 70 * kMicrosecond;
 // The longest time for which a request waits for an urgent one to share its flush.
 constexpr Duration kMaxDeferral = 8 * kMillisecond;
 // After a reply, a batch waits for that writer's next request for the commit's duration divided by this.
@@ -105,6 +107,7 @@ class CommitRelay::Implementation {
     bool is_deferred = false;  // Its request waits for an urgent one.
     Timestamp wakeup_deadline = 0;
     Timestamp request_time = 0;
+    Timestamp reply_time = 0;
     Timestamp batch_deadline = 0;  // Until then, its group's batch waits for its next request.
     std::size_t group_index = 0;
     std::string stream;
@@ -183,7 +186,9 @@ class CommitRelay::Implementation {
       return client->is_urgent() && client->request_time <= flush_request_time_ &&
              now < flush_request_time_ + kRelayPollPeriod;
     };
-    const auto is_returning = [&](const auto& client) { return client->is_urgent() && now < client->batch_deadline; };
+    const auto is_returning = [&](const auto& client) {
+      return client->is_urgent() && now < client->reply_time + kMaxReturnWait;
+    };
     const bool has_urgent_reply = !committed_.empty() && !is_ahead(get_reply_rank(committed_.front()));
     if (is_polling_ && (has_urgent_reply || std::ranges::any_of(committing_, is_flushing) ||
                         std::ranges::any_of(running_, is_returning))) {
@@ -285,6 +290,7 @@ class CommitRelay::Implementation {
     if (is_sealed) return mailbox.reply_signal.notify_all();
     wake_writer(client);
     const Duration commit_duration = std::min(last_reply_time_ - client->request_time, kMaxDeferral);
+    client->reply_time = last_reply_time_;
     client->batch_deadline = last_reply_time_ + commit_duration / kCommitDurationPerWait;
     if (has_held_record_) round_time_ = 0;
     running_.push_back(std::move(client));

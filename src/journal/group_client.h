@@ -85,7 +85,7 @@ class GroupClient {
 
   ClientEnvironment& environment;
   Random random;
-  int read_replica_index;  // Shared, so that only one reader has to detect an unresponsive replica.
+  int read_replica_index;       // Shared, so that only one reader has to detect an unresponsive replica.
   bool defers_flushes = false;  // Sets AppendRequest::is_deferred.
   std::size_t reader_count = 0;
   std::size_t uncommitted_size = 0;  // Of all writers.

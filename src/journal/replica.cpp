@@ -55,7 +55,8 @@ void Replica::handle_disconnect(ConnectionId connection_id) {
 }
 
 void Replica::finish_batch() {
-  if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes(!is_flush_due_);
+  if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes(/*may_defer=*/!is_flush_due_);
+  if (is_flush_due_) last_flush_tick_ = tick_;
   is_flush_due_ = false;
   if (!is_serving_) finish_recovery();
   if (std::exchange(are_transfers_due_, false)) request_transfers();
@@ -69,15 +70,18 @@ void Replica::flush_deferred_appends() {
 }
 
 void Replica::handle_tick() {
+  const bool has_recent_flush = !is_flush_due_ && last_flush_tick_ == tick_;
+  storage_.flush_changes(/*may_defer=*/has_recent_flush && !is_bug_planted("acknowledge_before_flush"));
   ++tick_;
-  storage_.flush_changes();
   for (const std::size_t index : changed_streams_) streams_[index].is_changed = false;
   publish_changes(changed_streams_);
   are_transfers_due_ = true;
   finish_batch();
 }
 
-bool Replica::is_tick_needed() const { return !changed_streams_.empty() || !lagging_streams_.empty() || storage_.has_deferred_changes(); }
+bool Replica::is_tick_needed() const {
+  return !changed_streams_.empty() || !lagging_streams_.empty() || storage_.has_deferred_changes();
+}
 
 void Replica::mark_changed(Stream& stream, bool is_urgent) {
   if (is_urgent || stream.state.is_bulk || stream.state.is_sealed) {

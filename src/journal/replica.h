@@ -47,7 +47,7 @@ class Replica {
 
   // Must follow each batch of the calls above and of task completions. All their changes share one flush.
   void finish_batch();
-  // As finish_batch after a FlushRequest. A tick also does this.
+  // As finish_batch after a FlushRequest. A whole tick period without a flush also causes one.
   void flush_deferred_appends();
   // Must be called kTickPeriod after is_tick_needed becomes true.
   void handle_tick();
@@ -165,6 +165,7 @@ class Replica {
   std::set<std::size_t> lagging_streams_;      // A peer has a greater log.
   std::set<std::size_t> interrupted_streams_;  // An append was dropped.
   std::size_t last_transfer_index_ = 0;
+  std::uint64_t last_flush_tick_ = 0;
   bool is_flush_due_ = false;
   bool are_transfers_due_ = false;
 };

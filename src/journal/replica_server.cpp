@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "journal/file_disk.h"
+#include "journal/flush_scheduler.h"
 #include "journal/message_codec.h"
 #include "journal/replica.h"
 #include "journal/thread_task_runner.h"
@@ -21,7 +22,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
         disk_(config_.directory),
         batch_timer_(loop, [this] { run_step(&Replica::finish_batch); }),
         tick_timer_(loop, [this] { run_step(&Replica::handle_tick); }),
-        deferral_timer_(loop, [this] { run_step(&Replica::flush_deferred_appends); }),
+        deferral_timer_(loop, [this] { flush_deferred_appends(); }),
         tasks_(
             loop, [this] { schedule_batch(); }, config_.log_cores, !config_.log_cores.empty() && !config_.is_trailing) {
     // Verifying a large disk takes seconds, during which the loop's other users must keep running.
@@ -43,7 +44,6 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   }
 
  private:
-  static constexpr Duration kMaxFlushDeferral = kMillisecond;
   static constexpr std::size_t kMaxStalledGossipSize = 32 << 20;
 
   struct GossipBacklog {
@@ -56,7 +56,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     replica_.emplace(config_.replica_index, get_wall_clock_time(), *storage_, static_cast<ReplicaNetwork&>(*this));
     server_.emplace(
         loop_, std::move(listening_socket_), config_.key,
-        [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },
+        [this](ConnectionId id, ByteSpan frame) { handle_request(id, decode_request(frame)); },
         [this](ConnectionId id) {
           gossip_backlogs_.erase(id);
           acknowledged_ids_.erase(id);
@@ -70,6 +70,12 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
           [this, index](ByteSpan frame) { deliver_event(&Replica::handle_peer_reply, index, decode_reply(frame)); },
           [this, index] { deliver_event(&Replica::handle_peer_disconnect, index); });
     }
+  }
+
+  void handle_request(ConnectionId id, const Request& request) {
+    if (!std::holds_alternative<FlushRequest>(request)) return deliver_event(&Replica::handle_request, id, request);
+    flush_scheduler_.add_request(id);
+    schedule_batch();
   }
 
   template <typename Handler, typename... Arguments>
@@ -90,12 +96,21 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     // Acknowledgements go first. Each reply to a reader may be large, and wakes a process.
     for (const ConnectionId id : acknowledged_ids_) server_->find_channel(id)->flush_output();
     acknowledged_ids_.clear();
-    if (!storage_->has_deferred_changes()) {
-      deferral_timer_.cancel();
-    } else if (!deferral_timer_.is_scheduled()) {
-      deferral_timer_.schedule_once(kMaxFlushDeferral);
-    }
+    schedule_deferred_flush();
     if (replica_->is_tick_needed() && !tick_timer_.is_scheduled()) tick_timer_.schedule_once(Replica::kTickPeriod);
+  }
+
+  void schedule_deferred_flush() {
+    const Timestamp now = get_monotonic_time();
+    const Timestamp due_time =
+        flush_scheduler_.update_schedule(now, storage_->is_writing_log(), storage_->has_deferred_changes());
+    if (due_time == kNever) return deferral_timer_.cancel();
+    deferral_timer_.schedule_once(due_time - now);
+  }
+
+  void flush_deferred_appends() {
+    flush_scheduler_.begin_write(get_monotonic_time());
+    run_step(&Replica::flush_deferred_appends);
   }
 
   void send_reply(ConnectionId connection_id, const Reply& reply) override {
@@ -134,6 +149,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   std::array<std::optional<ChannelClient>, kReplicaCount> peers_;
   std::map<ConnectionId, GossipBacklog> gossip_backlogs_;
   boost::container::flat_set<ConnectionId> acknowledged_ids_;  // These have an unsent FlushReply.
+  FlushScheduler flush_scheduler_;
   Timer batch_timer_;
   Timer tick_timer_;
   Timer deferral_timer_;

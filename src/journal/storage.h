@@ -56,8 +56,10 @@ class Storage {
   static void write_batch(StoredStream& stream, const RecordBatch& batch);
   // Includes the stream in the next flush_changes.
   void save_stream(StoredStream& stream);
-  // Starts the writes that are due. It may block for a small write to the log. With may_defer, it starts no write to the log.
+  // Starts the writes that are due. It may block for a small write to the log. With may_defer, it starts no write to
+  // the log.
   void flush_changes(bool may_defer = false);
+  bool is_writing_log() const { return log_.get_backlog_size() > 0; }
   bool has_deferred_changes() const { return log_.has_unsubmitted_updates(); }
   std::size_t get_block_size() const { return limits_.block_size; }
   bool is_backlog_full() const { return std::max(backlog_size_, log_.get_backlog_size()) >= limits_.max_backlog_size; }

@@ -153,7 +153,8 @@ void StreamWriter::send_requests(int replica_index) {
     }
     const RecordBatch batch = uncommitted_.get_batch(replica.sent_length, kMaxAppendSize);
     replica.sent_length = batch.records.empty() ? log_.get_length() : batch.end_index;
-    environment.send_request(replica_index, AppendRequest{session_id_, log_.commit_length, batch, group_.defers_flushes});
+    environment.send_request(replica_index,
+                             AppendRequest{session_id_, log_.commit_length, batch, group_.defers_flushes});
   }
 }
 

@@ -101,9 +101,13 @@ class Worker {
 
   void run_live_session(const SessionSetup& setup) {
     // A gateway stores nothing, so a session can move to another at any time.
-    RemoteVenue venue([this](bool has_bursts) {
- const std::uint32_t index = select_gateway(launch_.gateway_indices, launch_.cores.polling_gateway_count, launch_.assignment.strategy_index, has_bursts);
- return directory_.get_resolver(Role::kGateway, index)(); }, login_);
+    RemoteVenue venue(
+        [this](bool has_bursts) {
+          const std::uint32_t index = select_gateway(launch_.gateway_indices, launch_.cores.polling_gateway_count,
+                                                     launch_.assignment.strategy_index, has_bursts);
+          return directory_.get_resolver(Role::kGateway, index)();
+        },
+        login_);
     if (launch_.has_ticks()) {
       WallClockLoop loop(launch_.config, venue, slices_);
       run_session(setup, store_, slices_.select_recovery_source(), loop, get_page().monitor);

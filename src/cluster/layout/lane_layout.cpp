@@ -33,7 +33,8 @@ CoreList select_core(const CoreList& cores, std::size_t index) {
 
 std::size_t count_gateways(std::size_t core_count, std::size_t strategy_count) {
   if (core_count < kMinPollingCoreCount) return std::min(core_count, strategy_count) / 4;
-  return count_stage_cores(kGatewayShare, core_count, strategy_count) + std::min(core_count, strategy_count) / kCoresPerBurstGateway;
+  return count_stage_cores(kGatewayShare, core_count, strategy_count) +
+         std::min(core_count, strategy_count) / kCoresPerBurstGateway;
 }
 
 std::uint32_t select_gateway(std::span<const std::uint32_t> gateway_indices, std::size_t polling_count,

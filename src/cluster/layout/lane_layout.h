@@ -27,8 +27,8 @@ CoreList select_core(const CoreList& cores, std::size_t index);
 // Returns the number of gateways that suits a machine.
 std::size_t count_gateways(std::size_t core_count, std::size_t strategy_count);
 
-// Returns the element of gateway_indices that a strategy's session uses. The first polling_count gateways have their own
-// cores. If there are both kinds, the others serve the sessions that send bursts of orders.
+// Returns the element of gateway_indices that a strategy's session uses. The first polling_count gateways have their
+// own cores. If there are both kinds, the others serve the sessions that send bursts of orders.
 std::uint32_t select_gateway(std::span<const std::uint32_t> gateway_indices, std::size_t polling_count,
                              std::size_t strategy_index, bool has_bursts);
 

@@ -82,9 +82,9 @@ class CommitRelayTest : public testing::TestWithParam<RelayMode> {
   CommitRelay relay_{{replicas_.get_resolvers()}, ReplicaProcesses::kKey, kMaxLead};
   std::jthread relay_thread_{[this, mode = GetParam()](const std::stop_token& token) {
     if (mode == RelayMode::kPolling) {
- relay_.enable_polling(get_thread_cores());
- relay_.enable_flush_requests();
-}
+      relay_.enable_polling(get_thread_cores());
+      relay_.enable_flush_requests();
+    }
     if (mode == RelayMode::kBatching) relay_.enable_batching();
     while (!token.stop_requested()) relay_.run_once();
   }};

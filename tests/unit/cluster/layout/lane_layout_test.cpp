@@ -37,7 +37,8 @@ TEST(LaneLayoutTest, GivesEachStageItsOwnCoresOnALargeMachine) {
         std::ranges::copy(stage, std::back_inserter(assigned_cores));
       }
       EXPECT_TRUE(std::ranges::is_permutation(assigned_cores, cores));
-      EXPECT_EQ(layout.gateway_cores.size() + (strategy_count == 300 ? core_count / 16 : 0), count_gateways(core_count, strategy_count));
+      EXPECT_EQ(layout.gateway_cores.size() + (strategy_count == 300 ? core_count / 16 : 0),
+                count_gateways(core_count, strategy_count));
       EXPECT_EQ(layout.log_cores, CoreList{cores.back()});
     }
   }
