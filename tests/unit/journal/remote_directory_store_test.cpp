@@ -110,7 +110,7 @@ TEST_F(RemoteDirectoryStoreTest, VerificationAtTheServerNeedsAnIntactCopy) {
   shut_down_replicas();
   const Path segment_file = FileDisk(replicas.get_directory(2)).get_path(kSegmentFile);
   std::string content = read_file(segment_file);
-  content[content.size() / 2] ^= 1;
+  content.at(content.find(to_text(make_record(kRecordCount / 2))) + 100) ^= 1;  // Only "sealed" is not compressed.
   replace_file(segment_file, content);
   statuses.fill({.failure = "it does not answer"});
   start_server(2);
