@@ -1,6 +1,6 @@
 # Lanes, polling and the limit of a dependent step
 
-This replaces the layout of [core-layout.md](core-layout.md).
+This replaces the layout of [core-layout.md](core-layout.md). [shared-disk.md](shared-disk.md) continues it.
 
 ## Problem
 
