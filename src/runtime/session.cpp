@@ -254,6 +254,7 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
   if (!checkpoint_sink_) checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
   const std::vector<DeliveryStamp> stamps(queue_->get_stamps().begin(), queue_->get_stamps().end());
   checkpoint_sink_->append_record(encode_value(kCheckpointFormatVersion, checkpoint, stamps));
+  ++get_counter("checkpoints_written");
 }
 
 void Session::collect_outputs() {

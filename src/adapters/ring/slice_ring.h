@@ -39,7 +39,8 @@ struct RingWindow {
 // At offset 0 of the ring.
 struct RingHeader {
   // Every live session had passed the earlier slices before this host started, so they come from the journal.
-  SliceIndex first_live_slice;
+  // It is 0 once the host has adopted a session, which no host represented at the coordinator during its move.
+  std::atomic<SliceIndex> first_live_slice;
 
   Futex catalog_signal;  // Also signals the start of the clock.
   std::atomic<SliceIndex> catalog_size;

@@ -66,7 +66,7 @@ class LiveFeed final : public ChunkSource {
 }  // namespace
 
 std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceIndex first_slice,
-                                                   WindowIndex window_index) {
+                                                   SliceIndex first_live_slice, WindowIndex window_index) {
   if (context_.get_node().path != SessionPath::kLive)
     return std::make_unique<JournalChunkSource>(store, ReadMode::kFollow, first_slice, get_bulk_thread_count());
   const RunSpec& spec = context_.get_spec();
@@ -75,7 +75,7 @@ std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceInd
   config.resolve_engine = [this](std::uint32_t index) {
     return context_.get_directory().get_resolver(Role::kEngine, index, Service::kFeed)();
   };
-  config.first_slice = window_index == kMainWindow ? std::max(first_slice, first_window_.base) : kNoSlice;
+  config.first_slice = window_index == kMainWindow ? std::max(first_slice, first_window_base_) : kNoSlice;
   config.faults = {1 - (1 - rates.loss) * (1 - spec.feed_loss),
                    rates.burst_loss,
                    rates.burst_length,
@@ -87,8 +87,7 @@ std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceInd
     const std::scoped_lock lock(mutex_);
     gaps_.push_back(gap);
   };
-  return std::make_unique<LiveFeed>(store, context_.get_directory(), first_slice, first_window_.passed_end,
-                                    std::move(config));
+  return std::make_unique<LiveFeed>(store, context_.get_directory(), first_slice, first_live_slice, std::move(config));
 }
 
 // One annotation covers all gaps since the previous one, so that annotations do not grow with the loss rate.

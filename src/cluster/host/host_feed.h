@@ -15,9 +15,10 @@ class HostFeed {
 
   void set_clock(const TapeClock& clock) { clock_.set_clock(clock); }
   // On the live path, it must precede open_source.
-  void set_first_window(const FlowWindow& window) { first_window_ = window; }
-  // The result belongs to the thread of `store`.
-  std::unique_ptr<ChunkSource> open_source(JournalStore& store, SliceIndex first_slice, WindowIndex window_index);
+  void set_first_window_base(SliceIndex base) { first_window_base_ = base; }
+  // The engines supply the slices from first_live_slice on. The result belongs to the thread of `store`.
+  std::unique_ptr<ChunkSource> open_source(JournalStore& store, SliceIndex first_slice, SliceIndex first_live_slice,
+                                           WindowIndex window_index);
   // Adds the packet gaps that the sources have recovered to the node's status.
   void annotate_gaps(const SliceManifest& manifest);
 
@@ -25,7 +26,7 @@ class HostFeed {
   NodeContext& context_;
   const bool has_ticks_;
   SharedClock clock_;
-  FlowWindow first_window_;
+  SliceIndex first_window_base_ = 0;
   std::mutex mutex_;  // Guards gaps_.
   std::vector<RecoveredGap> gaps_;
 };

@@ -17,11 +17,12 @@ HostWindow::HostWindow(NodeContext& context, RingWriter& ring, WindowIndex index
       ring_(ring),
       index_(index),
       has_ticks_(has_ticks),
-      is_throttled_(context.get_clock_policy().is_throttled(context.get_node().path)) {}
+      is_throttled_(context.get_clock_policy().is_throttled(context.get_node().path)) {
+  ring.get_header().windows[index].published_end = 0;
+}
 
 SliceIndex HostWindow::inherit_slices(HostWindow& parent) {
   const std::scoped_lock lock(mutex_, parent.mutex_);
-  ring_.get_header().windows[index_].published_end = 0;
   for (const RetainedSlice& slice : parent.retained_) {
     ring_.publish_slice(index_, slice.memory, retained_.size());
     retained_.push_back(slice);
@@ -35,6 +36,23 @@ std::vector<RingSlice> HostWindow::list_slices() {
   std::vector<RingSlice> slices;
   for (const RetainedSlice& slice : retained_) slices.push_back(slice.memory);
   return slices;
+}
+
+void HostWindow::set_sessions(std::vector<SessionAssignment> sessions) {
+  const std::scoped_lock lock(mutex_);
+  sessions_ = std::move(sessions);
+  first_complete_slice_ = kNoSlice;
+}
+
+std::vector<SessionAssignment> HostWindow::take_sessions(SliceIndex first_slice) {
+  const std::scoped_lock lock(mutex_);
+  first_complete_slice_ = first_slice;
+  return sessions_;
+}
+
+SliceIndex HostWindow::get_first_complete_slice() {
+  const std::scoped_lock lock(mutex_);
+  return first_complete_slice_;
 }
 
 bool HostWindow::is_full() {
@@ -67,7 +85,7 @@ SliceIndex HostWindow::wait_for_first_slice() {
   if (has_ticks_) {
     const RingHeader& header = ring_.get_header();
     const SliceIndex live_slice =
-        std::max(header.first_live_slice, find_journal_slice(header, context_.get_spec().wall.start_time - 1));
+        std::max(header.first_live_slice.load(), find_journal_slice(header, context_.get_spec().wall.start_time - 1));
     std::unique_lock lock(mutex_);
     tick_demand_ = {live_slice, live_slice + 1};
     if (!header.is_clock_started) return live_slice;

@@ -19,6 +19,14 @@ class HostWindow {
   // Starts a trailing window with the slices of `parent`, and returns the index of the next one.
   SliceIndex inherit_slices(HostWindow& parent);
   std::vector<RingSlice> list_slices();
+
+  // The window's slices have the instruments of these sessions.
+  void set_sessions(std::vector<SessionAssignment> sessions);
+  // Returns them for a builder that starts at first_slice.
+  std::vector<SessionAssignment> take_sessions(SliceIndex first_slice);
+  // Returns the slice from which the latest sessions apply, or kNoSlice until a builder has taken them.
+  SliceIndex get_first_complete_slice();
+
   // Returns whether the next slice waits for the workers.
   bool is_full();
 
@@ -66,6 +74,8 @@ class HostWindow {
   PoolDemand demand_{.slices = {}, .is_ready = false};
   SliceIndex first_tick_index_ = 0;  // In the ring. Whole journal slices precede it, from which the workers recover.
   std::deque<RetainedSlice> retained_;
+  std::vector<SessionAssignment> sessions_;
+  SliceIndex first_complete_slice_ = kNoSlice;
   SliceIndex next_slice_ = 0;
   bool is_full_ = false;
   SliceDemand tick_demand_;  // Of the last released tick.

@@ -40,10 +40,12 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   // Returns the slice at which to restore the books next, or kNoSlice once the window is closed.
   SliceIndex build_slices(JournalStore& store, std::size_t shard_index, SliceIndex first_slice) {
     config_.on_advance();
-    const auto source = config_.feed.open_source(store, first_slice, window_.get_index());
+    const auto source =
+        config_.feed.open_source(store, first_slice, config_.ring.get_header().first_live_slice, window_.get_index());
     SliceBuilder builder(store, *source, make_builder_config(shard_index, first_slice));
     for (SliceIndex index = has_ticks_ ? 0 : first_slice;; ++index) {
       if (const SliceIndex next_slice = window_.wait_for_space(index); next_slice != index) return next_slice;
+      if (window_.get_first_complete_slice() == kNoSlice) return index;
       const auto part = builder.build_slice(
           [&](PartitionId, std::size_t size) { return assembler_.allocate_memory(shard_index, size); });
       if (!part) return window_.wait_for_space(kNoSlice - 1);
@@ -64,15 +66,16 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       if (engine_index % shard_count_ == shard_index)
         partitions |= get_engine_partitions(engine_index, spec_.cluster.engines);
     }
+    const std::vector<SessionAssignment> sessions = window_.take_sessions(first_slice);
     const auto get_symbols = [this](const SessionAssignment& session) {
       return spec_.strategies[session.strategy_index].sim.strategy.symbols;
     };
-    return {.selection = unite_selections(config_.sessions, get_symbols),
-            .excluded_partitions = ~partitions,
-            .build_book_index =
-                !has_ticks_ && std::ranges::any_of(config_.sessions, needs_book_index, &SessionAssignment::path),
-            .thread_count = has_ticks_ ? 1 : get_bulk_thread_count(),
-            .first_slice = first_slice};
+    return {
+        .selection = unite_selections(sessions, get_symbols),
+        .excluded_partitions = ~partitions,
+        .build_book_index = !has_ticks_ && std::ranges::any_of(sessions, needs_book_index, &SessionAssignment::path),
+        .thread_count = has_ticks_ ? 1 : get_bulk_thread_count(),
+        .first_slice = first_slice};
   }
 
   const WindowBuilderConfig config_;

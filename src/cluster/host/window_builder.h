@@ -11,8 +11,7 @@ struct WindowBuilderConfig {
   RingWriter& ring;
   HostFeed& feed;
   std::shared_ptr<HostWindow> window;
-  std::vector<SessionAssignment> sessions;  // The slices have their instruments.
-  std::optional<SliceIndex> first_slice;    // By default, the first that a worker asks for.
+  std::optional<SliceIndex> first_slice;  // By default, the first that a worker asks for.
   // Called on a builder's thread when the window's next slice changes. It must wake the window's workers.
   std::function<void()> on_advance;
 };

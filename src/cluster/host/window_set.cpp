@@ -21,12 +21,38 @@ WindowSet::WindowSet(EventLoop& loop, NodeContext& context, RingWriter& ring, Ho
       pool_(pool),
       on_change_(std::move(on_change)),
       has_ticks_(context.get_clock_policy().uses_ticks(context.get_node().path)) {
-  const auto window = std::make_shared<HostWindow>(context, ring, kMainWindow, has_ticks_);
-  slots_[kMainWindow].window = window;
-  if (has_ticks_) tick_waker_.emplace(window->get_slice_signal(), context.get_node().sessions.size());
+  const HostWindow& window = open_window(kMainWindow, pool.list_sessions());
+  if (has_ticks_) tick_waker_.emplace(window.get_slice_signal(), context.get_node().sessions.size());
   start_window_builder(
-      {context, ring, feed, window, context.get_node().sessions, std::nullopt, [this] { handle_main_advance(); }});
+      {context, ring, feed, slots_[kMainWindow].window, std::nullopt, [this] { handle_main_advance(); }});
   if (context.get_clock_policy().has_trailing_windows()) sample_timer_.schedule_periodic(kActivitySampleInterval);
+}
+
+std::optional<WindowIndex> WindowSet::find_free_index() const {
+  const auto slot = std::ranges::find_if(slots_, [](const Slot& candidate) { return !candidate.window; });
+  if (slot == slots_.end()) return std::nullopt;
+  return slot - slots_.begin();
+}
+
+HostWindow& WindowSet::open_window(WindowIndex index, std::vector<SessionAssignment> sessions) {
+  slots_[index].window = std::make_shared<HostWindow>(context_, ring_, index, has_ticks_);
+  slots_[index].window->set_sessions(std::move(sessions));
+  return *slots_[index].window;
+}
+
+void WindowSet::start_trailing_builder(WindowIndex index, std::optional<SliceIndex> first_slice) {
+  const std::shared_ptr<HostWindow> window = slots_[index].window;
+  start_window_builder({context_, ring_, feed_, window, first_slice, [window] { window->wake_workers(); }});
+}
+
+void WindowSet::adopt_session(SessionAssignment session) {
+  const WindowIndex index = find_free_index().value();
+  ring_.get_header().first_live_slice = 0;
+  open_window(index, {session});
+  start_trailing_builder(index, std::nullopt);
+  pool_.add_session(session, index);
+  slots_[kMainWindow].window->set_sessions(pool_.list_sessions());
+  on_change_();
 }
 
 // Runs on a builder's thread.
@@ -73,7 +99,9 @@ void WindowSet::sample_activity() {
 // Only the main window has the instruments of every session.
 void WindowSet::merge_windows() {
   for (WindowIndex index = kMainWindow + 1; index < kMaxWindowCount; ++index) {
-    if (!slots_[index].window || slots_[index].low < slots_[kMainWindow].low) continue;
+    const Slot& main_slot = slots_[kMainWindow];
+    const SliceIndex first_slice = std::max(main_slot.low, main_slot.window->get_first_complete_slice());
+    if (!slots_[index].window || slots_[index].low < first_slice) continue;
     move_sessions(index, kMainWindow, [](std::uint32_t) { return true; });
     ++get_counter("window_merges");
   }
@@ -82,18 +110,15 @@ void WindowSet::merge_windows() {
 void WindowSet::split_window(WindowIndex index, std::span<const SessionActivity> activity) {
   const bool is_peer_waiting = index == kMainWindow && 2 * peer_wait_count_ >= kSamplesPerPeriod;
   const std::set<std::uint32_t> strategies = select_lagging_strategies(activity, is_peer_waiting);
-  const auto free_slot = std::ranges::find_if(slots_, [](const Slot& slot) { return !slot.window; });
-  if (strategies.empty() || free_slot == slots_.end() || !has_memory_for_window()) return;
+  if (strategies.empty() || !can_open_window() || !has_memory_for_window()) return;
 
-  std::vector<SessionAssignment> sessions = context_.get_node().sessions;
+  std::vector<SessionAssignment> sessions = pool_.list_sessions();
   std::erase_if(sessions,
                 [&](const SessionAssignment& session) { return !strategies.contains(session.strategy_index); });
-  const auto window = std::make_shared<HostWindow>(context_, ring_, free_slot - slots_.begin(), has_ticks_);
-  const SliceIndex first_slice = window->inherit_slices(*slots_[index].window);
-  free_slot->window = window;
-  move_sessions(index, window->get_index(),
-                [&](std::uint32_t strategy_index) { return strategies.contains(strategy_index); });
-  start_window_builder({context_, ring_, feed_, window, sessions, first_slice, [window] { window->wake_workers(); }});
+  const WindowIndex target = find_free_index().value();
+  const SliceIndex first_slice = open_window(target, std::move(sessions)).inherit_slices(*slots_[index].window);
+  start_trailing_builder(target, first_slice);
+  move_sessions(index, target, [&](std::uint32_t strategy_index) { return strategies.contains(strategy_index); });
   ++get_counter("window_splits");
 }
 

@@ -44,13 +44,21 @@ void WorkerPool::Worker::update_usage_counters() {
   peak_memory_kib = std::max<std::uint64_t>(peak_memory_kib, process.get_peak_memory_size() >> 10);
 }
 
-std::uint64_t WorkerPool::Worker::read_step_count() const {
+// Only the worker may add names to its table.
+std::uint64_t WorkerPool::Worker::read_counter(std::string_view name) const {
   const std::vector<CounterValue> values = counters.read_counters();
-  const auto commits = std::ranges::find(values, "dependent_commits", &CounterValue::name);
-  return commits == values.end() ? 0 : commits->value;
+  const auto counter = std::ranges::find(values, name, &CounterValue::name);
+  return counter == values.end() ? 0 : counter->value;
 }
 
-WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change)
+void WorkerPool::Worker::set_window(WindowIndex index) {
+  window_index = index;
+  get_page().window_index = index;
+  ++get_page().move_count;
+}
+
+WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor,
+                       std::span<const SessionPlacement> placements, EventLoop::Callback on_demand_change)
     : loop_(loop),
       context_(context),
       read_only_ring_(open_file(fmt::format("/proc/self/fd/{}", ring_descriptor), O_RDONLY)),
@@ -66,18 +74,66 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
     on_demand_change_();
   });
   start_relays();
-  const NodeLaunch& launch = context.get_launch();
-  for (const SessionAssignment assignment : context.get_node().sessions) {
-    const StrategySpec& strategy = context.get_spec().strategies[assignment.strategy_index];
-    const bool has_sim_environment = get_original_path(assignment.path) == SessionPath::kSim;
-    session_loads_.push_back({assignment.strategy_index % lane_count_});
-    start_worker(workers_.emplace_back(
-        *this, WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, assignment, context.get_spec().cluster,
-                            launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
-                            cores_, workers_.size(), context.get_node().gateway_indices}));
+  for (const SessionAssignment session : context.get_node().sessions) create_worker(session);
+  for (const auto& [session, host] : placements) {
+    remove_session(session);
+    if (host == context.get_launch().node_index) create_worker(session);
+  }
+  for (Worker& worker : workers_) {
+    if (!worker.is_removed) start_worker(worker);
   }
   if (!cores_.spare.empty()) saturation_check_.schedule_periodic(kSaturationCheckInterval);
   limit_check_.schedule_periodic(HangDetector::kCheckInterval);
+}
+
+WorkerPool::Worker& WorkerPool::create_worker(SessionAssignment session) {
+  const NodeLaunch& launch = context_.get_launch();
+  const StrategySpec& strategy = context_.get_spec().strategies[session.strategy_index];
+  const bool has_sim_environment = get_original_path(session.path) == SessionPath::kSim;
+  session_loads_.push_back({session.strategy_index % lane_count_});
+  return workers_.emplace_back(
+      *this, WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, session, context_.get_spec().cluster,
+                          launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
+                          cores_, workers_.size(), context_.get_node().gateway_indices});
+}
+
+std::vector<SessionAssignment> WorkerPool::list_sessions() const {
+  std::vector<SessionAssignment> sessions;
+  for (const Worker& worker : workers_) {
+    if (worker.process.is_running()) sessions.push_back(worker.launch.assignment);
+  }
+  return sessions;
+}
+
+void WorkerPool::add_session(SessionAssignment session, WindowIndex window_index) {
+  Worker& worker = create_worker(session);
+  worker.set_window(window_index);
+  start_worker(worker);
+}
+
+void WorkerPool::remove_session(SessionAssignment session) {
+  for (Worker& worker : workers_) {
+    if (worker.launch.assignment != session) continue;
+    worker.is_removed = true;
+    if (!worker.process.is_running()) continue;
+    worker.process.kill_process();
+    get_relay(worker).connect_stream(worker.stream, {});  // Drops its pending request, and its position.
+  }
+}
+
+std::optional<std::uint32_t> WorkerPool::find_movable_strategy() const {
+  const Worker* busiest = nullptr;
+  for (const Worker& worker : workers_) {
+    const bool has_moved = worker.is_removed || worker.launch.session_index >= context_.get_node().sessions.size();
+    if (has_moved || !worker.process.is_running() || worker.read_counter("checkpoints_written") == 0) continue;
+    if (busiest == nullptr || worker.cpu_milliseconds > busiest->cpu_milliseconds) busiest = &worker;
+  }
+  if (busiest == nullptr) return std::nullopt;
+  return busiest->launch.assignment.strategy_index;
+}
+
+CommitRelay& WorkerPool::get_relay(const Worker& worker) {
+  return relays_[worker.launch.assignment.strategy_index % relays_.size()];
 }
 
 double WorkerPool::get_max_lead() const { return std::max(1.0, context_.get_spec().cluster.window_slices / 2.0); }
@@ -171,9 +227,7 @@ void WorkerPool::move_sessions(WindowIndex source, WindowIndex target,
     if (!is_selected(worker.launch.assignment.strategy_index)) continue;
     log_info("{} moves from window {} to window {} at slice {}", worker.stream, source, target,
              worker.get_page().low.load());
-    worker.window_index = target;
-    worker.get_page().window_index = target;
-    ++worker.get_page().move_count;
+    worker.set_window(target);
     // Only now is the list sure to have every slice that the worker has read.
     std::ranges::move(list_source_slices(), std::back_inserter(worker.pinned_slices));
   }
@@ -234,7 +288,7 @@ void WorkerPool::start_worker(Worker& worker) {
   }
   // With deferred records, a replay would be slower than a live session whose orders are predicted.
   if (worker.launch.shape.predicts_orders()) policy.is_dependent = true;
-  CommitRelay& relay = relays_[worker.launch.assignment.strategy_index % relays_.size()];
+  CommitRelay& relay = get_relay(worker);
   const FileDescriptor mailbox = relay.connect_stream(worker.stream, std::move(policy));
   const ChildOptions options{{"internal-worker", worker.stream},
                              encode_value(worker.launch),
@@ -250,6 +304,7 @@ void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
     context_.update_status([&](NodeStatus& status) { status.sealed_sessions.push_back(worker.launch.assignment); });
     return on_demand_change_();
   }
+  if (worker.is_removed) return on_demand_change_();
   worker.failures.record_exit(process_exit);
   ++worker.counters.get_counter("worker_restarts");
   start_worker(worker);

@@ -36,7 +36,16 @@ constexpr SessionPath get_original_path(SessionPath path) {
 struct SessionAssignment {
   SessionPath path = SessionPath::kLive;
   std::uint32_t strategy_index = 0;
+
+  bool operator==(const SessionAssignment&) const = default;
 };
+
+// Overrides NodeSpec::sessions and earlier placements, until the launcher ends. A session moves at most once.
+struct SessionPlacement {
+  SessionAssignment session;
+  std::optional<NodeIndex> host;
+};
+inline constexpr std::size_t kMaxPlacementCount = 1024;
 
 struct NodeSpec {
   std::string name;  // "<role>-<role_index>".

@@ -3,7 +3,9 @@
 import json
 import os
 import signal
+import time
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from harness import (NOISY_ENVIRONMENT, digest_exports, finish_program, generate_tape, get_plugin_path, read_status,
@@ -60,6 +62,10 @@ type = "twap"
 symbols = ["S0002"]
 start_time = "09:30:07"
 """
+MACHINES = """feed = "unicast"
+machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]", roles = ["journal", "sequencer", "coordinator"] },
+           { name = "machine[4-5]", address = "192.0.2.[4-5]", roles = ["engine", "gateway", "host"] }]
+"""
 
 
 @pytest.fixture(scope="module")
@@ -67,10 +73,10 @@ def tape(tmp_path_factory):
     return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 5000, 4)
 
 
-def write_held_strategy(directory, name, has_checkpoints=True):
+def write_held_strategy(directory, name, has_checkpoints=True, symbols=("S0001", "S0002", "S0003")):
     (directory / name).mkdir()
     (directory / f"{name}.py").write_text(HELD_STRATEGY + CHECKPOINT_METHODS * has_checkpoints)
-    return f'[[strategy]]\npython = "{name}.py"\nsymbols = ["S0001", "S0002", "S0003"]\n' \
+    return f'[[strategy]]\npython = "{name}.py"\nsymbols = {json.dumps(symbols)}\n' \
            f'parameters.directory = "{directory / name}"\n'
 
 
@@ -91,6 +97,13 @@ class HeldRun:
         wait_until(lambda: path.exists() and path.read_text().count("\n") >= len(expected_names))
         assert {json.loads(line)["name"] for line in path.read_text().splitlines()} == set(expected_names)
 
+    def find_machines(self, name, second):
+        """Returns the machines of the running `live` and `sim` workers that have blocked there."""
+        machines = {node["pid"]: node["machine"] for node in read_status(self.output_directory)["nodes"]}
+        markers = [marker.name.split("-") for marker in (self.directory / name).glob(f"lomond-*-{second}-*")]
+        pids = [int(parts[-1]) for parts in markers if parts[1] in ("live", "sim")]
+        return [machines[os.getpgid(pid)] for pid in pids if Path(f"/proc/{pid}/exe").exists()]
+
     def read_counter(self, name):
         return read_status(self.output_directory)["counters"].get(name, 0)
 
@@ -101,7 +114,7 @@ class HeldRun:
 
 
 @contextmanager
-def hold_run(directory, tape, text, hold_seconds):
+def hold_run(directory, tape, text, hold_seconds, *arguments):
     """Finally compares the exports with those of backtests, which have no windows."""
     expected_digests = {path: digest_exports(run_spec(directory, tape, path_text, name=path, command="backtest"), "sim")
                         for path, path_text in (("sim", text), ("live", text.replace(SIM_ENVIRONMENT, "")))}
@@ -109,7 +122,7 @@ def hold_run(directory, tape, text, hold_seconds):
         for second in seconds:
             (directory / name / f"hold-{second}").touch()
     spec, output_directory = write_spec(directory, tape, text)
-    with start_program("run", spec, "--output", output_directory) as launcher:
+    with start_program("run", spec, "--output", output_directory, *arguments) as launcher:
         try:
             yield HeldRun(directory)
             finish_program(launcher)
@@ -156,9 +169,9 @@ def test_restarted_host_takes_undelivered_feed_from_the_engines(tmp_path, tape):
 
 def test_trailing_session_overtakes_and_rejoins_the_main_window(tmp_path, tape):
     text = SETTINGS + write_held_strategy(tmp_path, "early") + write_held_strategy(tmp_path, "late")
-    with hold_run(tmp_path, tape, text, {"early": [1, 8], "late": [4]}) as run:
+    with hold_run(tmp_path, tape, text, {"early": [0, 8], "late": [4]}) as run:
         run.wait_for_hold("late", 4)
-        run.release_strategy("early", 1)
+        run.release_strategy("early", 0)
         run.wait_for_hold("early", 8)
         log_path = run.output_directory / "logs" / "host-0.log"
         wait_until(lambda: "live/early moves from window 1 to window 0" in log_path.read_text())
@@ -176,6 +189,47 @@ def test_trailing_session_joins_by_a_snapshot_of_released_slices(tmp_path, tape,
     with hold_run(tmp_path, tape, text, {"joiner": [0]}) as run:
         run.wait_for_verdicts("market_maker", "twap")
         run.release_strategy("joiner", 0)
+
+
+def test_sessions_move_off_a_saturated_machine(tmp_path, tape, network):
+    """Each host machine reads its CPU times from a file of the test, which shows it as idle unless it changes."""
+    for number in (4, 5):
+        (tmp_path / f"machine{number}.stat").touch()
+        network.wrappers[number] = ["unshare", "--mount", "sh", "-ec", 'mount --bind "$0" /proc/stat; exec "$@"',
+                                    tmp_path / f"machine{number}.stat"]
+    network.start_machines(5, MACHINES)
+    text = SETTINGS + write_held_strategy(tmp_path, "behind", symbols=["S0002", "S0003"]) + \
+        write_held_strategy(tmp_path, "ahead", symbols=["S0001"])
+    with hold_run(tmp_path, tape, text, {"behind": [0, 2, 7, 8], "ahead": [4, 5, 9]},
+                  "--cluster", network.cluster_file) as run:
+        run.wait_for_hold("ahead", 4)
+        run.release_strategy("behind", 0)
+        [source] = set(wait_until(lambda: run.find_machines("behind", 2)))
+        [target] = {"machine4", "machine5"} - {source}
+
+        def saturate_until_moved():
+            with (tmp_path / f"{source}.stat").open("r+") as file:
+                file.write(f"cpu\ncpu{min(os.sched_getaffinity(0))} {time.monotonic() * 100:20.0f} 0 0 0 0 0 0\n")
+            return run.read_counter("sessions_moved") == 2
+
+        wait_until(saturate_until_moved)
+        run.release_strategy("behind", 2)
+        run.kill_nodes("engine")
+        wait_until(lambda: run.find_machines("behind", 7) == [target] * 2)
+        run.release_strategy("ahead", 4)
+        logs = list(tmp_path.glob("data*/*/logs/host-*.log"))
+        wait_until(lambda: any("live/behind moves from window 1 to window 0" in log.read_text() for log in logs))
+        run.release_strategy("ahead", 5)
+        run.release_strategy("behind", 7)
+        run.wait_for_hold("behind", 8)
+        run.kill_nodes("host")
+        run.wait_for_hold("behind", 8, process_count=2)
+        wait_until(lambda: run.find_machines("behind", 8) == [target] * 2)
+        network.power_off_machine(int(target[-1]))
+        run.wait_for_hold("behind", 8, process_count=3)
+        run.release_strategy("behind", 8)
+        run.release_strategy("ahead", 9)
+    assert run.read_counter("worker_restarts") == 0
 
 
 def test_late_start_follows_the_halt_of_the_only_running_strategy(tmp_path, tape):
