@@ -111,6 +111,6 @@ stream with its own connections: replay and sim workers together took 54-60 CPU 
 
 - One log record per relay round, copied to the sessions' streams in bulk. It would take the replicas' work per record off the path, but changes
   recovery and what the promise checker must decode.
-- Sessions that drift further apart than the window. Engines would have to reload and publish old slices for `live`. A window of 12 slices gained
+- Sessions that drift further apart than the window; [trailing windows](trailing-windows.md) came later. A window of 12 slices gained
   nothing on the generated tape: 21.3 s.
 - Predicted orders, which are the only way below one flush per step.

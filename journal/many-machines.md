@@ -92,4 +92,4 @@ beside its successor, and the journal's epochs reject its writes.
 ## Not built
 
 - The launcher still reads the tape, to check symbols, hash it and estimate loads.
-- Sessions do not move off a slow machine. A lost machine's hosts move whole, so up to three machines each take a third of its work.
+- A lost machine's hosts move whole, so up to three machines each take a third of its work.

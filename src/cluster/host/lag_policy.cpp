@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 namespace lomond {
 namespace {
@@ -11,7 +12,7 @@ using StrategySet = std::set<std::uint32_t>;
 // If more strategies than one in this many are about as busy as the busiest, they are the run's workload. The others
 // would only take cores from them by running ahead.
 constexpr std::size_t kStrategiesPerOutlier = 16;
-constexpr std::size_t kMinOutlierLimit = 2;
+constexpr std::size_t kMinGroupSize = 3;
 
 bool holds_window(const SessionActivity& session) { return 8 * session.wait_count <= session.sample_count; }
 bool is_mostly_waiting(const SessionActivity& session) { return 2 * session.wait_count >= session.sample_count; }
@@ -41,23 +42,35 @@ StrategySet find_busiest_strategies(std::span<const SessionActivity> sessions) {
   });
 }
 
-}  // namespace
-
-StrategySet select_lagging_strategies(std::span<const SessionActivity> sessions, bool is_peer_waiting) {
-  const std::size_t strategy_count = find_strategies(sessions, [](const SessionActivity&) { return true; }).size();
-  StrategySet lagging = find_strategies(sessions, is_slow);
-  if (!lagging.empty() && is_peer_waiting) return lagging;
-  if (lagging.empty()) {
-    lagging = find_busiest_strategies(sessions);
-    const bool is_stalled = std::ranges::all_of(
-        sessions, [](const SessionActivity& session) { return session.is_stalled_replay || !holds_window(session); });
-    const std::size_t max_count = is_stalled ? strategy_count * 3 / 4 : strategy_count / kStrategiesPerOutlier;
-    if (lagging.size() > std::max(kMinOutlierLimit, max_count)) return {};
-  }
+bool are_others_waiting(std::span<const SessionActivity> sessions, std::size_t strategy_count,
+                        const StrategySet& lagging) {
   StrategySet running = find_strategies(sessions, std::not_fn(is_mostly_waiting));
   running.insert(lagging.begin(), lagging.end());
   const std::size_t waiting_count = strategy_count - running.size();
-  return waiting_count > 0 && 2 * waiting_count >= strategy_count - lagging.size() ? lagging : StrategySet();
+  return waiting_count > 0 && 2 * waiting_count >= strategy_count - lagging.size();
+}
+
+}  // namespace
+
+StrategySet LagPolicy::select_strategies(std::span<const SessionActivity> sessions, bool is_peer_waiting) {
+  std::map<std::uint32_t, int> previous_counts = std::exchange(period_counts_, {});
+  const std::size_t strategy_count = find_strategies(sessions, [](const SessionActivity&) { return true; }).size();
+  if (const StrategySet slow = find_strategies(sessions, is_slow); !slow.empty())
+    return is_peer_waiting || are_others_waiting(sessions, strategy_count, slow) ? slow : StrategySet();
+
+  StrategySet busiest = find_busiest_strategies(sessions);
+  if (!are_others_waiting(sessions, strategy_count, busiest)) return {};
+  const bool is_stalled = std::ranges::all_of(
+      sessions, [](const SessionActivity& session) { return session.is_stalled_replay || !holds_window(session); });
+  if (busiest.size() < kMinGroupSize || (is_stalled && busiest.size() <= strategy_count * 3 / 4)) return busiest;
+  if (busiest.size() > strategy_count / kStrategiesPerOutlier) return {};
+
+  int max_period_count = 0;
+  for (const std::uint32_t index : busiest) {
+    period_counts_[index] = previous_counts[index] + 1;
+    max_period_count = std::max(max_period_count, period_counts_[index]);
+  }
+  return max_period_count >= kMinGroupPeriodCount ? busiest : StrategySet();
 }
 
 }  // namespace lomond

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <span>
 
@@ -17,7 +18,18 @@ struct SessionActivity {
   bool is_stalled_replay = false;  // A replay or check that released no slice, as when its stream's writer hangs.
 };
 
-// Returns strategy indices. With is_peer_waiting, sessions on other hosts also wait for this window.
-std::set<std::uint32_t> select_lagging_strategies(std::span<const SessionActivity> sessions, bool is_peer_waiting);
+// One for each window.
+class LagPolicy {
+ public:
+  // A burst in one instrument makes a group of its quoters the busiest for a period or two.
+  static constexpr int kMinGroupPeriodCount = 5;
+
+  // Returns strategy indices. Call it for every period, without sessions if the window was not full. With
+  // is_peer_waiting, sessions on other hosts also wait for this window.
+  std::set<std::uint32_t> select_strategies(std::span<const SessionActivity> sessions, bool is_peer_waiting);
+
+ private:
+  std::map<std::uint32_t, int> period_counts_;  // By strategy: consecutive periods in a lagging group.
+};
 
 }  // namespace lomond

@@ -89,7 +89,8 @@ void WindowSet::sample_activity() {
   for (WindowIndex index = 0; index < kMaxWindowCount; ++index) activities[index] = pool_.take_activity(index);
   merge_windows();
   for (WindowIndex index = 0; index < kMaxWindowCount; ++index) {
-    if (slots_[index].full_count >= kMinFullSampleCount) split_window(index, activities[index]);
+    if (slots_[index].full_count < kMinFullSampleCount) activities[index].clear();
+    split_window(index, activities[index]);
     slots_[index].full_count = 0;
   }
   sample_count_ = 0;
@@ -109,7 +110,7 @@ void WindowSet::merge_windows() {
 
 void WindowSet::split_window(WindowIndex index, std::span<const SessionActivity> activity) {
   const bool is_peer_waiting = index == kMainWindow && 2 * peer_wait_count_ >= kSamplesPerPeriod;
-  const std::set<std::uint32_t> strategies = select_lagging_strategies(activity, is_peer_waiting);
+  const std::set<std::uint32_t> strategies = slots_[index].lag_policy.select_strategies(activity, is_peer_waiting);
   if (strategies.empty() || !can_open_window() || !has_memory_for_window()) return;
 
   std::vector<SessionAssignment> sessions = pool_.list_sessions();

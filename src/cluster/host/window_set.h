@@ -29,6 +29,7 @@ class WindowSet {
     std::shared_ptr<HostWindow> window;  // Null if the slot is free, which the main window's never is.
     SliceIndex low = 0;
     std::uint32_t full_count = 0;  // Samples of this period in which the window was full.
+    LagPolicy lag_policy;
   };
 
   void sample_activity();

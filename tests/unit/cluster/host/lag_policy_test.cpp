@@ -15,11 +15,12 @@ class LagPolicyTest : public testing::Test {
       sessions_.push_back({static_cast<std::uint32_t>(sessions_.size()), 100, wait_count, call_count, step_count});
     }
   }
-  Strategies select_strategies(bool is_peer_waiting = false) const {
-    return select_lagging_strategies(sessions_, is_peer_waiting);
+  Strategies select_strategies(bool is_peer_waiting = false) {
+    return policy_.select_strategies(sessions_, is_peer_waiting);
   }
 
   std::vector<SessionActivity> sessions_;
+  LagPolicy policy_;
 };
 
 TEST_F(LagPolicyTest, KeepsManySessionsThatAreBoundByTheirCommits) {
@@ -27,14 +28,19 @@ TEST_F(LagPolicyTest, KeepsManySessionsThatAreBoundByTheirCommits) {
   add_sessions(9, 15, 2, 1700);
   add_sessions(40, 45, 1, 1100);
   add_sessions(250, 95, 0, 100);
-  EXPECT_EQ(select_strategies(), Strategies());
-  EXPECT_EQ(select_strategies(true), Strategies());
+  for (int period = 0; period < 2 * LagPolicy::kMinGroupPeriodCount; ++period)
+    EXPECT_EQ(select_strategies(true), Strategies());
 }
 
-TEST_F(LagPolicyTest, SelectsAFewVeryActiveStrategiesTogether) {
+TEST_F(LagPolicyTest, SelectsAGroupOfVeryActiveStrategiesAfterConsecutivePeriods) {
   add_sessions(1, 0, 2, 2000);
   add_sessions(2, 30, 2, 1400);
   add_sessions(297, 60, 0, 900);
+  for (int burst = 0; burst < 2; ++burst) {
+    policy_.select_strategies({}, false);
+    for (int period = 1; period < LagPolicy::kMinGroupPeriodCount; ++period)
+      EXPECT_EQ(select_strategies(), Strategies());
+  }
   EXPECT_EQ(select_strategies(), (Strategies{0, 1, 2}));
 }
 
