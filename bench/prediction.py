@@ -65,9 +65,12 @@ class Workload:
             "cluster.predictor = true" if has_predictor else "", "" if arguments.fast_quoter else ENVIRONMENT,
             *(strategy.format_entry() for strategy in self.strategies)]))
         output_directory = Path(tempfile.mkdtemp(prefix="run-", dir=self._directory))
-        result = subprocess.run([arguments.program, "run", spec, "--output", output_directory,
-                                 *(["--cluster", arguments.cluster] if arguments.cluster else []),
-                                 *(["--predict-from", earlier_run] if earlier_run else [])], stdout=subprocess.DEVNULL)
+        command = [arguments.program, "run", spec, "--output", output_directory]
+        if arguments.cluster:
+            command += ["--cluster", arguments.cluster]
+        if earlier_run:
+            command += ["--predict-from", earlier_run]
+        result = subprocess.run(command, stdout=subprocess.DEVNULL)
         if result.returncode not in (0, 1):
             sys.exit(result.returncode)
         return output_directory
