@@ -26,7 +26,7 @@ from promises.recorded_run import RecordedRun, generate_tape  # noqa: E402
 from promises.scenario import (Scenario, draw_large_scenario, draw_scenario,  # noqa: E402
                                draw_scenario_without_replica_restarts)
 
-COUNTERS = ["faults_injected", "node_restarts", "worker_restarts"]
+COUNTERS = ["faults_injected", "node_restarts", "worker_restarts", "predicted_steps", "failed_predictions"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -36,6 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--directory", type=Path, default=BUILD_DIRECTORY / "soak", help="keeps the failed runs")
     parser.add_argument("--large", action="store_true", help="65 strategies; needs 16 cores to cover dedicated cores")
+    parser.add_argument("--predict", choices=["earlier_run", "predictor"], help="the source of predicted orders")
     parser.add_argument("--reference-program", type=Path, action="append", default=[PROGRAM],
                         help="another build of lomond, whose run without faults must give the same bytes")
     return parser.parse_args()
@@ -61,6 +62,16 @@ def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, to
     loses_replica = seed % 4 == 1 and not arguments.large
     draw_small_scenario = draw_scenario_without_replica_restarts if loses_replica else draw_scenario
     scenario = replace((draw_large_scenario if arguments.large else draw_small_scenario)(seed, clock), seed=seed)
+    reference_scenario = Scenario(seed, cluster={"slice_messages": 5000}, strategies=scenario.strategies)
+    references = []
+    for index, program in enumerate(arguments.reference_program):
+        with RecordedRun(directory / f"reference-{index}", tape, reference_scenario, program=program) as reference_run:
+            reference_run.finish_run()
+        references.append(Checker(reference_run))
+    if arguments.predict == "earlier_run":
+        scenario.prediction_directory = reference_run.output_directory
+    elif arguments.predict == "predictor":
+        scenario.cluster["predictor"] = True
     totals[f"{clock}_clock_runs"] += 1
     generator = random.Random(seed)
     with RecordedRun(directory / "faults", tape, scenario) as run:
@@ -82,12 +93,6 @@ def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, to
     counters = run.read_counters()
     totals.update({name: counters[name] for name in COUNTERS})
     totals["rows_checked"] += sum(map(len, checker.sessions.values()))
-    reference_scenario = Scenario(seed, cluster={"slice_messages": 5000}, strategies=scenario.strategies)
-    references = []
-    for index, program in enumerate(arguments.reference_program):
-        with RecordedRun(directory / f"reference-{index}", tape, reference_scenario, program=program) as reference_run:
-            reference_run.finish_run()
-        references.append(Checker(reference_run))
     return checker.check_finished_run(*references)
 
 

@@ -91,7 +91,7 @@ def compare_modes(arguments: argparse.Namespace, workload: Workload) -> int:
     tape = workload.generate_tape(arguments.seed)
     expected_totals = None
     for mode in arguments.modes * arguments.repeats:
-        start_time, (_busy_seconds, steal_seconds) = time.monotonic(), read_machine_seconds()
+        start_time, steal_seconds = time.monotonic(), read_machine_seconds()[1]
         run = workload.run_spec(tape, mode == "predictor", earlier_runs.get(mode))
         seconds = time.monotonic() - start_time
         summary = json.loads((run / "summary.json").read_text())

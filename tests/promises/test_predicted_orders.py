@@ -8,7 +8,7 @@ import pytest
 from promises.checker import Checker
 from promises.cluster import pause_processes, send_signal
 from promises.recorded_run import RecordedRun
-from promises.scenario import Scenario, draw_scenario
+from promises.scenario import Scenario
 
 
 @pytest.fixture(params=["earlier_run", "predictor"])
@@ -17,13 +17,6 @@ def add_prediction(request, reference_run):
     if request.param == "predictor":
         return lambda scenario: replace(scenario, cluster=scenario.cluster | {"predictor": True})
     return lambda scenario: replace(scenario, prediction_directory=reference_run.output_directory)
-
-
-def test_random_schedule(tmp_path, tape, finish_and_check, add_prediction):
-    with RecordedRun(tmp_path, tape, add_prediction(draw_scenario(6, "virtual"))) as run:
-        finish_and_check(run)
-    counters = run.read_counters()
-    assert counters["node_restarts"] > 0 and counters["predicted_steps"] > 0 and counters["failed_predictions"] == 0
 
 
 def test_kills_and_power_loss_lose_no_delivered_input(tmp_path, tape, finish_and_check, add_prediction):

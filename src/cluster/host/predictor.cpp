@@ -21,6 +21,7 @@ namespace {
 // A stream socket to the worker, on which each block follows its size. Its buffer bounds the predictor's lead.
 constexpr int kPredictorSocketDescriptor = kNodeTableDescriptor + 1;
 constexpr int kPredictorMonitorDescriptor = kNodeTableDescriptor + 2;
+constexpr int kPredictorSendBufferSize = 100 << 10;
 
 using PredictionBlockSize = std::uint32_t;
 
@@ -68,6 +69,7 @@ class Predictor final : public PredictionSource {
     check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()), "socketpair");
     socket_ = FileDescriptor(sockets[0]);
     child_socket_ = FileDescriptor(sockets[1]);
+    setsockopt(child_socket_.get(), SOL_SOCKET, SO_SNDBUF, &kPredictorSendBufferSize, sizeof(int));
     const std::string name = "predictor/" + get_session_stream(get_name(launch.path), launch.config.strategy.name);
     thread_ = std::jthread(&Predictor::supervise_process, this,
                            ChildOptions{{"internal-predictor", name},

@@ -8,7 +8,7 @@
 namespace lomond {
 namespace {
 
-// A session cannot start before its stream has. Short streams mostly wait for round trips, so few cores need as many.
+// Sessions wait for their streams. Copying a short one is mostly round trips, so this does not depend on the cores.
 constexpr std::size_t kImportThreadCount = 16;
 
 class PredictionImporter {
@@ -47,6 +47,7 @@ class PredictionImporter {
     const auto source = earlier_journal.open_source(stream, 1, ReadMode::kCommitted);
     while (const auto record = source->read_record()) writer.add_record(*record);
     writer.flush_block();
+    if (!source->is_sealed()) throw Error("stream {} is missing, unfinished or damaged", stream);
   }
 
   void run_or_warn(const std::function<void()>& operation) {

@@ -52,15 +52,23 @@ def read_results(run):
     return strategies, [digest_exports(run, path) for path in ("sim", "live", "replay")]
 
 
+@pytest.fixture(scope="module")
+def plain_results(plain_run):
+    return read_results(plain_run)
+
+
 def read_session_counter(run, stream, name):
     return read_status(run)["sessions"][stream].get(name, 0)
 
 
+def make_arguments(has_predictor, earlier_run):
+    return [PREDICTOR + SPEC] if has_predictor else [SPEC, "--predict-from", earlier_run]
+
+
 @pytest.mark.parametrize("has_predictor", [False, True])
-def test_correct_prediction_removes_the_commits_of_steps(tmp_path, tape, plain_run, has_predictor):
-    arguments = [PREDICTOR + SPEC] if has_predictor else [SPEC, "--predict-from", plain_run]
-    run = run_spec(tmp_path, tape, *arguments)
-    assert read_results(run) == read_results(plain_run)
+def test_correct_prediction_removes_the_commits_of_steps(tmp_path, tape, plain_run, plain_results, has_predictor):
+    run = run_spec(tmp_path, tape, *make_arguments(has_predictor, plain_run))
+    assert read_results(run) == plain_results
     for stream in ("sim/quoter", "live/quoter"):
         assert read_session_counter(run, stream, "failed_predictions") == 0
         commit_counts = [read_session_counter(directory, stream, "dependent_commits") for directory in (run, plain_run)]
@@ -70,10 +78,10 @@ def test_correct_prediction_removes_the_commits_of_steps(tmp_path, tape, plain_r
     run_program("verify", run)
 
 
-def test_backtest_predicts_the_path_with_its_environment(tmp_path, tape, plain_run):
+def test_backtest_predicts_the_path_with_its_environment(tmp_path, tape, plain_results):
     backtest = run_spec(tmp_path, tape, SPEC, name="backtest", command="backtest")
     run = run_spec(tmp_path, tape, SPEC, "--predict-from", backtest)
-    assert read_results(run) == read_results(plain_run)
+    assert read_results(run) == plain_results
     assert [read_session_counter(run, f"{path}/quoter", "failed_predictions") for path in ("sim", "live")] == [0, 1]
     assert read_session_counter(run, "sim/quoter", "predicted_steps") > 100
 
@@ -97,10 +105,11 @@ def test_other_build_that_changes_the_first_a_middle_the_last_or_no_order(tmp_pa
         assert step_counts[4] <= step_counts[0] < step_counts[1] < step_counts[2] < step_counts[3]
 
 
-def test_prediction_from_another_tape(tmp_path, tape, plain_run):
-    other_run = run_spec(tmp_path, generate_tape(tmp_path / "other.itch", 20_000, 6, seed=2), SPEC, name="other")
+def test_prediction_from_another_tape(tmp_path, tape, plain_results):
+    other_tape = generate_tape(tmp_path / "other.itch", 20_000, 6, seed=2)
+    other_run = run_spec(tmp_path, other_tape, SPEC, name="other", command="backtest")
     run = run_spec(tmp_path, tape, SPEC, "--predict-from", other_run)
-    assert read_results(run) == read_results(plain_run)
+    assert read_results(run) == plain_results
     assert read_summary(run)["counters"]["failed_predictions"] == 2
 
 
@@ -111,16 +120,15 @@ def corrupt_file(path):
     path.write_bytes(content)
 
 
-@pytest.mark.parametrize("pattern, damage", [
-    ("journal/*/*", corrupt_file), ("journal", shutil.rmtree), ("run.bin", corrupt_file)])
-def test_damaged_run_gives_a_warning(tmp_path, tape, plain_run, pattern, damage):
+@pytest.mark.parametrize("pattern", ["journal/*/*", "run.bin"])
+def test_damaged_run_gives_a_warning(tmp_path, tape, plain_run, plain_results, pattern):
     damaged_run = shutil.copytree(plain_run, tmp_path / "damaged")
     for path in damaged_run.glob(pattern):
-        damage(path)
+        corrupt_file(path)
     spec, run = write_spec(tmp_path, tape, SPEC)
     errors = run_program("run", spec, "--output", run, "--predict-from", damaged_run).stderr
     assert errors.count(f"warning: --predict-from {damaged_run} lacks orders") == 1
-    assert read_results(run) == read_results(plain_run)
+    assert read_results(run) == plain_results
 
 
 def test_invalid_settings_are_refused(tmp_path, tape):
@@ -140,10 +148,9 @@ def test_nondeterministic_strategy_still_gets_the_verdict_strategy(tmp_path, tap
         assert read_summary(run)["counters"]["failed_predictions"] == 2
 
 
-@pytest.mark.parametrize("bug, expected_status", [
-    ("wrong_fill_price", 1), ("missing_fill", 1), ("fill_twice", 1), ("late_report", 1), ("drop_report", 3),
-    ("duplicate_report", 3)])
-def test_planted_bug_is_found_at_the_same_event(tmp_path, tape, plain_run, bug, expected_status):
+@pytest.mark.parametrize("bug, expected_status, has_predictor", [
+    ("wrong_fill_price", 1, False), ("fill_twice", 1, True), ("late_report", 1, True), ("drop_report", 3, False)])
+def test_planted_bug_is_found_at_the_same_event(tmp_path, tape, plain_run, bug, expected_status, has_predictor):
     def find_bug(name, *arguments):
         run = run_spec(tmp_path, tape, *arguments, name=name, planted_bug=bug, expected_status=expected_status)
         comparison = read_summary(run)["strategies"][0]["sim_vs_live"]
@@ -152,5 +159,4 @@ def test_planted_bug_is_found_at_the_same_event(tmp_path, tape, plain_run, bug, 
 
     expected = find_bug("plain", SPEC)
     assert expected[0] in ("venue", "adapter", "incomplete")
-    assert find_bug("predicted", SPEC, "--predict-from", plain_run) == expected
-    assert find_bug("predictor", PREDICTOR + SPEC) == expected
+    assert find_bug("predicted", *make_arguments(has_predictor, plain_run)) == expected

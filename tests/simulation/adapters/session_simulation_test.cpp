@@ -153,6 +153,8 @@ class Simulation {
     });
   }
 
+  JournalStore& get_reference_store() { return reference_store_; }
+
   int unsaved_input_count = 0;
 
  private:
@@ -283,6 +285,31 @@ TEST(SessionSimulation, PredictedOrdersChangeNoInputOrOutput) {
     fmt::print("{}: {}\n", branch, get_counter(branch).load());
     EXPECT_GT(get_counter(branch), 0U);
   }
+}
+
+TEST(SessionSimulation, VenueReleasesAPredictedReportOnlyForTheEqualOrder) {
+  Simulation simulation(1);
+  const SessionConfig config{{.symbols = {.is_all = true}}};
+  JournalSliceSource slices(simulation.get_reference_store(), ReadMode::kCommitted, config.strategy.symbols, true);
+  LocalVenue venue(config, slices);
+  const VenueCheckpoint start;
+  const std::array<TimedOrder, 2> orders{{{kOpeningTime, {.token = 1}}, {kOpeningTime, {.token = 2}}}};
+  const auto predict_orders = [&] { return venue.exchange_orders({&start, {}, 0, 0, orders, kOpeningTime + kSecond}); };
+  const auto send_order = [&](std::size_t index) {
+    return venue.exchange_orders({nullptr, {&orders[index], 1}, kOpeningTime, kSecond});
+  };
+
+  EXPECT_EQ(predict_orders()->predicted_reports.size(), orders.size());
+  for (std::size_t index = 0; index < orders.size(); ++index) {
+    const ExchangeReply& reply = *send_order(index);
+    ASSERT_EQ(reply.reports.size(), 1U);
+    EXPECT_EQ(reply.reports[0].token, orders[index].message.token);
+    EXPECT_TRUE(reply.forecast.reports.empty());
+  }
+  predict_orders();
+  EXPECT_THROW(send_order(1), Error);
+  predict_orders();
+  EXPECT_THROW(venue.exchange_orders({.watermark = kOpeningTime + 1}), Error);
 }
 
 TEST(SessionSimulation, CorrectlyPredictedStepsNeedNoCommit) {
