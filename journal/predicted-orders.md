@@ -51,3 +51,50 @@ strategy sends them again. A nondeterministic one may not, and that looks like a
 and its stream is consistent, but the dead process saw reports that the stream lacks. Without prediction, the orders would have been
 committed, and the restart would halt with `nondeterminism`. The span is at most the record in flight and the open one, 32 KiB each, and never
 more than one prediction. The comparison of the paths still finds such a strategy. This is why both modes are opt-in.
+
+## Options
+
+| Question | Chosen | Rejected without building it |
+|---|---|---|
+| When a predicted report is delivered | After the gateway has received the equal order | At once, as a forecast report is, with the orders sent later in a batch. That removes the last round trip, but `live` would acknowledge orders that it has not sent |
+| How the venue returns from a failed prediction | The restore that follows a lost connection. It matches at most a slice's orders again | A copy of the venue at each prediction, which correct predictions would pay for |
+| After a failure | No further prediction | Resuming at a later order. Tokens and delays follow the order count, so one added order shifts all later ones |
+| How an earlier run reaches the workers | The sequencer copies its orders into the journal, while the sessions already read them | Files in the launch message, which every machine would receive whole before the run starts |
+| The predictor's feed | Its own books, from the journal | The host's ring. A worker waits for its predictor to pass the slice, and the predictor then needs a slice that a small window admits only after that worker has advanced |
+| The predictor's output | A socket to its worker | A journal stream, which would replicate data that no result depends on |
+
+## Measurements
+
+`bench/prediction.py` checked the verdicts and totals of every run. CPU seconds are those of the nodes and workers, and include polling on 32 cores.
+The 32-core rows are single runs of the first version, before the two changes under "Wrong guesses". "Failing" predicts from a run on another tape.
+
+| Workload | No prediction | Earlier run | Predictor | Failing |
+|---|---|---|---|---|
+| One quoter with 100,000 steps, 16 M messages, 32 cores | 58.7 s, 533 CPU s | 10.2 s, 57 | 10.1 s, 55 | |
+| 3% of the night, 32 cores | 33.1 s, 744 | 24.1 s, 424 | **55.1 s, 921** | |
+| The same with another seed, alternately | 27.8, 23.1 s; 647, 565 | | | 26.9, 24.4 s; 631, 577 |
+| One quoter with 12,800 steps, round trips of 2.2 ms, 2 cores | 68.8, 87.5, 117.9 s; 23-28 | 3.9, 8.6, 7.6 s; 3 | 4.0, 11.7, 8.2 s; 3-4 | |
+
+The three runs of the second row had 14, 6 and 35 s of steal time. The last row used two network namespaces, joined by TUN devices with a delay. One had
+the hosts and the gateway, and the other the replicas and engines. Other jobs kept the load average at 5 to 21, which explains the spread.
+
+Both targets of 5x are met, with 5.8x and 7.5-17.6x, but the first on 100,000 steps: that strategy has 4.7 M in a full day, which was not run. A
+failing prediction cost -3% and +6%, against a limit of 10%. Copying the orders took 5 CPU seconds.
+
+The quoter's commits fell from 100,201 to 330. Its live step fell from 580 us to about 60 us, of which 38 us is the wait for the gateway, including
+the engines' matching. A round of match requests takes at most 128 orders of an instrument, so the engines' round trip is shared by 32 of its steps. In
+the night, commits fell from 2.58 M to 113,000, but the run is then limited by the feed and the replays on the ten cores that are not reserved.
+
+Without prediction, a step has a few more branches, and the venue appends two numbers per order. A backtest of 200,000 steps took 1.00-1.51 s of user
+time, against 1.25-1.46 s for a build without this feature, in five alternating runs. The medians differ by 0.4 us per step, which is within that spread.
+
+## Wrong guesses
+
+- **Orders are all that a step waits for.** A one-shot timer also needs a commit, and 59 strategies of the night use them. A prediction
+  therefore has timers too.
+- **A time decides which reports may be released.** The order link is FIFO, so orders of two steps often have one arrival time. The venue now tells how
+  many reports precede each order.
+- **`live` would remain the slowest path.** It sealed after 6 s, and its replay after 9.5 s. The relay defers a replay's record by 8 ms, which limits it to
+  4 MB/s. It no longer does in a run with predictions. The gain was not measured on 32 cores.
+- **A predictor is cheap.** 600 of them build their own books, which took 273 CPU seconds on those same ten cores, and made the night slower than no
+  prediction. They may now use the lanes too, which was not measured. Predictors suit a few busy strategies, not a whole night.
