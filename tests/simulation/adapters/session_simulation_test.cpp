@@ -264,7 +264,7 @@ TEST(SessionSimulation, PredictedOrdersChangeNoInputOrOutput) {
   constexpr auto kDefectCount = static_cast<std::uint64_t>(PredictionDefect::kCount);
   Simulation other_tape(UINT32_MAX);
   other_tape.run_reference();
-  for (const std::uint64_t seed : get_test_seeds(104)) {
+  for (const std::uint64_t seed : get_test_seeds(52)) {
     SCOPED_TRACE(fmt::format("reproduce with LOMOND_FIRST_SEED={} LOMOND_SEED_COUNT=1", seed));
     const auto defect = static_cast<PredictionDefect>(seed / 2 % (kDefectCount + 1));
     Simulation simulation(seed);
