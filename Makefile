@@ -62,7 +62,7 @@ test-dependencies: configure
 	cd tests/conformance && npm install --prefer-offline
 
 test-programs: test-dependencies
-	cmake --build build --target all test_programs
+	cmake --build build --target all test_programs -- -k 0
 
 test-cpp: test-programs
 	$(call run_ctest,build)

@@ -1,6 +1,7 @@
 // An engine's side of the live feed: MoldUDP64, re-requests, TCP replay and GLIMPSE.
 #pragma once
 
+#include "feed/feed_messages.h"
 #include "feed/glimpse_server.h"
 #include "io/channel.h"
 
