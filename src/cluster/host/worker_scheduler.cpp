@@ -1,6 +1,7 @@
 #include "cluster/host/worker_scheduler.h"
 
 #include "base/counters.h"
+#include "cluster/layout/lane_layout.h"
 
 namespace lomond {
 namespace {

@@ -7,6 +7,7 @@
 #include "feed/feed_config.h"
 #include "feed/sequencer.h"
 #include "feed/tape_clock.h"
+#include "protocol/order_messages.h"
 
 namespace lomond {
 
