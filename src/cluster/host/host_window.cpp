@@ -73,8 +73,8 @@ SliceDemand HostWindow::get_engine_demand() {
   const std::scoped_lock lock(mutex_);
   const SliceDemand slices = demand_.slices;
   if (slices.low == kNoSlice) return slices;
-  // The books also need the slices that all workers skip.
-  if (!has_ticks_) return next_slice_ < slices.low ? SliceDemand{next_slice_, next_slice_ + 1} : slices;
+  // Once the books exist, they also need the slices that all workers skip.
+  if (!has_ticks_) return has_books_ && next_slice_ < slices.low ? SliceDemand{next_slice_, next_slice_ + 1} : slices;
   const auto next_tick =
       std::ranges::upper_bound(retained_, slices.low, {}, [](const RetainedSlice& tick) { return tick.memory.index; });
   const auto [low, end] = next_tick == retained_.begin() ? tick_demand_ : std::prev(next_tick)->journal_slices;
@@ -98,6 +98,7 @@ SliceIndex HostWindow::wait_for_first_slice() {
   std::unique_lock lock(mutex_);
   while (demand_.slices.end <= demand_.slices.low && demand_.slices.low != kNoSlice) wait_for_demand(lock);
   next_slice_ = demand_.slices.low;
+  has_books_ = true;
   return next_slice_;
 }
 

@@ -77,6 +77,7 @@ class HostWindow {
   std::vector<SessionAssignment> sessions_;
   SliceIndex first_complete_slice_ = kNoSlice;
   SliceIndex next_slice_ = 0;
+  bool has_books_ = false;  // wait_for_first_slice has chosen where to restore them.
   bool is_full_ = false;
   SliceDemand tick_demand_;  // Of the last released tick.
 };
