@@ -60,7 +60,7 @@ class LayoutPlanner {
         kind_(kind),
         requested_shape_(spec.cluster),
         machines_(cluster.machines),
-        model_(spec.strategies, profile, spec.cluster.journal_groups),
+        model_(spec.strategies, profile),
         placed_replica_count_(replica_machines.size()),
         layout_{cluster, {}, replica_machines} {}
 

@@ -1,10 +1,10 @@
 #include "cluster/layout/load_model.h"
 
+#include <set>
+
 #include "base/codec.h"
 #include "base/hash.h"
-#include "journal/stream_state.h"
 #include "protocol/itch.h"
-#include "runtime/session_reader.h"
 #include "tape/tape_reader.h"
 
 namespace lomond {
@@ -15,11 +15,9 @@ constexpr int kLoadBisectionCount = 20;
 constexpr int kHostPathCount = 3;
 
 // Per strategy. Its step count is unknown before the run, so these are means.
-constexpr double kWorkerStepLoad = 300;
+constexpr double kWorkerStepLoad = 500;
 constexpr double kEngineStepLoad = 100;
 constexpr double kReplicaStepLoad = 80;
-// Per journal group to which a relay sends. The sessions of one group share its packets.
-constexpr double kRelayGroupLoad = 100;
 // Per message that the node handles. A host's are the sums for its three paths.
 constexpr double kDeliveryLoad = 240;
 constexpr double kHostFeedLoad = 1000;
@@ -50,7 +48,7 @@ TapeProfile read_tape_profile(const Path& tape_path) {
   return profile;
 }
 
-LoadModel::LoadModel(std::span<const StrategySpec> strategies, const TapeProfile& profile, std::size_t group_count) {
+LoadModel::LoadModel(std::span<const StrategySpec> strategies, const TapeProfile& profile) {
   for (const auto& [symbol, activity] : profile) partition_shares_[activity.partition] += activity.message_share;
   for (const StrategySpec& strategy : strategies) {
     const SymbolSelection& selection = strategy.sim.strategy.symbols;
@@ -61,13 +59,9 @@ LoadModel::LoadModel(std::span<const StrategySpec> strategies, const TapeProfile
     }
     if (selection.is_all) shares = partition_shares_;
     packing_order_.push_back(demands_.size());
-    const auto get_group = [&](SessionPath path) {
-      return journal::get_group_index(get_session_stream(get_name(path), strategy.sim.strategy.name), group_count);
-    };
     StrategyDemand& demand = demands_.emplace_back();
     demand.family_hash = hash_bytes(encode_value(strategy.sim.strategy.build, strategy.sim.strategy.parameters));
     ++family_sizes_[demand.family_hash];
-    demand.relay_groups = {get_group(SessionPath::kLive), group_count + get_group(SessionPath::kSim)};
     for (std::size_t partition = 0; partition < shares.size(); ++partition) {
       if (shares[partition] > 0) demand.partitions.push_back({static_cast<PartitionId>(partition), shares[partition]});
       demand.message_share += shares[partition];
@@ -80,8 +74,8 @@ LoadModel::LoadModel(std::span<const StrategySpec> strategies, const TapeProfile
 std::vector<std::uint32_t> LoadModel::assign_strategies(std::span<const HostCapacity> hosts,
                                                         bool uses_all_hosts) const {
   double infeasible_load = 0;
-  double feasible_load = kHostFeedLoad + std::ranges::max(hosts, {}, &HostCapacity::base_load).base_load;
-  for (const std::uint32_t index : packing_order_) feasible_load += get_added_load(index, {});
+  double feasible_load = 2 * kHostFeedLoad + std::ranges::max(hosts, {}, &HostCapacity::base_load).base_load;
+  for (const std::uint32_t index : packing_order_) feasible_load += get_session_load(index);
   for (int iteration = 0; iteration < kLoadBisectionCount; ++iteration) {
     const double load = (infeasible_load + feasible_load) / 2;
     (pack_strategies(hosts, uses_all_hosts, load) ? feasible_load : infeasible_load) = load;
@@ -100,16 +94,17 @@ void LoadModel::estimate_loads(const ClusterShape& shape, std::span<NodeSpec> to
     if (node.role == Role::kSequencer) node.load += kSequencerLoad;
     if (node.role == Role::kJournal)
       node.load += kReplicaStepLoad * static_cast<double>(demands_.size()) / shape.journal_groups;
-    SharedWork work;
+    PartitionSet received;
     for (const auto& [path, index] : node.sessions) {
       if (path != node.path) continue;
-      node.load += get_added_load(index, work) / kHostPathCount;
+      node.load += (get_session_load(index) + kHostFeedLoad * get_added_share(index, received)) / kHostPathCount;
       for (const auto& [partition, share] : demands_[index].partitions) {
-        if (path != SessionPath::kLive) break;
-        get_engine_load(partition) += kEngineStepLoad * share / demands_[index].message_share;
-        if (!work.partitions[partition]) ++receiver_counts[partition];
+        if (path == SessionPath::kLive) {
+          get_engine_load(partition) += kEngineStepLoad * share / demands_[index].message_share;
+          if (!received[partition]) ++receiver_counts[partition];
+        }
+        received.set(partition);
       }
-      add_shared_work(index, work);
     }
   }
   for (std::size_t partition = 0; partition < kPartitionCount; ++partition) {
@@ -118,17 +113,8 @@ void LoadModel::estimate_loads(const ClusterShape& shape, std::span<NodeSpec> to
   }
 }
 
-double LoadModel::get_added_load(std::uint32_t strategy_index, const SharedWork& work) const {
-  const StrategyDemand& demand = demands_[strategy_index];
-  double load = kWorkerStepLoad + kDeliveryLoad * demand.message_share;
-  for (const std::size_t group : demand.relay_groups) load += work.relay_groups.contains(group) ? 0 : kRelayGroupLoad;
-  return load + kHostFeedLoad * get_added_share(strategy_index, work.partitions);
-}
-
-void LoadModel::add_shared_work(std::uint32_t strategy_index, SharedWork& work) const {
-  const StrategyDemand& demand = demands_[strategy_index];
-  for (const InstrumentActivity& activity : demand.partitions) work.partitions.set(activity.partition);
-  work.relay_groups.insert(demand.relay_groups.begin(), demand.relay_groups.end());
+double LoadModel::get_session_load(std::uint32_t strategy_index) const {
+  return kWorkerStepLoad + kDeliveryLoad * demands_[strategy_index].message_share;
 }
 
 double LoadModel::get_added_share(std::uint32_t strategy_index, const PartitionSet& received) const {
@@ -142,7 +128,7 @@ double LoadModel::get_added_share(std::uint32_t strategy_index, const PartitionS
 std::optional<std::vector<std::uint32_t>> LoadModel::pack_strategies(std::span<const HostCapacity> hosts,
                                                                      bool uses_all_hosts, double max_core_load) const {
   std::vector<std::uint32_t> host_indices(demands_.size());
-  std::vector<SharedWork> shared_work(hosts.size());
+  std::vector<PartitionSet> received(hosts.size());
   std::vector<double> loads(hosts.size());
   std::vector<std::multiset<std::uint64_t>> families(hosts.size());
   double total_core_count = 0;
@@ -156,7 +142,7 @@ std::optional<std::vector<std::uint32_t>> LoadModel::pack_strategies(std::span<c
     std::optional<std::tuple<bool, double, double, std::uint32_t>> best;
     for (std::uint32_t host = 0; host < hosts.size(); ++host) {
       const auto [core_count, base_load] = hosts[host];
-      const double added_load = get_added_load(index, shared_work[host]);
+      const double added_load = get_session_load(index) + kHostFeedLoad * get_added_share(index, received[host]);
       const double core_load = (base_load + loads[host] + added_load) / core_count;
       // A first strategy may exceed the bound. Otherwise the largest one would set it, and leave machines idle.
       const bool fits =
@@ -171,7 +157,7 @@ std::optional<std::vector<std::uint32_t>> LoadModel::pack_strategies(std::span<c
     --remaining_count;
     if (loads[host] == 0) --empty_count;
     loads[host] += added_load;
-    add_shared_work(index, shared_work[host]);
+    for (const InstrumentActivity& activity : demands_[index].partitions) received[host].set(activity.partition);
     families[host].insert(family);
     host_indices[index] = host;
   }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "cluster/layout/topology.h"
 #include "feed/manifest.h"
@@ -26,10 +25,10 @@ struct HostCapacity {
 
 class LoadModel {
  public:
-  LoadModel(std::span<const StrategySpec> strategies, const TapeProfile& profile, std::size_t group_count);
+  LoadModel(std::span<const StrategySpec> strategies, const TapeProfile& profile);
 
   // Returns an index into `hosts` for each strategy. It keeps the highest load per core low, and within that bound
-  // spreads each family over the hosts, and then puts strategies with common partitions and journal groups together.
+  // spreads each family over the hosts, and then puts strategies with common partitions together.
   // Unless uses_all_hosts is set, a host can remain empty.
   std::vector<std::uint32_t> assign_strategies(std::span<const HostCapacity> hosts, bool uses_all_hosts) const;
   // Sets each node's `load`.
@@ -39,19 +38,11 @@ class LoadModel {
   struct StrategyDemand {
     std::vector<InstrumentActivity> partitions;  // The strategy's instruments, summed by partition.
     double message_share = 0;
-    std::array<std::size_t, 2> relay_groups{};  // The journal group of `live`, and that of `sim` plus the group count.
     // Of its build and parameters. If one strategy of a family takes many steps, the others probably do too.
     std::uint64_t family_hash = 0;
   };
 
-  // What a host does once for all of its strategies.
-  struct SharedWork {
-    PartitionSet partitions;
-    std::set<std::size_t> relay_groups;
-  };
-
-  double get_added_load(std::uint32_t strategy_index, const SharedWork& work) const;
-  void add_shared_work(std::uint32_t strategy_index, SharedWork& work) const;
+  double get_session_load(std::uint32_t strategy_index) const;
   // Returns the share of the tape in the strategy's partitions that are not in `received`.
   double get_added_share(std::uint32_t strategy_index, const PartitionSet& received) const;
   // Returns nullopt if the strategies do not fit within max_core_load.

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "cluster/control/machine_lease.h"
-#include "journal/stream_state.h"
 
 namespace lomond {
 namespace {
@@ -82,8 +81,8 @@ TEST_F(ClusterLayoutTest, DividesSessionsInProportionToCores) {
   add_workers(1, 12);
   add_instrument(0.001, 80);
   plan_nodes();
-  // The larger machine also has the instrument's engine, whose load equals that of a third of the sessions.
-  EXPECT_EQ(count_live_sessions(kFirstWorker), (80U + 80 / 3) / 4);
+  // The larger machine also has the instrument's engine, whose load equals that of 16 sessions.
+  EXPECT_EQ(count_live_sessions(kFirstWorker), (80U + 16) / 4);
   EXPECT_EQ(spec.cluster.gateways, 4U);
   check_local_gateways();
 }
@@ -96,25 +95,10 @@ TEST_F(ClusterLayoutTest, GivesTheEngineOfADominantInstrumentItsOwnMachine) {
   EXPECT_EQ(spec.cluster.hosts, 15U);
 }
 
-TEST_F(ClusterLayoutTest, GivesEachHostTheSessionsOfFewJournalGroups) {
-  constexpr std::size_t kGroupCount = 2;
-  add_instrument(0.001, 64);
-  for (std::size_t index = 0; index < spec.strategies.size(); ++index)
-    spec.strategies[index].sim.strategy.name = std::to_string(index);
-  const auto hosts =
-      LoadModel(spec.strategies, profile, kGroupCount).assign_strategies(std::vector<HostCapacity>(16), false);
-  std::set<std::tuple<std::uint32_t, std::string, std::size_t>> connections;
-  for (std::size_t index = 0; index < hosts.size(); ++index) {
-    for (const char* path : {"live", "sim"})
-      connections.emplace(hosts[index], path, journal::get_group_index(fmt::format("{}/{}", path, index), kGroupCount));
-  }
-  EXPECT_LE(connections.size(), 40U);  // 32 is ideal, and a random assignment has 60.
-}
-
 TEST_F(ClusterLayoutTest, SpreadsEachFamilyOverTheHosts) {
   for (int index = 0; index < 2; ++index) add_instrument(0.01, 4);
   for (StrategySpec& strategy : std::span(spec.strategies).first(4)) strategy.sim.strategy.build = "quoter";
-  const auto hosts = LoadModel(spec.strategies, profile, 1).assign_strategies(std::vector<HostCapacity>(2), false);
+  const auto hosts = LoadModel(spec.strategies, profile).assign_strategies(std::vector<HostCapacity>(2), false);
   EXPECT_EQ(std::ranges::count(std::span(hosts).first(4), 0U), 2);
 }
 
