@@ -13,6 +13,18 @@ const std::string kWindowStream = "coordinator";
 // Lets every node learn the clock before it runs.
 constexpr Duration kClockStartDelay = 100 * kMillisecond;
 
+FlowWindow decode_stored_window(ByteSpan record) {
+  Decoder decoder(record);
+  const auto version = decoder.read<std::uint32_t>();
+  if (version == kWindowFormatVersion) return decoder.read<FlowWindow>();
+  LOMOND_CHECK(version == 1, "coordinator stream version={}", version);
+  // Version 1 had no trailing windows.
+  FlowWindow window;
+  decoder.read_into(window.base, window.end, window.clock);
+  window.passed_end = window.base;
+  return window;
+}
+
 class Coordinator {
  public:
   Coordinator(EventLoop& loop, NodeContext& context)
@@ -25,10 +37,7 @@ class Coordinator {
             [this](auto id) { subscribers_.erase(id); }),
         update_timer_(loop, [this] { update_window(); }),
         nodes_(context.get_topology().size()) {
-    if (sink_->get_record_count() == 0) return;
-    std::uint32_t version = 0;
-    Decoder(read_last_record(*store_, kWindowStream, *sink_)).read_into(version, window_);
-    LOMOND_CHECK(version == kWindowFormatVersion, "coordinator stream version={}", version);
+    if (sink_->get_record_count() > 0) window_ = decode_stored_window(read_last_record(*store_, kWindowStream, *sink_));
   }
 
  private:
