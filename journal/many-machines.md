@@ -139,6 +139,7 @@ The first attempt had default settings, and was stopped after 5 minutes, since i
   by 1.5% of the tape instead of 11%, probably because its predictors had to start again. The moved replays took 260 s from the start of the tape.
 - The verdicts took 31 s, with one journal machine replaced. None fell back to the launcher.
 - Generating the compressed tape of 11.3 GB took 163 s on 2 cores. Hashing the 33 exports on 33 machines took 241 s, for the feed.
+- Their combined hash equals that of the same seed on one 32-core machine, without predictors and with the benchmark's three kills.
 
 ## Connections
 
