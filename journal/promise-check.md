@@ -33,7 +33,7 @@ the run hung instead of reporting that. A run could also finish before a wiped r
 Outside clients record every sequenced packet while each role fails. After a disconnection they reread 50 messages and resend
 their whole batch, so both a changed message and a repeated effect show. Runs with `--cluster` use the strategy checker unchanged,
 with one network namespace per machine. A power-off deletes the link before it kills anything; killing alone sends a FIN, which
-had hidden the hang in [review.md](review.md#half-open-connections). Both defects that the reading found there fail these tests
+had hidden the hang in [review.md](review.md). Both defects that the reading found there fail these tests
 on the first release.
 
 ## Wrong guesses

@@ -48,7 +48,7 @@ Deployment::Deployment(EventLoop& loop, const RunArchive& archive, const Cluster
       }) {
   const RunRecord& record = archive.get_record();
   OpenRun& run =
-      greeting_.emplace<OpenRun>(OpenRun{{record, choose_multicast_group(record.run_id), cluster_.multicast_ttl}});
+      first_request_.emplace<OpenRun>(OpenRun{{record, choose_multicast_group(record.run_id), cluster_.multicast_ttl}});
   run.plan.record.spec.text.clear();
   if (record.kind == RunKind::kServe) {
     const SecretKey run_key = is_local() ? cluster_.secret : derive_run_key(cluster_.secret, record.run_id);
@@ -114,7 +114,7 @@ void Deployment::connect_machine(MachineIndex machine) {
   // A machine stops its nodes after one failure timeout without the launcher, so two never run the same node.
   const Duration loss_timeout = 2 * get_plan().record.spec.cluster.failure_timeout;
   machines_[machine] =
-      std::make_unique<RemoteMachine>(loop_, spec, cluster_.secret, greeting_, loss_timeout, std::move(handlers));
+      std::make_unique<RemoteMachine>(loop_, spec, cluster_.secret, first_request_, loss_timeout, std::move(handlers));
 }
 
 void Deployment::handle_connection(MachineIndex machine) {

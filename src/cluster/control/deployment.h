@@ -26,7 +26,7 @@ class Deployment {
   void stop_nodes();
 
   const std::vector<NodeSpec>& get_topology() const { return topology_; }
-  const ClusterPlan& get_plan() const { return std::get<OpenRun>(greeting_).plan; }
+  const ClusterPlan& get_plan() const { return std::get<OpenRun>(first_request_).plan; }
   bool is_bound() const { return unbound_nodes_.empty(); }
   const NodeAddress& get_address(NodeIndex index) const { return bindings_[index].address; }
   const std::string& get_machine_name(NodeIndex index) const { return cluster_.machines[placement_[index]].name; }
@@ -77,7 +77,7 @@ class Deployment {
   Path directory_;
   Machine::EventHandler on_event_;
   ClusterFile cluster_;
-  AgentRequest greeting_;
+  AgentRequest first_request_;
   std::vector<NodeSpec> topology_;
   std::vector<NodeIndex> all_nodes_;
   std::vector<MachineIndex> placement_;

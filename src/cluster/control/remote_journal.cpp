@@ -28,7 +28,7 @@ RemoteJournal::RemoteJournal(const RunArchive& archive)
     : cluster_(load_cluster_file(archive.get_record().cluster_file)),
       key_(derive_run_key(cluster_.secret, archive.get_record().run_id)),
       failure_timeout_(archive.get_spec().cluster.failure_timeout),
-      greeting_(make_read_request(archive.get_record())),
+      first_request_(make_read_request(archive.get_record())),
       statuses_(std::size_t{archive.get_spec().cluster.journal_groups} * kGroupSize,
                 {.failure = "the replica's machine is not in the cluster file"}) {
   const std::optional<StoredPlacement> placement =
@@ -86,7 +86,7 @@ void RemoteJournal::connect_machine(const MachineSpec& machine, const std::vecto
       .on_loss = [set_failure] { set_failure("it does not answer"); }};
   set_status(replicas, {});
   try {
-    remote.emplace(loop_, machine, cluster_.secret, greeting_, failure_timeout_, std::move(handlers));
+    remote.emplace(loop_, machine, cluster_.secret, first_request_, failure_timeout_, std::move(handlers));
   } catch (const Error& error) {
     set_failure(error.what());  // The name of a retired machine no longer resolves.
   }

@@ -34,7 +34,7 @@ class RemoteJournal {
   ClusterFile cluster_;
   SecretKey key_;
   Duration failure_timeout_;
-  AgentRequest greeting_;
+  AgentRequest first_request_;
   mutable std::mutex mutex_;
   mutable std::condition_variable status_changed_;
   std::vector<DirectoryServerStatus> statuses_;

@@ -12,16 +12,16 @@ constexpr Duration kCoreCountTimeout = 2 * kSecond;
 }  // namespace
 
 RemoteMachine::RemoteMachine(EventLoop& loop, const MachineSpec& spec, const SecretKey& secret,
-                             const AgentRequest& greeting, Duration loss_timeout, Handlers handlers)
+                             const AgentRequest& first_request, Duration loss_timeout, Handlers handlers)
     : handlers_(std::move(handlers)),
       loss_timeout_(loss_timeout),
       heartbeat_interval_(std::min(loss_timeout / kMinHeartbeatsPerTimeout, kMaxMachineHeartbeatInterval)),
       channel_(
           loop, [endpoint = resolve_machine(spec)] { return endpoint; }, secret,
-          [this, &greeting] {
+          [this, &first_request] {
             has_answered_ = false;
             last_heartbeat_ = {};  // A reboot resets the machine's clock.
-            send_request(greeting);
+            send_request(first_request);
             handlers_.on_connect();
           },
           [this](ByteSpan frame) { handle_frame(frame); }),
@@ -52,13 +52,13 @@ void RemoteMachine::send_heartbeat() {
 void fetch_core_counts(ClusterFile& cluster) {
   raise_descriptor_limit();
   EventLoop loop;
-  const AgentRequest greeting = Heartbeat{};
+  const AgentRequest first_request = Heartbeat{};
   bool has_failed = false;  // The deployment reports refusals and losses.
   const RemoteMachine::Handlers handlers{[] {}, [](const MachineEvent&) {},
                                          [&](const std::string&) { has_failed = true; }, [&] { has_failed = true; }};
   std::list<RemoteMachine> machines;
   for (const MachineSpec& spec : cluster.machines)
-    machines.emplace_back(loop, spec, cluster.secret, greeting, kCoreCountTimeout, handlers);
+    machines.emplace_back(loop, spec, cluster.secret, first_request, kCoreCountTimeout, handlers);
   const auto is_known = [](const RemoteMachine& machine) { return machine.get_core_count() > 0; };
   while (!has_failed && !std::ranges::all_of(machines, is_known)) loop.run_once();
 

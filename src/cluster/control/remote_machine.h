@@ -15,9 +15,9 @@ class RemoteMachine final : public Machine {
     std::function<void(const TaskResult&)> on_task_result;
   };
 
-  // Sends `greeting` on every connection. The machine is lost after loss_timeout without a reply. Each loss closes the
-  // connection, and further connection attempts follow.
-  RemoteMachine(EventLoop& loop, const MachineSpec& spec, const SecretKey& secret, const AgentRequest& greeting,
+  // Sends `first_request` on every connection. The machine is lost after loss_timeout without a reply. Each loss closes
+  // the connection, and further connection attempts follow.
+  RemoteMachine(EventLoop& loop, const MachineSpec& spec, const SecretKey& secret, const AgentRequest& first_request,
                 Duration loss_timeout, Handlers handlers);
 
   void handle_command(const MachineCommand& command) override { send_request(command); }
