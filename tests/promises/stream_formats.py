@@ -68,12 +68,12 @@ def read_output(decoder: Decoder, session: SavedSession) -> list[int] | None:
 
 
 def read_prediction(decoder: Decoder, session: SavedSession) -> list[list[int]]:
-    """Returns the fields of the predicted orders."""
+    """Replaces the previous prediction's timers, and returns the fields of the predicted orders."""
     order_count, _end_time = decoder.read_fields("us")
     assert order_count == session.order_count
     orders = [order for _arrival_time, *order in decoder.read_vector("s" + ORDER_LAYOUT)]
-    for timer_id, deadline, period, _is_cancel in decoder.read_vector(TIMER_LAYOUT):
-        session.predicted_timers.add((timer_id, deadline, period))
+    session.predicted_timers = {(timer_id, deadline, period)
+                                for timer_id, deadline, period, _is_cancel in decoder.read_vector(TIMER_LAYOUT)}
     return orders
 
 
