@@ -155,3 +155,72 @@ and `Tape.select_callbacks` would need that computation for one.
 `bench/wall_clock.py --seed 701 --kill host-0 --kill-fraction 0.75` had once timed out after 150 s. Alone on this VM it did not hang: the
 last verdict came after 121.7 s, of which the paths took 54 s, and none was wrong. The probe's greatest feed latency was 14.0 s in this one
 run, which misses the target of 10 s.
+
+## The repeat after predicted orders, trailing windows and the trailing replica
+
+The program was commit 758226a, on one VM with 32 cores. No record showed a wrong byte, verdict or P&L. The repeat found one hang, one
+stored run that did not resume, and two stalls.
+
+### Method
+
+A one-off script drew the schedules, and `tests/promises` checked each recording against the tape, the disks and a run without faults.
+The lane runs had 65 strategies and ran one at a time, on the disk. The others ran about 60 at a time on tmpfs, each on 3 to 8 cores.
+
+| Schedules | Seeds | Scheduled faults | Node, worker restarts | Power losses | Replicas lost | Rows | Violations |
+|---|---|---|---|---|---|---|---|
+| Lanes: each replica is paused and loses power, and each pair is paused | 11 from 1010800000 | 99 | 88, 0 | | 11 | 13.8 M | 0 |
+| Lanes: random | 10 from 1010801000 | 387 | 152, 374 | 6 | 3 | 12.3 M | 0 |
+| `bench/fault_soak.py` | 180 from 1010802000 | 4,464 | 2,098, 249 | 90 | 45 | 25.9 M | 0 |
+| Predicted orders | 125 from 1010803000 | 2,971 | 1,413, 321 | 68 | 31 | 17.2 M | 0 |
+| Trailing windows: one or two strategies are stopped until the others pass them | 126 from 1010804000 | 3,255 | 1,794, 1,507 | 78 | 22 | 16.7 M | 0 |
+| `--cluster` in network namespaces: a machine reboots, is cut off or is lost | 63 from 1010805000 | 1,502 | 830, 89 | | | 8.6 M | 0 |
+| The same, with a machine that appears saturated | 63 from 1010806000 | 1,550 | 795, 213 | | | 8.4 M | 0 |
+| `serve`, with three clients | 63 from 1010807000 | 1,284 | 745, 0 | 42 | 21 | 1.2 M | 0 |
+
+Predictions came from an earlier run, from predictors, from another tape, and from a run whose throttle makes them wrong partway.
+The lane, trailing and cluster schedules used predictions too. Thirty runs resumed with another mode. In all, windows split 558 times and
+merged 230 times, and 45 sessions moved to another machine. In every lane run, `/proc` showed each replica pinned to a core. The masks
+also showed the log threads on core 31, and the relays, gateways, engines and workers on their own cores.
+
+| Promise | Evidence |
+|---|---|
+| P1; faults, predictions, windows and moves change no byte | All 578 recorded runs. Three nights of `--scale 0.005 --seed 1010820000 --shape expensive` had equal export hashes: without faults, with a kill and a pause of each replica, and with power losses and predictors |
+| P2 | The disks at the end of each recorded run, at 242 power losses, and at 66 pauses of all replicas in the lane layout. Served messages never changed, and equalled the journal |
+| P3 | Order states, fills and feed of every recorded run, and 417,012 orders of outside clients |
+| P4 | The verdicts and event indices of every recorded run, and 2,268 verdicts on pairs of different runs |
+| P5 | The token bucket in every recorded run, and the order of answers there and in `serve`. The flood of `tests/conformance` was not repeated |
+| P&L | 10,131 totals equalled a computation from the fills and the tape's prices. Of these, 1,512 had fees and starting positions |
+| Programs for a2904a6 still run | Its demo, its starter with a plugin compiled against its headers, and its manual's run specs, Python strategy and orders file gave the same 24 pairs of verdicts in both programs. The new one also verified the old one's runs, and served its venue spec |
+
+For the pairs, 63 seeds from 1010808000 each ran six bundled strategies under two environments and two settings. A setting changed a
+parameter, a fee, a starting price, the seed or a venue limit. The exports under equal environments give the expected verdict and index of
+every pair, including pairs that differ in both. In six verdicts, the change was visible under only one environment.
+
+The 60 cases of `tests/promises` passed. Each of the six simulations ran 1,000 seeds from 1010810000. The time limit stopped the session
+simulation in `CheckpointsKeepDeliveryStamps`, after its three tests of faults and predictions had passed.
+
+### Findings
+
+| Finding | Seed | Cause |
+|---|---|---|
+| With one replica lost, a stream never committed again | 1010810373 of `FinishesWithAReplicaThatNeverReturns` | A `FenceRequest` from a reset connection arrived after the writer had fenced again on its new one. It took the stream, and its disconnection left the stream without a writer, so the replica ignored all appends. a2904a6 has the same handler |
+| The interrupted run of a296286 did not resume | `tests/fixtures` | The coordinator's record had gained fields without a new version. 594ddc6 adds the version |
+| Pausing one replica stalled `live` for 2.1 to 4.6 s, in 3 of 33 pauses. The others took at most 0.7 s | 1010800000, 1010800001, 1010800006 | Not confirmed. The durations suggest the 2 s for which a reader that has caught up with the manifests tolerates silence |
+| Stopped workers kept holding the other strategies for over two minutes | 1010804048, with three hosts for four strategies | By the lag policy, a host that only other hosts wait for splits its window only for a worker that is inside a callback. The hold was ended from outside, and the run then passed |
+
+The oracle for pairs first compared the exported `fee` column, which is no input, and so expected too early an index. It now omits that column.
+
+### The changed tests
+
+A review of every test that changed from 7943856 to e0096e0 found no weakened assertion, limit or fault workload. It found these differences:
+
+| Test | Judgement |
+|---|---|
+| `CatchesPlantedBugs` forks per seed | As strict: the same 1,000 seeds, and still only a client's wrong answer counts |
+| `DetectsDeliveryFromAnUnsavedForecast` stops at the first detection | Equivalent, since it requires one |
+| Sanitizers cap the seed count instead of setting it | Two venue oracle tests run 5 and 3 seeds there instead of 20 |
+| `test_isolation.py` expects no `input` for a halt in the constructor | As strict: still an exact comparison |
+| `test_report.py` | Stricter: real runs produce all seven halt causes, which it used to write into the page |
+| `ring_writer_test.cpp` | The same assertions. The caller now counts retained slices, so this test no longer covers the counting |
+| `remote_directory_store_test.cpp` damages a chosen record | Correct: the middle of the file could belong to the other stream |
+| The P2 checker accepts predicted timers | It also accepted those of a replaced prediction. It now drops them, as the simulation does, and this repeat used that form |
