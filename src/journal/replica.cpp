@@ -116,6 +116,8 @@ void Replica::handle_message(ConnectionId connection_id, const FenceRequest& req
   const SessionKey key{connection_id, request.session_id};
   Stream& stream = get_stream(request.stream);
   if (request.epoch < stream.state.fence_epoch) return send_state(stream, key, request.epoch);
+  // A late request on the writer's previous connection must not take the stream from its present one.
+  if (stream.writer && stream.writer->epoch == request.epoch && connection_id < stream.writer->key.first) return;
   raise_fence(stream, request.epoch, request.is_bulk);
   sessions_[key] = &stream;
   stream.writer = WriterSession{key, request.epoch};

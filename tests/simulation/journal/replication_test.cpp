@@ -57,6 +57,10 @@ TEST(RandomRunTest, FinishesWithAReplicaThatNeverReturns) {
   });
 }
 
+TEST(RandomRunTest, IgnoresAFenceRequestFromAReplacedConnection) {
+  EXPECT_NO_THROW(simulate_permanent_replica_loss(1'010'810'373, AppendMode::kBatches));
+}
+
 TEST(RandomRunTest, IsDeterministic) {
   EXPECT_EQ(simulate_random_run(1), simulate_random_run(1));
   EXPECT_NE(simulate_random_run(1), simulate_random_run(2));
