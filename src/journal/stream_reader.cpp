@@ -12,13 +12,17 @@ constexpr std::size_t kMinPrefetchSize = 16 << 10;
 constexpr std::size_t kMaxPrefetchSize = 512 << 10;
 constexpr Duration kProbeDelay = 40 * kMillisecond;
 // A follower that has caught up expects silence, and each probe costs two requests and two replies.
-constexpr Duration kIdleProbeDelay = 2 * kSecond;
+constexpr int kPausesPerIdleProbe = 2;
 constexpr Duration kMaxFollowerPause = kSecond;
 constexpr int kReaderAgePerPause = 20;
 constexpr Duration kMaxQueueingDelay = 500 * kMillisecond;
 constexpr Duration kFailoverDelay = 10 * kMillisecond;
 constexpr Duration kQueryPeriod = 20 * kMillisecond;
 constexpr Duration kTakeoverDelay = 2 * kSecond;
+
+// A young follower is close behind a writer that has only just started, and others may wait for it.
+Duration get_follower_pause(Duration age) { return std::min(kMaxFollowerPause, age / kReaderAgePerPause); }
+
 }  // namespace
 
 StreamReader::StreamReader(GroupClient& group, std::string stream, std::uint64_t first_index, ReadMode mode)
@@ -67,7 +71,7 @@ void StreamReader::handle_records(const RecordsReply& reply) {
     is_caught_up_ = mode_ != ReadMode::kCommitted && reply.successor == RecordsReply::Successor::kUncommitted;
     if (is_caught_up_ && mode_ == ReadMode::kFollowInBatches) {
       const Timestamp now = group_.environment.get_time();
-      pause_end_time_ = now + std::min(kMaxFollowerPause, (now - start_time_) / kReaderAgePerPause);
+      pause_end_time_ = now + get_follower_pause(now - start_time_);
     }
     availability_time_ = kNever;
     stalled_query_count_ = 0;
@@ -162,8 +166,9 @@ void StreamReader::request_records() {
 
 // While the source delivers to the client's other readers, the reply is probably just queued behind theirs.
 Timestamp StreamReader::get_probe_deadline() const {
+  const Duration idle_delay = is_caught_up_ ? kPausesPerIdleProbe * get_follower_pause(request_time_ - start_time_) : 0;
   return std::clamp(group_.get_last_records_time(source_index_), request_time_, request_time_ + kMaxQueueingDelay) +
-         (is_caught_up_ ? kIdleProbeDelay : kProbeDelay);
+         std::max(kProbeDelay, idle_delay);
 }
 
 void StreamReader::send_read(int replica_index, std::size_t max_size) {
