@@ -66,8 +66,25 @@ class CommitRelayTest : public testing::TestWithParam<RelayMode> {
     return records;
   }
 
+  // The replica is paused and then killed. Restarting it would fork this process while the relay's threads run.
+  void expect_commits_without_replica(int replica_index) {
+    const Writer writer = open_writer("a");
+    std::vector<Bytes> expected;
+    const auto commit_records = [&] {
+      for (int count = 0; count < 5; ++count) {
+        writer.sink->append_record(expected.emplace_back(1, expected.size()));
+        writer.sink->wait_for_commit();
+      }
+    };
+    replicas_.wait_until_serving();
+    replicas_.pause_replica(replica_index);
+    commit_records();
+    replicas_.stop_replica(replica_index, SIGKILL);
+    commit_records();
+    EXPECT_EQ(read_records("a"), expected);
+  }
+
   void wake_relay() const { eventfd_write(relay_.get_wakeup_descriptor(), 1); }
-  ReplicaProcesses& get_replicas() { return replicas_; }
   JournalStore& get_store() const { return *store_; }
 
   std::atomic<double> slowest_position = 0;
@@ -120,25 +137,9 @@ TEST_P(CommitRelayTest, RestartedWriterContinuesUntilAnotherFencesIt) {
   EXPECT_EQ(read_records("a"), std::vector<Bytes>{Bytes{1}});
 }
 
-TEST_P(CommitRelayTest, CommitsWhileAnyReplicaIsPausedOrDown) {
-  const Writer writer = open_writer("a");
-  std::vector<Bytes> expected;
-  const auto commit_records = [&] {
-    for (int count = 0; count < 5; ++count) {
-      writer.sink->append_record(expected.emplace_back(1, expected.size()));
-      writer.sink->wait_for_commit();
-    }
-  };
-  for (int index = 0; index < 3; ++index) {
-    get_replicas().wait_until_serving();
-    get_replicas().pause_replica(index);
-    commit_records();
-    get_replicas().stop_replica(index, SIGKILL);
-    commit_records();
-    get_replicas().start_replica(index);
-  }
-  EXPECT_EQ(read_records("a"), expected);
-}
+TEST_P(CommitRelayTest, CommitsWithoutTheFirstReplica) { expect_commits_without_replica(0); }
+TEST_P(CommitRelayTest, CommitsWithoutTheSecondReplica) { expect_commits_without_replica(1); }
+TEST_P(CommitRelayTest, CommitsWithoutTheThirdReplica) { expect_commits_without_replica(2); }
 
 TEST_P(CommitRelayTest, InvalidRequestFencesOnlyItsWriter) {
   const Writer invalid_writer = open_writer("invalid");
