@@ -203,9 +203,9 @@ simulation in `CheckpointsKeepDeliveryStamps`, after its three tests of faults a
 
 | Finding | Seed | Cause |
 |---|---|---|
-| With one replica lost, a stream never committed again | 1010810373 of `FinishesWithAReplicaThatNeverReturns` | A `FenceRequest` from a reset connection arrived after the writer had fenced again on its new one. It took the stream, and its disconnection left the stream without a writer, so the replica ignored all appends. a2904a6 has the same handler |
+| With one replica lost, a stream never committed again | 1010810373 of `FinishesWithAReplicaThatNeverReturns` | A `FenceRequest` from a reset connection arrived after the writer had fenced again on its new one. It took the stream, and its disconnection left the stream without a writer, so the replica ignored all appends. a2904a6 has the same handler. The replica now ignores such a request, and this seed is a regression test |
 | The interrupted run of a296286 did not resume | `tests/fixtures` | The coordinator could not read version 1 of its stream. With 594ddc6 it can, and the test passes |
-| Pausing one replica stalled `live` for 2.1 to 4.6 s, in 3 of 33 pauses. The others took at most 0.7 s | 1010800000, 1010800001, 1010800006 | Not confirmed. The durations suggest the 2 s for which a reader that has caught up with the manifests tolerates silence |
+| Pausing one replica stalled `live` for 2.1 to 4.6 s, in 3 of 33 pauses. The others took at most 0.7 s | 1010800000, 1010800001, 1010800006 | Not confirmed. The durations suggest the 2 s for which a reader that has caught up with the manifests tolerated silence. That delay now grows with the reader's age |
 | Stopped workers kept holding the other strategies for over two minutes | 1010804048, with three hosts for four strategies | By the lag policy, a host that only other hosts wait for splits its window only for a worker that is inside a callback. The hold was ended from outside, and the run then passed |
 
 The oracle for pairs first compared the exported `fee` column, which is no input, and so expected too early an index. It now omits that column.
