@@ -78,7 +78,14 @@ The 32-core rows are single runs of the first version, before the two changes un
 The three runs of the second row had 14, 6 and 35 s of steal time. The last row used two network namespaces, joined by TUN devices with a delay. One had
 the hosts and the gateway, and the other the replicas and engines. Other jobs kept the load average at 5 to 21, which explains the spread.
 
-Both targets of 5x are met, with 5.8x and 7.5-17.6x, but the first on 100,000 steps: that strategy has 4.7 M in a full day, which was not run. A
+The final code, with the flushes of [shared-disk.md](shared-disk.md), ran once more on a 32-core VM. Only the run of 566 s had steal time, 32 s of it.
+
+| Workload | No prediction | Earlier run | Predictor |
+|---|---|---|---|
+| One quoter with 2.14 M steps, 40 M messages | 566.2 s, 5,340 CPU s | 93.5 s, 571 | 82.5 s, 518 |
+| 3% of the night | 19.5 s, 436 | 17.1 s, 304 | **24.8 s, 569** |
+
+Both targets of 5x are met: 6.1x and 6.9x for millions of steps, and 7.5-17.6x with slow round trips. A
 failing prediction cost -3% and +6%, against a limit of 10%. Copying the orders took 5 CPU seconds.
 
 The quoter's commits fell from 100,201 to 330. Its live step fell from 580 us to about 60 us, of which 38 us is the wait for the gateway, including
@@ -97,4 +104,4 @@ time, against 1.25-1.46 s for a build without this feature, in five alternating 
 - **`live` would remain the slowest path.** It sealed after 6 s, and its replay after 9.5 s. The relay defers a replay's record by 8 ms, which limits it to
   4 MB/s. It no longer does in a run with predictions. The gain was not measured on 32 cores.
 - **A predictor is cheap.** 600 of them build their own books, which took 273 CPU seconds on those same ten cores, and made the night slower than no
-  prediction. They may now use the lanes too, which was not measured. Predictors suit a few busy strategies, not a whole night.
+  prediction. They may now use the lanes too, and the night is still slower. Predictors suit a few busy strategies, not a whole night.
