@@ -210,6 +210,13 @@ simulation in `CheckpointsKeepDeliveryStamps`, after its three tests of faults a
 
 The oracle for pairs first compared the exported `fee` column, which is no input, and so expected too early an index. It now omits that column.
 
+### After those fixes
+
+The same scripts ran on 3f66bfc, with seeds from 1010900000. All 501 recorded runs passed, 15 of them in the lane layout, as did 58 served runs, 2,052
+verdicts on pairs, three nights with equal hashes and the programs for a2904a6. The journal simulation passed 1,000 new seeds. The time limit stopped the session
+and venue simulations before their last tests. 115 jobs first failed in the script, which omitted an option, before they injected any fault; 139 jobs of
+that kind with seeds from 1010930000 replaced them. The stalls during a replica's pause were not timed again.
+
 ### The changed tests
 
 A review of every test that changed from 7943856 to e0096e0 found no weakened assertion, limit or fault workload. It found these differences:

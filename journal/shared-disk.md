@@ -66,6 +66,11 @@ because it leaves the disk idle for half the time. The first limit on that wait,
 
 These were switches of a few lines, and are not in the history.
 
+## What it costs
+
+Short runs are slower than at a2904a6: 8.0 s against 6.4 s for 1% of the night with `--shape baskets`. The cause was not isolated. They start 1,200
+replay and check workers, and only 9 of the 32 cores are left for those.
+
 ## The limit
 
 A step takes 0.7 to 0.9 ms, depending on the host's disk. At that rate the lanes and the shared cores are about 80% busy, so a faster commit alone would
