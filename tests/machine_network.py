@@ -65,7 +65,7 @@ class MachineNetwork:
         run_shell("ip link delete bridge0")
 
 
-def start_cluster_run(network, tape, spec_text, *arguments, **options):
+def start_on_machines(network, tape, spec_text, *arguments, **options):
     """Returns the launcher and its output directory."""
     spec, output_directory = write_spec(network.directory, tape, spec_text)
     command = ["run", spec, "--output", output_directory, "--cluster", network.cluster_file, *arguments]
@@ -80,7 +80,7 @@ def start_held_run(network, tape, spec_text, **options):
     """
     hold_file = network.directory / "hold"
     hold_file.touch()
-    launcher, output_directory = start_cluster_run(
+    launcher, output_directory = start_on_machines(
         network, tape, f'{spec_text}parameters.hold_file = "{hold_file}"', **options)
     wait_for_progress(output_directory, 0.2)
     yield launcher, output_directory

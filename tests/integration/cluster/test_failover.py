@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from harness import (NOISY_ENVIRONMENT, digest_exports, finish_program, generate_tape, get_plugin_path, read_status,
                      read_summary, start_program, wait_until)
-from machine_network import run_shell, start_cluster_run, start_held_run
+from machine_network import run_shell, start_on_machines, start_held_run
 
 SPEC = NOISY_ENVIRONMENT + f"""
 [cluster]
@@ -132,7 +132,7 @@ def test_launcher_without_the_tape_checks_it_and_resumes(network, tape, expected
     assert read_summary(run.directory)["run"]["tape_hash"] == read_summary(local_run)["run"]["tape_hash"]
 
     def read_error(tape_path, spec_text):
-        return finish_program(start_cluster_run(network, tape_path, spec_text, prefix=prefix)[0], 2).stderr
+        return finish_program(start_on_machines(network, tape_path, spec_text, prefix=prefix)[0], 2).stderr
 
     (network.directory / "hold").touch()
     spec_text = (run.directory / "spec.toml").read_text().partition("\n")[2]
@@ -148,7 +148,7 @@ def test_launcher_reads_no_journal_for_the_verdicts(network, tape, local_run):
     for number in (1, 2, 3):
         run_shell("nft 'add table ip filter; add chain ip filter input { type filter hook input priority 0; };"
                   "add rule ip filter input ip saddr 192.0.2.100 tcp dport != 7400 drop'", network.get_prefix(number))
-    launcher, output_directory = start_cluster_run(network, tape, SPEC, "--previous", local_run)
+    launcher, output_directory = start_on_machines(network, tape, SPEC, "--previous", local_run)
     finish_program(launcher)
     for strategy, expected in zip(*(read_summary(run)["strategies"] for run in (output_directory, local_run)),
                                   strict=True):

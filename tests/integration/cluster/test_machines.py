@@ -14,7 +14,7 @@ from http.client import HTTPConnection
 import pytest
 from harness import (NOISY_ENVIRONMENT, PROGRAM, digest_exports, finish_program, generate_tape, get_plugin_path,
                      read_status, read_summary, read_verdicts, run_program, start_program, wait_until, write_spec)
-from machine_network import run_shell, start_cluster_run, start_held_run
+from machine_network import run_shell, start_on_machines, start_held_run
 
 SPEC = NOISY_ENVIRONMENT + f"""
 [cluster]
@@ -254,5 +254,5 @@ def test_another_build_or_secret_is_refused(network, tape):
 
     shutil.rmtree(output_directory)
     (network.directory / "secret").write_text(secrets.token_hex())
-    assert "secret" in finish_program(start_cluster_run(network, tape, SPEC)[0], expected_status=3).stderr
+    assert "secret" in finish_program(start_on_machines(network, tape, SPEC)[0], expected_status=3).stderr
     assert not list(network.directory.glob("data*/run-*"))
