@@ -4,6 +4,7 @@
 #include "base/counters.h"
 #include "cluster/layout/topology.h"
 #include "io/channel.h"
+#include "io/wait_monitor.h"
 
 namespace lomond {
 
@@ -63,6 +64,7 @@ struct NodeStatus {
   Timestamp tape_time = 0;
   std::uint64_t message_count = 0;
   std::string slowest_strategy;
+  std::vector<Wait> waits;
   std::vector<CounterValue> counters;          // Since the process started.
   std::vector<Annotation> annotations;         // Since the previous status.
   std::vector<SessionTiming> session_timings;  // Likewise.

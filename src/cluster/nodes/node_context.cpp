@@ -102,6 +102,7 @@ void NodeContext::send_status() {
                                                  : std::string(get_name(node.role)));
   const std::scoped_lock lock(status_mutex_);
   status_.counters = read_counters();
+  status_.waits = sample_waits(get_monotonic_time());
   supervisor_.send_message(status_);
   status_.annotations.clear();
   status_.warnings.clear();
