@@ -11,7 +11,7 @@
 
 #include "base/error.h"
 #include "tape/capture_source.h"
-#include "tape/packet_capture.h"
+#include "tape/capture_file.h"
 
 namespace lomond {
 namespace {

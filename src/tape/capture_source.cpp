@@ -1,8 +1,11 @@
 #include "tape/capture_source.h"
 
+#include <deque>
 #include <map>
+#include <set>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "base/text.h"
 #include "protocol/itch.h"
 #include "protocol/moldudp64.h"
@@ -13,8 +16,43 @@ namespace {
 
 // Of the packets that wait for a redundant feed or a retransmission to fill a gap.
 constexpr std::size_t kMaxReorderSize = 256 << 20;
+// A duplicate is compared with its original if it is at most this many messages late.
+constexpr std::size_t kMaxComparedMessageCount = kMaxReorderSize / 32;
+// A channel that starts with more packets that have no known ITCH type carries another protocol.
+constexpr std::size_t kMaxUnclassifiedPacketCount = 4096;
 
-std::string quote_session(const moldudp64::Session& session) { return quote_text({session.data(), session.size()}); }
+struct ChannelKey {
+  CapturedEndpoint destination;
+  moldudp64::Session session{};
+
+  std::string quote_session() const { return quote_text({session.data(), session.size()}); }
+  auto operator<=>(const ChannelKey&) const = default;
+};
+
+enum class ChannelProtocol : std::uint8_t { kUnknown, kItch, kOther };
+
+struct CapturedBlocks {
+  std::uint32_t channel_index = 0;
+  Bytes blocks;
+};
+using BlocksBySequence = std::multimap<std::uint64_t, CapturedBlocks>;
+
+struct CapturedChannel {
+  ChannelKey key;
+  std::uint32_t feed_index = 0;  // Equal for channels that have carried the same message.
+  ChannelProtocol protocol = ChannelProtocol::kUnknown;
+  std::uint64_t end_sequence = 1;
+  BlocksBySequence unclassified_packets;
+};
+
+// Nasdaq's other feeds use many of ITCH's type letters with other lengths, and further letters.
+ChannelProtocol classify_blocks(ByteSpan blocks) {
+  if (itch::find_valid_prefix(blocks).byte_count != blocks.size()) return ChannelProtocol::kOther;
+  for (const itch::MessageView message : itch::MessageRange(blocks)) {
+    if (itch::get_expected_length(message.get_type()) != 0) return ChannelProtocol::kItch;
+  }
+  return ChannelProtocol::kUnknown;
+}
 
 class CaptureSource final : public ByteSource {
  public:
@@ -24,11 +62,12 @@ class CaptureSource final : public ByteSource {
     while (output_.empty()) {
       if (!packets_.empty() && packets_.begin()->first <= next_sequence_) {
         take_first_packet();
-      } else if (const std::optional<ByteSpan> payload = capture_.read_payload()) {
-        add_payload(*payload);
+      } else if (stored_size_ > kMaxReorderSize) {
+        throw make_gap_error(packets_.begin()->first);
+      } else if (const std::optional<CapturedDatagram> datagram = capture_.read_datagram()) {
+        add_datagram(*datagram);
       } else {
-        if (!session_) throw Error("the capture has no ITCH 5.0 messages over MoldUDP64{}", describe_truncation());
-        if (next_sequence_ < end_sequence_) throw make_gap_error();
+        check_completeness();
         return 0;
       }
     }
@@ -39,59 +78,130 @@ class CaptureSource final : public ByteSource {
   }
 
  private:
-  void add_payload(ByteSpan payload) {
-    const std::optional<moldudp64::Header> header = moldudp64::parse_header(payload);
+  struct DeliveredMessage {
+    std::uint32_t hash = 0;
+    std::uint32_t channel_index = 0;
+  };
+
+  void add_datagram(const CapturedDatagram& datagram) {
+    const std::optional<moldudp64::Header> header = moldudp64::parse_header(datagram.payload);
     if (!header || header->sequence == 0) return;
-    const std::optional<moldudp64::Packet> packet = moldudp64::parse_packet(payload);
-    const ByteSpan blocks = packet ? packet->blocks : ByteSpan();
-    if (header->session != session_) {
-      if (blocks.empty() || itch::find_valid_prefix(blocks).byte_count != blocks.size()) return;
-      if (session_) {
-        throw Error("the capture has the MoldUDP64 sessions {} and {}; filter it to one", quote_session(*session_),
-                    quote_session(header->session));
-      }
-      session_ = header->session;
+    const std::optional<moldudp64::Packet> packet = moldudp64::parse_packet(datagram.payload);
+    if (!packet && datagram.payload.size() == moldudp64::kHeaderSize) {
+      requesters_.insert({datagram.source, header->session});
+      return;
     }
-    const bool is_request = !packet && payload.size() == moldudp64::kHeaderSize;
-    if (is_request) return;
+    const ChannelKey key{datagram.destination, header->session};
+    if (!packet && !channel_indices_.contains(key)) return;
+    const auto [entry, is_new] = channel_indices_.try_emplace(key, channels_.size());
+    if (is_new) channels_.push_back({key, entry->second});
+    CapturedChannel& channel = channels_[entry->second];
     // Heartbeats and incomplete packets also show which messages exist.
-    end_sequence_ = std::max(end_sequence_, header->sequence + header->get_message_count());
-    if (blocks.empty()) return;
-    Bytes& stored_blocks = packets_[header->sequence];
-    if (blocks.size() <= stored_blocks.size()) return;
-    stored_size_ += blocks.size() - stored_blocks.size();
-    stored_blocks.assign(blocks.begin(), blocks.end());
-    if (stored_size_ > kMaxReorderSize && header->sequence > next_sequence_) throw make_gap_error();
+    channel.end_sequence = std::max(channel.end_sequence, header->sequence + header->get_message_count());
+    if (packet && !packet->blocks.empty()) add_blocks(entry->second, header->sequence, packet->blocks);
+  }
+
+  void add_blocks(std::uint32_t channel_index, std::uint64_t sequence, ByteSpan blocks) {
+    CapturedChannel& channel = channels_[channel_index];
+    BlocksBySequence& packets = channel.unclassified_packets;
+    if (channel.protocol == ChannelProtocol::kUnknown) {
+      channel.protocol = packets.size() < kMaxUnclassifiedPacketCount ? classify_blocks(blocks) : ChannelProtocol::kOther;
+      if (channel.protocol == ChannelProtocol::kItch) add_itch_channel(channel);
+    }
+    if (channel.protocol == ChannelProtocol::kOther) return packets.clear();
+    packets.emplace(sequence, CapturedBlocks{channel_index, {blocks.begin(), blocks.end()}});
+    if (channel.protocol == ChannelProtocol::kUnknown) return;
+    for (const auto& [first_sequence, packet] : packets) stored_size_ += packet.blocks.size();
+    packets_.merge(packets);
+  }
+
+  void add_itch_channel(CapturedChannel& channel) {
+    itch_channels_.push_back(&channel);
+    const ChannelKey& first_key = itch_channels_.front()->key;
+    if (channel.key.session == first_key.session) return;
+    throw Error("the capture has the MoldUDP64 sessions {} and {}; filter it to one", first_key.quote_session(),
+                channel.key.quote_session());
   }
 
   void take_first_packet() {
     auto packet = packets_.extract(packets_.begin());
-    blocks_ = std::move(packet.mapped());
+    blocks_ = std::move(packet.mapped().blocks);
     stored_size_ -= blocks_.size();
     output_ = blocks_;
     std::uint64_t sequence = packet.key();
-    for (const itch::MessageView message : itch::MessageRange(blocks_)) {
-      if (sequence < next_sequence_) output_ = output_.subspan(message.get_frame().size());
+    for (const itch::MessageView view : itch::MessageRange(blocks_)) {
+      const DeliveredMessage message{static_cast<std::uint32_t>(hash_bytes(view.get_bytes())),
+                                     packet.mapped().channel_index};
+      if (sequence < next_sequence_) {
+        compare_duplicate(sequence, message);
+        output_ = output_.subspan(view.get_frame().size());
+      } else {
+        if (delivered_messages_.size() == kMaxComparedMessageCount) delivered_messages_.pop_front();
+        delivered_messages_.push_back(message);
+        ++next_sequence_;
+      }
       ++sequence;
     }
-    next_sequence_ = std::max(next_sequence_, sequence);
   }
 
-  Error make_gap_error() const {
-    const std::uint64_t gap_end = packets_.empty() ? end_sequence_ : packets_.begin()->first;
+  void compare_duplicate(std::uint64_t sequence, DeliveredMessage duplicate) {
+    const std::uint64_t age = next_sequence_ - sequence;
+    if (age > delivered_messages_.size()) return;
+    const DeliveredMessage original = delivered_messages_[delivered_messages_.size() - age];
+    const CapturedChannel& first = channels_[original.channel_index];
+    const CapturedChannel& second = channels_[duplicate.channel_index];
+    if (original.hash != duplicate.hash) {
+      throw make_channel_error(first, second, fmt::format("differ at sequence number {}", sequence));
+    }
+    const std::uint32_t merged_index = second.feed_index;
+    if (merged_index == first.feed_index) return;
+    for (CapturedChannel* channel : itch_channels_) {
+      if (channel->feed_index == merged_index) channel->feed_index = first.feed_index;
+    }
+  }
+
+  void check_completeness() const {
+    if (itch_channels_.empty()) {
+      throw Error("the capture has no ITCH 5.0 messages over MoldUDP64{}", capture_.describe_omissions());
+    }
+    check_redundancy();
+    if (!packets_.empty()) throw make_gap_error(packets_.begin()->first);
+    const std::uint64_t end_sequence =
+        std::ranges::max(itch_channels_, {}, &CapturedChannel::end_sequence)->end_sequence;
+    if (next_sequence_ < end_sequence) throw make_gap_error(end_sequence);
+  }
+
+  // Only common messages show that two channels are copies of one feed. Retransmissions have none.
+  void check_redundancy() const {
+    const auto is_multicast = [](const CapturedChannel* channel) { return channel->key.destination.is_multicast(); };
+    const bool has_multicast = std::ranges::any_of(itch_channels_, is_multicast);
+    const CapturedChannel* first = nullptr;
+    for (const CapturedChannel* channel : itch_channels_) {
+      if (!is_multicast(channel) && (has_multicast || requesters_.contains(channel->key))) continue;
+      if (first == nullptr) first = channel;
+      if (channel->feed_index != first->feed_index) throw make_channel_error(*first, *channel, "have no common message");
+    }
+  }
+
+  static Error make_channel_error(const CapturedChannel& first, const CapturedChannel& second, std::string_view reason) {
+    return Error("the capture has ITCH packets of session {} to {} and to {}, which {}; filter it to one channel",
+                 first.key.quote_session(), first.key.destination.format_text(), second.key.destination.format_text(),
+                 reason);
+  }
+
+  Error make_gap_error(std::uint64_t gap_end) const {
     return Error("the capture lacks MoldUDP64 sequence numbers {} to {}{}", next_sequence_, gap_end - 1,
-                 describe_truncation());
-  }
-
-  std::string_view describe_truncation() const {
-    return capture_.has_truncated_packet() ? "; its snapshot length has truncated packets" : "";
+                 capture_.describe_omissions());
   }
 
   PacketCapture capture_;
-  std::optional<moldudp64::Session> session_;
+  std::deque<CapturedChannel> channels_;
+  std::map<ChannelKey, std::uint32_t> channel_indices_;
+  std::vector<CapturedChannel*> itch_channels_;
+  std::set<ChannelKey> requesters_;  // The sources of re-requests.
   std::uint64_t next_sequence_ = 1;
-  std::uint64_t end_sequence_ = 1;
-  std::map<std::uint64_t, Bytes> packets_;  // Message blocks by first sequence number.
+  std::deque<DeliveredMessage> delivered_messages_;  // The latest ones.
+  BlocksBySequence packets_;                         // Of the ITCH channels.
   std::size_t stored_size_ = 0;
   Bytes blocks_;
   ByteSpan output_;  // The unread part of blocks_.

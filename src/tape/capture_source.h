@@ -5,8 +5,8 @@
 
 namespace lomond {
 
-// Yields the session's messages once each, in sequence order, and ignores other traffic. Reading throws Error for a
-// missing message or a second ITCH session.
+// Yields the messages of one ITCH channel and its redundant copies once each, in sequence order, and ignores other
+// traffic. Reading throws Error for a missing message or a second ITCH channel.
 std::unique_ptr<ByteSource> open_capture_source(std::unique_ptr<ByteSource> capture_file);
 
 }  // namespace lomond

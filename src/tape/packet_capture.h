@@ -1,39 +1,40 @@
-// Reads the UDP payloads of a pcap or pcapng file through libpcap.
+// Reads the UDP datagrams of a packet capture.
 #pragma once
 
-#include <exception>
-#include <optional>
-
-#include "tape/byte_source.h"
-
-struct pcap;
+#include "tape/capture_file.h"
 
 namespace lomond {
 
-// magic_number is a file's first 4 bytes as a little-endian number.
-bool is_packet_capture(std::uint32_t magic_number);
+struct CapturedEndpoint {
+  bool is_ipv6 = false;
+  std::array<std::uint8_t, 16> address{};  // In network byte order.
+  std::uint16_t port = 0;
+
+  bool is_multicast() const { return is_ipv6 ? address[0] == 0xFF : address[0] >> 4 == 0xE; }
+  std::string format_text() const;
+  auto operator<=>(const CapturedEndpoint&) const = default;
+};
+
+struct CapturedDatagram {
+  CapturedEndpoint source;
+  CapturedEndpoint destination;
+  ByteSpan payload;  // Its captured part.
+};
 
 // Failures throw Error.
 class PacketCapture {
  public:
-  explicit PacketCapture(std::unique_ptr<ByteSource> file);
-  PacketCapture(const PacketCapture&) = delete;
-  PacketCapture& operator=(const PacketCapture&) = delete;
-  ~PacketCapture();
+  explicit PacketCapture(std::unique_ptr<ByteSource> file) : file_(std::move(file)) {}
 
-  // Returns the captured part of the next UDP payload, which is valid until the next call, or nullopt at the end.
-  std::optional<ByteSpan> read_payload();
-  // Whether the snapshot length has cut off any UDP packet so far.
-  bool has_truncated_packet() const { return has_truncated_packet_; }
+  // Returns the next datagram, which is valid until the next call, or nullopt at the end.
+  std::optional<CapturedDatagram> read_datagram();
+  // Returns clauses such as "; its snapshot length has truncated packets", for what could not be read so far.
+  std::string describe_omissions() const;
 
  private:
-  static ssize_t read_stream(void* cookie, char* buffer, std::size_t size);
-  [[noreturn]] void throw_library_error(const char* message) const;
-
-  std::unique_ptr<ByteSource> file_;
-  std::exception_ptr read_error_;  // An exception must not unwind through libpcap.
-  pcap* handle_ = nullptr;
+  CaptureFile file_;
   bool has_truncated_packet_ = false;
+  std::optional<std::uint16_t> unsupported_link_type_;
 };
 
 }  // namespace lomond

@@ -1,6 +1,7 @@
 """Packet captures of MoldUDP64 as tapes."""
 
 import gzip
+import socket
 import struct
 import subprocess
 
@@ -13,6 +14,8 @@ MESSAGE_COUNT, MESSAGES_PER_PACKET = 1000, 10
 LINK_LAYERS = {"ethernet": (1, bytes(12) + b"\x08\0"), "vlan": (1, bytes(12) + b"\x88\xa8\0\1\x81\0\0\2\x08\0"),
                "cooked": (113, bytes(14) + b"\x08\0"), "cooked2": (276, b"\x08\0" + bytes(18)), "raw": (101, b""),
                "ipv6": (1, bytes(12) + b"\x86\xdd"), "wireless": (105, b"")}
+FEED_A, FEED_B, OTHER_PORT = ("233.252.0.1", 26_400), ("233.252.0.2", 26_400), ("233.252.0.1", 26_401)
+SERVER, CLIENT, CLIENT_REQUESTS = ("192.0.2.1", 26_400), ("192.0.2.2", 26_400), ("192.0.2.2", 40_000)
 
 
 @pytest.fixture(scope="module")
@@ -30,18 +33,43 @@ def packets(tape):
     return [encode_packet(tape, first, MESSAGES_PER_PACKET) for first in range(1, MESSAGE_COUNT, MESSAGES_PER_PACKET)]
 
 
-def write_capture(path, payloads, link_layer="ethernet", snapshot_length=65_535, byte_order="<"):
-    link_type, link_header = LINK_LAYERS[link_layer]
-    content = struct.pack(byte_order + "IHH8xII", 0xA1B2C3D4, 2, 4, snapshot_length, link_type)
-    for payload in payloads:
-        datagram = struct.pack(">HHH2x", 26_400, 26_400, 8 + len(payload)) + payload
-        ip_header = (struct.pack(">B3xHB33x", 0x60, len(datagram), 17) if link_layer == "ipv6"
-                     else struct.pack(">BxH5xB10x", 0x45, 20 + len(datagram), 17))
-        frame = link_header + ip_header + datagram + b"trailer"
+def encode_frame(payload, destination=FEED_A, link_layer="ethernet", source=SERVER):
+    datagram = struct.pack(">HHH2x", source[1], destination[1], 8 + len(payload)) + payload
+    addresses = socket.inet_aton(source[0]) + socket.inet_aton(destination[0])
+    ip_header = (struct.pack(">B3xHB33x", 0x60, len(datagram), 17) if link_layer == "ipv6"
+                 else struct.pack(">BxH5xB2x", 0x45, 20 + len(datagram), 17) + addresses)
+    return LINK_LAYERS[link_layer][1] + ip_header + datagram + b"trailer"
+
+
+def encode_frames(payloads, destination=FEED_A, link_layer="ethernet"):
+    return [encode_frame(payload, destination, link_layer) for payload in payloads]
+
+
+def write_frames(path, frames, link_layer="ethernet", snapshot_length=65_535, byte_order="<"):
+    content = struct.pack(byte_order + "IHH8xII", 0xA1B2C3D4, 2, 4, snapshot_length, LINK_LAYERS[link_layer][0])
+    for frame in frames:
         captured = frame[:snapshot_length]
         content += struct.pack(byte_order + "8xII", len(captured), len(frame)) + captured
     path.write_bytes(content)
     return path
+
+
+def write_capture(path, payloads, link_layer="ethernet", **file_options):
+    return write_frames(path, encode_frames(payloads, link_layer=link_layer), link_layer, **file_options)
+
+
+def encode_pcapng_section(payloads, packet_block_type, byte_order):
+    def encode_block(block_type, body):
+        body += bytes(-len(body) % 4)
+        size = struct.pack(byte_order + "I", len(body) + 12)
+        return struct.pack(byte_order + "I", block_type) + size + body + size
+
+    blocks = [encode_block(0x0A0D0D0A, struct.pack(byte_order + "IHHq", 0x1A2B3C4D, 1, 0, -1)),
+              encode_block(1, struct.pack(byte_order + "H6x", 1)), encode_block(0xBAD, b"custom block")]
+    for frame in encode_frames(payloads):
+        size = struct.pack(byte_order + "I", len(frame))
+        blocks.append(encode_block(packet_block_type, (bytes(12) + size) * (packet_block_type != 3) + size + frame))
+    return b"".join(blocks)
 
 
 def summarize_tape(path):
@@ -92,3 +120,50 @@ def test_incomplete_capture_is_refused_with_its_cause(tmp_path, tape, packets):
     assert "link type 105" in get_error(write_capture(path, packets, "wireless"))
     path.write_bytes(write_capture(path, packets).read_bytes()[:-1])
     assert "truncated dump file" in get_error(path)
+
+
+def test_merged_and_concatenated_pcapng_files_are_read(tmp_path, tape, packets):
+    parts = [write_capture(tmp_path / "first", packets[::2]),
+             write_capture(tmp_path / "second", packets[1::2], "cooked2", snapshot_length=2000),
+             write_capture(tmp_path / "third", [b"other"], "wireless")]
+    subprocess.run(["mergecap", "-F", "pcapng", "-w", tmp_path / "merged", *parts], check=True)
+    assert summarize_tape(tmp_path / "merged") == summarize_tape(tape)
+
+    path = tmp_path / "sections"
+    content = (encode_pcapng_section(packets[:30], 6, ">") + encode_pcapng_section(packets[30:60], 3, "<")
+               + encode_pcapng_section(packets[60:], 2, ">"))
+    path.write_bytes(content)
+    assert summarize_tape(path) == summarize_tape(tape)
+    path.write_bytes(content[:-1] + b"\xff")
+    assert "does not end with its size" in get_error(path)
+
+
+def test_other_protocols_with_the_same_session_name_are_ignored(tmp_path, tape, packets):
+    def encode_other(sequence, *messages):
+        return struct.pack(">10sQH", b"SESSION001", sequence, len(messages)) + b"".join(map(add_length_prefix, messages))
+
+    quotes = encode_frames([encode_other(1, b"Q" + bytes(33)), packets[1], encode_other(5000)], FEED_B)
+    trades = encode_frames([encode_other(1, b"T" + bytes(40)), encode_other(1001, b"T" + bytes(40))], OTHER_PORT)
+    path = write_frames(tmp_path / "day.pcap", trades + quotes + encode_frames(packets))
+    assert summarize_tape(path) == summarize_tape(tape)
+    assert "numbers 11 to 20" in get_error(write_frames(path, quotes + encode_frames(packets[:1] + packets[2:])))
+
+
+def test_redundant_channels_and_retransmissions_fill_gaps(tmp_path, tape, packets):
+    incomplete = packets[:5] + packets[6:]
+    request = encode_frame(packets[5][:20], SERVER, source=CLIENT_REQUESTS)
+    retransmission = encode_frame(packets[5], CLIENT_REQUESTS)
+    for frames in (encode_frames(incomplete) + encode_frames([encode_packet(tape, 45, 20)], FEED_B),
+                   encode_frames(incomplete) + [retransmission],
+                   encode_frames(incomplete, CLIENT) + [request, retransmission]):
+        assert summarize_tape(write_frames(tmp_path / "day.pcap", frames)) == summarize_tape(tape)
+
+
+@pytest.mark.parametrize("first, second", [(FEED_A, FEED_B), (FEED_A, OTHER_PORT), (CLIENT, CLIENT_REQUESTS)])
+def test_itch_channels_with_one_session_name_are_not_spliced(tmp_path, packets, first, second):
+    other_messages = packets[1][:20] + packets[7][20:]
+    for payloads, expected in (([packets[0], other_messages], "differ at sequence number 11"),
+                               (packets[50:], "have no common message")):
+        frames = encode_frames(packets[:50], first) + encode_frames(payloads, second)
+        error = get_error(write_frames(tmp_path / "day.pcap", frames))
+        assert f"to {first[0]} port {first[1]} and to {second[0]} port {second[1]}, which {expected}" in error
