@@ -10,8 +10,8 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "tape/capture_source.h"
 #include "tape/capture_file.h"
+#include "tape/capture_source.h"
 
 namespace lomond {
 namespace {

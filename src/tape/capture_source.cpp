@@ -105,7 +105,8 @@ class CaptureSource final : public ByteSource {
     CapturedChannel& channel = channels_[channel_index];
     BlocksBySequence& packets = channel.unclassified_packets;
     if (channel.protocol == ChannelProtocol::kUnknown) {
-      channel.protocol = packets.size() < kMaxUnclassifiedPacketCount ? classify_blocks(blocks) : ChannelProtocol::kOther;
+      channel.protocol =
+          packets.size() < kMaxUnclassifiedPacketCount ? classify_blocks(blocks) : ChannelProtocol::kOther;
       if (channel.protocol == ChannelProtocol::kItch) add_itch_channel(channel);
     }
     if (channel.protocol == ChannelProtocol::kOther) return packets.clear();
@@ -179,11 +180,13 @@ class CaptureSource final : public ByteSource {
     for (const CapturedChannel* channel : itch_channels_) {
       if (!is_multicast(channel) && (has_multicast || requesters_.contains(channel->key))) continue;
       if (first == nullptr) first = channel;
-      if (channel->feed_index != first->feed_index) throw make_channel_error(*first, *channel, "have no common message");
+      if (channel->feed_index != first->feed_index)
+        throw make_channel_error(*first, *channel, "have no common message");
     }
   }
 
-  static Error make_channel_error(const CapturedChannel& first, const CapturedChannel& second, std::string_view reason) {
+  static Error make_channel_error(const CapturedChannel& first, const CapturedChannel& second,
+                                  std::string_view reason) {
     return Error("the capture has ITCH packets of session {} to {} and to {}, which {}; filter it to one channel",
                  first.key.quote_session(), first.key.destination.format_text(), second.key.destination.format_text(),
                  reason);
