@@ -28,11 +28,11 @@ class GroupConnection final : public ClientEnvironment {
 
   bool has_quorum() const { return client.is_available(0) + client.is_available(1) + client.is_available(2) >= 2; }
 
-  // Whether the sockets of a quorum have accepted all output.
-  bool is_output_sent() const {
+  // Whether the sockets of a quorum have accepted all output but max_backlog_size bytes.
+  bool is_output_sent(std::size_t max_backlog_size = 0) const {
     int sent_count = 0;
     for (int index = 0; index < kReplicaCount; ++index) {
-      sent_count += client.is_available(index) && get_backlog_size(index) == 0;
+      sent_count += client.is_available(index) && get_backlog_size(index) <= max_backlog_size;
     }
     return sent_count >= 2;
   }

@@ -60,6 +60,7 @@ struct ReadRequest {
   std::uint64_t first_index;
   std::uint64_t max_size;  // A RecordsReply may exceed it by one block. 0 requests an AvailabilityReply.
   bool is_batched;         // The reader has caught up, so the replica may collect commits until its next tick.
+  std::optional<std::uint64_t> end_index;  // The reader needs no record from this index on.
 };
 
 struct CloseRequest {

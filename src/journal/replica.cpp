@@ -184,8 +184,11 @@ void Replica::handle_message(ConnectionId connection_id, const QueryRequest& req
 }
 
 void Replica::handle_message(ConnectionId connection_id, const ReadRequest& request) {
-  const WaitingRead read{
-      {connection_id, request.session_id}, request.first_index, request.max_size, request.is_batched};
+  const WaitingRead read{{connection_id, request.session_id},
+                         request.first_index,
+                         request.max_size,
+                         request.is_batched,
+                         request.end_index.value_or(UINT64_MAX)};
   Stream& stream = get_stream(request.stream);
   sessions_[read.key] = &stream;
   close_session(stream, read.key);
@@ -209,7 +212,8 @@ bool Replica::answer_read(const Stream& stream, const WaitingRead& read) {
   } else if (read.first_index >= end_index) {
     send_records({end_index, end_index});
   } else {
-    storage_.read_records(stream.stored, read.first_index, end_index, read.max_size, send_records);
+    storage_.read_records(stream.stored, read.first_index, std::clamp(read.end_index, read.first_index + 1, end_index),
+                          read.max_size, send_records);
   }
   return true;
 }

@@ -74,6 +74,7 @@ class Replica {
     std::uint64_t first_index;
     std::uint64_t max_size;
     bool is_batched;
+    std::uint64_t end_index;
   };
 
   // What a peer has reported about a stream on the current connection.

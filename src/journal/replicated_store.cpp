@@ -13,6 +13,8 @@ using namespace journal;
 
 constexpr std::size_t kMaxUncommittedDependentSize = 1 << 20;  // Per stream.
 constexpr std::size_t kMaxUncommittedGroupSize = 64 << 20;
+// A slice has up to 256 bulk records, which would otherwise each cost a packet per replica.
+constexpr std::size_t kMaxUnsentBulkSize = 256 << 10;
 
 class ReplicatedStore final : public JournalStore {
  public:
@@ -21,6 +23,7 @@ class ReplicatedStore final : public JournalStore {
 
   std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
                                             ReadMode mode) override;
+  std::vector<Bytes> read_records(std::span<const std::string> streams, std::uint64_t index) override;
   std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) override;
   std::unique_ptr<RecordSink> start_opening_sink(const std::string& stream, StreamClass stream_class) override;
 
@@ -45,10 +48,9 @@ class ReplicatedStore final : public JournalStore {
 
 class ReplicatedStore::Source final : public BatchSource {
  public:
-  Source(ReplicatedStore& store, const std::string& stream, std::uint64_t first_index, ReadMode mode)
-      : store_(store), reader_(store.connect_group(stream).client, stream, first_index, mode) {
-    store_.connections_.send_output();
-  }
+  Source(ReplicatedStore& store, const std::string& stream, std::uint64_t first_index, ReadMode mode,
+         std::optional<std::uint64_t> end_index = std::nullopt)
+      : store_(store), reader_(store.connect_group(stream).client, stream, first_index, mode, end_index) {}
 
   bool is_sealed() const override { return reader_.get_ending() == Ending::kSealed; }
 
@@ -75,6 +77,7 @@ class ReplicatedStore::Sink final : public RecordSink {
   Sink(ReplicatedStore& store, const std::string& stream, bool is_bulk)
       : store_(store),
         group_(store.connect_group(stream)),
+        is_bulk_(is_bulk),
         max_uncommitted_size_(is_bulk ? kMaxUncommittedGroupSize : kMaxUncommittedDependentSize),
         writer_(group_.client, stream, is_bulk, get_wall_clock_time(), StreamWriter::Owner::kWriter) {
     store_.connections_.send_output();
@@ -91,8 +94,8 @@ class ReplicatedStore::Sink final : public RecordSink {
     });
     if (writer_.is_sealed()) throw Error("cannot append to stream {}: it is sealed", writer_.get_stream());
     writer_.append_records(records);
-    store_.connections_.send_output();
-    wait_until([this] { return group_.is_output_sent() || !group_.has_quorum(); });
+    if (!is_bulk_) store_.connections_.send_output();
+    wait_until([this] { return group_.is_output_sent(is_bulk_ ? kMaxUnsentBulkSize : 0) || !group_.has_quorum(); });
   }
 
   void wait_for_commit() override {
@@ -136,6 +139,7 @@ class ReplicatedStore::Sink final : public RecordSink {
 
   ReplicatedStore& store_;
   GroupConnection& group_;
+  const bool is_bulk_;
   std::size_t max_uncommitted_size_;
   StreamWriter writer_;
 };
@@ -146,7 +150,17 @@ std::unique_ptr<RecordSource> ReplicatedStore::open_source(const std::string& st
     if (writer->get_stream() != stream) continue;
     wait_until([&] { return writer->get_phase() >= StreamWriter::Phase::kWriting; });
   }
-  return std::make_unique<Source>(*this, stream, first_index, mode);
+  auto source = std::make_unique<Source>(*this, stream, first_index, mode);
+  connections_.send_output();
+  return source;
+}
+
+std::vector<Bytes> ReplicatedStore::read_records(std::span<const std::string> streams, std::uint64_t index) {
+  std::deque<Source> sources;
+  for (const std::string& stream : streams) sources.emplace_back(*this, stream, index, ReadMode::kFollow, index + 1);
+  std::vector<Bytes> records;
+  for (Source& source : sources) records.push_back(copy_next_record(source, streams[records.size()], index));
+  return records;
 }
 
 std::unique_ptr<RecordSink> ReplicatedStore::open_sink(const std::string& stream, StreamClass stream_class) {

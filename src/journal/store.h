@@ -65,7 +65,9 @@ enum class ReadMode : std::uint8_t {
 
 enum class StreamClass : std::uint8_t {
   kDependent,  // Small records whose commit a strategy waits for. Replicas compress them in the background.
-  kBulk,       // Large, already compressed records. They stay off the log that dependent commits use.
+  // Large, already compressed records. They stay off the log that dependent commits use, and may be sent as late as the
+  // store's next wait.
+  kBulk,
 };
 
 class JournalStore {
@@ -75,12 +77,27 @@ class JournalStore {
   // Stream names consist of [A-Za-z0-9_.-/]. A stream that does not exist is empty and unsealed.
   virtual std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
                                                     ReadMode mode) = 0;
+  // Returns record `index` of each stream, all of which must be committed. A replicated store takes one round trip.
+  virtual std::vector<Bytes> read_records(std::span<const std::string> streams, std::uint64_t index) {
+    std::vector<Bytes> records;
+    for (const std::string& stream : streams) {
+      records.push_back(copy_next_record(*open_source(stream, index, ReadMode::kCommitted), stream, index));
+    }
+    return records;
+  }
   // Fences earlier writers and adopts their tail, which is committed when this returns.
   virtual std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) = 0;
   // As open_sink, but the takeover may complete as late as the first call on the sink, so that many streams share
   // their round trips. Until then an earlier writer can still append.
   virtual std::unique_ptr<RecordSink> start_opening_sink(const std::string& stream, StreamClass stream_class) {
     return open_sink(stream, stream_class);
+  }
+
+ protected:
+  static Bytes copy_next_record(RecordSource& source, const std::string& stream, std::uint64_t index) {
+    const std::optional<ByteSpan> record = source.read_record();
+    if (!record) throw Error("{}: record {} is missing", stream, index);
+    return {record->begin(), record->end()};
   }
 };
 

@@ -25,8 +25,9 @@ Duration get_follower_pause(Duration age) { return std::min(kMaxFollowerPause, a
 
 }  // namespace
 
-StreamReader::StreamReader(GroupClient& group, std::string stream, std::uint64_t first_index, ReadMode mode)
-    : ClientSession(group), stream_(std::move(stream)), mode_(mode), next_index_(first_index) {
+StreamReader::StreamReader(GroupClient& group, std::string stream, std::uint64_t first_index, ReadMode mode,
+                           std::optional<std::uint64_t> end_index)
+    : ClientSession(group), stream_(std::move(stream)), mode_(mode), next_index_(first_index), end_index_(end_index) {
   ++group_.reader_count;
   advance_state();
 }
@@ -136,6 +137,7 @@ void StreamReader::settle_takeover() {
 }
 
 void StreamReader::request_records() {
+  if (next_index_ == end_index_) return;
   const std::size_t max_size = std::clamp(kGroupPrefetchSize / group_.reader_count, kMinPrefetchSize, kMaxPrefetchSize);
   if (buffered_size_ >= max_size || !group_.poll_deadline(pause_end_time_)) return;
   const auto is_reading = [this](const ReplicaProgress& replica) {
@@ -179,7 +181,7 @@ void StreamReader::send_read(int replica_index, std::size_t max_size) {
     request_time_ = group_.environment.get_time();
   }
   group_.environment.send_request(replica_index,
-                                  ReadRequest{session_id_, stream_, next_index_, max_size, is_caught_up_});
+                                  ReadRequest{session_id_, stream_, next_index_, max_size, is_caught_up_, end_index_});
 }
 
 }  // namespace lomond::journal

@@ -14,7 +14,9 @@ class StreamReader final : public ClientSession {
  public:
   enum class Ending : std::uint8_t { kNone, kUnsealed, kSealed, kLost };
 
-  StreamReader(GroupClient& group, std::string stream, std::uint64_t first_index, ReadMode mode);
+  // It requests no record from end_index on.
+  StreamReader(GroupClient& group, std::string stream, std::uint64_t first_index, ReadMode mode,
+               std::optional<std::uint64_t> end_index = std::nullopt);
   ~StreamReader() override { --group_.reader_count; }
 
   bool has_batch() const { return !batches_.empty(); }
@@ -51,6 +53,7 @@ class StreamReader final : public ClientSession {
   std::deque<RecordBuffer> batches_;
   std::size_t buffered_size_ = 0;
   std::uint64_t next_index_;
+  const std::optional<std::uint64_t> end_index_;
   std::optional<std::uint64_t> digest_;
   Ending ending_ = Ending::kNone;
   bool is_caught_up_ = false;  // Only if it follows the stream.

@@ -140,7 +140,8 @@ def test_merged_and_concatenated_pcapng_files_are_read(tmp_path, tape, packets):
 
 def test_other_protocols_with_the_same_session_name_are_ignored(tmp_path, tape, packets):
     def encode_other(sequence, *messages):
-        return struct.pack(">10sQH", b"SESSION001", sequence, len(messages)) + b"".join(map(add_length_prefix, messages))
+        blocks = b"".join(map(add_length_prefix, messages))
+        return struct.pack(">10sQH", b"SESSION001", sequence, len(messages)) + blocks
 
     quotes = encode_frames([encode_other(1, b"Q" + bytes(33)), packets[1], encode_other(5000)], FEED_B)
     trades = encode_frames([encode_other(1, b"T" + bytes(40)), encode_other(1001, b"T" + bytes(40))], OTHER_PORT)

@@ -95,6 +95,9 @@ void expect_store_contract(JournalStore& store) {
       expect_stream(store, stream, records, true, first_index);
     }
   }
+  for (const std::size_t index : {0, 555, 999}) {
+    EXPECT_EQ(store.read_records(Messages{"live/a", "feed/0"}, index), Records(2, make_records(1000, 600)[index]));
+  }
   const Records batch = make_records(2000, 600);
   const auto batch_sink = store.open_sink("batch", kDependent);
   batch_sink->append_records({});
