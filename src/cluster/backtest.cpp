@@ -5,6 +5,7 @@
 #include <list>
 
 #include "adapters/drivers/simulation.h"
+#include "adapters/isolation/metered_slice_source.h"
 #include "base/allocator.h"
 #include "base/log.h"
 #include "base/parallel.h"
@@ -144,7 +145,8 @@ void run_backtest_process() {
     add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
     check_shared_inputs(launch.config);
     const auto store = create_local_journal(launch.journal_directory);
-    JournalSliceSource slices(*store, ReadMode::kCommitted, strategy.symbols, true, launch.thread_count);
+    JournalSliceSource journal_slices(*store, ReadMode::kCommitted, strategy.symbols, true, launch.thread_count);
+    MeteredSliceSource slices(journal_slices, page.monitor);
     run_simulation(setup, *store, slices, page.monitor);
     page.is_finished = true;
   } catch (const Error& error) {

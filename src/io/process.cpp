@@ -71,14 +71,17 @@ void SharedMapping::allocate_huge_page(std::size_t offset) const {
   madvise(get_data() + offset, kHugePageSize, MADV_COLLAPSE);
 }
 
-std::size_t read_peak_memory_size() {
+static std::size_t read_memory_status(std::string_view key) {
   std::ifstream status("/proc/self/status");
   std::size_t size_kib = 0;
   for (std::string word; size_kib == 0 && status >> word;) {
-    if (word == "VmHWM:") status >> size_kib;
+    if (word == key) status >> size_kib;
   }
   return size_kib << 10;
 }
+
+std::size_t read_peak_memory_size() { return read_memory_status("VmHWM:"); }
+std::size_t read_private_memory_size() { return read_memory_status("RssAnon:"); }
 
 ChildProcess::ChildProcess(EventLoop& loop, const ChildOptions& options, std::function<void(int)> on_exit)
     : loop_(loop), is_group_leader_(options.is_group_leader) {

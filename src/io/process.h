@@ -55,6 +55,8 @@ struct ProcessUsage {
 
 // Of this process. Unlike ru_maxrss, it excludes the memory of the process that started it.
 std::size_t read_peak_memory_size();
+// Returns ProcessUsage::private_memory_size of this process.
+std::size_t read_private_memory_size();
 
 // Runs this program again. Destroying the object kills and reaps the child.
 class ChildProcess {

@@ -39,6 +39,7 @@ struct CallMonitor {
   std::atomic<CallId> current_call = kNoCall;
   std::atomic<std::uint64_t> other_call_count = 0;  // Distinguishes successive calls that have the same CallId.
   std::atomic<Timestamp> commit_time = 0;           // The delivery time at the last dependent commit.
+  std::atomic<std::size_t> feed_memory_size = 0;    // The private memory that holds books and slices.
   CallId fatal_call = kNoCall;                      // A call in which earlier processes failed.
   HaltCause fatal_cause = HaltCause::kStrategyFailure;
   std::array<char, 256> fatal_reason{};

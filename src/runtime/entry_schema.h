@@ -171,7 +171,8 @@ template <> struct Schema<Halt> : StructSchema<Positional{3},
     Field<1, &Halt::cause>,
     Field<2, &Halt::event_index>,
     Field<3, &Halt::reason>,
-    Field<4, &Halt::is_at_input>> {};
+    Field<4, &Halt::is_at_input>,
+    Field<5, &Halt::report_count>> {};
 
 template <> struct Schema<SessionEnd> : StructSchema<Positional{4},
     Field<1, &SessionEnd::halt>,

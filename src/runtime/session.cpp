@@ -311,6 +311,7 @@ SessionEnd Session::halt_session(HaltCause cause, const std::string& reason, boo
   if (!is_recovering_) {
     // Without the digest, an input that was lost after the last mark would be attributed to the strategy.
     end.mark = {{.input_count = input_count_}, input_digest_};
+    if (queue_) end.halt->report_count = queue_->get_position().report_count;
     writer_.write_frontier(input_count_, input_digest_);
   }
   writer_.seal_session(end);

@@ -188,6 +188,8 @@ struct Halt {
   std::uint64_t event_index = 0;
   std::string reason;
   bool is_at_input = true;  // The session halted while it handled the input with that index, and not before it.
+  // The reports that were delivered, that input included. Absent after a halt in recovery.
+  std::optional<std::uint64_t> report_count;
 };
 
 // The last entry. After a halt, `mark` has only input_count and input_digest, or is zero if the halt was in recovery.

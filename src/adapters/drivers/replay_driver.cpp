@@ -38,8 +38,9 @@ void ReplayDriver::drive_session() {
   }
   if (end->halt) {
     const HaltError error(end->halt->cause, "{}", end->halt->reason);
-    if (end->halt->is_at_input) throw InputHaltError(error);
-    throw HaltError(error);
+    if (!end->halt->is_at_input) throw HaltError(error);
+    session_->get_queue().take_input(kNever);  // The halt counts it if it is a report.
+    throw InputHaltError(error);
   }
   if (session_->get_queue().take_input(kNever) != nullptr)
     throw HaltError(HaltCause::kMisdelivery, "stream {} ends before its last input", original_stream_);

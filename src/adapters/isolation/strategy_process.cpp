@@ -81,14 +81,17 @@ std::optional<ProcessExit> StrategyProcess::find_violation() {
         fmt::format("the strategy exceeded cluster.callback_timeout = {}", format_duration(limits_.callback_timeout))};
   }
 
+  // The feed's memory can grow or shrink between the reads.
+  const std::size_t earlier_feed_size = monitor_.feed_memory_size;
   const ProcessUsage usage = process_->read_usage();
+  const std::size_t feed_size = std::max(earlier_feed_size, monitor_.feed_memory_size.load());
+  const std::size_t strategy_size = usage.private_memory_size - std::min(usage.private_memory_size, feed_size);
   record_usage(usage);
   // A process may use twice the limit until a check finds it in a call, which gives the halt an event index. So may the
   // next process, which must reach that call again to halt there.
   const CallId call = monitor_.current_call;
   const bool has_allowance = call == CallMonitor::kNoCall || monitor_.fatal_call != CallMonitor::kNoCall;
-  if (usage.private_memory_size <= (std::size_t{limits_.memory_mib} << 20) * (has_allowance ? 2 : 1))
-    return std::nullopt;
+  if (strategy_size <= (std::size_t{limits_.memory_mib} << 20) * (has_allowance ? 2 : 1)) return std::nullopt;
   return ProcessExit{kMemoryLimit, call,
                      fmt::format("the strategy exceeded cluster.strategy_memory_mib = {}", limits_.memory_mib)};
 }

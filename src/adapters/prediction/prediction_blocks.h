@@ -21,7 +21,7 @@ class PredictionWriter {
  public:
   explicit PredictionWriter(std::function<void(ByteSpan)> write_block) : write_block_(std::move(write_block)) {}
 
-  // Takes each record after the header. Returns whether the session's venue has moved to another slice in it.
+  // Takes each record after the header. Returns whether it has a checkpoint of the session's venue.
   bool add_record(ByteSpan record);
   // Writes the open block, even if it is not full.
   void flush_block();

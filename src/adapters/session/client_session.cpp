@@ -8,8 +8,6 @@
 namespace lomond {
 namespace {
 
-// Bounds the orders that a recovery repeats when the tape stays in one slice.
-constexpr std::uint64_t kCheckpointOrderCount = 16'384;
 // The gateway cannot know when a client receives a report, so the stream records the minimum.
 constexpr Duration kReportDelay = 1;
 
@@ -78,12 +76,7 @@ Bytes ClientSession::finish_exchange(const ExchangeReply& reply) {
   next_report_time_ = reply.next_report_time;
 
   const bool is_last_record = std::ranges::any_of(*reports, is_end_of_day);
-  const bool is_checkpoint_due =
-      !reply.state.empty() || totals_.order_messages - log_.get_checkpoint().order_count >= kCheckpointOrderCount;
-  if (is_checkpoint_due && !is_last_record) {
-    write_entry(log_.make_checkpoint(reply.slice_index,
-                                     reply.state.empty() ? exchange_.get_venue().save_state() : reply.state));
-  }
+  if (!reply.state.empty() && !is_last_record) write_entry(log_.make_checkpoint(reply.slice_index, reply.state));
   if (!record_.empty()) write_entry(Frontier{messages_.size()});
   if (is_last_record) write_entry(SessionEnd{std::nullopt, make_mark(), totals_});
   return std::exchange(record_, {});

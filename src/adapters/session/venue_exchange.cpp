@@ -3,6 +3,15 @@
 #include "base/error.h"
 
 namespace lomond {
+namespace {
+
+// A session keeps its orders since the last checkpoint, and a restored venue repeats their reports. A checkpoint
+// after this many of both bounds that memory, however long a slice lasts.
+constexpr std::size_t kMinCheckpointMessageCount = 16'384;
+// A large state is saved less often, so that it adds at most this many bytes per message to the journal.
+constexpr std::size_t kMaxStateSizePerMessage = 2;
+
+}  // namespace
 
 void VenueExchange::begin_exchange(const ExchangeRequest& request) {
   if (const VenueCheckpoint* checkpoint = request.checkpoint) {
@@ -11,12 +20,15 @@ void VenueExchange::begin_exchange(const ExchangeRequest& request) {
                        : SessionVenue::restore_state(checkpoint->state));
     reply_.slice_index = checkpoint->slice_index;
     predicted_exchange_.reset();
+    state_size_ = checkpoint->state.size();
+    message_count_ = 0;
   }
   if (!venue_) throw Error("the first exchange of a session has no checkpoint");
   reply_.watermark = request.watermark;
   reply_.reports.clear();
   reply_.predicted_reports = {};
   std::span orders = request.orders;
+  message_count_ += orders.size();
   if (predicted_exchange_) {
     orders = predicted_exchange_->confirm_request(request);
     if (predicted_exchange_->covers_time(request.watermark)) return;
@@ -31,16 +43,23 @@ void VenueExchange::begin_exchange(const ExchangeRequest& request) {
 }
 
 const ExchangeReply& VenueExchange::finish_exchange() {
+  reply_.state.clear();
   if (predicted_exchange_) {
     predicted_exchange_->write_reply(*venue_, reply_);
-    reply_.state.clear();
+    message_count_ += reply_.reports.size();
     return reply_;
   }
   reply_.reports.insert(reply_.reports.end(), venue_->get_reports().begin(), venue_->get_reports().end());
   reply_.next_report_time = venue_->get_next_report_time();
   venue_->write_forecast(reply_.forecast);
-  reply_.state = reply_.slice_index != venue_->get_slice_index() ? venue_->save_state() : Bytes();
-  reply_.slice_index = venue_->get_slice_index();
+  message_count_ += reply_.reports.size();
+  if (reply_.slice_index != venue_->get_slice_index() ||
+      message_count_ >= std::max(kMinCheckpointMessageCount, state_size_ / kMaxStateSizePerMessage)) {
+    reply_.state = venue_->save_state();
+    reply_.slice_index = venue_->get_slice_index();
+    state_size_ = reply_.state.size();
+    message_count_ = 0;
+  }
   return reply_;
 }
 

@@ -35,6 +35,8 @@ class VenueExchange {
   std::optional<SessionVenue> venue_;
   std::optional<PredictedExchange> predicted_exchange_;  // While it is present, venue_ is ahead of the session.
   ExchangeReply reply_;
+  std::size_t state_size_ = 0;     // Of the last checkpoint.
+  std::size_t message_count_ = 0;  // Orders and reports since then.
 };
 
 }  // namespace lomond

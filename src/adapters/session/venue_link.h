@@ -27,7 +27,7 @@ struct ExchangeReply {
   Timestamp watermark = 0;      // On the wall clock, also the arrival time of unstamped orders.
   Timestamp next_report_time = 0;
   SliceIndex slice_index = 0;
-  Bytes state;  // Present if the exchange moved to another slice.
+  Bytes state;  // Present if a checkpoint is due: in each new slice, and after many orders and reports.
   ReportForecast forecast;
   // For a request with a prediction: the reports that follow if it holds. A gateway does not send them.
   std::span<const Report> predicted_reports;

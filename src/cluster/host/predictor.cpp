@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "adapters/drivers/simulation.h"
+#include "adapters/isolation/metered_slice_source.h"
 #include "base/log.h"
 #include "cluster/control/strategy_limits.h"
 #include "cluster/nodes/node_context.h"
@@ -152,7 +153,8 @@ void run_predictor_process() {
   const ClusterDirectory directory(launch.shape, launch.key, launch.host_index);
   const auto journal = directory.open_journal();
   // In the host's ring, it could wait for a slice that the window admits only after its own worker has advanced.
-  JournalSliceSource slices(*journal, ReadMode::kFollow, strategy.symbols, true);
+  JournalSliceSource journal_slices(*journal, ReadMode::kFollow, strategy.symbols, true);
+  MeteredSliceSource slices(journal_slices, monitor);
   PredictorStore store;
   // Its commits cost nothing, and end a record at each slice.
   run_simulation({.header = {launch.config},

@@ -6,6 +6,7 @@
 #include "adapters/drivers/order_loop.h"
 #include "adapters/drivers/replay_driver.h"
 #include "adapters/drivers/wall_clock_loop.h"
+#include "adapters/isolation/metered_slice_source.h"
 #include "adapters/session/local_venue.h"
 #include "adapters/session/remote_venue.h"
 #include "base/log.h"
@@ -40,7 +41,7 @@ class Worker {
                         !launch_.has_ticks() && needs_book_index(path_),
                         // A recovering worker holds the window of the whole live path.
                         path_ == SessionPath::kLive ? get_bulk_thread_count() : 1),
-        slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, journal_slices_,
+        slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, private_slices_,
                 make_ring_options()) {}
 
   void run_to_end() {
@@ -166,6 +167,7 @@ class Worker {
   RelayedStore store_;
   soupbintcp::LoginRequest login_;
   JournalSliceSource journal_slices_;
+  MeteredSliceSource private_slices_{journal_slices_, get_page().monitor};
   RingSource slices_;
 };
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "adapters/checks/session_replay.h"
+#include "adapters/isolation/metered_slice_source.h"
 #include "adapters/isolation/strategy_process.h"
 #include "base/text.h"
 #include "io/process.h"
@@ -85,8 +86,10 @@ void serve_replay_request() {
   const ReplayCheck check{
       request.strategy, [&] { return load_strategy(request.strategy, request.builds_directory); },
       [&](const CheckResult& result) { replace_file(request.result_path, to_text(encode_value(result))); }};
-  run_replay_check(check, *run->get_store().open_source(request.stream, 0, ReadMode::kCommitted),
-                   *run->open_slices(request.session_symbols), *monitor.get_data<CallMonitor>());
+  const auto run_slices = run->open_slices(request.session_symbols);
+  MeteredSliceSource slices(*run_slices, *monitor.get_data<CallMonitor>());
+  run_replay_check(check, *run->get_store().open_source(request.stream, 0, ReadMode::kCommitted), slices,
+                   *monitor.get_data<CallMonitor>());
   _exit(0);  // No limit applies to a plugin's static destructors.
 }
 

@@ -138,6 +138,7 @@ class Exporter {
       return;
     }
     TradingReader reader(session);
+    if (session.get_halt() != nullptr) reader.omit_undelivered_reports(*session.get_halt());
     while (const SessionEvent* event = reader.read_event()) {
       if ((event->get_output() != nullptr) == (request_.stream == ExportStream::kOutputs))
         write_event(*event, session.strategy_name);

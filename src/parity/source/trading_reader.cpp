@@ -9,16 +9,24 @@ TradingReader::TradingReader(const SessionScan& session)
       reader_(*source_) {}
 
 const SessionEvent* TradingReader::read_event() {
-  while (next_output_ == nullptr && !is_at_end_) {
-    const SessionEntry* entry = reader_.read_entry();
-    is_at_end_ = entry == nullptr;
-    next_output_ = std::get_if<Output>(entry);
-    if (const auto* report = std::get_if<ReportInput>(entry)) reports_.push_back(*report);
-  }
-  if (!reports_.empty() && (is_at_end_ || reports_.front().get_delivery_time() <= next_output_->time)) {
-    return take_report();
-  }
-  return is_at_end_ ? nullptr : take_output();
+  while (!is_at_end_ && !is_next_event_known()) read_entry();
+  if (reports_.empty() && outputs_.empty()) return nullptr;
+  const bool is_report_next =
+      outputs_.empty() || (!reports_.empty() && reports_.front().get_delivery_time() <= outputs_.front().time);
+  return is_report_next ? take_report() : take_output();
+}
+
+// The order in which a stream holds a report and an output with the same time depends on how exchanges were batched.
+bool TradingReader::is_next_event_known() const {
+  return !outputs_.empty() && (!reports_.empty() || outputs_.back().time > outputs_.front().time);
+}
+
+void TradingReader::read_entry() {
+  const SessionEntry* entry = reader_.read_entry();
+  is_at_end_ = entry == nullptr;
+  if (const auto* output = std::get_if<Output>(entry)) outputs_.push_back(*output);
+  const auto* report = std::get_if<ReportInput>(entry);
+  if (report != nullptr && report_count_ + reports_.size() < max_report_count_) reports_.push_back(*report);
 }
 
 std::size_t TradingReader::add_halt_reports() {
@@ -37,13 +45,14 @@ const SessionEvent* TradingReader::take_report() {
 }
 
 const SessionEvent* TradingReader::take_output() {
-  const Output& output = *std::exchange(next_output_, nullptr);
+  const Output& output = outputs_.front();
   event_ = {output, output.time, get_event_index(output)};
   if (const OrderOutput* order = event_.get_order()) {
     event_.terms = ledger_.apply_order(*order);
     event_.arrival_time = last_arrival_time_ =
         timing_.get_arrival_time(order_count_++, output.time, last_arrival_time_);
   }
+  outputs_.pop_front();
   return &event_;
 }
 

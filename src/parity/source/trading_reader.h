@@ -28,6 +28,8 @@ class TradingReader {
     return event;
   }
 
+  // Before the first event: omits the reports that `halt` left undelivered, whose number depends on batching.
+  void omit_undelivered_reports(const Halt& halt) { max_report_count_ = halt.report_count.value_or(UINT64_MAX); }
   // After the last event of a halted session: makes read_event return a final report for each open order, at the time
   // of that event, and returns their count. No stream holds these reports.
   std::size_t add_halt_reports();
@@ -35,6 +37,8 @@ class TradingReader {
   const OrderLedger& get_ledger() const { return ledger_; }
 
  private:
+  bool is_next_event_known() const;
+  void read_entry();
   const SessionEvent* take_report();
   const SessionEvent* take_output();
 
@@ -44,7 +48,8 @@ class TradingReader {
   SessionReader reader_;
   OrderLedger ledger_;
   std::deque<ReportInput> reports_;
-  const Output* next_output_ = nullptr;
+  std::deque<Output> outputs_;
+  std::uint64_t max_report_count_ = UINT64_MAX;
   bool is_at_end_ = false;
   std::uint64_t report_count_ = 0;
   std::uint64_t order_count_ = 0;

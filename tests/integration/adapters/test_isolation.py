@@ -201,6 +201,13 @@ def test_memory_is_bounded(tmp_path, tape, command):
     assert halts["allocating"]["event_index"] > 1000
 
 
+def test_books_of_a_backtest_do_not_count_toward_the_memory_limit(tmp_path):
+    large_tape = generate_tape(tmp_path / "large.itch", 1_500_000, 500)
+    text = '[[strategy]]\ntype = "observer"\n[cluster]\nstrategy_memory_mib = 64\nslice_messages = 1000000\n'
+    output_directory = run_spec(tmp_path, large_tape, text, command="backtest")
+    assert read_summary(output_directory)["strategies"][0]["sim"].get("halt") is None
+
+
 def test_repeated_kills_in_one_call_end_as_a_worker_failure(tmp_path, tape):
     text = f'[[strategy]]\nlibrary = "{get_plugin_path("failing_strategy")}"\nparameters = {{ failure = "kill" }}\n'
     output_directory = run_spec(tmp_path, tape, text, command="backtest", expected_status=3)

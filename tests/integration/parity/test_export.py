@@ -1,11 +1,13 @@
 """lomond export."""
 
 import io
+import json
+import re
 import struct
 
 import pandas
 import pytest
-from harness import NOISY_ENVIRONMENT, export_rows, export_stream, generate_tape, get_plugin_path, run_spec
+from harness import NOISY_ENVIRONMENT, ROOT, export_rows, export_stream, generate_tape, get_plugin_path, run_spec
 
 FORMULA = '=SUM("a",1)'
 SPEC = NOISY_ENVIRONMENT + f"""
@@ -87,3 +89,68 @@ def test_all_strategies_come_in_name_order_and_no_cell_is_a_formula(run):
     assert list(table["strategy"].unique()) == ["quoter", "recorder"]
     assert set(table[table["strategy"] == "recorder"]["name"]) == {"'" + FORMULA}
     assert export_rows(run, "live", "outputs", "recorder")[0]["name"] == FORMULA
+
+
+EXTREME_VALUE_STRATEGY = """
+import lomond
+
+class Extremes(lomond.Strategy):
+    def on_start(self, context):
+        for client_order_id in (2**53 + 1, 2**64 - 1):
+            context.submit_order(0, lomond.Side.BUY, 1235, 100, client_order_id=client_order_id)
+        context.set_timer(2**58 + 1)
+        for name, value in (("007", 0.1 + 0.2), ("nan", -0.0), ("NA", 5e-324), ("true", 2.0**66), ("1e5", -1e999),
+                            ("two\\r\\nlines", float("nan"))):
+            context.record_signal(name, value)
+"""
+
+
+def test_pandas_calls_of_the_manual_keep_every_value(tmp_path, tape):
+    manual = {}
+    exec(re.search(r"```python\n(import json\nimport pandas\n.*?)```", (ROOT / "docs/verdicts.md").read_text(), re.S)[1],
+         manual)
+    (tmp_path / "extremes.py").write_text(EXTREME_VALUE_STRATEGY)
+    run = run_spec(tmp_path, tape, '[[strategy]]\nname = "0012"\npython = "extremes.py"\nsymbols = ["S0003"]\n',
+                   command="backtest")
+    for stream in ("inputs", "reports", "outputs"):
+        lines = export_stream(run, "sim", stream, None, "jsonl").splitlines()
+        expected_rows = [json.loads(line, parse_int=str, parse_float=str) for line in lines]
+        for file_format in ("csv", "jsonl"):
+            path = tmp_path / f"{stream}.{file_format}"
+            path.write_bytes(export_stream(run, "sim", stream, None, file_format))
+            for column, values in manual["read_export"](path).items():
+                format_value = (lambda value: float(value).hex()) if values.dtype == float else str
+                expected = [None if row.get(column) is None or (column, row[column]) == ("value", "nan")
+                            else format_value(row[column]) for row in expected_rows]
+                assert [None if pandas.isna(value) else format_value(value) for value in values] == expected, column
+
+
+# It modifies an order between two reports with one delivery time, and halts with reports in flight.
+REPRICING_STRATEGY = """
+import lomond
+
+class Repricer(lomond.Strategy):
+    acceptance_count = 0
+
+    def on_book_update(self, context, event):
+        if 0 < event.bid_price < event.ask_price:
+            context.submit_order(0, lomond.Side.BUY, event.ask_price, 5000, lomond.IMMEDIATE_OR_CANCEL)
+
+    def on_order_accepted(self, context, event):
+        for order in context.get_open_orders(0):
+            context.modify_order(order.client_order_id, order.price - lomond.CENT, order.quantity)
+        self.acceptance_count += 1
+        if self.acceptance_count == 300:
+            raise RuntimeError("halt")
+"""
+
+
+def test_rows_do_not_depend_on_the_path_the_slice_size_or_prediction(tmp_path, tape):
+    (tmp_path / "repricer.py").write_text(REPRICING_STRATEGY)
+    text = NOISY_ENVIRONMENT + '[[strategy]]\npython = "repricer.py"\nsymbols = ["S0001"]\n[cluster]\n'
+    exports = set()
+    for name, setting in (("predicted", "predictor = true"), ("sliced", "slice_messages = 100")):
+        run = run_spec(tmp_path, tape, text + setting, name=name, expected_status=3)
+        exports |= {tuple(export_stream(run, path, stream, None, "csv") for stream in ("reports", "outputs"))
+                    for path in ("sim", "live", "replay")}
+    assert len(exports) == 1
