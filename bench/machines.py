@@ -10,10 +10,13 @@ import socket
 import statistics
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+
+from machine_usage import serve_usage
 
 PROBE_PORT = 7399
 MESSAGE_SIZE = 256
@@ -28,17 +31,20 @@ def write_cluster_file(arguments: argparse.Namespace) -> None:
         secret_file.touch(0o600)
         secret_file.write_text(secrets.token_hex())
     worker_roles = ["engine", "gateway", "host"]
+    all_roles = ["journal", *worker_roles]
     lines = ['secret_file = "secret"', 'feed = "unicast"']
     for names, roles, is_spare in (([arguments.launcher], ["sequencer", "coordinator"], False),
-                                   (arguments.journals, ["journal"], False), (arguments.workers, worker_roles, False),
-                                   (arguments.spares, ["journal", *worker_roles], True)):
+                                   (arguments.journals, ["journal"], False),
+                                   (arguments.workers, worker_roles if arguments.journals else all_roles, False),
+                                   (arguments.spares, all_roles, True)):
         if names:
             lines += ["", "[[machine]]", f"name = {json.dumps(names)}", f"roles = {json.dumps(roles)}",
                       f"spare = {json.dumps(is_spare)}"]
     arguments.output.write_text("\n".join(lines) + "\n")
 
 
-def serve_echo(arguments: argparse.Namespace) -> None:
+def serve_probes(arguments: argparse.Namespace) -> None:
+    threading.Thread(target=serve_usage, args=[arguments.name], daemon=True).start()
     with socket.create_server((arguments.name, PROBE_PORT)) as server:
         while True:
             with suppress(ConnectionError), server.accept()[0] as connection:
@@ -78,7 +84,7 @@ def probe_round_trips(arguments: argparse.Namespace) -> None:
         try:
             samples = measure_round_trips(name, arguments.samples)
         except OSError as error:
-            sys.exit(f"{name}:{PROBE_PORT}: {error}; check that `machines.py echo {name}` runs there")
+            sys.exit(f"{name}:{PROBE_PORT}: {error}; check that `machines.py serve {name}` runs there")
         print_samples(f"round trip to {name}", samples)
         all_samples += samples
     print_samples("round trip to all", all_samples)
@@ -101,14 +107,14 @@ def parse_arguments() -> argparse.Namespace:
     write = commands.add_parser("write", help="write a cluster file, and a secret beside it unless one exists")
     write.add_argument("output", type=Path)
     write.add_argument("--launcher", required=True, help="the machine with the tape")
-    write.add_argument("--journals", nargs="+", required=True, help="names, or ranges such as 'journal[1-3]'")
-    write.add_argument("--workers", nargs="+", required=True)
+    write.add_argument("--journals", nargs="+", help="by default, the planner chooses them among the workers")
+    write.add_argument("--workers", nargs="+", required=True, help="names, or ranges such as 'worker[01-32]'")
     write.add_argument("--spares", nargs="+")
     write.set_defaults(run=write_cluster_file)
-    echo = commands.add_parser("echo", help=f"answer round-trip probes on port {PROBE_PORT}")
-    echo.add_argument("name", help="this machine's name or address")
-    echo.set_defaults(run=serve_echo)
-    round_trip = commands.add_parser("round-trip", help="time TCP round trips to machines that run `echo`")
+    serve = commands.add_parser("serve", help="answer round-trip probes, and report this machine's usage to night.py")
+    serve.add_argument("name", help="this machine's name or address")
+    serve.set_defaults(run=serve_probes)
+    round_trip = commands.add_parser("round-trip", help="time TCP round trips to machines that run `serve`")
     round_trip.add_argument("names", nargs="+")
     round_trip.set_defaults(run=probe_round_trips)
     flush = commands.add_parser("flush", help="time durable writes in a directory")

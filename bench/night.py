@@ -3,7 +3,6 @@
 
 import argparse
 import json
-import os
 import subprocess
 import sys
 import tempfile
@@ -12,9 +11,11 @@ from pathlib import Path
 from typing import Any
 
 from export_hashes import print_export_hashes
-from night_spec import ENVIRONMENT, FULL_MESSAGE_COUNT, INSTRUMENT_COUNT, Strategy, draw_strategies, format_kills
+from machine_usage import UsageRecorder
+from night_inputs import PROGRAM, generate_tape
+from night_spec import (ENVIRONMENT, FULL_MESSAGE_COUNT, Strategy, draw_news, draw_strategies, format_kills,
+                        remove_orders, subscribe_to_news)
 
-PROGRAM = Path(__file__).resolve().parents[1] / "build" / "lomond"
 TOTALS = ["feed_events", "order_messages", "fills", "cancel_fill_races",
           "peak_orders_in_flight", "timer_events", "one_shot_timer_events", "packets_sent", "packets_dropped",
           "gap_requests", "snapshots_served", "node_restarts", "dependent_commits", "venue_exchanges", "startup_ms"]
@@ -27,11 +28,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--strategies", type=int, default=300)
     parser.add_argument("--engines", type=int, default=40)
     parser.add_argument("--no-kills", action="store_true")
-    parser.add_argument("--shape", choices=["baskets", "fast_timers", "all_instruments", "expensive"],
+    parser.add_argument("--no-orders", action="store_true", help="the strategies only receive the feed")
+    parser.add_argument("--shape", choices=["news", "baskets", "fast_timers", "all_instruments", "expensive"],
                         help="vary the mix")
     parser.add_argument("--tape-option", action="append", default=[], help="such as --tape-option=--top-share=0.5")
     parser.add_argument("--setting", action="append", default=[], help='a line of the spec, such as "cluster.hosts=2"')
-    parser.add_argument("--cluster", type=Path, help="a cluster file")
+    parser.add_argument("--cluster", type=Path, help="a cluster file; its machines run `machines.py serve`")
+    parser.add_argument("--each-machine", action="store_true", help="print the usage of all machines, not 5")
     parser.add_argument("--program", type=Path, default=PROGRAM, help="another build of lomond, to compare with")
     parser.add_argument("--directory", type=Path, help="keep the tape, spec and output here; reuse the tape")
     parser.add_argument("--compress-tape", action="store_true", help="the full tape then has 11 GB instead of 25")
@@ -42,11 +45,12 @@ def parse_arguments() -> argparse.Namespace:
 def write_inputs(arguments: argparse.Namespace, directory: Path) -> list[Strategy]:
     tape = directory / ("day.itch.zst" if arguments.compress_tape else "day.itch")
     if not tape.exists():
-        subprocess.run([PROGRAM, "tape", "generate", f"--messages={round(FULL_MESSAGE_COUNT * arguments.scale)}",
-                        f"--instruments={INSTRUMENT_COUNT}", f"--seed={arguments.seed}", *arguments.tape_option,
-                        "--output", tape], check=True, stdout=subprocess.DEVNULL)
-        subprocess.run(["sync", tape], check=True)
+        news = draw_news(arguments.seed) if arguments.shape == "news" else {}
+        generate_tape(tape, round(FULL_MESSAGE_COUNT * arguments.scale), arguments.seed, *arguments.tape_option,
+                      *(f"--news={symbol}={share}" for symbol, share in news.items()))
     strategies = draw_strategies(arguments.seed, arguments.scale, arguments.strategies, arguments.shape == "baskets")
+    if arguments.shape == "news":
+        subscribe_to_news(arguments.seed, strategies)
     if arguments.shape == "fast_timers":
         strategies += [Strategy(f"timer-{index}", "market_maker", ["S0050"], {"timer_period": "1ms"})
                        for index in range(10)]
@@ -55,6 +59,8 @@ def write_inputs(arguments: argparse.Namespace, directory: Path) -> list[Strateg
     if arguments.shape == "expensive":
         strategies.append(Strategy("expensive", str(Path(__file__).resolve().with_name("expensive_strategy.py")),
                                    ["S0001"], {}))
+    if arguments.no_orders:
+        remove_orders(strategies)
     lines = [f'tape = "{tape.name}"', f"seed = {arguments.seed}", f"cluster.engines = {arguments.engines}",
              *arguments.setting, ENVIRONMENT, "" if arguments.no_kills else format_kills(arguments.scale),
              *(strategy.format_entry() for strategy in strategies)]
@@ -84,13 +90,6 @@ def print_measurements(program: Path, output_directory: Path, counters: dict[str
     print(f"journal: {size / 3e9:.2f} GB per copy, sealed after {status['elapsed_seconds']:.1f} s")
 
 
-def read_machine_seconds() -> tuple[float, float]:
-    """Returns the CPU time that the machine has used, and the time that a hypervisor has withheld from it."""
-    user, nice, system, _idle, _io_wait, interrupt, soft_interrupt, steal = (
-        int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in Path("/proc/stat").read_text().split()[1:9])
-    return user + nice + system + interrupt + soft_interrupt, steal
-
-
 def find_wrong_verdicts(summary: dict[str, Any], strategies: list[Strategy]) -> list[str]:
     verdicts = {row["name"]: (row["sim_vs_live"]["verdict"], row["live_vs_replay"]["verdict"])
                 for row in summary["strategies"]}
@@ -102,18 +101,17 @@ def run_night(arguments: argparse.Namespace, directory: Path) -> int:
     directory.mkdir(parents=True, exist_ok=True)
     strategies = write_inputs(arguments, directory)
     output_directory = Path(tempfile.mkdtemp(prefix="run-", dir=directory))
-    start_seconds = read_machine_seconds()
-    start_time = time.monotonic()
-    result = subprocess.run([arguments.program, "run", directory / "night.toml", "--output", output_directory,
-                             *(["--cluster", arguments.cluster] if arguments.cluster else [])],
-                            stdout=subprocess.DEVNULL)
-    seconds = time.monotonic() - start_time
-    busy_seconds, steal_seconds = (end - start for start, end in zip(start_seconds, read_machine_seconds()))
+    with UsageRecorder(arguments.cluster) as usage:
+        start_time = time.monotonic()
+        result = subprocess.run([arguments.program, "run", directory / "night.toml", "--output", output_directory,
+                                 *(["--cluster", arguments.cluster] if arguments.cluster else [])],
+                                stdout=subprocess.DEVNULL)
+        seconds = time.monotonic() - start_time
     if not (output_directory / "summary.json").exists():
         return result.returncode
     summary = json.loads((output_directory / "summary.json").read_text())
     print_measurements(arguments.program, output_directory, summary["counters"])
-    print(f"machine: {busy_seconds:.0f} CPU seconds, {steal_seconds:.0f} s of steal time")
+    usage.print_usage(arguments.each_machine)
     quoter = next(row for row in summary["strategies"] if row["name"] == "busiest")
     print(f"busiest quoter: {quoter['live']['order_messages']:,} order messages")
     wrong_verdicts = find_wrong_verdicts(summary, strategies)

@@ -10,6 +10,9 @@ MARKET_OPEN_SECONDS = 34_200
 INSTRUMENT_COUNT = 2_000
 # The generator lists its last symbols during the day.
 OPENING_INSTRUMENT_COUNT = 1_990
+OPENING_SYMBOLS = [f"S{rank:04}" for rank in range(1, OPENING_INSTRUMENT_COUNT + 1)]
+NEWS_EPISODE_COUNT = 8
+NEWS_SHARES = (0.2, 0.5)
 
 ENVIRONMENT = """
 [environment]
@@ -103,6 +106,27 @@ def draw_strategies(seed: int, scale: float, strategy_count: int, is_basket_shap
             strategy.settings.append(f"start_time = {format_burst_time(scale, 0.25)}")
         strategies.append(strategy)
     return strategies
+
+
+def draw_news(seed: int) -> dict[str, float]:
+    """Returns the busiest symbol of each part of the news night's day, with its share of the messages."""
+    generator = random.Random(f"news {seed}")
+    return {symbol: round(generator.uniform(*NEWS_SHARES), 3)
+            for symbol in generator.sample(OPENING_SYMBOLS, NEWS_EPISODE_COUNT)}
+
+
+def subscribe_to_news(seed: int, strategies: list[Strategy]) -> None:
+    """Gives a third of `strategies` two symbols with news and 30 drawn uniformly."""
+    generator = random.Random(f"subscriptions {seed}")
+    for strategy in strategies[1::3]:
+        strategy.symbols = list(dict.fromkeys([*strategy.symbols, *generator.sample(list(draw_news(seed)), 2),
+                                               *generator.sample(OPENING_SYMBOLS, 30)]))
+
+
+def remove_orders(strategies: list[Strategy]) -> None:
+    """Keeps each strategy's subscriptions, start time and environments."""
+    for strategy in strategies:
+        strategy.strategy_type, strategy.parameters = "observer", {}
 
 
 def format_kills(scale: float) -> str:

@@ -11,7 +11,9 @@ import time
 from pathlib import Path
 from typing import Any
 
-from night import PROGRAM, find_wrong_verdicts, format_counters, read_machine_seconds
+from machine_usage import read_usage
+from night import find_wrong_verdicts, format_counters
+from night_inputs import PROGRAM
 from night_spec import BUSIEST_PARAMETERS, ENVIRONMENT, FULL_MESSAGE_COUNT, INSTRUMENT_COUNT, Strategy, draw_strategies
 
 MODES = ["none", "earlier_run", "predictor", "failing"]
@@ -91,14 +93,14 @@ def compare_modes(arguments: argparse.Namespace, workload: Workload) -> int:
     tape = workload.generate_tape(arguments.seed)
     expected_totals = None
     for mode in arguments.modes * arguments.repeats:
-        start_time, steal_seconds = time.monotonic(), read_machine_seconds()[1]
+        start_time, steal_seconds = time.monotonic(), read_usage().steal_seconds
         run = workload.run_spec(tape, mode == "predictor", earlier_runs.get(mode))
         seconds = time.monotonic() - start_time
         summary = json.loads((run / "summary.json").read_text())
         counters = summary["counters"]
         cpu_seconds = sum(value for name, value in counters.items() if name.startswith("cpu_ms.")) / 1000
         print(f"{mode}: {seconds:.1f} s, {cpu_seconds:.0f} CPU seconds,",
-              f"{read_machine_seconds()[1] - steal_seconds:.0f} s of steal time,",
+              f"{read_usage().steal_seconds - steal_seconds:.0f} s of steal time,",
               ", ".join(f"{name} {counters.get(name, 0):,}" for name in COUNTERS))
         print("  CPU seconds:", format_counters(counters, "cpu_ms.", 1000), flush=True)
         if expected_totals is None:

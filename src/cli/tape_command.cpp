@@ -3,6 +3,7 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "base/text.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "protocol/itch.h"
@@ -27,6 +28,18 @@ std::optional<Value> parse_option(const Arguments& arguments, const std::string&
   }
 }
 
+std::vector<NewsEpisode> parse_news(const Arguments& arguments) {
+  std::vector<NewsEpisode> news;
+  for (const std::string_view text : arguments.values.at("--news")) {
+    const std::size_t separator_index = text.find('=');
+    if (separator_index == std::string_view::npos) {
+      throw InputError("--news: {} is not SYMBOL=FRACTION, such as S0120=0.3", quote_text(text));
+    }
+    news.push_back({parse_symbol(text.substr(0, separator_index)), parse_fraction(text.substr(separator_index + 1))});
+  }
+  return news;
+}
+
 ExitStatus run_generate(const Arguments& arguments) {
   const std::uint64_t message_count = *arguments.get_integer("--messages");
   const auto default_instrument_count = std::clamp<std::uint64_t>(message_count / 400, 1, 2000);
@@ -37,7 +50,8 @@ ExitStatus run_generate(const Arguments& arguments) {
       .seed = arguments.get_integer("--seed").value_or(0),
       .market_duration = parse_option(arguments, "--duration", parse_duration),
       .top_share = parse_option(arguments, "--top-share", parse_fraction),
-      .live_order_count = arguments.get_integer("--live-orders")};
+      .live_order_count = arguments.get_integer("--live-orders"),
+      .news = parse_news(arguments)};
   generate_tape_file(options, arguments.get_text("--output"),
                      arguments.get_integer("--threads", 1, 1024).value_or(get_core_count()));
   return ExitStatus::kSuccess;
@@ -112,6 +126,8 @@ const CommandRegistration kGenerateCommand({
                 {"--duration", OptionKind::kOptional, "DURATION",
                  "Market hours, such as 30s (default: 23400s x messages / 800M, from 10s to 23400s)"},
                 {"--top-share", OptionKind::kOptional, "FRACTION", "Share of the order flow in S0001, such as 0.5"},
+                {"--news", OptionKind::kRepeated, "SYMBOL=FRACTION",
+                 "Extra order flow for a symbol; repeated episodes divide market hours equally"},
                 {"--live-orders", OptionKind::kOptional, "N", "Resting orders in all books (default: messages / 400)"},
                 {"--threads", OptionKind::kOptional, "N", "Does not affect the output (default: all cores)"}},
     .run = run_generate,

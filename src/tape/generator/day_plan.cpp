@@ -46,6 +46,7 @@ constexpr Episode kHaltEpisodes[] = {{6, 110, 114}, {19, 30, 36}, {99, 160, 170}
 constexpr std::size_t kCrossingOrderCount = 4;
 
 using Script = std::vector<Instruction>;
+using StepLeaders = std::array<std::optional<Leader>, kStepCount + 1>;
 
 // A period with a constant mean rate, before it is given a message count and split into segments.
 struct Period {
@@ -68,6 +69,9 @@ void check_options(const TapeOptions& options) {
   if (const auto share = options.top_share; share && !(*share > 0 && *share <= 1)) {
     throw InputError("the top share must be above 0 and at most 1, not {}", *share);
   }
+  if (options.news.size() > kStepCount) {
+    throw InputError("a tape has at most {} news episodes, not {}", kStepCount, options.news.size());
+  }
   const std::uint64_t max_live_order_count = std::min(options.message_count / 4, kMaxLiveOrderCount);
   if (options.live_order_count > max_live_order_count) {
     throw InputError("the live order count must be at most {} for {} messages, not {}", max_live_order_count,
@@ -83,6 +87,8 @@ Duration get_market_duration(const TapeOptions& options) {
 Rank get_initial_listing_count(const TapeOptions& options) {
   return options.instrument_count - (options.instrument_count < 32 ? 0 : 1 + options.instrument_count / 1000);
 }
+
+Symbol get_symbol(std::size_t rank) { return Symbol(fmt::format("S{:04}", rank + 1)); }
 
 // Returns each rank's share of the order flow. The curve fits the 12,102 symbols of 2025-12-08.
 std::vector<double> compute_shares(const TapeOptions& options) {
@@ -109,8 +115,8 @@ std::vector<InstrumentPlan> plan_instruments(const TapeOptions& options, const s
     const double side_count = std::max(shares[rank] * live_order_count / 2, 5 + std::sqrt(message_count) / 4);
     // By Little's law, this count gives near orders a median lifetime of about 1 s.
     const double near_count = std::max(3.0, std::min(0.35 * message_count / market_seconds, 0.7 * side_count));
-    instruments.push_back({Symbol(fmt::format("S{:04}", rank + 1)), static_cast<itch::StockLocate>(rank + 1),
-                           random.draw_bits(), near_count, side_count - near_count});
+    instruments.push_back({get_symbol(rank), static_cast<itch::StockLocate>(rank + 1), random.draw_bits(), near_count,
+                           side_count - near_count});
     // Locates in rank order would balance any modular partitioning unrealistically well.
     std::swap(instruments[rank].locate, instruments[random.draw_below(rank + 1)].locate);
   }
@@ -147,11 +153,43 @@ std::vector<Script> build_market_scripts(const TapeOptions& options) {
   return scripts;
 }
 
-std::optional<Rank> find_leader(const TapeOptions& options, int step) {
-  for (const auto& [rank, first_step, end_step] : kLeaderEpisodes) {
-    if (!options.top_share && rank < options.instrument_count && step >= first_step && step < end_step) return rank;
+Leader convert_news(const TapeOptions& options, const NewsEpisode& episode) {
+  if (!(episode.share > 0 && episode.share <= 1)) {
+    throw InputError("a news share must be above 0 and at most 1, not {}", episode.share);
   }
-  return std::nullopt;
+  const Rank listed_count = get_initial_listing_count(options);
+  for (Rank rank = 0; rank < listed_count; ++rank) {
+    if (get_symbol(rank) == episode.symbol) return {rank, episode.share};
+  }
+  throw InputError("a news symbol must be one of S0001 to {}, which are listed at the open, not {}",
+                   get_symbol(listed_count - 1).get_text(), episode.symbol.get_text());
+}
+
+StepLeaders plan_leaders(const TapeOptions& options, double top_share) {
+  StepLeaders leaders;
+  if (!options.news.empty()) {
+    for (std::size_t step = 0; step < kStepCount; ++step) {
+      leaders[step] = convert_news(options, options.news[step * options.news.size() / kStepCount]);
+    }
+  } else if (!options.top_share) {
+    for (const auto& [rank, first_step, end_step] : kLeaderEpisodes) {
+      if (rank >= options.instrument_count) continue;
+      std::fill(leaders.begin() + first_step, leaders.begin() + end_step, Leader{rank, top_share});
+    }
+  }
+  return leaders;
+}
+
+// Returns each rank's share of the order flow with the news, which sets the size of its book.
+std::vector<double> add_news_shares(const TapeOptions& options, std::vector<double> shares) {
+  const std::vector<double> quiet_shares = shares;
+  for (const NewsEpisode& episode : options.news) {
+    const Leader leader = convert_news(options, episode);
+    const double day_share = leader.share / static_cast<double>(options.news.size());
+    for (std::size_t rank = 0; rank < shares.size(); ++rank) shares[rank] -= day_share * quiet_shares[rank];
+    shares[leader.rank] += day_share;
+  }
+  return shares;
 }
 
 std::vector<Period> plan_pre_market(const TapeOptions& options) {
@@ -167,7 +205,7 @@ std::vector<Period> plan_pre_market(const TapeOptions& options) {
            0.2 * kPreMarketPercent}};
 }
 
-std::vector<Period> plan_periods(const TapeOptions& options) {
+std::vector<Period> plan_periods(const TapeOptions& options, const StepLeaders& leaders) {
   const Duration market_duration = get_market_duration(options);
   // 1/400 of the messages at 2 M/s, or faster if that is less than 5 times the mean rate.
   const Duration burst_duration =
@@ -176,7 +214,7 @@ std::vector<Period> plan_periods(const TapeOptions& options) {
   std::vector<Script> scripts = build_market_scripts(options);
   std::vector<Period> periods = plan_pre_market(options);
   const auto append_step = [&](int step, Timestamp end_time, double percent) {
-    Segment segment{.start_time = get_step_time(step), .end_time = end_time, .leader = find_leader(options, step)};
+    Segment segment{.start_time = get_step_time(step), .end_time = end_time, .leader = leaders[step]};
     if (step == kStepCount) {
       segment.flow_action = Action::kAfterHoursFlow;
     } else if (step >= kClosingImbalanceStep) {
@@ -237,9 +275,9 @@ DayPlan plan_day(const TapeOptions& options) {
   check_options(options);
   Random random(options.seed);
   std::vector<double> shares = compute_shares(options);
-  DayPlan plan{.instruments = plan_instruments(options, shares, random), .leader_share = shares[0]};
+  DayPlan plan{.instruments = plan_instruments(options, add_news_shares(options, shares), random)};
 
-  std::vector<Period> periods = plan_periods(options);
+  std::vector<Period> periods = plan_periods(options, plan_leaders(options, shares[0]));
   std::uint64_t flow_count = options.message_count;
   double total_percent = 0;
   for (const Period& period : periods) {
@@ -249,8 +287,10 @@ DayPlan plan_day(const TapeOptions& options) {
   double cumulative_percent = 0;
   std::uint64_t flow_index = 0;
   for (Period& period : periods) {
-    // A leader is less active outside its episode, so that its rank over the whole day is unchanged.
-    if (period.segment.leader) shares[*period.segment.leader] -= plan.leader_share * period.percent / total_percent;
+    // Without news, a leader is less active outside its episode, so that its rank over the whole day is unchanged.
+    if (const auto leader = period.segment.leader; leader && options.news.empty()) {
+      shares[leader->rank] -= leader->share * period.percent / total_percent;
+    }
     cumulative_percent += period.percent;
     const auto flow_end =
         static_cast<std::uint64_t>(cumulative_percent / total_percent * static_cast<double>(flow_count));

@@ -40,6 +40,12 @@ struct InstrumentPlan {
   double deep_order_count = 0;  // Mean number of other live orders, per side.
 };
 
+// An instrument that draws `share` of a segment's flow, in addition to its own part of the rest.
+struct Leader {
+  Rank rank = 0;
+  double share = 0;
+};
+
 // A few thousand consecutive messages, which can be scheduled independently of all others.
 struct Segment {
   Timestamp start_time = 0;
@@ -47,7 +53,7 @@ struct Segment {
   std::vector<Instruction> script;  // The first messages. The others are drawn at random.
   Action flow_action = Action::kOrderFlow;
   std::optional<char> imbalance_cross_type;  // Set while imbalance messages are published.
-  std::optional<Rank> leader;                // Receives DayPlan::leader_share in addition to its own share.
+  std::optional<Leader> leader;
   std::uint64_t first_message_index = 0;
   std::uint64_t message_count = 0;  // Includes the script.
   std::size_t listed_count = 0;     // Ranks below this are listed once the script has ended.
@@ -57,7 +63,6 @@ struct Segment {
 struct DayPlan {
   std::vector<InstrumentPlan> instruments;  // By rank.
   std::vector<double> cumulative_weights;   // By rank.
-  double leader_share = 0;
   std::vector<Segment> segments;
 };
 

@@ -20,7 +20,7 @@ Rank draw_rank(const DayPlan& plan, const Segment& segment, std::span<const Slot
     const std::size_t distance = choice < kRepeatProbability ? 1 : 1 + random.draw_below(kRecentMessageCount);
     if (distance <= earlier_flow.size()) return earlier_flow[earlier_flow.size() - distance].instruction.rank;
   }
-  if (segment.leader && random.draw_boolean(plan.leader_share)) return *segment.leader;
+  if (segment.leader && random.draw_boolean(segment.leader->share)) return segment.leader->rank;
   const std::span weights(plan.cumulative_weights.data(), segment.listed_count);
   return static_cast<Rank>(std::ranges::lower_bound(weights, random.draw_fraction() * weights.back()) -
                            weights.begin());

@@ -3,11 +3,18 @@
 
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "io/file.h"
 #include "lomond/types.h"
 
 namespace lomond {
+
+// An instrument that draws `share` of the order flow, in addition to its own part of the rest.
+struct NewsEpisode {
+  Symbol symbol;
+  double share = 0;
+};
 
 struct TapeOptions {
   std::uint64_t message_count = 0;
@@ -16,6 +23,7 @@ struct TapeOptions {
   std::optional<Duration> market_duration;        // Default: 23,400 s x message_count / 800 M, within [10 s, 23,400 s].
   std::optional<double> top_share;                // Fraction of the order flow in S0001.
   std::optional<std::uint64_t> live_order_count;  // Default: message_count / 400.
+  std::vector<NewsEpisode> news;                  // They divide market hours equally, in this order.
 };
 
 enum class TapeCompression : std::uint8_t { kNone, kGzip, kZstd };

@@ -134,6 +134,9 @@ def test_unusable_path_is_invalid_input(tmp_path, name, expected):
         ("--instruments", 70_000, b"from 1 to 65535"),
         ("--duration", "30", b"--duration"),
         ("--top-share", "50", b"at most 1"),
+        ("--news", "S0001", b"SYMBOL=FRACTION"),
+        ("--news", "S0003=0.5", b"S0001 to S0002"),
+        ("--news", "S0001=30", b"at most 1"),
         ("--live-orders", 900, b"at most 250"),
     ],
 )

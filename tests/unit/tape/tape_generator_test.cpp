@@ -34,6 +34,21 @@ std::map<std::string, double> count_by_symbol(ByteSpan tape, Timestamp start_tim
   return counts;
 }
 
+TEST(TapeGeneratorTest, GivesEachNewsEpisodeItsShare) {
+  const std::vector<NewsEpisode> news{{Symbol("S0150"), 0.5}, {Symbol("S0090"), 0.2}};
+  const Bytes tape =
+      generate_bytes({.message_count = 40'000, .instrument_count = 200, .market_duration = 2 * kSecond, .news = news});
+  check_tape(tape);
+  Timestamp start_time = kOpenTime;
+  for (const auto& [symbol, share] : news) {
+    auto counts = count_by_symbol(tape, start_time, start_time + kSecond);
+    double total_count = 0;
+    for (const auto& [name, count] : counts) total_count += count;
+    EXPECT_NEAR(counts[std::string(symbol.get_text())] / total_count, share, 0.03) << symbol.get_text();
+    start_time += kSecond;
+  }
+}
+
 TEST(TapeCheckerTest, DetectsPlantedFaults) {
   constexpr Symbol kSymbol("TEST");
   constexpr TapeKey kKey = 1 << 16;
