@@ -21,12 +21,20 @@ std::optional<std::uint64_t> get_stop_index(const Arguments& arguments, const Se
   throw InputError("--until-report {}: the session has no readable input with that sequence", sequence);
 }
 
+std::string get_process_path(const Arguments& arguments) {
+  if (!arguments.has_option("--as")) return "";
+  const std::string& path = arguments.get_text("--as");
+  if (std::ranges::count(kPathNames, path) == 0) throw InputError("--as '{}': expected sim, live or replay", path);
+  return path;
+}
+
 ExitStatus run_replay(const Arguments& arguments) {
   const auto [run, path] = open_path_argument(arguments.get_text("RUN"));
   const std::string name = get_strategy_name(arguments, *run);
   const SessionScan session = scan_session(*run, path, name);
   const ReplayOptions options{arguments.has_option("--library") ? arguments.get_text("--library") : "",
-                              get_stop_index(arguments, session), arguments.has_option("--pdb")};
+                              get_stop_index(arguments, session), arguments.has_option("--pdb"),
+                              get_process_path(arguments)};
   const ReplayResult result = replay_session(session, options);
   fmt::print("{}\n", make_printable(result.message));
   if (result.status == ReplayResult::Status::kMatched) return ExitStatus::kSuccess;
@@ -41,6 +49,8 @@ const CommandRegistration kReplayCommand({
                 {"--strategy", OptionKind::kRequired, "NAME", "The strategy to replay"},
                 {"--library", OptionKind::kOptional, "FILE",
                  "A shared library or Python file to use instead of the archived build"},
+                {"--as", OptionKind::kOptional, "PATH",
+                 "Give the strategy the uninitialized memory and system time of this path"},
                 {"--until", OptionKind::kOptional, "INDEX", "Stop before this event; a debugger gets SIGTRAP there"},
                 {"--until-report", OptionKind::kOptional, "SEQUENCE",
                  "Like --until, at this report or the first fill-after-cancel"},

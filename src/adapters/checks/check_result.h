@@ -36,6 +36,20 @@ struct CheckAborted {
   std::string reason;
 };
 
-using CheckResult = std::variant<CheckPassed, OutputMismatch, InputMismatch, ReportMismatch, CheckAborted>;
+// After input_count inputs, the replay threw or crashed in a call from which the session's strategy returned.
+struct ReplayFailure {
+  std::uint64_t input_count = 0;
+  std::string reason;
+};
+
+using CheckResult =
+    std::variant<CheckPassed, OutputMismatch, InputMismatch, ReportMismatch, CheckAborted, ReplayFailure>;
+
+// Returns whether the strategy threw or crashed. Other failures, such as a timeout or a build that cannot be loaded,
+// can depend on the machine, so they prove nothing about a process that handled the same input.
+inline bool is_exception_or_crash(HaltCause cause, std::string_view reason) {
+  return cause == HaltCause::kStrategyFailure &&
+         (reason.starts_with("exception ") || reason.starts_with("the worker ended with "));
+}
 
 }  // namespace lomond

@@ -5,6 +5,11 @@
 namespace lomond {
 namespace {
 
+CheckResult convert_halt(const HaltError& error, std::uint64_t input_count) {
+  if (is_exception_or_crash(error.get_cause(), error.what())) return ReplayFailure{input_count, error.what()};
+  return CheckAborted{fmt::format("it halted at event {}: {}", input_count, error.what())};
+}
+
 CheckResult replay_to_end(RecordedSession& session, StrategyRunner& runner) {
   SessionReplay replay(session, runner);
   CheckResult result;
@@ -17,7 +22,7 @@ CheckResult replay_to_end(RecordedSession& session, StrategyRunner& runner) {
     }
     result = std::move(*mismatch);
   } catch (const HaltError& error) {
-    result = CheckAborted{fmt::format("it halted at event {}: {}", replay.get_input_count(), error.what())};
+    result = convert_halt(error, replay.get_input_count());
   }
   replay.verify_inputs();
   return result;
@@ -36,7 +41,7 @@ CheckResult construct_and_replay(const ReplayCheck& check, RecordSource& source,
   } catch (const DigestMismatchError& error) {
     return InputMismatch{error.first_event_index, error.last_event_index};
   } catch (const HaltError& error) {
-    return CheckAborted{error.what()};
+    return convert_halt(error, 0);
   }
 }
 

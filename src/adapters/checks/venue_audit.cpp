@@ -14,9 +14,8 @@ constexpr std::size_t kMaxAuditBatchSize = 1 << 14;
 
 // Also the audit's checkpoint, which kRecoveryStateVersion covers.
 struct AuditState {
-  std::uint64_t record_count = 1;  // Read from the session's stream.
-  bool is_finished = false;        // The session ended with on_stop.
-  Timestamp arrival_bound = 0;     // No order that is not yet in `orders` arrives earlier.
+  bool is_finished = false;     // The session ended with on_stop.
+  Timestamp arrival_bound = 0;  // No order that is not yet in `orders` arrives earlier.
   VenueCheckpoint venue;
   std::vector<TimedOrder> orders;  // Not yet given to the venue.
   // Wall clock: orders with their earliest possible arrival times, and stamps, until each has its counterpart.
@@ -40,7 +39,7 @@ class VenueAuditor {
         slices_(slices),
         timing_(audit.config),
         venue_(audit.config, slices) {
-    if (audit.writer != nullptr && !audit.writer->get_checkpoint().empty()) {
+    if (is_resumed()) {
       state_ = decode_value<AuditState>(audit.writer->get_checkpoint());
       ++get_counter("audits_resumed");
     } else {
@@ -51,15 +50,14 @@ class VenueAuditor {
     slice_ = slices.get_slice(state_.venue.slice_index).info;
   }
 
-  CheckResult audit_stream(JournalStore& store) {
-    const auto source = store.open_source(audit_.stream, state_.record_count, audit_.mode);
+  CheckResult audit_stream(RecordSource& source) {
+    if (!is_resumed() && !source.read_record()) return CheckAborted{"the session has not started"};
     SessionEntry entry;
-    while (const auto record = source->read_record()) {
+    while (const auto record = source.read_record()) {
       for (Decoder decoder(*record); !decoder.is_at_end();) {
         decode_session_entry(decoder, entry);
         add_entry(entry);
       }
-      ++state_.record_count;
       if (is_stamped_) stamp_orders();
       match_whole_slices();
       if (state_.orders.size() >= kMaxAuditBatchSize) match_orders(state_.arrival_bound);
@@ -70,6 +68,8 @@ class VenueAuditor {
   }
 
  private:
+  bool is_resumed() const { return audit_.writer != nullptr && !audit_.writer->get_checkpoint().empty(); }
+
   void add_entry(const SessionEntry& entry) {
     std::visit(
         Overloaded{[&](const Output& output) { add_output(output); },
@@ -185,9 +185,9 @@ class VenueAuditor {
 
 }  // namespace
 
-CheckResult run_venue_audit(const VenueAudit& audit, JournalStore& store, SliceSource& slices) {
+CheckResult run_venue_audit(const VenueAudit& audit, RecordSource& source, SliceSource& slices) {
   try {
-    return VenueAuditor(audit, slices).audit_stream(store);
+    return VenueAuditor(audit, slices).audit_stream(source);
   } catch (const HaltError& error) {
     return CheckAborted{error.what()};
   }

@@ -8,14 +8,13 @@ namespace lomond {
 
 struct VenueAudit {
   SessionConfig config;  // The session's environment, and the settings of the venue that is tested against it.
-  std::string stream;
-  ReadMode mode = ReadMode::kCommitted;
   // If set, the audit resumes from its checkpoint and writes one every checkpoint_slices slices.
   CheckWriter* writer = nullptr;
   std::uint32_t checkpoint_slices = 1;
 };
 
-// `slices` must have the book index. Throws Error for a damaged journal.
-CheckResult run_venue_audit(const VenueAudit& audit, JournalStore& store, SliceSource& slices);
+// `source` is positioned at the session's header, or after the records that the checkpoint covers. `slices` must have
+// the book index. Throws Error for a damaged journal.
+CheckResult run_venue_audit(const VenueAudit& audit, RecordSource& source, SliceSource& slices);
 
 }  // namespace lomond

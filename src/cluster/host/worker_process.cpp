@@ -144,15 +144,13 @@ class Worker {
   void run_check(const SessionSetup& setup, CheckWriter& writer) {
     CallMonitor& monitor = get_page().monitor;
     const auto save_result = [&](const CheckResult& result) { writer.write_result(result); };
+    const auto source = writer.open_session(get_original_stream(), ReadMode::kFollowInBatches);
     if (monitor.fatal_call == CallMonitor::kFirstCall) {
       save_result(CheckAborted{monitor.fatal_reason.data()});
     } else if (is_audit(path_)) {
-      save_result(run_venue_audit(
-          {launch_.config, get_original_stream(), ReadMode::kFollowInBatches, &writer, launch_.shape.checkpoint_slices},
-          store_, slices_));
+      save_result(run_venue_audit({launch_.config, &writer, launch_.shape.checkpoint_slices}, *source, slices_));
     } else {
-      run_replay_check({launch_.config.strategy, setup.create_strategy, save_result},
-                       *store_.open_source(get_original_stream(), 0, ReadMode::kFollowInBatches), slices_, monitor);
+      run_replay_check({launch_.config.strategy, setup.create_strategy, save_result}, *source, slices_, monitor);
     }
   }
 

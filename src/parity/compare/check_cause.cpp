@@ -1,5 +1,6 @@
 #include "parity/compare/check_cause.h"
 
+#include "parity/compare/halt_cause.h"
 #include "parity/compare/report_cause.h"
 #include "runtime/recorded_session.h"
 
@@ -64,6 +65,8 @@ std::optional<Finding> explain_check(const ComparedSession& checked, const Sessi
       return explain_outputs({&checked.session, &settings_owner}, locate_output(checked, *outputs));
     if (const auto* reports = std::get_if<ReportMismatch>(&result))
       return explain_audit(checked, settings_owner, *reports);
+    if (const auto* failure = std::get_if<ReplayFailure>(&result))
+      return explain_replay_failure(checked, settings_owner, *failure);
     return std::nullopt;
   } catch (const DigestMismatchError& error) {
     return explain_inputs(error);

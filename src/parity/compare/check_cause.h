@@ -7,7 +7,7 @@
 namespace lomond {
 
 // `settings_owner` is the session whose strategy or venue ran the check. Returns nullopt if the check passed or was
-// aborted, or if the checked session only lacks reports because it stopped. Throws Error for a damaged journal.
+// aborted, or if the checked session stopped before the mismatch. Throws Error for a damaged journal.
 std::optional<Finding> explain_check(const ComparedSession& checked, const SessionScan& settings_owner,
                                      const CheckResult& result);
 

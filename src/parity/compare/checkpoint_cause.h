@@ -5,9 +5,14 @@
 
 namespace lomond {
 
-// Returns an explanation if one of the sessions resumed from a checkpoint at or before event_index and then left the
-// course that its strategy repeatably takes from on_start.
-std::optional<std::string> explain_checkpoint(const SessionPair& sessions, std::uint64_t event_index,
-                                              const Replayer& replay_session);
+struct CheckpointCause {
+  const SessionScan* session = nullptr;
+  std::string explanation;
+};
+
+// Returns a cause if one of the sessions resumed from a checkpoint at or before event_index, and there left the course
+// that its strategy takes from on_start in the process of every path.
+std::optional<CheckpointCause> explain_checkpoint(const SessionPair& sessions, std::uint64_t event_index,
+                                                  const Replayer& replay_session);
 
 }  // namespace lomond

@@ -23,7 +23,10 @@ constexpr int kMaxReplayAttempts = 8;
 
 struct ReplayRequest {
   std::string run_path;
-  std::string stream;
+  std::string path;
+  std::string strategy_name;
+  RecordDigest records;
+  std::string process_path;
   SymbolSelection session_symbols;
   StrategyConfig strategy;
   std::vector<Bytes> shared_inputs;  // Of `strategy`.
@@ -45,10 +48,14 @@ ProcessExit run_child(const ChildOptions& options, CallMonitor& monitor, const R
 
 }  // namespace
 
-CheckResult replay_in_child_process(const SessionScan& session, const SessionScan& strategy_owner) {
+CheckResult replay_in_child_process(const SessionScan& session, const SessionScan& strategy_owner,
+                                    const std::string& process_path) {
   const TemporaryDirectory directory;
   ReplayRequest request{session.run->get_location().path,
-                        session.get_stream(),
+                        session.path,
+                        session.strategy_name,
+                        session.records,
+                        process_path,
                         session.get_config().strategy.symbols,
                         apply_defaults_of_rules(strategy_owner.get_config().strategy, session.header->rules),
                         export_shared_inputs(list_shared_inputs(strategy_owner.get_config().strategy)),
@@ -68,6 +75,10 @@ CheckResult replay_in_child_process(const SessionScan& session, const SessionSca
   const ProcessExit child_exit = run_child(options, monitor, strategy_owner.run->get_contents());
   if (std::filesystem::exists(request.result_path))
     return decode_value<CheckResult>(to_bytes(read_file(request.result_path)));
+  if (child_exit.kind == ProcessExit::Kind::kOwnExit && child_exit.call != CallMonitor::kNoCall) {
+    return ReplayFailure{get_call_event_index(child_exit.call),
+                         fmt::format("{}, in {}", child_exit.reason, describe_call(child_exit.call))};
+  }
   const std::string text = read_file(log_path);
   return CheckAborted{
       fmt::format("{}, in {}: {}", child_exit.reason, describe_call(child_exit.call),
@@ -79,7 +90,7 @@ void serve_replay_request() {
   import_shared_inputs(request.shared_inputs);
   configure_strategy_process();
   const SharedMapping monitor(kFirstInheritedDescriptor, true);
-  const HeapFill heap_fill(*monitor.get_data<CallMonitor>(), "replay");
+  const HeapFill heap_fill(*monitor.get_data<CallMonitor>(), request.process_path);
   const auto run = std::filesystem::is_directory(request.run_path)
                        ? std::make_unique<RunReader>(RunArchive(request.run_path))
                        : open_bundle(request.run_path);
@@ -88,8 +99,9 @@ void serve_replay_request() {
       [&](const CheckResult& result) { replace_file(request.result_path, to_text(encode_value(result))); }};
   const auto run_slices = run->open_slices(request.session_symbols);
   MeteredSliceSource slices(*run_slices, *monitor.get_data<CallMonitor>());
-  run_replay_check(check, *run->get_store().open_source(request.stream, 0, ReadMode::kCommitted), slices,
-                   *monitor.get_data<CallMonitor>());
+  const SessionScan session{
+      .run = run.get(), .path = request.path, .strategy_name = request.strategy_name, .records = request.records};
+  run_replay_check(check, *session.open_records(0), slices, *monitor.get_data<CallMonitor>());
   _exit(0);  // No limit applies to a plugin's static destructors.
 }
 

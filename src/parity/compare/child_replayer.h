@@ -10,7 +10,8 @@ namespace lomond {
 inline constexpr const char* kReplayCheckCommand = "internal-replay";
 
 // A Replayer.
-CheckResult replay_in_child_process(const SessionScan& session, const SessionScan& strategy_owner);
+CheckResult replay_in_child_process(const SessionScan& session, const SessionScan& strategy_owner,
+                                    const std::string& process_path);
 
 void serve_replay_request();
 

@@ -28,8 +28,8 @@ SymbolSelection list_ordered_symbols(const SessionScan& session) {
 void add_audit_result(const SessionScan& session, Comparison& comparison) {
   SessionConfig config = session.get_config();
   config.strategy.symbols = list_ordered_symbols(session);
-  const CheckResult result = run_venue_audit({config, session.get_stream()}, session.run->get_store(),
-                                             *session.run->open_slices(config.strategy.symbols, true));
+  const CheckResult result =
+      run_venue_audit({config}, *session.open_records(0), *session.run->open_slices(config.strategy.symbols, true));
   if (const std::optional<Finding> finding = explain_check({session, 0, comparison.labels}, session, result)) {
     comparison.verdict = finding->verdict;
     comparison.explanation = finding->explanation;

@@ -7,6 +7,26 @@
 namespace lomond {
 namespace {
 
+// Returns a replay of one side's inputs in a process like that of the other side.
+std::optional<Reproduction> find_reproduction(const SessionPair& sessions, const Finding& finding) {
+  // A replay starts at on_start, so it cannot repeat a recovery.
+  if (sessions[0]->run != sessions[1]->run || finding.source != Finding::Source::kEvent) return std::nullopt;
+  const Sides<std::string>& labels = finding.difference.labels;
+  const auto is_stored = [&](std::size_t side) { return std::ranges::count(kPathNames, labels[side]) > 0; };
+  const std::size_t side = 1 - finding.difference.failed_side.value_or(is_stored(0) && labels[1] != "live" ? 1 : 0);
+  if (!is_stored(side)) return std::nullopt;
+  return Reproduction{labels[side], is_stored(1 - side) ? labels[1 - side] : "replay"};
+}
+
+void add_strategy_cause(const SessionPair& sessions, const Finding& finding, const Replayer& replay_session,
+                        Comparison& comparison) {
+  comparison.reproduction = find_reproduction(sessions, finding);
+  if (const auto cause = explain_checkpoint(sessions, finding.difference.event_index, replay_session)) {
+    comparison.explanation = cause->explanation;
+    if (comparison.reproduction) comparison.reproduction = {cause->session->path, "replay"};
+  }
+}
+
 Comparison evaluate_sessions(const SessionPair& sessions, const ReconciliationOptions& options) {
   const bool is_same_environment = sessions[0]->header && sessions[1]->header && have_same_environment(sessions);
   Evidence evidence;
@@ -29,16 +49,15 @@ Comparison evaluate_sessions(const SessionPair& sessions, const ReconciliationOp
     }
   }
   check_resumed_sessions(sessions, options, evidence);
+  comparison.warnings = evidence.get_warnings();
   comparison.has_read_error = evidence.has_read_error() || !sessions[0]->is_sealed || !sessions[1]->is_sealed;
 
   if (finding && !is_finding_void) {
     comparison.verdict = finding->verdict;
     comparison.explanation = finding->explanation;
     comparison.divergence = finding->difference;
-    if (finding->verdict == Verdict::kStrategy) {
-      comparison.explanation = explain_checkpoint(sessions, finding->difference.event_index, options.replay_session)
-                                   .value_or(finding->explanation);
-    }
+    if (finding->verdict == Verdict::kStrategy)
+      add_strategy_cause(sessions, *finding, options.replay_session, comparison);
   } else if (const std::string& incomplete_reason = evidence.get_incomplete_reason(); !incomplete_reason.empty()) {
     const std::uint64_t count = alignment.agreed_event_count;
     comparison.explanation =

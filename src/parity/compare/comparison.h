@@ -14,6 +14,12 @@ struct BookSnapshot {
   std::vector<PriceLevel> asks;
 };
 
+// The arguments with which `lomond replay` shows a `strategy` divergence within one run.
+struct Reproduction {
+  std::string path;
+  std::string process_path;
+};
+
 struct Comparison {
   Verdict verdict = Verdict::kIncomplete;
   std::string explanation;
@@ -26,6 +32,8 @@ struct Comparison {
   bool has_read_error = false;  // A part of the journal that the verdict or its context needs was unavailable.
 
   // The rest is context, and does not affect the verdict.
+  std::vector<std::string> warnings;
+  std::optional<Reproduction> reproduction;
   std::optional<BookSnapshot> book;
   std::optional<BookSnapshot> trading_book;  // For `environment`: at trading.split_time.
   std::vector<Annotation> annotations;

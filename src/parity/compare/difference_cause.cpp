@@ -7,6 +7,11 @@
 namespace lomond {
 namespace {
 
+bool is_replay_of_other_session(const SessionPair& sessions) {
+  const auto [first, second] = std::minmax(sessions[0]->path, sessions[1]->path);
+  return sessions[0]->run == sessions[1]->run && first == "live" && second == "replay";
+}
+
 std::optional<Finding> explain_difference(const SessionPair& sessions, const Alignment& alignment,
                                           bool is_same_environment) {
   const Difference& difference = *alignment.difference;
@@ -36,6 +41,8 @@ std::optional<Finding> explain_difference(const SessionPair& sessions, const Ali
   if (first.get_report() != nullptr) {
     std::optional<Finding> finding = explain_reports(sessions, *alignment.report_count, true);
     if (finding) finding->difference = difference;
+    // No venue takes part in a replay: it has read other records than the journal holds.
+    if (finding && is_replay_of_other_session(sessions)) finding->verdict = Verdict::kAdapter;
     return finding;
   }
   const bool is_same_feed = sessions[0]->run == sessions[1]->run && have_same_subscription(sessions);
@@ -46,25 +53,6 @@ std::optional<Finding> explain_difference(const SessionPair& sessions, const Ali
                              describe_event(first), format_time_of_day(first.time)),
                  difference,
                  {Rule::kNormalization, Rule::kDelay}};
-}
-
-// The stream holds the input at which a recovery halted, but not what the restarted worker made of it.
-Difference locate_halt(const SessionScan& session, std::size_t side, const Halt& halt, bool is_misdelivered) {
-  const Sides<std::string> labels =
-      arrange_sides(side, session.label, (is_misdelivered ? "the worker of " : "the restart of ") + session.label);
-  Difference difference{.labels = labels};
-  try {
-    const Mark start = find_mark_before(session, &QueuePosition::input_count, halt.event_index);
-    difference = locate_event({session, side, labels}, start, [&](const SessionEvent& event) {
-      return event.event_index == halt.event_index && event.get_output() == nullptr;
-    });
-  } catch (const Error&) {
-    // The halt is a divergence without its context too. The comparison of the events reports the damage.
-    difference.time = session.get_config().strategy.start_time;
-  }
-  if (!is_misdelivered) difference.events[1 - side] = difference.events[side];
-  difference.event_index = halt.event_index;
-  return difference;
 }
 
 }  // namespace
@@ -82,17 +70,6 @@ std::optional<Finding> explain_alignment(const SessionPair& sessions, const Alig
     if (finding) finding->difference.event_index = alignment.agreed_event_count;
   }
   return finding;
-}
-
-std::optional<Finding> explain_halt(const SessionPair& sessions, std::size_t side) {
-  const Halt* halt = sessions[side]->get_halt();
-  if (halt == nullptr) return std::nullopt;
-  const bool is_misdelivered = halt->cause == HaltCause::kFeedOrder || halt->cause == HaltCause::kMisdelivery;
-  if (!is_misdelivered && halt->cause != HaltCause::kNondeterminism) return std::nullopt;
-  return Finding{.verdict = is_misdelivered ? Verdict::kAdapter : Verdict::kStrategy,
-                 .explanation = sessions[side]->explain_incompleteness(),
-                 .difference = locate_halt(*sessions[side], side, *halt, is_misdelivered),
-                 .source = Finding::Source::kHalt};
 }
 
 std::optional<Finding> explain_results(const SessionPair& sessions, std::size_t side, const Sides<Money>& profits) {
@@ -113,11 +90,17 @@ std::optional<Finding> explain_results(const SessionPair& sessions, std::size_t 
 }
 
 Finding explain_outputs(const SessionPair& sessions, Difference difference) {
-  const std::string keys = list_strategy_changes(sessions);
+  return explain_strategy(sessions, std::move(difference), "Equal inputs produced different outputs");
+}
+
+Finding explain_strategy(const SessionPair& sessions, Difference difference, std::string observation) {
+  if (const std::string keys = list_strategy_changes(sessions); !keys.empty()) {
+    observation += fmt::format(". These settings differ: {}.", keys);
+  } else {
+    observation += " with the same build and parameters, so the strategy is nondeterministic.";
+  }
   return {Verdict::kStrategy,
-          keys.empty() ? "Equal inputs produced different outputs with the same build and parameters, so the strategy "
-                         "is nondeterministic."
-                       : fmt::format("Equal inputs produced different outputs. These settings differ: {}.", keys),
+          std::move(observation),
           std::move(difference),
           {Rule::kMatching, Rule::kNormalization, Rule::kValuation}};
 }

@@ -22,14 +22,14 @@ struct Finding {
 // that delays or a clock offset could explain proves nothing.
 std::optional<Finding> explain_alignment(const SessionPair& sessions, const Alignment& alignment,
                                          bool is_same_environment);
-// Returns the divergence that the halt of sessions[side] proves, if any.
-std::optional<Finding> explain_halt(const SessionPair& sessions, std::size_t side);
 // `profits` are what the two strategies make of the events of sessions[side], which has finished. Returns a divergence
 // if they or the positions differ.
 std::optional<Finding> explain_results(const SessionPair& sessions, std::size_t side, const Sides<Money>& profits);
 
 // These take a difference of the named kind. `sessions` supplies the two sides' settings.
 Finding explain_outputs(const SessionPair& sessions, Difference difference);
+// `observation` is a sentence without its full stop.
+Finding explain_strategy(const SessionPair& sessions, Difference difference, std::string observation);
 Finding explain_feeds(const SessionPair& sessions, Difference difference);
 Finding explain_misdelivery(Difference difference, std::size_t side);
 

@@ -1,5 +1,7 @@
 #include "parity/compare/evidence.h"
 
+#include "parity/compare/halt_cause.h"
+
 namespace lomond {
 namespace {
 
@@ -50,6 +52,7 @@ Alignment Evidence::check_pair(const SessionPair& sessions, bool is_same_environ
   }
   for (const std::size_t side : {0, 1}) {
     add_finding(explain_halt(sessions, side));
+    add_pair_finding(sessions, explain_one_sided_failure(sessions, side, alignment));
     if (!sessions[side]->is_complete()) add_incomplete_reason(sessions[side]->explain_incompleteness());
   }
   add_read_error(alignment.read_error);

@@ -18,17 +18,21 @@ class Evidence {
   // Adds a reason for `incomplete` for a difference that a change of lomond could have produced. `changed_rules` may be
   // empty.
   void add_undecided_difference(const Difference& difference, const std::string& changed_rules);
+  // Adds a sentence on a fault that did not affect the verdict.
+  void add_warning(std::string warning) { warnings_.push_back(std::move(warning)); }
   // Compares two streams. Unless they are identical or need reconciliation, adds a finding or a reason for
   // `incomplete`. Both verdicts that pass a run rest on this.
   Alignment check_pair(const SessionPair& sessions, bool is_same_environment);
 
   const std::optional<Finding>& get_finding() const { return finding_; }
   const std::string& get_incomplete_reason() const { return incomplete_reason_; }
+  const std::vector<std::string>& get_warnings() const { return warnings_; }
   bool has_read_error() const { return has_read_error_; }
 
  private:
   std::optional<Finding> finding_;
   std::string incomplete_reason_;
+  std::vector<std::string> warnings_;
   bool has_read_error_ = false;
 };
 

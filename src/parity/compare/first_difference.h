@@ -14,6 +14,7 @@ struct Difference {
   Sides<std::string> labels;
   Sides<std::optional<SessionEvent>> events;   // Empty for a session that has no such event.
   std::vector<SessionEvent> preceding_events;  // Equal in both sessions.
+  std::optional<std::size_t> failed_side;      // The one that threw or crashed at this input, which both sides have.
 };
 
 struct Alignment {

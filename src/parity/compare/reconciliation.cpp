@@ -25,6 +25,24 @@ bool have_same_slices(const SessionPair& sessions) {
          (left->run == right->run || left->run->get_feed_digest() == right->run->get_feed_digest());
 }
 
+std::optional<StoredCheck> read_stored_check(const SessionScan& session, CheckKind kind) {
+  const std::string path = fmt::format("{}-{}", kind == CheckKind::kReplay ? "replay" : "audit", session.path);
+  return read_check_result(session.run->get_store(), get_session_stream(path, session.strategy_name));
+}
+
+// A check reads from a relay's memory, and the scan of a running session can precede its end.
+bool covers_session(const StoredCheck& check, const SessionScan& session) {
+  if (!check.read_records) return session.end.has_value();
+  if (check.read_records == session.records) return true;
+  if (std::holds_alternative<CheckPassed>(check.result)) return false;
+  // A failed check stops early.
+  RecordDigest prefix;
+  const auto source = session.open_records(0);
+  while (prefix.record_count < std::min(check.read_records->record_count, session.records.record_count))
+    prefix.add_record(*source->read_record());
+  return check.read_records == prefix;
+}
+
 // Checks one session of a pair, with its own settings and with those of the other.
 class SessionChecker {
  public:
@@ -52,11 +70,9 @@ class SessionChecker {
 
   void run_checks(CheckKind kind) {
     const bool is_same_settings = have_same_settings(kind);
-    // What another build of lomond stored says nothing about a third build, or about this one with other settings.
-    const bool is_stored_check_sufficient =
-        session_.run->is_from_this_build() || (have_same_program(sessions_) && is_same_settings);
     Money own_profit = session_.get_profit().value_or(0);
-    if (!add_stored_check(kind) || !is_stored_check_sufficient) {
+    const bool has_stored_check = add_stored_check(kind);
+    if (!has_stored_check || !is_stored_check_sufficient(kind)) {
       const CheckResult result = run_check(kind, session_);
       const auto* passed = std::get_if<CheckPassed>(&result);
       if (passed != nullptr && kind == CheckKind::kReplay) own_profit = passed->profit;
@@ -65,6 +81,8 @@ class SessionChecker {
       std::optional<Finding> finding = explain_result(kind, stands_for_other ? other_ : session_, result);
       if (finding && add_incomplete_reason_if_undecided(*finding)) return;
       if (std::holds_alternative<CheckAborted>(result) && !session_.run->is_from_this_build()) return;
+      if (finding && has_stored_check && finding->verdict == Verdict::kStrategy && have_same_program(sessions_))
+        finding->explanation += " The replay ran now, so a file that has changed since the run can be the cause.";
       evidence_.add_finding(std::move(finding));
       check_valuation(own_profit);
     }
@@ -84,13 +102,28 @@ class SessionChecker {
     return list_venue_changes(sessions_).empty() && have_same_slices(sessions_);
   }
 
-  // Adds the result of the check with the session's own settings and returns true, if its run has one.
+  bool is_stored_check_sufficient(CheckKind kind) const {
+    // Equal settings make two runs' strategies equal only if they read no file, which a replay in each run cannot show.
+    const bool may_read_files = session_.get_config().strategy.kind != StrategyKind::kBundled;
+    if (kind == CheckKind::kReplay && may_read_files && session_.run != other_.run && have_same_settings(kind))
+      return false;
+    // What another build of lomond stored says nothing about a third build, or about this one with other settings.
+    return session_.run->is_from_this_build() || (have_same_program(sessions_) && have_same_settings(kind));
+  }
+
+  // Adds the result of the check with the session's own settings and returns true, if its run has one that read exactly
+  // the scanned records.
   bool add_stored_check(CheckKind kind) {
-    const std::string path = fmt::format("{}-{}", kind == CheckKind::kReplay ? "replay" : "audit", session_.path);
-    if (const auto result =
-            read_check_result(session_.run->get_store(), get_session_stream(path, session_.strategy_name))) {
-      evidence_.add_finding(explain_result(kind, session_, *result));
-      return true;
+    if (const std::optional<StoredCheck> check = read_stored_check(session_, kind)) {
+      const bool is_valid = covers_session(*check, session_);
+      if (is_valid) {
+        evidence_.add_finding(explain_result(kind, session_, check->result));
+      } else if (session_.end) {
+        evidence_.add_warning(
+            fmt::format("During the run, {} read other records than the journal holds, so it was repeated.",
+                        describe_check(kind, session_)));
+      }
+      return is_valid;
     }
     if (session_.path == "sim") return check_repetition(kRecheckPath);
     return session_.path == "live" &&
@@ -113,14 +146,13 @@ class SessionChecker {
   }
 
   CheckResult run_check(CheckKind kind, const SessionScan& owner) const {
-    if (kind == CheckKind::kReplay) return options_.replay_session(session_, owner);
+    if (kind == CheckKind::kReplay) return options_.replay_session(session_, owner, "replay");
     SessionConfig config = session_.get_config();
     config.limits = owner.get_config().limits;
     config.strategy.starting_positions = owner.get_config().strategy.starting_positions;
     // A bundle has only the symbols of its own strategy.
     const RunReader& feed = have_same_subscription(sessions_) ? *owner.run : *session_.run;
-    return run_venue_audit({config, session_.get_stream()}, session_.run->get_store(),
-                           *feed.open_slices(config.strategy.symbols, true));
+    return run_venue_audit({config}, *session_.open_records(0), *feed.open_slices(config.strategy.symbols, true));
   }
 
   std::string describe_check(CheckKind kind, const SessionScan& owner) const {
@@ -171,6 +203,12 @@ class SessionChecker {
 };
 
 }  // namespace
+
+bool is_reproduced_in_run(const SessionScan& session) {
+  if (are_identical(session, scan_session(*session.run, "replay", session.strategy_name))) return true;
+  const std::optional<StoredCheck> check = read_stored_check(session, CheckKind::kReplay);
+  return check && std::holds_alternative<CheckPassed>(check->result) && covers_session(*check, session);
+}
 
 Sides<std::optional<RecordedDelays>> reconcile_sessions(const SessionPair& sessions,
                                                         const ReconciliationOptions& options, Evidence& evidence) {

@@ -28,6 +28,12 @@ std::unique_ptr<Strategy> load_build(const SessionScan& session, const Path& bui
                        session.run->get_location().builds_directory);
 }
 
+// A strategy that reads uninitialized memory may reach an event or repeat a halt only in a process of its own path.
+std::string select_process_path(const SessionScan& session, const ReplayOptions& options) {
+  if (!options.process_path.empty()) return options.process_path;
+  return options.stop_index || session.get_halt() != nullptr ? session.path : "replay";
+}
+
 class InteractiveReplay {
  public:
   InteractiveReplay(const SessionScan& session, const ReplayOptions& options)
@@ -37,8 +43,7 @@ class InteractiveReplay {
         source_(session.open_records()),
         slices_(session.run->open_slices(session.get_config().strategy.symbols)),
         recorded_(*session.header, *source_, *slices_),
-        // A halt may recur only with the fill byte of its own path.
-        heap_fill_(monitor_, session.get_halt() != nullptr ? session.path : "replay"),
+        heap_fill_(monitor_, select_process_path(session, options)),
         runner_(*session.header, load_build(session, options.build_path), monitor_) {}
 
   ReplayResult replay_session() {

@@ -9,7 +9,8 @@ struct ReplayOptions {
   Path build_path;  // A shared library or Python file; empty for the archived build.
   // Stops before this event. Under a debugger, raises SIGTRAP there instead and then continues.
   std::optional<std::uint64_t> stop_index;
-  bool uses_pdb = false;  // At stop_index, a Python strategy's next callback starts in pdb.
+  bool uses_pdb = false;     // At stop_index, a Python strategy's next callback starts in pdb.
+  std::string process_path;  // The path whose heap fill and system time the strategy gets; empty for the default.
 };
 
 struct ReplayResult {

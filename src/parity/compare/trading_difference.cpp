@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "parity/source/event_reader.h"
 #include "parity/source/trading_reader.h"
 
 namespace lomond {
@@ -82,9 +83,10 @@ std::optional<UnequalPair> find_differing_fill_by_order(const SessionPair& sessi
 }
 
 std::optional<SessionEvent> find_fill_after_cancel(const SessionScan& session) {
-  TradingReader reader(session);
+  // A TradingReader cannot tell whether a cancel preceded a fill that has the same time.
+  EventReader reader(session);
   boost::unordered_flat_set<ClientOrderId> canceled_ids;
-  while (const SessionEvent* event = reader.read_event()) {
+  while (const SessionEvent* event = reader.read_event([](const Input&) { return true; })) {
     if (event->is_fill() && canceled_ids.contains(event->get_report()->client_order_id)) return *event;
     const OrderOutput* order = event->get_order();
     if (order == nullptr) continue;

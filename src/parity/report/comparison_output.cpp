@@ -56,6 +56,13 @@ void write_divergence(JsonWriter& json, const Comparison& comparison) {
   json.write_value("timestamp", divergence.time);
   json.write_array("labels", divergence.labels, [&](const std::string& label) { json.write_value({}, label); });
   write_event_pair(json, divergence.events);
+  if (divergence.failed_side) json.write_value("failed_side", kSideKeys[*divergence.failed_side]);
+  if (comparison.reproduction) {
+    json.write_object("reproduction", [&] {
+      json.write_value("path", comparison.reproduction->path);
+      json.write_value("as", comparison.reproduction->process_path);
+    });
+  }
   json.write_objects("preceding_events", divergence.preceding_events,
                      [&](const SessionEvent& event) { write_event_members(json, event); });
   if (comparison.book) json.write_object("book", [&] { write_book(json, *comparison.book); });
@@ -247,6 +254,8 @@ void write_comparison_members(JsonWriter& json, const Comparison& comparison) {
     });
   }
   write_trading_members(json, comparison.trading);
+  if (!comparison.warnings.empty())
+    json.write_array("warnings", comparison.warnings, [&](const std::string& text) { json.write_value({}, text); });
   write_sides(json, "halts", comparison.halts, write_halt_members);
   write_sides(json, "recorded_delays", comparison.delays, write_delays);
   if (!comparison.context_error.empty()) json.write_value("context_error", comparison.context_error);
@@ -262,6 +271,7 @@ std::string format_comparison(std::string_view strategy_name, const Comparison& 
     text += fmt::format(", from event {}", comparison.divergence->event_index);
   }
   text += fmt::format("\n  {}\n", comparison.explanation);
+  for (const std::string& warning : comparison.warnings) text += fmt::format("  Warning: {}\n", warning);
   const TradingDifference& trading = comparison.trading;
   if (!trading.race.empty()) text += fmt::format("  {}\n", trading.race);
   if (const auto& position = trading.position) {

@@ -11,6 +11,36 @@ namespace {
 
 constexpr std::size_t kBufferedFillCount = 8192;
 
+class ScannedRecordSource final : public RecordSource {
+ public:
+  ScannedRecordSource(const SessionScan& scan, std::uint64_t first_index)
+      : source_(scan.run->get_store().open_source(scan.get_stream(), first_index, ReadMode::kCommitted)),
+        next_index_(first_index),
+        end_index_(scan.records.record_count),
+        damage_(scan.end ? "" : scan.damage),
+        is_sealed_(scan.is_sealed) {}
+
+  std::optional<ByteSpan> read_record() override {
+    if (next_index_ >= end_index_) {
+      if (!damage_.empty()) throw Error("{}", damage_);
+      return std::nullopt;
+    }
+    const std::optional<ByteSpan> record = source_->read_record();
+    if (!record) throw Error("record {} of {} is no longer readable", next_index_, end_index_);
+    ++next_index_;
+    return record;
+  }
+
+  bool is_sealed() const override { return is_sealed_; }
+
+ private:
+  std::unique_ptr<RecordSource> source_;
+  std::uint64_t next_index_;
+  const std::uint64_t end_index_;
+  const std::string damage_;
+  const bool is_sealed_;
+};
+
 // Belongs to one thread at a time.
 class SessionScanner {
  public:
@@ -52,8 +82,10 @@ class SessionScanner {
   bool read_header() {
     store_ = scan_.run->lease_store();
     source_ = store_->open_source(scan_.get_stream(), 0, ReadMode::kCommitted);
-    scan_.header = read_session_header(*source_);
-    if (!scan_.header) return false;
+    const auto record = source_->read_record();
+    if (!record) return false;
+    scan_.records.add_record(*record);
+    scan_.header = decode_session_header(*record);
     scan_.coverage = get_session_coverage(*scan_.header);
     fills_.emplace(scan_.get_config().strategy, scan_.fills);
     for (const StartingPosition& start : scan_.get_config().strategy.starting_positions) {
@@ -74,6 +106,7 @@ class SessionScanner {
   }
 
   void scan_record(ByteSpan record) {
+    scan_.records.add_record(record);
     for (Decoder decoder(record); !decoder.is_at_end();) {
       if (scan_.end) throw Error("an entry follows the end of the session");
       const ByteSpan remainder = decoder.get_remainder();
@@ -199,7 +232,7 @@ std::string SessionScan::explain_incompleteness() const {
 }
 
 std::unique_ptr<RecordSource> SessionScan::open_records(std::uint64_t first_index) const {
-  return run->get_store().open_source(get_stream(), first_index, ReadMode::kCommitted);
+  return std::make_unique<ScannedRecordSource>(*this, first_index);
 }
 
 SessionScan scan_session(const RunReader& run, const std::string& path, const std::string& strategy_name,

@@ -1,6 +1,7 @@
 // One pass over a session stream without the feed. Its result decides whether two sessions are identical.
 #pragma once
 
+#include "adapters/checks/record_digest.h"
 #include "parity/source/exposure.h"
 #include "parity/source/fill_series.h"
 #include "parity/source/run_reader.h"
@@ -23,6 +24,7 @@ struct SessionScan {
   std::string strategy_name;
   std::string label;  // Names the session in explanations.
 
+  RecordDigest records;  // Those that the scan read.
   std::optional<SessionHeader> header;
   SessionCoverage coverage;
   std::vector<ScannedMark> marks;  // Includes that of the SessionEnd, unless it is a halt.
@@ -51,7 +53,8 @@ struct SessionScan {
   }
   // Returns one sentence that says why the session is not complete.
   std::string explain_incompleteness() const;
-  // The result belongs to the calling thread. Record 0 is the header.
+  // The result belongs to the calling thread, and ends where the scan did, even if the stream has grown since then.
+  // Record 0 is the header.
   std::unique_ptr<RecordSource> open_records(std::uint64_t first_index = 1) const;
 };
 

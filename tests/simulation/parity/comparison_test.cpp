@@ -100,6 +100,77 @@ TEST_F(ComparisonTest, UsesStoredChecksInBothDirections) {
   EXPECT_EQ(compare_paths("replay", "sim", kFailingReplayer).verdict, Verdict::kEnvironment);
 }
 
+TEST_F(ComparisonTest, RepeatsAStoredCheckThatReadOtherRecords) {
+  constexpr Plant kPlant{Defect::kFillPrice, 100};
+  for (const auto& [stored_plant, followed_plant] : {std::pair(kPlant, Plant()), std::pair(Plant(), kPlant)}) {
+    TestRun run(get_tape());
+    run.run_path("sim", kConfig);
+    run.run_path("live", make_noisy_config(), stored_plant);
+    run.run_path("followed", make_noisy_config(), followed_plant);
+    run.store_audit("followed", "audit-live");
+    const SessionScan sim = run.scan_path("sim");
+    const SessionScan live = run.scan_path("live");
+    const Comparison comparison = compare_sessions({&sim, &live}, {make_replayer()});
+    EXPECT_EQ(comparison.verdict, stored_plant.defect == Defect::kNone ? Verdict::kEnvironment : Verdict::kVenue);
+    EXPECT_CONTAINS(comparison.warnings.at(0), "an audit of live read other records");
+  }
+}
+
+TEST_F(ComparisonTest, IgnoresRecordsAndChecksThatFollowTheScan) {
+  for (const ClockMode clock : {ClockMode::kVirtual, ClockMode::kWall}) {
+    for (SessionConfig config : {kConfig, make_noisy_config()}) {
+      config.clock = clock;
+      TestRun finished_run(get_tape());
+      finished_run.run_path("sim", kConfig);
+      finished_run.run_path("live", config);
+      finished_run.run_replay(config);
+      finished_run.store_audit("live", "audit-live");
+      const std::uint64_t record_count = finished_run.scan_path("live").records.record_count;
+      for (std::uint64_t end_index = 1; end_index < record_count; end_index += record_count / 6 | 1) {
+        TestRun run(get_tape());
+        run.copy_records(finished_run, "sim");
+        run.copy_records(finished_run, "live", end_index);
+        const SessionScan sim = run.scan_path("sim");
+        const SessionScan live = run.scan_path("live");
+        for (const char* path : {"live", "replay", "audit-live"})
+          run.copy_records(finished_run, path, end_index % 2 == 0 ? UINT64_MAX : end_index + 20);
+        const Comparison comparison = compare_sessions({&sim, &live}, {make_replayer()});
+        EXPECT_EQ(comparison.verdict, Verdict::kIncomplete) << comparison.explanation;
+        EXPECT_LE(comparison.agreed_event_count, live.input_count);
+        EXPECT_TRUE(comparison.warnings.empty());
+      }
+    }
+  }
+}
+
+TEST_F(ComparisonTest, ReplaysTwoRunsAgainAlthoughEachStoredAReplay) {
+  constexpr Plant kOutsideState{Defect::kLastOrderShare, 10};
+  Sides<SessionConfig> configs{kConfig, make_noisy_config()};
+  for (SessionConfig& config : configs) config.strategy.kind = StrategyKind::kLibrary;
+  TestRun other_run(get_tape());
+  run_.run_path("live", configs[0], kOutsideState);
+  run_.run_replay(configs[0], kOutsideState);
+  other_run.run_path("live", configs[1]);
+  other_run.run_replay(configs[1]);
+  EXPECT_EQ(compare_runs(run_, other_run).verdict, Verdict::kStrategy);
+}
+
+TEST_F(ComparisonTest, ExceptionOnOnlyOneSideOfEqualInputsIsADivergence) {
+  constexpr Plant kPlant{Defect::kException, 40};
+  const std::uint64_t event_index = run_.run_path("failed", kConfig, kPlant).end.halt.value().event_index;
+  run_.run_path("sim", make_noisy_config());
+  run_.run_path("live", kConfig);
+  EXPECT_EQ(compare_paths("sim", "live", make_replayer(kPlant)).verdict, Verdict::kStrategy);
+  EXPECT_EQ(compare_paths("sim", "failed").verdict, Verdict::kIncomplete);
+  run_.run_replay(kConfig, kPlant);
+  for (const auto& [left, right] : {std::pair("live", "replay"), {"failed", "live"}, {"sim", "live"}}) {
+    const Comparison comparison = compare_paths(left, right);
+    EXPECT_EQ(comparison.verdict, Verdict::kStrategy);
+    EXPECT_EQ(comparison.divergence.value().event_index, event_index);
+    EXPECT_CONTAINS(comparison.explanation, "planted exception");
+  }
+}
+
 TEST_F(ComparisonTest, AuditResumesFromEachCheckpointWithTheSameResult) {
   for (const ClockMode clock : {ClockMode::kVirtual, ClockMode::kWall}) {
     for (const Defect defect : {Defect::kNone, Defect::kFillPrice}) {

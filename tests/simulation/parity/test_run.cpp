@@ -293,14 +293,17 @@ void TestRun::run_replay(const SessionConfig& config, Plant plant) {
 
 void TestRun::store_replay_check(const std::string& path) {
   const SessionScan session = scan_path(path);
-  CheckWriter(sessions_, "replay-" + session.get_stream()).write_result(make_replayer()(session, session));
+  CheckWriter writer(sessions_, "replay-" + session.get_stream());
+  writer.open_session(session.get_stream(), ReadMode::kCommitted)->verify_remaining_records();
+  writer.write_result(make_replayer()(session, session, "replay"));
 }
 
 CheckResult TestRun::store_audit(const std::string& path, const std::string& audit_path) {
   const SessionScan session = scan_path(path);
   CheckWriter writer(sessions_, get_session_stream(audit_path, kStrategyName));
-  CheckResult result = run_venue_audit({session.get_config(), session.get_stream(), ReadMode::kCommitted, &writer},
-                                       sessions_, *reader_->open_slices(session.get_config().strategy.symbols, true));
+  CheckResult result =
+      run_venue_audit({session.get_config(), &writer}, *writer.open_session(session.get_stream(), ReadMode::kCommitted),
+                      *reader_->open_slices(session.get_config().strategy.symbols, true));
   writer.write_result(result);
   return result;
 }
@@ -328,6 +331,18 @@ void TestRun::copy_unfinished_stream(const std::string& original_path, const std
   }
 }
 
+void TestRun::copy_records(const TestRun& original, const std::string& path, std::uint64_t end_index) {
+  const std::string stream = get_session_stream(path, kStrategyName);
+  const auto sink = sessions_.open_sink(stream, StreamClass::kDependent);
+  const auto source = original.reader_->get_store().open_source(stream, sink->get_record_count(), ReadMode::kCommitted);
+  while (sink->get_record_count() < end_index) {
+    const auto record = source->read_record();
+    if (!record) return sink->seal_stream();
+    sink->append_record(*record);
+  }
+  sink->wait_for_commit();
+}
+
 std::vector<std::string> TestRun::export_rows(const std::string& path, ExportStream stream) const {
   const FileDescriptor file = create_memory_file(0);
   export_stream(*reader_, {path, kStrategyName, stream, ExportFormat::kCsv}, file.get());
@@ -340,7 +355,7 @@ std::vector<std::string> TestRun::export_rows(const std::string& path, ExportStr
 }
 
 Replayer make_replayer(Plant plant, Plant changed_plant) {
-  return [=](const SessionScan& session, const SessionScan& strategy_owner) {
+  return [=](const SessionScan& session, const SessionScan& strategy_owner, const std::string&) {
     const StrategyConfig& strategy = strategy_owner.get_config().strategy;
     const auto create_strategy = [&] {
       return std::make_unique<DefectiveStrategy>(strategy, strategy.build == kChangedBuild ? changed_plant : plant,

@@ -92,6 +92,8 @@ class TestRun {
   // max_record_count.
   void copy_unfinished_stream(const std::string& original_path, const std::string& path,
                               std::uint64_t max_record_count = UINT64_MAX);
+  // Extends the stream of `path` with the records of `original` before end_index, and seals it after the last.
+  void copy_records(const TestRun& original, const std::string& path, std::uint64_t end_index = UINT64_MAX);
   // Returns the CSV rows without the header.
   std::vector<std::string> export_rows(const std::string& path, ExportStream stream) const;
 
