@@ -13,8 +13,9 @@ namespace {
 
 // The copy replaces the replicas for every reader, so it must not be damaged or that of a replica which fell behind.
 std::optional<std::string> find_journal_defect(RunArchive archive, const Path& journal_directory) {
-  if (const auto errors = verify_journal(journal_directory).errors; !errors.empty()) return errors.front();
-  archive.set_store_opener([&] { return open_journal_directory(journal_directory); });
+  const JournalIdentity identity = archive.get_record().get_journal_identity();
+  if (const auto errors = verify_journal(journal_directory, identity).errors; !errors.empty()) return errors.front();
+  archive.set_store_opener([&] { return open_journal_directory(journal_directory, identity); });
   const RunReader run(archive);
   const auto store = run.lease_store();
   for (const std::string& path : run.get_contents().paths) {
@@ -34,6 +35,7 @@ void collect_journal(const RunArchive& archive) {
   const Path partial_directory = archive.get_directory() / "journal.partial";
   std::filesystem::remove_all(partial_directory);
   try {
+    claim_local_journal(partial_directory, archive.get_record().get_journal_identity());
     RemoteJournal(archive).copy_streams(partial_directory);
     if (const auto defect = find_journal_defect(archive, partial_directory)) {
       throw Error(

@@ -6,11 +6,16 @@
 namespace lomond {
 namespace {
 
+// The streams of a verdict are sealed, so the third replica adds nothing unless another has lost its disk. The verdict
+// is then postponed.
+constexpr Duration kThirdReplicaTimeout = 500 * kMillisecond;
+
 struct VerdictRequest {
   RunContents contents;
   StrategySpec strategy;
   std::optional<std::vector<StrategyOutcome>> previous;  // With --previous: that run's outcome, if it has one.
   SecretKey key{};
+  DirectoryTimeouts timeouts;
   std::vector<DirectoryServerStatus> servers;
 };
 
@@ -22,7 +27,8 @@ StrategyResult RemoteEvaluator::evaluate_on_machine(const std::string& machine_n
   const RunRecord& record = archive_.get_record();
   VerdictRequest request{.contents = contents,
                          .strategy = record.spec.strategies[strategy_index],
-                         .key = derive_run_key(cluster_.secret, record.run_id)};
+                         .key = derive_run_key(cluster_.secret, record.run_id),
+                         .timeouts = {record.spec.cluster.failure_timeout, kThirdReplicaTimeout}};
   if (previous_ != nullptr) {
     request.previous.emplace();
     const auto entry = previous_->strategies.find(request.strategy.sim.strategy.name);
@@ -48,7 +54,7 @@ void run_verdict_task() {
     const auto get_status = [&](std::size_t replica_number) { return request.servers[replica_number]; };
     const RunReader run(request.contents, {run_directory, run_directory / "builds", true}, [&] {
       return std::make_unique<RemoteDirectoryStore>(request.servers.size() / journal::kReplicaCount, request.key,
-                                                    get_status);
+                                                    get_status, request.timeouts);
     });
     StoredOutcome previous;
     for (const StrategyOutcome& outcome : request.previous.value_or(std::vector<StrategyOutcome>()))

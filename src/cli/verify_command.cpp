@@ -1,5 +1,6 @@
 #include "base/allocator.h"
 #include "cli/run_argument.h"
+#include "cluster/control/remote_journal.h"
 #include "journal/directory_store.h"
 #include "parity/report/comparison_output.h"
 #include "parity/verify/verification.h"
@@ -11,12 +12,17 @@ using enum VerificationMessage::Severity;
 
 std::vector<VerificationMessage> verify_replicas(const RunLocation& location) {
   if (!std::filesystem::is_directory(location.path)) return {};
-  if (location.is_journal_remote)
-    return {{kNote, "The journal is on other machines, so its replicas were not compared."}};
-  const Path directory = RunArchive(location.path).get_journal_directory();
-  if (!std::filesystem::is_directory(directory))
+  const RunArchive archive(location.path);
+  const Path directory = archive.get_journal_directory();
+  JournalVerification journal;
+  if (location.is_journal_remote) {
+    const RemoteJournal remote_journal(archive);
+    journal = verify_remote_journal([&] { return remote_journal.open_store(); });
+  } else if (std::filesystem::is_directory(directory)) {
+    journal = verify_journal(directory, archive.get_record().get_journal_identity());
+  } else {
     return {{kViolation, fmt::format("{} is missing.", directory.string())}};
-  const JournalVerification journal = verify_journal(directory);
+  }
   fmt::print("Checked {} records of {} streams on {} replicas.\n", journal.record_count, journal.stream_count,
              journal.replica_count);
   std::vector<VerificationMessage> messages;

@@ -83,6 +83,7 @@ class BacktestJob {
 void write_feed(const RunArchive& archive, bool validate_orders) {
   const RunSpec& spec = archive.get_spec();
   std::filesystem::remove_all(archive.get_journal_directory());
+  claim_local_journal(archive.get_journal_directory(), archive.get_record().get_journal_identity());
   const bool is_small = std::filesystem::file_size(spec.tape_path) <= kMaxUncompressedTapeSize;
   run_sequencer(*create_local_journal(archive.get_journal_directory()),
                 {.tape_path = spec.tape_path,

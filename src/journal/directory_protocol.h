@@ -3,8 +3,7 @@
 
 #include <variant>
 
-#include "journal/record_batch.h"
-#include "journal/stream_state.h"
+#include "journal/journal_directory.h"
 
 namespace lomond::journal {
 
@@ -31,10 +30,17 @@ struct CopyCheckRequest {
   StreamState proven_state;
 };
 
-struct CopyCheckReply {};
+// The verified prefix of the copy. It can be longer than the requested one.
+struct CopyCheckReply {
+  std::uint64_t record_count = 0;
+  std::uint64_t digest = 0;
+};
+
+// Answered by a FileCheck, also if the directory is unreadable.
+struct FileCheckRequest {};
 
 struct StreamNamesRequest {
-  std::string excluded_prefix;
+  std::optional<std::string> excluded_prefix;
 };
 
 struct StreamNamesReply {
@@ -45,7 +51,9 @@ struct FailureReply {
   std::string reason;
 };
 
-using DirectoryRequest = std::variant<CopyStateRequest, CopyRecordsRequest, CopyCheckRequest, StreamNamesRequest>;
-using DirectoryReply = std::variant<FailureReply, CopyStateReply, RecordBatch, CopyCheckReply, StreamNamesReply>;
+using DirectoryRequest =
+    std::variant<CopyStateRequest, CopyRecordsRequest, CopyCheckRequest, StreamNamesRequest, FileCheckRequest>;
+using DirectoryReply =
+    std::variant<FailureReply, CopyStateReply, RecordBatch, CopyCheckReply, StreamNamesReply, FileCheck>;
 
 }  // namespace lomond::journal

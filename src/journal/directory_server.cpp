@@ -5,8 +5,8 @@ namespace lomond {
 using namespace journal;
 
 DirectoryServer::DirectoryServer(EventLoop& loop, FileDescriptor listening_socket, const SecretKey& key,
-                                 const Path& replica_directory)
-    : replica_{replica_directory, DiskScanner(PayloadCheck::kAfterManifest)},
+                                 const Path& replica_directory, const ReplicaIdentity& identity)
+    : replica_{replica_directory, DiskScanner(PayloadCheck::kAfterManifest), identity},
       server_(loop, std::move(listening_socket), key, std::bind_front(&DirectoryServer::handle_frame, this)) {}
 
 void DirectoryServer::handle_frame(ChannelServer::ChannelId channel_id, ByteSpan frame) {
@@ -29,12 +29,14 @@ DirectoryReply DirectoryServer::answer_request(const DirectoryRequest& request) 
   if (const auto* listing = std::get_if<StreamNamesRequest>(&request)) {
     scan_replica();
     StreamNamesReply reply{replica_.scanner.list_streams()};
-    std::erase_if(reply.names, [&](const std::string& name) { return name.starts_with(listing->excluded_prefix); });
+    if (const auto& prefix = listing->excluded_prefix)
+      std::erase_if(reply.names, [&](const std::string& name) { return name.starts_with(*prefix); });
     return reply;
   }
-  if (const auto* check = std::get_if<CopyCheckRequest>(&request)) {
-    check_copy(*check);
-    return CopyCheckReply{};
+  if (const auto* check = std::get_if<CopyCheckRequest>(&request)) return check_copy(*check);
+  if (std::holds_alternative<FileCheckRequest>(request)) {
+    replica_.scan_files();
+    return replica_.check_files();
   }
   return read_records(std::get<CopyRecordsRequest>(request));
 }
@@ -53,17 +55,18 @@ RecordBatch DirectoryServer::read_records(const CopyRecordsRequest& request) {
   }
 }
 
-void DirectoryServer::check_copy(const CopyCheckRequest& request) {
+CopyCheckReply DirectoryServer::check_copy(const CopyCheckRequest& request) {
   constexpr std::size_t kCheckedBatchSize = 1 << 20;
-  CheckedPrefix& prefix = checked_prefixes_[request.stream];
+  CopyCheckReply& prefix = checked_prefixes_[request.stream];
   while (prefix.record_count < request.proven_state.get_committed_record_count()) {
     const RecordBatch batch =
         read_records({request.stream, request.proven_state, prefix.record_count, kCheckedBatchSize});
     verify_batch(batch);
-    if (batch.first_index != prefix.record_count || prefix.digest.value_or(batch.first_digest) != batch.first_digest)
+    if (batch.first_index != prefix.record_count || prefix.digest != batch.first_digest)
       throw Error("stream {}: record {} breaks the hash chain", request.stream, prefix.record_count);
     prefix = {batch.end_index, batch.end_digest};
   }
+  return prefix;
 }
 
 StreamLog& DirectoryServer::reload_log(const std::string& stream) {

@@ -10,27 +10,22 @@ namespace lomond {
 
 class DirectoryServer {
  public:
-  DirectoryServer(EventLoop& loop, FileDescriptor listening_socket, const SecretKey& key,
-                  const Path& replica_directory);
+  DirectoryServer(EventLoop& loop, FileDescriptor listening_socket, const SecretKey& key, const Path& replica_directory,
+                  const ReplicaIdentity& identity = {});
 
  private:
-  struct CheckedPrefix {
-    std::uint64_t record_count = 0;
-    std::optional<std::uint64_t> digest;
-  };
-
   void handle_frame(ChannelServer::ChannelId channel_id, ByteSpan frame);
   // The result may point into records_.
   journal::DirectoryReply answer_request(const journal::DirectoryRequest& request);
   journal::RecordBatch read_records(const journal::CopyRecordsRequest& request);
-  void check_copy(const journal::CopyCheckRequest& request);
+  journal::CopyCheckReply check_copy(const journal::CopyCheckRequest& request);
   journal::StreamLog& reload_log(const std::string& stream);
   void scan_replica();
 
   journal::ReplicaDirectory replica_;
   std::map<std::string, journal::StreamLog> logs_;
   journal::RecordBuffer records_;
-  std::map<std::string, CheckedPrefix> checked_prefixes_;  // Hundreds of verdicts ask for the same feed streams.
+  std::map<std::string, journal::CopyCheckReply> checked_prefixes_;  // Many verdicts check the same streams.
   ChannelServer server_;
 };
 

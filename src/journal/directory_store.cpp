@@ -17,14 +17,15 @@ constexpr Duration kFollowPeriod = 25 * kMillisecond;
 // Any thread may call any member.
 class DirectoryIndex {
  public:
-  explicit DirectoryIndex(Path directory) : directory_(std::move(directory)) {}
+  DirectoryIndex(Path directory, const JournalIdentity& identity)
+      : directory_(std::move(directory)), identity_(identity) {}
 
   const Path& get_directory() const { return directory_; }
 
   // Returns false if no replica has started yet.
   bool find_groups() {
     const std::scoped_lock lock(entry_mutex_);
-    if (groups_.empty()) groups_ = find_replica_groups(directory_);
+    if (groups_.empty()) groups_ = find_replica_groups(directory_, identity_);
     return !groups_.empty();
   }
 
@@ -54,6 +55,7 @@ class DirectoryIndex {
   }
 
   const Path directory_;
+  const JournalIdentity identity_;
   std::mutex entry_mutex_;  // Taken before scan_mutex_, so that overlapping reads cannot starve a scan.
   std::shared_mutex scan_mutex_;
   std::vector<ReplicaGroup> groups_;
@@ -130,13 +132,19 @@ class DirectoryStore final : public JournalStore {
 
 }  // namespace
 
-std::unique_ptr<JournalStore> open_journal_directory(const Path& journal_directory) {
-  return share_journal_directory(journal_directory)();
+std::unique_ptr<JournalStore> open_journal_directory(const Path& journal_directory, const JournalIdentity& identity) {
+  return share_journal_directory(journal_directory, identity)();
 }
 
-std::function<std::unique_ptr<JournalStore>()> share_journal_directory(const Path& journal_directory) {
-  return
-      [index = std::make_shared<DirectoryIndex>(journal_directory)] { return std::make_unique<DirectoryStore>(index); };
+std::function<std::unique_ptr<JournalStore>()> share_journal_directory(const Path& journal_directory,
+                                                                       const JournalIdentity& identity) {
+  return [index = std::make_shared<DirectoryIndex>(journal_directory, identity)] {
+    return std::make_unique<DirectoryStore>(index);
+  };
+}
+
+void claim_local_journal(const Path& journal_directory, const JournalIdentity& identity) {
+  ReplicaIdentity{identity}.claim_directory(journal_directory / kLocalDirectoryName);
 }
 
 }  // namespace lomond

@@ -5,20 +5,25 @@
 #include <functional>
 
 #include "io/file.h"
+#include "journal/journal_identity.h"
 #include "journal/store.h"
 
 namespace lomond {
 
 // Returns a read-only store that yields only provably committed records, whether the cluster has finished, was killed
-// or is running. It tolerates one damaged, truncated, unreadable or missing replica per group, and a sealed stream
-// needs only one intact copy. Throws InputError if journal_directory is not a directory.
-std::unique_ptr<JournalStore> open_journal_directory(const Path& journal_directory);
+// or is running. It tolerates one damaged, truncated, unreadable, foreign or missing replica per group, and a sealed
+// stream needs only one intact copy. Throws InputError if journal_directory is not a directory.
+std::unique_ptr<JournalStore> open_journal_directory(const Path& journal_directory,
+                                                     const JournalIdentity& identity = {});
 // Returns a function that opens such stores on any thread. They share one scan of the files.
-std::function<std::unique_ptr<JournalStore>()> share_journal_directory(const Path& journal_directory);
+std::function<std::unique_ptr<JournalStore>()> share_journal_directory(const Path& journal_directory,
+                                                                       const JournalIdentity& identity = {});
 
 // Returns the single-copy store. wait_for_commit does nothing: records are visible to readers after seal_stream, and
 // flushed when every open sink of the store is sealed. Several stores or processes may write different streams.
 std::unique_ptr<JournalStore> create_local_journal(const Path& journal_directory);
+// Stores the identity of the single copy, before its first record is written.
+void claim_local_journal(const Path& journal_directory, const JournalIdentity& identity);
 bool has_local_journal(const Path& journal_directory);
 
 struct JournalVerification {
@@ -28,11 +33,11 @@ struct JournalVerification {
   std::uint64_t record_count = 0;     // Committed records, each counted once.
   std::uint64_t record_bytes = 0;     // Their uncompressed size.
   std::uint64_t disk_bytes = 0;       // The files of all replicas.
-  std::vector<std::string> errors;    // Committed records without an intact copy, and replicas that disagree.
+  std::vector<std::string> errors;    // Committed records without an intact copy, and foreign or disagreeing replicas.
   std::vector<std::string> warnings;  // Lost redundancy.
 };
 
 // Checks every checksum and hash chain of every copy, and that the replicas agree.
-JournalVerification verify_journal(const Path& journal_directory);
+JournalVerification verify_journal(const Path& journal_directory, const JournalIdentity& identity = {});
 
 }  // namespace lomond

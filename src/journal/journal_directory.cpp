@@ -1,7 +1,6 @@
 #include "journal/journal_directory.h"
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/error.h"
 #include "base/parallel.h"
@@ -10,22 +9,34 @@
 namespace lomond::journal {
 namespace {
 
-constexpr std::string_view kReplicaPrefix = "journal-";
-
-std::optional<std::uint16_t> parse_replica_number(const std::string& name) {
-  if (!name.starts_with(kReplicaPrefix)) return std::nullopt;
-  std::uint16_t number = 0;
-  const char* end = name.data() + name.size();
-  const auto result = std::from_chars(name.data() + kReplicaPrefix.size(), end, number);
-  return result.ec == std::errc{} && result.ptr == end ? std::optional(number) : std::nullopt;
+// Tells the copies of a journal without identity files from a copy of another.
+std::optional<std::size_t> find_foreign_copy(std::span<StreamState* const> states, const std::string& stream) {
+  std::vector<std::ptrdiff_t> conflict_counts;
+  for (const StreamState* state : states) {
+    conflict_counts.push_back(
+        std::ranges::count_if(states, [&](const StreamState* other) { return are_unrelated(*state, *other); }));
+  }
+  const auto greatest = std::ranges::max_element(conflict_counts);
+  if (*greatest == 0) return std::nullopt;
+  if (std::ranges::count(conflict_counts, *greatest) > 1) throw make_unrelated_copies_error(stream);
+  return greatest - conflict_counts.begin();
 }
 
 }  // namespace
+
+bool are_unrelated(const StreamState& left, const StreamState& right) {
+  return left.commit_length > 0 && right.commit_length > 0 && get_common_length(left, right) == 0;
+}
+
+Error make_unrelated_copies_error(const std::string& stream) {
+  return Error("stream {}: the replicas disagree on its first record, so they belong to different runs", stream);
+}
 
 void ReplicaDirectory::scan_files() {
   try {
     if (std::error_code error; !std::filesystem::exists(path, error) && !error)
       throw Error("{} is missing", path.string());
+    if (!disk) identity.check_directory(path);
     const std::uint64_t scanned_size = scanner.get_segment_file_size();
     const auto files = std::make_shared<FileDisk>(path);
     scanner.scan_files(*files);
@@ -34,12 +45,14 @@ void ReplicaDirectory::scan_files() {
     }
     disk = files;
     failure.clear();
+    is_foreign = false;
   } catch (const InputError&) {
     throw;
   } catch (const Error& error) {
     scanner.reset_scan();
     disk.reset();
     failure = error.what();
+    is_foreign = dynamic_cast<const ForeignReplicaError*>(&error) != nullptr;
   }
 }
 
@@ -58,25 +71,33 @@ RecordBuffer ReplicaDirectory::read_records(const StreamLog& log, std::uint64_t 
   return read_blocks(*disk, log.name, range.blocks, first_index, range.end_index);
 }
 
-std::vector<ReplicaGroup> find_replica_groups(const Path& journal_directory) {
+FileCheck ReplicaDirectory::check_files() const {
+  if (!disk) return {.damage = failure, .is_foreign = is_foreign};
+  DiskScanner full_scanner(PayloadCheck::kAll);
+  full_scanner.scan_files(*disk);
+  FileCheck check{.damage = full_scanner.find_damage(*disk), .is_readable = true};
+  if (!check.damage) check.damage = scanner.find_damage(*disk);
+  for (const FileId file : kAllFiles) check.disk_bytes += disk->get_size(file);
+  return check;
+}
+
+std::vector<ReplicaGroup> find_replica_groups(const Path& journal_directory, const JournalIdentity& identity) {
   if (!std::filesystem::is_directory(journal_directory)) {
     throw InputError("journal directory {} does not exist", journal_directory.string());
   }
-  std::size_t group_count = 0;
-  for (const auto& entry : std::filesystem::directory_iterator(journal_directory)) {
-    if (const auto number = parse_replica_number(entry.path().filename())) {
-      group_count = std::max<std::size_t>(group_count, *number / kReplicaCount + 1);
-    }
+  std::vector<ReplicaGroup> groups(identity.group_count);
+  bool has_replica = false;
+  for (std::size_t number = 0; number < groups.size() * kReplicaCount; ++number) {
+    const std::size_t group_index = number / kReplicaCount;
+    const Path path = journal_directory / fmt::format("journal-{}", number);
+    std::error_code error;
+    has_replica |= std::filesystem::symlink_status(path, error).type() != std::filesystem::file_type::not_found;
+    groups[group_index].push_back({path, DiskScanner(PayloadCheck::kAfterManifest), {identity, group_index}});
   }
-  std::vector<ReplicaGroup> groups(group_count);
-  for (std::size_t number = 0; number < group_count * kReplicaCount; ++number) {
-    groups[number / kReplicaCount].push_back(
-        {journal_directory / fmt::format("{}{}", kReplicaPrefix, number), DiskScanner(PayloadCheck::kAfterManifest)});
-  }
-  if (const Path path = journal_directory / kLocalDirectoryName; groups.empty() && std::filesystem::exists(path)) {
-    groups.emplace_back().push_back({path, DiskScanner(PayloadCheck::kNone)});
-  }
-  return groups;
+  if (has_replica) return groups;
+  const Path path = journal_directory / kLocalDirectoryName;
+  if (!std::filesystem::exists(path)) return {};
+  return {ReplicaGroup{{path, DiskScanner(PayloadCheck::kNone), {identity}}}};
 }
 
 void scan_group(ReplicaGroup& group) {
@@ -92,6 +113,8 @@ StreamCopies::StreamCopies(const ReplicaGroup& group, const std::string& stream)
   for (const ReplicaDirectory& replica : group) logs_.push_back(replica.load_stream(stream));
   std::vector<StreamState*> states(logs_.size());
   std::ranges::transform(logs_, states.begin(), [](StreamLog& log) { return &log.state; });
+  if (!group.front().identity.journal.is_stored) foreign_copy_index_ = find_foreign_copy(states, stream);
+  if (foreign_copy_index_) logs_[*foreign_copy_index_] = StreamLog(stream);
   prefix_ = prove_commits(states);
 }
 

@@ -11,6 +11,8 @@ using namespace journal;
 
 constexpr Duration kServerStatusPollPeriod = 5 * kMillisecond;
 constexpr Duration kReadHedgingDelay = 200 * kMillisecond;
+// A connected server may have to read all its files for one reply, so it gets this many connection timeouts.
+constexpr int kBusyServerTimeoutFactor = 60;
 // The open sources of a store divide this among them.
 constexpr std::size_t kTotalReadSize = 32 << 20;
 constexpr std::size_t kMinReadSize = 32 << 10;
@@ -105,8 +107,13 @@ class RemoteDirectoryStore::Source final : public BatchSource {
   std::optional<std::uint64_t> digest_;
 };
 
-RemoteDirectoryStore::RemoteDirectoryStore(std::size_t group_count, const SecretKey& key, StatusGetter get_status)
-    : group_count_(group_count), key_(key), get_status_(std::move(get_status)), links_(group_count * kReplicaCount) {}
+RemoteDirectoryStore::RemoteDirectoryStore(std::size_t group_count, const SecretKey& key, StatusGetter get_status,
+                                           DirectoryTimeouts timeouts)
+    : group_count_(group_count),
+      key_(key),
+      get_status_(std::move(get_status)),
+      timeouts_(timeouts),
+      links_(group_count * kReplicaCount) {}
 
 std::unique_ptr<RecordSource> RemoteDirectoryStore::open_source(const std::string& stream, std::uint64_t first_index,
                                                                 ReadMode mode) {
@@ -136,25 +143,37 @@ StreamClass RemoteDirectoryStore::get_stream_class(const std::string& stream) {
   return Source(*this, stream, 0).is_bulk() ? StreamClass::kBulk : StreamClass::kDependent;
 }
 
+DirectoryReply RemoteDirectoryStore::query_replica(std::size_t replica_number, const DirectoryRequest& request) {
+  for (start_request();; loop_.run_once(kServerStatusPollPeriod)) {
+    if (auto reply = poll_server(replica_number, request)) return std::move(*reply);
+  }
+}
+
+void RemoteDirectoryStore::start_request() {
+  loop_.run_once(0);  // A late reply ends its server's silence.
+  ++request_id_;
+  for (ServerLink& link : links_) link.reply.reset();
+}
+
 std::optional<std::string> RemoteDirectoryStore::query_group(std::size_t group_index, const DirectoryRequest& request,
                                                              RequestSchedule schedule,
                                                              const ReplyHandler& handle_reply) {
-  ++request_id_;
-  for (ServerLink& link : links_) link.reply.reset();
+  start_request();
   const Timestamp start_time = get_monotonic_time();
   std::bitset<kReplicaCount> is_settled;  // In the order of the schedule.
   std::string failures;
-  for (;;) {
+  for (int reply_count = 0;;) {
     for (int rank = 0; rank < kReplicaCount; ++rank) {
       if (is_settled[rank]) continue;
       const bool is_due = get_monotonic_time() >= start_time + rank * schedule.interval;
       if (!is_due && static_cast<int>(is_settled.count()) < rank) break;
       const int replica_index = (schedule.first_replica_index + rank) % kReplicaCount;
       try {
-        const auto reply = poll_server(group_index * kReplicaCount + replica_index, request);
+        const auto reply =
+            poll_server(group_index * kReplicaCount + replica_index, request, reply_count >= kReadQuorumSize);
         if (!reply) continue;
-        if (const auto* failure = std::get_if<FailureReply>(&*reply)) throw Error("{}", failure->reason);
         if (handle_reply(replica_index, *reply)) return std::nullopt;
+        ++reply_count;
       } catch (const Error& error) {
         failures += fmt::format("; {}", error.what());
       }
@@ -166,27 +185,42 @@ std::optional<std::string> RemoteDirectoryStore::query_group(std::size_t group_i
 }
 
 std::optional<DirectoryReply> RemoteDirectoryStore::poll_server(std::size_t replica_number,
-                                                                const DirectoryRequest& request) {
+                                                                const DirectoryRequest& request, bool is_last) {
   ServerLink& link = links_[replica_number];
-  if (link.reply) return Decoder(*link.reply).read_last<DirectoryReply>();
-  const DirectoryServerStatus status = get_status_(replica_number);
-  if (!status.failure.empty()) return FailureReply{status.failure};
-  if (!status.endpoint) return std::nullopt;
-  if (!link.channel) {
-    const auto resolve_endpoint = [this, replica_number, first_endpoint = *status.endpoint] {
-      return get_status_(replica_number).endpoint.value_or(first_endpoint);
-    };
-    const auto store_reply = [this, &link](ByteSpan frame) {
-      Decoder decoder(frame);
-      if (decoder.read<std::uint64_t>() != request_id_) return;
-      const ByteSpan reply = decoder.get_remainder();
-      link.reply.emplace(reply.begin(), reply.end());
-    };
-    link.channel.emplace(loop_, resolve_endpoint, key_, [&link] { link.sent_request_id = 0; }, store_reply);
+  if (link.reply) {
+    auto reply = Decoder(*link.reply).read_last<DirectoryReply>();
+    if (const auto* failure = std::get_if<FailureReply>(&reply)) throw Error("{}", failure->reason);
+    return reply;
   }
-  if (link.sent_request_id != request_id_) link.channel->send_message(request_id_, request);
-  link.sent_request_id = request_id_;
-  return std::nullopt;
+  const DirectoryServerStatus status = get_status_(replica_number);
+  if (!status.failure.empty()) throw Error("{}", status.failure);
+  if (status.endpoint) {
+    if (!link.channel) connect_server(replica_number, *status.endpoint);
+    if (link.sent_request_id != request_id_) link.channel->send_message(request_id_, request);
+    link.sent_request_id = request_id_;
+  }
+  // Only the time that this store has waited counts, because it neither connects nor receives in between.
+  const Timestamp now = get_monotonic_time();
+  link.silence += std::min(now - std::exchange(link.poll_time, now), 2 * kServerStatusPollPeriod);
+  const bool is_unreachable = status.endpoint && link.channel->get_channel() == nullptr;
+  const Duration timeout = timeouts_.connection * (is_unreachable ? 1 : kBusyServerTimeoutFactor);
+  if (link.silence < (is_last ? timeouts_.last_reply : timeout)) return std::nullopt;
+  throw Error("journal-{} has not answered for {} ms", replica_number, link.silence / kMillisecond);
+}
+
+void RemoteDirectoryStore::connect_server(std::size_t replica_number, Endpoint first_endpoint) {
+  ServerLink& link = links_[replica_number];
+  const auto resolve_endpoint = [this, replica_number, first_endpoint] {
+    return get_status_(replica_number).endpoint.value_or(first_endpoint);
+  };
+  const auto store_reply = [this, &link](ByteSpan frame) {
+    link.silence = 0;
+    Decoder decoder(frame);
+    if (decoder.read<std::uint64_t>() != request_id_) return;
+    const ByteSpan reply = decoder.get_remainder();
+    link.reply.emplace(reply.begin(), reply.end());
+  };
+  link.channel.emplace(loop_, resolve_endpoint, key_, [&link] { link.sent_request_id = 0; }, store_reply);
 }
 
 }  // namespace lomond

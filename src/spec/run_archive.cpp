@@ -136,7 +136,7 @@ RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::abso
   }
   record_ = decode_run_record(to_bytes(read_file(directory / kRunRecordFile)), directory / kRunRecordFile);
   add_shared_inputs_of_run(directory_);
-  open_store_ = share_journal_directory(get_journal_directory());
+  open_store_ = share_journal_directory(get_journal_directory(), record_.get_journal_identity());
 }
 
 RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec,
@@ -153,6 +153,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
                    kCurrentRules,
                    kRecoveryStateVersion};
   record.start_time = std::time(nullptr);
+  record.has_journal_identity = true;
   if (std::error_code error; !std::filesystem::create_directories(directory, error) && error) {
     throw InputError("cannot create the output directory {}: {}", directory.string(), error.message());
   }
@@ -178,6 +179,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
     record.program_hash = stored.program_hash;
     // The stored streams depend on these values.
     record.run_id = stored.run_id;
+    record.has_journal_identity = stored.has_journal_identity;
     record.spec.cluster.journal_groups = stored.spec.cluster.journal_groups;
     record.spec.cluster.slice_messages = stored.spec.cluster.slice_messages;
     record.spec.cluster.checkpoint_slices = stored.spec.cluster.checkpoint_slices;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/rule_versions.h"
+#include "journal/journal_identity.h"
 #include "spec/run_spec.h"
 
 namespace lomond {
@@ -22,6 +23,9 @@ struct RunRecord {
   std::uint32_t recovery_state_version = 1;
   std::optional<std::uint64_t> tape_hash;  // A large tape is hashed while the run starts.
   std::int64_t start_time = 0;             // Unix time in seconds of the first start; 0 if unknown.
+  bool has_journal_identity = false;
+
+  JournalIdentity get_journal_identity() const;
 };
 
 Bytes encode_run_record(const RunRecord& record);

@@ -111,7 +111,8 @@ template <> struct Schema<RunRecord> : StructSchema<Positional{6},
     Field<7, &RunRecord::rules>,
     Field<8, &RunRecord::recovery_state_version>,
     Field<9, &RunRecord::tape_hash>,
-    Field<10, &RunRecord::start_time>> {};
+    Field<10, &RunRecord::start_time>,
+    Field<11, &RunRecord::has_journal_identity>> {};
 // clang-format on
 
 }  // namespace lomond

@@ -53,7 +53,8 @@ void RemoteJournal::wait_for_groups() const {
 std::unique_ptr<RemoteDirectoryStore> RemoteJournal::open_store() const {
   wait_for_groups();
   return std::make_unique<RemoteDirectoryStore>(statuses_.size() / kGroupSize, key_,
-                                                std::bind_front(&RemoteJournal::get_status, this));
+                                                std::bind_front(&RemoteJournal::get_status, this),
+                                                DirectoryTimeouts{failure_timeout_});
 }
 
 std::vector<DirectoryServerStatus> RemoteJournal::get_statuses() const {

@@ -17,11 +17,15 @@ Path get_replica_directory(const NodeContext& context) {
   return Path(context.get_launch().directory) / "journal" / context.get_node().name;
 }
 
+ReplicaIdentity get_replica_identity(const NodeContext& context) {
+  return {context.get_launch().plan.record.get_journal_identity(), context.get_node().role_index / 3};
+}
+
 [[noreturn]] void serve_replica_files(NodeContext& context) {
   set_thread_class(ThreadClass::kBulk);
   EventLoop loop;
   DirectoryServer server(loop, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
-                         get_replica_directory(context));
+                         get_replica_directory(context), get_replica_identity(context));
   loop.run_forever();
 }
 
@@ -29,6 +33,7 @@ Path get_replica_directory(const NodeContext& context) {
 
 void run_journal_node(NodeContext& context) {
   if (context.get_launch().plan.is_read_only) serve_replica_files(context);
+  get_replica_identity(context).claim_directory(get_replica_directory(context));
   const NodeSpec& node = context.get_node();
   const LaneLayout& layout = context.get_lane_layout();
   EventLoop loop;
