@@ -46,16 +46,6 @@ struct SessionTiming {
   std::vector<CounterValue> counters;
 };
 
-inline constexpr Duration kLoadPeriod = 2 * kSecond;
-
-// From a host whose sessions can move between machines.
-struct HostLoad {
-  std::uint64_t placement_count = 0;  // The session placements that it has applied.
-  std::optional<double> idle_share;   // Of its machine's cores during the last kLoadPeriod.
-  std::optional<std::uint32_t> movable_strategy;
-  bool can_adopt = false;
-};
-
 // Sent by a node to its supervisor, at least once a second.
 struct NodeStatus {
   bool is_ready = false;
@@ -71,7 +61,6 @@ struct NodeStatus {
   std::vector<std::string> warnings;           // Likewise. The launcher prints them.
 
   std::vector<SessionAssignment> sealed_sessions;  // Since the previous status.
-  HostLoad load;
 };
 
 // Binds the nodes' ports. They start with the next SetAddresses.
@@ -86,7 +75,6 @@ struct NodeBinding {
 
 struct SetAddresses {
   std::vector<NodeBinding> bindings;
-  std::vector<SessionPlacement> placements;  // It only grows.
 };
 
 struct InjectFault {

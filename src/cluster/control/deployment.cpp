@@ -87,11 +87,6 @@ void Deployment::inject_fault(const InjectFault& fault) {
     machines_[machine]->handle_command(fault);
 }
 
-void Deployment::publish_session_placements(const std::vector<SessionPlacement>& placements) {
-  session_placements_ = placements;
-  publish_addresses();
-}
-
 void Deployment::stop_nodes() {
   is_stopping_ = true;
   restore_timer_.cancel();
@@ -211,7 +206,7 @@ void Deployment::bind_nodes(MachineIndex machine, std::span<const NodeIndex> can
 void Deployment::publish_addresses() {
   if (!is_bound() || is_stopping_) return;
   has_journal_ = true;
-  broadcast_command(SetAddresses{bindings_, session_placements_});
+  broadcast_command(SetAddresses{bindings_});
 }
 
 void Deployment::broadcast_command(const MachineCommand& command) {

@@ -21,7 +21,6 @@ class Deployment {
   // Throws if a machine refused the run or a node has no machine. Call it after each pass of the loop.
   void check_health() const;
   void inject_fault(const InjectFault& fault);
-  void publish_session_placements(const std::vector<SessionPlacement>& placements);
   // Runs the loop until all nodes have ended.
   void stop_nodes();
 
@@ -84,7 +83,6 @@ class Deployment {
   std::vector<Replica> replicas_;
   std::vector<NodeIndex> unrecovered_replicas_;  // Moved to another disk, and not ready since.
   std::vector<NodeBinding> bindings_;
-  std::vector<SessionPlacement> session_placements_;
   std::set<NodeIndex> unbound_nodes_;
   std::set<MachineIndex> running_machines_;
   std::vector<bool> is_lost_;

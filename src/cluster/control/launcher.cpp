@@ -7,7 +7,6 @@
 #include "base/log.h"
 #include "cluster/control/fault_schedule.h"
 #include "cluster/control/seal_tracker.h"
-#include "cluster/control/session_balancer.h"
 #include "cluster/control/session_counters.h"
 #include "io/process.h"
 
@@ -103,10 +102,6 @@ class Launcher {
       sealing_machines_[session.strategy_index] = deployment_.get_machine_name(report.node_index);
     }
     NodeStatus& status = statuses_[report.node_index];
-    if (balancer_.handle_load(report.node_index, report.status.load)) {
-      status = slowest_;  // A lower bound for the session that the host has adopted.
-      status.is_done = false;
-    }
     // A restarted host repeats work, but what it has saved stays saved.
     if (report.status.progress >= status.progress && !status.is_done) status = report.status;
     status.counters = report.status.counters;
@@ -168,7 +163,7 @@ class Launcher {
     const NodeStatus* slowest = nullptr;
     const NodeStatus* slowest_live = nullptr;
     // Until a replica that lost its disk has recovered, the last records can have a single copy.
-    is_done_ = !check_replica_recovery() && !balancer_.is_moving();
+    is_done_ = !check_replica_recovery();
     for (NodeIndex index = 0; index < statuses_.size(); ++index) {
       const NodeSpec& node = deployment_.get_topology()[index];
       const NodeStatus& status = statuses_[index];
@@ -178,29 +173,16 @@ class Launcher {
       if (node.holds_window && (slowest_live == nullptr || status.progress < slowest_live->progress))
         slowest_live = &status;
     }
-    if (!balancer_.is_moving()) {
-      slowest_ = *slowest;
-      live_ = *slowest_live;
-    }
+    slowest_ = *slowest;
+    live_ = *slowest_live;
     announce_sealed_strategies();
     if (!deployment_.is_bound() || is_done_) return;
-    if (balancer_.update_placements(statuses_, get_monotonic_time())) publish_placements();
     for (const InjectFault& fault : faults_.take_due_faults(live_.progress, live_.tape_time, get_monotonic_time())) {
       ++get_counter("faults_injected");
       archive_.append_annotation({live_.tape_time, fmt::format("injected {} of {}", describe_fault(fault.action),
                                                                status_.nodes[fault.node_index].name)});
       deployment_.inject_fault(fault);
     }
-  }
-
-  void publish_placements() {
-    deployment_.publish_session_placements(balancer_.get_placements());
-    const auto& [session, host] = balancer_.get_placements().back();
-    if (!host) return;
-    ++get_counter("sessions_moved");
-    const std::string& name = archive_.get_spec().strategies[session.strategy_index].sim.strategy.name;
-    archive_.append_annotation({live_.tape_time, fmt::format("{}/{} moved to {}, because its machine was behind",
-                                                             get_name(session.path), name, status_.nodes[*host].name)});
   }
 
   void announce_sealed_strategies() {
@@ -247,7 +229,6 @@ class Launcher {
   FaultSchedule faults_;
   SealTracker seals_{deployment_.get_topology()};
   std::map<std::uint32_t, std::string> sealing_machines_;  // By strategy.
-  SessionBalancer balancer_{deployment_.get_topology()};
   std::vector<NodeStatus> statuses_;
   std::set<NodeIndex> unready_nodes_;
   NodeStatus slowest_;

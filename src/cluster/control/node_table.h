@@ -1,5 +1,4 @@
-// Memory that a supervisor writes and all processes of its machine read: node addresses, injected faults and
-// moved sessions.
+// Memory that a supervisor writes and all processes of its machine read: node addresses and injected faults.
 #pragma once
 
 #include "cluster/control/control_messages.h"
@@ -11,10 +10,6 @@ namespace lomond {
 struct NodeTable {
   std::array<std::array<std::atomic<Endpoint>, kServiceCount>, kMaxNodeCount> endpoints;
   std::array<InjectedFaults, kMaxNodeCount> faults;
-  std::array<SessionPlacement, kMaxPlacementCount> placements;
-  std::atomic<std::size_t> placement_count;
-
-  std::span<const SessionPlacement> get_placements() const { return std::span(placements).first(placement_count); }
 };
 
 // Nodes and workers inherit the node table as this descriptor.
@@ -30,9 +25,6 @@ class ClusterDirectory {
   std::array<EndpointResolver, 3> get_replica_resolvers(std::uint32_t group) const;
   std::vector<std::array<EndpointResolver, 3>> get_journal_groups() const;
   std::unique_ptr<JournalStore> open_journal() const;
-  std::span<const SessionPlacement> get_placements() const {
-    return node_table_.get_data<NodeTable>()->get_placements();
-  }
   const SecretKey& get_key() const { return key_; }
   const ClusterShape& get_shape() const { return shape_; }
 

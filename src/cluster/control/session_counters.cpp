@@ -19,22 +19,12 @@ std::vector<CounterValue> list_counters(const CounterTotals& totals) {
 }
 
 SessionCounters::SessionCounters(const RunSpec& spec, const NodeSpec& host)
-    : spec_(spec),
-      file_(create_memory_file((host.sessions.size() + kMaxPlacementCount) * sizeof(CounterTable))),
+    : file_(create_memory_file(host.sessions.size() * sizeof(CounterTable))),
       tables_(file_.get(), false) {
-  for (const SessionAssignment session : host.sessions) add_session(session);
-}
-
-void SessionCounters::add_session(SessionAssignment session) {
-  const std::string& name = spec_.strategies[session.strategy_index].sim.strategy.name;
-  reported_.push_back({get_session_stream(get_name(session.path), name)});
-}
-
-void SessionCounters::add_adopted_sessions(std::span<const SessionPlacement> placements, NodeIndex host_index) {
-  for (const auto& [session, host] : placements.subspan(placement_count_)) {
-    if (host == host_index) add_session(session);
+  for (const SessionAssignment session : host.sessions) {
+    const std::string& name = spec.strategies[session.strategy_index].sim.strategy.name;
+    reported_.push_back({get_session_stream(get_name(session.path), name)});
   }
-  placement_count_ = placements.size();
 }
 
 void SessionCounters::complete_status(NodeStatus& status) {

@@ -19,24 +19,19 @@ class SessionCounters {
  public:
   SessionCounters(const RunSpec& spec, const NodeSpec& host);
 
-  // A file with one CounterTable for each of the host's sessions, in their order, and then for those that it adopts.
+  // A file with one CounterTable for each of the host's sessions, in their order.
   int get_descriptor() const { return file_.get(); }
   // Call it when the host's process starts, because a status has the totals since then.
   void reset_totals() { totals_.clear(); }
-  // Call it before complete_status.
-  void add_adopted_sessions(std::span<const SessionPlacement> placements, NodeIndex host_index);
   // Adds the sessions' totals to status.counters, and their unreported increments to status.session_timings.
   void complete_status(NodeStatus& status);
 
  private:
-  void add_session(SessionAssignment session);
   std::vector<SessionTiming> take_increments();
 
-  const RunSpec& spec_;
   FileDescriptor file_;
   SharedMapping tables_;
   std::vector<SessionTiming> reported_;
-  std::size_t placement_count_ = 0;
   CounterTotals totals_;
   Timestamp next_report_time_ = 0;
 };

@@ -42,10 +42,7 @@ void SupervisedNode::start_process() {
   const auto handle_status = [this](ByteSpan frame) {
     silence_ = 0;
     auto status = decode_value<NodeStatus>(frame);
-    if (session_counters_) {
-      session_counters_->add_adopted_sessions(machine_.node_table.get_placements(), index_);
-      session_counters_->complete_status(status);
-    }
+    if (session_counters_) session_counters_->complete_status(status);
     machine_.on_event(NodeReport{index_, std::move(status)});
   };
   channel_.emplace(machine_.loop, FileDescriptor(pair[0]), machine_.launch.key, true, handle_status,

@@ -66,9 +66,6 @@ void Supervisor::set_addresses(const SetAddresses& command) {
   for (const auto& [index, address] : command.bindings) {
     std::ranges::copy(address, context_.node_table.endpoints.at(index).begin());
   }
-  for (NodeTable& table = context_.node_table; table.placement_count < command.placements.size();
-       ++table.placement_count)
-    table.placements.at(table.placement_count) = command.placements[table.placement_count];
   for (const NodeIndex index : std::exchange(unstarted_nodes_, {})) nodes_.at(index).start_process();
 }
 

@@ -1,5 +1,5 @@
 // A host: normalizes the feed once, into the ring that its workers read.
-#include "cluster/host/session_migrator.h"
+#include "cluster/host/window_set.h"
 #include "cluster/nodes/window_client.h"
 #include "feed/journal_chunk_source.h"
 
@@ -41,16 +41,8 @@ class Host {
 
   void start_workers() {
     if (has_ticks_) demand_timer_.schedule_periodic(kTickDemandInterval);
-    const std::span<const SessionPlacement> placements = context_.get_directory().get_placements();
-    if (std::ranges::count(placements, context_.get_launch().node_index, &SessionPlacement::host) > 0)
-      ring_.get_header().first_live_slice = 0;
-    pool_.emplace(loop_, context_, ring_.get_descriptor(), placements, [this] { update_demand(); });
+    pool_.emplace(loop_, context_, ring_.get_descriptor(), [this] { update_demand(); });
     windows_.emplace(loop_, context_, ring_, feed_, *pool_, [this] { update_demand(); });
-    // A replay would have to start again.
-    const bool can_move_sessions = !context_.get_record().cluster_file.empty() &&
-                                   context_.get_clock_policy().has_trailing_windows() &&
-                                   context_.get_node().path != SessionPath::kReplay;
-    if (can_move_sessions) migrator_.emplace(loop_, context_, *pool_, *windows_, placements.size());
     context_.set_fault_handler([this](FaultAction) { loop_.post_callback([this] { pool_->kill_one_worker(); }); });
     context_.set_ready();
     update_demand();
@@ -84,7 +76,6 @@ class Host {
   std::optional<WindowClient> window_client_;
   std::optional<WorkerPool> pool_;
   std::optional<WindowSet> windows_;
-  std::optional<SessionMigrator> migrator_;
   Timer demand_timer_{loop_, [this] { update_demand(); }};
 };
 

@@ -45,7 +45,6 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
     SliceBuilder builder(store, *source, make_builder_config(shard_index, first_slice));
     for (SliceIndex index = has_ticks_ ? 0 : first_slice;; ++index) {
       if (const SliceIndex next_slice = window_.wait_for_space(index); next_slice != index) return next_slice;
-      if (window_.get_first_complete_slice() == kNoSlice) return index;
       const auto part = builder.build_slice(
           [&](PartitionId, std::size_t size) { return assembler_.allocate_memory(shard_index, size); });
       if (!part) return window_.wait_for_space(kNoSlice - 1);

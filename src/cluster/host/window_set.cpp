@@ -40,19 +40,9 @@ HostWindow& WindowSet::open_window(WindowIndex index, std::vector<SessionAssignm
   return *slots_[index].window;
 }
 
-void WindowSet::start_trailing_builder(WindowIndex index, std::optional<SliceIndex> first_slice) {
+void WindowSet::start_trailing_builder(WindowIndex index, SliceIndex first_slice) {
   const std::shared_ptr<HostWindow> window = slots_[index].window;
   start_window_builder({context_, ring_, feed_, window, first_slice, [window] { window->wake_workers(); }});
-}
-
-void WindowSet::adopt_session(SessionAssignment session) {
-  const WindowIndex index = find_free_index().value();
-  ring_.get_header().first_live_slice = 0;
-  open_window(index, {session});
-  start_trailing_builder(index, std::nullopt);
-  pool_.add_session(session, index);
-  slots_[kMainWindow].window->set_sessions(pool_.list_sessions());
-  on_change_();
 }
 
 // Runs on a builder's thread.
@@ -111,7 +101,7 @@ void WindowSet::merge_windows() {
 void WindowSet::split_window(WindowIndex index, std::span<const SessionActivity> activity) {
   const bool is_peer_waiting = index == kMainWindow && 2 * peer_wait_count_ >= kSamplesPerPeriod;
   const std::set<std::uint32_t> strategies = slots_[index].lag_policy.select_strategies(activity, is_peer_waiting);
-  if (strategies.empty() || !can_open_window() || !has_memory_for_window()) return;
+  if (strategies.empty() || !find_free_index() || !has_memory_for_window()) return;
 
   std::vector<SessionAssignment> sessions = pool_.list_sessions();
   std::erase_if(sessions,

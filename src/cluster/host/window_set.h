@@ -19,11 +19,6 @@ class WindowSet {
   void set_peer_waiting(bool is_waiting) { is_peer_waiting_ = is_waiting; }
   void end_throttling() { slots_[kMainWindow].window->end_throttling(); }
 
-  bool can_open_window() const { return find_free_index().has_value(); }
-  bool has_memory_for_window() const;
-  // Starts a session of another host in a trailing window. Requires can_open_window.
-  void adopt_session(SessionAssignment session);
-
  private:
   struct Slot {
     std::shared_ptr<HostWindow> window;  // Null if the slot is free, which the main window's never is.
@@ -35,9 +30,10 @@ class WindowSet {
   void sample_activity();
   void merge_windows();
   void split_window(WindowIndex index, std::span<const SessionActivity> activity);
+  bool has_memory_for_window() const;
   std::optional<WindowIndex> find_free_index() const;
   HostWindow& open_window(WindowIndex index, std::vector<SessionAssignment> sessions);
-  void start_trailing_builder(WindowIndex index, std::optional<SliceIndex> first_slice);
+  void start_trailing_builder(WindowIndex index, SliceIndex first_slice);
   void move_sessions(WindowIndex source, WindowIndex target, const std::function<bool(std::uint32_t)>& is_selected);
   void handle_main_advance();
 

@@ -58,7 +58,7 @@ void WorkerPool::Worker::set_window(WindowIndex index) {
 }
 
 WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor,
-                       std::span<const SessionPlacement> placements, EventLoop::Callback on_demand_change)
+                       EventLoop::Callback on_demand_change)
     : loop_(loop),
       context_(context),
       read_only_ring_(open_file(fmt::format("/proc/self/fd/{}", ring_descriptor), O_RDONLY)),
@@ -75,23 +75,17 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
   });
   start_relays();
   for (const SessionAssignment session : context.get_node().sessions) create_worker(session);
-  for (const auto& [session, host] : placements) {
-    remove_session(session);
-    if (host == context.get_launch().node_index) create_worker(session);
-  }
-  for (Worker& worker : workers_) {
-    if (!worker.is_removed) start_worker(worker);
-  }
+  for (Worker& worker : workers_) start_worker(worker);
   if (!cores_.spare.empty()) saturation_check_.schedule_periodic(kSaturationCheckInterval);
   limit_check_.schedule_periodic(HangDetector::kCheckInterval);
 }
 
-WorkerPool::Worker& WorkerPool::create_worker(SessionAssignment session) {
+void WorkerPool::create_worker(SessionAssignment session) {
   const NodeLaunch& launch = context_.get_launch();
   const StrategySpec& strategy = context_.get_spec().strategies[session.strategy_index];
   const bool has_sim_environment = get_original_path(session.path) == SessionPath::kSim;
   session_loads_.push_back({session.strategy_index % lane_count_});
-  return workers_.emplace_back(
+  workers_.emplace_back(
       *this, WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, session, context_.get_spec().cluster,
                           launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
                           cores_, workers_.size(), context_.get_node().gateway_indices});
@@ -103,33 +97,6 @@ std::vector<SessionAssignment> WorkerPool::list_sessions() const {
     if (worker.process.is_running()) sessions.push_back(worker.launch.assignment);
   }
   return sessions;
-}
-
-void WorkerPool::add_session(SessionAssignment session, WindowIndex window_index) {
-  Worker& worker = create_worker(session);
-  worker.set_window(window_index);
-  start_worker(worker);
-}
-
-void WorkerPool::remove_session(SessionAssignment session) {
-  for (Worker& worker : workers_) {
-    if (worker.launch.assignment != session) continue;
-    worker.is_removed = true;
-    if (!worker.process.is_running()) continue;
-    worker.process.kill_process();
-    get_relay(worker).connect_stream(worker.stream, {});  // Drops its pending request, and its position.
-  }
-}
-
-std::optional<std::uint32_t> WorkerPool::find_movable_strategy() const {
-  const Worker* busiest = nullptr;
-  for (const Worker& worker : workers_) {
-    const bool has_moved = worker.is_removed || worker.launch.session_index >= context_.get_node().sessions.size();
-    if (has_moved || !worker.process.is_running() || worker.read_counter("checkpoints_written") == 0) continue;
-    if (busiest == nullptr || worker.cpu_milliseconds > busiest->cpu_milliseconds) busiest = &worker;
-  }
-  if (busiest == nullptr) return std::nullopt;
-  return busiest->launch.assignment.strategy_index;
 }
 
 CommitRelay& WorkerPool::get_relay(const Worker& worker) {
@@ -304,7 +271,6 @@ void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
     context_.update_status([&](NodeStatus& status) { status.sealed_sessions.push_back(worker.launch.assignment); });
     return on_demand_change_();
   }
-  if (worker.is_removed) return on_demand_change_();
   worker.failures.record_exit(process_exit);
   ++worker.counters.get_counter("worker_restarts");
   start_worker(worker);

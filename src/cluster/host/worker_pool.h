@@ -54,8 +54,8 @@ struct PoolDemand {
 
 class WorkerPool {
  public:
-  // Starts the node's sessions, as changed by `placements`, in the main window.
-  WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, std::span<const SessionPlacement> placements,
+  // Starts the node's sessions in the main window.
+  WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor,
              EventLoop::Callback on_demand_change);
 
   // Also marks the slowest workers of each window as urgent, and balances the lanes.
@@ -64,12 +64,6 @@ class WorkerPool {
 
   // Returns the sessions that have a process.
   std::vector<SessionAssignment> list_sessions() const;
-  // Starts a session that another host has stopped.
-  void add_session(SessionAssignment session, WindowIndex window_index);
-  // Kills the session's worker for good, if this host has one.
-  void remove_session(SessionAssignment session);
-  // Returns the strategy that has used the most CPU time, among those that have a checkpoint and have not moved yet.
-  std::optional<std::uint32_t> find_movable_strategy() const;
 
   // Adds one sample of what each worker is doing.
   void sample_activity();
@@ -103,7 +97,6 @@ class WorkerPool {
     SessionActivity activity;
     std::uint64_t taken_step_count = read_step_count();  // This and the next are as of the last take_activity.
     SliceIndex taken_slice = 0;
-    bool is_removed = false;
   };
 
   double get_max_lead() const;
@@ -111,7 +104,7 @@ class WorkerPool {
   void assign_lanes();
   void check_core_saturation();
   void start_relays();
-  Worker& create_worker(SessionAssignment session);
+  void create_worker(SessionAssignment session);
   CommitRelay& get_relay(const Worker& worker);
   void start_worker(Worker& worker);
   void handle_exit(Worker& worker, const ProcessExit& process_exit);

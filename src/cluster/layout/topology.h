@@ -40,13 +40,6 @@ struct SessionAssignment {
   bool operator==(const SessionAssignment&) const = default;
 };
 
-// Overrides NodeSpec::sessions and earlier placements, until the launcher ends. A session moves at most once.
-struct SessionPlacement {
-  SessionAssignment session;
-  std::optional<NodeIndex> host;
-};
-inline constexpr std::size_t kMaxPlacementCount = 1024;
-
 struct NodeSpec {
   std::string name;  // "<role>-<role_index>".
   Role role = Role::kJournal;

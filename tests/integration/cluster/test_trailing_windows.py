@@ -62,10 +62,6 @@ type = "twap"
 symbols = ["S0002"]
 start_time = "09:30:07"
 """
-MACHINES = """feed = "unicast"
-machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]", roles = ["journal", "sequencer", "coordinator"] },
-           { name = "machine[4-5]", address = "192.0.2.[4-5]", roles = ["engine", "gateway", "host"] }]
-"""
 
 
 @pytest.fixture(scope="module")
@@ -96,13 +92,6 @@ class HeldRun:
         path = self.output_directory / "verdicts.jsonl"
         wait_until(lambda: path.exists() and path.read_text().count("\n") >= len(expected_names))
         assert {json.loads(line)["name"] for line in path.read_text().splitlines()} == set(expected_names)
-
-    def find_machines(self, name, second):
-        """Returns the machines of the running `live` and `sim` workers that have blocked there."""
-        machines = {node["pid"]: node["machine"] for node in read_status(self.output_directory)["nodes"]}
-        markers = [marker.name.split("-") for marker in (self.directory / name).glob(f"lomond-*-{second}-*")]
-        pids = [int(parts[-1]) for parts in markers if parts[1] in ("live", "sim")]
-        return [machines[os.getpgid(pid)] for pid in pids if Path(f"/proc/{pid}/exe").exists()]
 
     def read_counter(self, name):
         return read_status(self.output_directory)["counters"].get(name, 0)
@@ -189,47 +178,6 @@ def test_trailing_session_joins_by_a_snapshot_of_released_slices(tmp_path, tape,
     with hold_run(tmp_path, tape, text, {"joiner": [0]}) as run:
         run.wait_for_verdicts("market_maker", "twap")
         run.release_strategy("joiner", 0)
-
-
-def test_sessions_move_off_a_saturated_machine(tmp_path, tape, network):
-    """Each host machine reads its CPU times from a file of the test, which shows it as idle unless it changes."""
-    for number in (4, 5):
-        (tmp_path / f"machine{number}.stat").touch()
-        network.wrappers[number] = ["unshare", "--mount", "sh", "-ec", 'mount --bind "$0" /proc/stat; exec "$@"',
-                                    tmp_path / f"machine{number}.stat"]
-    network.start_machines(5, MACHINES)
-    text = SETTINGS + write_held_strategy(tmp_path, "behind", symbols=["S0002", "S0003"]) + \
-        write_held_strategy(tmp_path, "ahead", symbols=["S0001"])
-    with hold_run(tmp_path, tape, text, {"behind": [0, 2, 7, 8], "ahead": [4, 5, 9]},
-                  "--cluster", network.cluster_file) as run:
-        run.wait_for_hold("ahead", 4)
-        run.release_strategy("behind", 0)
-        [source] = set(wait_until(lambda: run.find_machines("behind", 2)))
-        [target] = {"machine4", "machine5"} - {source}
-
-        def saturate_until_moved():
-            with (tmp_path / f"{source}.stat").open("r+") as file:
-                file.write(f"cpu\ncpu{min(os.sched_getaffinity(0))} {time.monotonic() * 100:20.0f} 0 0 0 0 0 0\n")
-            return run.read_counter("sessions_moved") == 2
-
-        wait_until(saturate_until_moved)
-        run.release_strategy("behind", 2)
-        run.kill_nodes("engine")
-        wait_until(lambda: run.find_machines("behind", 7) == [target] * 2)
-        run.release_strategy("ahead", 4)
-        logs = list(tmp_path.glob("data*/*/logs/host-*.log"))
-        wait_until(lambda: any("live/behind moves from window 1 to window 0" in log.read_text() for log in logs))
-        run.release_strategy("ahead", 5)
-        run.release_strategy("behind", 7)
-        run.wait_for_hold("behind", 8)
-        run.kill_nodes("host")
-        run.wait_for_hold("behind", 8, process_count=2)
-        wait_until(lambda: run.find_machines("behind", 8) == [target] * 2)
-        network.power_off_machine(int(target[-1]))
-        run.wait_for_hold("behind", 8, process_count=3)
-        run.release_strategy("behind", 8)
-        run.release_strategy("ahead", 9)
-    assert run.read_counter("worker_restarts") == 0
 
 
 def test_late_start_follows_the_halt_of_the_only_running_strategy(tmp_path, tape):
