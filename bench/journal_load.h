@@ -6,6 +6,7 @@
 
 #include "journal/journal_connections.h"
 #include "journal/stream_writer.h"
+#include "journal/writer_epoch.h"
 #include "tests/unit/journal/replica_processes.h"
 
 namespace lomond {
@@ -48,7 +49,7 @@ class NightLoad {
     std::deque<StreamWriter> writers;
     for (int index = relay_index; index < kSessionCount; index += kRelayCount) {
       const std::string stream = get_session_stream(index);
-      writers.emplace_back(connections.get_group(stream).client, stream, false, journal::get_wall_clock_time(),
+      writers.emplace_back(connections.get_group(stream).client, stream, false, journal::choose_epoch_number(),
                            StreamWriter::Owner::kWriter);
     }
     const auto is_idle = [](const StreamWriter& writer) {

@@ -95,9 +95,15 @@ ChannelClient::ChannelClient(EventLoop& loop, EndpointResolver resolve_endpoint,
       // A machine that is lost never closes its connections.
       relocation_check_(loop, [this] {
         if (channel_ && resolve_endpoint_() != endpoint_) channel_->close("the node has moved");
+        schedule_relocation_check();
       }) {
-  relocation_check_.schedule_periodic(kSecond);
+  schedule_relocation_check();
   connect();
+}
+
+// All clients use the same times, so that their loop wakes once.
+void ChannelClient::schedule_relocation_check() {
+  relocation_check_.schedule_once(kRelocationCheckInterval - get_monotonic_time() % kRelocationCheckInterval);
 }
 
 void ChannelClient::connect() {

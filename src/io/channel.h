@@ -14,6 +14,9 @@ using SecretKey = std::array<std::uint8_t, 32>;
 
 inline constexpr std::size_t kMaxFrameSize = std::size_t{256} << 20;
 
+// A connection compares its endpoint with the resolver's this often. It is part of the stall after a failover.
+inline constexpr Duration kRelocationCheckInterval = 250 * kMillisecond;
+
 SecretKey generate_key();
 // Returns a keyed BLAKE2b hash of `context`, from which `key` cannot be recovered.
 SecretKey derive_key(const SecretKey& key, ByteSpan context);
@@ -79,6 +82,7 @@ class ChannelClient {
 
  private:
   void connect();
+  void schedule_relocation_check();
 
   EventLoop& loop_;
   EndpointResolver resolve_endpoint_;

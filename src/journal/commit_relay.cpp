@@ -11,6 +11,7 @@
 #include "journal/journal_connections.h"
 #include "journal/relay_mailbox.h"
 #include "journal/store.h"
+#include "journal/writer_epoch.h"
 
 namespace lomond {
 namespace {
@@ -239,7 +240,7 @@ class CommitRelay::Implementation {
     if (request == RelayRequest::kOpen) {
       journal::GroupConnection& group = connections_.get_group(client.stream);
       group.may_delay_requests = true;
-      writer.emplace(group.client, client.stream, false, journal::get_wall_clock_time(), StreamWriter::Owner::kWriter);
+      writer.emplace(group.client, client.stream, false, journal::choose_epoch_number(), StreamWriter::Owner::kWriter);
     } else if (request > RelayRequest::kSeal || !writer || writer->get_phase() != StreamWriter::Phase::kWriting ||
                client.record.size() + payload.size() > kMaxRecordSize) {
       writer.reset();

@@ -14,7 +14,4 @@ void send_message(Channel* channel, const Reply& reply);
 Request decode_request(ByteSpan frame);
 Reply decode_reply(ByteSpan frame);
 
-// Nanoseconds since 1970. Epochs and incarnations start from it, which saves retries; safety does not depend on it.
-std::uint64_t get_wall_clock_time();
-
 }  // namespace lomond::journal

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "journal/replica.h"
+#include "journal/writer_epoch.h"
 
 namespace lomond::journal {
 namespace {
@@ -126,12 +127,14 @@ void Replica::compare_with_peer(Stream& stream, int peer_index) {
 
 void Replica::raise_incarnation(std::uint64_t known_incarnation) {
   std::uint64_t& incarnation = incarnations_[replica_index_];
-  if (is_serving_) {
+  const bool has_moved = has_later_assignment(known_incarnation, incarnation);
+  if (has_moved) report_later_assignment();
+  if (is_serving_ || has_moved) {
     throw SupersededError(fmt::format("incarnation {} of replica {} has superseded incarnation {}", known_incarnation,
                                       replica_index_, incarnation));
   }
   ++get_counter("journal_incarnation_retries");
-  incarnation = known_incarnation + 1 + (mix_bits(incarnation) >> 32);
+  incarnation = known_incarnation + 1 + (mix_bits(incarnation) >> 44);
   for (const int peer_index : peer_indices_) {
     peers_[peer_index].incarnation = 0;
     handle_peer_connect(peer_index);

@@ -8,6 +8,7 @@
 #include "journal/message_codec.h"
 #include "journal/replica.h"
 #include "journal/thread_task_runner.h"
+#include "journal/writer_epoch.h"
 
 namespace lomond {
 
@@ -53,7 +54,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
 
   void start_replica() {
     if (const auto& damage = storage_->get_damage()) log_error("{}; recovering from the peers", *damage);
-    replica_.emplace(config_.replica_index, get_wall_clock_time(), *storage_, static_cast<ReplicaNetwork&>(*this));
+    replica_.emplace(config_.replica_index, choose_epoch_number(), *storage_, static_cast<ReplicaNetwork&>(*this));
     server_.emplace(
         loop_, std::move(listening_socket_), config_.key,
         [this](ConnectionId id, ByteSpan frame) { handle_request(id, decode_request(frame)); },

@@ -5,6 +5,7 @@
 #include "journal/batch_source.h"
 #include "journal/journal_connections.h"
 #include "journal/stream_reader.h"
+#include "journal/writer_epoch.h"
 
 namespace lomond {
 namespace {
@@ -79,7 +80,7 @@ class ReplicatedStore::Sink final : public RecordSink {
         group_(store.connect_group(stream)),
         is_bulk_(is_bulk),
         max_uncommitted_size_(is_bulk ? kMaxUncommittedGroupSize : kMaxUncommittedDependentSize),
-        writer_(group_.client, stream, is_bulk, get_wall_clock_time(), StreamWriter::Owner::kWriter) {
+        writer_(group_.client, stream, is_bulk, choose_epoch_number(), StreamWriter::Owner::kWriter) {
     store_.connections_.send_output();
     store_.writers_.insert(&writer_);
   }

@@ -5,6 +5,7 @@
 #include "base/counters.h"
 #include "base/error.h"
 #include "base/planted_bug.h"
+#include "journal/writer_epoch.h"
 
 namespace lomond::journal {
 namespace {
@@ -74,6 +75,9 @@ void StreamWriter::handle_state(int replica_index, const StateReply& reply) {
     stop_writing(Phase::kLost);
   } else if (fence_epoch == epoch_) {
     replicas_[replica_index].fenced_log = reply.state;
+  } else if (is_writer_epoch(epoch_) && has_later_assignment(fence_epoch.number, epoch_.number)) {
+    stop_writing(Phase::kFenced);
+    report_later_assignment();
   } else if (can_retry && is_writer_epoch(epoch_)) {
     ++get_counter("journal_epoch_retries");
     restart_takeover(fence_epoch.number + 1);

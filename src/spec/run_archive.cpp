@@ -93,8 +93,13 @@ std::uint64_t get_program_hash() {
 }
 
 std::string Annotation::get_failed_node() const {
+  // The other injected faults end in a restart, which has its own annotation.
+  for (const char* fault : {"pause", "partition", "outbound partition", "inbound partition", "connection reset",
+                            "slow disk", "worker kill"}) {
+    if (text.starts_with(fmt::format("injected {} of ", fault))) return text.substr(text.rfind(' ') + 1);
+  }
   const std::string node = text.substr(0, text.find(' '));
-  return text == node + " restarted" || text == node + " failed" ? node : "";
+  return text == node + " restarted" || text == node + " failed" || text.starts_with(node + " failed: ") ? node : "";
 }
 
 // Adds the tape's hash to run.bin while the run proceeds. Destroying it stops the work.

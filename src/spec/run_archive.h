@@ -18,7 +18,8 @@ struct Annotation {
   Timestamp time = 0;  // Approximate tape time.
   std::string text;
 
-  // Returns NODE if the text is "NODE restarted" or "NODE failed", and otherwise an empty string.
+  // Returns the node or machine NAME if the text is "NAME restarted", "NAME failed", "NAME failed: REASON" or an
+  // injected fault that causes no restart, and otherwise an empty string.
   std::string get_failed_node() const;
 };
 

@@ -5,6 +5,7 @@
 #include "cluster/layout/topology.h"
 #include "io/channel.h"
 #include "io/wait_monitor.h"
+#include "journal/writer_epoch.h"
 
 namespace lomond {
 
@@ -31,6 +32,8 @@ struct NodeLaunch {
   SecretKey key{};
   std::string directory;  // This machine's directory of the run.
   NodeIndex node_index = 0;
+  NodeSpec node;  // A host's sessions can differ from the topology's, and its index can be beyond it.
+  AssignmentNumber assignment = 0;
 };
 
 constexpr bool is_peak_counter(std::string_view name) { return name.starts_with("peak_"); }
@@ -66,6 +69,7 @@ struct NodeStatus {
 // Binds the nodes' ports. They start with the next SetAddresses.
 struct BindNodes {
   std::vector<NodeIndex> nodes;
+  AssignmentNumber assignment = 0;
 };
 
 struct NodeBinding {

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "cluster/control/credentials.h"
+#include "cluster/control/launch_number.h"
 #include "cluster/control/machine_lease.h"
 #include "cluster/control/remote_machine.h"
 #include "cluster/control/supervisor.h"
@@ -62,6 +63,8 @@ Deployment::Deployment(EventLoop& loop, const RunArchive& archive, const Cluster
   is_lost_.resize(cluster_.machines.size());
   machines_.resize(cluster_.machines.size());
   load_placement(abandoned_disks);
+  last_assignment_ = get_first_assignment(get_launch_number(read_last_assignment(directory_)) + 1);
+  write_last_assignment(directory_, last_assignment_);
   restore_timer_.schedule_periodic(kReplicaCheckPeriod);
 
   if (is_local()) {
@@ -199,7 +202,9 @@ void Deployment::bind_nodes(MachineIndex machine, std::span<const NodeIndex> can
     unbound_nodes_.insert(index);
     if (is_replica(index)) replicas_[index].state = ReplicaState::kStarting;
   }
-  if (!command.nodes.empty()) machines_[machine]->handle_command(command);
+  if (command.nodes.empty()) return;
+  command.assignment = ++last_assignment_;
+  machines_[machine]->handle_command(command);
 }
 
 // This also starts the nodes that have been bound since the last call.

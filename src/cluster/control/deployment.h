@@ -86,6 +86,7 @@ class Deployment {
   std::set<NodeIndex> unbound_nodes_;
   std::set<MachineIndex> running_machines_;
   std::vector<bool> is_lost_;
+  AssignmentNumber last_assignment_ = 0;
   std::string refusal_;
   bool has_journal_ = false;  // The replicas may have started, in this process or an earlier one.
   bool is_stopping_ = false;

@@ -7,6 +7,7 @@ namespace lomond {
 ClusterDirectory::ClusterDirectory(const ClusterShape& shape, const SecretKey& key, NodeIndex node_index)
     : shape_(shape), key_(key), node_table_(kNodeTableDescriptor, false) {
   attach_injected_faults(node_table_.get_data<NodeTable>()->faults.at(node_index));
+  set_writer_assignment(node_table_.get_data<NodeTable>()->assignments.at(node_index));
 }
 
 EndpointResolver ClusterDirectory::get_resolver(Role role, std::uint32_t role_index, Service service) const {

@@ -1,15 +1,17 @@
-// Memory that a supervisor writes and all processes of its machine read: node addresses and injected faults.
+// Memory that a supervisor writes and all processes of its machine read: addresses, assignments and injected faults.
 #pragma once
 
 #include "cluster/control/control_messages.h"
 #include "io/injected_faults.h"
 #include "io/process.h"
+#include "journal/writer_epoch.h"
 
 namespace lomond {
 
 struct NodeTable {
   std::array<std::array<std::atomic<Endpoint>, kServiceCount>, kMaxNodeCount> endpoints;
   std::array<InjectedFaults, kMaxNodeCount> faults;
+  std::array<WriterAssignment, kMaxNodeCount> assignments;  // Of this machine's nodes. Constant while the node runs.
 };
 
 // Nodes and workers inherit the node table as this descriptor.
@@ -18,7 +20,7 @@ inline constexpr int kNodeTableDescriptor = kFirstInheritedDescriptor;
 // How a node or a worker reaches the other nodes. Any thread may use it.
 class ClusterDirectory {
  public:
-  // Also subjects this process to the injected faults of node_index.
+  // Also gives this process the assignment and the injected faults of node_index.
   ClusterDirectory(const ClusterShape& shape, const SecretKey& key, NodeIndex node_index);
 
   EndpointResolver get_resolver(Role role, std::uint32_t role_index, Service service = Service::kInternal) const;

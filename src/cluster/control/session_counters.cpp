@@ -19,8 +19,7 @@ std::vector<CounterValue> list_counters(const CounterTotals& totals) {
 }
 
 SessionCounters::SessionCounters(const RunSpec& spec, const NodeSpec& host)
-    : file_(create_memory_file(host.sessions.size() * sizeof(CounterTable))),
-      tables_(file_.get(), false) {
+    : file_(create_memory_file(host.sessions.size() * sizeof(CounterTable))), tables_(file_.get(), false) {
   for (const SessionAssignment session : host.sessions) {
     const std::string& name = spec.strategies[session.strategy_index].sim.strategy.name;
     reported_.push_back({get_session_stream(get_name(session.path), name)});

@@ -24,9 +24,9 @@ SupervisedNode::SupervisedNode(MachineContext& machine, NodeIndex index, const N
                                std::vector<FileDescriptor> sockets)
     : machine_(machine),
       index_(index),
-      name_(spec.name),
-      log_path_(Path(machine.launch.directory) / "logs" / (name_ + ".log")),
-      data_directory_(Path(machine.launch.directory) / "journal" / name_),
+      spec_(spec),
+      log_path_(Path(machine.launch.directory) / "logs" / (spec_.name + ".log")),
+      data_directory_(Path(machine.launch.directory) / "journal" / spec_.name),
       sockets_(std::move(sockets)),
       restart_timer_(machine.loop, [this] { start_process(); }) {
   if (spec.role == Role::kHost) session_counters_.emplace(machine.launch.plan.record.spec, spec);
@@ -50,7 +50,9 @@ void SupervisedNode::start_process() {
 
   const FileDescriptor log = open_file(log_path_, O_WRONLY | O_CREAT | O_APPEND);
   machine_.launch.node_index = index_;
-  ChildOptions options{{"internal-node", name_},
+  machine_.launch.node = spec_;
+  machine_.launch.assignment = machine_.node_table.assignments[index_].number;
+  ChildOptions options{{"internal-node", spec_.name},
                        encode_value(machine_.launch),
                        {machine_.node_table_descriptor, node_end.get()},
                        log.get(),
@@ -117,7 +119,7 @@ void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
       return replace_disk({});
     case FaultAction::kRollBackDisk:
       const Path old_disk =
-          Path(machine_.launch.directory) / "old-disks" / fmt::format("{}.{}", name_, fault_timers_.size());
+          Path(machine_.launch.directory) / "old-disks" / fmt::format("{}.{}", spec_.name, fault_timers_.size());
       std::filesystem::create_directories(old_disk);
       send_signal(SIGSTOP);
       std::error_code ignored;  // An incomplete copy is a valid damaged disk.
@@ -136,6 +138,8 @@ void SupervisedNode::handle_exit(int status) {
   process_.reset();
   if (on_stopped_) return on_stopped_();
   channel_.reset();
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kSupersededStatus)
+    return machine_.on_event(NodeExited{index_, read_last_line(log_path_), true});
   if (get_monotonic_time() - start_time_ > kStableUptime) failure_count_ = 0;
   // A node exits with status 0 only after SIGTERM.
   const bool was_killed =

@@ -16,6 +16,9 @@ inline constexpr int kHostCountersDescriptor = kFirstServiceDescriptor;         
 
 constexpr int get_service_descriptor(Service service) { return kFirstServiceDescriptor + static_cast<int>(service); }
 
+// The exit status of a node that has met a later assignment of its work. It is not restarted.
+inline constexpr int kSupersededStatus = 4;
+
 // What the nodes of one machine share.
 struct MachineContext {
   EventLoop& loop;
@@ -49,7 +52,7 @@ class SupervisedNode {
 
   MachineContext& machine_;
   NodeIndex index_;
-  std::string name_;
+  NodeSpec spec_;
   Path log_path_;
   Path data_directory_;
   std::vector<FileDescriptor> sockets_;

@@ -55,6 +55,7 @@ void Supervisor::bind_nodes(const BindNodes& command) {
     }
     if (request_socket.is_open()) sockets.push_back(std::move(request_socket));
     nodes_.erase(index);  // A replica can return to a machine that it has left.
+    context_.node_table.assignments.at(index) = {command.assignment, get_monotonic_time()};
     nodes_.try_emplace(index, context_, index, spec, std::move(sockets));
     unstarted_nodes_.insert(index);
   }

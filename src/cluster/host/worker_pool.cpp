@@ -57,8 +57,7 @@ void WorkerPool::Worker::set_window(WindowIndex index) {
   ++get_page().move_count;
 }
 
-WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor,
-                       EventLoop::Callback on_demand_change)
+WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change)
     : loop_(loop),
       context_(context),
       read_only_ring_(open_file(fmt::format("/proc/self/fd/{}", ring_descriptor), O_RDONLY)),

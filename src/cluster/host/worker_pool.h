@@ -55,8 +55,7 @@ struct PoolDemand {
 class WorkerPool {
  public:
   // Starts the node's sessions in the main window.
-  WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor,
-             EventLoop::Callback on_demand_change);
+  WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change);
 
   // Also marks the slowest workers of each window as urgent, and balances the lanes.
   std::array<PoolDemand, kMaxWindowCount> update_demand();

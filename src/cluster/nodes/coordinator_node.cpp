@@ -33,26 +33,54 @@ class Coordinator {
         sink_(store_->open_sink(kWindowStream, StreamClass::kDependent)),
         server_(
             loop, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
-            [this](auto id, ByteSpan frame) { handle_report(id, decode_value<WindowReport>(frame)); },
-            [this](auto id) { subscribers_.erase(id); }),
-        update_timer_(loop, [this] { update_window(); }),
-        nodes_(context.get_topology().size()) {
+            [this](auto id, ByteSpan frame) { handle_report(id, frame); },
+            [this](auto id) {
+              subscribers_.erase(id);
+              node_indices_.erase(id);
+            }),
+        update_timer_(loop, [this] { update_window(); }) {
+    for (const NodeSpec& node : context.get_topology()) nodes_.push_back({node});
     if (sink_->get_record_count() > 0) window_ = decode_stored_window(read_last_record(*store_, kWindowStream, *sink_));
   }
 
  private:
   struct NodeState {
+    NodeSpec spec;  // Without the sessions that have a later assignment.
+    AssignmentNumber assignment = 0;
     ChannelServer::ChannelId channel_id = 0;
     WindowReport report;
   };
 
-  void handle_report(ChannelServer::ChannelId channel_id, const WindowReport& report) {
-    NodeState& node = nodes_.at(report.node_index);
+  void handle_report(ChannelServer::ChannelId channel_id, ByteSpan frame) {
+    Decoder decoder(frame);
+    const auto report = decoder.read<WindowReport>();
+    if (!decoder.is_at_end()) {
+      NodeState node{.channel_id = channel_id};
+      decoder.read_into(node_indices_[channel_id], node.assignment, node.spec);
+      add_node(node_indices_[channel_id], node);
+    }
+    NodeState& node = nodes_.at(node_indices_.at(channel_id));
     // A report of a node's previous process must not release slices that its successor was granted.
-    if (channel_id < node.channel_id) return server_.find_channel(channel_id)->close("the node has a newer connection");
-    node = {channel_id, report};
-    if (context_.get_topology()[report.node_index].path == SessionPath::kLive) add_subscriber(channel_id);
+    if (channel_id != node.channel_id) return server_.find_channel(channel_id)->close("the node has a successor");
+    node.report = report;
+    if (node.spec.path == SessionPath::kLive) add_subscriber(channel_id);
     update_timer_.schedule_once(0);
+  }
+
+  // A host that was split holds the window until each of its sessions has a new host.
+  void add_node(NodeIndex index, const NodeState& added) {
+    nodes_.resize(std::max<std::size_t>(nodes_.size(), index + 1));
+    NodeState& node = nodes_[index];
+    if (std::tie(added.assignment, added.channel_id) < std::tie(node.assignment, node.channel_id)) return;
+    node = added;
+    for (NodeState& other : nodes_) {
+      if (&other == &node) continue;
+      auto [earlier, later] = other.assignment < node.assignment ? std::tie(other, node) : std::tie(node, other);
+      std::size_t moved_count = 0;
+      for (const SessionAssignment& session : later.spec.sessions)
+        moved_count += std::erase(earlier.spec.sessions, session);
+      if (moved_count > 0 && earlier.spec.sessions.empty()) earlier = {.assignment = later.assignment};
+    }
   }
 
   void add_subscriber(ChannelServer::ChannelId channel_id) {
@@ -66,9 +94,7 @@ class Coordinator {
     SliceIndex trailing_low = kNoSlice;
     bool is_ready = true;
     Timestamp first_tick_time = 0;
-    for (NodeIndex index = 0; index < nodes_.size(); ++index) {
-      const NodeSpec& node = context_.get_topology()[index];
-      const WindowReport& report = nodes_[index].report;
+    for (const auto& [node, assignment, channel_id, report] : nodes_) {
       if (node.holds_window) demand.merge_demand(report.demand);
       if (node.holds_window || node.role == Role::kHost) is_ready = is_ready && report.is_ready;
       trailing_low = std::min(trailing_low, report.trailing_low);
@@ -109,6 +135,7 @@ class Coordinator {
   ChannelServer server_;
   Timer update_timer_;
   std::vector<NodeState> nodes_;
+  std::map<ChannelServer::ChannelId, NodeIndex> node_indices_;
   std::set<ChannelServer::ChannelId> subscribers_;
   FlowWindow window_;
 };

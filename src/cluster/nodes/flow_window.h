@@ -34,9 +34,8 @@ struct FlowWindow {
   bool operator==(const FlowWindow&) const = default;
 };
 
-// From a subscriber to the coordinator.
+// From a subscriber to the coordinator. The first of a connection is followed by its node's index, assignment and spec.
 struct WindowReport {
-  NodeIndex node_index = 0;
   SliceDemand demand;                  // Until the wall clock starts, an engine reports the end of its loaded slices.
   bool is_ready = false;               // The wall clock may start.
   Timestamp first_tick_time = 0;       // Of the tape, from an engine.

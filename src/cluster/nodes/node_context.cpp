@@ -28,6 +28,12 @@ constexpr Duration kChangeReportDelay = 10 * kMillisecond;
   std::abort();
 }
 
+// A host's workers end with it, so none of them takes the fence for a failure of its session.
+[[noreturn]] void exit_as_superseded() {
+  log_info("the journal has a writer with a later assignment, so this node ends");
+  _exit(kSupersededStatus);
+}
+
 // Under a lower CPU quota the cores are shared with other jobs, and polling would consume the quota.
 CoreList get_pinnable_cores() {
   const CoreList cores = get_thread_cores();
@@ -111,6 +117,7 @@ void NodeContext::send_status() {
 
 void run_node_process() {
   std::set_terminate(exit_on_uncaught_exception);
+  set_superseded_handler(exit_as_superseded);
   retain_freed_memory();
   // The role runs on a thread without a handler for its exceptions, so they terminate without unwinding.
   static NodeContext context(decode_value<NodeLaunch>(to_bytes(read_all(STDIN_FILENO))));

@@ -24,7 +24,7 @@ class NodeContext {
   const RunSpec& get_spec() const { return get_record().spec; }
   const ClockPolicy& get_clock_policy() const { return *clock_policy_; }
   const std::vector<NodeSpec>& get_topology() const { return topology_; }
-  const NodeSpec& get_node() const { return topology_[launch_.node_index]; }
+  const NodeSpec& get_node() const { return launch_.node; }
   const ClusterDirectory& get_directory() const { return directory_; }
   static FileDescriptor take_socket(Service service) { return FileDescriptor(get_service_descriptor(service)); }
 

@@ -10,14 +10,14 @@ class WindowClient {
  public:
   // The first window answers a report with low = 0, so its base stays put until this node reports a higher one.
   WindowClient(EventLoop& loop, const NodeContext& context, const std::function<void(const FlowWindow&)>& on_window)
-      : report_{context.get_launch().node_index},
-        channel_(
+      : channel_(
             loop, context.get_directory().get_resolver(Role::kCoordinator, 0), context.get_launch().key,
-            [this] { channel_.send_message(report_); },
+            [this, &launch = context.get_launch()] {
+              channel_.send_message(report_, launch.node_index, launch.assignment, launch.node);
+            },
             [on_window](ByteSpan frame) { on_window(decode_value<FlowWindow>(frame)); }) {}
 
-  void send_report(WindowReport report) {
-    report.node_index = report_.node_index;
+  void send_report(const WindowReport& report) {
     if (std::exchange(report_, report) != report) channel_.send_message(report_);
   }
 

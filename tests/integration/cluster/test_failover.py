@@ -96,6 +96,18 @@ def test_paused_launcher_suspends_nodes_and_restarts_none(network, tape, expecte
     assert run.read_counter("node_restarts") == 0
 
 
+def test_hosts_of_a_paused_agent_yield_to_their_successors(network, tape, expected_digests):
+    with hold_run(network, tape, expected_digests) as run:
+        machines = run.read_nodes("machine")
+        # The paused agents suspend nothing, so the hosts keep running beside their successors.
+        for number in (5, 6):
+            network.agents[number].send_signal(signal.SIGSTOP)
+        wait_until(lambda: not {"machine5", "machine6"} & set(run.read_nodes("machine").values()))
+    assert run.read_counter("worker_restarts") == 0
+    failed_nodes = {failure["node"] for failure in read_summary(run.directory)["run"]["node_failures"]}
+    assert {name for name in machines if name.startswith("engine") and machines[name] != "machine4"} <= failed_nodes
+
+
 def test_machine_with_one_saturated_core_keeps_its_nodes(network, tape, expected_digests):
     with hold_run(network, tape, expected_digests) as run:
         core = min(os.sched_getaffinity(0))

@@ -3,9 +3,7 @@
 import json
 import os
 import signal
-import time
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 from harness import (NOISY_ENVIRONMENT, digest_exports, finish_program, generate_tape, get_plugin_path, read_status,

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "journal/writer_epoch.h"
 #include "tests/simulation/journal/checked_clients.h"
 #include "tests/simulation/journal/random_run.h"
 #include "tests/support/seeds.h"
@@ -144,6 +145,23 @@ TEST(ScenarioTest, DeliversNothingBeforeSecondFlush) {
   reader.check_progress();
   EXPECT_EQ(reader.get_next_index(), 1);
   EXPECT_TRUE(scenario.replicas[1].is_synchronized());
+}
+
+TEST(ScenarioTest, EarlierAssignmentNeverFencesALaterOne) {
+  Scenario scenario;
+  CheckedWriter successor(scenario.clients[1], scenario.oracle, get_first_epoch_number(8));
+  const auto wait_for_successor = [&] {
+    return scenario.simulator.run_until([&] { return successor.check_progress(); }, kSecond);
+  };
+  ASSERT_TRUE(wait_for_successor());
+  for (const std::uint64_t epoch_number : {std::uint64_t{1}, get_first_epoch_number(8) - 1}) {
+    CheckedWriter predecessor(scenario.clients[0], scenario.oracle, epoch_number);
+    scenario.simulator.run_for(kSecond);
+    EXPECT_EQ(predecessor.writer.get_phase(), StreamWriter::Phase::kFenced);
+    ASSERT_TRUE(successor.is_writing());
+    successor.append_random_record();
+    EXPECT_TRUE(wait_for_successor());
+  }
 }
 
 TEST(ScenarioTest, FollowerInBatchesPausesAndLeavesASilentReplica) {
