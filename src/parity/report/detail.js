@@ -9,7 +9,7 @@ const HALT_CAUSES = {
   venue: "A report contradicts the session's orders",
   adapter: "The feed or the order connection failed",
   feed_order: "A feed event was out of order",
-  misdelivery: "The inputs differed after a restart",
+  misdelivery: "The inputs differ from those that the journal holds",
 };
 const LOMOND_DEFECT_ADVICE = "This is a defect of Lomond, not of the trading code. Do not rely on this session's fills or P&L.";
 const VERDICT_ADVICE = { venue: LOMOND_DEFECT_ADVICE, adapter: LOMOND_DEFECT_ADVICE };
@@ -55,11 +55,22 @@ const createCommand = (purpose, command) =>
 const formatSession = (path) => quoteForShell(`${run.directory}:${path}`);
 const formatReplayCommand = (summary, path) => `lomond replay ${formatSession(path)} --strategy ${summary.name}`;
 
-function createDebugCommand(summary, path, { event_index: eventIndex, sequence }, purpose = `Debug ${path}`) {
+function createDebugCommand(summary, path, { event_index: eventIndex, sequence }, purpose = `Debug ${path}`, processPath = path) {
   if (isServed) return null;
   const stop = eventIndex === undefined ? `--until-report ${sequence}` : `--until ${eventIndex}`;
-  const command = `${formatReplayCommand(summary, path)} ${stop}`;
+  const command = `${formatReplayCommand(summary, path)}${processPath === path ? "" : ` --as ${processPath}`} ${stop}`;
   return createCommand(purpose, /\.py(build)?$/.test(summary.build) ? `${command} --pdb` : `gdb -ex run --args ${command}`);
+}
+
+const listRealDivergences = (summary) =>
+  Object.values(summary).filter((member) => REAL_VERDICTS.includes(member?.verdict)).map((comparison) => comparison.first_divergence);
+
+// A replay stops at a real divergence, so it cannot reach a later event.
+function createLaterDebugCommand(summary, path, event) {
+  if (event.event_index === undefined) return null;
+  const isReachable = listRealDivergences(summary).every((divergence) => event.event_index <= divergence.event_index);
+  return isReachable ? createDebugCommand(summary, path, event)
+    : createHtml("p", {}, createHtml("small", {}, "This follows the first divergent event, so a replay may not reach it. Fix that first."));
 }
 
 // Returns the side whose halt decided the verdict, or -1.
@@ -69,7 +80,7 @@ const findHaltedSide = ({ explanation }, labels) => labels.findIndex((label) => 
 function formatExplanation(comparison, labels) {
   const { verdict, explanation, race, halts } = comparison;
   const side = halts ? findHaltedSide(comparison, labels) : -1;
-  if (side < 0) return [race, explanation, explanation.endsWith("nondeterministic.") ? NONDETERMINISM_ADVICE : VERDICT_ADVICE[verdict]];
+  if (side < 0) return [race, explanation, explanation.includes("so the strategy is nondeterministic.") ? NONDETERMINISM_ADVICE : VERDICT_ADVICE[verdict]];
   const { cause, event_index: eventIndex, reason } = [halts.left, halts.right][side];
   // In a Python traceback, the exception follows the last indented line.
   const message = reason.replace(/^.*\n {2}[^\n]*\n(?=\S)/s, "").split("\n")[0];
@@ -82,6 +93,7 @@ function createExplanation(comparison, labels) {
     formatExplanation(comparison, labels).map((text) => text && createHtml("p", {}, text)),
     comparison.change && createHtml("p", {}, createChangeTag(comparison.change),
       comparison.previous_verdict ? `The previous run's verdict was ${comparison.previous_verdict}.` : "The previous run has no such verdict."),
+    comparison.warnings?.map((text) => createHtml("p", {}, `Warning: ${text}`)),
     comparison.context_error && createHtml("p", {}, `Some context is missing: ${comparison.context_error}`));
 }
 
@@ -107,7 +119,7 @@ function createFigures(summary, comparison, labels) {
     figures.map((figure) => figure && createHtml("div", {}, createHtml("small", {}, figure[0]), createHtml("b", {}, figure[1])))),
     isServed && [["Orders, with their tokens", "outputs"], ["Reports", "reports"]].map(([purpose, stream]) =>
       createCommand(purpose, `lomond export ${formatSession("live")} --strategy ${summary.name} --stream ${stream} --format csv`)),
-    summary.live.cancel_fill_races > 0 &&
+    summary.live.cancel_fill_races > 0 && listRealDivergences(summary).length === 0 &&
       createDebugCommand(summary, "live", { sequence: "fill-after-cancel" }, "Debug a fill after a cancel"));
 }
 
@@ -118,15 +130,32 @@ function createLimitBreaches(summary) {
     summary.limit_breaches.map(({ key, limit, value, description, change, path, first_event: event }) =>
       createSection("wide problem", [createChangeTag(change), `Limit exceeded${key.endsWith("_difference") ? "" : ` in ${path}`}: ${key}`],
         `${formatLimit(key, value)} against a limit of ${formatLimit(key, limit)}`,
-        createHtml("p", {}, description), event && createDebugCommand(summary, path, event))),
+        createHtml("p", {}, description), event && createLaterDebugCommand(summary, path, event))),
     fixedBreaches.length > 0 && createSection("wide", [createChangeTag("fixed"), "No longer exceeded"],
       fixedBreaches.map(({ key, path }) => (key ?? "a limit") + (path ? ` in ${path}` : "")).join(", ")),
   ];
 }
 
+// A replay gets the reports of live's orders, which contradict its own once its outputs differ. It also ends where a
+// restarted live session halted, without having restarted itself.
+function isOwnHalt(summary, path) {
+  const halt = summary[path]?.halt;
+  if (!halt || path !== "replay") return Boolean(halt);
+  if (halt.reason === summary.live.halt?.reason) return halt.cause === "strategy_failure" && halt.event_index === summary.live.halt.event_index;
+  return summary.live_vs_replay.verdict !== "strategy" || halt.event_index <= summary.live_vs_replay.first_divergence.event_index ||
+    "failed_side" in summary.live_vs_replay.first_divergence;
+}
+
+function createHaltCommand(summary, path, halt) {
+  if (halt.cause === "strategy_failure" && halt.event_index === 0 && !halt.input && !/ in on_st(art|op)\b/.test(halt.reason)) {
+    return createCommand("Reproduce", formatReplayCommand(summary, path)); // The constructor precedes every event.
+  }
+  return ["strategy_failure", "nondeterminism"].includes(halt.cause) && createLaterDebugCommand(summary, path, halt);
+}
+
 function createHalts(summary) {
   const pathsByHalt = new Map();
-  for (const path of ["sim", "live", "replay"].filter((path) => summary[path]?.halt)) {
+  for (const path of ["sim", "live", "replay"].filter((path) => isOwnHalt(summary, path))) {
     const key = JSON.stringify(summary[path].halt);
     pathsByHalt.set(key, [...(pathsByHalt.get(key) ?? []), path]);
   }
@@ -136,7 +165,7 @@ function createHalts(summary) {
       createHtml("pre", {}, halt.reason),
       halt.input && createHtml("p", {}, `Input ${formatNumber(halt.event_index)}: `, createTime(getEventTime(halt.input)), ` ${halt.input.description}`),
       halt.context_error && createHtml("p", {}, `Some context is missing: ${halt.context_error}`),
-      ["strategy_failure", "nondeterminism"].includes(halt.cause) && createDebugCommand(summary, paths[0], halt),
+      createHaltCommand(summary, paths[0], halt),
       createHtml("div", { class: "context" }, createContext(halt, "")));
   });
 }
@@ -224,12 +253,12 @@ function createRealDivergence(summary, comparison, labels) {
   const haltOverrides = findHaltedSide(comparison, labels) >= 0 && { left: {}, right: {}, preceding_events: [], book: null };
   const divergence = { ...comparison.first_divergence, ...haltOverrides };
   const verdict = comparison.verdict;
-  // The event index counts the inputs of `live`, unless `sim` failed its own check.
-  const path = divergence.labels.includes("live") ? "live" : "sim";
+  const { path, as: processPath } = divergence.reproduction ?? {};
+  const debuggedPath = divergence.failed_side ? processPath : path;
   const section = createDivergentEvent("problem divergence", "First divergent event", divergence,
-    verdict === "strategy" && createCommand("Reproduce", formatReplayCommand(summary, path)),
+    path && createCommand("Reproduce", `${formatReplayCommand(summary, path)} --as ${processPath}`),
     !isServed && createCommand("Compare", `lomond diff ${labels.map(formatSession).join(" ")} --strategy ${summary.name}`),
-    verdict === "strategy" ? createDebugCommand(summary, path, divergence)
+    verdict === "strategy" ? path && createDebugCommand(summary, path, divergence, `Debug ${debuggedPath}`, debuggedPath)
       : createCommand("For a bug report", `lomond bundle ${quoteForShell(run.directory)} --strategy ${summary.name} --output ${summary.name}.bundle`));
   return [section, createContext(divergence, "equal in both")];
 }

@@ -7,7 +7,11 @@ from harness import generate_tape, read_summary, run_program, run_spec
 
 # Every process that starts at on_start is killed at the same trade, until each path has been killed once.
 STRATEGY = """
-import os, pathlib, pickle, signal, lomond
+import ctypes, os, pathlib, pickle, signal, lomond
+def read_uninitialized_byte():
+    malloc = ctypes.CDLL(None).malloc
+    malloc.restype = ctypes.POINTER(ctypes.c_ubyte)
+    return malloc(4096)[100]
 class Counter(lomond.Strategy):
     trade_count = volume = 0
     def on_trade(self, context, event):
@@ -20,7 +24,7 @@ class Counter(lomond.Strategy):
                 marker.touch()
                 os.kill(os.getpid(), signal.SIGKILL)
         if self.trade_count >= {first_signal}:
-            context.record_signal("volume", self.volume)
+            context.record_signal("volume", {value})
             context.set_timer(context.get_time())
     def on_save(self):
         return pickle.dumps({{name: getattr(self, name) for name in {saved_names}}})
@@ -31,10 +35,10 @@ SPEC = ('[cluster]\nslice_messages = 2000\ncheckpoint_slices = 1\n'
         '[[strategy]]\nname = "counter"\npython = "counter.py"\nsymbols = "all"\n')
 
 
-def run_counter(directory, saved_names, first_signal, expected_status):
+def run_counter(directory, saved_names, first_signal, expected_status, value="self.volume"):
     tape = generate_tape(directory / "day.itch", 20_000, 3)
     (directory / "counter.py").write_text(
-        STRATEGY.format(directory=str(directory), saved_names=saved_names, first_signal=first_signal))
+        STRATEGY.format(directory=str(directory), saved_names=saved_names, first_signal=first_signal, value=value))
     run = run_spec(directory, tape, SPEC, expected_status=expected_status)
     assert read_summary(run)["counters"]["checkpoints_restored"] == 2
     return run
@@ -54,3 +58,10 @@ def test_checkpoint_that_omits_a_member_is_the_cause(tmp_path, first_signal):
     for comparison in strategy["sim_vs_live"], strategy["live_vs_replay"], diff["strategies"][0]:
         assert comparison["verdict"] == "strategy"
         assert "resumed from its checkpoint" in comparison["explanation"]
+
+
+def test_complete_checkpoint_is_not_the_cause_of_a_read_of_uninitialized_memory(tmp_path):
+    run = run_counter(tmp_path, ["trade_count", "volume"], 200, expected_status=1, value="read_uninitialized_byte()")
+    strategy = read_summary(run)["strategies"][0]
+    for comparison in strategy["sim_vs_live"], strategy["live_vs_replay"]:
+        assert comparison["explanation"].endswith("so the strategy is nondeterministic.")

@@ -1,8 +1,5 @@
 """report.html in Chromium."""
 
-import html
-import json
-import os
 import re
 import shlex
 import subprocess
@@ -11,6 +8,7 @@ import pytest
 from harness import (NOISY_ENVIRONMENT, TIMEOUT_SECONDS, finish_program, generate_tape, get_plugin_path, read_summary,
                      run_program, run_spec, start_program)
 from nasdaq_client import encode_enter
+from report_page import evaluate_script
 from served_venue import ASK, ServedVenue
 
 MARKUP = "</script><img src=x onerror=document.title=1>"
@@ -81,8 +79,6 @@ type = "market_maker"
 symbols = ["S0001"]
 environment.sim.report_delay = "25us"
 """
-CHROMIUM = ["chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
-            "--disable-background-networking", "--disable-component-update", "--disable-sync"]
 
 
 @pytest.fixture(scope="module")
@@ -91,22 +87,6 @@ def run(tmp_path_factory):
     tape = generate_tape(directory / "day.itch", 40_000, 5)
     (directory / "random_thrower.py").write_text(RANDOM_THROWER)
     return run_spec(directory, tape, SPEC, name="trader's run", expected_status=1)
-
-
-def evaluate_script(run, directory, script):
-    """Loads a copy of the report, runs `script` as a function body in it, and returns the result."""
-    page = directory / "report.html"
-    probe = f"""<output></output><script>
-        let result;
-        try {{ result = {{ value: (() => {{ {script} }})() }}; }} catch (error) {{ result = {{ error: error.stack }}; }}
-        document.querySelector("output").textContent = JSON.stringify(result);</script>"""
-    page.write_text((run / "report.html").read_text().replace("</body>", probe + "</body>"))
-    command = [*CHROMIUM, *(["--no-sandbox"] if os.geteuid() == 0 else []),
-               "--window-size=1366,768", f"--user-data-dir={directory / 'profile'}", "--dump-dom", page.as_uri()]
-    document = subprocess.run(command, capture_output=True, text=True, check=True, timeout=TIMEOUT_SECONDS).stdout
-    result = json.loads(html.unescape(re.search("<output>(.*?)</output>", document)[1]))
-    assert "error" not in result
-    return result["value"]
 
 
 def test_rows_are_ranked_and_can_be_filtered_and_searched(run, tmp_path):
@@ -261,7 +241,7 @@ def test_halt_shows_an_input_only_if_it_was_being_handled(halt_views):
     ("late_report", "adapter", None),
     ("drop_report", "incomplete", "The feed or the order connection failed"),
     ("repeat_feed_event", "adapter", "A feed event was out of order"),
-    ("change_recovered_delay", "adapter", "The inputs differed after a restart"),
+    ("change_recovered_delay", "adapter", "The inputs differ from those that the journal holds"),
 ])
 def test_defect_of_lomond_is_not_attributed_to_the_strategy(tmp_path, bug, expected_verdict, expected_halt):
     text = format_failing_strategy("kill", tmp_path / "marker") if bug == "change_recovered_delay" else NOISY_QUOTER
