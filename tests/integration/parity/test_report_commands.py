@@ -6,7 +6,8 @@ import signal
 import subprocess
 
 import pytest
-from harness import NOISY_ENVIRONMENT, generate_tape, get_plugin_path, read_summary, read_verdicts, run_program, run_spec
+from harness import (NOISY_ENVIRONMENT, generate_tape, get_plugin_path, read_summary, read_verdicts, run_program,
+                     run_spec)
 from report_page import evaluate_script
 
 QUIET_SIM = 'environment.sim = { order_delay = "25us", report_delay = "25us" }\n'
@@ -55,8 +56,10 @@ def check_command(command, comparison, directory):
     output, purpose = result.stdout.decode(), command["purpose"]
     if purpose == "Reproduce":
         index = comparison["first_divergence"]["event_index"] + ("in on_stop" in comparison["explanation"])
-        assert result.returncode == -signal.SIGABRT if "signal 6" in comparison["explanation"] else (
-            result.returncode == 1 and re.match(rf"The (outputs of|strategy halted at) event {index}\b", output)), output
+        if "signal 6" in comparison["explanation"]:
+            assert result.returncode == -signal.SIGABRT
+        else:
+            assert result.returncode == 1 and re.match(rf"The (outputs of|strategy halted at) event {index}\b", output)
     elif purpose == "Compare":
         assert f": {comparison['verdict']}, from event {comparison['first_divergence']['event_index']}\n" in output
     elif purpose.startswith("Debug"):
