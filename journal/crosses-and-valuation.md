@@ -41,3 +41,39 @@ changed the delay rules. The context hides the books until the last one instead,
 "The last quote of market hours" is not enough: real books hold orders at $0.0001 and $199,999.99, so one side can be a stub before the close. Prices
 therefore have ranked sources, and a narrow quote is within 10% or $0.05. That limit is a judgement and was not fitted to data. Wide quotes
 have a rank of their own, because an illiquid instrument would otherwise have no price.
+
+## Version 3 of the matching and valuation rules
+
+Six more small tapes gave wrong answers at 25c739a. The oracle had agreed with the matcher on all of them, because both followed the same manual, and the
+generator wrote a cross's executions after the cross, where real tapes have them before it.
+
+### State that is older than the slice
+
+The queue of a cross needs the executions before it, and a half-cent price needs to know whether the instrument ever displayed one. Either may lie in an
+earlier slice, and an engine may have restarted since.
+
+| Option | Result |
+|---|---|
+| Scan back within the slice | Reports would depend on slice boundaries |
+| Keep the executions in the session's overlay | Exact if they share the cross's timestamp. An order that arrives between them and the cross skips the queue, and a session's first order cannot know the tick |
+| Accept half cents while the book holds such an order | No state, but the tick would come and go with one order |
+| Add messages to the snapshots | Snapshots are inputs of late joiners and of outside clients |
+| **Notes in the book, which only checkpoints store** | Chosen. The tick is tested where an add misses the level cache, and the executions in the branch for `C` |
+
+### When trading resumes
+
+Matching at the resuming message was the first guess. It is wrong for Nasdaq's order of messages, which is state `T`, the executions that uncross the book,
+and then the cross: the order would take the book just before the cross in which it should fill. It therefore waits for a cross, an add or a trade,
+for at most 1 s. That limit is a judgement; crossed books are reported to last up to 4 ms after `T`.
+
+A resuming event has the opposite best price as its fill threshold, so the existing tree finds it and no index was added.
+
+### Short sales
+
+Nasdaq reprices a short sale to one tick above the bid. That needs OUCH's Priority Update for held orders, which neither the session streams nor the strategy API
+have. The venue cancels the short shares instead. Strategies cannot mark short sales, so every overlay now tracks its position.
+
+### Stale prices
+
+The midpoint of any later wide quote was rejected: a book that thins to $10.01 by $15.00 would move a price of $10.00 to $12.50. A wide or one-sided quote
+only bounds the price, and a trade sets it. A session's own fills do not, since it could then mark its own position.

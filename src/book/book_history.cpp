@@ -1,5 +1,7 @@
 #include "book/book_history.h"
 
+#include <ranges>
+
 #include "base/error.h"
 #include "book/event_rules.h"
 
@@ -25,9 +27,6 @@ Side get_filled_side(const MarketEvent& event) {
   return static_cast<Side>(get_side_index(event.side) ^ static_cast<std::uint32_t>(is_order_added(event)));
 }
 
-// A price of 0 stands for an empty side, and wraps around.
-bool are_locked_or_crossed(std::uint32_t bid_price, std::uint32_t ask_price) { return bid_price > ask_price - 1; }
-
 }  // namespace
 
 BookHistory::BookHistory(ByteSpan image, Locate locate)
@@ -39,14 +38,49 @@ std::span<const StatusMessage> BookHistory::get_statuses(TapeKey last_key) const
   return {statuses.begin(), std::ranges::upper_bound(statuses, last_key, {}, get_key)};
 }
 
-bool BookHistory::is_halted(TapeKey last_key) const {
-  if (sections_.has_halt == 0) return false;
-  const std::span<const StatusMessage> statuses = get_statuses(last_key);
-  const auto get_type = [](const StatusMessage& status) { return status.get_view().get_type(); };
-  return std::ranges::any_of(std::array{itch::kTradingAction, itch::kOperationalHalt}, [&](char type) {
-    const auto last = std::ranges::find(statuses.rbegin(), statuses.rend(), type, get_type);
-    return last != statuses.rend() && last->is_halt();
+const StatusMessage* BookHistory::find_status(char type, TapeKey last_key) const {
+  for (const StatusMessage& status : std::views::reverse(get_statuses(last_key))) {
+    if (status.get_view().get_type() == type) return &status;
+  }
+  return nullptr;
+}
+
+char BookHistory::find_trading_state(TapeKey last_key) const {
+  TradingState state;
+  for (const char type : {itch::kTradingAction, itch::kOperationalHalt}) {
+    if (const StatusMessage* status = find_status(type, last_key)) state.apply_message(status->get_view());
+  }
+  return state.get_code();
+}
+
+bool BookHistory::is_short_sale_restricted(TapeKey last_key) const {
+  if (sections_.has_short_sale_restriction == 0) return false;
+  const StatusMessage* status = find_status(itch::kShortSaleRestriction, last_key);
+  return status != nullptr && status->is_short_sale_restriction();
+}
+
+bool BookHistory::confirm_resumption(std::uint32_t event_index) const {
+  const TapeKey key = events_[event_index].key;
+  return (is_locked_or_crossed(event_index) || is_halted(key - 1)) && !is_locked_or_crossed(event_index + 1) &&
+         !is_halted(key);
+}
+
+std::vector<CrossExecution> BookHistory::find_cross_executions(std::uint32_t cross_index, Side side) const {
+  const MarketEvent& cross = events_[cross_index];
+  const Timestamp start_time = cross.get_exchange_timestamp() - kMaxCrossDelay;
+  std::vector<CrossExecution> executions;
+  std::uint32_t index = cross_index;
+  for (; index > 0; --index) {
+    const MarketEvent& event = events_[index - 1];
+    if (event.type == MarketEventType::kAuctionTrade || event.get_exchange_timestamp() < start_time) break;
+    if (event.type == MarketEventType::kAuctionExecution) executions.push_back(make_cross_execution(event));
+  }
+  if (index == 0) std::ranges::copy(sections_.cross_executions.get_elements(image_), std::back_inserter(executions));
+  std::erase_if(executions, [&](const CrossExecution& execution) {
+    return execution.side_index != get_side_index(side) || execution.price != cross.price ||
+           get_key_time(execution.key) < start_time;
   });
+  return executions;
 }
 
 std::uint32_t BookHistory::find_cross(std::uint32_t first_index) const {
@@ -94,10 +128,6 @@ const BookOrder& BookHistory::get_first_order(Side side, BookVersion version) co
   return sections_.orders.get_elements(image_)[get_order(get_side_index(side), version).next];
 }
 
-bool BookHistory::is_locked_or_crossed(BookVersion version) const {
-  return are_locked_or_crossed(get_best_price(Side::kBuy, version), get_best_price(Side::kSell, version));
-}
-
 BookVersion BookHistory::find_version(TapeKey last_key, BookVersion min_version) const {
   std::span<const MarketEvent> range = events_.subspan(min_version);
   std::size_t step = 1;
@@ -110,6 +140,10 @@ BookVersion BookHistory::find_version(TapeKey last_key, BookVersion min_version)
 // Returns the lesser of the threshold and `limit`. Most events reach the limit before any costly lookup.
 inline Priority BookHistory::get_fill_threshold(Side side, std::uint32_t event_index, Priority limit) const {
   const MarketEvent& event = events_[event_index];
+  if (resumes_trading(event_index)) [[unlikely]] {
+    const std::uint32_t price = get_best_price(get_opposite_side(side), event_index + 1);
+    return price == 0 ? limit : std::min(limit, get_priority(side, price, kNever));
+  }
   const bool is_execution = event.type == MarketEventType::kExecution;
   const bool is_one_sided = is_order_added(event) | is_execution | (event.type == MarketEventType::kPricedExecution);
   const bool can_fill =
@@ -139,18 +173,19 @@ SideThresholds BookHistory::compute_block_thresholds(std::uint32_t first_index) 
   std::uint32_t max_bid_price = 0;
   std::uint32_t max_negated_ask_price = 0;
   std::uint32_t remaining_events = 0;  // Bit n stands for event first_index + n.
-  bool was_open = !has_halt && !is_locked_or_crossed(first_index);
+  bool was_open = !is_locked_or_crossed(first_index);
   const std::uint32_t event_count = std::min(kEventsPerBlock, get_last_version() - first_index);
   for (std::uint32_t offset = 0; offset < event_count; ++offset) {
     const MarketEvent& event = events_[first_index + offset];
-    const bool is_open = !has_halt & !are_locked_or_crossed(event.bid_price, event.ask_price);
-    const bool is_passive = is_order_added(event) & was_open & is_open;
+    const bool is_open = !are_locked_or_crossed(event.bid_price, event.ask_price);
+    const bool is_passive = is_order_added(event) & was_open & is_open & !has_halt;
+    const bool has_no_threshold = (event.type == MarketEventType::kCancel) & was_open;
     was_open = is_open;
     const std::uint32_t price = event.price & -static_cast<std::uint32_t>(is_passive);
     const std::uint32_t ask_price = price & -get_side_index(event.side);
     max_bid_price = std::max(max_bid_price, price - ask_price);
     max_negated_ask_price = std::max(max_negated_ask_price, -ask_price);
-    remaining_events |= static_cast<std::uint32_t>(!is_passive & (event.type != MarketEventType::kCancel)) << offset;
+    remaining_events |= static_cast<std::uint32_t>(!is_passive & !has_no_threshold) << offset;
   }
 
   const auto get_price_threshold = [](Side side, std::uint32_t price) {
@@ -166,7 +201,7 @@ SideThresholds BookHistory::compute_block_thresholds(std::uint32_t first_index) 
     };
     const Side side = get_filled_side(events_[index]);
     lower_threshold(side);
-    if (can_fill_either_side(events_[index])) lower_threshold(get_opposite_side(side));
+    if (can_fill_either_side(events_[index]) || resumes_trading(index)) lower_threshold(get_opposite_side(side));
   }
   return thresholds;
 }

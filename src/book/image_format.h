@@ -3,13 +3,14 @@
 
 #include <compare>
 
+#include "book/matching_notes.h"
 #include "book/price_ladder.h"
 #include "book/slice.h"
 #include "protocol/itch.h"
 
 namespace lomond {
 
-inline constexpr std::uint32_t kImageVersion = 4;
+inline constexpr std::uint32_t kImageVersion = 5;
 
 // An array at a byte offset from the start of the image.
 template <typename Element>
@@ -37,6 +38,9 @@ struct StatusMessage {
     if (message.get_type() == itch::kOperationalHalt) return message.get_halt_action() != itch::kTrading;
     return message.get_type() == itch::kTradingAction && message.get_trading_state() != itch::kTrading;
   }
+  bool is_short_sale_restriction() const {
+    return get_view().get_type() == itch::kShortSaleRestriction && get_view().get_short_sale_action() != '0';
+  }
 };
 
 // Keeps every system event, and the last message of each other type.
@@ -57,15 +61,18 @@ struct InstrumentSections {
   Section<MarketEvent> events;
   // In key order. Locate 0: every S. Others: the first R, the last H and h before the slice, and every H and h in it.
   Section<StatusMessage> statuses;
-  Section<BookOrder> orders;               // By OrderIndex, as of the start of the slice or as added.
-  Section<std::uint32_t> change_offsets;   // The changes of order n are [change_offsets[n], change_offsets[n + 1]).
-  Section<OrderChange> changes;            // By order, then event index.
-  Section<OrderReduction> reductions;      // By event index. Unused entries at the end have the default value.
-  Section<std::uint32_t> cross_indices;    // Of the kAuctionTrade events, ascending.
-  Section<SideThresholds> threshold_tree;  // See BookHistory.
+  Section<BookOrder> orders;                 // By OrderIndex, as of the start of the slice or as added.
+  Section<std::uint32_t> change_offsets;     // The changes of order n are [change_offsets[n], change_offsets[n + 1]).
+  Section<OrderChange> changes;              // By order, then event index.
+  Section<OrderReduction> reductions;        // By event index. Unused entries at the end have the default value.
+  Section<std::uint32_t> cross_indices;      // Of the kAuctionTrade events, ascending.
+  Section<SideThresholds> threshold_tree;    // See BookHistory.
+  Section<CrossExecution> cross_executions;  // MatchingNotes, as of the start of the slice.
+  Section<TapeKey> half_cent_key;            // One element: MatchingNotes, as of the end of the slice.
   // Derived from `statuses`, so that matching rarely loads them.
   Symbol symbol;
-  std::uint64_t has_halt = 0;
+  std::uint32_t has_halt = 0;
+  std::uint32_t has_short_sale_restriction = 0;
 };
 
 struct ImageHeader {

@@ -160,6 +160,7 @@ template <typename History>
   if (levels_[level].side_and_price != side_and_price) [[unlikely]] {
     level = find_or_add_level({.side_and_price = side_and_price}, history);
     cached_level = static_cast<std::uint16_t>(level);
+    if (is_half_cent_price(price) && event.key < notes_.half_cent_key) notes_.half_cent_key = event.key;
   }
   const TapeKey key = event.key;
   orders_[slot] = {key, reference, price, shares, level};
@@ -233,7 +234,9 @@ template <typename History>
     event.type = message.is_printable() ? MarketEventType::kPricedExecution : MarketEventType::kAuctionExecution;
     remove_shares<false>(message, event, history);
     event.price = message.get_price();
+    if (!message.is_printable()) notes_.add_cross_execution(make_cross_execution(event));
   } else {
+    if (type == itch::kCrossTrade) notes_.cross_executions.clear();
     describe_message(message, trading_state_, event);
   }
   history.end_event();

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "book/event_rules.h"
+#include "book/matching_notes.h"
 #include "book/price_ladder.h"
 #include "book/reference_table.h"
 #include "protocol/itch.h"
@@ -36,6 +37,7 @@ class OrderBook {
   std::span<const BookOrder> get_orders() const { return orders_; }
   Side get_side(const BookOrder& order) const { return levels_[order.level].get_side(); }
   std::size_t get_level_capacity() const { return levels_.size(); }
+  MatchingNotes& get_notes() { return notes_; }
 
  private:
   struct Level {
@@ -72,6 +74,7 @@ class OrderBook {
   // stale or truncated, so the level's own side and price confirm it.
   std::array<std::uint16_t, 256> level_cache_{};
   TradingState trading_state_;
+  MatchingNotes notes_;
 };
 
 }  // namespace lomond

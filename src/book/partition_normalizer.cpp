@@ -76,7 +76,10 @@ void write_indexed_sections(Instrument& instrument, MessageBatch messages, std::
   const InstrumentSections& sections = instrument.sections;
   std::ranges::copy(instrument.statuses, sections.statuses.get_elements(image).begin());
   std::ranges::copy(instrument.cross_indices, sections.cross_indices.get_elements(image).begin());
+  const MatchingNotes& notes = instrument.book.get_notes();
+  std::ranges::copy(notes.cross_executions, sections.cross_executions.get_elements(image).begin());
   instrument.history.write_history(instrument.book, messages, sections, image);
+  sections.half_cent_key.get_elements(image)[0] = notes.half_cent_key;
   BookHistory(image, instrument.locate).write_threshold_tree(sections.threshold_tree.get_elements(image));
 }
 
@@ -116,6 +119,14 @@ class PartitionNormalizer::Implementation {
     return writer.write_chunk();
   }
 
+  Bytes write_checkpoint() const {
+    Bytes checkpoint = write_snapshot();
+    for (Instrument* instrument : selected_instruments_) {
+      instrument->book.get_notes().append_messages(checkpoint, instrument->locate);
+    }
+    return checkpoint;
+  }
+
  private:
   Instrument& add_instrument(Locate locate) {
     instruments_.push_back(std::make_unique<Instrument>(Instrument{.locate = locate}));
@@ -141,7 +152,9 @@ class PartitionNormalizer::Implementation {
       const std::size_t frame_size = wire::get_frame_size(chunk.subspan(offset));
       if (frame_size <= wire::kLengthPrefixSize ||
           !itch::is_valid_length((*position).get_type(), frame_size - wire::kLengthPrefixSize)) {
-        throw Error("invalid ITCH frame at byte {} of a chunk of {} bytes", std::size_t{offset}, chunk.size());
+        restore_note(chunk, offset, frame_size);
+        offset += frame_size;
+        continue;
       }
       __builtin_prefetch(&chunk[std::min(offset + kScanPrefetchDistance, chunk.size() - 1)]);
       if (Instrument* instrument = route_message(chunk, *position)) {
@@ -155,8 +168,17 @@ class PartitionNormalizer::Implementation {
     }
   }
 
+  // Takes a frame that is no ITCH message.
+  [[gnu::cold, gnu::noinline]] void restore_note(ByteSpan chunk, std::size_t offset, std::size_t frame_size) {
+    const itch::MessageRange::Iterator position{&chunk[offset]};
+    if (frame_size <= wire::kLengthPrefixSize || !MatchingNotes::is_note(*position)) {
+      throw Error("invalid ITCH frame at byte {} of a chunk of {} bytes", offset, chunk.size());
+    }
+    if (Instrument* instrument = route_message(chunk, *position)) instrument->book.get_notes().restore_note(*position);
+  }
+
   // Returns the message's instrument if it is selected. Records listings, statuses and crosses.
-  Instrument* route_message(ByteSpan chunk, itch::MessageView message) {
+  [[gnu::always_inline]] Instrument* route_message(ByteSpan chunk, itch::MessageView message) {
     const Locate locate = message.get_stock_locate();
     if (locate >= directory_.size() || directory_[locate] == 0) [[unlikely]] {
       return route_unlisted_message(chunk, message);
@@ -240,6 +262,10 @@ class PartitionNormalizer::Implementation {
     sections.reductions = layout.add_section<OrderReduction>(instrument.growth.max_reduction_count);
     sections.cross_indices = layout.add_section<std::uint32_t>(instrument.cross_indices.size());
     sections.threshold_tree = layout.add_section<SideThresholds>(BookHistory::get_threshold_tree_size(event_count));
+    sections.cross_executions = layout.add_section<CrossExecution>(instrument.book.get_notes().cross_executions.size());
+    sections.half_cent_key = layout.add_section<TapeKey>(1);
+    sections.has_short_sale_restriction =
+        std::ranges::any_of(instrument.statuses, &StatusMessage::is_short_sale_restriction);
     sections.has_halt = std::ranges::any_of(instrument.statuses, &StatusMessage::is_halt);
   }
 
@@ -289,6 +315,8 @@ void PartitionNormalizer::normalize_chunk(ByteSpan chunk, ImageBuffer& image) {
 void PartitionNormalizer::apply_chunk(ByteSpan chunk) { implementation_->apply_chunk(chunk); }
 
 Bytes PartitionNormalizer::write_snapshot() const { return implementation_->write_snapshot(); }
+
+Bytes PartitionNormalizer::write_checkpoint() const { return implementation_->write_checkpoint(); }
 
 std::span<std::uint8_t> ImageBuffer::allocate_bytes(std::size_t size) {
   if (size > block_count_ * sizeof(Block)) {

@@ -56,10 +56,12 @@ class PartitionNormalizer {
   // An indexed image is needed for every slice, even if `chunk` is empty.
   void normalize_chunk(ByteSpan chunk, const ImageAllocator& allocate_image);
   void normalize_chunk(ByteSpan chunk, ImageBuffer& image);
-  // Validates `chunk` and updates the books without writing an image.
+  // Validates `chunk`, which may be a checkpoint, and updates the books without writing an image.
   void apply_chunk(ByteSpan chunk);
-  // Returns the snapshot chunk of the selected instruments. Passing it to a new normalizer restores this state.
+  // Returns the snapshot chunk of the selected instruments, from which a new normalizer gets the same books.
   Bytes write_snapshot() const;
+  // Returns the snapshot chunk and the MatchingNotes. Applying it to a new normalizer restores this state.
+  Bytes write_checkpoint() const;
 
  private:
   class Implementation;

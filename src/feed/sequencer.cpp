@@ -105,7 +105,7 @@ class Sequencer {
       }
       encoded.chunk_records[partition] = encode_record(slice.chunks[partition]);
       if (!has_checkpoint) return;
-      const Bytes snapshot = get_normalizer(partition).write_snapshot();
+      const Bytes snapshot = get_normalizer(partition).write_checkpoint();
       encoded.snapshot_records[partition] = encode_record(snapshot);
       const SnapshotInfo snapshot_info{.partition = partition, .hash = hash_bytes(snapshot)};
       const std::scoped_lock lock(mutex);

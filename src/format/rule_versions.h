@@ -22,16 +22,16 @@ struct RuleVersions {
 // stored session's inputs with its normalization, delay and digest rules, so keep the older versions of those three and
 // select them by SessionHeader::rules.
 inline constexpr RuleVersions kCurrentRules{
-    .matching = 2,
+    .matching = 3,
     .normalization = 2,
     .delay = 1,
     .digest = 1,
-    .valuation = 2,
+    .valuation = 3,
 };
 
 // Covers the state that only a resumed run reads: checkpoints of sessions, trading contexts, bundled strategies and the
 // venue. Increment it in each release that changes one of their layouts. A run with another version does not resume.
-inline constexpr std::uint32_t kRecoveryStateVersion = 3;
+inline constexpr std::uint32_t kRecoveryStateVersion = 4;
 
 enum class Rule : std::uint8_t { kMatching, kNormalization, kDelay, kDigest, kValuation };
 

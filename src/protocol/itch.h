@@ -44,6 +44,8 @@ inline constexpr char kEndOfMessages = 'C';
 // Trading states.
 inline constexpr char kTrading = 'T';
 inline constexpr char kHalted = 'H';
+inline constexpr char kPaused = 'P';
+inline constexpr char kQuotationOnly = 'Q';
 
 // Cross types.
 inline constexpr char kOpeningCross = 'O';
@@ -90,10 +92,11 @@ class MessageView {
   TapeKey get_key() const { return std::rotl(load_field<std::uint64_t>(3), 16); }
   Timestamp get_timestamp() const { return get_key_time(get_key()); }
 
-  char get_event_code() const { return load_field<char>(11); }     // S
-  char get_trading_state() const { return load_field<char>(19); }  // H
-  char get_market_code() const { return load_field<char>(19); }    // h
-  char get_halt_action() const { return load_field<char>(20); }    // h
+  char get_event_code() const { return load_field<char>(11); }         // S
+  char get_trading_state() const { return load_field<char>(19); }      // H
+  char get_market_code() const { return load_field<char>(19); }        // h
+  char get_halt_action() const { return load_field<char>(20); }        // h
+  char get_short_sale_action() const { return load_field<char>(19); }  // Y
   // An operational halt of BX or PSX does not concern this book.
   bool is_nasdaq_operational_halt() const {
     return get_type() == kOperationalHalt && get_market_code() == kNasdaqMarket;

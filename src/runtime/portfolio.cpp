@@ -34,8 +34,28 @@ void Portfolio::begin_market_hours(PortfolioEntry& entry) {
   }
 }
 
-void Portfolio::apply_any_quote(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price) {
+void Portfolio::apply_any_event(PortfolioEntry& entry, const MarketEvent& event) {
+  const bool is_trade = event.type == MarketEventType::kExecution || event.type == MarketEventType::kPricedExecution ||
+                        event.type == MarketEventType::kHiddenTrade;
+  if (replaces_stale_prices_ && is_trade && has_traded_shares(event)) {
+    const PriceSource source = followed_source_.value_or(PriceSource::kExtendedHoursQuote);
+    const bool is_narrow = is_narrow_quote(event.bid_price, event.ask_price);
+    offer_price(entry, is_narrow ? get_midpoint(event.bid_price, event.ask_price) : event.price, source, source);
+  }
+  apply_quote(entry, event.bid_price, event.ask_price);
+}
+
+// Anyone can sell at the bid and buy at the offer, so a price outside them is stale, however wide they are.
+void Portfolio::limit_price_to_quote(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price) {
+  const auto [price, source] = entry.current;
+  const std::uint32_t max_price = ask_price == 0 ? UINT32_MAX : ask_price;
+  if (price == 0 || source == PriceSource::kOfficial || bid_price > max_price) return;
+  offer_price(entry, std::clamp(price, bid_price, max_price), PriceSource::kNone, source);
+}
+
+void Portfolio::apply_quote(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price) {
   const bool is_narrow = is_narrow_quote(bid_price, ask_price);
+  if (replaces_stale_prices_ && followed_source_ && !is_narrow) limit_price_to_quote(entry, bid_price, ask_price);
   if (!is_narrow && (ask_price <= bid_price || ask_price > 2 * Price{bid_price})) return;
   const PriceSource source =
       is_narrow ? followed_source_.value_or(PriceSource::kExtendedHoursQuote) : PriceSource::kWideQuote;

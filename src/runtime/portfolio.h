@@ -4,6 +4,7 @@
 #include <optional>
 #include <tuple>
 
+#include "format/rule_versions.h"
 #include "lomond/types.h"
 
 namespace lomond {
@@ -27,22 +28,27 @@ struct PortfolioEntry {
 
 class Portfolio {
  public:
+  explicit Portfolio(std::uint32_t valuation_version = kCurrentRules.valuation)
+      : replaces_stale_prices_(valuation_version >= 3) {}
+
   // A price of 0 selects the opening price.
   void set_starting_position(PortfolioEntry& entry, Quantity quantity, Price price);
 
   // Returns whether market hours began. The caller then passes each entry to begin_market_hours and apply_quote.
   bool apply_system_event(char code);
   static void begin_market_hours(PortfolioEntry& entry);
-  // Requires that the instrument is not halted.
-  [[gnu::always_inline]] void apply_quote(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price) {
-    if (entry.current.source == followed_source_ && is_narrow_quote(bid_price, ask_price)) [[likely]] {
-      const std::uint32_t price = get_midpoint(bid_price, ask_price);
+  // Takes the quote after an order message or a trade. Requires that the instrument is not halted.
+  [[gnu::always_inline]] void apply_event(PortfolioEntry& entry, const MarketEvent& event) {
+    if (entry.current.source == followed_source_ && is_narrow_quote(event.bid_price, event.ask_price)) [[likely]] {
+      const std::uint32_t price = get_midpoint(event.bid_price, event.ask_price);
       value_change_ += entry.position * (Price{price} - entry.current.price);
       entry.current.price = price;
     } else {
-      apply_any_quote(entry, bid_price, ask_price);
+      apply_any_event(entry, event);
     }
   }
+  // Requires that the instrument is not halted.
+  void apply_quote(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price);
   // Version 1 of the valuation rules, which took the midpoint of every two-sided book.
   void apply_quote_v1(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price);
   void apply_cross(PortfolioEntry& entry, const MarketEvent& cross);
@@ -52,7 +58,9 @@ class Portfolio {
   Money get_cash() const { return proceeds_ - fees_ / (1'000'000 / kDollar); }
   Money get_profit() const { return get_cash() + value_change_; }
 
-  auto get_fields() { return std::tie(followed_source_, has_opened_, value_change_, proceeds_, fees_); }
+  auto get_fields() {
+    return std::tie(replaces_stale_prices_, followed_source_, has_opened_, value_change_, proceeds_, fees_);
+  }
 
  private:
   static constexpr Price kMinNarrowSpreadLimit = 5 * kCent;
@@ -65,10 +73,12 @@ class Portfolio {
            10 * (ask_price - bid_price) <= std::max(bid_price, 10 * kMinNarrowSpreadLimit);
   }
 
-  void apply_any_quote(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price);
+  void apply_any_event(PortfolioEntry& entry, const MarketEvent& event);
+  void limit_price_to_quote(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price);
   // opening_source and current_source rank `price` for the two valuations.
   void offer_price(PortfolioEntry& entry, std::uint32_t price, PriceSource opening_source, PriceSource current_source);
 
+  bool replaces_stale_prices_;  // Version 2 of the valuation rules kept the last narrow quote, however old.
   // The source of a narrow quote. After market hours there is none, because quotes no longer move a valuation.
   std::optional<PriceSource> followed_source_ = PriceSource::kMarketHoursQuote;
   bool has_opened_ = false;

@@ -20,7 +20,7 @@ TradingContext::TradingContext(const SessionConfig& config, const RuleVersions& 
       random_key_(hash_bytes(to_bytes(strategy_.name), strategy_.seed)),
       has_valuation_v1_(rules.valuation == 1),
       first_special_type_(has_valuation_v1_ ? MarketEventType::kAdd : MarketEventType::kAuctionTrade),
-      state_{.time = strategy_.start_time} {
+      state_{.time = strategy_.start_time, .portfolio = Portfolio(rules.valuation)} {
   for (const Symbol symbol : strategy_.symbols.symbols) intern_symbol(symbol);
   for (const StartingPosition& position : strategy_.starting_positions) {
     const InstrumentId id = intern_symbol(position.symbol);

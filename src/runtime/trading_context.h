@@ -43,7 +43,7 @@ class TradingContext final : public StrategyContext {
       return market_wide_;
     }
     Instrument& instrument = update_quote(event);
-    if (!instrument.is_halted) state_.portfolio.apply_quote(instrument.holding, event.bid_price, event.ask_price);
+    if (!instrument.is_halted) state_.portfolio.apply_event(instrument.holding, event);
     if (state_.is_depth_subscribed) depth_.apply_event(event);
     return instrument;
   }

@@ -1,6 +1,8 @@
 // Per-session limits of the venue. They change results, so every run records them.
 #pragma once
 
+#include <vector>
+
 #include "lomond/types.h"
 
 namespace lomond {
@@ -21,6 +23,13 @@ struct StartingPosition {
   Price price = 0;  // At which the position is valued; 0 selects the opening price.
 
   bool operator==(const StartingPosition&) const = default;
+};
+
+// What the venue knows about the owner of a session.
+struct SessionAccount {
+  std::vector<StartingPosition> starting_positions;
+  // Whether the session sends its short sales with side T or E. Otherwise, a sell is short beyond the position.
+  bool marks_short_sales = false;
 };
 
 }  // namespace lomond

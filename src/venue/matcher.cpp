@@ -4,12 +4,26 @@
 #include "book/book_history.h"
 #include "book/event_rules.h"
 #include "venue/consumed_orders.h"
+#include "venue/cross_queue.h"
 #include "venue/order_rules.h"
 
 namespace lomond {
 namespace {
 
 constexpr std::array kSides{Side::kBuy, Side::kSell};
+
+// Nasdaq may report a reopening cross a few milliseconds after the trading action and after the cross's executions.
+constexpr Duration kMaxReopeningDelay = kSecond;
+
+bool may_precede_cross(const MarketEvent& event) {
+  return event.type == MarketEventType::kAuctionExecution ||
+         (event.type == MarketEventType::kTradingAction && event.get_action() != itch::kOperationalHalt);
+}
+
+bool is_add_or_trade(const MarketEvent& event) {
+  return event.type <= MarketEventType::kAuctionTrade && event.type != MarketEventType::kCancel &&
+         event.type != MarketEventType::kAuctionExecution;
+}
 
 char get_liquidity_flag(const MarketEvent& cross) {
   if (cross.get_code() == itch::kOpeningCross) return liquidity_flag::kOpeningCross;
@@ -36,6 +50,7 @@ class Matcher {
   Matcher(const BookHistory& history, const MatchRequest& request, Overlay& overlay, std::vector<MatchReport>& reports)
       : history_(history), request_(request), overlay_(overlay), consumed_orders_(history, overlay), reports_(reports) {
     validate_overlay(history, request, overlay);
+    if (overlay.resume_time != kNever && overlay.get_queued_count() == 0) overlay.resume_time = kNever;
     min_deadline_ = find_next_deadline();
     // The previous request ended with a search for each side's first order.
     for (const Side side : kSides) {
@@ -46,12 +61,12 @@ class Matcher {
 
   // Applies the tape messages and deadlines up to and including `time`.
   void advance_time(Timestamp time) {
-    while (min_deadline_ <= std::min(time, request_.end_time)) {
-      apply_tape(min_deadline_);
+    while (true) {
+      if (!apply_tape(std::min(time, min_deadline_))) continue;
+      if (min_deadline_ > std::min(time, request_.end_time)) return;
       apply_deadlines(min_deadline_);
       min_deadline_ = find_next_deadline();
     }
-    apply_tape(time);
   }
 
   void apply_command(const MatchCommand& command) {
@@ -78,7 +93,7 @@ class Matcher {
   void update_consumed_orders() { consumed_orders_.advance_version(overlay_.applied_event_count); }
 
   Timestamp find_next_report_time() {
-    const std::uint32_t index = std::min(find_next_fill().event_index, find_awaited_cross());
+    const std::uint32_t index = std::min(find_next_fill().event_index, find_awaited_event());
     const std::span<const MarketEvent> events = history_.get_events();
     return std::min(index == events.size() ? kNever : events[index].get_exchange_timestamp(),
                     min_deadline_ == kNever ? kNever : find_next_deadline());
@@ -122,13 +137,21 @@ class Matcher {
 
   void fill_shares(RestingOrder& order, std::uint32_t shares, std::uint32_t price, char flag) {
     execute_shares(order, shares, price);
-    if (request_.max_position != 0) overlay_.position += order.get_side() == Side::kBuy ? shares : -Quantity{shares};
+    overlay_.position += order.get_side() == Side::kBuy ? shares : -Quantity{shares};
     add_report(order, {.type = ReportType::kFilled, .shares = shares, .price = price, .code = flag});
   }
 
   void cancel_shares(RestingOrder& order, char reason, std::uint32_t kept_shares = 0) {
     const std::uint32_t shares = reduce_shares(order, kept_shares);
     add_report(order, {.type = ReportType::kCanceled, .shares = shares, .code = reason});
+  }
+
+  // SEC Rule 201, for a sell that would trade or rest at or below the best bid.
+  [[gnu::cold]] void cancel_short_shares(RestingOrder& order) {
+    if (order.side_code == 'E' || (order.side_code == 'S' && request_.marks_short_sales)) return;
+    const Quantity long_shares = order.side_code == 'S' ? std::max<Quantity>(overlay_.position, 0) : 0;
+    if (long_shares >= order.open_shares) return;
+    cancel_shares(order, cancel_reason::kShortSaleRestriction, static_cast<std::uint32_t>(long_shares));
   }
 
   // The session's orders never cross each other, so an event fills at most one side.
@@ -170,6 +193,17 @@ class Matcher {
                                                                            : search_crosses();
   }
 
+  // Also considers the add or trade that ends the wait until resume_time.
+  std::uint32_t find_awaited_event() const {
+    if (overlay_.resume_time == kNever) [[likely]] {
+      return find_awaited_cross();
+    }
+    const std::span<const MarketEvent> events = history_.get_events();
+    const auto event = std::find_if(events.begin() + overlay_.applied_event_count, events.end(), is_add_or_trade);
+    const bool is_awaited = event != events.end() && event->key < request_.system_close_key;
+    return is_awaited ? static_cast<std::uint32_t>(event - events.begin()) : history_.get_last_version();
+  }
+
   [[gnu::cold]] std::uint32_t search_crosses() const {
     const std::uint32_t end_index = history_.get_last_version();
     for (std::uint32_t index = history_.find_cross(overlay_.applied_event_count); index < end_index;
@@ -184,30 +218,50 @@ class Matcher {
     return end_index;
   }
 
-  void apply_tape(Timestamp time) {
-    if (time == applied_time_) return;
-    applied_time_ = time;
+  // Applies the tape messages up to `time`. Returns false if it stops earlier, because the deadlines have changed.
+  bool apply_tape(Timestamp time) {
+    if (time == applied_time_) return true;
     const BookVersion version = history_.find_version(get_last_key_at(time), overlay_.applied_event_count);
-    for (std::uint32_t index = find_awaited_cross(); index < version; index = find_awaited_cross()) {
-      apply_events(index);
-      apply_awaited_cross(begin_event(index));
+    for (std::uint32_t index = find_awaited_event(); index < version; index = find_awaited_event()) {
+      if (!apply_events(index)) return false;
+      const MarketEvent& event = history_.get_events()[index];
+      if (event.type == MarketEventType::kAuctionTrade) {
+        apply_awaited_cross(begin_event(index));
+      } else {
+        set_cause(event);
+        match_resting_orders(event.key);
+      }
     }
-    apply_events(version);
+    if (!apply_events(version)) return false;
+    applied_time_ = time;
+    return true;
   }
 
-  void apply_events(BookVersion version) {
+  // Returns false if it stops after an event that resumes trading.
+  bool apply_events(BookVersion version) {
     while (may_fill_before(version)) {
       const TapeFill fill = find_next_fill();
       if (fill.event_index >= version) break;
+      if (history_.resumes_trading(fill.event_index)) [[unlikely]] {
+        const MarketEvent& event = begin_event(fill.event_index);
+        overlay_.resume_time = cause_.time + (may_precede_cross(event) ? kMaxReopeningDelay : 0);
+        min_deadline_ = find_next_deadline();
+        return false;
+      }
       fill_resting_orders(fill);
     }
     overlay_.applied_event_count = version;
+    return true;
+  }
+
+  void set_cause(const MarketEvent& event) {
+    cause_ = {event.get_exchange_timestamp(), ReportPhase::kTape, static_cast<std::uint16_t>(event.key)};
   }
 
   const MarketEvent& begin_event(std::uint32_t index) {
     const MarketEvent& event = history_.get_events()[index];
     overlay_.applied_event_count = index + 1;
-    cause_ = {event.get_exchange_timestamp(), ReportPhase::kTape, static_cast<std::uint16_t>(event.key)};
+    set_cause(event);
     return event;
   }
 
@@ -221,7 +275,8 @@ class Matcher {
     std::erase_if(overlay_.cross_orders, is_final);
     if (is_hold_over && is_after_close(cause_.time)) cancel_held_orders(cancel_reason::kExpired);
     sort_reports_by_token(first_report_index);
-    if (is_hold_over) release_held_orders(cross.key);
+    if (is_hold_over) release_held_orders();
+    match_resting_orders(cross.key);
   }
 
   // A limit better than the cross price has priority over the whole cross. An equal one follows the tape orders that
@@ -237,16 +292,17 @@ class Matcher {
       if (order.get_side() == side && is_order_for_cross(order, cross)) orders.push_back(&order);
     }
     std::ranges::sort(orders, [](const auto* left, const auto* right) { return is_ahead(*left, *right); });
-    const BookVersion version = overlay_.applied_event_count;
-    BookOrder tape_order = history_.get_order(history_.get_order(get_side_index(side), version).next, version);
+    if (orders.empty()) return;
+    const std::uint32_t cross_index = overlay_.applied_event_count - 1;
+    CrossQueue tape_queue(history_, cross_index, side);
+    const bool has_price_test = side == Side::kSell && history_.is_short_sale_restricted(cross.key) &&
+                                cross.price <= CrossQueue(history_, cross_index, Side::kBuy).get_best_price();
     Quantity available_shares = cross.quantity;
     for (RestingOrder* order : orders) {
-      while (order->price == cross.price && tape_order.shares != 0 &&
-             get_priority(side, tape_order.price, get_key_time(tape_order.key)) >= get_order_priority(*order)) {
-        available_shares -= tape_order.shares;
-        tape_order = history_.get_order(tape_order.next, version);
-      }
+      if (order->price == cross.price) available_shares -= tape_queue.take_shares_ahead(get_order_priority(*order));
       if (available_shares <= 0 || !is_marketable(*order, cross.price)) break;
+      if (has_price_test) cancel_short_shares(*order);
+      if (is_final(*order)) continue;
       const auto shares = static_cast<std::uint32_t>(std::min<Quantity>(available_shares, order->open_shares));
       available_shares -= shares;
       fill_shares(*order, shares, cross.price, get_liquidity_flag(cross));
@@ -281,7 +337,7 @@ class Matcher {
   }
 
   Timestamp find_next_deadline() const {
-    Timestamp time = kNever;
+    Timestamp time = overlay_.resume_time;
     for (const OverlaySide& side : overlay_.sides) {
       for (const RestingOrder& order : side.orders) time = std::min(time, get_deadline(request_, order));
     }
@@ -295,7 +351,7 @@ class Matcher {
           index < history_.get_last_version() && !is_after_close(history_.get_events()[index].get_exchange_timestamp());
       time = std::min({time, get_hold_deadline(), is_released ? close_time : kNever});
     }
-    return overlay_.get_order_count() == 0 ? kNever : limit_to_slice(request_, time);
+    return time == kNever && overlay_.get_order_count() == 0 ? kNever : limit_to_slice(request_, time);
   }
 
   void apply_deadlines(Timestamp time) {
@@ -326,7 +382,9 @@ class Matcher {
     if (is_hold_over && overlay_.is_after_close) cancel_held_orders(cancel_reason::kExpired);
     if (has_tape_ended) cancel_held_orders(cancel_reason::kClosed);
     sort_reports_by_token(first_report_index);
-    if (is_hold_over) release_held_orders(get_last_key_at(time));
+    const bool is_release = is_hold_over && overlay_.get_held_count() != 0;
+    if (is_release) release_held_orders();
+    if (is_release || time >= overlay_.resume_time || has_tape_ended) match_resting_orders(get_last_key_at(time));
   }
 
   void sort_reports_by_token(std::ptrdiff_t first_index) {
@@ -341,24 +399,41 @@ class Matcher {
     }
   }
 
-  // Starts continuous trading for the held orders after the tape message last_key. They keep their time priority.
-  void release_held_orders(TapeKey last_key) {
-    const bool can_trade = !history_.is_halted(last_key) &&
-                           !history_.is_locked_or_crossed(overlay_.applied_event_count) &&
-                           last_key < request_.system_close_key;
+  // The held orders keep their time priority.
+  void release_held_orders() {
     for (OverlaySide& side : overlay_.sides) {
-      for (RestingOrder& order : side.held_orders) {
-        if (can_trade) take_liquidity(order);
-        if (!is_final(order)) insert_order(side.orders, order);
-      }
+      for (const RestingOrder& order : side.held_orders) insert_order(side.orders, order);
       side.held_orders.clear();
+    }
+  }
+
+  // Lets the orders that have been held, or that the tape has reached while nothing could trade, take liquidity.
+  void match_resting_orders(TapeKey last_key) {
+    overlay_.resume_time = kNever;
+    if (history_.is_halted(last_key) || history_.is_locked_or_crossed(overlay_.applied_event_count) ||
+        last_key >= request_.system_close_key) {
+      return;
+    }
+    for (OverlaySide& side : overlay_.sides) {
+      auto order = side.orders.begin();
+      for (; order != side.orders.end(); ++order) {
+        take_liquidity(*order, last_key, /*is_arrival=*/false);
+        if (!is_final(*order)) break;
+      }
+      side.orders.erase(side.orders.begin(), order);
     }
   }
 
   // Requires that `order` is not in the overlay.
   char find_reject_reason(const RestingOrder& order) const {
-    if (history_.is_halted(get_last_key_at(cause_.time))) return reject_reason::kHalted;
-    if (history_.is_locked_or_crossed(overlay_.applied_event_count)) return reject_reason::kCrossedMarket;
+    const TapeKey last_key = get_last_key_at(cause_.time);
+    if (is_half_cent_price(order.price) && !history_.has_half_cent_tick(last_key)) return reject_reason::kInvalidPrice;
+    const char state = history_.get_trading_state(last_key);
+    if (state == itch::kTrading) {
+      if (history_.is_locked_or_crossed(overlay_.applied_event_count)) return reject_reason::kCrossedMarket;
+    } else if ((state != itch::kPaused && state != itch::kQuotationOnly) || order.time_in_force == kImmediateOrCancel) {
+      return reject_reason::kHalted;
+    }
     if (overlay_.get_order_count() >= request_.max_open_orders) return reject_reason::kOpenOrderLimit;
     return exceeds_position_limit(order.get_side(), order.open_shares) ? reject_reason::kPositionLimit
                                                                        : reject_reason::kNone;
@@ -472,17 +547,23 @@ class Matcher {
       min_deadline_ = find_next_deadline();
       return;
     }
-    take_liquidity(order);
+    const TapeKey last_key = get_last_key_at(cause_.time);
+    if (!history_.is_halted(last_key)) take_liquidity(order, last_key, /*is_arrival=*/true);
     if (order.open_shares == 0) return;
     if (order.time_in_force == kImmediateOrCancel) return cancel_shares(order, cancel_reason::kImmediateOrCancel);
     insert_order(get_orders(order.get_side()), order);
   }
 
-  void take_liquidity(RestingOrder& order) {
+  void take_liquidity(RestingOrder& order, TapeKey last_key, bool is_arrival) {
     const Side tape_side = get_opposite_side(order.get_side());
     const BookVersion version = overlay_.applied_event_count;
     if (!is_marketable(order, history_.get_best_price(tape_side, version))) return;
+    const bool has_price_test = tape_side == Side::kBuy && history_.is_short_sale_restricted(last_key);
+    // A displayed order may stay at a bid that offers it no shares, but a new one may not be displayed there.
+    if (has_price_test && is_arrival) cancel_short_shares(order);
     const auto take_order = [&](const BookOrder& tape_order, std::uint32_t available_shares) {
+      if (has_price_test) cancel_short_shares(order);
+      if (is_final(order)) return false;
       if (order.is_post_only) {
         cancel_shares(order, cancel_reason::kPostOnly);
       } else {

@@ -1,14 +1,12 @@
 // Matches one session's orders in one instrument against one slice. docs/matching.md states the rules.
 #pragma once
 
+#include "book/matching_notes.h"
 #include "book/slice.h"
 #include "venue/overlay.h"
 #include "venue/report_codes.h"
 
 namespace lomond {
-
-// Nasdaq reports each instrument's opening and closing cross after the system event. Held orders wait this long for it.
-inline constexpr Duration kMaxCrossDelay = 5 * kSecond;
 
 struct MatchCommand {
   TimedOrder order;
@@ -34,6 +32,7 @@ struct MatchRequest {
   TapeKey market_close_key = kMaxTapeKey;
   TapeKey system_close_key = kMaxTapeKey;
   bool is_last_slice = false;
+  bool marks_short_sales = false;  // See SessionAccount.
   // From VenueLimits.
   std::uint32_t max_open_orders = 0;
   Quantity max_position = 0;
@@ -67,7 +66,8 @@ struct MatchResult {
   Overlay overlay;
   std::vector<MatchReport> reports;  // All up to target_time, in merge key order.
   // Without further commands, this slice causes no report before this time; kNever if it causes none. It is exact,
-  // except that it may name a tape replace or a cross with no shares for the session, or the start or end of a hold.
+  // except that it may name a tape replace or a cross with no shares for the session, the start or end of a hold,
+  // or the start or end of the wait after trading resumes.
   Timestamp next_report_time = kNever;
   InstrumentForecast forecast;
 

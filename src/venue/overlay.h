@@ -59,7 +59,9 @@ struct Overlay {
   std::array<OverlaySide, 2> sides{};          // Indexed by Side.
   std::vector<ConsumedOrder> consumed_orders;  // In key order.
   std::vector<ConsumedLevel> consumed_levels;
-  Quantity position = 0;                  // Includes the starting position. Maintained only under a position limit.
+  Quantity position = 0;  // Includes the starting position.
+  // After trading has resumed: when the marketable orders stop waiting for a reopening cross, and take liquidity.
+  Timestamp resume_time = kNever;
   std::uint32_t applied_event_count = 0;  // Of this instrument, in the current slice.
   bool is_after_close = false;            // Held orders wait for the closing cross.
   OrderQueue cross_orders;  // On-open and on-close orders of both sides, unordered. An OrderStore takes none.
@@ -81,6 +83,7 @@ struct Overlay {
     consumed_orders.swap(source.consumed_orders);
     take_rare_elements(consumed_levels, source.consumed_levels);
     position = source.position;
+    resume_time = source.resume_time;
     take_rare_elements(cross_orders, source.cross_orders);
     is_after_close = source.is_after_close;
     applied_event_count = source.applied_event_count;

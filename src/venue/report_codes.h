@@ -24,6 +24,7 @@ inline constexpr char kImmediateOrCancel = 'I';
 inline constexpr char kExpired = 'T';
 inline constexpr char kSelfMatch = 'Q';
 inline constexpr char kPostOnly = 'G';
+inline constexpr char kShortSaleRestriction = 'D';
 inline constexpr char kClosed = 'E';
 inline constexpr char kThrottled = reject_reason::kThrottled;
 inline constexpr char kHalted = 'H';

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMaxCommandsPerRequest = 128;
 constexpr std::size_t kMaxOverlayOrderCount = 32;  // An instrument with more orders gets an OrderStore.
+constexpr std::size_t kMaxStaleDueCount = 16;
 constexpr std::size_t kInitialFrontSize = 4;
 constexpr std::size_t kFrontGrowthFactor = 4;
 
@@ -53,9 +54,10 @@ void RequestDispatcher::set_starting_position(Locate locate, Quantity position) 
   instruments_[index].overlay.position = position;
 }
 
-void RequestDispatcher::begin_round(const SliceInfo& slice, const VenueLimits& limits) {
+void RequestDispatcher::begin_round(const SliceInfo& slice, const VenueLimits& limits, bool marks_short_sales) {
   slice_ = slice;
   limits_ = limits;
+  marks_short_sales_ = marks_short_sales;
   is_round_full_ = false;
   front_size_ = kInitialFrontSize;
   replacement_tokens_.clear();
@@ -231,6 +233,7 @@ void RequestDispatcher::complete_request(Instrument& instrument, MatchRequest& r
   request.market_close_key = slice_.market_close_key;
   request.system_close_key = slice_.system_close_key;
   request.is_last_slice = slice_.is_last;
+  request.marks_short_sales = marks_short_sales_;
   request.max_open_orders = limits_.max_open_orders;
   request.max_position = limits_.max_position;
   request.omitted_shares = {};
@@ -270,6 +273,10 @@ void RequestDispatcher::set_due_time(InstrumentIndex index, Timestamp time) {
   if (std::exchange(instruments_[index].due_time, time) == time || time == kNever) return;
   due_heap_.push_back({time, index});
   std::ranges::push_heap(due_heap_, std::greater());
+  if (due_heap_.size() <= 2 * instruments_.size() + kMaxStaleDueCount) return;
+  std::erase_if(due_heap_, [this](const DueEntry& entry) { return entry.time != instruments_[entry.index].due_time; });
+  std::ranges::sort(due_heap_);
+  due_heap_.erase(std::unique(due_heap_.begin(), due_heap_.end()), due_heap_.end());
 }
 
 void RequestDispatcher::update_routes(InstrumentIndex index, const MatchReport& entry) {

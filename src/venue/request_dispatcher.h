@@ -51,7 +51,7 @@ class RequestDispatcher {
   void begin_slice();
   void set_starting_position(Locate locate, Quantity position);
 
-  void begin_round(const SliceInfo& slice, const VenueLimits& limits);
+  void begin_round(const SliceInfo& slice, const VenueLimits& limits, bool marks_short_sales);
   // Matching a command is linear in the orders of its request, so a burst in one instrument takes several rounds.
   bool is_round_full() const { return is_round_full_; }
   void add_enter(const MatchCommand& command, Locate locate);
@@ -113,6 +113,7 @@ class RequestDispatcher {
   // Of the current round. Requests and results are never destroyed, so that they keep their capacity.
   SliceInfo slice_;
   VenueLimits limits_;
+  bool marks_short_sales_ = false;
   Timestamp target_time_ = 0;
   Timestamp forecast_time_ = 0;
   bool is_round_full_ = false;

@@ -11,7 +11,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint8_t kStateVersion = 2;
+constexpr std::uint8_t kStateVersion = 3;
 constexpr std::uint32_t kMaxPrice = 1'999'999'900;
 constexpr Timestamp kScheduledOpenTime = 34'200 * kSecond;  // 09:30.
 constexpr Duration kMaxForecastDuration = 60 * kSecond;
@@ -34,7 +34,7 @@ struct SessionState {
   std::uint64_t last_match_number = 0;
   Timestamp last_arrival_time = -kNever;
   std::uint32_t last_inbound_index = 0;
-  std::vector<StartingPosition> unlisted_positions;  // Empty without a position limit.
+  SessionAccount account;  // Without the starting positions of listed symbols.
 };
 
 bool has_passed(TapeKey key, Timestamp time) { return key != kMaxTapeKey && get_key_time(key) <= time; }
@@ -46,9 +46,10 @@ bool is_outside_system_hours(const SliceInfo& slice, Timestamp time) {
          !has_passed(std::min(slice.system_open_key, slice.market_open_key), time);
 }
 
-// Regulation NMS rule 612 allows fractions of a cent only below $1.
+// Regulation NMS rule 612 allows fractions of a cent only below $1, and half cents in some instruments, which
+// the matcher checks.
 bool is_valid_price(std::uint32_t price) {
-  return price != 0 && price <= kMaxPrice && (price < kDollar || price % kCent == 0);
+  return price != 0 && price <= kMaxPrice && (price < kDollar || price % (kCent / 2) == 0);
 }
 
 }  // namespace
@@ -127,7 +128,7 @@ class SessionVenue::Implementation {
       listings_.try_emplace(listing.symbol.get_bits(), listing);
     }
     listing_count_ = listings.size();
-    std::erase_if(state_.unlisted_positions, [this](const StartingPosition& position) {
+    std::erase_if(state_.account.starting_positions, [this](const StartingPosition& position) {
       const auto listing = listings_.find(position.symbol.get_bits());
       if (listing != listings_.end()) dispatcher_.set_starting_position(listing->second.locate, position.quantity);
       return listing != listings_.end();
@@ -138,7 +139,7 @@ class SessionVenue::Implementation {
   friend class SessionVenue;
 
   void begin_round() {
-    dispatcher_.begin_round(*slice_, state_.limits);
+    dispatcher_.begin_round(*slice_, state_.limits, state_.account.marks_short_sales);
     for (; next_order_index_ < orders_.size() && !dispatcher_.is_round_full(); ++next_order_index_) {
       const Timestamp time = orders_[next_order_index_].arrival_time;
       if (time >= slice_->end_time) break;
@@ -259,12 +260,12 @@ class SessionVenue::Implementation {
 };
 
 SessionVenue::SessionVenue(const VenueLimits& limits, Timestamp start_time, SliceIndex first_slice,
-                           std::span<const StartingPosition> starting_positions)
-    : implementation_(std::make_unique<Implementation>(SessionState{
-          .limits = limits, .start_time = start_time, .slice_index = first_slice, .next_report_time = start_time})) {
-  if (limits.max_position == 0) return;
-  implementation_->state_.unlisted_positions.assign(starting_positions.begin(), starting_positions.end());
-}
+                           SessionAccount account)
+    : implementation_(std::make_unique<Implementation>(SessionState{.limits = limits,
+                                                                    .start_time = start_time,
+                                                                    .slice_index = first_slice,
+                                                                    .next_report_time = start_time,
+                                                                    .account = std::move(account)})) {}
 
 SessionVenue::SessionVenue(SessionVenue&&) noexcept = default;
 SessionVenue& SessionVenue::operator=(SessionVenue&&) noexcept = default;

@@ -29,8 +29,7 @@ class SessionVenue {
   using ListingSelector = std::function<std::span<const Listing>(std::span<const Listing>)>;
 
   // first_slice is not later than the slice to which start_time belongs.
-  SessionVenue(const VenueLimits& limits, Timestamp start_time, SliceIndex first_slice,
-               std::span<const StartingPosition> starting_positions = {});
+  SessionVenue(const VenueLimits& limits, Timestamp start_time, SliceIndex first_slice, SessionAccount account = {});
   SessionVenue(SessionVenue&&) noexcept;
   SessionVenue& operator=(SessionVenue&&) noexcept;
   ~SessionVenue();

@@ -93,7 +93,8 @@ class Checker:
                 yield f"P3: {stream} ended before on_stop"
                 continue
             checks = [order_checks.check_order_states(rows), order_checks.check_fills(rows, tape),
-                      order_checks.check_market_hours(rows, tape), order_checks.check_timers(rows),
+                      order_checks.check_market_hours(rows, tape), order_checks.check_cross_queues(rows, tape),
+                      order_checks.check_timers(rows),
                       order_checks.check_answer_order(rows)]
             if strategy.parameters.get("use_replace") is False:
                 checks.append(order_checks.check_throttle(rows, strategy, tape))

@@ -31,6 +31,14 @@ class Event(NamedTuple):
         return self.quantity > 0 and (self.event_type < HIDDEN_TRADE or 0 < self.price <= MAX_PRICE)
 
 
+class CrossExecution(NamedTuple):
+    """The shares of a displayed order that trade in a cross."""
+    is_sell: bool
+    order_price: int
+    order_time: int
+    quantity: int
+
+
 class Book:
     def __init__(self) -> None:
         self.symbol = MARKET_WIDE
@@ -108,12 +116,17 @@ class Tape:
         # For the key of each event that a snapshot can hold, the key of the event that removes it from the state.
         self._expiry_keys: dict[int, int] = {}
         self._state_keys: dict[bytes, int] = {}  # By order reference, or by type and locate for a trading action.
+        self.cross_executions: dict[tuple[int, int], list[CrossExecution]] = defaultdict(list)  # By time and symbol.
         books: dict[bytes, Book] = defaultdict(Book)
         key = -1
         for frame in split_frames(path.read_bytes()):
             key = max(key + 1, int.from_bytes(frame[7:13], "big") << 16)
             book = books[frame[3:5]]
+            order = book.orders.get(int.from_bytes(frame[13:21], "big"))
             event_type, price, quantity = book.apply_message(frame[2:])
+            if order and event_type == AUCTION_EXECUTION:
+                self.cross_executions[key >> 16, book.symbol].append(
+                    CrossExecution(order[0] == b"S", order[1], self._state_keys[frame[13:21]] >> 16, quantity))
             self.events.append(Event(key, event_type, book.symbol, price, quantity, *book.get_quotes()))
             self.frames.append(frame[:5] + (key & 0xFFFF).to_bytes(2, "big") + frame[7:])
             self._track_state(frame, book)

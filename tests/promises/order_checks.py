@@ -4,8 +4,8 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 
 from promises.itch_tape import ADD, AUCTION_TRADE, EXECUTION, HIDDEN_TRADE, PRICED_EXECUTION, REPLACE, Tape
-from promises.recording import (ACCEPTED, CANCELED, FILLED, REJECTED, SYSTEM, CancelTimer, Modify, Report, Row,
-                                SetTimer, Stop, Submit, Timer)
+from promises.recording import (ACCEPTED, CANCELED, FILLED, REJECTED, REPLACED, SYSTEM, CancelTimer, Modify, Report,
+                                Row, SetTimer, Stop, Submit, Timer)
 from promises.scenario import SECOND, Strategy
 
 DEAD_ORDER_CODE = ord("D")
@@ -84,6 +84,28 @@ def check_market_hours(rows: list[Row], tape: Tape) -> Iterator[str]:
                             if (event.event_type, event.symbol, event.price) == (AUCTION_TRADE, symbol, price))
         if quantity > tape_quantity:
             yield f"P3: cross fills at time={time} have {quantity} shares, and the cross has {tape_quantity}"
+
+
+def check_cross_queues(rows: list[Row], tape: Tape) -> Iterator[str]:
+    """An order at the price of a cross gets no shares that the displayed orders ahead of it received."""
+    orders = {row.order_id: row for row in rows if isinstance(row, Submit)}
+    acknowledgements: dict[int, Report] = {}
+    for row in rows:
+        if isinstance(row, Report) and row.report_type in (ACCEPTED, REPLACED):
+            acknowledgements[row.order_id] = row
+        if not isinstance(row, Report) or row.report_type != FILLED or row.code not in CROSS_CODES:
+            continue
+        order, acknowledgement = orders[row.order_id], acknowledgements.get(row.order_id)
+        if acknowledgement is None or acknowledgement.price != row.price:
+            continue
+        quantity_ahead = sum(
+            execution.quantity for execution in tape.cross_executions[row.exchange_time, order.symbol]
+            if execution.is_sell == order.is_sell
+            and (execution.order_price != row.price or execution.order_time <= acknowledgement.exchange_time))
+        cross_quantity = sum(event.quantity for event in tape.find_events(row.exchange_time)
+                             if (event.event_type, event.symbol) == (AUCTION_TRADE, order.symbol))
+        if quantity_ahead and row.quantity > cross_quantity - quantity_ahead:
+            yield f"P3: {row} skips {quantity_ahead} shares in a cross of {cross_quantity}"
 
 
 def check_timers(rows: list[Row]) -> Iterator[str]:

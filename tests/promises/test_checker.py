@@ -4,8 +4,8 @@ import pytest
 
 from promises.checker import Checker
 from promises.recorded_run import RecordedRun
-from promises.order_checks import ADDED_LIQUIDITY_CODE, CLOSED_CODE, THROTTLE_CODE
-from promises.recording import ACCEPTED, CANCELED, FILLED, REJECTED, ROW_TYPES, Feed, Report, Signal, Timer
+from promises.order_checks import ADDED_LIQUIDITY_CODE, CLOSED_CODE, THROTTLE_CODE, check_cross_queues
+from promises.recording import ACCEPTED, CANCELED, FILLED, REJECTED, ROW_TYPES, Feed, Report, Signal, Submit, Timer
 from promises.scenario import PACKET_FAULTS, Scenario
 from promises.stream_formats import SavedReport, merge_forecasts
 
@@ -44,6 +44,16 @@ def test_edited_recording_is_a_violation(reference_run, is_selected, edit_row, e
                                           for edited_row in (edit_row(row) if is_selected(row) else [row])]
     violations = "\n".join(checker.check_sessions())
     assert expected in violations and "P1: throttled differs" in violations
+
+
+def test_fill_ahead_of_the_executed_orders_of_a_cross_is_a_violation(tape):
+    (time, symbol), [execution] = next(item for item in tape.cross_executions.items() if len(item[1]) == 1)
+    order = Submit(*[0] * len(Submit._fields))._replace(symbol=symbol, is_sell=execution.is_sell)
+    report = Report(*[0] * len(Report._fields))._replace(price=execution.order_price, quantity=1)
+    fill = report._replace(report_type=FILLED, code=ord("O"), exchange_time=time)
+    for arrival_time, expected_count in ((execution.order_time - 1, 0), (execution.order_time, 1)):
+        rows = [order, report._replace(report_type=ACCEPTED, exchange_time=arrival_time), fill]
+        assert len(list(check_cross_queues(rows, tape))) == expected_count
 
 
 def test_wrong_event_index_is_a_violation(reference_run):

@@ -39,7 +39,8 @@ inline Bytes generate_whole_tape(const TapeOptions& options) {
 }
 
 // Writes a consistent tape with a narrow price range, many equal timestamps, halts, crossed books, late listings,
-// crosses and system events. Timestamps are multiples of time_step. Two of its three instruments share a partition.
+// crosses, short sale restrictions, half cents and system events. Timestamps are multiples of time_step. Two of its
+// three instruments share a partition.
 class DenseTapeWriter {
  public:
   // A book holds at most max_order_count orders. A deep one is never crossed, because it would stay so.
@@ -89,7 +90,7 @@ class DenseTapeWriter {
   std::uint32_t draw_price(Side side) {
     const std::uint32_t depth =
         max_order_count_ == kShallowOrderCount && draw_below(25) == 0 ? draw_below(2) : 2 + draw_below(3);
-    return 100 * (side == Side::kBuy ? 101 - depth : 99 + depth);
+    return 100 * (side == Side::kBuy ? 101 - depth : 99 + depth) + (draw_below(150) == 0 ? 50 : 0);
   }
 
   std::uint32_t draw_trade_price(std::uint32_t price) {
@@ -115,9 +116,12 @@ class DenseTapeWriter {
     } else if (choice < 5) {
       const std::uint32_t shares = (order.shares - 1) * (1 + draw_below(8));
       const char cross_type = "OCH"[draw_below(3)];
+      for (std::uint32_t count = draw_below(4); count > 0; --count) write_cross_execution(instrument, price);
       itch::append_cross_trade(tape_, key_, locate, shares, symbol, draw_trade_price(price), 1, cross_type);
     } else if (choice < 6) {
       itch::append_message(tape_, 'z', key_, locate);
+    } else if (choice < 7) {
+      itch::append_message(tape_, 'Y', key_, locate, symbol, "012"[draw_below(3)]);
     } else if (choice < 14) {
       itch::append_trade(tape_, key_, locate, order.shares - 1, symbol, draw_trade_price(price + 50 * draw_below(2)),
                          1);
@@ -127,6 +131,16 @@ class DenseTapeWriter {
     } else {
       write_order_update(instrument);
     }
+  }
+
+  // Precedes its cross, as at Nasdaq, but may have an earlier timestamp.
+  void write_cross_execution(Instrument& instrument, std::uint32_t price) {
+    if (instrument.orders.empty()) return;
+    const auto order = instrument.orders.begin() + draw_below(instrument.orders.size());
+    const std::uint32_t shares = 1 + draw_below(order->shares);
+    itch::append_order_executed_with_price(tape_, key_, instrument.locate, order->reference, shares, 1, false, price);
+    if ((order->shares -= shares) == 0) instrument.orders.erase(order);
+    if (draw_below(4) == 0) key_ += static_cast<TapeKey>(time_step_) << 16;
   }
 
   void write_order_update(Instrument& instrument) {

@@ -16,7 +16,7 @@ constexpr std::size_t kMaxStateSizePerMessage = 2;
 void VenueExchange::begin_exchange(const ExchangeRequest& request) {
   if (const VenueCheckpoint* checkpoint = request.checkpoint) {
     venue_.emplace(checkpoint->state.empty()
-                       ? SessionVenue(limits_, checkpoint->watermark, checkpoint->slice_index, starting_positions_)
+                       ? SessionVenue(limits_, checkpoint->watermark, checkpoint->slice_index, account_)
                        : SessionVenue::restore_state(checkpoint->state));
     reply_.slice_index = checkpoint->slice_index;
     predicted_exchange_.reset();

@@ -2,6 +2,7 @@
 // come from and where match requests run.
 #pragma once
 
+#include "adapters/session/client_tokens.h"
 #include "adapters/session/predicted_exchange.h"
 #include "runtime/listing_filter.h"
 #include "venue/session_venue.h"
@@ -13,7 +14,7 @@ class VenueExchange {
   // A session may trade only the symbols that it receives.
   explicit VenueExchange(const SessionConfig& config)
       : limits_(config.limits),
-        starting_positions_(config.strategy.starting_positions),
+        account_{config.strategy.starting_positions, is_outside_client(config)},
         listing_filter_(config.strategy.symbols) {}
 
   void begin_exchange(const ExchangeRequest& request);
@@ -30,7 +31,7 @@ class VenueExchange {
 
  private:
   VenueLimits limits_;
-  std::vector<StartingPosition> starting_positions_;
+  SessionAccount account_;
   ListingFilter listing_filter_;
   std::optional<SessionVenue> venue_;
   std::optional<PredictedExchange> predicted_exchange_;  // While it is present, venue_ is ahead of the session.

@@ -130,7 +130,7 @@ std::vector<Script> build_market_scripts(const TapeOptions& options) {
     script.push_back({0, Action::kSystemEvent, event_code});
     // On a small tape, an auction for every instrument would distort the message mix.
     for (Rank rank = 0; rank < listed_count && rank <= options.message_count / 8000; ++rank) {
-      script.insert(script.end(), {{rank, Action::kCross, cross_type}, {rank, Action::kCrossExecution}});
+      script.insert(script.end(), {{rank, Action::kCrossExecution}, {rank, Action::kCross, cross_type}});
     }
   };
   append_auction(scripts.front(), itch::kStartOfMarketHours, 'O', get_initial_listing_count(options));
@@ -147,8 +147,9 @@ std::vector<Script> build_market_scripts(const TapeOptions& options) {
     halt.push_back({rank, Action::kTradingAction, itch::kHalted});
     halt.insert(halt.end(), kCrossingOrderCount, {rank, Action::kCrossingOrder});
     Script& reopening = scripts[end_step];
-    reopening.insert(reopening.end(), {{rank, Action::kTradingAction, itch::kTrading}, {rank, Action::kCross, 'H'}});
+    reopening.push_back({rank, Action::kTradingAction, itch::kTrading});
     reopening.insert(reopening.end(), kCrossingOrderCount, {rank, Action::kCrossExecution});
+    reopening.push_back({rank, Action::kCross, 'H'});
   }
   return scripts;
 }

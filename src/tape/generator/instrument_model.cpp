@@ -129,25 +129,21 @@ void InstrumentModel::emit_sweep_execution() {
   emit_execution(handle, is_partial ? std::min(order.shares, draw_shares()) : order.shares);
 }
 
-// A reopening executes the crossing orders. Any other cross executes the front bid against undisplayed auction orders.
+// As at Nasdaq, it follows its executions. Undisplayed auction orders make up the smaller side.
 void InstrumentModel::emit_cross() {
-  std::uint64_t shares = 0;
-  for (const Side side : kSides) {
-    for (const Handle handle : book_.get_pool(side, Pool::kCrossing)) shares += book_.get_order(handle).shares;
-  }
-  cross_price_ = latent_bid_;
-  if (const std::optional<Handle> handle = find_cross_order(); handle && shares == 0) {
-    shares = book_.get_order(*handle).shares;
-    cross_price_ = book_.get_order(*handle).price;
-  }
-  itch::append_cross_trade(*output_, get_key(), plan_.locate, shares, plan_.symbol,
-                           static_cast<std::uint32_t>(cross_price_), get_match_number(), slot_.instruction.code);
+  const std::uint64_t shares = std::ranges::max(std::exchange(cross_shares_, {}));
+  const auto price = static_cast<std::uint32_t>(shares == 0 ? latent_bid_ : cross_price_);
+  itch::append_cross_trade(*output_, get_key(), plan_.locate, shares, plan_.symbol, price, get_match_number(),
+                           slot_.instruction.code);
 }
 
+// A reopening executes the crossing orders. Any other cross executes the front bid.
 void InstrumentModel::emit_cross_execution() {
   const std::optional<Handle> handle = find_cross_order();
   if (!handle) return emit_order_flow();
   const Order order = book_.get_order(*handle);
+  if (std::ranges::max(cross_shares_) == 0) cross_price_ = order.pool == Pool::kCrossing ? latent_bid_ : order.price;
+  cross_shares_[static_cast<std::size_t>(order.side)] += order.shares;
   itch::append_order_executed_with_price(*output_, get_key(), plan_.locate, order.reference, order.shares,
                                          get_match_number(),
                                          /*is_printable=*/false, static_cast<std::uint32_t>(cross_price_));

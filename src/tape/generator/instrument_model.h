@@ -64,8 +64,9 @@ class alignas(64) InstrumentModel {
   Price initial_bid_;
   Price latent_bid_;
   Price cross_price_ = 0;
-  Side next_stale_side_;          // The side that the next step of the walk moves into.
-  Side swept_side_ = Side::kBuy;  // The resting side of the current sweep.
+  std::array<std::uint64_t, 2> cross_shares_{};  // By side: executed for the next cross.
+  Side next_stale_side_;                         // The side that the next step of the walk moves into.
+  Side swept_side_ = Side::kBuy;                 // The resting side of the current sweep.
   std::uint64_t messages_until_step_ = 0;
   bool is_trading_ = false;
   // The arguments of the current emit_message().

@@ -38,7 +38,8 @@ void assign_timestamps(const Segment& segment, std::span<Slot> slots, Random& ra
   std::int64_t total_weight = 0;
   for (Slot& slot : slots) {
     slot.timestamp = total_weight;
-    if (slot.is_sweep_continued || random.draw_boolean(kTimestampTieProbability)) continue;
+    const bool is_continued = slot.is_sweep_continued || slot.instruction.action == Action::kCrossExecution;
+    if (is_continued || random.draw_boolean(kTimestampTieProbability)) continue;
     const auto root = static_cast<std::int64_t>(1 + random.draw_below(256));
     total_weight += root * root * root;
   }

@@ -69,7 +69,7 @@ def tape_content():
 
 
 def test_generated_bytes_are_equal_on_every_platform(tape_content):
-    assert hashlib.sha256(tape_content).hexdigest()[:16] == "bcfc44dd1b74fe82"
+    assert hashlib.sha256(tape_content).hexdigest()[:16] == "8962a1ab799371f6"
 
 
 @pytest.mark.parametrize("extension, magic_bytes", [("", b"\0\x0cS"), (".gz", b"\x1f\x8b"), (".zst", b"\x28\xb5")])

@@ -267,6 +267,39 @@ TEST(NormalizerPropertyTest, KeepsQueueOrderAcrossChunksWithoutImages) {
   });
 }
 
+// Returns whether half cents are valid at each event, and the key and shares of each cross's executions.
+std::vector<std::uint64_t> list_matching_notes(ByteSpan image) {
+  std::vector<std::uint64_t> notes;
+  for (const Locate locate : get_image_header(image).locates.get_elements(image)) {
+    const BookHistory history(image, locate);
+    for (const MarketEvent& event : history.get_events()) notes.push_back(history.has_half_cent_tick(event.key));
+    for (auto index = history.find_cross(0); index < history.get_last_version();
+         index = history.find_cross(index + 1)) {
+      for (const Side side : {Side::kBuy, Side::kSell}) {
+        for (const CrossExecution& execution : history.find_cross_executions(index, side))
+          notes.insert(notes.end(), {execution.order_key, execution.order_price, execution.shares});
+      }
+    }
+  }
+  return notes;
+}
+
+TEST(NormalizerPropertyTest, CheckpointKeepsTheMatchingNotes) {
+  run_for_each_seed(50, [](Random& random) {
+    MemorySliceSource slices(DenseTapeWriter(random, 1).write_tape(500), 3);
+    Bytes checkpoint;
+    for (SliceIndex index = 0; index < slices.get_slice_count(); ++index) {
+      PartitionNormalizer normalizer(kAllSymbols, true);
+      normalizer.apply_chunk(checkpoint);
+      ImageBuffer image;
+      normalizer.normalize_chunk(slices.get_chunk(index, 1), image);
+      ASSERT_EQ(list_matching_notes(image.get_bytes()), list_matching_notes(slices.get_slice(index).partitions[1]))
+          << "slice " << index;
+      checkpoint = normalizer.write_checkpoint();
+    }
+  });
+}
+
 TEST(NormalizerPropertyTest, WritesEveryByteOfAnImage) {
   run_for_each_seed(20, [](Random& random) {
     MemorySliceSource slices(DenseTapeWriter(random, 1).write_tape(500), 60);

@@ -18,10 +18,19 @@ struct TapeOrder {
   QueuePosition position;
 };
 
+struct HiddenExecution {
+  Timestamp time;
+  std::int64_t price;
+  TapeOrder order;  // With the executed shares.
+};
+
 struct Stock {
   Symbol symbol;
   char trading_state = 'T', operational_state = 'T';
   std::int64_t position = 0;
+  bool has_half_cents = false, is_restricted = false;
+  std::vector<HiddenExecution> executions;  // The non-printable ones since the last cross.
+  Timestamp resume_time = kNever;
   std::map<std::uint64_t, TapeOrder> orders;
   std::map<QueuePosition, TapeOrder*> queues[2];  // Indexed by is_buy.
 
@@ -47,9 +56,9 @@ struct SessionOrder {
 
 class NaiveVenue {
  public:
-  NaiveVenue(const VenueLimits& limits, Timestamp start_time, const std::vector<StartingPosition>& positions)
-      : limits_(limits), start_time_(start_time) {
-    for (const StartingPosition& position : positions)
+  NaiveVenue(const VenueLimits& limits, Timestamp start_time, const SessionAccount& account)
+      : limits_(limits), start_time_(start_time), marks_short_sales_(account.marks_short_sales) {
+    for (const StartingPosition& position : account.starting_positions)
       starting_positions_[position.symbol.get_bits()] = position.quantity;
     reports_.push_back({.timestamp = start_time, .code = 'S'});
   }
@@ -64,6 +73,7 @@ class NaiveVenue {
       now_ = message != messages.end() ? (*message).get_timestamp() : has_ended_ ? kNever : end_time;
       if (order != inbound.end()) now_ = std::min(now_, order->arrival_time);
       for (const SessionOrder& open_order : orders_) now_ = std::min(now_, get_expiry_time(open_order));
+      if (!resume_times_.empty()) now_ = std::min(now_, resume_times_.begin()->first);
       for (; message != messages.end() && (*message).get_timestamp() == now_; ++message) apply_tape_message(*message);
       expire_orders(now_ == end_time);
       for (; order != inbound.end() && order->arrival_time == now_; ++order) apply_inbound_message(order->message);
@@ -135,13 +145,40 @@ class NaiveVenue {
     return orders;
   }
 
+  bool can_trade(const Stock& stock) const {
+    return !stock.is_halted() && !stock.is_crossed() && system_close_time_ == kNever;
+  }
+
   void release_orders(Locate locate) {
-    const Stock& stock = stocks_[locate];
     for (SessionOrder* order : get_sorted_orders(locate)) {
-      if (order->awaited_cross != 'O') continue;
-      order->awaited_cross = 0;
-      if (!stock.is_halted() && !stock.is_crossed() && system_close_time_ == kNever) take_shares(*order);
+      if (order->awaited_cross == 'O') order->awaited_cross = 0;
     }
+  }
+
+  void match_resting_orders(Locate locate) {
+    stocks_[locate].resume_time = kNever;
+    for (SessionOrder* order : get_sorted_orders(locate)) {
+      if (order->awaited_cross == 0 && order->only_cross == 0 && can_trade(stocks_[locate])) take_shares(*order);
+    }
+  }
+
+  void apply_price_test(SessionOrder& order, std::int64_t price, std::int64_t best_bid) {
+    const Stock& stock = stocks_[order.locate];
+    if (!stock.is_restricted || price > best_bid) return;
+    std::int64_t short_shares = order.message.side == 'T' ? order.open_shares : 0;
+    if (order.message.side == 'S' && !marks_short_sales_)
+      short_shares = std::min(order.open_shares, order.open_shares - stock.position);
+    if (short_shares > 0) report_cancel(order, short_shares, 'D');
+  }
+
+  // Returns the tape's orders as they were before the executions of the cross.
+  std::vector<TapeOrder> get_book_before_cross(const Stock& stock, std::int64_t price) const {
+    std::vector<TapeOrder> orders;
+    for (const auto& [reference, order] : stock.orders) orders.push_back(order);
+    for (const HiddenExecution& execution : stock.executions) {
+      if (execution.price == price && now_ - execution.time <= 5 * kSecond) orders.push_back(execution.order);
+    }
+    return orders;
   }
 
   void apply_cross(itch::MessageView message) {
@@ -157,10 +194,13 @@ class NaiveVenue {
       if (order->only_cross != 0 && order->only_cross != message.get_cross_type()) continue;
       if ((order->awaited_cross == 'O' && !opens) || (order->awaited_cross == 'C' && !closes)) continue;
       if (!order->accepts_price(message.get_price())) continue;
-      std::int64_t shares = volume;
-      for (const auto& [position, tape_order] : stocks_[locate].queues[order->is_buy]) {
-        if (order->message.price == message.get_price() && position < order->position) shares -= tape_order->shares;
+      std::int64_t shares = volume, best_bid = 0;
+      for (const TapeOrder& tape_order : get_book_before_cross(stocks_[locate], message.get_price())) {
+        if (tape_order.is_buy) best_bid = std::max(best_bid, tape_order.price);
+        const bool is_ahead = tape_order.is_buy == order->is_buy && tape_order.position < order->position;
+        if (is_ahead && order->message.price == message.get_price()) shares -= tape_order.shares;
       }
+      if (shares > 0) apply_price_test(*order, message.get_price(), best_bid);
       shares = std::min(shares, order->open_shares);
       if (shares <= 0) continue;
       volume -= shares;
@@ -173,6 +213,7 @@ class NaiveVenue {
         report_cancel(*order, order->open_shares, 'T');
     }
     if (opens) release_orders(locate);
+    match_resting_orders(locate);
     remove_closed_orders();
   }
 
@@ -180,6 +221,7 @@ class NaiveVenue {
     const std::int64_t price = message.get_price(), shares = message.get_shares();
     consumed_shares += fill_front(message.get_stock_locate(), !is_buy, shares - consumed_shares, price);
     Stock& stock = stocks_[message.get_stock_locate()];
+    stock.has_half_cents |= price > 10'000 && price % 100 == 50;
     TapeOrder& order =
         stock.orders[reference] = {is_buy, price, shares, consumed_shares, assign_position(is_buy, price)};
     stock.queues[is_buy][order.position] = &order;
@@ -192,6 +234,10 @@ class NaiveVenue {
     if (type == 'E') fill_front(locate, order.is_buy, message.get_shares(), std::nullopt);
     if (type == 'C' && message.is_printable() && has_valid_price(message))
       fill_front(locate, order.is_buy, message.get_shares(), message.get_price());
+    if (type == 'C' && !message.is_printable()) {
+      stock.executions.push_back({now_, message.get_price(), order});
+      stock.executions.back().order.shares = message.get_shares();
+    }
     order.shares -= type == 'D' || type == 'U' ? order.shares : message.get_shares();
     if (order.shares > 0) return;
     const TapeOrder old_order = order;
@@ -205,7 +251,23 @@ class NaiveVenue {
     const char type = message.get_type();
     const Locate locate = message.get_stock_locate();
     Stock& stock = stocks_[locate];
-    can_fill_ = !stock.is_halted() && !stock.is_crossed() && system_close_time_ == kNever;
+    can_fill_ = can_trade(stock);
+    const bool is_hidden_execution = type == 'C' && !message.is_printable();
+    const bool is_add_or_trade =
+        std::string_view("AFUECP").find(type) != std::string_view::npos && !is_hidden_execution;
+    if (stock.resume_time != kNever && is_add_or_trade) {
+      match_resting_orders(locate);
+      remove_closed_orders();
+    }
+    update_stock(message, stock);
+    if (can_fill_ || !can_trade(stock)) return;
+    stock.resume_time = now_ + (type == 'H' || is_hidden_execution ? kSecond : 0);
+    resume_times_.emplace(stock.resume_time, locate);
+  }
+
+  void update_stock(itch::MessageView message, Stock& stock) {
+    const char type = message.get_type();
+    const Locate locate = message.get_stock_locate();
     if (type == 'S') {
       system_events_ += message.get_event_code();
       if (message.get_event_code() == 'Q') market_open_time_ = std::min(market_open_time_, now_);
@@ -221,6 +283,9 @@ class NaiveVenue {
       stock.operational_state = message.get_halt_action();
     } else if (type == 'Q') {
       apply_cross(message);
+      stock.executions.clear();
+    } else if (type == 'Y') {
+      stock.is_restricted = message.get_bytes().back() != '0';
     } else if (type == 'P' && has_valid_price(message)) {
       for (const bool is_buy : {false, true}) fill_front(locate, is_buy, message.get_shares(), message.get_price());
     } else if (type == 'A' || type == 'F') {
@@ -249,15 +314,21 @@ class NaiveVenue {
       if (order.message.time_in_force == 99'998 && now_ == market_close_time_) order.awaited_cross = 'C';
       if (is_end_of_tape || get_expiry_time(order) == now_) expired[order.locate][order.message.token] = &order;
     }
+    for (; !resume_times_.empty() && resume_times_.begin()->first == now_; resume_times_.erase(resume_times_.begin())) {
+      expired.try_emplace(resume_times_.begin()->second);
+    }
     for (const auto& [locate, orders] : expired) {
+      bool is_release = false;
       for (const auto& [token, order] : orders) {
         if (order->awaited_cross == 'C' || (order->awaited_cross == 0 && get_expiry_time(*order) == now_)) {
           report_cancel(*order, order->open_shares, 'T');
         } else if (is_end_of_tape) {
           report_cancel(*order, order->open_shares, 'E');
         }
+        is_release |= order->awaited_cross == 'O';
       }
-      if (now_ == market_open_time_ + 5 * kSecond) release_orders(locate);
+      if (is_release) release_orders(locate);
+      if (is_release || stocks_[locate].resume_time == now_) match_resting_orders(locate);
     }
     remove_closed_orders();
     if (is_end_of_tape) reports_.push_back({.timestamp = std::max(now_, start_time_), .code = 'E'});
@@ -279,7 +350,7 @@ class NaiveVenue {
     if (std::string_view("YAPL").find(message.display) == std::string_view::npos) return 'D';
     if (message.shares < 1 || message.shares > limits_.max_order_quantity) return 'Z';
     if (message.price < 1 || message.price > 1'999'999'900) return 'X';
-    if (message.price >= 10'000 && message.price % 100 != 0) return 'X';
+    if (message.price >= 10'000 && message.price % 50 != 0) return 'X';
     if (message.action == OrderAction::kReplace) return 0;
     if (std::string_view("BSTE").find(message.side) == std::string_view::npos) return 'O';
     return locates_.contains(message.symbol.get_bits()) ? 0 : 'S';
@@ -287,8 +358,11 @@ class NaiveVenue {
 
   char check_market(const SessionOrder& order) {
     const Stock& stock = stocks_[order.locate];
-    if (stock.is_halted()) return 'H';
-    if (stock.is_crossed()) return 'q';
+    if (order.message.price > 10'000 && order.message.price % 100 != 0 && !stock.has_half_cents) return 'X';
+    const bool is_quoting =
+        stock.operational_state == 'T' && (stock.trading_state == 'P' || stock.trading_state == 'Q');
+    if (stock.is_halted() && (!is_quoting || order.message.time_in_force == 0)) return 'H';
+    if (stock.is_crossed() && !is_quoting) return 'q';
     if (std::ranges::count(orders_, order.locate, &SessionOrder::locate) >= limits_.max_open_orders) return 'n';
     return exceeds_position_limit(order, order.open_shares) ? 'm' : 0;
   }
@@ -375,6 +449,8 @@ class NaiveVenue {
   void take_shares(SessionOrder& order) {
     for (const auto& [position, tape_order] : stocks_[order.locate].queues[!order.is_buy]) {
       if (!order.accepts_price(tape_order->price)) break;
+      if (tape_order->shares > tape_order->consumed_shares)
+        apply_price_test(order, order.message.price, tape_order->price);
       const std::int64_t shares = std::min(order.open_shares, tape_order->shares - tape_order->consumed_shares);
       if (shares <= 0) continue;
       if (order.message.display == 'P' || order.message.display == 'L')
@@ -399,7 +475,10 @@ class NaiveVenue {
       }
     }
     order.awaited_cross = message.time_in_force == 99'998 && has_seen('S') && !has_seen('Q') ? 'O' : 0;
-    if (order.awaited_cross == 0 && order.only_cross == 0) take_shares(order);
+    if (order.awaited_cross == 0 && order.only_cross == 0 && !stock.is_halted()) {
+      if (!stock.queues[1].empty()) apply_price_test(order, message.price, stock.queues[1].begin()->second->price);
+      take_shares(order);
+    }
     if (order.open_shares == 0) return;
     if (message.time_in_force == 0) return report_cancel(order, order.open_shares, 'I');
     move_to_back_of_queue(order);
@@ -408,6 +487,8 @@ class NaiveVenue {
 
   VenueLimits limits_;
   Timestamp start_time_;
+  bool marks_short_sales_;
+  std::multimap<Timestamp, Locate> resume_times_;
   Timestamp now_ = 0, market_close_time_ = kNever, system_close_time_ = kNever, credit_time_ = 0;
   Timestamp market_open_time_ = kNever;
   std::string system_events_;
@@ -424,8 +505,8 @@ class NaiveVenue {
 }  // namespace
 
 std::vector<Report> run_naive_venue(ByteSpan tape, const std::vector<TimedOrder>& orders, const VenueLimits& limits,
-                                    Timestamp start_time, const std::vector<StartingPosition>& positions) {
-  return NaiveVenue(limits, start_time, positions).run_day(tape, orders);
+                                    Timestamp start_time, const SessionAccount& account) {
+  return NaiveVenue(limits, start_time, account).run_day(tape, orders);
 }
 
 }  // namespace lomond

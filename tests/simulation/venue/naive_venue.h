@@ -10,6 +10,6 @@ namespace lomond {
 
 // Returns all reports of the day. The timestamps of `tape` and the arrival times of `orders` are non-decreasing.
 std::vector<Report> run_naive_venue(ByteSpan tape, const std::vector<TimedOrder>& orders, const VenueLimits& limits,
-                                    Timestamp start_time, const std::vector<StartingPosition>& positions);
+                                    Timestamp start_time, const SessionAccount& account);
 
 }  // namespace lomond

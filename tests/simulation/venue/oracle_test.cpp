@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/codec.h"
+#include "book/image_format.h"
 #include "tests/simulation/venue/naive_venue.h"
 #include "tests/support/memory_slice_source.h"
 #include "tests/support/random_input.h"
@@ -17,7 +18,7 @@ struct Session {
   VenueLimits limits;
   Timestamp start_time = 0;
   std::vector<TimedOrder> orders;
-  std::vector<StartingPosition> positions;
+  SessionAccount account;
 };
 
 template <typename Value>
@@ -45,6 +46,7 @@ OrderMessage draw_message(Random& random, itch::MessageView add, std::uint32_t m
   if (random.draw_boolean(0.015)) message.side = '?';
   if (random.draw_boolean(0.015)) message.shares = draw_element(random, {0U, 1'000'000U});
   if (random.draw_boolean(0.015)) message.price = draw_element(random, {0U, 0x7FFFFFFFU, message.price + 1});
+  if (random.draw_boolean(0.03)) message.price += 50;
   if (random.draw_boolean(0.015)) message.display = draw_element(random, {'M', static_cast<char>(0x80 | 'N')});
   switch (random.draw_below(5)) {
     case 0:
@@ -84,7 +86,8 @@ Session draw_session(Random& random, ByteSpan tape, std::size_t order_count, std
     session.limits.throttle_rate = std::min(session.limits.throttle_rate, 50'000U);
   if (random.draw_boolean(0.2)) session.limits.max_open_orders = draw_count(random, 5);
   if (random.draw_boolean(0.2)) session.limits.max_position = draw_count(random, 4 * max_shares);
-  session.positions = {{adds.back().get_symbol(), Quantity{draw_count(random, 6 * max_shares)} - 3 * max_shares}};
+  session.account = {{{adds.back().get_symbol(), Quantity{draw_count(random, 6 * max_shares)} - 3 * max_shares}},
+                     random.draw_boolean(0.2)};
   Token last_token = 1;
   for (const auto& [time, add] : arrivals) {
     if (time >= session.start_time) session.orders.push_back({time, draw_message(random, add, max_shares, last_token)});
@@ -108,24 +111,51 @@ void run_remote_exchange(SessionVenue& venue, std::span<const TimedOrder> orders
   }
 }
 
+// Returns the times at which MatchResult::next_report_time may be early.
+std::set<Timestamp> find_inexact_times(MemorySliceSource& slices) {
+  using enum MarketEventType;
+  struct State {
+    bool is_halted = false, can_trade = true, is_resuming = false;
+  };
+  std::map<Locate, State> states;
+  std::set<Timestamp> times;
+  const auto apply_event = [&](const MarketEvent& event, State& state) {
+    const Timestamp time = event.get_exchange_timestamp();
+    const char event_code = event.type == kSystemEvent ? event.get_code() : ' ';
+    if (event.type == kReplace || event.type == kAuctionTrade || event_code == 'M') times.insert(time);
+    if (event_code == 'Q') times.insert(time + 5 * kSecond);
+    const bool is_add_or_trade =
+        event.type <= kAuctionTrade && event.type != kCancel && event.type != kAuctionExecution;
+    if (is_add_or_trade && std::exchange(state.is_resuming, false)) times.insert(time);
+    if (event.type == kTradingAction) state.is_halted = event.get_code() != 'T';
+    const bool can_trade = !state.is_halted && (event.ask_price == 0 || event.bid_price < event.ask_price);
+    if (std::exchange(state.can_trade, can_trade) || !can_trade) return;
+    state.is_resuming = true;
+    times.insert({time, time + kSecond});
+  };
+  slices.restore_slices();
+  for (SliceIndex index = 0; index < slices.get_slice_count(); ++index) {
+    for (const ByteSpan image : slices.get_slice(index).partitions) {
+      for (const Locate locate : get_image_header(image).locates.get_elements(image)) {
+        for (const MarketEvent& event : get_instrument_events(image, locate)) apply_event(event, states[locate]);
+      }
+    }
+  }
+  return times;
+}
+
 class OracleTest : public testing::Test {
  protected:
   // Returns the first violation, or an empty string.
   std::string check_session(Random& random, MemorySliceSource& slices, const Session& session) {
     const std::vector<Report> all_reports =
-        run_naive_venue(slices.get_keyed_tape(), session.orders, session.limits, session.start_time, session.positions);
+        run_naive_venue(slices.get_keyed_tape(), session.orders, session.limits, session.start_time, session.account);
     for (const Report& report : all_reports) codes_[report.type].insert(report.code);
-    std::set<Timestamp> inexact_times;  // At which MatchResult::next_report_time may be early.
-    for (const itch::MessageView message : itch::MessageRange(slices.get_keyed_tape())) {
-      const char type = message.get_type();
-      const char event_code = type == 'S' ? message.get_event_code() : ' ';
-      if (type == 'U' || type == 'Q' || event_code == 'M') inexact_times.insert(message.get_timestamp());
-      if (event_code == 'Q') inexact_times.insert(message.get_timestamp() + 5 * kSecond);
-    }
+    const std::set<Timestamp> inexact_times = find_inexact_times(slices);
 
     slices.restore_slices();
     SessionVenue venue(session.limits, session.start_time, random.draw_below(2) * slices.find_slice(session.start_time),
-                       session.positions);
+                       session.account);
     const std::size_t max_batch_size = draw_element(random, {1, 1, 4, 100, 1000});
     std::span<const Report> expected = all_reports;
     std::span<const TimedOrder> orders = session.orders;
@@ -248,7 +278,7 @@ TEST_F(OracleTest, AgreesOnDenseTapesWithEveryReportCode) {
   if (seed_count < 200) return;
   EXPECT_GT(get_forecast_report_count(), seed_count);
   EXPECT_EQ(get_codes(ReportType::kRejected), "CDHNOSXZmnqt");
-  EXPECT_EQ(get_codes(ReportType::kCanceled), "EGHIQSTUZt");
+  EXPECT_EQ(get_codes(ReportType::kCanceled), "DEGHIQSTUZt");
   EXPECT_EQ(get_codes(ReportType::kReplaced), " DL");  // Order Modified has no order state.
   EXPECT_EQ(get_codes(ReportType::kFilled), "ACHOR");
 }

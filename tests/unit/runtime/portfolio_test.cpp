@@ -32,7 +32,29 @@ TEST_F(PortfolioTest, RoundTripEarnsThePriceDifferenceLessFees) {
   EXPECT_EQ(portfolio_.get_profit(), 100 * kDollar - 10 * kCent);
 }
 
-TEST_F(PortfolioTest, ShortPositionFollowsOnlyNarrowQuotes) {
+TEST_F(PortfolioTest, LaterTradesAndWideQuotesReplaceAStalePrice) {
+  portfolio_.set_starting_position(entry_, 100, 0);
+  quote_midpoint(20 * kDollar);
+  for (const auto& [bid_dollars, ask_dollars, expected_dollars] :
+       {std::tuple(1, 1000, 20), {9, 8, 20}, {9, 13, 13}, {0, 12, 12}, {14, 0, 14}}) {
+    portfolio_.apply_quote(entry_, bid_dollars * kDollar, ask_dollars * kDollar);
+    EXPECT_EQ(portfolio_.get_profit(), 100 * (expected_dollars - 20) * kDollar) << bid_dollars << " at " << ask_dollars;
+  }
+  MarketEvent trade{.price = 11 * kDollar,
+                    .quantity = 1,
+                    .bid_price = 9 * kDollar,
+                    .ask_price = 15 * kDollar,
+                    .type = MarketEventType::kHiddenTrade};
+  portfolio_.apply_event(entry_, trade);
+  EXPECT_EQ(portfolio_.get_profit(), -900 * kDollar);
+  portfolio_.apply_system_event(itch::kEndOfMarketHours);
+  trade.price = 10 * kDollar;
+  portfolio_.apply_event(entry_, trade);
+  EXPECT_EQ(portfolio_.get_profit(), -900 * kDollar);
+}
+
+TEST_F(PortfolioTest, Version2FollowsOnlyNarrowQuotes) {
+  portfolio_ = Portfolio(2);
   portfolio_.apply_fill(entry_, Side::kSell, 10 * kDollar, 100, 0);
   quote_midpoint(11 * kDollar);
   quote_midpoint(12 * kDollar);

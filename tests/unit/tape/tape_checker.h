@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <unordered_map>
+#include <utility>
 
 #include "base/error.h"
 #include "protocol/itch.h"
@@ -60,6 +61,7 @@ class TapeChecker {
     Symbol symbol;
     bool is_trading = true;
     bool is_reopening = false;  // From a trading action until a message that is not part of the cross.
+    bool is_crossing = false;   // After a non-printable execution.
     std::array<std::set<Priority>, 2> queues;
     std::pair<Timestamp, Price> last_execution;
   };
@@ -80,6 +82,9 @@ class TapeChecker {
     const char type = message.get_type();
     require_condition((book.symbol == Symbol()) == (type == 'R'), "instrument is not listed exactly once");
     book.is_reopening = type == 'H' || (book.is_reopening && (type == 'Q' || type == 'C'));
+    const bool was_crossing = std::exchange(book.is_crossing, type == 'C' && !message.is_printable());
+    require_condition(!was_crossing || ((book.is_crossing || type == 'Q') && message.get_timestamp() == previous_time_),
+                      "non-printable execution without its cross");
     if (type == 'R') {
       book.symbol = message.get_symbol();
       statistics_.late_listing_count += statistics_.event_times.contains('Q');

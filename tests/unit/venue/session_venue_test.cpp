@@ -29,6 +29,12 @@ class SessionVenueTest : public testing::Test {
   void add_cross(Timestamp time, std::uint32_t shares, std::uint32_t price, char cross_type) {
     itch::append_cross_trade(tape_, get_key(time), 1, shares, get_symbol(1), price, 1, cross_type);
   }
+  void add_cross_execution(Timestamp time, std::uint64_t reference, std::uint32_t shares, std::uint32_t price) {
+    itch::append_order_executed_with_price(tape_, get_key(time), 1, reference, shares, 1, false, price);
+  }
+  void add_short_sale_restriction(Timestamp time, char action) {
+    itch::append_message(tape_, itch::kShortSaleRestriction, get_key(time), 1, get_symbol(1), action);
+  }
   void add_system_event(Timestamp time, char code) { itch::append_system_event(tape_, get_key(time), code); }
   void add_trading_action(Timestamp time, char state) {
     itch::append_trading_action(tape_, get_key(time), 1, get_symbol(1), state);
@@ -66,7 +72,7 @@ class SessionVenueTest : public testing::Test {
     expected.push_back(fmt::format("{} system E", end_time_));
     for (const bool is_batched : {true, false}) {
       MemorySliceSource slices = create_slices(is_batched ? 1000 : 1);
-      SessionVenue venue(limits_, 0, 0, positions_);
+      SessionVenue venue(limits_, 0, 0, account_);
       Lines actual;
       std::span<const TimedOrder> orders = orders_;
       for (; !is_batched && !orders.empty(); orders = orders.subspan(1)) {
@@ -83,7 +89,7 @@ class SessionVenueTest : public testing::Test {
   Bytes tape_;
   std::vector<TimedOrder> orders_;
   VenueLimits limits_;
-  std::vector<StartingPosition> positions_;
+  SessionAccount account_;
   Timestamp end_time_ = 1000;
 };
 
@@ -302,9 +308,72 @@ TEST_F(SessionVenueTest, AcceptsFractionsOfACentOnlyBelowOneDollar) {
   expect_reports({"10 accepted #1 1@9999 L", "10 rejected #2 X", "11 replaced #3 1@10100 L", "12 canceled #3 1 Z"});
 }
 
+TEST_F(SessionVenueTest, HalfCentsAreValidOnceTheInstrumentHasDisplayedOne) {
+  enter_order(10, 1, 'B', 1, 100'050);
+  add_tape_order(20, 1, Side::kSell, 1, 100'150);
+  itch::append_order_delete(tape_, get_key(21), 1, 1);
+  enter_order(30, 2, 'B', 1, 100'050);
+  enter_order(30, 3, 'B', 1, 100'025);
+  enter_order(30, 4, 'B', 1, 100'050, 2);
+  expect_reports({"10 rejected #1 X", "30 accepted #2 1@100050 L", "30 rejected #3 X", "30 rejected #4 X",
+                  "1000 canceled #2 1 E"});
+}
+
+TEST_F(SessionVenueTest, CrossCountsItsEarlierExecutionsOfOrdersAhead) {
+  add_tape_order(5, 1, Side::kBuy, 50, 500);
+  enter_order(10, 1, 'B', 30, 500);
+  add_tape_order(15, 2, Side::kBuy, 7, 500);
+  add_cross_execution(20, 1, 50, 500);
+  add_cross_execution(20, 2, 7, 500);
+  add_cross(30, 57, 500, 'H');
+  expect_reports({"10 accepted #1 30@500 L", "30 filled #1 7@500 H", "1000 canceled #1 23 E"});
+  orders_.back().arrival_time = 25;
+  expect_reports({"25 accepted #1 30@500 L", "1000 canceled #1 30 E"});
+}
+
+TEST_F(SessionVenueTest, OrdersThatAHaltKeptFromMatchingTakeLiquidityByPriceAndTime) {
+  end_time_ = 100 * kSecond;
+  add_system_event(1, 'S');
+  add_tape_order(5, 1, Side::kSell, 15, 500);
+  enter_order(10, 1, 'B', 10, 600);
+  enter_order(11, 2, 'B', 10, 700);
+  add_operational_halt(20, 'Q', 'H');
+  add_system_event(30, 'Q');
+  add_operational_halt(10 * kSecond, 'Q', 'T');
+  expect_reports({"10 accepted #1 10@600 L", "11 accepted #2 10@700 L", "10000000000 filled #2 10@500 R",
+                  "10000000000 filled #1 5@500 R", "100000000000 canceled #1 5 E"});
+}
+
+TEST_F(SessionVenueTest, OrderOfAPauseWaitsBrieflyForACrossAfterTheTradingAction) {
+  end_time_ = 100 * kSecond;
+  add_tape_order(5, 1, Side::kSell, 50, 510);
+  add_trading_action(6, 'P');
+  enter_order(10, 1, 'B', 10, 600);
+  enter_order(11, 2, 'B', 10, 600).time_in_force = kImmediateOrCancel;
+  add_trading_action(20, 'T');
+  expect_reports({"10 accepted #1 10@600 L", "11 rejected #2 H", "1000000020 filled #1 10@510 R"});
+  add_cross(30, 4, 500, 'H');
+  expect_reports({"10 accepted #1 10@600 L", "11 rejected #2 H", "30 filled #1 4@500 H", "30 filled #1 6@510 R"});
+}
+
+TEST_F(SessionVenueTest, PriceTestCancelsTheShortSharesAtOrBelowTheBid) {
+  account_.starting_positions = {{get_symbol(1), 4}};
+  add_tape_order(5, 1, Side::kBuy, 100, 500);
+  add_short_sale_restriction(6, '1');
+  enter_order(10, 1, 'S', 10, 500);
+  enter_order(11, 2, 'E', 10, 500);
+  enter_order(12, 3, 'S', 10, 501);
+  add_tape_order(15, 2, Side::kBuy, 10, 501);
+  add_short_sale_restriction(20, '0');
+  enter_order(21, 4, 'T', 10, 500);
+  expect_reports({"10 accepted #1 10@500 L", "10 canceled #1 6 D", "10 filled #1 4@500 R", "11 accepted #2 10@500 L",
+                  "11 filled #2 10@500 R", "12 accepted #3 10@501 L", "15 filled #3 10@501 A",
+                  "21 accepted #4 10@500 L", "21 filled #4 10@500 R"});
+}
+
 TEST_F(SessionVenueTest, PositionLimitCountsTheStartingPosition) {
   limits_.max_position = 100;
-  positions_ = {{get_symbol(1), 90}};
+  account_.starting_positions = {{get_symbol(1), 90}};
   enter_order(10, 1, 'B', 11, 400);
   enter_order(11, 2, 'B', 10, 400);
   enter_order(12, 3, 'S', 191, 500);
@@ -408,7 +477,7 @@ TEST_F(SessionVenueTest, DropsTheConsumedCountOfADeadTapeOrder) {
     request.commands.push_back({orders_[0]});
     MatchResult result;
     match_orders(slices.get_slice(0).partitions[1], request, result);
-    EXPECT_EQ(result.overlay.is_empty(), time == 30);
+    EXPECT_EQ(result.overlay.has_consumed_shares(), time == 29);
   }
 }
 
