@@ -135,6 +135,11 @@ ClientOrderId submit_order(StrategyContext& context, InstrumentId instrument_id,
   return context.submit_order({instrument_id, side, price, quantity, time_in_force, post_only, client_order_id});
 }
 
+// As in an `assert` statement, `condition` is any object with a truth value.
+void check_invariant(StrategyContext& context, const py::object& condition, std::string_view name) {
+  context.check_invariant(py::bool_(condition), name);
+}
+
 std::string get_symbol(const StrategyContext& context, InstrumentId instrument_id) {
   return std::string(context.get_symbol(instrument_id).get_text());
 }
@@ -168,6 +173,8 @@ void define_context(py::module_& module) {
       .def("cancel_timer", &Context::cancel_timer, "timer_id"_a)
       .def("draw_random", &Context::draw_random)
       .def("record_signal", &Context::record_signal, "name"_a, py::arg("value"))
+      .def("check_position", &Context::check_position, "instrument_id"_a, "quantity"_a)
+      .def("check_invariant", &check_invariant, "condition"_a, "name"_a)
       .def("write_log", &Context::write_log, "message"_a);
 }
 

@@ -10,7 +10,8 @@
 
 namespace lomond {
 
-inline constexpr std::uint32_t kStrategyApiVersion = 1;
+// A program loads the libraries of this and every earlier version, so new virtual functions go at the end of a class.
+inline constexpr std::uint32_t kStrategyApiVersion = 2;
 
 struct OrderRequest {
   InstrumentId instrument_id = 0;
@@ -122,6 +123,11 @@ class StrategyContext {
   virtual void record_signal(std::string_view name, double value) = 0;
   // Writes a line to the worker's log. It is not compared.
   virtual void write_log(std::string_view message) = 0;
+
+  // The first check that fails on a path fails the run at the current event, and the session continues. A check that
+  // passes leaves no output. check_position compares the position that the strategy believes it has with get_position.
+  virtual void check_position(InstrumentId instrument_id, Quantity quantity) = 0;
+  virtual void check_invariant(bool condition, std::string_view name) = 0;
 
  protected:
   ~StrategyContext() = default;

@@ -81,6 +81,12 @@ template <> struct Schema<SignalOutput> : StructSchema<Positional{2},
     Field<1, &SignalOutput::name>,
     Field<2, &SignalOutput::value_bits>> {};
 
+template <> struct Schema<FailedCheck> : StructSchema<Positional{4},
+    Field<1, &FailedCheck::name>,
+    Field<2, &FailedCheck::symbol>,
+    Field<3, &FailedCheck::believed_position>,
+    Field<4, &FailedCheck::actual_position>> {};
+
 template <> struct Schema<Output> : StructSchema<Positional{3},
     Field<1, &Output::input_count>,
     Field<2, &Output::time>,
@@ -158,6 +164,11 @@ template <> struct Schema<TradingTotals> : StructSchema<Positional{4},
     Field<3, &TradingTotals::cancel_fill_races>,
     Field<4, &TradingTotals::peak_orders_in_flight>> {};
 
+template <> struct Schema<CheckTotals> : StructSchema<Positional{0},
+    Field<1, &CheckTotals::position_checks>,
+    Field<2, &CheckTotals::invariant_checks>,
+    Field<3, &CheckTotals::failed_checks>> {};
+
 template <> struct Schema<HaltCause> : EnumSchema<
     HaltCause::kStrategyFailure,
     HaltCause::kNondeterminism,
@@ -179,7 +190,8 @@ template <> struct Schema<SessionEnd> : StructSchema<Positional{4},
     Field<2, &SessionEnd::mark>,
     Field<3, &SessionEnd::totals>,
     Field<4, &SessionEnd::profit>,
-    Field<5, &SessionEnd::restored_event_indices>> {};
+    Field<5, &SessionEnd::restored_event_indices>,
+    Field<6, &SessionEnd::checks>> {};
 // clang-format on
 
 }  // namespace lomond

@@ -8,7 +8,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kCheckpointFormatVersion = 3;
+constexpr std::uint32_t kCheckpointFormatVersion = 4;
 
 // A record of the session's checkpoint stream, after kCheckpointFormatVersion. The queue's delivery stamps follow it.
 struct Checkpoint {
@@ -296,8 +296,12 @@ Mark Session::make_mark() { return {queue_->get_position(), input_digest_, outpu
 SessionEnd Session::finish_session() {
   runner_->stop_strategy();
   collect_outputs();
-  const SessionEnd end{std::nullopt, make_mark(), get_orders().get_totals(), runner_->get_context().get_profit(),
-                       restored_event_indices_};
+  const SessionEnd end{std::nullopt,
+                       make_mark(),
+                       get_orders().get_totals(),
+                       runner_->get_context().get_profit(),
+                       restored_event_indices_,
+                       runner_->get_context().get_check_totals()};
   // One record holds the outputs of on_stop and the end, so recovery never meets the former alone.
   writer_.write_frontier(input_count_, input_digest_);
   writer_.seal_session(end);
@@ -306,7 +310,10 @@ SessionEnd Session::finish_session() {
 
 SessionEnd Session::halt_session(HaltCause cause, const std::string& reason, bool is_at_input) {
   SessionEnd end{Halt{cause, input_count_, reason, is_at_input}};
-  if (runner_) end.totals = get_orders().get_totals();
+  if (runner_) {
+    end.totals = get_orders().get_totals();
+    end.checks = runner_->get_context().get_check_totals();
+  }
   end.restored_event_indices = restored_event_indices_;
   if (!is_recovering_) {
     // Without the digest, an input that was lost after the last mark would be attributed to the strategy.

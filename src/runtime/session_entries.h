@@ -60,10 +60,21 @@ struct SignalOutput {
   bool operator==(const SignalOutput&) const = default;
 };
 
+// The session's first failed check_position or check_invariant.
+struct FailedCheck {
+  std::string name;  // Of an invariant.
+  Symbol symbol;     // Of a position; blank for an invariant.
+  Quantity believed_position = 0;
+  Quantity actual_position = 0;
+
+  bool is_position_check() const { return symbol != Symbol(); }
+  bool operator==(const FailedCheck&) const = default;
+};
+
 struct Output {
   std::uint64_t input_count = 0;  // Inputs delivered so far: the cause's event index + 1, or 0 in on_start.
   Timestamp time = 0;             // Delivery time of the cause.
-  std::variant<OrderOutput, TimerOutput, SignalOutput> command;
+  std::variant<OrderOutput, TimerOutput, SignalOutput, FailedCheck> command;
 
   bool operator==(const Output&) const = default;
 };
@@ -173,6 +184,12 @@ struct TradingTotals {
   std::uint64_t peak_orders_in_flight = 0;  // Submissions and modifications that were unanswered at one time.
 };
 
+struct CheckTotals {
+  std::uint64_t position_checks = 0;
+  std::uint64_t invariant_checks = 0;
+  std::uint64_t failed_checks = 0;
+};
+
 enum class HaltCause : std::uint8_t {
   kStrategyFailure,  // It threw, crashed, hung or flooded.
   kNondeterminism,   // A recovery produced other outputs from the same inputs.
@@ -199,6 +216,7 @@ struct SessionEnd {
   TradingTotals totals;
   Money profit = 0;
   std::vector<std::uint64_t> restored_event_indices;  // Of the checkpoints from which the strategy resumed, ascending.
+  CheckTotals checks;
 };
 
 using SessionEntry =

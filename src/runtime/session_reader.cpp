@@ -7,7 +7,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kSessionFormatVersion = 4;
+constexpr std::uint32_t kSessionFormatVersion = 5;
 constexpr std::uint32_t kLastPositionalHeaderVersion = 2;
 
 template <std::uint8_t kEntryIndex, typename Type>

@@ -104,7 +104,7 @@ void* load_library(const Path& path, int flags) {
   if (library == nullptr) throw InputError("cannot load a library: {}", dlerror());
   initialize_unwinders(library);
   const std::uint32_t version = find_function<std::uint32_t()>(library, path, "lomond_get_api_version")();
-  if (version != kStrategyApiVersion) {
+  if (version == 0 || version > kStrategyApiVersion) {
     throw InputError("{} was built for strategy API version {}; rebuild it with the headers of version {}",
                      path.string(), version, kStrategyApiVersion);
   }

@@ -11,6 +11,8 @@
 namespace lomond {
 namespace {
 constexpr std::size_t kMaxSignalNameSize = 64;
+// A longer name is truncated, because a failed check must not halt the session.
+constexpr std::size_t kMaxInvariantNameSize = 256;
 constexpr Duration kMaxTimerValue = kNever / 4;
 }  // namespace
 
@@ -206,6 +208,26 @@ void TradingContext::record_signal(std::string_view name, double value) {
 
 void TradingContext::write_log(std::string_view message) {
   log_info("{} {}", format_time_of_day(state_.time), message);
+}
+
+void TradingContext::check_position(InstrumentId instrument_id, Quantity quantity) {
+  const Instrument& instrument = state_.instruments[check_instrument(instrument_id)];
+  ++state_.checks.position_checks;
+  if (quantity != instrument.holding.position)
+    add_failed_check({}, instrument.symbol, quantity, instrument.holding.position);
+}
+
+void TradingContext::check_invariant(bool condition, std::string_view name) {
+  ++state_.checks.invariant_checks;
+  if (!condition) add_failed_check(name);
+}
+
+// A wrong position stays wrong, so its later checks are only counted.
+void TradingContext::add_failed_check(std::string_view name, Symbol symbol, Quantity believed_position,
+                                      Quantity actual_position) {
+  if (state_.checks.failed_checks++ > 0) return;
+  add_output(
+      FailedCheck{std::string(name.substr(0, kMaxInvariantNameSize)), symbol, believed_position, actual_position});
 }
 
 InstrumentId TradingContext::intern_symbol(Symbol symbol) {

@@ -57,6 +57,7 @@ class TradingContext final : public StrategyContext {
   // The commands since the caller last cleared this.
   std::vector<Output>& get_outputs() { return outputs_; }
   const OrderTracker& get_orders() const { return orders_; }
+  const CheckTotals& get_check_totals() const { return state_.checks; }
   std::uint64_t get_input_count() const { return state_.input_count; }
   Bytes save_state() const;
   void restore_state(ByteSpan state);
@@ -86,6 +87,8 @@ class TradingContext final : public StrategyContext {
   std::uint64_t draw_random() override;
   void record_signal(std::string_view name, double value) override;
   void write_log(std::string_view message) override;
+  void check_position(InstrumentId instrument_id, Quantity quantity) override;
+  void check_invariant(bool condition, std::string_view name) override;
 
  private:
   struct RateWindow {
@@ -102,6 +105,7 @@ class TradingContext final : public StrategyContext {
     bool is_closed = false;
     RateWindow output_window;
     RateWindow timer_window;
+    CheckTotals checks;
     std::vector<Instrument> instruments;
     std::vector<InstrumentId> ids_by_locate;
     Portfolio portfolio;
@@ -133,6 +137,8 @@ class TradingContext final : public StrategyContext {
   InstrumentId check_instrument(InstrumentId instrument_id) const;
   const DepthBook& get_depth() const;
   void count_event(RateWindow& window, std::uint64_t limit, const char* noun);
+  [[gnu::cold, gnu::noinline]] void add_failed_check(std::string_view name, Symbol symbol = {},
+                                                     Quantity believed_position = 0, Quantity actual_position = 0);
   bool add_order_output(const std::optional<OrderOutput>& order);
   void add_output(decltype(Output::command) command);
 

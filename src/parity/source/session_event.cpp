@@ -136,6 +136,16 @@ void fill_order_cells(const OrderOutput& order, const SessionEvent& event, Event
   row[kDisplayColumn] = make_code_cell(message.display);
 }
 
+void fill_check_cells(const FailedCheck& check, EventRow& row) {
+  row[kTypeColumn] = check.is_position_check() ? "failed_position_check" : "failed_invariant";
+  if (check.is_position_check()) {
+    row[kQuantityColumn] = check.actual_position;
+    row[kValueColumn] = check.believed_position;
+  } else {
+    row[kNameColumn] = check.name;
+  }
+}
+
 void fill_output_cells(const Output& output, const SessionEvent& event, EventRow& row) {
   row[kSourceColumn] = "output";
   std::visit(Overloaded{[&](const OrderOutput& order) { fill_order_cells(order, event, row); },
@@ -150,7 +160,8 @@ void fill_output_cells(const Output& output, const SessionEvent& event, EventRow
                           row[kTypeColumn] = "signal";
                           row[kNameColumn] = signal.name;
                           row[kValueColumn] = DoubleBits{signal.value_bits};
-                        }},
+                        },
+                        [&](const FailedCheck& check) { fill_check_cells(check, row); }},
              output.command);
 }
 
@@ -159,6 +170,7 @@ void fill_output_cells(const Output& output, const SessionEvent& event, EventRow
 const Symbol& SessionEvent::get_symbol() const {
   if (get_report() != nullptr) return get_report()->symbol;
   if (terms) return terms->symbol;
+  if (get_failed_check() != nullptr) return get_failed_check()->symbol;
   return get_order() != nullptr ? get_order()->message.symbol : feed_symbol;
 }
 
@@ -180,6 +192,11 @@ void fill_event_row(const SessionEvent& event, EventRow& row) {
 }
 
 std::string describe_event(const SessionEvent& event) {
+  if (const FailedCheck* check = event.get_failed_check()) {
+    if (!check->is_position_check()) return "failed check_invariant: " + check->name;
+    return fmt::format("failed check_position in {}: believed {}, actual {}", check->symbol.get_text(),
+                       check->believed_position, check->actual_position);
+  }
   EventRow row;
   fill_event_row(event, row);
   std::string text = event.get_market_event() != nullptr ? "feed " : "";

@@ -37,6 +37,9 @@ struct SessionEvent {
   const OrderOutput* get_order() const {
     return get_output() == nullptr ? nullptr : std::get_if<OrderOutput>(&get_output()->command);
   }
+  const FailedCheck* get_failed_check() const {
+    return get_output() == nullptr ? nullptr : std::get_if<FailedCheck>(&get_output()->command);
+  }
   // Requires an order message, and `terms` unless it is a submission.
   Side get_order_side() const {
     if (terms) return terms->side;

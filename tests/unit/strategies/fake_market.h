@@ -122,6 +122,8 @@ class FakeMarket final : public StrategyContext {
   void subscribe_book(InstrumentId, bool) override {}
   void subscribe_trades(InstrumentId, bool) override {}
   void subscribe_depth() override {}
+  void check_position(InstrumentId, Quantity) override {}
+  void check_invariant(bool, std::string_view) override {}
   PriceLevel get_best_bid(InstrumentId) const override { return {}; }
   PriceLevel get_best_ask(InstrumentId) const override { return {}; }
   std::vector<PriceLevel> get_book(InstrumentId, Side, std::size_t) const override { return {}; }
