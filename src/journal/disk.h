@@ -28,6 +28,9 @@ class Disk {
   virtual std::uint64_t get_size(FileId file) const = 0;
   // The result is shorter than `size` at the end of the file, and at an unreadable sector.
   virtual Bytes read_bytes(FileId file, std::uint64_t offset, std::size_t size) const = 0;
+  // Flushes the segment file, and returns the end of the range from `offset` in which the device holds what read_bytes
+  // returns. The page cache keeps the bytes of a failed flush, and only the first later flush reports the failure.
+  virtual std::uint64_t find_durable_end(std::uint64_t offset) const = 0;
   virtual void write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) = 0;
   // Starts a write to the segment file, which is durable only after the next write_bytes to that file.
   virtual void start_writeback(std::uint64_t offset, ByteSpan bytes) = 0;

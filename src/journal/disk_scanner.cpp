@@ -47,7 +47,11 @@ void DiskScanner::scan_files(const Disk& disk) {
 }
 
 void DiskScanner::scan_segments(const Disk& disk) {
-  const std::uint64_t file_size = disk.get_size(kSegmentFile);
+  // A manifest follows a successful flush of what it covers. The local copy's writers promise nothing before a seal.
+  const std::uint64_t file_size =
+      payload_check_ == PayloadCheck::kNone
+          ? disk.get_size(kSegmentFile)
+          : disk.find_durable_end(std::max(segment_cursor_.offset, manifest_segment_file_size_));
   while (segment_cursor_.offset < file_size) {
     const std::uint64_t offset = segment_cursor_.offset;
     const std::optional<Frame> frame = read_frame(disk, kSegmentFile, offset);

@@ -3,7 +3,10 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
+
+#include <boost/align/aligned_allocator.hpp>
 
 #include "base/error.h"
 #include "io/event_loop.h"
@@ -13,13 +16,48 @@
 namespace lomond::journal {
 namespace {
 
-// A file system that refuses O_DIRECT, or needs a larger alignment, is slower and equally durable.
-void try_direct_writes(const FileDescriptor& file) {
+constexpr std::size_t kDeviceReadSize = 1 << 20;
+
+// Returns false if the file system refuses O_DIRECT, or needs a larger alignment than kLogAlignment.
+bool try_direct_io(const FileDescriptor& file) {
   struct statx status{};
   statx(file.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
-  if (std::max(status.stx_dio_mem_align, status.stx_dio_offset_align) <= kLogAlignment) {
-    fcntl(file.get(), F_SETFL, O_DIRECT);
+  return std::max(status.stx_dio_mem_align, status.stx_dio_offset_align) <= kLogAlignment &&
+         fcntl(file.get(), F_SETFL, O_DIRECT) == 0;
+}
+
+void evict_clean_pages(const FileDescriptor& file) { posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
+// Linux marks the pages of a failed writeback clean, so without the eviction every reader would see them as stored.
+void flush_data(const FileDescriptor& file, const Path& path) {
+  if (fdatasync(file.get()) == 0) return;
+  const std::string reason = std::generic_category().message(errno);
+  evict_clean_pages(file);
+  throw Error("cannot flush {}: {}", path.string(), reason);
+}
+
+// SquashFS, for example. A file system that an error has made read-only answers EROFS instead, and has lost writes.
+bool is_on_immutable_file_system(const FileDescriptor& file) {
+  struct statvfs status{};
+  return fstatvfs(file.get(), &status) == 0 && (status.f_flag & ST_RDONLY) != 0 && fdatasync(file.get()) < 0 &&
+         errno == EINVAL;
+}
+
+// Reads into `target`, which has room up to the next multiple of kLogAlignment. The result ends at the end of the file,
+// or at the first unreadable sector.
+ByteSpan read_sectors(const FileDescriptor& file, const Path& path, std::uint64_t offset,
+                      std::span<std::uint8_t> target) {
+  std::size_t size = 0;
+  for (std::size_t max_request_size = kDeviceReadSize; size < target.size();) {
+    const std::size_t request_size = std::min(align_log_size(target.size()) - size, max_request_size);
+    const ssize_t result = pread(file.get(), &target[size], request_size, static_cast<off_t>(offset + size));
+    if (result < 0 && errno != EIO) throw_system_error("cannot read " + path.string());
+    // One unreadable sector fails a whole direct read.
+    if (result < 0 && std::exchange(max_request_size, kLogAlignment) > kLogAlignment) continue;
+    if (result <= 0) break;
+    size += result;
   }
+  return target.first(std::min(size, target.size()));
 }
 
 dev_t get_device(const Path& path) {
@@ -63,21 +101,34 @@ void FileDisk::open_for_reading(FileId file) {
 
 void FileDisk::open_for_writing(bool drop_unflushed_writes) {
   drop_unflushed_writes_ = drop_unflushed_writes;
-  flush_segments();
   std::filesystem::create_directories(directory_);
   for (const FileId file : {kSegmentFile, kEvenLogFile, kOddLogFile}) {
     write_descriptors_[file] = open_file(paths_[file], O_WRONLY | O_CREAT | (file == kSegmentFile ? 0 : O_DSYNC));
-    if (file != kSegmentFile) try_direct_writes(write_descriptors_[file]);
+    if (file != kSegmentFile) try_direct_io(write_descriptors_[file]);
     open_for_reading(file);
   }
+  for (const FileId file : kLogFiles) evict_clean_pages(read_descriptors_[file]);
   flush_ancestors(paths_[kSegmentFile]);
 }
 
-void FileDisk::flush_segments() const {
-  const FileDescriptor& file = read_descriptors_[kSegmentFile];
-  if (file.is_open() && fdatasync(file.get()) < 0 && errno != EROFS && errno != EINVAL) {
-    throw_system_error("cannot flush " + get_path(kSegmentFile));
+void FileDisk::flush_segments() const { flush_data(read_descriptors_[kSegmentFile], paths_[kSegmentFile]); }
+
+std::uint64_t FileDisk::find_durable_end(std::uint64_t offset) const {
+  const std::uint64_t size = get_size(kSegmentFile);
+  const FileDescriptor& cached_file = read_descriptors_[kSegmentFile];
+  if (offset >= size || is_on_immutable_file_system(cached_file)) return size;
+  flush_segments();
+  const FileDescriptor device_file = open_file(fmt::format("/proc/self/fd/{}", cached_file.get()), O_RDONLY);
+  if (!try_direct_io(device_file)) evict_clean_pages(device_file);
+  std::vector<std::uint8_t, boost::alignment::aligned_allocator<std::uint8_t, kLogAlignment>> buffer(kDeviceReadSize);
+  for (std::uint64_t start = offset / kLogAlignment * kLogAlignment; start < size; start += buffer.size()) {
+    const Bytes cached = read_bytes(kSegmentFile, start, std::min(buffer.size(), size - start));
+    const ByteSpan stored = read_sectors(device_file, paths_[kSegmentFile], start, {buffer.data(), cached.size()});
+    if (to_text(stored) == to_text(cached)) continue;
+    evict_clean_pages(device_file);
+    return std::max(offset, start + (std::ranges::mismatch(stored, cached).in1 - stored.begin()));
   }
+  return size;
 }
 
 std::uint64_t FileDisk::get_size(FileId file) const {
@@ -120,9 +171,7 @@ void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
   const Duration flush_delay = get_injected_faults().flush_delay_ns;
   if (drop_unflushed_writes_) sleep_for(flush_delay);
   write_at_offset(write_descriptors_[file], paths_[file], offset, bytes);
-  if (file == kSegmentFile && fdatasync(write_descriptors_[file].get()) < 0) {
-    throw_system_error("cannot flush " + get_path(file));
-  }
+  if (file == kSegmentFile) flush_data(write_descriptors_[file], paths_[file]);
   if (!drop_unflushed_writes_) sleep_for(flush_delay);
 }
 

@@ -21,12 +21,13 @@ class FileDisk final : public Disk {
 
   // Creates the directory and the files. See ReplicaConfig for drop_unflushed_writes.
   void open_for_writing(bool drop_unflushed_writes);
-  // Flushes what another process has written to the segment file, so that a power loss cannot undo what was read.
+  // Flushes what any process has written to the segment file.
   void flush_segments() const;
 
   std::string get_path(FileId file) const override { return paths_[file]; }
   std::uint64_t get_size(FileId file) const override;
   Bytes read_bytes(FileId file, std::uint64_t offset, std::size_t size) const override;
+  std::uint64_t find_durable_end(std::uint64_t offset) const override;
   void write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) override;
   void start_writeback(std::uint64_t offset, ByteSpan bytes) override;
   void truncate_file(FileId file, std::uint64_t size) override;

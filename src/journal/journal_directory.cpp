@@ -37,12 +37,8 @@ void ReplicaDirectory::scan_files() {
     if (std::error_code error; !std::filesystem::exists(path, error) && !error)
       throw Error("{} is missing", path.string());
     if (!disk) identity.check_directory(path);
-    const std::uint64_t scanned_size = scanner.get_segment_file_size();
     const auto files = std::make_shared<FileDisk>(path);
     scanner.scan_files(*files);
-    if (scanner.get_segment_file_size() != scanned_size && path.filename() != kLocalDirectoryName) {
-      files->flush_segments();
-    }
     disk = files;
     failure.clear();
     is_foreign = false;
@@ -73,10 +69,16 @@ RecordBuffer ReplicaDirectory::read_records(const StreamLog& log, std::uint64_t 
 
 FileCheck ReplicaDirectory::check_files() const {
   if (!disk) return {.damage = failure, .is_foreign = is_foreign};
+  const std::uint64_t size = disk->get_size(kSegmentFile);
+  const std::uint64_t durable_size = disk->find_durable_end(0);
   DiskScanner full_scanner(PayloadCheck::kAll);
   full_scanner.scan_files(*disk);
   FileCheck check{.damage = full_scanner.find_damage(*disk), .is_readable = true};
   if (!check.damage) check.damage = scanner.find_damage(*disk);
+  if (durable_size < size) {
+    check.damage = fmt::format("{} differs from what its device holds, from offset {} of {}",
+                               disk->get_path(kSegmentFile), durable_size, size);
+  }
   for (const FileId file : kAllFiles) check.disk_bytes += disk->get_size(file);
   return check;
 }

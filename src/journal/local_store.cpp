@@ -69,10 +69,12 @@ class LocalStore final : public JournalStore {
       check_system_call(sync_file_range(file_.get(), start, end - start, SYNC_FILE_RANGE_WRITE), "sync_file_range");
   }
 
+  // A flush that follows a failed one would succeed without writing the lost pages.
   void flush_file() {
+    if (std::exchange(has_failed_flush_, true)) throw Error("an earlier flush of {} has failed", path_.string());
     disk_.flush_segments();
-    if (std::exchange(is_directory_flushed_, true)) return;
-    flush_ancestors(path_);
+    if (!std::exchange(is_directory_flushed_, true)) flush_ancestors(path_);
+    has_failed_flush_ = false;
   }
 
   Path path_;
@@ -83,6 +85,7 @@ class LocalStore final : public JournalStore {
   std::set<Sink*> unsealed_sinks_;
   std::vector<Sink*> full_sinks_;  // Bulk sinks with a full block, which wait for the next write.
   bool is_directory_flushed_ = false;
+  bool has_failed_flush_ = false;
 };
 
 class LocalStore::Sink final : public RecordSink {
@@ -125,7 +128,8 @@ class LocalStore::Sink final : public RecordSink {
 
   void wait_for_commit() override {}
   void seal_stream() override {
-    state_.is_sealed = true;
+    // The writer of an existing seal may have been killed before its flush.
+    if (std::exchange(state_.is_sealed, true) && store_.unsealed_sinks_.empty()) store_.flush_file();
     finish_writing();
   }
   std::uint64_t get_record_count() const override { return records_.get_batch().end_index; }
@@ -183,12 +187,12 @@ class LocalStore::Sink final : public RecordSink {
     store_.append_frames(frames);
   }
 
-  // Streams that are sealed one after the other share a flush.
+  // Bulk streams that are sealed one after the other share a flush.
   void finish_writing() {
     if (!store_.unsealed_sinks_.contains(this)) return;
     if (records_.get_size() > 0 || state_.is_sealed) write_segment();
     store_.unsealed_sinks_.erase(this);
-    if (store_.unsealed_sinks_.empty()) store_.flush_file();
+    if (store_.unsealed_sinks_.empty() || (state_.is_sealed && !state_.is_bulk)) store_.flush_file();
   }
 
   LocalStore& store_;

@@ -27,6 +27,8 @@ class SimulatedDisk final : public Disk {
     return {remainder.data(), remainder.data() + std::min(size, remainder.size())};
   }
 
+  std::uint64_t find_durable_end(std::uint64_t /*offset*/) const override { return get_size(kSegmentFile); }
+
   void start_writeback(std::uint64_t offset, ByteSpan bytes) override {
     const std::uint64_t end_offset = get_size(kSegmentFile) + unflushed_segments_.size();
     LOMOND_CHECK(offset == end_offset, "offset={} is not the end of the segment file, {}", offset, end_offset);

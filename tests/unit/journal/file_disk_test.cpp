@@ -1,4 +1,4 @@
-// Short transfers, directory flushes and large blocks. The linker routes the system calls through the wrappers at the
+// Short transfers, failed flushes, directory flushes and large blocks. The linker routes the system calls through the wrappers at the
 // end of this file.
 #include "journal/file_disk.h"
 
@@ -10,8 +10,8 @@
 
 #include "io/temporary_directory.h"
 #include "journal/directory_store.h"
+#include "journal/storage.h"
 #include "journal/thread_task_runner.h"
-#include "journal/write_ahead_log.h"
 
 namespace lomond::journal {
 namespace {
@@ -24,11 +24,15 @@ struct FileSystemModel {
   std::size_t unaligned_write_count = 0;
   int last_write_flags = 0;
   std::set<int> unflushed_descriptors;
+  int next_flush_error = 0;
+  // In every file, the device lacks this byte although the page cache has it.
+  std::optional<off_t> unwritten_offset;
+  bool is_unwritten_sector_unreadable = false;
   std::map<Path, FileNames> durable_entries;  // Of each directory, as of its last fsync.
 };
 
 // The wrappers change nothing while this is null.
-thread_local FileSystemModel* active_model = nullptr;
+FileSystemModel* active_model = nullptr;
 
 std::size_t limit_transfer_size(std::size_t size) {
   return active_model == nullptr ? size : std::min(size, active_model->max_transfer_size);
@@ -56,6 +60,41 @@ class FileDiskTest : public testing::Test {
       log.submit_updates();
     }
   }
+
+  Path get_replica_directory() const { return root_ / "journal-0"; }
+
+  // Starts a replica, appends `count` committed records with a flush each, and stops it without a shutdown. Returns the
+  // number of records that it found at its start.
+  std::uint64_t restart_and_append(int count) const {
+    FileDisk disk(get_replica_directory());
+    disk.open_for_writing(false);
+    EventLoop loop;
+    ThreadTaskRunner tasks(loop, [] {});
+    Storage storage(disk, tasks, {});
+    StoredStream& stream = storage.get_streams().empty() ? storage.add_stream(StreamLog("a")) : storage.get_streams()[0];
+    StreamState& state = stream.log.state;
+    const std::uint64_t initial_count = state.record_count;
+    state.is_bulk = true;
+    for (; count > 0; --count) {
+      RecordBuffer records(state.record_count, state.digest);
+      records.append_record(Bytes(kRecordSize, 1));
+      Storage::write_batch(stream, records.get_batch());
+      state.commit_length = state.record_count;
+      storage.save_stream(stream);
+      storage.flush_changes();
+      tasks.finish_tasks();
+    }
+    return initial_count;
+  }
+
+  std::uint64_t count_readable_records() const {
+    const auto store = open_journal_directory(root_);
+    std::uint64_t count = 0;
+    for (const auto source = store->open_source("a", 0, ReadMode::kCommitted); source->read_record();) ++count;
+    return count;
+  }
+
+  static constexpr off_t kRecordSize = 20'000;
 
   TemporaryDirectory directory_;
   Path root_ = std::filesystem::canonical(directory_.get_path());
@@ -98,6 +137,40 @@ TEST_F(FileDiskTest, FlushesDirectoryAfterRenamingManifest) {
   EXPECT_EQ(model_.durable_entries[root_], FileNames{"manifest"});
 }
 
+TEST_F(FileDiskTest, TrustsOnlyWhatTheDeviceReturns) {
+  for (const bool is_unreadable : {false, true}) {
+    std::filesystem::remove_all(get_replica_directory());
+    model_ = {.is_unwritten_sector_unreadable = is_unreadable};
+    restart_and_append(3);
+    EXPECT_EQ(count_readable_records(), 3);
+    model_.unwritten_offset = 3 * kRecordSize / 2;
+    EXPECT_EQ(count_readable_records(), 1);
+    const std::vector<std::string> errors = verify_journal(root_).errors;
+    ASSERT_FALSE(errors.empty());
+    EXPECT_NE(errors[0].find("differs from what its device holds"), std::string::npos) << errors[0];
+    EXPECT_EQ(restart_and_append(0), 1);
+  }
+}
+
+TEST_F(FileDiskTest, TakesNoErrorForAFlush) {
+  restart_and_append(1);
+  for (const int error : {EIO, ENOSPC, EROFS, EINVAL}) {
+    model_.next_flush_error = error;
+    EXPECT_THROW(restart_and_append(0), Error) << error;
+    model_.next_flush_error = error;
+    EXPECT_THROW(count_readable_records(), Error) << error;
+  }
+}
+
+TEST_F(FileDiskTest, SealsNoLocalStreamAfterAFailedFlush) {
+  const auto store = create_local_journal(root_);
+  const auto first_sink = store->open_sink("a", StreamClass::kDependent);
+  const auto second_sink = store->open_sink("b", StreamClass::kDependent);
+  model_.next_flush_error = EIO;
+  EXPECT_THROW(first_sink->seal_stream(), Error);
+  EXPECT_THROW(second_sink->seal_stream(), Error);
+}
+
 TEST_F(FileDiskTest, AlignsLogWritesTo4096Bytes) {
   model_.direct_alignment = 4096;
   write_log_frames();
@@ -131,7 +204,13 @@ ssize_t __wrap_write(int descriptor, const void* data, std::size_t size) {
 }
 
 ssize_t __wrap_pread(int descriptor, void* data, std::size_t size, off_t offset) {
-  return __real_pread(descriptor, data, limit_transfer_size(size), offset);
+  const ssize_t result = __real_pread(descriptor, data, limit_transfer_size(size), offset);
+  if (active_model == nullptr || (fcntl(descriptor, F_GETFL) & O_DIRECT) == 0) return result;
+  const off_t index = active_model->unwritten_offset.value_or(-1) - offset;
+  if (index < 0 || index >= result) return result;
+  ++static_cast<std::uint8_t*>(data)[index];
+  errno = EIO;
+  return active_model->is_unwritten_sector_unreadable ? -1 : result;
 }
 
 ssize_t __wrap_pwrite(int descriptor, const void* data, std::size_t size, off_t offset) {
@@ -155,8 +234,10 @@ int __wrap_fsync(int descriptor) {
 }
 
 int __wrap_fdatasync(int descriptor) {
-  if (active_model != nullptr) active_model->unflushed_descriptors.erase(descriptor);
-  return __real_fdatasync(descriptor);
+  if (active_model == nullptr) return __real_fdatasync(descriptor);
+  active_model->unflushed_descriptors.erase(descriptor);
+  errno = std::exchange(active_model->next_flush_error, 0);
+  return errno != 0 ? -1 : __real_fdatasync(descriptor);
 }
 
 int __wrap_statx(int descriptor, const char* path, int flags, unsigned mask, struct statx* status) {
