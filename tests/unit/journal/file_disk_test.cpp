@@ -1,5 +1,5 @@
-// Short transfers, failed flushes, directory flushes and large blocks. The linker routes the system calls through the wrappers at the
-// end of this file.
+// Short transfers, failed flushes, directory flushes and large blocks. The linker routes the system calls through the
+// wrappers at the end of this file.
 #include "journal/file_disk.h"
 
 #include <fcntl.h>
@@ -71,7 +71,8 @@ class FileDiskTest : public testing::Test {
     EventLoop loop;
     ThreadTaskRunner tasks(loop, [] {});
     Storage storage(disk, tasks, {});
-    StoredStream& stream = storage.get_streams().empty() ? storage.add_stream(StreamLog("a")) : storage.get_streams()[0];
+    StoredStream& stream =
+        storage.get_streams().empty() ? storage.add_stream(StreamLog("a")) : storage.get_streams()[0];
     StreamState& state = stream.log.state;
     const std::uint64_t initial_count = state.record_count;
     state.is_bulk = true;
