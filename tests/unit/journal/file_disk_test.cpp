@@ -76,6 +76,8 @@ class FileDiskTest : public testing::Test {
     StreamState& state = stream.log.state;
     const std::uint64_t initial_count = state.record_count;
     state.is_bulk = true;
+    state.fence_epoch = {1, 1};
+    state.history = {{state.fence_epoch, 0}};
     for (; count > 0; --count) {
       RecordBuffer records(state.record_count, state.digest);
       records.append_record(Bytes(kRecordSize, 1));
