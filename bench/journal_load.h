@@ -45,7 +45,7 @@ class NightLoad {
   static std::string get_feed_stream(int index) { return fmt::format("load/partition-{}", index); }
 
   void run_relay(int relay_index) {
-    journal::JournalConnections connections({replicas_.get_resolvers()}, ReplicaProcesses::kKey);
+    journal::JournalConnections connections(replicas_.get_address());
     std::deque<StreamWriter> writers;
     for (int index = relay_index; index < kSessionCount; index += kRelayCount) {
       const std::string stream = get_session_stream(index);

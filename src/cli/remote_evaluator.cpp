@@ -16,6 +16,7 @@ struct VerdictRequest {
   std::optional<std::vector<StrategyOutcome>> previous;  // With --previous: that run's outcome, if it has one.
   SecretKey key{};
   DirectoryTimeouts timeouts;
+  StreamGroups groups;
   std::vector<DirectoryServerStatus> servers;
 };
 
@@ -28,7 +29,8 @@ StrategyResult RemoteEvaluator::evaluate_on_machine(const std::string& machine_n
   VerdictRequest request{.contents = contents,
                          .strategy = record.spec.strategies[strategy_index],
                          .key = derive_run_key(cluster_.secret, record.run_id),
-                         .timeouts = {record.spec.cluster.failure_timeout, kThirdReplicaTimeout}};
+                         .timeouts = {record.spec.cluster.failure_timeout, kThirdReplicaTimeout},
+                         .groups = record.spec.cluster.get_stream_groups()};
   if (previous_ != nullptr) {
     request.previous.emplace();
     const auto entry = previous_->strategies.find(request.strategy.sim.strategy.name);
@@ -53,8 +55,7 @@ void run_verdict_task() {
     add_shared_inputs_of_run(run_directory);
     const auto get_status = [&](std::size_t replica_number) { return request.servers[replica_number]; };
     const RunReader run(request.contents, {run_directory, run_directory / "builds", true}, [&] {
-      return std::make_unique<RemoteDirectoryStore>(request.servers.size() / journal::kReplicaCount, request.key,
-                                                    get_status, request.timeouts);
+      return std::make_unique<RemoteDirectoryStore>(request.groups, request.key, get_status, request.timeouts);
     });
     StoredOutcome previous;
     for (const StrategyOutcome& outcome : request.previous.value_or(std::vector<StrategyOutcome>()))

@@ -41,9 +41,9 @@ constexpr Duration kMaxDelegatedWakeupDelay = 250 * kMicrosecond;
 // Requests travel in rounds. Only urgent writers start one: dependent ones that are unpaced or close to the slowest.
 class CommitRelay::Implementation {
  public:
-  Implementation(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key, double max_lead)
-      : group_count_(groups.size()),
-        connections_(std::move(groups), key),
+  Implementation(JournalAddress address, double max_lead)
+      : group_count_(address.replicas.size()),
+        connections_(std::move(address)),
         max_lead_(max_lead),
         wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
     connections_.get_loop().watch_descriptor(wakeup_.get(), EPOLLIN | EPOLLET,
@@ -58,7 +58,7 @@ class CommitRelay::Implementation {
           const auto is_replaced = [&](const auto& other) { return other->stream == client->stream; };
           for (Clients* clients : {&running_, &committing_, &committed_}) std::erase_if(*clients, is_replaced);
           std::ranges::make_heap(committed_, std::greater(), get_reply_rank);
-          client->group_index = journal::get_group_index(client->stream, group_count_);
+          client->group_index = connections_.find_group_index(client->stream);
           client->update_position();
           running_.push_back(client);
           round_time_ = 0;
@@ -352,8 +352,8 @@ class CommitRelay::Implementation {
   Counter& overdue_count_ = get_counter("overdue_lane_wakeups");
 };
 
-CommitRelay::CommitRelay(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key, double max_lead)
-    : implementation_(std::make_unique<Implementation>(std::move(groups), key, max_lead)) {}
+CommitRelay::CommitRelay(JournalAddress address, double max_lead)
+    : implementation_(std::make_unique<Implementation>(std::move(address), max_lead)) {}
 
 CommitRelay::~CommitRelay() = default;
 

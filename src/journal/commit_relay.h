@@ -2,8 +2,8 @@
 // instead of one per commit. It also paces them by the slowest. See journal/commit-relay.md.
 #pragma once
 
-#include "io/channel.h"
 #include "io/scheduling.h"
+#include "journal/journal_address.h"
 
 namespace lomond {
 
@@ -21,7 +21,7 @@ class CommitRelay {
 
   // A writer that is more than max_lead ahead of the slowest waits for its reply. That spreads the others' work evenly
   // over the slowest writer's steps, which would otherwise queue behind bursts of it.
-  CommitRelay(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key, double max_lead);
+  CommitRelay(JournalAddress address, double max_lead);
   ~CommitRelay();
 
   // Returns the mailbox through which one process writes `stream`, and disconnects the stream's previous process. Any

@@ -32,7 +32,7 @@ class DirectoryIndex {
   // Returns nullopt if no replica has started yet. Unless is_rescan_forced, a sealed stream needs no further scan.
   std::optional<StreamCopies> find_copies(const std::string& stream, bool is_rescan_forced) {
     if (!find_groups()) return std::nullopt;
-    ReplicaGroup& group = groups_[get_group_index(stream, groups_.size())];
+    ReplicaGroup& group = groups_[groups_.size() == 1 ? 0 : identity_.groups.find_group(stream)];
     if (!is_rescan_forced) {
       const auto lock = exclude_scans();
       if (StreamCopies copies(group, stream); copies.is_sealed()) return copies;

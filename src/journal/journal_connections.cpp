@@ -8,11 +8,12 @@ constexpr Duration kPollPeriod = kMillisecond;
 
 GroupConnection& JournalConnections::get_group(const std::string& stream) {
   validate_stream_name(stream);
-  return get_group(get_group_index(stream, groups_.size()));
+  return get_group(find_group_index(stream));
 }
 
 GroupConnection& JournalConnections::get_group(std::size_t index) {
-  if (!groups_[index]) groups_[index] = std::make_unique<GroupConnection>(loop_, resolvers_[index], key_);
+  if (!groups_[index])
+    groups_[index] = std::make_unique<GroupConnection>(loop_, address_.replicas[index], address_.key);
   return *groups_[index];
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "journal/group_client.h"
+#include "journal/journal_address.h"
 #include "journal/message_codec.h"
 
 namespace lomond::journal {
@@ -53,10 +54,13 @@ class GroupConnection final : public ClientEnvironment {
 
 class JournalConnections {
  public:
-  JournalConnections(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key)
-      : resolvers_(std::move(groups)), key_(key), groups_(resolvers_.size()) {}
+  explicit JournalConnections(JournalAddress address)
+      : address_(std::move(address)),
+        stream_groups_{address_.replicas.size(), address_.assignments},
+        groups_(address_.replicas.size()) {}
 
   EventLoop& get_loop() { return loop_; }
+  std::size_t find_group_index(const std::string& stream) const { return stream_groups_.find_group(stream); }
   // Starts connecting on first use.
   GroupConnection& get_group(const std::string& stream);
   GroupConnection& get_group(std::size_t index);
@@ -67,8 +71,8 @@ class JournalConnections {
 
  private:
   EventLoop loop_;
-  std::vector<std::array<EndpointResolver, 3>> resolvers_;
-  SecretKey key_;
+  JournalAddress address_;
+  StreamGroups stream_groups_;
   std::vector<std::unique_ptr<GroupConnection>> groups_;
   Timestamp poll_time_ = 0;
 };

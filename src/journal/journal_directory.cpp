@@ -87,7 +87,7 @@ std::vector<ReplicaGroup> find_replica_groups(const Path& journal_directory, con
   if (!std::filesystem::is_directory(journal_directory)) {
     throw InputError("journal directory {} does not exist", journal_directory.string());
   }
-  std::vector<ReplicaGroup> groups(identity.group_count);
+  std::vector<ReplicaGroup> groups(identity.groups.group_count);
   bool has_replica = false;
   for (std::size_t number = 0; number < groups.size() * kReplicaCount; ++number) {
     const std::size_t group_index = number / kReplicaCount;

@@ -5,12 +5,13 @@
 
 #include "base/error.h"
 #include "io/file.h"
+#include "journal/stream_groups.h"
 
 namespace lomond {
 
 struct JournalIdentity {
   std::optional<std::uint64_t> run_id;  // Without it, every directory is accepted.
-  std::size_t group_count = 1;          // 0 if the journal can only be a single local copy.
+  StreamGroups groups;                  // Its group_count is 0 if the journal can only be a single local copy.
   bool is_stored = false;               // False for a run of a release whose directories have no identity file.
 };
 

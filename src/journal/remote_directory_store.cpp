@@ -24,7 +24,7 @@ constexpr int kReadQuorumSize = 2;
 class RemoteDirectoryStore::Source final : public BatchSource {
  public:
   Source(RemoteDirectoryStore& store, const std::string& stream, std::uint64_t first_index)
-      : store_(store), group_index_(get_group_index(stream, store.group_count_)), request_{stream, {}, first_index} {
+      : store_(store), group_index_(store.groups_.find_group(stream)), request_{stream, {}, first_index} {
     query_copies();
     ++store_.source_count_;
   }
@@ -107,13 +107,13 @@ class RemoteDirectoryStore::Source final : public BatchSource {
   std::optional<std::uint64_t> digest_;
 };
 
-RemoteDirectoryStore::RemoteDirectoryStore(std::size_t group_count, const SecretKey& key, StatusGetter get_status,
+RemoteDirectoryStore::RemoteDirectoryStore(StreamGroups groups, const SecretKey& key, StatusGetter get_status,
                                            DirectoryTimeouts timeouts)
-    : group_count_(group_count),
+    : groups_(std::move(groups)),
       key_(key),
       get_status_(std::move(get_status)),
       timeouts_(timeouts),
-      links_(group_count * kReplicaCount) {}
+      links_(groups_.group_count * kReplicaCount) {}
 
 std::unique_ptr<RecordSource> RemoteDirectoryStore::open_source(const std::string& stream, std::uint64_t first_index,
                                                                 ReadMode mode) {
@@ -127,7 +127,7 @@ std::unique_ptr<RecordSink> RemoteDirectoryStore::open_sink(const std::string& s
 
 std::set<std::string> RemoteDirectoryStore::list_streams(const std::string& excluded_prefix) {
   std::set<std::string> names;
-  for (std::size_t group_index = 0; group_index < group_count_; ++group_index) {
+  for (std::size_t group_index = 0; group_index < groups_.group_count; ++group_index) {
     int reply_count = 0;
     const auto add_names = [&](int, const DirectoryReply& reply) {
       std::ranges::copy(std::get<StreamNamesReply>(reply).names, std::inserter(names, names.end()));

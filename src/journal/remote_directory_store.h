@@ -30,7 +30,7 @@ class RemoteDirectoryStore final : public JournalStore {
   // Replica n % 3 of group n / 3 has the number n.
   using StatusGetter = std::function<DirectoryServerStatus(std::size_t replica_number)>;
 
-  RemoteDirectoryStore(std::size_t group_count, const SecretKey& key, StatusGetter get_status,
+  RemoteDirectoryStore(StreamGroups groups, const SecretKey& key, StatusGetter get_status,
                        DirectoryTimeouts timeouts = {});
 
   // Supports ReadMode::kCommitted only. A sealed stream needs one replica, and waits for no other.
@@ -39,7 +39,7 @@ class RemoteDirectoryStore final : public JournalStore {
   std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) override;
   std::set<std::string> list_streams(const std::string& excluded_prefix);
   StreamClass get_stream_class(const std::string& stream);
-  std::size_t get_group_count() const { return group_count_; }
+  std::size_t get_group_count() const { return groups_.group_count; }
   // Returns one replica's reply, which is valid until the next request. Throws Error instead of a FailureReply.
   journal::DirectoryReply query_replica(std::size_t replica_number, const journal::DirectoryRequest& request);
 
@@ -73,7 +73,7 @@ class RemoteDirectoryStore final : public JournalStore {
                                                      const journal::DirectoryRequest& request, bool is_last = false);
   void connect_server(std::size_t replica_number, Endpoint first_endpoint);
 
-  std::size_t group_count_;
+  StreamGroups groups_;
   SecretKey key_;
   StatusGetter get_status_;
   DirectoryTimeouts timeouts_;

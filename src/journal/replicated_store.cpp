@@ -19,8 +19,7 @@ constexpr std::size_t kMaxUnsentBulkSize = 256 << 10;
 
 class ReplicatedStore final : public JournalStore {
  public:
-  ReplicatedStore(std::vector<std::array<EndpointResolver, 3>> groups, const SecretKey& key)
-      : connections_(std::move(groups), key) {}
+  explicit ReplicatedStore(JournalAddress address) : connections_(std::move(address)) {}
 
   std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
                                             ReadMode mode) override;
@@ -176,10 +175,9 @@ std::unique_ptr<RecordSink> ReplicatedStore::start_opening_sink(const std::strin
 
 }  // namespace
 
-std::unique_ptr<JournalStore> connect_journal(std::vector<std::array<EndpointResolver, 3>> groups,
-                                              const SecretKey& key) {
-  LOMOND_CHECK(!groups.empty(), "groups is empty");
-  return std::make_unique<ReplicatedStore>(std::move(groups), key);
+std::unique_ptr<JournalStore> connect_journal(JournalAddress address) {
+  LOMOND_CHECK(!address.replicas.empty(), "address.replicas is empty");
+  return std::make_unique<ReplicatedStore>(std::move(address));
 }
 
 }  // namespace lomond

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/hash.h"
 #include "base/text.h"
 
 namespace lomond::journal {
@@ -58,10 +57,6 @@ void validate_stream_name(const std::string& stream) {
   if (stream.empty() || stream.find_first_not_of(kAlphabet) != std::string::npos) {
     throw Error("stream name {} does not match [A-Za-z0-9_.-/]+", quote_text(stream));
   }
-}
-
-std::size_t get_group_index(const std::string& stream, std::size_t group_count) {
-  return hash_bytes(to_bytes(stream)) % group_count;
 }
 
 }  // namespace lomond::journal

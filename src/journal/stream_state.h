@@ -66,6 +66,5 @@ CommittedPrefix prove_commits(std::span<StreamState* const> copies);
 
 // Throws Error unless `stream` is a valid name.
 void validate_stream_name(const std::string& stream);
-std::size_t get_group_index(const std::string& stream, std::size_t group_count);
 
 }  // namespace lomond::journal

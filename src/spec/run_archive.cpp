@@ -186,6 +186,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
     record.run_id = stored.run_id;
     record.has_journal_identity = stored.has_journal_identity;
     record.spec.cluster.journal_groups = stored.spec.cluster.journal_groups;
+    record.spec.cluster.journal_assignments = stored.spec.cluster.journal_assignments;
     record.spec.cluster.slice_messages = stored.spec.cluster.slice_messages;
     record.spec.cluster.checkpoint_slices = stored.spec.cluster.checkpoint_slices;
   }

@@ -7,6 +7,10 @@
 namespace lomond {
 
 // clang-format off
+template <> struct Schema<GroupAssignment> : StructSchema<Positional{0},
+    Field<1, &GroupAssignment::owner>,
+    Field<2, &GroupAssignment::group_index>> {};
+
 template <> struct Schema<ClusterShape> : StructSchema<Positional{10},
     Field<1, &ClusterShape::engines>,
     Field<2, &ClusterShape::gateways>,
@@ -21,7 +25,8 @@ template <> struct Schema<ClusterShape> : StructSchema<Positional{10},
     Field<11, &ClusterShape::strategy_memory_mib>,
     Field<12, &ClusterShape::strategy_log_mib>,
     Field<13, &ClusterShape::has_predictors>,
-    Field<14, &ClusterShape::prediction_directory>> {};
+    Field<14, &ClusterShape::prediction_directory>,
+    Field<15, &ClusterShape::journal_assignments>> {};
 
 template <> struct Schema<PacketFaultRates> : StructSchema<Positional{5},
     Field<1, &PacketFaultRates::loss>,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "io/file.h"
+#include "journal/stream_groups.h"
 #include "runtime/shared_inputs.h"
 
 namespace lomond {
@@ -23,9 +24,11 @@ struct ClusterShape {
   // Predicted orders remove the commit from a step; see journal/predicted-orders.md. They suit a run that waits for
   // its busiest strategies. They are off by default, because a restart then assumes that a strategy is deterministic,
   // and because a predictor costs a backtest's CPU time and sees unsaved inputs.
-  bool has_predictors = false;       // predictor
-  std::string prediction_directory;  // --predict-from, as an absolute path. It takes precedence.
+  bool has_predictors = false;                       // predictor
+  std::string prediction_directory;                  // --predict-from, as an absolute path. It takes precedence.
+  std::vector<GroupAssignment> journal_assignments;  // Not in the spec: the planner sets them when the run is created.
 
+  StreamGroups get_stream_groups() const { return {journal_groups, journal_assignments}; }
   bool predicts_orders() const { return has_predictors || !prediction_directory.empty(); }
 };
 

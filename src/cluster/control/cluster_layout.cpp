@@ -193,6 +193,7 @@ ClusterLayout prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_fi
     spec.cluster.journal_groups = RunArchive(run_directory).get_spec().cluster.journal_groups;
   ClusterLayout layout = cluster_file.empty() ? prepare_local_layout(spec, kind)
                                               : prepare_remote_layout(spec, kind, cluster_file, run_directory);
+  assign_journal_groups(spec);
   const FaultSchedule schedule(spec.faults, layout.topology);
   return layout;
 }

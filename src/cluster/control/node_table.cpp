@@ -20,14 +20,13 @@ std::array<EndpointResolver, 3> ClusterDirectory::get_replica_resolvers(std::uin
           get_resolver(Role::kJournal, 3 * group + 2)};
 }
 
-std::vector<std::array<EndpointResolver, 3>> ClusterDirectory::get_journal_groups() const {
-  std::vector<std::array<EndpointResolver, 3>> groups;
-  for (std::uint32_t group = 0; group < shape_.journal_groups; ++group) groups.push_back(get_replica_resolvers(group));
-  return groups;
+JournalAddress ClusterDirectory::get_journal_address() const {
+  JournalAddress address{.key = key_, .assignments = shape_.journal_assignments};
+  for (std::uint32_t group = 0; group < shape_.journal_groups; ++group)
+    address.replicas.push_back(get_replica_resolvers(group));
+  return address;
 }
 
-std::unique_ptr<JournalStore> ClusterDirectory::open_journal() const {
-  return connect_journal(get_journal_groups(), key_);
-}
+std::unique_ptr<JournalStore> ClusterDirectory::open_journal() const { return connect_journal(get_journal_address()); }
 
 }  // namespace lomond

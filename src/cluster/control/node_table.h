@@ -4,6 +4,7 @@
 #include "cluster/control/control_messages.h"
 #include "io/injected_faults.h"
 #include "io/process.h"
+#include "journal/journal_address.h"
 #include "journal/writer_epoch.h"
 
 namespace lomond {
@@ -25,7 +26,7 @@ class ClusterDirectory {
 
   EndpointResolver get_resolver(Role role, std::uint32_t role_index, Service service = Service::kInternal) const;
   std::array<EndpointResolver, 3> get_replica_resolvers(std::uint32_t group) const;
-  std::vector<std::array<EndpointResolver, 3>> get_journal_groups() const;
+  JournalAddress get_journal_address() const;
   std::unique_ptr<JournalStore> open_journal() const;
   const SecretKey& get_key() const { return key_; }
   const ClusterShape& get_shape() const { return shape_; }

@@ -28,6 +28,7 @@ RemoteJournal::RemoteJournal(const RunArchive& archive)
     : cluster_(load_cluster_file(archive.get_record().cluster_file)),
       key_(derive_run_key(cluster_.secret, archive.get_record().run_id)),
       failure_timeout_(archive.get_spec().cluster.failure_timeout),
+      groups_(archive.get_spec().cluster.get_stream_groups()),
       first_request_(make_read_request(archive.get_record())),
       statuses_(std::size_t{archive.get_spec().cluster.journal_groups} * kGroupSize,
                 {.failure = "the replica's machine is not in the cluster file"}) {
@@ -52,8 +53,7 @@ void RemoteJournal::wait_for_groups() const {
 
 std::unique_ptr<RemoteDirectoryStore> RemoteJournal::open_store() const {
   wait_for_groups();
-  return std::make_unique<RemoteDirectoryStore>(statuses_.size() / kGroupSize, key_,
-                                                std::bind_front(&RemoteJournal::get_status, this),
+  return std::make_unique<RemoteDirectoryStore>(groups_, key_, std::bind_front(&RemoteJournal::get_status, this),
                                                 DirectoryTimeouts{failure_timeout_});
 }
 

@@ -34,6 +34,7 @@ class RemoteJournal {
   ClusterFile cluster_;
   SecretKey key_;
   Duration failure_timeout_;
+  const StreamGroups groups_;
   AgentRequest first_request_;
   mutable std::mutex mutex_;
   mutable std::condition_variable status_changed_;

@@ -109,7 +109,7 @@ void WorkerPool::start_relays() {
   // With ticks, every worker commits every few milliseconds, and one relay cannot wake them all in that time.
   const bool has_ticks = context_.get_clock_policy().uses_ticks(path);
   while (relays_.size() < std::clamp<std::size_t>(has_ticks ? get_core_count() / 8 : 1, 1, 4)) {
-    relays_.emplace_back(context_.get_directory().get_journal_groups(), context_.get_launch().key, get_max_lead());
+    relays_.emplace_back(context_.get_directory().get_journal_address(), get_max_lead());
     start_thread([this, path, has_ticks, &layout = context_.get_lane_layout(), &relay = relays_.back()] {
       pthread_setname_np(pthread_self(), "lomond-relay");
       if (path != SessionPath::kReplay && !layout.relay_cores.empty()) {

@@ -22,8 +22,16 @@ std::vector<std::uint32_t> select_gateways(const RunSpec& spec, std::uint32_t ho
   return indices;
 }
 
+std::uint32_t count_hosts(const RunSpec& spec) {
+  return std::min<std::uint32_t>(spec.cluster.hosts, spec.strategies.size());
+}
+
+std::uint32_t get_host_index(const RunSpec& spec, std::uint32_t strategy_index) {
+  return spec.strategies[strategy_index].host_index.value_or(strategy_index % count_hosts(spec));
+}
+
 void add_hosts(const RunSpec& spec, SessionPath path, std::vector<NodeSpec>& nodes) {
-  const auto host_count = std::min<std::uint32_t>(spec.cluster.hosts, spec.strategies.size());
+  const std::uint32_t host_count = count_hosts(spec);
   for (std::uint32_t host = 0; host < host_count; ++host) {
     NodeSpec node{"", Role::kHost, static_cast<std::uint32_t>(path) * host_count + host, path};
     node.gateway_indices = select_gateways(spec, host, host_count);
@@ -33,7 +41,7 @@ void add_hosts(const RunSpec& spec, SessionPath path, std::vector<NodeSpec>& nod
     }
     for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
       const StrategySpec& strategy = spec.strategies[index];
-      if (strategy.host_index.value_or(index % host_count) != host) continue;
+      if (get_host_index(spec, index) != host) continue;
       node.sessions.push_back({path, index});
       if (path != SessionPath::kReplay || strategy.sim == strategy.live) continue;
       for (const auto check : {SessionPath::kReplaySim, SessionPath::kAuditSim, SessionPath::kAuditLive})
@@ -62,6 +70,24 @@ void apply_default_shape(RunSpec& spec) {
   set_default(shape.slice_messages, std::bit_floor(tape_size / kBytesPerMessage / kTargetSliceCount), 1 << 14, 1 << 19);
   set_default(shape.window_slices, 6);
   set_default(shape.checkpoint_slices, 32);
+}
+
+void assign_journal_groups(RunSpec& spec) {
+  ClusterShape& shape = spec.cluster;
+  shape.journal_assignments.clear();
+  if (shape.journal_groups == 1) return;
+  // A group's load follows the number of its rounds, and thus of its hosts. With fewer hosts than groups, each host
+  // divides its strategies among several.
+  const std::uint32_t host_count = count_hosts(spec);
+  std::vector<std::uint32_t> next_groups(host_count);
+  std::iota(next_groups.begin(), next_groups.end(), 0);
+  for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
+    const std::uint32_t host = get_host_index(spec, index);
+    std::uint32_t& group = next_groups[host];
+    shape.journal_assignments.push_back({spec.strategies[index].live.strategy.name, group % shape.journal_groups});
+    group = group + host_count < shape.journal_groups ? group + host_count : host;
+  }
+  std::ranges::sort(shape.journal_assignments, {}, &GroupAssignment::owner);
 }
 
 std::vector<NodeSpec> build_topology(const RunSpec& spec, RunKind kind) {

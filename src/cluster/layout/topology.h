@@ -61,6 +61,9 @@ void set_default(std::uint32_t& field, std::uint64_t value, std::uint64_t minimu
 // Replaces each 0 in spec.cluster with a value for this tape and machine.
 void apply_default_shape(RunSpec& spec);
 
+// Gives the strategies of each host one journal group, so that they share their rounds, and balances the groups.
+void assign_journal_groups(RunSpec& spec);
+
 // Nodes are ordered by role. Hosts are ordered by path, so host-0 is a `live` host.
 std::vector<NodeSpec> build_topology(const RunSpec& spec, RunKind kind);
 inline std::vector<NodeSpec> build_topology(const RunRecord& record) {

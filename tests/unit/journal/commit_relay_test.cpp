@@ -96,7 +96,7 @@ class CommitRelayTest : public testing::TestWithParam<RelayMode> {
   ReplicaProcesses replicas_{directory_.get_path(), 0,
                              GetParam() == RelayMode::kPolling ? get_thread_cores() : CoreList()};
   std::unique_ptr<JournalStore> store_ = replicas_.connect();
-  CommitRelay relay_{{replicas_.get_resolvers()}, ReplicaProcesses::kKey, kMaxLead};
+  CommitRelay relay_{replicas_.get_address(), kMaxLead};
   std::jthread relay_thread_{[this, mode = GetParam()](const std::stop_token& token) {
     if (mode == RelayMode::kPolling) {
       relay_.enable_polling(get_thread_cores());

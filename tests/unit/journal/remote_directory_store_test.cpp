@@ -82,7 +82,8 @@ class RemoteDirectoryStoreTest : public testing::Test {
   ReplicaProcesses replicas{directory.get_path()};
   std::array<DirectoryServerStatus, 3> statuses;
   std::array<std::jthread, 3> servers;
-  RemoteDirectoryStore store{1, ReplicaProcesses::kKey, [this](std::size_t index) { return statuses[index]; }};
+  RemoteDirectoryStore store{StreamGroups{}, ReplicaProcesses::kKey,
+                             [this](std::size_t index) { return statuses[index]; }};
 };
 
 TEST_F(RemoteDirectoryStoreTest, WaitsForOneCopyOfASealedStreamAndTwoOfAnyOther) {

@@ -33,7 +33,8 @@ class ReplicaProcesses {
   }
   ~ReplicaProcesses() { stop_all(SIGKILL); }
 
-  std::unique_ptr<JournalStore> connect() const { return connect_journal({resolvers_}, kKey); }
+  JournalAddress get_address() const { return {{resolvers_}, kKey}; }
+  std::unique_ptr<JournalStore> connect() const { return connect_journal(get_address()); }
   Path get_directory(int index) const {
     return journal_directory_ / fmt::format("journal-{}", 3 * group_index_ + index);
   }

@@ -249,17 +249,18 @@ TEST_F(ReplicatedJournalTest, LaterOfTwoPendingSinksWins) {
 
 TEST_F(ReplicatedJournalTest, SpreadsStreamsOverGroups) {
   ReplicaProcesses second_group(path_, 1);
-  const auto store = connect_journal({replicas_.get_resolvers(), second_group.get_resolvers()}, ReplicaProcesses::kKey);
+  const auto store =
+      connect_journal({{replicas_.get_resolvers(), second_group.get_resolvers()}, ReplicaProcesses::kKey});
   for (int seed = 0; seed < 10; ++seed) {
     write_sealed_stream(*store, std::to_string(seed), kDependent, make_records(5, 50, seed));
   }
-  const auto files = open_journal_directory(path_, {.group_count = 2});
+  const auto files = open_journal_directory(path_, {.groups = {2}});
   for (int seed = 0; seed < 10; ++seed) expect_stream(*files, std::to_string(seed), make_records(5, 50, seed), true);
-  EXPECT_EQ(verify_journal(path_, {.group_count = 2}).sealed_stream_count, 10);
+  EXPECT_EQ(verify_journal(path_, {.groups = {2}}).sealed_stream_count, 10);
 
   replicas_.stop_all(SIGKILL);
   for (int index = 0; index < 3; ++index) std::filesystem::remove_all(replicas_.get_directory(index));
-  const JournalVerification verification = verify_journal(path_, {.group_count = 2});
+  const JournalVerification verification = verify_journal(path_, {.groups = {2}});
   EXPECT_EQ(verification.errors.size(), 1);
   EXPECT_GT(verification.stream_count, 0);
   EXPECT_LT(verification.stream_count, 10);

@@ -76,6 +76,23 @@ TEST_F(ClusterLayoutTest, GivesEachHostTheStrategiesOfOneInstrument) {
   check_local_gateways();
 }
 
+TEST_F(ClusterLayoutTest, GivesEachHostOneJournalGroupUnlessThereAreMoreGroups) {
+  add_instrument(1, 12);
+  for (std::size_t index = 0; index < spec.strategies.size(); ++index)
+    spec.strategies[index].live.strategy.name = fmt::format("{:02}", index);
+  const auto list_groups = [this](std::uint32_t host_count, std::uint32_t group_count) {
+    spec.cluster = {.hosts = host_count, .journal_groups = group_count};
+    assign_journal_groups(spec);
+    std::string groups;
+    for (const GroupAssignment& assignment : spec.cluster.journal_assignments)
+      groups += std::to_string(assignment.group_index);
+    return groups;
+  };
+  EXPECT_EQ(list_groups(3, 2), "010010010010");
+  EXPECT_EQ(list_groups(2, 3), "012101210121");
+  EXPECT_EQ(list_groups(1, 4), "012301230123");
+}
+
 TEST_F(ClusterLayoutTest, DividesSessionsInProportionToCores) {
   add_workers(1, 4);
   add_workers(1, 12);
