@@ -31,6 +31,8 @@ interpreter's seed is fixed instead of blaming the strategy.
 
 ## A strategy's own modules
 
+[strategy-builds.md](strategy-builds.md) supersedes the importer and extends the selection.
+
 Only the script was archived. A module beside it could not be imported, and the workaround, `PYTHONPATH`, is one setting
 for the whole run: two strategies that each had a `settings.py` both loaded the first. An edited module kept the build's
 hash, so its effect was attributed to timing.

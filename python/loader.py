@@ -4,15 +4,13 @@ import os
 import sys
 import types
 from collections import abc
-from importlib import machinery
+from importlib import machinery, util
 
 _SCRIPT_MODULE_NAME = "__strategy__"
 
 
 class Strategy:
     """The base class of a strategy. Callbacks that a subclass does not override are never called."""
-
-    _lomond_build: "_Build"
 
     def __init__(self, parameters: object) -> None: ...
     def on_start(self, context: object) -> None: ...
@@ -32,118 +30,110 @@ class Strategy:
     def on_load(self, state: bytes) -> None: ...
 
 
-class _SourceLoader(machinery.SourceFileLoader):
-    """Loads a module from the content that the build holds, whether or not its path exists."""
+class _ArchiveFinder(machinery.FileFinder):
+    """Finds the modules that the build has in one directory, which need not exist on this machine."""
 
-    def __init__(self, name: str, path: str, content: bytes) -> None:
-        super().__init__(name, path)
-        self.content = content
+    def __init__(self, path: str, build: "_Build") -> None:
+        super().__init__(path, (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
+                         (machinery.SourceFileLoader, machinery.SOURCE_SUFFIXES))
+        self.build = build
 
-    def get_data(self, path: str) -> bytes:
-        return self.content if path == self.path else super().get_data(path)
-
-    def get_code(self, fullname: str) -> types.CodeType:
-        code: types.CodeType = compile(self.content, self.path, "exec")
-        return code
+    def find_spec(self, fullname: str, target: types.ModuleType | None = None) -> machinery.ModuleSpec | None:
+        if self.build.prefers_standard_library and fullname in sys.stdlib_module_names:
+            return None
+        stem = os.path.join(self.path, fullname.rpartition(".")[2])
+        for prefix in (f"{stem}/__init__", stem):
+            for suffix in (*machinery.EXTENSION_SUFFIXES, ".py", ".pyc"):
+                if prefix + suffix in self.build.paths:
+                    return util.spec_from_file_location(fullname, prefix + suffix)
+        if stem in self.build.ancestors:
+            namespace = machinery.ModuleSpec(fullname, None)
+            namespace.submodule_search_locations = [stem]
+            return namespace
+        # The build has all that the constructor imports from its directories, so any other module there is newer.
+        is_complete = self.build.is_constructing and self.path in self.build.directories
+        return None if is_complete else super().find_spec(fullname, target)
 
 
 class _Build:
-    """Imports the modules of one strategy instance, so that instances in one process share no global variables."""
+    def __init__(self, paths: set[str], prefers_standard_library: bool) -> None:
+        self.paths = paths
+        self.prefers_standard_library = prefers_standard_library
+        self.directories = {os.path.dirname(path) for path in paths}
+        self.ancestors = {path.rsplit("/", count)[0] for path in self.directories for count in range(path.count("/"))}
+        self.is_constructing = True
 
-    active: "_Build | None" = None
-
-    def __init__(self, path: str, files: dict[str, bytes]) -> None:
-        self.path = path
-        self.files = files
-        top_level_names = {file.replace("/", ".").partition(".")[0] for file in files}
-        self.top_level_names = (top_level_names - sys.stdlib_module_names - {"lomond"}) | {_SCRIPT_MODULE_NAME}
-        # This build's modules while it is inactive, and those that it shadows while it is active.
-        self.hidden_modules: dict[str, types.ModuleType] = {}
-
-    def activate_modules(self) -> None:
-        """Makes import statements and pickle find this build's modules."""
-        if _Build.active is not None:
-            _Build.active.swap_modules()
-            sys.meta_path.remove(_Build.active)
-        self.swap_modules()
-        sys.meta_path.insert(0, self)
-        _Build.active = self
-
-    def swap_modules(self) -> None:
-        removed_modules = {name: sys.modules.pop(name) for name in list(sys.modules) if self.owns_module(name)}
-        sys.modules.update(self.hidden_modules)
-        self.hidden_modules = removed_modules
-
-    def owns_module(self, name: str) -> bool:
-        return name.partition(".")[0] in self.top_level_names
-
-    def find_spec(self, name: str, path: abc.Sequence[str] | None,
-                  target: object = None) -> machinery.ModuleSpec | None:
-        if not self.owns_module(name):
-            return None
-        stem = name.replace(".", "/")
-        for prefix in (f"{stem}/__init__", stem):
-            for suffix in (*machinery.EXTENSION_SUFFIXES, ".py"):
-                if prefix + suffix in self.files:
-                    return self.create_spec(name, prefix + suffix, is_package=prefix != stem)
-        # A directory without __init__.py is a namespace package, which has the lowest precedence.
-        if any(file.startswith(f"{stem}/") for file in self.files):
-            return machinery.PathFinder.find_spec(name, path) or machinery.ModuleSpec(name, None, is_package=True)
-        return None
-
-    def create_spec(self, name: str, file: str, is_package: bool) -> machinery.ModuleSpec | None:
-        from importlib.util import spec_from_file_location
-
-        original_path = self.find_original(file)
-        path = original_path or os.path.join(self.path, file)
-        search_path = [os.path.dirname(path)] if is_package else None
-        if file.endswith(".py"):
-            return spec_from_file_location(
-                name, path, loader=_SourceLoader(name, path, self.files[file]), submodule_search_locations=search_path)
-        path = original_path or _create_memory_file(self.files[file])
-        return spec_from_file_location(
-            name, path, loader=machinery.ExtensionFileLoader(name, path), submodule_search_locations=search_path)
-
-    def find_original(self, file: str) -> str | None:
-        """Returns the path of an unchanged copy, which lets debuggers find the source and the module its data files."""
-        for directory in (os.path.dirname(self.path), *sys.path):
-            path = os.path.join(directory, file)
-            if os.path.isfile(path):
-                with open(path, "rb") as original:
-                    if original.read() == self.files[file]:
-                        return path
-        return None
+    def create_finder(self, path: str) -> _ArchiveFinder:
+        """An entry of sys.path_hooks."""
+        if os.path.abspath(path) not in self.ancestors:
+            raise ImportError(f"the build has no file in {path}")
+        return _ArchiveFinder(os.path.abspath(path), self)
 
 
-def _create_memory_file(content: bytes) -> str:
-    """Returns a path that is valid until the process exits."""
-    with open(os.memfd_create("module"), "wb", closefd=False) as file:
-        file.write(content)
-        return f"/proc/self/fd/{file.fileno()}"
+class _StandardImports:
+    """A context for this module's own imports, which neither see nor hide a strategy's `signal.py` or `token.py`."""
+
+    path = list(sys.path)
+    modules = dict(sys.modules)
+
+    def __enter__(self) -> None:
+        self.swap_state()
+
+    def __exit__(self, *_: object) -> None:
+        self.swap_state()
+
+    @classmethod
+    def swap_state(cls) -> None:
+        sys.path, cls.path = cls.path, sys.path
+        modules, cls.modules = cls.modules, dict(sys.modules)
+        sys.modules.update(modules)
+        _retain_modules(modules)
+
+
+def _retain_modules(names: abc.Iterable[str]) -> None:
+    for name in sys.modules.keys() - names:
+        del sys.modules[name]
 
 
 def _start_pdb_on_trap() -> None:
     """For `lomond replay --pdb`. Python runs the handler of SIGTRAP on its next call, which may be to this module."""
-    import pdb
-    import signal
+    with _StandardImports():
+        import pdb
+        import signal
 
     signal.signal(signal.SIGTRAP, lambda _, frame: pdb.Pdb(skip=[__name__]).set_trace(frame))
 
 
-def _create_strategy(build_path: bytes, script: bytes, files: dict[bytes, bytes], parameters: object) -> Strategy:
+def _create_strategy(script_path: str, import_roots: list[str], build: _Build, startup_modules: set[str],
+                     parameters: object) -> Strategy:
     if "LOMOND_PDB" in os.environ:
         _start_pdb_on_trap()
-    build = _Build(os.fsdecode(build_path), {os.fsdecode(path): content for path, content in files.items()})
-    build.activate_modules()
+    sys.path[:0] = [os.path.dirname(script_path), *import_roots]
+    sys.path_hooks.insert(0, build.create_finder)
+    sys.path_importer_cache.clear()
+    _forget_shadowed_modules(startup_modules)
     module = sys.modules[_SCRIPT_MODULE_NAME] = types.ModuleType(_SCRIPT_MODULE_NAME)
-    is_archive = build.path.endswith(".pybuild")
-    module.__file__ = os.path.join(build.path, f"{_SCRIPT_MODULE_NAME}.py") if is_archive else build.path
-    loader = module.__loader__ = _SourceLoader(_SCRIPT_MODULE_NAME, module.__file__, script)
-    exec(loader.get_code(_SCRIPT_MODULE_NAME), vars(module))
+    module.__file__ = script_path
+    with open(script_path, "rb") as script:
+        code = compile(script.read(), script_path, "exec")
+    exec(code, vars(module))
     strategy_class = _find_strategy_class(module)
     _check_callbacks(strategy_class)
-    strategy_class._lomond_build = build
-    return strategy_class(parameters)
+    strategy = strategy_class(parameters)
+    build.is_constructing = False
+    return strategy
+
+
+def _forget_shadowed_modules(startup_modules: set[str]) -> None:
+    """Lets the script's directory precede the standard modules that only `lomond` has imported, such as `operator`."""
+    for name in (sys.modules.keys() - startup_modules) & sys.stdlib_module_names - set(sys.builtin_module_names):
+        spec = machinery.PathFinder.find_spec(name, sys.path[:1])
+        if spec is not None and spec.origin is not None:
+            _retain_modules([other for other in sys.modules if other.partition(".")[0] != name])
+
+
+def _list_import_roots() -> list[bytes]:
+    return [os.fsencode(path) for path in sys.path if isinstance(path, str)]
 
 
 def _find_strategy_class(module: types.ModuleType) -> type[Strategy]:
@@ -159,18 +149,14 @@ def _check_callbacks(strategy_class: type[Strategy]) -> None:
     """Rejects a misspelled callback, which would otherwise never run."""
     for name in dir(strategy_class):
         if name.startswith("on_") and not hasattr(Strategy, name):
-            import difflib
+            with _StandardImports():
+                import difflib
 
             for match in difflib.get_close_matches(name, vars(Strategy), n=1, cutoff=0.85):
                 if getattr(strategy_class, match) is getattr(Strategy, match):
                     raise TypeError(f"{strategy_class.__name__}.{name} is not a callback; did you mean '{match}'?")
     if strategy_class.on_save is not Strategy.on_save and strategy_class.on_load is Strategy.on_load:
         raise TypeError(f"{strategy_class.__name__} overrides on_save, so it must override on_load too")
-
-
-def _find_override(strategy: Strategy, name: str) -> object:
-    callback = getattr(strategy, name)
-    return None if getattr(callback, "__func__", None) is getattr(Strategy, name) else callback
 
 
 def _save_state(strategy: Strategy) -> bytes | None:
@@ -181,11 +167,12 @@ def _save_state(strategy: Strategy) -> bytes | None:
 
 
 def _format_exception(error: BaseException, frames: types.TracebackType | None) -> str:
-    import traceback
-
     while frames is not None and frames.tb_frame.f_globals is globals():
         frames = frames.tb_next
-    text = "".join(traceback.format_exception(type(error), error, frames))
+    with _StandardImports():
+        import traceback
+
+        text = "".join(traceback.format_exception(type(error), error, frames))
     return text.rstrip().encode(errors="backslashreplace").decode()
 
 

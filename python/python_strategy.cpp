@@ -1,18 +1,16 @@
 // The entry points of liblomond_python.so, which runs a Python class as a Strategy.
 #include <pybind11/embed.h>
 
-#include <map>
-#include <mutex>
-
 #include "python/bindings.h"
+#include "python/python_script.h"
 
 PYBIND11_EMBEDDED_MODULE(lomond, module) { lomond::define_python_module(module); }
 
 namespace lomond {
 namespace {
 
-// The interpreter lives until the process exits.
-void start_interpreter() {
+// Returns the names of the modules that precede any script's own.
+std::set<std::string> start_interpreter() {
   PyConfig config;
   PyConfig_InitPythonConfig(&config);
   config.install_signal_handlers = 0;
@@ -25,8 +23,10 @@ void start_interpreter() {
   if (!PyStatus_Exception(status)) status = Py_InitializeFromConfig(&config);
   PyConfig_Clear(&config);
   if (PyStatus_IsError(status)) throw std::runtime_error(std::string("cannot start Python: ") + status.err_msg);
+  auto startup_modules = py::set(py::module_::import("sys").attr("modules")).cast<std::set<std::string>>();
   py::module_::import("lomond");
   PyEval_SaveThread();
+  return startup_modules;
 }
 
 py::object get_loader_function(const char* name) { return py::module_::import("lomond").attr(name); }
@@ -43,16 +43,40 @@ auto run_python(Function function) {
   }
 }
 
-// The strategy whose modules are in sys.modules. The global interpreter lock guards it.
-const Strategy* active_strategy = nullptr;
+// A callback is looked up for each call, because Python code can assign another one to the instance or its class.
+class Callback {
+ public:
+  explicit Callback(const char* name)
+      : name_(py::reinterpret_steal<py::str>(PyUnicode_InternFromString(name))),
+        empty_function_(get_loader_function("Strategy").attr(name)) {}
+
+  // call_count counts the calls of the strategy's code. Without another one, an empty callback stays empty.
+  bool is_known_empty(std::uint64_t call_count) const { return call_count == empty_call_count_; }
+
+  // Returns None unless the instance overrides the callback. Requires the global interpreter lock.
+  py::object find_override(const py::object& instance, std::uint64_t call_count) {
+    py::object method = instance.attr(name_);
+    const bool is_inherited = PyMethod_Check(method.ptr()) && PyMethod_Function(method.ptr()) == empty_function_.ptr();
+    if (!is_inherited && !method.is_none()) return method;
+    empty_call_count_ = call_count;
+    return py::none();
+  }
+
+ private:
+  py::str name_;
+  py::object empty_function_;
+  std::optional<std::uint64_t> empty_call_count_;
+};
 
 class PythonStrategy final : public Strategy {
  public:
   // Requires the global interpreter lock.
   explicit PythonStrategy(const py::object& instance) : objects_(new PythonObjects{instance}) {}
+  // As at the end of a script, this waits for its threads, runs its exit handlers and flushes its files.
   ~PythonStrategy() override {
-    const py::gil_scoped_acquire lock;
+    PyGILState_Ensure();
     objects_.reset();
+    Py_FinalizeEx();
   }
 
   void on_start(StrategyContext& context) override { invoke_callback(objects_->on_start, context); }
@@ -92,71 +116,68 @@ class PythonStrategy final : public Strategy {
   }
 
   std::optional<std::string> on_save() const override {
-    return run_python([&] {
-      activate_build();
-      return get_loader_function("_save_state")(objects_->instance).cast<std::optional<std::string>>();
-    });
+    ++call_count_;
+    return run_python(
+        [&] { return get_loader_function("_save_state")(objects_->instance).cast<std::optional<std::string>>(); });
   }
   void on_load(std::string_view state) override {
-    run_python([&] {
-      activate_build();
-      objects_->instance.attr("on_load")(py::bytes(state));
-    });
+    ++call_count_;
+    run_python([&] { objects_->instance.attr("on_load")(py::bytes(state)); });
   }
 
  private:
   struct PythonObjects {
-    // Returns None unless the instance overrides the callback.
-    py::object find_override(const char* name) const { return get_loader_function("_find_override")(instance, name); }
-
     py::object instance;
     py::object context;  // Holding it lets pybind11 reuse the wrapper.
-    py::object on_start = find_override("on_start");
-    py::object on_stop = find_override("on_stop");
-    py::object on_book_update = find_override("on_book_update");
-    py::object on_trade = find_override("on_trade");
-    py::object on_market_status = find_override("on_market_status");
-    py::object on_order_accepted = find_override("on_order_accepted");
-    py::object on_order_rejected = find_override("on_order_rejected");
-    py::object on_order_updated = find_override("on_order_updated");
-    py::object on_order_filled = find_override("on_order_filled");
-    py::object on_order_canceled = find_override("on_order_canceled");
-    py::object on_order_expired = find_override("on_order_expired");
-    py::object on_order_event = find_override("on_order_event");
-    py::object on_timer = find_override("on_timer");
+    Callback on_start{"on_start"};
+    Callback on_stop{"on_stop"};
+    Callback on_book_update{"on_book_update"};
+    Callback on_trade{"on_trade"};
+    Callback on_market_status{"on_market_status"};
+    Callback on_order_accepted{"on_order_accepted"};
+    Callback on_order_rejected{"on_order_rejected"};
+    Callback on_order_updated{"on_order_updated"};
+    Callback on_order_filled{"on_order_filled"};
+    Callback on_order_canceled{"on_order_canceled"};
+    Callback on_order_expired{"on_order_expired"};
+    Callback on_order_event{"on_order_event"};
+    Callback on_timer{"on_timer"};
   };
-
-  void activate_build() const {
-    if (active_strategy == this) return;
-    objects_->instance.attr("_lomond_build").attr("activate_modules")();
-    active_strategy = this;
-  }
 
   // Events are copied, so Python code may keep them.
   template <typename... Arguments>
-  void invoke_callback(const py::object& callback, StrategyContext& context, Arguments... arguments) {
-    if (callback.is_none()) return;
+  void invoke_callback(Callback& callback, StrategyContext& context, const Arguments&... arguments) {
+    if (callback.is_known_empty(call_count_)) return;
     run_python([&] {
-      activate_build();
+      const py::object method = callback.find_override(objects_->instance, call_count_);
+      if (method.is_none()) return;
+      ++call_count_;
       objects_->context = py::cast(&context, py::return_value_policy::reference);
-      callback(objects_->context, std::move(arguments)...);
+      method(objects_->context, Arguments(arguments)...);
     });
   }
 
   std::unique_ptr<PythonObjects> objects_;
+  mutable std::uint64_t call_count_ = 0;
 };
 
-using ModuleFiles = std::map<std::string, std::string>;
+py::object decode_path(const std::string& path) { return py::module_::import("os").attr("fsdecode")(py::bytes(path)); }
 
-Strategy* create_python_strategy(const char* build_path, std::string_view script, const ModuleFiles& modules,
+py::list decode_paths(const std::vector<std::string>& paths) {
+  py::list result;
+  for (const std::string& path : paths) result.append(decode_path(path));
+  return result;
+}
+
+Strategy* create_python_strategy(PythonScript& script, const std::set<std::string>& startup_modules,
                                  const Parameters& parameters) {
-  active_strategy = nullptr;
-  const py::dict files;
-  for (const auto& [path, content] : modules) files[py::bytes(path)] = py::bytes(content);
+  const py::object build =
+      get_loader_function("_Build")(py::set(decode_paths(script.archived_paths)), script.prefers_standard_library);
   const py::object handle = py::cast(ParametersHandle{&parameters});
-  const py::object instance =
-      get_loader_function("_create_strategy")(py::bytes(build_path), py::bytes(script), files, handle);
+  const py::object instance = get_loader_function("_create_strategy")(
+      decode_path(script.path), decode_paths(script.import_roots), build, startup_modules, handle);
   handle.cast<ParametersHandle&>().parameters = nullptr;
+  script.final_import_roots = get_loader_function("_list_import_roots")().cast<std::vector<std::string>>();
   return new PythonStrategy(instance);
 }
 
@@ -166,9 +187,7 @@ Strategy* create_python_strategy(const char* build_path, std::string_view script
 extern "C" [[gnu::visibility("default")]] std::uint32_t lomond_get_api_version() { return lomond::kStrategyApiVersion; }
 
 extern "C" [[gnu::visibility("default")]] lomond::Strategy* lomond_create_python_strategy(
-    const char* build_path, std::string_view script, const lomond::ModuleFiles& modules,
-    const lomond::Parameters& parameters) {
-  static std::once_flag interpreter_started;
-  std::call_once(interpreter_started, lomond::start_interpreter);
-  return lomond::run_python([&] { return lomond::create_python_strategy(build_path, script, modules, parameters); });
+    lomond::PythonScript& script, const lomond::Parameters& parameters) {
+  const std::set<std::string> startup_modules = lomond::start_interpreter();
+  return lomond::run_python([&] { return lomond::create_python_strategy(script, startup_modules, parameters); });
 }

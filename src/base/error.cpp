@@ -12,6 +12,12 @@ void throw_system_error(std::string_view operation) {
   throw Error("{}: {}", operation, std::generic_category().message(errno));
 }
 
+void exit_with_error(std::string_view message) {
+  std::fflush(stdout);
+  fmt::print(stderr, "lomond: {}\n", message);
+  std::_Exit(3);
+}
+
 void abort_on_failed_check(const char* file, int line, const char* condition, const std::string& message) {
   log_error("{}:{}: check `{}` failed: {}", file, line, condition, message);
   std::abort();

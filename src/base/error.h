@@ -32,6 +32,9 @@ Result check_system_call(Result result, std::string_view operation) {
   return result;
 }
 
+// Prints the message as main would, and exits at once with status 3. For code that no exception can leave.
+[[noreturn]] void exit_with_error(std::string_view message);
+
 [[noreturn]] void abort_on_failed_check(const char* file, int line, const char* condition, const std::string& message);
 
 }  // namespace lomond

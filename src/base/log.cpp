@@ -1,7 +1,9 @@
 #include "base/log.h"
 
-#include <chrono>
 #include <cstdio>
+#include <ctime>
+
+#include "base/next_definition.h"
 
 namespace lomond {
 namespace {
@@ -11,8 +13,10 @@ std::string log_name = "lomond";
 void set_log_name(std::string name) { log_name = std::move(name); }
 
 void write_log_line(std::string_view level, std::string_view message) {
-  const std::chrono::duration<double> time = std::chrono::system_clock::now().time_since_epoch();
-  const auto line = fmt::format("time={:.6f} level={} node={} message={:?}\n", time.count(), level, log_name, message);
+  timespec time{};
+  LOMOND_NEXT_DEFINITION(clock_gettime)(CLOCK_REALTIME, &time);  // A strategy's calls see a shifted clock.
+  const auto line = fmt::format("time={}.{:06} level={} node={} message={:?}\n", time.tv_sec, time.tv_nsec / 1000,
+                                level, log_name, message);
   std::fputs(line.c_str(), stderr);
 }
 

@@ -31,6 +31,7 @@ struct BacktestLaunch {
   std::string journal_directory;
   std::string builds_directory;
   std::size_t thread_count = 1;
+  std::string rejection;
 };
 
 struct BacktestPage {
@@ -104,10 +105,10 @@ bool run_strategies(const RunArchive& archive) {
   std::list<BacktestJob> jobs;
   for (auto strategy = spec.strategies.begin(); strategy != spec.strategies.end() || !jobs.empty();) {
     for (; strategy != spec.strategies.end() && jobs.size() < get_core_count(); ++strategy) {
-      jobs.emplace_back(
-          loop,
-          BacktestLaunch{strategy->sim, archive.get_journal_directory(), archive.get_builds_directory(), thread_count},
-          get_strategy_limits(spec.cluster));
+      jobs.emplace_back(loop,
+                        BacktestLaunch{strategy->sim, archive.get_journal_directory(), archive.get_builds_directory(),
+                                       thread_count, strategy->rejection},
+                        get_strategy_limits(spec.cluster));
     }
     loop.run_once();
     if (std::ranges::any_of(jobs, [](const BacktestJob& job) { return job.has_ended() && job.has_feed_error(); }))
@@ -136,10 +137,11 @@ void run_backtest_process() {
   const StrategyConfig& strategy = launch.config.strategy;
   const SharedMapping mapping(kFirstInheritedDescriptor, true);
   BacktestPage& page = *mapping.get_data<BacktestPage>();
-  const SessionSetup setup{.header = {launch.config},
-                           .stream = get_session_stream("sim", strategy.name),
-                           .create_strategy = [&] { return load_strategy(strategy, launch.builds_directory); },
-                           .wait_for_commits = false};
+  const SessionSetup setup{
+      .header = {launch.config},
+      .stream = get_session_stream("sim", strategy.name),
+      .create_strategy = [&] { return load_strategy(strategy, launch.builds_directory, launch.rejection); },
+      .wait_for_commits = false};
   set_log_name(setup.stream);
   const HeapFill heap_fill(page.monitor, "sim");
   try {

@@ -42,7 +42,7 @@ struct CallMonitor {
   std::atomic<std::size_t> feed_memory_size = 0;    // The private memory that holds books and slices.
   CallId fatal_call = kNoCall;                      // A call in which earlier processes failed.
   HaltCause fatal_cause = HaltCause::kStrategyFailure;
-  std::array<char, 256> fatal_reason{};
+  std::array<char, 1024> fatal_reason{};
 };
 
 }  // namespace lomond

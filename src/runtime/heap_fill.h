@@ -1,5 +1,6 @@
 // Makes a strategy's reads of uninitialized heap memory differ between paths. New pages are zero on every path, so such
-// a defect would otherwise pass until production reuses a block.
+// a defect would otherwise pass until production reuses a block. Its system time differs too, because the paths start
+// within a second, and would seed a generator alike.
 #pragma once
 
 #include <string_view>
@@ -9,7 +10,8 @@
 namespace lomond {
 
 // From now on, blocks that this thread allocates during the calls that `monitor` shows start with the fill byte of
-// `path`. The monitor must outlive the object. Sanitizers have their own allocator, on which this has no effect.
+// `path`, and its system clock has the offset of `path`. The monitor must outlive the object. It has no effect under
+// sanitizers, which wrap the same functions.
 class HeapFill {
  public:
   HeapFill(const CallMonitor& monitor, std::string_view path);

@@ -6,7 +6,10 @@
 #include "base/error.h"
 #include "base/suggestion.h"
 #include "base/units.h"
-#include "runtime/python_build.h"
+#include "python/python_script.h"
+#include "runtime/loading/archive_file.h"
+#include "runtime/loading/build_collector.h"
+#include "runtime/loading/build_overlay.h"
 #include "runtime/shared_inputs.h"
 #include "strategies/bundled.h"
 
@@ -111,7 +114,9 @@ void* load_library(const Path& path, int flags) {
   return library;
 }
 
-Strategy* create_python_strategy(const Path& build_path, const Parameters& parameters) {
+using PythonFactory = Strategy*(PythonScript&, const Parameters&);
+
+PythonFactory* load_python_plugin() {
   // The program's run path finds the plugin. Python extension modules need its symbols to be global.
   const Path path = "liblomond_python.so";
   void* plugin = load_library(path, RTLD_GLOBAL);
@@ -119,31 +124,87 @@ Strategy* create_python_strategy(const Path& build_path, const Parameters& param
   if (get_digest == nullptr || std::string_view(get_digest()) != LOMOND_EMBEDDED_DIGEST) {
     throw InputError("{} belongs to a different build of lomond; install both files together", path.string());
   }
-  const PythonBuild build = read_python_build(build_path);
-  using Factory = Strategy*(const char*, std::string_view, const PythonModules&, const Parameters&);
-  return find_function<Factory>(plugin, path, "lomond_create_python_strategy")(build_path.c_str(), build.script,
-                                                                               build.modules, parameters);
+  return find_function<PythonFactory>(plugin, path, "lomond_create_python_strategy");
 }
 
-Strategy* create_strategy(const StrategyConfig& config, const Path& builds_directory, const Parameters& parameters) {
-  if (config.kind == StrategyKind::kBundled) return create_bundled_strategy(config.build, parameters).release();
-  const Path path = std::filesystem::absolute(builds_directory / config.build);
-  if (config.kind != StrategyKind::kLibrary) return create_python_strategy(path, parameters);
-  void* library = load_library(path, RTLD_LOCAL);
-  return find_function<Strategy*(const Parameters&)>(library, path, "lomond_create_strategy")(parameters);
-}
+// The library or script of this process. A run's build is overlaid on the file system until the process exits.
+class ProcessBuild {
+ public:
+  ProcessBuild(const StrategyConfig& config, const Path& builds_directory) {
+    const Path path = std::filesystem::absolute(builds_directory / config.build);
+    if (config.kind == StrategyKind::kPython) create_python_strategy_ = load_python_plugin();
+    const UnpackedBuild* build = is_build_archive(path) ? &archive_file_.emplace(path).get_build() : nullptr;
+    entry_path_ =
+        build != nullptr ? build->get_archive().entry_path : get_entry_path(path, config.kind == StrategyKind::kPython);
+    if (build != nullptr || Path(config.build).is_relative()) set_path_hook(&overlay_.emplace(entry_path_, build));
+  }
+  ProcessBuild(const ProcessBuild&) = delete;
+  ProcessBuild& operator=(const ProcessBuild&) = delete;
+  ~ProcessBuild() { set_path_hook(nullptr); }
 
-}  // namespace
+  Strategy* create_strategy(const Parameters& parameters, std::optional<int> trace_descriptor) {
+    std::optional<LoadRecorder> recorder;
+    if (trace_descriptor && !overlay_) recorder.emplace(entry_path_, *trace_descriptor);
+    Strategy* strategy = nullptr;
+    if (create_python_strategy_ != nullptr) {
+      PythonScript script = describe_script();
+      strategy = create_python_strategy_(script, parameters);
+      if (recorder) recorder->record_import_roots(script.final_import_roots);
+    } else {
+      void* library = load_library(entry_path_, RTLD_LOCAL);
+      if (recorder) recorder->record_libraries();
+      strategy =
+          find_function<Strategy*(const Parameters&)>(library, entry_path_, "lomond_create_strategy")(parameters);
+    }
+    if (overlay_) overlay_->finish_construction();
+    return strategy;
+  }
 
-std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path& builds_directory) {
+ private:
+  PythonScript describe_script() const {
+    if (!archive_file_) return {entry_path_};
+    const BuildArchive& archive = archive_file_->get_build().get_archive();
+    PythonScript script{entry_path_, {archive.import_roots.begin(), archive.import_roots.end()}};
+    for (const auto& [path, content] : archive.files) script.archived_paths.push_back(path);
+    script.prefers_standard_library = archive_file_->is_version_1();
+    return script;
+  }
+
+  PythonFactory* create_python_strategy_ = nullptr;
+  std::optional<ArchiveFile> archive_file_;
+  Path entry_path_;
+  std::optional<BuildOverlay> overlay_;
+};
+
+std::unique_ptr<Strategy> create_strategy(const StrategyConfig& config, const Path& builds_directory,
+                                          std::optional<int> trace_descriptor) {
   const SpecParameters parameters(config.parameters);
   try {
-    std::unique_ptr<Strategy> strategy(create_strategy(config, builds_directory, parameters));
+    std::unique_ptr<Strategy> strategy;
+    if (config.kind == StrategyKind::kBundled) {
+      strategy = create_bundled_strategy(config.build, parameters);
+    } else {
+      static std::optional<ProcessBuild> build;
+      LOMOND_CHECK(!build, "build={} is the second of this process", config.build);
+      strategy.reset(build.emplace(config, builds_directory).create_strategy(parameters, trace_descriptor));
+    }
     parameters.check_all_used();
     return strategy;
   } catch (const std::exception& error) {
     throw InputError("strategy '{}': {}", config.name, error.what());
   }
+}
+
+}  // namespace
+
+std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path& builds_directory,
+                                        std::string_view rejection) {
+  if (!rejection.empty()) throw InputError("{}", rejection);
+  return create_strategy(config, builds_directory, std::nullopt);
+}
+
+std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, int trace_descriptor) {
+  return create_strategy(config, {}, trace_descriptor);
 }
 
 }  // namespace lomond

@@ -86,7 +86,9 @@ template <> struct Schema<StrategySpec> : StructSchema<Positional{5},
     Field<4, &StrategySpec::build_path>,
     Field<5, &StrategySpec::location>,
     Field<6, &StrategySpec::host_index>,
-    Field<7, &StrategySpec::base_name>> {};
+    Field<7, &StrategySpec::base_name>,
+    Field<8, &StrategySpec::loaded_paths>,
+    Field<9, &StrategySpec::rejection>> {};
 
 template <> struct Schema<RunSpec> : StructSchema<Positional{11},
     Field<1, &RunSpec::text>,

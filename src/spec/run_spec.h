@@ -104,6 +104,10 @@ struct StrategySpec {
   std::string base_name;   // The name before the expansion of lists.
 
   std::optional<std::uint32_t> host_index;  // On a cluster of machines: among the hosts of each path.
+
+  // The results of the checks before the run.
+  std::vector<std::string> loaded_paths;  // The LoadTrace of its constructor.
+  std::string rejection;                  // If not empty, its sessions halt at their start with this reason.
 };
 
 struct RunSpec {

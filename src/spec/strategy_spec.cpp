@@ -8,7 +8,6 @@
 #include "base/hash.h"
 #include "base/text.h"
 #include "base/units.h"
-#include "runtime/python_build.h"
 #include "spec/environment_spec.h"
 #include "strategies/bundled.h"
 
@@ -19,7 +18,6 @@ constexpr std::size_t kMaxStrategyCount = 10'000;
 constexpr std::size_t kMaxSymbolCount = kNoInstrument - 1;
 constexpr std::size_t kMaxParameterCount = 100;
 constexpr std::size_t kMaxNameLength = 64;
-constexpr std::size_t kMaxBuildSize = 512 << 20;
 constexpr std::size_t kMaxParameterFileSize = 32 << 20;
 constexpr std::size_t kMaxTotalConfigSize = 256 << 20;  // Encoded, over all strategies and both paths.
 constexpr Quantity kMaxPosition = 1'000'000'000;
@@ -44,11 +42,7 @@ std::string sanitize_name(std::string name) {
   return fmt::format("{}-{:08x}", name.substr(0, kMaxNameLength - 9), hash_bytes(to_bytes(name)) >> 32);
 }
 
-std::string format_build_hash(std::string_view content) {
-  return fmt::format("-{:016x}", hash_bytes(to_bytes(content)));
-}
-
-// Sets the kind, the build and the name.
+// Sets the kind, the name, and the build as far as it is known before the constructor has run.
 void parse_identity(const TomlValue& entry, StrategySpec& strategy) {
   StrategyConfig& config = strategy.sim.strategy;
   const TomlValue& source = entry.get_exclusive_value({"type", "library", "python"});
@@ -57,16 +51,9 @@ void parse_identity(const TomlValue& entry, StrategySpec& strategy) {
     config.name = config.build = types[source.get_choice(types)];
   } else {
     const Path path = source.get_file_path();
-    std::string content = source.get_file_content(kMaxBuildSize);
-    std::string extension = path.extension();
     config.kind = source.get_key() == "library" ? StrategyKind::kLibrary : StrategyKind::kPython;
-    if (config.kind == StrategyKind::kPython) {
-      const PythonBuild build = source.locate_errors([&] { return read_python_build(path); });
-      content = encode_python_build(build);
-      if (!build.modules.empty()) extension = kPythonArchiveExtension;
-    }
     config.name = path.stem().string();
-    config.build = config.name + format_build_hash(content) + extension;
+    config.build = format_build_name(path, source.get_file_content(kMaxBuildSize));
     strategy.build_path = path.string();
   }
   if (const TomlValue* name = entry.find_value("name")) {
@@ -275,15 +262,23 @@ class StrategyExpander {
 
 }  // namespace
 
-std::string read_strategy_build(const StrategySpec& strategy) {
+CollectedBuild collect_strategy_build(const StrategySpec& strategy) {
   const StrategyConfig& config = strategy.sim.strategy;
-  std::string content = config.kind == StrategyKind::kPython
-                            ? encode_python_build(read_python_build(strategy.build_path))
-                            : read_file(strategy.build_path);
-  if (config.build.find(format_build_hash(content)) == std::string::npos) {
-    throw InputError("the build {} changed while the run was starting", strategy.build_path);
+  BuildSources sources{strategy.build_path, config.kind == StrategyKind::kPython, strategy.loaded_paths};
+  for (const Parameter& parameter : config.parameters) {
+    if (const auto content = read_parameter_file(parameter)) sources.parameter_files.push_back(*content);
   }
-  return content;
+  return collect_build(sources);
+}
+
+std::string read_strategy_build(const StrategySpec& strategy) {
+  const std::string& name = strategy.sim.strategy.build;
+  if (std::string content = read_file(strategy.build_path); format_build_name(strategy.build_path, content) == name) {
+    return content;
+  }
+  CollectedBuild build = collect_strategy_build(strategy);
+  if (build.name != name) throw InputError("the build {} changed while the run was starting", strategy.build_path);
+  return std::move(build.content);
 }
 
 void apply_inherited_tables(const TomlValue& parent, StrategyTemplate& base) {

@@ -1,6 +1,7 @@
 // The [[strategy]] entries of a run spec.
 #pragma once
 
+#include "runtime/loading/build_collector.h"
 #include "spec/environment_spec.h"
 #include "spec/run_spec.h"
 
@@ -17,6 +18,9 @@ void apply_inherited_tables(const TomlValue& parent, StrategyTemplate& base);
 
 // Parses the entries, each starting from `defaults`, and expands their lists.
 std::vector<StrategySpec> parse_strategies(const TomlValue& entries, const StrategyTemplate& defaults);
+
+// Requires a library or a Python strategy, with its loaded_paths.
+CollectedBuild collect_strategy_build(const StrategySpec& strategy);
 
 // Returns the content to archive as the strategy's build. Throws InputError if it no longer has the hash in its name.
 std::string read_strategy_build(const StrategySpec& strategy);

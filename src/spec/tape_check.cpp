@@ -16,61 +16,82 @@ namespace {
 // Scanning a whole day for a time would delay the run by as long as decompressing the tape takes.
 constexpr std::uint64_t kMaxTimeScanSize = 256 << 20;
 
+struct TapeExtent {
+  std::set<std::string> missing_symbols;
+  std::vector<std::string> listed_symbols;
+  Timestamp end_time = kNever;  // Unless the tape was read to its end.
+};
+
+// Reads the tape until it has listed `symbols` and reached latest_time.
+TapeExtent scan_tape_extent(const Path& path, std::set<std::string> symbols, Timestamp latest_time) {
+  TapeExtent extent{std::move(symbols)};
+  Timestamp tape_time = 0;
+  TapeReader reader(path);
+  while (const auto block = reader.read_block()) {
+    for (const itch::MessageView message : itch::MessageRange(block->bytes)) {
+      if (itch::get_expected_length(message.get_type()) == 0) continue;
+      tape_time = std::max(tape_time, message.get_timestamp());
+      if (message.get_type() != itch::kStockDirectory) continue;
+      extent.missing_symbols.erase(extent.listed_symbols.emplace_back(message.get_symbol().get_text()));
+    }
+    const bool is_time_scan_complete = tape_time >= latest_time || block->position.byte_offset >= kMaxTimeScanSize;
+    if (extent.missing_symbols.empty() && is_time_scan_complete) return extent;
+  }
+  extent.end_time = tape_time;
+  return extent;
+}
+
+TapeExtent scan_journal_extent(JournalStore& store, Timestamp latest_time) {
+  JournalChunkSource source(store, ReadMode::kCommitted);
+  for (Timestamp tape_time = 0; tape_time < latest_time;) {
+    const SliceManifest* manifest = source.read_manifest();
+    if (manifest == nullptr) break;
+    tape_time = get_key_time(manifest->last_key);
+    if (manifest->info.is_last) return {.end_time = tape_time};
+  }
+  return {};
+}
+
 // The symbols and the time range that the tape must have. An `origin` locates a setting, and starts its error message.
 class TapeRequirements {
  public:
-  explicit TapeRequirements(const RunSpec& spec) {
-    end_time_ = spec.get_clock_config().end_time;
+  // Those of the run itself.
+  explicit TapeRequirements(const RunSpec& spec) : end_time_(spec.get_clock_config().end_time) {
     require_time(spec.get_clock_config().start_time, "[wall] 'start_time'");
-    for (const StrategySpec& strategy : spec.strategies) {
-      const StrategyConfig& config = strategy.sim.strategy;
-      const std::string origin = fmt::format("{}: strategy '{}'", strategy.location, config.name);
-      for (const Symbol symbol : config.symbols.symbols) require_symbol(symbol, origin);
-      for (const StartingPosition& position : config.starting_positions) {
-        require_symbol(position.symbol, origin + ": 'starting_positions'");
-      }
-      require_time(config.start_time, origin + ": 'start_time'");
-      if (config.kind == StrategyKind::kBundled && config.build == "scripted") add_order_script(config, origin);
-    }
   }
 
-  void check_tape(const Path& path) {
-    std::vector<std::string> listed_symbols;
-    Timestamp tape_time = 0;
-    TapeReader reader(path);
-    while (const auto block = reader.read_block()) {
-      for (const itch::MessageView message : itch::MessageRange(block->bytes)) {
-        if (itch::get_expected_length(message.get_type()) == 0) continue;
-        tape_time = std::max(tape_time, message.get_timestamp());
-        if (message.get_type() != itch::kStockDirectory) continue;
-        origins_by_missing_symbol_.erase(listed_symbols.emplace_back(message.get_symbol().get_text()));
-      }
-      const bool is_time_scan_complete = tape_time >= latest_time_ || block->position.byte_offset >= kMaxTimeScanSize;
-      if (origins_by_missing_symbol_.empty() && is_time_scan_complete) return;
+  // Throws InputError for settings that no tape can satisfy.
+  TapeRequirements(const RunSpec& spec, const StrategySpec& strategy) : end_time_(spec.get_clock_config().end_time) {
+    const StrategyConfig& config = strategy.sim.strategy;
+    const std::string origin = fmt::format("{}: strategy '{}'", strategy.location, config.name);
+    for (const Symbol symbol : config.symbols.symbols) require_symbol(symbol, origin);
+    for (const StartingPosition& position : config.starting_positions) {
+      require_symbol(position.symbol, origin + ": 'starting_positions'");
     }
-    if (origins_by_missing_symbol_.empty()) throw make_time_error(tape_time);
-    const auto& [symbol, origin] = *origins_by_missing_symbol_.begin();
-    const std::string suggestion = suggest_name(symbol, listed_symbols);
-    throw InputError("{}: the tape does not list the symbol '{}'{}", origin, symbol,
-                     suggestion.empty() ? "; `lomond tape info` shows its symbols" : suggestion);
+    require_time(config.start_time, origin + ": 'start_time'");
+    if (config.kind == StrategyKind::kBundled && config.build == "scripted") add_order_script(config, origin);
   }
 
-  void check_journal(JournalStore& store) const {
-    JournalChunkSource source(store, ReadMode::kCommitted);
-    for (Timestamp tape_time = 0; tape_time < latest_time_;) {
-      const SliceManifest* manifest = source.read_manifest();
-      if (manifest == nullptr) return;
-      tape_time = get_key_time(manifest->last_key);
-      if (manifest->info.is_last && tape_time < latest_time_) throw make_time_error(tape_time);
+  Timestamp get_latest_time() const { return latest_time_; }
+
+  void insert_symbols(std::set<std::string>& symbols) const {
+    for (const auto& [symbol, origin] : origins_by_symbol_) symbols.insert(symbol);
+  }
+
+  // Returns an empty string if the tape meets the requirements.
+  std::string find_error(const TapeExtent& tape) const {
+    for (const auto& [symbol, origin] : origins_by_symbol_) {
+      if (!tape.missing_symbols.contains(symbol)) continue;
+      const std::string suggestion = suggest_name(symbol, tape.listed_symbols);
+      return fmt::format("{}: the tape does not list the symbol '{}'{}", origin, symbol,
+                         suggestion.empty() ? "; `lomond tape info` shows its symbols" : suggestion);
     }
+    if (latest_time_ <= tape.end_time) return "";
+    return fmt::format("{} is {}, but the tape ends at {}", latest_time_origin_, format_time_of_day(latest_time_),
+                       format_time_of_day(tape.end_time));
   }
 
  private:
-  InputError make_time_error(Timestamp tape_end_time) const {
-    return InputError("{} is {}, but the tape ends at {}", latest_time_origin_, format_time_of_day(latest_time_),
-                      format_time_of_day(tape_end_time));
-  }
-
   void add_order_script(const StrategyConfig& config, const std::string& origin) {
     for (const Parameter& parameter : config.parameters) {
       const auto content = read_parameter_file(parameter);
@@ -96,7 +117,7 @@ class TapeRequirements {
   }
 
   void require_symbol(Symbol symbol, const std::string& origin) {
-    origins_by_missing_symbol_.try_emplace(std::string(symbol.get_text()), origin);
+    origins_by_symbol_.try_emplace(std::string(symbol.get_text()), origin);
   }
 
   void require_time(Timestamp time, const std::string& origin) {
@@ -112,15 +133,43 @@ class TapeRequirements {
   Timestamp end_time_ = kNever;
   Timestamp latest_time_ = 0;
   std::string latest_time_origin_;
-  std::map<std::string, std::string> origins_by_missing_symbol_;
+  std::map<std::string, std::string> origins_by_symbol_;
 };
+
+// scan_extent(symbols, latest_time) returns the TapeExtent.
+StrategyErrors find_unmet_requirements(const RunSpec& spec, const auto& scan_extent) {
+  const TapeRequirements run_requirements(spec);
+  StrategyErrors errors(spec.strategies.size());
+  std::map<std::size_t, TapeRequirements> requirements_by_index;
+  std::set<std::string> symbols;
+  Timestamp latest_time = run_requirements.get_latest_time();
+  for (std::size_t index = 0; index < errors.size(); ++index) {
+    if (!spec.strategies[index].rejection.empty()) continue;
+    try {
+      const auto& requirements = requirements_by_index.try_emplace(index, spec, spec.strategies[index]).first->second;
+      requirements.insert_symbols(symbols);
+      latest_time = std::max(latest_time, requirements.get_latest_time());
+    } catch (const InputError& error) {
+      errors[index] = error.what();
+    }
+  }
+  const TapeExtent extent = scan_extent(std::move(symbols), latest_time);
+  if (const std::string error = run_requirements.find_error(extent); !error.empty()) throw InputError("{}", error);
+  for (const auto& [index, requirements] : requirements_by_index) errors[index] = requirements.find_error(extent);
+  return errors;
+}
 
 }  // namespace
 
-void check_against_tape(const RunSpec& spec) { TapeRequirements(spec).check_tape(spec.tape_path); }
+StrategyErrors find_tape_errors(const RunSpec& spec) {
+  return find_unmet_requirements(spec, std::bind_front(scan_tape_extent, spec.tape_path));
+}
 
 void check_against_journalled_tape(const RunSpec& spec, JournalStore& store) {
-  TapeRequirements(spec).check_journal(store);
+  const auto scan_extent = [&](const auto&, Timestamp latest_time) { return scan_journal_extent(store, latest_time); };
+  for (const std::string& error : find_unmet_requirements(spec, scan_extent)) {
+    if (!error.empty()) throw InputError("{}", error);
+  }
 }
 
 }  // namespace lomond

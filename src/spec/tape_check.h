@@ -2,13 +2,16 @@
 #pragma once
 
 #include "journal/store.h"
-#include "spec/run_spec.h"
+#include "spec/strategy_rejection.h"
 
 namespace lomond {
 
-// Throws InputError for a symbol that the tape never lists, a start time after the tape, or a scripted order outside
-// its strategy's symbols or time range. Accepts any time beyond the first 256 MiB of the tape.
-void check_against_tape(const RunSpec& spec);
+// Returns each strategy's symbol that the tape never lists, start time after the tape, or scripted order outside its
+// symbols or time range. Accepts any time beyond the first 256 MiB of the tape. Throws InputError for the times of
+// [wall].
+StrategyErrors find_tape_errors(const RunSpec& spec);
+
+inline void check_against_tape(RunSpec& spec) { reject_strategies(spec, find_tape_errors(spec)); }
 
 // Completes the check of times after the run, when the end of the tape is known.
 void check_against_journalled_tape(const RunSpec& spec, JournalStore& store);

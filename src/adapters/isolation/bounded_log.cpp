@@ -12,7 +12,7 @@ namespace lomond {
 namespace {
 
 constexpr std::size_t kLogPipeCapacity = 64 << 10;
-constexpr std::size_t kMaxDiscardedTailSize = 2 << 10;
+constexpr std::size_t kMaxLogTailSize = 2 << 10;
 
 }  // namespace
 
@@ -31,11 +31,16 @@ BoundedLog::BoundedLog(EventLoop& loop, int target_descriptor, std::size_t max_s
 
 BoundedLog::~BoundedLog() { loop_.unwatch_descriptor(read_end_.get()); }
 
-void BoundedLog::flush_output() {
+std::string BoundedLog::flush_output() {
+  constexpr std::string_view kErrorPrefix = "lomond: ";
   copy_output();
-  if (!discarded_tail_.empty() && !discarded_tail_.ends_with('\n')) discarded_tail_ += '\n';
-  write_text(discarded_tail_);
-  discarded_tail_.clear();
+  const std::string tail = std::exchange(tail_, {});
+  if (const std::size_t size = std::min(std::exchange(discarded_size_, 0), tail.size()); size > 0) {
+    write_text(tail.substr(tail.size() - size) + (tail.ends_with('\n') ? "" : "\n"));
+  }
+  const std::size_t index = tail.rfind(kErrorPrefix);
+  if (index == tail.npos || tail.find('\n', index) != tail.size() - 1) return "";
+  return tail.substr(index + kErrorPrefix.size(), tail.size() - 1 - index - kErrorPrefix.size());
 }
 
 void BoundedLog::copy_output() {
@@ -46,11 +51,10 @@ void BoundedLog::copy_output() {
   const std::size_t copied_size = std::min(text.size(), remaining_size_);
   write_text(text.substr(0, copied_size));
   remaining_size_ -= copied_size;
-  if (copied_size == text.size()) return;
-
-  discarded_tail_ += text.substr(copied_size);
-  discarded_tail_.erase(0, discarded_tail_.size() - std::min(discarded_tail_.size(), kMaxDiscardedTailSize));
-  if (has_overflowed_) return;
+  discarded_size_ += text.size() - copied_size;
+  tail_ += text;
+  tail_.erase(0, tail_.size() - std::min(tail_.size(), kMaxLogTailSize));
+  if (discarded_size_ == 0 || has_overflowed_) return;
   has_overflowed_ = true;
   write_text("\n");
   on_overflow_();

@@ -15,7 +15,8 @@ class BoundedLog {
 
   int get_write_descriptor() const { return write_end_.get(); }
   // Call it when a process has ended. It also copies the last discarded bytes, which may explain a crash.
-  void flush_output();
+  // Returns MESSAGE if the output ends with the line "lomond: MESSAGE", and otherwise an empty string.
+  std::string flush_output();
 
  private:
   void copy_output();
@@ -28,7 +29,8 @@ class BoundedLog {
   FileDescriptor read_end_;
   FileDescriptor write_end_;
   bool has_overflowed_ = false;
-  std::string discarded_tail_;
+  std::string tail_;
+  std::size_t discarded_size_ = 0;  // Since the last flush_output.
 };
 
 }  // namespace lomond

@@ -100,10 +100,10 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   using enum ProcessExit::Kind;
   record_usage(process_->read_usage());
   process_.reset();
-  log_.flush_output();
-  ProcessExit result = violation_.value_or(ProcessExit{is_termination_request(wait_status) ? kOutsideKill : kOwnExit,
-                                                       monitor_.current_call,
-                                                       "the worker ended with " + describe_wait_status(wait_status)});
+  std::string reason = "the worker ended with " + describe_wait_status(wait_status);
+  if (const std::string error = log_.flush_output(); !error.empty()) reason += ": " + error;
+  ProcessExit result = violation_.value_or(
+      ProcessExit{is_termination_request(wait_status) ? kOutsideKill : kOwnExit, monitor_.current_call, reason});
   // The destructor follows the seal, so no verdict reports its failure.
   if (result.kind != kOutsideKill && get_call_kind(result.call) == CallKind::kDestructor) {
     on_warning_(fmt::format("{}, in {}", result.reason, describe_call(result.call)));

@@ -2,71 +2,156 @@
 
 #include <unistd.h>
 
+#include <list>
+
 #include "base/codec.h"
+#include "base/parallel.h"
 #include "cluster/control/strategy_limits.h"
-#include "io/process.h"
 #include "runtime/halt_error.h"
+#include "runtime/loading/build_collector.h"
 #include "runtime/strategy_loader.h"
 #include "runtime/strategy_runner.h"
+#include "spec/strategy_rejection.h"
+#include "spec/strategy_spec.h"
 
 namespace lomond {
 namespace {
 
+constexpr int kCheckMonitorDescriptor = kFirstInheritedDescriptor;
+constexpr int kCheckErrorDescriptor = kFirstInheritedDescriptor + 1;
+constexpr int kCheckTraceDescriptor = kFirstInheritedDescriptor + 2;
+
+// Bounds the memory and descriptors of constructors that wait.
+constexpr std::size_t kMaxWaitingCheckCount = 64;
+
 struct CheckRequest {
-  std::vector<StrategySpec> strategies;
+  StrategyConfig config;  // Its build is the original file.
   std::vector<Bytes> shared_inputs;
 };
 
-struct CheckPage {
-  CallMonitor monitor;
-  std::size_t next_strategy_index = 0;
+std::string read_from_start(const FileDescriptor& file) {
+  lseek(file.get(), 0, SEEK_SET);
+  return read_all(file.get());
+}
+
+struct ConstructorResult {
+  std::string error;
+  bool has_returned = true;  // A crash or a hang is no error here: the run reports it with its call.
 };
+
+// Runs one constructor in a child process.
+class ConstructorCheck {
+ public:
+  ConstructorCheck(EventLoop& loop, StrategyLimits limits, StrategySpec& strategy, ConstructorResult& result)
+      : process_(loop, *std::construct_at(monitor_.get_data<CallMonitor>()), limits, [](const std::string&) {}) {
+    CheckRequest request{strategy.sim.strategy, export_shared_inputs(list_shared_inputs(strategy.sim.strategy))};
+    request.config.build = strategy.build_path;
+    const Path entry_path = get_entry_path(strategy.build_path, request.config.kind == StrategyKind::kPython);
+    const ChildOptions options{{"internal-check", request.config.name},
+                               encode_value(request),
+                               {monitor_file_.get(), error_file_.get(), trace_file_.get()}};
+    process_.start_process(options, [this, &strategy, &result, entry_path](const ProcessExit& process_exit) {
+      result = {read_from_start(error_file_), get_call_kind(process_exit.call) != CallKind::kConstructor};
+      strategy.loaded_paths = decode_load_trace(read_from_start(trace_file_), entry_path);
+    });
+  }
+
+  StrategyProcess& get_process() { return process_; }
+
+ private:
+  FileDescriptor monitor_file_ = create_memory_file(sizeof(CallMonitor));
+  FileDescriptor error_file_ = create_memory_file(0);
+  FileDescriptor trace_file_ = create_memory_file(0);
+  SharedMapping monitor_{monitor_file_.get(), true};
+  StrategyProcess process_;
+};
+
+std::string find_input_error(const auto& action) {
+  try {
+    action();
+  } catch (const InputError& error) {
+    return error.what();
+  }
+  return "";
+}
+
+// Keeps every core busy: a constructor that waits, for a database for example, lets another one start.
+std::vector<ConstructorResult> run_constructors(RunSpec& spec) {
+  std::vector<ConstructorResult> results(spec.strategies.size());
+  EventLoop loop;
+  std::list<ConstructorCheck> checks;
+  std::size_t waiting_count = 0;
+  Timer limit_check(loop, [&] {
+    waiting_count = 0;
+    for (ConstructorCheck& check : checks) {
+      StrategyProcess& process = check.get_process();
+      process.enforce_limits();
+      if (process.is_running() && !read_main_thread_activity(process.get_pid()).is_runnable) ++waiting_count;
+    }
+  });
+  limit_check.schedule_periodic(HangDetector::kCheckInterval);
+  const auto handle_events = [&] {
+    loop.run_once();
+    checks.remove_if([](ConstructorCheck& check) { return !check.get_process().is_running(); });
+  };
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    StrategySpec& strategy = spec.strategies[index];
+    if (strategy.build_path.empty()) {
+      results[index].error = find_input_error([&] { load_strategy(strategy.sim.strategy, {}); });
+      continue;
+    }
+    while (checks.size() >= get_core_count() + std::min(waiting_count, kMaxWaitingCheckCount)) handle_events();
+    checks.emplace_back(loop, get_strategy_limits(spec.cluster), strategy, results[index]);
+  }
+  while (!checks.empty()) handle_events();
+  return results;
+}
+
+// `names` has the earlier results by their sources, because the strategies of a sweep mostly share one build.
+void name_build(StrategySpec& strategy, std::map<Bytes, std::string>& names) {
+  std::vector<Parameter> files = strategy.sim.strategy.parameters;
+  std::erase_if(files, [](const Parameter& parameter) { return !read_parameter_file(parameter); });
+  std::string& name =
+      names[encode_value(strategy.build_path, strategy.sim.strategy.kind, strategy.loaded_paths, files)];
+  if (name.empty()) name = collect_strategy_build(strategy).name;
+  strategy.sim.strategy.build = strategy.live.strategy.build = name;
+}
 
 }  // namespace
 
-// A constructor or destructor that crashes or hangs is not an input error: the run reports that strategy, and another
-// process checks the remaining ones.
-void check_strategies(const RunSpec& spec) {
-  EventLoop loop;
-  const FileDescriptor message = create_memory_file(0);
-  const FileDescriptor page_file = create_memory_file(sizeof(CheckPage));
-  const SharedMapping mapping(page_file.get(), true);
-  CheckPage& page = *std::construct_at(mapping.get_data<CheckPage>());
-  const ChildOptions options{
-      {"internal-check"},
-      encode_value(CheckRequest{spec.strategies, export_shared_inputs(list_shared_inputs(spec))}),
-      {message.get(), page_file.get()}};
-  StrategyProcess process(loop, page.monitor, get_strategy_limits(spec.cluster), [](const std::string&) {});
-  while (page.next_strategy_index < spec.strategies.size()) {
-    const std::size_t first_index = page.next_strategy_index;
-    process.run_to_exit(options);
-    // The entries that follow with the same build would each cost another timeout.
-    std::size_t& index = page.next_strategy_index;
-    index = std::clamp(index, first_index + 1, spec.strategies.size());
-    while (index < spec.strategies.size() && spec.strategies[index].build_path == spec.strategies[index - 1].build_path)
-      ++index;
+void check_strategies(RunSpec& spec) {
+  raise_descriptor_limit();
+  std::vector<ConstructorResult> results = run_constructors(spec);
+  std::map<Bytes, std::string> build_names;
+  StrategyErrors errors;
+  bool has_valid_strategy = false;
+  for (StrategySpec& strategy : spec.strategies) {
+    auto& [error, has_returned] = results[errors.size()];
+    if (error.empty() && !strategy.build_path.empty())
+      error = find_input_error([&] { name_build(strategy, build_names); });
+    errors.push_back(error.empty() ? "" : fmt::format("{}: {}", strategy.location, error));
+    has_valid_strategy |= has_returned && error.empty();
   }
-  lseek(message.get(), 0, SEEK_SET);
-  if (const std::string text = read_all(message.get()); !text.empty()) throw InputError("{}", text);
+  for (const std::string& error : errors) {
+    if (!has_valid_strategy && !error.empty()) throw InputError("{}", error);
+  }
+  reject_strategies(spec, errors);
 }
 
 void run_strategy_check_process() {
   configure_strategy_process();
-  auto [strategies, shared_inputs] = decode_value<CheckRequest>(to_bytes(read_all(STDIN_FILENO)));
-  import_shared_inputs(shared_inputs);
-  const SharedMapping mapping(kFirstInheritedDescriptor + 1, true);
-  CheckPage& page = *mapping.get_data<CheckPage>();
-  while (page.next_strategy_index < strategies.size()) {
-    StrategySpec& strategy = strategies[page.next_strategy_index++];
-    StrategyConfig& config = strategy.sim.strategy;
-    if (config.kind != StrategyKind::kBundled) config.build = strategy.build_path;
-    try {
-      destroy_strategy(construct_strategy([&] { return load_strategy(config, {}); }, page.monitor), 0, page.monitor);
-    } catch (const HaltError& error) {
-      write_all(kFirstInheritedDescriptor, to_bytes(fmt::format("{}: {}", strategy.location, error.what())));
-      page.next_strategy_index = strategies.size();
-    }
+  const auto request = decode_value<CheckRequest>(to_bytes(read_all(STDIN_FILENO)));
+  import_shared_inputs(request.shared_inputs);
+  const SharedMapping mapping(kCheckMonitorDescriptor, true);
+  CallMonitor& monitor = *mapping.get_data<CallMonitor>();
+  std::unique_ptr<Strategy> strategy;
+  try {
+    strategy = construct_strategy([&] { return trace_strategy(request.config, kCheckTraceDescriptor); }, monitor);
+  } catch (const HaltError& error) {
+    write_all(kCheckErrorDescriptor, to_bytes(std::string_view(error.what())));
   }
+  // Destroying a Python strategy would run its exit handlers, although it has seen no event.
+  if (request.config.kind != StrategyKind::kPython) destroy_strategy(std::move(strategy), 0, monitor);
   std::fflush(nullptr);
   _exit(0);  // No limit applies to a plugin's static destructors.
 }

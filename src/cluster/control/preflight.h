@@ -5,11 +5,11 @@
 
 namespace lomond {
 
-// Throws InputError, with the spec's file and line, for a build that does not load, or a parameter that its strategy
-// rejects.
-void check_strategies(const RunSpec& spec);
+// Constructs the strategies in parallel, and completes each build with the files that its constructor loads. Rejects a
+// strategy whose build does not load or whose constructor throws; see reject_strategies.
+void check_strategies(RunSpec& spec);
 
-// The child process of check_strategies: constructs the strategies on its standard input.
+// A child process of check_strategies: constructs the strategy on its standard input.
 void run_strategy_check_process();
 
 }  // namespace lomond

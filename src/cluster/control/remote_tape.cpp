@@ -23,13 +23,13 @@ using TapeRequest = std::variant<TapeSizeRequest, TapeFingerprintRequest, TapeHa
 
 Bytes encode_tape_request(const TapeRequest& request) { return encode_value(request); }
 
-// Returns slice_messages, and then each symbol with its activity.
+// Returns the StrategyErrors, slice_messages, and then each symbol with its activity.
 Bytes answer_survey(TapeSurveyRequest& request) {
   import_shared_inputs(request.shared_inputs);
   RunSpec& spec = request.spec;
-  check_against_tape(spec);
+  const StrategyErrors errors = find_tape_errors(spec);
   apply_default_shape(spec);
-  Bytes output = encode_value(spec.cluster.slice_messages);
+  Bytes output = encode_value(errors, spec.cluster.slice_messages);
   for (const auto& [symbol, activity] : read_tape_profile(spec.tape_path)) Encoder(output).write(symbol, activity);
   return output;
 }
@@ -66,10 +66,11 @@ std::optional<std::uint64_t> RemoteTape::compute_hash(std::size_t thread_count,
   return fetch_identity(encode_tape_request(TapeHashRequest{thread_count}), stop_token);
 }
 
-TapeSurvey RemoteTape::survey_tape(const RunSpec& spec) const {
+TapeSurvey RemoteTape::survey_tape(RunSpec& spec) const {
   const Bytes output =
       run_task(encode_tape_request(TapeSurveyRequest{spec, export_shared_inputs(list_shared_inputs(spec))})).value();
   Decoder decoder(output);
+  reject_strategies(spec, decoder.read<StrategyErrors>());
   TapeSurvey survey{.slice_messages = decoder.read<std::uint32_t>()};
   while (!decoder.is_at_end()) {
     const auto symbol = decoder.read<std::string>();

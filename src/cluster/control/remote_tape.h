@@ -30,7 +30,7 @@ class RemoteTape final : public TapeFile {
   std::optional<std::uint64_t> compute_hash(std::size_t thread_count, const std::stop_token& stop_token) const override;
 
   // Also runs check_against_tape.
-  TapeSurvey survey_tape(const RunSpec& spec) const;
+  TapeSurvey survey_tape(RunSpec& spec) const;
 
  private:
   std::optional<Bytes> run_task(Bytes request, const std::stop_token& stop_token = {}) const;

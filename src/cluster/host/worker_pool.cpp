@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/parallel.h"
 #include "cluster/control/strategy_limits.h"
+#include "runtime/loading/archive_file.h"
 #include "runtime/session_reader.h"
 
 namespace lomond {
@@ -83,11 +84,12 @@ void WorkerPool::create_worker(SessionAssignment session) {
   const NodeLaunch& launch = context_.get_launch();
   const StrategySpec& strategy = context_.get_spec().strategies[session.strategy_index];
   const bool has_sim_environment = get_original_path(session.path) == SessionPath::kSim;
+  unpack_run_build(Path(launch.directory) / "builds" / strategy.sim.strategy.build);
   session_loads_.push_back({session.strategy_index % lane_count_});
   workers_.emplace_back(
       *this, WorkerLaunch{has_sim_environment ? strategy.sim : strategy.live, session, context_.get_spec().cluster,
                           launch.key, launch.plan.record.run_id, Path(launch.directory) / "builds", launch.node_index,
-                          cores_, workers_.size(), context_.get_node().gateway_indices});
+                          cores_, workers_.size(), context_.get_node().gateway_indices, strategy.rejection});
 }
 
 std::vector<SessionAssignment> WorkerPool::list_sessions() const {

@@ -27,6 +27,7 @@ struct WorkerLaunch {
   WorkerCores cores;
   std::size_t session_index = 0;  // Among the host's sessions.
   std::vector<std::uint32_t> gateway_indices;
+  std::string rejection;
 
   bool has_dependent_steps() const {
     return assignment.path == SessionPath::kLive || assignment.path == SessionPath::kSim;

@@ -46,12 +46,13 @@ class Worker {
 
   void run_to_end() {
     const SessionConfig& config = launch_.config;
-    SessionSetup setup{.header = {config, path_ == SessionPath::kReplay},
-                       .stream = stream_,
-                       .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory); },
-                       .wait_for_commits = launch_.has_dependent_steps(),
-                       // A replay always starts at on_start, so that it checks the checkpoints of the other paths.
-                       .checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0};
+    SessionSetup setup{
+        .header = {config, path_ == SessionPath::kReplay},
+        .stream = stream_,
+        .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory, launch_.rejection); },
+        .wait_for_commits = launch_.has_dependent_steps(),
+        // A replay always starts at on_start, so that it checks the checkpoints of the other paths.
+        .checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0};
     if (is_bug_planted("change_recovered_delay") && store_.open_source(stream_, 0, ReadMode::kCommitted)->read_record())
       setup.header.config.environment.feed_delay = DelayDistribution::make_constant(21 * kMicrosecond);
     set_log_name(setup.stream);

@@ -7,7 +7,7 @@
 #include "parity/source/event_reader.h"
 #include "runtime/halt_error.h"
 #include "runtime/heap_fill.h"
-#include "runtime/python_build.h"
+#include "runtime/loading/build_archive.h"
 #include "runtime/strategy_loader.h"
 #include "runtime/strategy_runner.h"
 

@@ -126,11 +126,13 @@ class BundleFile {
                                                  : decode_tagged<BundleIndex>(content);
     import_shared_inputs(index_.shared_inputs);
     index_.shared_inputs.clear();
-    if (!index_.build_name.empty()) replace_file(builds_.get_path() / Path(index_.build_name).filename(), index_.build);
+    std::filesystem::create_directory(get_builds_directory());
+    if (!index_.build_name.empty())
+      replace_file(get_builds_directory() / Path(index_.build_name).filename(), index_.build);
   }
 
   const BundleIndex& get_index() const { return index_; }
-  const Path& get_builds_directory() const { return builds_.get_path(); }
+  Path get_builds_directory() const { return builds_.get_path() / "builds"; }
 
   void read_block(const BlockExtent& extent, Bytes& content) const {
     const Bytes block = read_bytes(extent.offset, extent.size);

@@ -173,6 +173,38 @@ def test_invalid_script_is_refused(tmp_path, tape, body, expected):
     assert expected in run_program("run", spec, "--output", output_directory, expected_status=2).stderr
 
 
+def test_callbacks_can_be_assigned_during_the_session(tmp_path, tape):
+    write_strategy(tmp_path, """def on_trade(self, context, event): self.on_book_update = self.change_class
+    def change_class(self, context, event):
+        context.record_signal("instance", 1)
+        del self.on_book_update
+        Subject.on_trade = Subject.stop_listening
+    def stop_listening(self, context, event):
+        context.record_signal("class", 1)
+        del Subject.on_trade""")
+    output_directory = run_spec(tmp_path, tape, ENTRY, command="backtest")
+    assert [row["name"] for row in export_rows(output_directory, "sim", "outputs")] == ["instance", "class"]
+
+
+def test_exit_handlers_run_once_and_open_files_are_flushed(tmp_path, tape):
+    write_strategy(tmp_path, f"""def on_start(self, context): FILE.write("start ")
+import atexit
+FILE = open("{tmp_path}/log", "a")
+atexit.register(FILE.write, "exit")""")
+    run_spec(tmp_path, tape, ENTRY, command="backtest")
+    assert (tmp_path / "log").read_text() == "start exit"
+
+
+def test_each_path_has_another_system_time(tmp_path, tape):
+    expressions = {"date": "datetime.date.today().toordinal()", "libc": "ctypes.CDLL(None).time(None) // 86400"}
+    write_strategy(tmp_path, """def __init__(self, parameters): self.seed = eval(parameters.get_string("seed", ""))
+    def on_start(self, context): context.record_signal("seed", self.seed)
+import ctypes, datetime""")
+    text = "".join(f'{ENTRY}name = "{name}"\nparameters.seed = "{value}"\n' for name, value in expressions.items())
+    verdicts = read_verdicts(run_spec(tmp_path, tape, text, expected_status=1))
+    assert verdicts == dict.fromkeys(expressions, ("strategy", "strategy"))
+
+
 @pytest.mark.parametrize("declared_name, expected_status", [("get_cash", 0), ("get_balance", 2)])
 def test_type_stubs_declare_the_names_of_the_module(tmp_path, tape, declared_name, expected_status):
     (tmp_path / "subject.py").write_text(STUB_CHECKER)

@@ -63,7 +63,18 @@ IMPORT_FORMS = {
     "deferred": ("import a", "a.get_size()", {"a.py": "def get_size(): import b; return b.X", "b.py": "X = 7"}),
     "computed": ("import importlib", "importlib.import_module(f'models.v{2}').X", {"models/v2.py": "X = 7"}),
     "extension": ("import _testmultiphase", "_testmultiphase.foo(3, 4)", {}),
-    "standard": ("import statistics", "statistics.mean([6, 8])", {"statistics.py": "raise ValueError"}),
+    "standard": ("import statistics, keyword", "statistics.X + keyword.X",
+                 {"statistics.py": "X = 3", "keyword.py": "X = 4"}),
+    "added": ("import pathlib, sys\nsys.path.append(str(pathlib.Path(__file__).resolve().parent / ('l' + 'ib')))",
+              "__import__('a').X", {"lib/a.py": "X = 7"}),
+    "added_late": ("import os, sys\ndef get_size():\n sys.path.append(os.path.join(os.path.dirname(__file__), 'lib'))\n"
+                   " import a\n return a.X", "get_size()", {"lib/a.py": "X = 7"}),
+    "pickled": ("import pickle\nMODEL = pickle.loads(b'cmodel\\nModel\\n.')", "MODEL.X",
+                {"model.py": "class Model: X = 7"}),
+    "by_path": ("import runpy\nX = runpy.run_path(__file__.replace('subject.py', 'a.py'))['X']", "X",
+                {"a.py": "X = 7"}),
+    "data": ("import pathlib\nPATHS = list(pathlib.Path(__file__).parent.glob('data/*.txt'))\n"
+             "X = sum(int(path.read_text()) for path in PATHS)", "X", {"data/a.txt": "3", "data/b.txt": "4"}),
 }
 
 
@@ -97,6 +108,44 @@ def test_build_hash_covers_imported_modules_only(tmp_path, tape, monkeypatch):
     assert [strategy["verdict"] for strategy in json.loads(result.stdout)["strategies"]] == ["strategy"]
 
 
+def test_parameter_file_adds_the_modules_that_a_callback_unpickles(tmp_path, tape):
+    script = make_script("import pickle", "pickle.loads(self.content).X")
+    script += "    def __init__(self, parameters): self.content = parameters.get_file_content('model_file')\n"
+    write_files(tmp_path, {"a/subject.py": script, "a/models/linear.py": "class Model: X = 7"})
+    (tmp_path / "model.pickle").write_bytes(b"\x80\x04\x8c\rmodels.linear\x94\x8c\x05Model\x94\x93\x94.")
+    text = make_entries("a") + 'parameters.model_file = "model.pickle"'
+    assert read_signals(run_spec(tmp_path, tape, text, command="backtest")) == {"a": 7}
+
+
+def test_data_file_that_only_a_callback_reads_is_never_silently_absent(tmp_path, tape):
+    script = make_script("import pathlib\nPATH = pathlib.Path(__file__).parent.parent / 'data/size.txt'",
+                         "int(PATH.read_text()) if PATH.exists() else 1")
+    script += "    def on_stop(self, context): pathlib.Path(__file__).with_name('output.txt').write_text('done')\n"
+    write_files(tmp_path, {"a/subject.py": script, "data/size.txt": "7"})
+    output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest")
+    assert read_signals(output_directory) == {"a": 7} and (tmp_path / "a/output.txt").read_text() == "done"
+    shutil.rmtree(tmp_path / "data")
+    result = run_program("replay", f"{output_directory}:sim", "--strategy", "a", expected_status=3)
+    assert f"{tmp_path}/data existed when the run started" in result.stderr
+
+
+def test_code_that_the_build_lacks_halts_the_strategy(tmp_path, tape):
+    script = make_script("import runpy", f"runpy.run_path('{tmp_path}/' + 'late.py')['X']")
+    write_files(tmp_path, {"a/subject.py": script, "late.py": "X = 7"})
+    output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest", expected_status=3)
+    assert "late.py is not in the strategy" in (output_directory / "summary.json").read_text()
+
+
+def test_archive_of_version_1_keeps_the_precedence_of_the_standard_library(tmp_path, tape):
+    write_strategy(tmp_path / "a", 7)
+    output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest")
+    files = {"<script>": make_script("import desk.sizes, statistics", "statistics.mean(desk.sizes.X)"),
+             "desk/sizes.py": "X = [6, 8]", "statistics.py": "raise ValueError"}
+    entries = "".join(f"{name} {len(text)}\n{text}\n" for name, text in files.items())
+    (tmp_path / "old.pybuild").write_text("lomond python build, version 1\n" + entries)
+    run_program("replay", f"{output_directory}:sim", "--strategy", "a", "--library", tmp_path / "old.pybuild")
+
+
 def test_bundle_has_the_modules_and_replays_another_version_of_them(tmp_path, tape):
     write_strategy(tmp_path / "a", 1)
     output_directory = run_spec(tmp_path, tape, make_entries("a"))
@@ -111,14 +160,14 @@ def test_bundle_has_the_modules_and_replays_another_version_of_them(tmp_path, ta
 
 
 def test_traceback_shows_the_archived_source_of_a_module(tmp_path, tape):
-    write_files(tmp_path / "a", {"subject.py": make_script("import sizing", "sizing.get_size()"),
+    write_files(tmp_path / "a", {"subject.py": make_script("import sizing, token", "sizing.get_size()"), "token.py": "",
                                  "sizing.py": "def get_size():\n    return 100 // 0"})
     output_directory = run_spec(tmp_path, tape, make_entries("a"), expected_status=3)
     summary = (output_directory / "summary.json").read_text()
     assert "sizing.py" in summary and "return 100 // 0" in summary and "sizing.get_size()" in summary
 
 
-@pytest.mark.parametrize("old, new, expected", [("version 1", "version 9", "version 1"), ("SIZE = 1", "", "damaged")])
+@pytest.mark.parametrize("old, new, expected", [("version 2", "version 9", "version 1"), ("SIZE = 1", "", "damaged")])
 def test_invalid_archived_build_is_refused(tmp_path, tape, old, new, expected):
     write_strategy(tmp_path / "a", 1)
     output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest")

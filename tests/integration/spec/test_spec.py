@@ -2,10 +2,12 @@
 
 import collections
 import gzip
+import os
 import resource
 
 import pytest
-from harness import NOISY_ENVIRONMENT, export_rows, generate_tape, run_program, run_spec, start_program, write_spec
+from harness import (NOISY_ENVIRONMENT, export_rows, generate_tape, read_summary, read_verdicts, run_program, run_spec,
+                     start_program, write_spec)
 
 MAX_POSITIONS = {"market_maker": 1_000, "momentum": 100, "pairs": 1_000, "basket": 1_000, "twap": 10_000}
 TWAP = '[[strategy]]\ntype = "twap"\n'
@@ -87,6 +89,39 @@ def test_invalid_spec_is_refused_before_the_run_starts(tmp_path, tape, expected)
     result = run_program("run", spec, "--output", output_directory, expected_status=2, preexec_fn=limit_resources)
     assert f"{spec}:" in result.stderr and expected in result.stderr
     assert not output_directory.exists()
+
+
+@pytest.mark.parametrize("command", ["run", "backtest"])
+def test_invalid_strategy_is_incomplete_alone(tmp_path, tape, command):
+    (tmp_path / "broken.py").write_text("import missing_package")
+    entries = {"No module named 'missing_package'": '[[strategy]]\npython = "broken.py"\n',
+               "unknown parameter 'quantty'": TWAP + 'name = "misspelled"\nparameters.quantty = 1\n',
+               "does not list the symbol 'GONE'": TWAP + 'name = "delisted"\nsymbols = ["S0001", "GONE"]\n'}
+    spec, output_directory = write_spec(tmp_path, tape, "".join(entries.values()) + TWAP)
+    errors = run_program(command, spec, "--output", output_directory, expected_status=3).stderr
+    halts = {row["name"]: row["sim"].get("halt") for row in read_summary(output_directory)["strategies"]}
+    assert halts["twap"] is None
+    for name, expected in zip(("broken", "misspelled", "delisted"), entries):
+        assert expected in errors and expected in halts[name]["reason"] and f"{spec}:" in halts[name]["reason"]
+    if command == "run":
+        assert read_verdicts(output_directory) == {
+            name: ("incomplete" if halt else "identical",) * 2 for name, halt in halts.items()}
+
+
+def test_constructors_that_wait_are_checked_at_once(tmp_path, tape):
+    (tmp_path / "waiter.py").write_text(f"""import lomond, pathlib, time
+class Waiter(lomond.Strategy):
+    def __init__(self, parameters):
+        pathlib.Path("{tmp_path}", f"{{parameters.get_integer('index', 0)}}.started").touch()
+        while len(list(pathlib.Path("{tmp_path}").glob("*.started"))) < 4:
+            time.sleep(0.05)
+        raise ValueError("all have started")
+""")
+    spec, output_directory = write_spec(tmp_path, tape, '[[strategy]]\npython = "waiter.py"\n'
+                                                        'parameters.index = [1, 2, 3, 4]')
+    result = run_program("backtest", spec, "--output", output_directory, expected_status=2,
+                         prefix=("taskset", "-c", min(os.sched_getaffinity(0))))
+    assert "all have started" in result.stderr
 
 
 @pytest.mark.parametrize("symbols, expected", [

@@ -1,0 +1,136 @@
+#include "runtime/loading/build_archive.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "runtime/loading/search_paths.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::string_view kArchiveHeader = "lomond build, version 2\n";
+constexpr std::string_view kArchiveHeaderVersion1 = "lomond python build, version 1\n";
+
+using ArchiveEntries = std::vector<std::pair<std::string_view, std::string_view>>;
+
+ArchiveEntries split_archive_entries(std::string_view content, const Path& path) {
+  ArchiveEntries entries;
+  while (!content.empty()) {
+    const std::string_view line = content.substr(0, content.find('\n'));
+    const std::string_view digits = line.substr(line.rfind(' ') + 1);
+    std::size_t size = 0;
+    const auto [end, status] = std::from_chars(digits.begin(), digits.end(), size);
+    const std::size_t remaining_size = content.size() - line.size();
+    if (status != std::errc() || end != digits.end() || remaining_size < 2 || size > remaining_size - 2) {
+      throw InputError("{} is damaged after {} entries", path.string(), entries.size());
+    }
+    entries.emplace_back(line.substr(0, line.rfind(' ')), content.substr(line.size() + 1, size));
+    content.remove_prefix(line.size() + size + 2);
+  }
+  return entries;
+}
+
+void append_archive_entry(std::string& archive, std::string_view key, std::string_view value) {
+  fmt::format_to(std::back_inserter(archive), "{} {}\n{}\n", key, value.size(), value);
+}
+
+void append_hashed_entries(std::string& content, const BuildArchive& archive) {
+  const auto append_path = [&](std::string_view key, const Path& path) {
+    append_archive_entry(content, key, path.lexically_relative(archive.entry_path.parent_path()).native());
+  };
+  append_path("entry", archive.entry_path);
+  for (const Path& root : archive.import_roots) append_path("import_root", root);
+  for (const auto& [path, file_content] : archive.files) {
+    append_path("file", path);
+    append_archive_entry(content, "content", file_content);
+  }
+}
+
+// Version 1 has paths below an unnamed import root. A module that PYTHONPATH has is located there, beside its data.
+BuildArchive convert_archive_version_1(const ArchiveEntries& entries, const Path& path) {
+  const Path directory = "/" / path.filename();
+  BuildArchive archive{.entry_path = directory / "__strategy__.py", .import_roots = read_search_path("PYTHONPATH")};
+  for (const auto& [key, content] : entries) {
+    const Path name = key == "<script>" ? archive.entry_path.filename() : Path(key);
+    const auto root = std::ranges::find_if(archive.import_roots, [&](const Path& candidate) {
+      return !name.empty() && has_path(candidate / *name.begin());
+    });
+    archive.files[normalize_path((root == archive.import_roots.end() ? directory : *root) / name)] = content;
+  }
+  return archive;
+}
+
+BuildArchive decode_archive_entries(const ArchiveEntries& entries, const Path& path) {
+  BuildArchive archive;
+  Path directory = "/";
+  Path file_path;
+  for (const auto& [key, value] : entries) {
+    if (key == "content" && !file_path.empty()) {
+      archive.files[file_path] = value;
+      continue;
+    }
+    const Path value_path = normalize_path(directory / value);
+    if (key == "directory" || key == "location") {
+      directory = value_path;
+      archive.is_location_dependent = key == "location";
+    } else if (key == "omitted") {
+      archive.omitted_paths.insert(value_path);
+    } else if (key == "entry") {
+      archive.entry_path = value_path;
+    } else if (key == "import_root") {
+      archive.import_roots.push_back(value_path);
+    } else if (key == "file") {
+      file_path = value_path;
+    } else {
+      throw InputError("{} is damaged: it has the unexpected key {:?}", path.string(), key);
+    }
+  }
+  return archive;
+}
+
+}  // namespace
+
+bool is_build_archive(const Path& path) {
+  return path.extension() == kPythonArchiveExtension || path.extension() == kLibraryArchiveExtension;
+}
+
+bool is_python_build(const Path& path) {
+  return path.extension() == ".py" || path.extension() == kPythonArchiveExtension;
+}
+
+bool is_build_archive_version_1(std::string_view content) { return content.starts_with(kArchiveHeaderVersion1); }
+
+std::string encode_build_archive(const BuildArchive& archive) {
+  const Path directory = archive.entry_path.parent_path();
+  std::string content(kArchiveHeader);
+  append_archive_entry(content, archive.is_location_dependent ? "location" : "directory", directory.native());
+  for (const Path& path : archive.omitted_paths) {
+    append_archive_entry(content, "omitted", path.lexically_relative(directory).native());
+  }
+  append_hashed_entries(content, archive);
+  return content;
+}
+
+BuildArchive decode_build_archive(std::string_view content, const Path& path) {
+  const bool is_version_1 = is_build_archive_version_1(content);
+  if (!is_version_1 && !content.starts_with(kArchiveHeader)) {
+    throw InputError("{} is not a build of format version 1 or 2", path.string());
+  }
+  const ArchiveEntries entries = split_archive_entries(content.substr(content.find('\n') + 1), path);
+  BuildArchive archive =
+      is_version_1 ? convert_archive_version_1(entries, path) : decode_archive_entries(entries, path);
+  if (!archive.files.contains(archive.entry_path)) {
+    throw InputError("{} is damaged: it has no script or library", path.string());
+  }
+  return archive;
+}
+
+std::uint64_t hash_build_archive(const BuildArchive& archive) {
+  std::string content = archive.is_location_dependent ? archive.entry_path.string() : "";
+  append_hashed_entries(content, archive);
+  return hash_bytes(to_bytes(content));
+}
+
+}  // namespace lomond

@@ -1,0 +1,38 @@
+// A strategy's build as one file: its script or library, and the files that this loads. docs/formats.md has the format.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "io/file.h"
+
+namespace lomond {
+
+inline constexpr std::string_view kPythonArchiveExtension = ".pybuild";
+inline constexpr std::string_view kLibraryArchiveExtension = ".sobuild";
+
+// Paths are absolute and lexically normal, and refer to the machine on which the build was collected.
+struct BuildArchive {
+  Path entry_path;                         // The script or library that the spec names.
+  std::map<Path, std::string_view> files;  // It does not own the contents.
+  std::vector<Path> import_roots;          // The directories of PYTHONPATH that have some of the files.
+  // Whether the code asks for its own path, and can thus reach the files beside it.
+  bool is_location_dependent = false;
+  std::set<Path> omitted_paths;  // If so, the other files and directories beside it.
+};
+
+bool is_build_archive(const Path& path);
+// True for a script or its archive.
+bool is_python_build(const Path& path);
+
+std::string encode_build_archive(const BuildArchive& archive);
+// `content` is that of the file `path`, and the result points into it. Throws InputError if it is invalid.
+BuildArchive decode_build_archive(std::string_view content, const Path& path);
+// In version 1, the standard library precedes the build's modules.
+bool is_build_archive_version_1(std::string_view content);
+
+// Does not cover omitted_paths, or the build's location unless the build depends on it.
+std::uint64_t hash_build_archive(const BuildArchive& archive);
+
+}  // namespace lomond

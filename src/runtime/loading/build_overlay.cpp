@@ -1,0 +1,59 @@
+#include "runtime/loading/build_overlay.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace lomond {
+
+std::optional<Path> BuildOverlay::redirect_path(const Path& path, PathUse use) {
+  if (path.is_relative()) {
+    const Path* library_path = build_ != nullptr ? build_->find_file_name(path.filename()) : nullptr;
+    return library_path != nullptr ? find_copy(*library_path, use) : std::nullopt;
+  }
+  // A library knows only the path of its copy.
+  const Path original_path = build_ != nullptr ? build_->get_original_path(path) : path;
+  if (use == PathUse::kWrite) written_paths_.insert(original_path);
+  if (!written_paths_.contains(original_path)) {
+    if (build_ != nullptr) {
+      if (auto copy_path = find_copy(original_path, use)) return copy_path;
+      check_omitted_path(original_path);
+    }
+    const bool is_python_code = use == PathUse::kRead && (path.extension() == ".py" || path.extension() == ".pyc");
+    if ((is_python_code || use == PathUse::kLoad) && !installed_files_.contains(original_path)) {
+      if (auto replacement = hide_cached_bytecode(original_path)) return replacement;
+      check_unarchived_code(original_path);
+    }
+  }
+  return original_path == path ? std::nullopt : std::optional(original_path);
+}
+
+std::optional<Path> BuildOverlay::find_copy(const Path& path, PathUse use) const {
+  if (build_->get_archive().files.contains(path)) {
+    return use == PathUse::kLoad ? build_->get_loadable_path(path) : build_->get_copy_path(path);
+  }
+  if ((use == PathUse::kList && build_->has_listing(path)) || (build_->has_directory(path) && !has_path(path))) {
+    return build_->get_copy_path(path);
+  }
+  return std::nullopt;
+}
+
+void BuildOverlay::check_omitted_path(const Path& path) const {
+  if (std::ranges::count(path, "__pycache__") > 0) return;
+  for (Path ancestor = path; ancestor.has_filename(); ancestor = ancestor.parent_path()) {
+    if (!build_->get_archive().omitted_paths.contains(ancestor) || has_path(ancestor)) continue;
+    exit_with_error(
+        fmt::format("{} existed when the run started, and is missing here; read it in the constructor, "
+                    "which adds it to the build",
+                    ancestor.string()));
+  }
+}
+
+void BuildOverlay::check_unarchived_code(const Path& path) {
+  if (!is_constructed_) constructor_code_paths_.insert(path);
+  if (constructor_code_paths_.contains(path) || !has_path(path)) return;
+  exit_with_error(
+      fmt::format("{} is not in the strategy's build; load it in the constructor, which adds it", path.string()));
+}
+
+}  // namespace lomond

@@ -1,0 +1,38 @@
+// Shows a strategy the files of its build at their original paths, whatever has happened to those since.
+#pragma once
+
+#include <atomic>
+
+#include "runtime/loading/path_hook.h"
+#include "runtime/loading/search_paths.h"
+#include "runtime/loading/unpacked_build.h"
+
+namespace lomond {
+
+// Writes, and files that are not in the build, reach the real file system. The process ends with an error message if
+// the strategy looks for a file that was beside it and is missing, or if a callback loads code that the build lacks. An
+// error code would not do: a strategy could take it for an optional file's absence, and trade without the file.
+class BuildOverlay final : public PathHook {
+ public:
+  // `build` is null for a build of one file.
+  BuildOverlay(const Path& entry_path, const UnpackedBuild* build)
+      : build_(build), installed_files_(entry_path.parent_path()) {}
+
+  // Earlier releases archived less than the constructor loads, so only later loads are checked.
+  void finish_construction() { is_constructed_ = true; }
+
+  std::optional<Path> redirect_path(const Path& path, PathUse use) override;
+
+ private:
+  std::optional<Path> find_copy(const Path& path, PathUse use) const;
+  void check_omitted_path(const Path& path) const;
+  void check_unarchived_code(const Path& path);
+
+  const UnpackedBuild* build_;
+  InstalledFiles installed_files_;
+  std::set<Path> written_paths_;
+  std::set<Path> constructor_code_paths_;
+  std::atomic<bool> is_constructed_ = false;
+};
+
+}  // namespace lomond

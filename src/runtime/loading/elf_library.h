@@ -1,0 +1,25 @@
+// The dependencies of 64-bit ELF shared libraries. A damaged image has none; the dynamic linker reports the damage.
+#pragma once
+
+#include <vector>
+
+#include "io/file.h"
+
+namespace lomond {
+
+bool is_elf_image(std::string_view content);
+
+// Returns the names in DT_NEEDED, without directories.
+std::vector<std::string> list_needed_libraries(std::string_view image);
+// Returns the directories of DT_RUNPATH and DT_RPATH for a library in the directory `origin`.
+std::vector<Path> list_run_path(std::string_view image, const Path& origin);
+// Returns a copy in which no name in DT_NEEDED has a directory. The dynamic linker does not search for such a name.
+std::string remove_needed_directories(std::string_view image);
+
+// Returns a library without code, for the processor of model_image, that only needs needed_names from run_path.
+// The dynamic linker loads each name once, breadth first, so the libraries' own run paths and LD_LIBRARY_PATH then
+// have no effect on those names.
+std::string make_stub_library(std::string_view model_image, const std::vector<std::string>& needed_names,
+                              const std::string& run_path);
+
+}  // namespace lomond

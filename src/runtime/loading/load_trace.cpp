@@ -1,0 +1,81 @@
+#include "runtime/loading/load_trace.h"
+
+#include <link.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace lomond {
+namespace {
+
+// A record is one of these, a path and a null byte.
+constexpr char kReadRecord = 'R';
+constexpr char kWriteRecord = 'W';
+constexpr char kImportRootRecord = 'I';
+
+std::set<Path> list_loaded_libraries() {
+  std::set<Path> libraries;
+  const auto add_library = [](dl_phdr_info* library, std::size_t, void* result) {
+    const Path path = library->dlpi_name;
+    if (path.has_parent_path()) static_cast<std::set<Path>*>(result)->insert(normalize_path(path));
+    return 0;
+  };
+  dl_iterate_phdr(add_library, &libraries);
+  return libraries;
+}
+
+}  // namespace
+
+LoadRecorder::LoadRecorder(const Path& entry_path, int output_descriptor)
+    : output_descriptor_(output_descriptor),
+      installed_files_(entry_path.parent_path()),
+      earlier_libraries_(list_loaded_libraries()) {
+  set_path_hook(this);
+}
+
+LoadRecorder::~LoadRecorder() {
+  set_path_hook(nullptr);
+  record_libraries();
+}
+
+void LoadRecorder::record_libraries() {
+  for (const Path& path : list_loaded_libraries()) {
+    if (earlier_libraries_.insert(path).second) write_record(kReadRecord, path);
+  }
+}
+
+void LoadRecorder::record_import_roots(const std::vector<std::string>& directories) const {
+  for (const std::string& directory : directories) write_record(kImportRootRecord, normalize_path(directory));
+}
+
+std::optional<Path> LoadRecorder::redirect_path(const Path& path, PathUse use) {
+  if ((use != PathUse::kRead && use != PathUse::kWrite) || installed_files_.contains(path)) return std::nullopt;
+  std::optional<Path> replacement = hide_cached_bytecode(path);
+  if (!replacement) write_record(use == PathUse::kRead ? kReadRecord : kWriteRecord, path);
+  return replacement;
+}
+
+void LoadRecorder::write_record(char kind, const Path& path) const {
+  write_all(output_descriptor_, to_bytes(kind + path.string() + '\0'));
+}
+
+LoadTrace decode_load_trace(std::string_view records, const Path& entry_path) {
+  InstalledFiles installed_files(entry_path.parent_path());
+  std::set<std::string> read_paths;
+  std::set<std::string> written_paths;
+  LoadTrace import_roots;
+  for (const auto record : std::views::split(records, '\0')) {
+    if (record.empty()) continue;
+    const Path path = normalize_path({record.begin() + 1, record.end()});
+    if (installed_files.contains(path)) continue;
+    if (record.front() == kReadRecord) read_paths.insert(path);
+    if (record.front() == kWriteRecord) written_paths.insert(path);
+    if (record.front() == kImportRootRecord) import_roots.push_back(path / "");
+  }
+  LoadTrace trace;
+  std::ranges::set_difference(read_paths, written_paths, std::back_inserter(trace));
+  std::ranges::move(import_roots, std::back_inserter(trace));
+  return trace;
+}
+
+}  // namespace lomond

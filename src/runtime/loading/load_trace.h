@@ -1,0 +1,39 @@
+// Records what a strategy loads while it is constructed from its original files.
+#pragma once
+
+#include <set>
+
+#include "runtime/loading/path_hook.h"
+#include "runtime/loading/search_paths.h"
+
+namespace lomond {
+
+// Paths of the libraries and other files that were read, sorted. Then the directories of sys.path in their order, each
+// with a trailing separator. Installed files, and files that the strategy wrote, are left out.
+using LoadTrace = std::vector<std::string>;
+
+// Records from its construction to its destruction. It writes each path at once, so that a crash loses none.
+class LoadRecorder final : private PathHook {
+ public:
+  LoadRecorder(const Path& entry_path, int output_descriptor);
+  LoadRecorder(const LoadRecorder&) = delete;
+  LoadRecorder& operator=(const LoadRecorder&) = delete;
+  ~LoadRecorder() override;
+
+  // The dynamic linker bypasses the hook, so this reads its list of libraries.
+  void record_libraries();
+  void record_import_roots(const std::vector<std::string>& directories) const;
+
+ private:
+  std::optional<Path> redirect_path(const Path& path, PathUse use) override;
+  void write_record(char kind, const Path& path) const;
+
+  int output_descriptor_;
+  InstalledFiles installed_files_;  // Only for redirect_path.
+  std::set<Path> earlier_libraries_;
+};
+
+// `records` is the output of a LoadRecorder.
+LoadTrace decode_load_trace(std::string_view records, const Path& entry_path);
+
+}  // namespace lomond

@@ -1,0 +1,122 @@
+#include "runtime/loading/path_hook.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <climits>
+#include <cstdarg>
+#include <cstring>
+#include <mutex>
+
+#include "base/next_definition.h"
+#include "runtime/loading/search_paths.h"
+
+namespace lomond {
+namespace {
+
+constinit std::atomic<PathHook*> path_hook = nullptr;
+constinit std::mutex path_hook_mutex;
+
+// The result is valid until the thread's next call.
+[[maybe_unused, gnu::noinline]] const char* apply_path_hook(const char* path, PathUse use,
+                                                            int directory = AT_FDCWD) noexcept {
+  constinit thread_local bool is_in_hook = false;
+  if (path_hook == nullptr || is_in_hook || path == nullptr || *path == 0) return path;
+  if (*path != '/' && directory != AT_FDCWD) return path;
+  const std::scoped_lock lock(path_hook_mutex);
+  if (path_hook == nullptr) return path;
+  is_in_hook = true;
+  const bool is_searched = use == PathUse::kLoad && (*path == '$' || std::strchr(path, '/') == nullptr);
+  const auto replacement = path_hook.load()->redirect_path(is_searched ? Path(path) : normalize_path(path), use);
+  is_in_hook = false;
+  constinit thread_local std::array<char, PATH_MAX> buffer{};
+  if (!replacement) return path;
+  buffer[replacement->native().copy(buffer.data(), buffer.size() - 1)] = 0;
+  return buffer.data();
+}
+
+[[maybe_unused]] const char* apply_open_hook(const char* path, int flags, int directory = AT_FDCWD) {
+  if ((flags & O_ACCMODE) != O_RDONLY || (flags & O_CREAT) != 0)
+    return apply_path_hook(path, PathUse::kWrite, directory);
+  return apply_path_hook(path, (flags & O_DIRECTORY) != 0 ? PathUse::kList : PathUse::kRead, directory);
+}
+
+[[maybe_unused]] const char* apply_open_hook(const char* path, const char* mode) {
+  return apply_path_hook(path, std::strpbrk(mode, "wa+") != nullptr ? PathUse::kWrite : PathUse::kRead);
+}
+
+}  // namespace
+
+void set_path_hook(PathHook* hook) {
+  // A strategy can fork while another of its threads is in the hook.
+  constexpr auto unlock_mutex = [] { path_hook_mutex.unlock(); };
+  [[maybe_unused]] static const int status = pthread_atfork([] { path_hook_mutex.lock(); }, unlock_mutex, unlock_mutex);
+  const std::scoped_lock lock(path_hook_mutex);
+  path_hook = hook;
+}
+
+std::optional<Path> hide_cached_bytecode(const Path& path) {
+  if (path.extension() != ".pyc" || path.parent_path().filename() != "__pycache__") return std::nullopt;
+  return Path();
+}
+
+}  // namespace lomond
+
+#ifndef LOMOND_HAS_SANITIZER
+// NOLINTBEGIN(bugprone-macro-parentheses): the arguments are names of functions and types.
+#define LOMOND_READ_OPEN_MODE                                                       \
+  std::va_list arguments;                                                           \
+  va_start(arguments, flags);                                                       \
+  const bool has_mode = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE; \
+  const mode_t mode = has_mode ? va_arg(arguments, mode_t) : 0;                     \
+  va_end(arguments)
+
+// Each of these functions has a second name, for code that was compiled with _FILE_OFFSET_BITS=64.
+#define LOMOND_WRAP_FILE_FUNCTIONS(open, openat, fopen, stat, lstat, fstatat)                                       \
+  int open(const char* path, int flags, ...) {                                                                      \
+    LOMOND_READ_OPEN_MODE;                                                                                          \
+    return LOMOND_NEXT_DEFINITION(open)(lomond::apply_open_hook(path, flags), flags, mode);                         \
+  }                                                                                                                 \
+  int openat(int directory, const char* path, int flags, ...) {                                                     \
+    LOMOND_READ_OPEN_MODE;                                                                                          \
+    return LOMOND_NEXT_DEFINITION(openat)(directory, lomond::apply_open_hook(path, flags, directory), flags, mode); \
+  }                                                                                                                 \
+  FILE* fopen(const char* path, const char* mode) {                                                                 \
+    return LOMOND_NEXT_DEFINITION(fopen)(lomond::apply_open_hook(path, mode), mode);                                \
+  }                                                                                                                 \
+  int stat(const char* path, struct stat* status) noexcept {                                                        \
+    return LOMOND_NEXT_DEFINITION(stat)(lomond::apply_path_hook(path, lomond::PathUse::kInspect), status);          \
+  }                                                                                                                 \
+  int lstat(const char* path, struct stat* status) noexcept {                                                       \
+    return LOMOND_NEXT_DEFINITION(lstat)(lomond::apply_path_hook(path, lomond::PathUse::kInspect), status);         \
+  }                                                                                                                 \
+  int fstatat(int directory, const char* path, struct stat* status, int flags) noexcept {                           \
+    path = lomond::apply_path_hook(path, lomond::PathUse::kInspect, directory);                                     \
+    return LOMOND_NEXT_DEFINITION(fstatat)(directory, path, status, flags);                                         \
+  }
+// NOLINTEND(bugprone-macro-parentheses)
+
+extern "C" {
+
+LOMOND_WRAP_FILE_FUNCTIONS(open, openat, fopen, stat, lstat, fstatat)
+LOMOND_WRAP_FILE_FUNCTIONS(open64, openat64, fopen64, stat64, lstat64, fstatat64)
+
+int access(const char* path, int mode) noexcept {
+  return LOMOND_NEXT_DEFINITION(access)(lomond::apply_path_hook(path, lomond::PathUse::kInspect), mode);
+}
+
+DIR* opendir(const char* path) {
+  return LOMOND_NEXT_DEFINITION(opendir)(lomond::apply_path_hook(path, lomond::PathUse::kList));
+}
+
+// This must end in a tail call: dlopen takes the run path from the library that has its return address.
+void* dlopen(const char* path, int flags) noexcept {
+  static const auto load_library = reinterpret_cast<decltype(&dlopen)>(dlsym(RTLD_NEXT, "dlopen"));
+  return load_library(lomond::apply_path_hook(path, lomond::PathUse::kLoad), flags);
+}
+
+}  // extern "C"
+#endif

@@ -1,0 +1,34 @@
+// Observes and redirects the paths that this process passes to the C library, whichever code passes them.
+#pragma once
+
+#include <optional>
+
+#include "io/file.h"
+
+namespace lomond {
+
+enum class PathUse : std::uint8_t {
+  kInspect,  // stat and access.
+  kList,
+  kRead,
+  kWrite,
+  kLoad,  // dlopen.
+};
+
+class PathHook {
+ public:
+  virtual ~PathHook() = default;
+
+  // Returns the path to use instead, or nullopt. `path` is normal, except that kLoad can have a name that the dynamic
+  // linker searches for. Calls do not overlap, and the hook's own file operations bypass it.
+  virtual std::optional<Path> redirect_path(const Path& path, PathUse use) = 0;
+};
+
+// A null `hook` removes the current one. In a build with sanitizers, which wrap the same functions, no hook is called.
+void set_path_hook(PathHook* hook);
+
+// Python accepts cached bytecode by its source's size and time in seconds, so it can differ from the archived source.
+// Returns a path that does not exist for such a file, and otherwise nullopt.
+std::optional<Path> hide_cached_bytecode(const Path& path);
+
+}  // namespace lomond
