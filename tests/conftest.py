@@ -3,6 +3,7 @@ import fcntl
 import os
 import socket
 import struct
+import subprocess
 from contextlib import closing
 from pathlib import Path
 
@@ -20,6 +21,24 @@ def real_tape(request):
     return Path(os.environ["LOMOND_REAL_TAPES"]) / f"nasdaq_20191230_{request.param}.itch.gz"
 
 
+def skip_without_namespaces(kind):
+    """In CI, a skip would lose coverage unnoticed."""
+    reason = f"this system refuses {kind} namespaces"
+    if os.environ.get("CI") == "true":
+        pytest.fail(f"{reason}, which CI=true requires")
+    pytest.skip(reason)
+
+
+def require_namespaces(kind, *unshare_options):
+    if subprocess.run(["unshare", *unshare_options, "true"]).returncode != 0:
+        skip_without_namespaces(kind)
+
+
+@pytest.fixture(scope="session")
+def user_namespaces():
+    require_namespaces("user", "--map-root-user", "--mount")
+
+
 @pytest.fixture(scope="session")
 def private_network():
     """Moves this process to a network namespace that has only a loopback interface, for the rest of its life."""
@@ -27,7 +46,7 @@ def private_network():
     if unshare(CLONE_NEWNET) != 0:
         settings = {"setgroups": "deny", "uid_map": f"0 {os.geteuid()} 1", "gid_map": f"0 {os.getegid()} 1"}
         if unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0:
-            pytest.skip("this machine does not allow network namespaces")
+            skip_without_namespaces("network")
         for name, value in settings.items():
             Path("/proc/self", name).write_text(value)
     with socket.socket() as control:

@@ -62,6 +62,7 @@ def decode_capture(capture_path, gateway_port):
     }
 
 
+@pytest.mark.usefixtures("user_namespaces")
 @pytest.mark.parametrize("clock", ["virtual", "wall"])
 def test_decodes_a_run_without_a_malformed_packet(tmp_path, clock):
     tape = generate_tape(tmp_path / "tape.itch", 4000, 3)

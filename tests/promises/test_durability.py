@@ -182,6 +182,7 @@ def test_torn_corrupted_and_deleted_files_are_repaired(tmp_path, tape, finish_an
         finish_and_check(run)
 
 
+@pytest.mark.usefixtures("user_namespaces")
 def test_full_disk_is_never_acknowledged(tmp_path, tape, finish_and_check):
     with RecordedRun(tmp_path, tape, Scenario()) as run:
         run.advance_to(0)
