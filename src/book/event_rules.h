@@ -37,24 +37,4 @@ class TradingState {
   bool is_operationally_halted_ = false;
 };
 
-// Returns the event as version 1 of the normalization rules made it: without cross types, operational halts
-// and the types from kImbalance on.
-constexpr MarketEvent convert_to_normalization_v1(MarketEvent event) {
-  const auto bytes = std::bit_cast<std::array<std::uint8_t, 8>>(event.order_reference);
-  if (event.type > MarketEventType::kOther) {
-    event.type = MarketEventType::kOther;
-    event.order_reference = bytes[0];
-    event.price = event.quantity = event.order_price = event.level_quantity = 0;
-    event.side = Side::kBuy;
-  } else if (event.type == MarketEventType::kAuctionTrade) {
-    event.order_reference = 0;
-  } else if (event.type == MarketEventType::kTradingAction && bytes[1] == itch::kTradingAction) {
-    event.order_reference = bytes[2];
-  } else if (event.type == MarketEventType::kTradingAction && bytes[1] == itch::kOperationalHalt) {
-    event.type = MarketEventType::kOther;
-    event.order_reference = itch::kOperationalHalt;
-  }
-  return event;
-}
-
 }  // namespace lomond

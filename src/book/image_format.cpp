@@ -39,4 +39,10 @@ std::span<const MarketEvent> get_instrument_events(ByteSpan partition_image, Loc
   return sections == nullptr ? std::span<const MarketEvent>() : sections->events.get_elements(partition_image);
 }
 
+EventStream get_event_stream(ByteSpan partition_image, Locate locate) {
+  const InstrumentSections* sections = find_instrument_sections(partition_image, locate);
+  if (sections == nullptr) return {};
+  return {sections->keys.get_elements(partition_image), sections->events.get_elements(partition_image).data()};
+}
+
 }  // namespace lomond

@@ -56,9 +56,10 @@ struct Priority {
 
 using SideThresholds = std::array<Priority, 2>;  // Indexed by Side.
 
-// In an image without a book index, only `events` has elements.
+// In an image without a book index, only `events` and `keys` have elements.
 struct InstrumentSections {
   Section<MarketEvent> events;
+  Section<TapeKey> keys;  // Of the events.
   // In key order. Locate 0: every S. Others: the first R, the last H and h before the slice, and every H and h in it.
   Section<StatusMessage> statuses;
   Section<BookOrder> orders;                 // By OrderIndex, as of the start of the slice or as added.

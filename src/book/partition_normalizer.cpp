@@ -98,8 +98,13 @@ class PartitionNormalizer::Implementation {
     scan_chunk(chunk);
     const std::span<std::uint8_t> image = create_image(allocate_image);
     apply_batches(chunk, [&](Instrument& instrument, MessageBatch messages) {
-      if (build_book_index_) return write_indexed_sections(instrument, messages, image);
-      instrument.book.apply_messages(messages, instrument.sections.events.get_elements(image).data());
+      const std::span<MarketEvent> events = instrument.sections.events.get_elements(image);
+      if (build_book_index_) {
+        write_indexed_sections(instrument, messages, image);
+      } else {
+        instrument.book.apply_messages(messages, events.data());
+      }
+      std::ranges::transform(events, instrument.sections.keys.get_elements(image).begin(), &MarketEvent::key);
     });
   }
 
@@ -254,6 +259,7 @@ class PartitionNormalizer::Implementation {
     const std::size_t event_count = instrument.frame_offsets.size();
     InstrumentSections& sections = instrument.sections;
     sections.events = layout.add_section<MarketEvent>(event_count);
+    sections.keys = layout.add_section<TapeKey>(event_count);
     if (!build_book_index_) return;
     sections.statuses = layout.add_section<StatusMessage>(instrument.statuses.size());
     sections.orders = layout.add_section<BookOrder>(instrument.book.get_orders().size() + instrument.growth.add_count);

@@ -52,8 +52,15 @@ struct SliceView {
   std::array<ByteSpan, kPartitionCount> partitions;
 };
 
-// Returns the events of `locate` in a partition image, in key order; none if the image is empty or lacks it.
+// The events of one instrument, and a dense copy of their keys.
+struct EventStream {
+  std::span<const TapeKey> keys;
+  const MarketEvent* events = nullptr;
+};
+
+// Both return the events of `locate` in a partition image, in key order; none if the image is empty or lacks it.
 std::span<const MarketEvent> get_instrument_events(ByteSpan partition_image, Locate locate);
+EventStream get_event_stream(ByteSpan partition_image, Locate locate);
 
 // The instruments that a consumer needs. Market-wide messages are always included.
 struct SymbolSelection {

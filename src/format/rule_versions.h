@@ -25,7 +25,7 @@ inline constexpr RuleVersions kCurrentRules{
     .matching = 3,
     .normalization = 2,
     .delay = 1,
-    .digest = 1,
+    .digest = 2,
     .valuation = 3,
 };
 

@@ -1,68 +1,65 @@
-// Merges per-instrument event arrays by key. It sorts a batch at a time, which overlaps the cache misses that a heap
-// or loser tree would wait for one by one. See journal/event-delivery.md.
+// Merges per-instrument event arrays by key. It sorts a batch of keys at a time and reads no event, so each event is
+// loaded only when it is delivered. See journal/event-delivery.md.
 #pragma once
 
-#include <span>
 #include <vector>
 
-#include "lomond/types.h"
+#include "book/slice.h"
 
 namespace lomond {
 
+// Merged events in key order.
+struct EventBatch {
+  // This many valid or null pointers follow the last event, so that a consumer can prefetch without a bounds check.
+  static constexpr std::size_t kPrefetchDistance = 24;
+
+  const TapeKey* keys = nullptr;
+  const MarketEvent* const* events = nullptr;
+  std::size_t size = 0;
+};
+
 class EventMerger {
  public:
-  EventMerger() { reset_streams({}); }
+  EventMerger() = default;
   EventMerger(const EventMerger&) = delete;
   EventMerger& operator=(const EventMerger&) = delete;
 
-  // Each stream keeps its own order, even if its keys decrease.
-  void reset_streams(const std::vector<std::span<const MarketEvent>>& streams);
+  // Each stream keeps its own order. If its keys decrease, the batch repeats its greatest key.
+  void reset_streams(std::span<const EventStream> streams);
 
-  // kMaxTapeKey when no event remains.
-  TapeKey get_next_key() const { return next_->key; }
+  // The next events; empty only if none remains. It is valid until skip_events.
+  const EventBatch& get_batch() const { return batch_; }
 
-  const MarketEvent* take_event() {
-    __builtin_prefetch(next_[kPrefetchDistance].event);
-    __builtin_prefetch(*next_upcoming_event_++, 0, kLevel2Locality);
-    const MarketEvent* event = next_++->event;
-    if (next_->key == kMaxTapeKey) [[unlikely]] {
+  // Requires count <= get_batch().size.
+  void skip_events(std::size_t count) {
+    batch_ = {batch_.keys + count, batch_.events + count, batch_.size - count};
+    if (batch_.size == 0) [[unlikely]] {
       merge_batch();
     }
-    return event;
   }
 
  private:
-  static constexpr std::size_t kPrefetchDistance = 16;
-
-  static constexpr int kLevel2Locality = 2;
-
-  struct Entry {
-    TapeKey key = kMaxTapeKey;
-    const MarketEvent* event = nullptr;
-
-    auto operator<=>(const Entry&) const = default;
-  };
-
   struct Stream {
-    Entry head;
-    const MarketEvent* end = nullptr;
+    TapeKey next_key;
+    const TapeKey* keys;
+    const TapeKey* keys_end;
+    const MarketEvent* events;
 
-    std::size_t get_size() const { return end - head.event; }
+    std::size_t get_size() const { return keys_end - keys; }
   };
 
   void merge_batch();
-  TapeKey select_batch_end() const;
-  std::size_t gather_events(Stream& stream, TapeKey end_key, std::size_t count);
-  void sort_batch(std::size_t count, TapeKey first_key, TapeKey last_key);
+  std::pair<TapeKey, TapeKey> select_key_range() const;
+  std::span<std::uint64_t> gather_entries(TapeKey first_key, TapeKey end_key, std::uint64_t scale);
+  void sort_entries(std::span<std::uint64_t> entries);
 
   std::vector<Stream> streams_;  // Those that have events left.
-  std::vector<Entry> batch_;     // Its events are followed by an empty entry and kPrefetchDistance unused ones.
-  std::vector<Entry> scratch_;
-  const Entry* next_ = nullptr;
-  // One address per event of the batch: those that the next batch has if each stream keeps its share. Loading them
-  // during delivery hides their latency.
-  std::vector<const void*> upcoming_events_;
-  const void* const* next_upcoming_event_ = nullptr;
+  // While a batch is sorted, each entry is a key's offset from the least one, followed by the index of its stream.
+  // Afterwards it is the key.
+  std::vector<std::uint64_t> entries_;
+  std::vector<std::uint64_t> scratch_;
+  std::vector<const MarketEvent*> events_;
+  EventBatch batch_;
 };
 
 }  // namespace lomond

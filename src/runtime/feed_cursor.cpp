@@ -3,18 +3,14 @@
 #include <map>
 #include <utility>
 
-#include "book/event_rules.h"
+#include "base/planted_bug.h"
 #include "book/partition_normalizer.h"
 #include "runtime/halt_error.h"
 
 namespace lomond {
 
-FeedCursor::FeedCursor(const StrategyConfig& strategy, SliceSource& source, TapeKey next_key, const RuleVersions& rules)
-    : start_time_(strategy.start_time),
-      selection_(strategy.symbols),
-      listing_filter_(selection_),
-      next_key_(next_key),
-      has_normalization_v1_(rules.normalization == 1) {
+FeedCursor::FeedCursor(const StrategyConfig& strategy, SliceSource& source, TapeKey next_key)
+    : start_time_(strategy.start_time), selection_(strategy.symbols), listing_filter_(selection_), next_key_(next_key) {
   switch_source(source);
 }
 
@@ -31,15 +27,17 @@ void FeedCursor::switch_source(SliceSource& source) {
 void FeedCursor::load_next_slice() {
   if (std::exchange(is_snapshot_needed_, false)) return load_snapshot();
   next_key_ = std::max(next_key_, static_cast<TapeKey>(next_slice_time_) << 16);
-  snapshot_events_ = {};
+  snapshot_events_ = std::vector<MarketEvent>();
+  snapshot_keys_ = std::vector<TapeKey>();
   needed_slice_ = next_slice_;
   release_slices();
   const SliceView& slice = source_->get_slice(next_slice_);
   ++next_slice_;
   select_listings(slice.listings);
-  std::vector<std::span<const MarketEvent>> streams;
+  std::vector<EventStream> streams;
+  streams.reserve(instruments_.size());
   for (const Listing& instrument : instruments_) {
-    streams.push_back(get_instrument_events(slice.partitions[get_partition(instrument.locate)], instrument.locate));
+    streams.push_back(get_event_stream(slice.partitions[get_partition(instrument.locate)], instrument.locate));
   }
   merge_streams(std::move(streams));
   next_slice_time_ = slice.info.is_last ? kNever : slice.info.end_time;
@@ -66,11 +64,9 @@ void FeedCursor::load_snapshot() {
     }
   }
   std::ranges::sort(snapshot_events_, {}, &MarketEvent::key);
-  std::erase_if(snapshot_events_, [this](const MarketEvent& event) {
-    return has_normalization_v1_ && convert_to_normalization_v1(event).type == MarketEventType::kOther;
-  });
-  if (!snapshot_events_.empty()) last_snapshot_key_ = snapshot_events_.back().key;
-  merge_streams({snapshot_events_});
+  snapshot_keys_.resize(snapshot_events_.size());
+  std::ranges::transform(snapshot_events_, snapshot_keys_.begin(), &MarketEvent::key);
+  merge_streams({{snapshot_keys_, snapshot_events_.data()}});
   next_slice_time_ = start_time_ + 1;
 }
 
@@ -80,17 +76,15 @@ void FeedCursor::select_listings(std::span<const Listing> listings) {
   }
 }
 
-void FeedCursor::merge_streams(std::vector<std::span<const MarketEvent>> streams) {
-  converted_streams_.clear();
-  for (auto& events : streams) {
-    if (has_normalization_v1_ && !std::ranges::equal(events, events, {}, convert_to_normalization_v1)) {
-      std::vector<MarketEvent>& converted = converted_streams_.emplace_back(events.size());
-      std::ranges::transform(events, converted.begin(), convert_to_normalization_v1);
-      events = converted;
-    }
-    if (events.empty() || events.front().key >= next_key_) continue;
-    events = {std::ranges::lower_bound(events, next_key_, {}, &MarketEvent::key), events.end()};
+void FeedCursor::merge_streams(std::vector<EventStream> streams) {
+  std::erase_if(streams, [](const EventStream& stream) { return stream.keys.empty(); });
+  for (auto& [keys, events] : streams) {
+    if (keys.front() >= next_key_) continue;
+    const std::size_t skipped_count = std::ranges::lower_bound(keys, next_key_) - keys.begin();
+    keys = keys.subspan(skipped_count);
+    events += skipped_count;
   }
+  if (is_bug_planted("repeat_feed_event") && streams.size() == 1) streams.push_back(streams.front());
   merger_.reset_streams(streams);
 }
 

@@ -1,7 +1,6 @@
 // A strategy's feed: the events of its instruments in tape order, after a snapshot if it joins late.
 #pragma once
 
-#include "format/rule_versions.h"
 #include "runtime/event_merger.h"
 #include "runtime/listing_filter.h"
 #include "runtime/session_config.h"
@@ -11,23 +10,33 @@ namespace lomond {
 class FeedCursor {
  public:
   // Starts at the first event with a key >= next_key.
-  FeedCursor(const StrategyConfig& strategy, SliceSource& source, TapeKey next_key, const RuleVersions& rules);
+  FeedCursor(const StrategyConfig& strategy, SliceSource& source, TapeKey next_key);
 
-  bool has_event() const { return merger_.get_next_key() != kMaxTapeKey; }
+  bool has_event() const { return merger_.get_batch().size > 0; }
   // The timestamp of the next event if the loaded slice has one; otherwise a lower bound, or kNever at the end.
-  Timestamp get_next_time() const { return has_event() ? get_key_time(merger_.get_next_key()) : next_slice_time_; }
+  Timestamp get_next_time() const { return has_event() ? get_key_time(*merger_.get_batch().keys) : next_slice_time_; }
 
   // Requires has_event. The event is valid until load_next_slice. Throws HaltError unless keys strictly increase.
   const MarketEvent* take_event() {
-    const MarketEvent* event = merger_.take_event();
+    const EventBatch& batch = merger_.get_batch();
+    __builtin_prefetch(batch.events[EventBatch::kPrefetchDistance]);
+    const MarketEvent* event = *batch.events;
     if (event->key < next_key_) [[unlikely]] {
       throw_key_order_error(event->key);
     }
-    next_key_ = event->key + 1;
+    skip_events(1);
     return event;
   }
 
-  bool ends_snapshot(const MarketEvent& event) const { return event.key == last_snapshot_key_; }
+  // A faster take_event. The caller checks that the keys of the `count` > 0 events increase from get_next_key() on.
+  const EventBatch& get_batch() const { return merger_.get_batch(); }
+  void skip_events(std::size_t count) {
+    next_key_ = merger_.get_batch().keys[count - 1] + 1;
+    merger_.skip_events(count);
+  }
+
+  // Whether the loaded events are a late joiner's snapshot.
+  bool is_in_snapshot() const { return !snapshot_events_.empty(); }
 
   // Requires !has_event and a next time below kNever. It may block.
   void load_next_slice();
@@ -44,7 +53,7 @@ class FeedCursor {
   [[noreturn]] void throw_key_order_error(TapeKey key) const;
   void load_snapshot();
   void select_listings(std::span<const Listing> listings);
-  void merge_streams(std::vector<std::span<const MarketEvent>> streams);
+  void merge_streams(std::vector<EventStream> streams);
   void release_slices();
 
   SliceSource* source_ = nullptr;
@@ -53,8 +62,7 @@ class FeedCursor {
   ListingFilter listing_filter_;
   std::vector<Listing> instruments_{Listing{}};  // Starts with the market-wide locate.
   std::vector<MarketEvent> snapshot_events_;
-  TapeKey last_snapshot_key_ = kMaxTapeKey;
-  std::vector<std::vector<MarketEvent>> converted_streams_;  // Of the loaded slice, for an older normalization.
+  std::vector<TapeKey> snapshot_keys_;
   EventMerger merger_;
   TapeKey next_key_;
   Timestamp next_slice_time_ = 0;
@@ -62,7 +70,6 @@ class FeedCursor {
   SliceIndex next_slice_ = 0;
   SliceIndex retained_slice_ = UINT64_MAX;
   bool is_snapshot_needed_ = false;
-  bool has_normalization_v1_;
 };
 
 }  // namespace lomond

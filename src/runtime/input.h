@@ -19,6 +19,16 @@ struct Input {
   bool ends_snapshot = false;  // `event` is the last of a late joiner's snapshot.
 };
 
+// Consecutive inputs that are all feed events, and no part of a snapshot. Valid until the next input is taken.
+struct FeedRun {
+  const MarketEvent* const* events = nullptr;  // Of an EventBatch.
+  const Timestamp* delivery_times = nullptr;
+  std::size_t size = 0;
+
+  Input get_input(std::size_t index) const { return {.delivery_time = delivery_times[index], .event = events[index]}; }
+  FeedRun get_prefix(std::size_t count) const { return {events, delivery_times, count}; }
+};
+
 constexpr bool is_end_of_day(const Report& report) { return report.type == ReportType::kSystem && report.code == 'E'; }
 
 // Returns one line for error messages.
@@ -32,32 +42,11 @@ constexpr std::uint64_t fold_words(std::uint64_t digest, std::uint64_t first, st
 
 std::uint64_t extend_digest(std::uint64_t digest, const Report& report);
 std::uint64_t extend_digest(std::uint64_t digest, const TimedOrder& order);
-
-// The fields of an event that the input digest covers. The compiler merges the parts of each word into one load.
-[[gnu::always_inline]] inline std::array<std::uint64_t, 8> get_digest_words(const MarketEvent& event) {
-  using Word = std::uint64_t;
-  return {event.key,
-          event.order_key,
-          event.order_reference,
-          event.price | Word{event.quantity} << 32,
-          event.order_price | Word{event.removed_quantity} << 32,
-          event.level_quantity | Word{event.bid_price} << 32,
-          event.ask_price | Word{event.bid_quantity} << 32,
-          event.ask_quantity | Word{event.instrument_id} << 32 | static_cast<Word>(event.type) << 48 |
-              static_cast<Word>(event.side) << 56};
-}
-
 // Each step is a bijection of `digest`, so a difference is never lost in later inputs.
-[[gnu::always_inline]] inline std::uint64_t extend_digest(std::uint64_t digest, const Input& input) {
-  std::uint64_t hash = fold_words(static_cast<std::uint64_t>(input.source), input.timer_id << 2, input.delivery_time);
-  if (input.source == InputSource::kFeed) {
-    const auto words = get_digest_words(*input.event);
-    hash = fold_words(fold_words(hash, words[0], words[1]), words[2], words[3]);
-    hash += fold_words(fold_words(1, words[4], words[5]), words[6], words[7]);
-  } else if (input.source == InputSource::kReport) {
-    hash = extend_digest(hash, input.report->report);
-  }
-  return mix_bits(digest ^ hash);
-}
+std::uint64_t extend_digest(std::uint64_t digest, const Input& input);
+// Equal to the digest of each of its inputs in turn.
+std::uint64_t extend_digest(std::uint64_t digest, const FeedRun& run);
+// The same for a processor without carry-less multiplication.
+std::uint64_t extend_digest_portably(std::uint64_t digest, const FeedRun& run);
 
 }  // namespace lomond

@@ -10,7 +10,7 @@ InputQueue::InputQueue(const SessionHeader& header, SliceSource& slices, QueuePo
       is_stamped_(header.config.has_stamps()),
       is_replay_(header.is_replay),
       position_(std::move(position)),
-      feed_(header.config.strategy, slices, position_.next_key, header.rules) {
+      feed_(header.config.strategy, slices, position_.next_key) {
   position_.time = std::max(position_.time, header.config.strategy.start_time);
   position_.last_feed_time = std::max(position_.last_feed_time, header.config.strategy.start_time);
   environment_.draw_feed_delays(position_.feed_count - position_.feed_count % kFeedDelayBlockSize, feed_delays_);
@@ -28,20 +28,15 @@ void InputQueue::add_entry(const SessionEntry& entry) {
     add_timer_command(timer->output);
   } else if (const auto* stamp = std::get_if<DeliveryStamp>(&entry)) {
     stamps_.push_back(*stamp);
-    feed_run_end_ = -1;
   }
 }
 
 void InputQueue::add_report(const ReportInput& report) {
   if (reports_.full()) reports_.set_capacity(2 * reports_.capacity() + 1);
   reports_.push_back(report);
-  feed_run_end_ = -1;
 }
 
-void InputQueue::add_timer_command(const Output& output) {
-  timer_commands_.push_back(output);
-  feed_run_end_ = -1;
-}
+void InputQueue::add_timer_command(const Output& output) { timer_commands_.push_back(output); }
 
 QueuePosition InputQueue::get_position() {
   apply_timer_commands();
@@ -51,15 +46,12 @@ QueuePosition InputQueue::get_position() {
   return position;
 }
 
-const Input* InputQueue::select_input(Timestamp barrier) {
+const Input* InputQueue::take_input(Timestamp barrier) {
   barrier = std::min(barrier, kNever - 1);
   apply_timer_commands();
-  while (stamps_.size() > 1 && stamps_.front().time < position_.time) stamps_.pop_front();
-  const Timestamp report_time = reports_.empty() ? kNever : reports_.front().get_delivery_time();
+  const Timestamp report_time = get_report_time();
   const Timestamp timer_time = get_timer_time();
-  feed_run_end_ = std::min({report_time, timer_time, kNever - 1});
-  next_command_input_count_ = timer_commands_.empty() ? UINT64_MAX : timer_commands_.front().input_count;
-  for (Timestamp time = get_feed_time(); time <= std::min(barrier, feed_run_end_); time = get_feed_time()) {
+  for (Timestamp time = get_feed_time(); time <= std::min({barrier, report_time, timer_time}); time = get_feed_time()) {
     if (feed_.has_event()) return &(input_ = take_feed_event(time));
     feed_.load_next_slice();
   }
@@ -67,12 +59,76 @@ const Input* InputQueue::select_input(Timestamp barrier) {
   return timer_time < barrier ? &(input_ = take_timer(timer_time)) : nullptr;
 }
 
+FeedRun InputQueue::peek_feed_run(Timestamp barrier, std::uint64_t max_count) {
+  const EventBatch batch = feed_.get_batch();
+  if (batch.size == 0 || feed_.is_in_snapshot()) return {};
+  apply_timer_commands();
+  if (!timer_commands_.empty()) {
+    max_count = std::min(max_count, timer_commands_.front().input_count - position_.input_count);
+  }
+  const std::span delays = std::span(feed_delays_).subspan(position_.feed_count % kFeedDelayBlockSize);
+  max_count = std::min({max_count, batch.size, delays.size()});
+  const Timestamp end_time = std::min({barrier, get_report_time(), get_timer_time(), kNever - 1});
+  const auto select_events = [&](auto get_delivery_time) {
+    std::size_t count = 0;
+    for (TapeKey min_key = feed_.get_next_key(); count < max_count; ++count) {
+      const TapeKey key = batch.keys[count];
+      const Timestamp time = get_delivery_time(count, get_key_time(key));
+      if (time > end_time || key < min_key) break;
+      run_delivery_times_[count] = time;
+      min_key = key + 1;
+    }
+    return FeedRun{batch.events, run_delivery_times_.data(), count};
+  };
+  if (is_stamped_) {
+    return select_events([stamp = find_feed_stamp(feed_.get_next_time())](std::size_t, Timestamp exchange_time) {
+      return exchange_time < stamp.feed_end_time ? stamp.time : kNever;
+    });
+  }
+  return select_events([delays, time = position_.last_feed_time](std::size_t index, Timestamp exchange_time) mutable {
+    return time = std::max(time, exchange_time + delays[index]);
+  });
+}
+
+void InputQueue::take_feed_run(const FeedRun& run) {
+  if (run.size == 0) return;
+  count_feed_events(run.size, run.delivery_times[run.size - 1]);
+  feed_.skip_events(run.size);
+}
+
+Timestamp InputQueue::get_feed_time() const {
+  const Timestamp time = feed_.get_next_time();
+  if (is_stamped_) return find_feed_stamp(time).time;
+  return std::max(position_.last_feed_time, time + feed_delays_[position_.feed_count % kFeedDelayBlockSize]);
+}
+
+// Requires that the events belong to one block of delays.
+void InputQueue::count_feed_events(std::size_t count, Timestamp last_time) {
+  count_inputs(count, position_.last_feed_time = last_time);
+  if ((position_.feed_count += count) % kFeedDelayBlockSize == 0) {
+    environment_.draw_feed_delays(position_.feed_count, feed_delays_);
+  }
+}
+
+void InputQueue::count_inputs(std::size_t count, Timestamp last_time) {
+  position_.input_count += count;
+  position_.time = last_time;
+  while (is_stamped_ && stamps_.size() > 1 && stamps_.front().time < last_time) stamps_.pop_front();
+}
+
+Input InputQueue::take_feed_event(Timestamp time) {
+  const MarketEvent* event = feed_.take_event();
+  count_feed_events(1, time);
+  return {.delivery_time = time, .event = event, .ends_snapshot = feed_.is_in_snapshot() && !feed_.has_event()};
+}
+
 Input InputQueue::take_report() {
   current_report_ = reports_.front();
   reports_.pop_front();
   ++position_.report_count;
   if (is_end_of_day(current_report_.report)) position_.is_closed = true;
-  return count_input({InputSource::kReport, current_report_.get_delivery_time(), nullptr, &current_report_});
+  count_inputs(1, current_report_.get_delivery_time());
+  return {InputSource::kReport, position_.time, nullptr, &current_report_};
 }
 
 Input InputQueue::take_timer(Timestamp time) {
@@ -86,14 +142,15 @@ Input InputQueue::take_timer(Timestamp time) {
     timers_by_id_.erase(timer.timer_id);
     ++position_.one_shot_timer_count;
   }
-  return count_input({InputSource::kTimer, time, nullptr, nullptr, timer.timer_id});
+  count_inputs(1, time);
+  return {InputSource::kTimer, time, nullptr, nullptr, timer.timer_id};
 }
 
-Timestamp InputQueue::find_feed_stamp(Timestamp exchange_time) const {
+DeliveryStamp InputQueue::find_feed_stamp(Timestamp exchange_time) const {
   // Most events belong to the stamp of the event before them.
-  if (!stamps_.empty() && exchange_time < stamps_.front().feed_end_time) return stamps_.front().time;
+  if (!stamps_.empty() && exchange_time < stamps_.front().feed_end_time) return stamps_.front();
   const auto stamp = std::ranges::upper_bound(stamps_, exchange_time, {}, &DeliveryStamp::feed_end_time);
-  return stamp == stamps_.end() ? kNever : stamp->time;
+  return stamp == stamps_.end() ? DeliveryStamp{kNever, kNever} : *stamp;
 }
 
 Timestamp InputQueue::get_timer_time() const {
@@ -102,18 +159,16 @@ Timestamp InputQueue::get_timer_time() const {
   return stamp == stamps_.end() ? kNever : stamp->time;
 }
 
-void InputQueue::apply_timer_commands() {
-  while (!timer_commands_.empty() && timer_commands_.front().input_count <= position_.input_count) {
-    const auto command = std::get<TimerOutput>(timer_commands_.front().command);
-    timer_commands_.pop_front();
-    if (!command.is_cancel) {
-      // On the wall clock, a stamp that was taken before the timer was set cannot deliver it.
-      schedule_timer({0, command.timer_id, command.deadline - clock_offset_, command.period},
-                     position_.time + (is_stamped_ ? 1 : 0));
-    } else if (const auto found = timers_by_id_.find(command.timer_id); found != timers_by_id_.end()) {
-      timers_.erase(found->second);
-      timers_by_id_.erase(found);
-    }
+void InputQueue::apply_next_timer_command() {
+  const auto command = std::get<TimerOutput>(timer_commands_.front().command);
+  timer_commands_.pop_front();
+  if (!command.is_cancel) {
+    // On the wall clock, a stamp that was taken before the timer was set cannot deliver it.
+    schedule_timer({0, command.timer_id, command.deadline - clock_offset_, command.period},
+                   position_.time + (is_stamped_ ? 1 : 0));
+  } else if (const auto found = timers_by_id_.find(command.timer_id); found != timers_by_id_.end()) {
+    timers_.erase(found->second);
+    timers_by_id_.erase(found);
   }
 }
 

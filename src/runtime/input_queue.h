@@ -23,24 +23,13 @@ class InputQueue {
   void add_timer_command(const Output& output);
 
   // Returns the next input, or nullptr if a new report with the delivery time `barrier` would precede it.
-  [[gnu::always_inline]] const Input* take_input(Timestamp barrier) {
-    const Input* input = nullptr;
-    take_feed_run(barrier, [&](const Input& event) {
-      input = &(input_ = event);
-      return false;
-    });
-    return input != nullptr ? input : select_input(barrier);
-  }
+  const Input* take_input(Timestamp barrier);
 
-  // Passes the next inputs to `consume` while it returns true and they are known to be feed events. It may pass none.
-  template <typename Consumer>
-  [[gnu::always_inline]] void take_feed_run(Timestamp barrier, Consumer consume) {
-    const Timestamp end_time = std::min(barrier, feed_run_end_);
-    while (feed_.has_event() && position_.input_count < next_command_input_count_) {
-      const Timestamp time = get_feed_time();
-      if (time > end_time || !consume(take_feed_event(time))) return;
-    }
-  }
+  // Returns up to max_count of the inputs that take_input would return next. It may be empty even if a feed event is
+  // next.
+  FeedRun peek_feed_run(Timestamp barrier, std::uint64_t max_count);
+  // Takes a prefix of the last peek_feed_run.
+  void take_feed_run(const FeedRun& run);
 
   std::uint64_t get_input_count() const { return position_.input_count; }
   Timestamp get_time() const { return position_.time; }
@@ -56,35 +45,21 @@ class InputQueue {
   FeedCursor& get_feed() { return feed_; }
 
  private:
-  [[gnu::always_inline]] Timestamp get_feed_time() const {
-    const Timestamp time = feed_.get_next_time();
-    if (is_stamped_) [[unlikely]] {
-      return find_feed_stamp(time);
-    }
-    return std::max(position_.last_feed_time, time + feed_delays_[position_.feed_count % kFeedDelayBlockSize]);
-  }
-
-  [[gnu::always_inline]] Input take_feed_event(Timestamp time) {
-    if (++position_.feed_count % kFeedDelayBlockSize == 0) [[unlikely]] {
-      environment_.draw_feed_delays(position_.feed_count, feed_delays_);
-    }
-    position_.last_feed_time = time;
-    const MarketEvent* event = feed_.take_event();
-    return count_input({.delivery_time = time, .event = event, .ends_snapshot = feed_.ends_snapshot(*event)});
-  }
-
-  Input count_input(const Input& input) {
-    ++position_.input_count;
-    position_.time = input.delivery_time;
-    return input;
-  }
-
-  const Input* select_input(Timestamp barrier);
+  Timestamp get_feed_time() const;
+  Timestamp get_report_time() const { return reports_.empty() ? kNever : reports_.front().get_delivery_time(); }
+  void count_feed_events(std::size_t count, Timestamp last_time);
+  void count_inputs(std::size_t count, Timestamp last_time);
+  Input take_feed_event(Timestamp time);
   Input take_report();
   Input take_timer(Timestamp time);
-  Timestamp find_feed_stamp(Timestamp exchange_time) const;
+  DeliveryStamp find_feed_stamp(Timestamp exchange_time) const;
   Timestamp get_timer_time() const;
-  void apply_timer_commands();
+  void apply_timer_commands() {
+    while (!timer_commands_.empty() && timer_commands_.front().input_count <= position_.input_count) {
+      apply_next_timer_command();
+    }
+  }
+  void apply_next_timer_command();
   void schedule_timer(PendingTimer timer, Timestamp earliest_time);
 
   Environment environment_;
@@ -93,10 +68,6 @@ class InputQueue {
   bool is_replay_;
   QueuePosition position_;
   FeedCursor feed_;
-  // No report or timer precedes a feed event that is delivered at or before this time.
-  Timestamp feed_run_end_ = -1;
-  std::uint64_t next_command_input_count_ = 0;
-  FeedDelayBlock feed_delays_;  // Of the block that has the next feed event.
   Input input_;
   ReportInput current_report_;
   boost::circular_buffer<ReportInput> reports_;  // A deque would allocate for every four reports.
@@ -104,6 +75,8 @@ class InputQueue {
   std::deque<Output> timer_commands_;
   std::set<PendingTimer> timers_;
   boost::unordered_flat_map<TimerId, std::set<PendingTimer>::iterator> timers_by_id_;
+  FeedDelayBlock feed_delays_;  // Of the block that has the next feed event.
+  std::array<Timestamp, kFeedDelayBlockSize> run_delivery_times_;
 };
 
 }  // namespace lomond

@@ -37,7 +37,7 @@ void Portfolio::begin_market_hours(PortfolioEntry& entry) {
 void Portfolio::apply_any_event(PortfolioEntry& entry, const MarketEvent& event) {
   const bool is_trade = event.type == MarketEventType::kExecution || event.type == MarketEventType::kPricedExecution ||
                         event.type == MarketEventType::kHiddenTrade;
-  if (replaces_stale_prices_ && is_trade && has_traded_shares(event)) {
+  if (version_ >= 3 && is_trade && has_traded_shares(event)) {
     const PriceSource source = followed_source_.value_or(PriceSource::kExtendedHoursQuote);
     const bool is_narrow = is_narrow_quote(event.bid_price, event.ask_price);
     offer_price(entry, is_narrow ? get_midpoint(event.bid_price, event.ask_price) : event.price, source, source);
@@ -54,8 +54,12 @@ void Portfolio::limit_price_to_quote(PortfolioEntry& entry, std::uint32_t bid_pr
 }
 
 void Portfolio::apply_quote(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price) {
+  if (version_ == 1) {
+    if (bid_price == 0 || ask_price == 0) return;
+    return offer_price(entry, get_midpoint(bid_price, ask_price), PriceSource::kFill, PriceSource::kWideQuote);
+  }
   const bool is_narrow = is_narrow_quote(bid_price, ask_price);
-  if (replaces_stale_prices_ && followed_source_ && !is_narrow) limit_price_to_quote(entry, bid_price, ask_price);
+  if (version_ >= 3 && followed_source_ && !is_narrow) limit_price_to_quote(entry, bid_price, ask_price);
   if (!is_narrow && (ask_price <= bid_price || ask_price > 2 * Price{bid_price})) return;
   const PriceSource source =
       is_narrow ? followed_source_.value_or(PriceSource::kExtendedHoursQuote) : PriceSource::kWideQuote;
@@ -63,12 +67,12 @@ void Portfolio::apply_quote(PortfolioEntry& entry, std::uint32_t bid_price, std:
     offer_price(entry, get_midpoint(bid_price, ask_price), source, source);
 }
 
-void Portfolio::apply_quote_v1(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price) {
-  if (bid_price == 0 || ask_price == 0) return;
-  offer_price(entry, get_midpoint(bid_price, ask_price), PriceSource::kFill, PriceSource::kWideQuote);
+bool Portfolio::suspends_valuation(const MarketEvent& action) const {
+  return version_ > 1 && is_halting_action(action);
 }
 
 void Portfolio::apply_cross(PortfolioEntry& entry, const MarketEvent& cross) {
+  if (version_ == 1) return apply_quote(entry, cross.bid_price, cross.ask_price);
   if (!has_traded_shares(cross)) return;
   const auto get_source = [&](char official_type) {
     return cross.get_code() == official_type ? PriceSource::kOfficial

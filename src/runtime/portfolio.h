@@ -28,8 +28,7 @@ struct PortfolioEntry {
 
 class Portfolio {
  public:
-  explicit Portfolio(std::uint32_t valuation_version = kCurrentRules.valuation)
-      : replaces_stale_prices_(valuation_version >= 3) {}
+  explicit Portfolio(std::uint32_t valuation_version = kCurrentRules.valuation) : version_(valuation_version) {}
 
   // A price of 0 selects the opening price.
   void set_starting_position(PortfolioEntry& entry, Quantity quantity, Price price);
@@ -38,19 +37,21 @@ class Portfolio {
   bool apply_system_event(char code);
   static void begin_market_hours(PortfolioEntry& entry);
   // Takes the quote after an order message or a trade. Requires that the instrument is not halted.
-  [[gnu::always_inline]] void apply_event(PortfolioEntry& entry, const MarketEvent& event) {
+  // Returns true if the same quote would change nothing until the next cross or system event.
+  [[gnu::always_inline]] bool apply_event(PortfolioEntry& entry, const MarketEvent& event) {
     if (entry.current.source == followed_source_ && is_narrow_quote(event.bid_price, event.ask_price)) [[likely]] {
       const std::uint32_t price = get_midpoint(event.bid_price, event.ask_price);
       value_change_ += entry.position * (Price{price} - entry.current.price);
       entry.current.price = price;
-    } else {
-      apply_any_event(entry, event);
+      return true;
     }
+    apply_any_event(entry, event);
+    return false;
   }
   // Requires that the instrument is not halted.
   void apply_quote(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price);
-  // Version 1 of the valuation rules, which took the midpoint of every two-sided book.
-  void apply_quote_v1(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price);
+  // Whether quotes and trades must be ignored after this trading action.
+  bool suspends_valuation(const MarketEvent& action) const;
   void apply_cross(PortfolioEntry& entry, const MarketEvent& cross);
   // `fee` is in millionths of a dollar per share.
   void apply_fill(PortfolioEntry& entry, Side side, Price price, Quantity quantity, std::int64_t fee);
@@ -58,9 +59,7 @@ class Portfolio {
   Money get_cash() const { return proceeds_ - fees_ / (1'000'000 / kDollar); }
   Money get_profit() const { return get_cash() + value_change_; }
 
-  auto get_fields() {
-    return std::tie(replaces_stale_prices_, followed_source_, has_opened_, value_change_, proceeds_, fees_);
-  }
+  auto get_fields() { return std::tie(version_, followed_source_, has_opened_, value_change_, proceeds_, fees_); }
 
  private:
   static constexpr Price kMinNarrowSpreadLimit = 5 * kCent;
@@ -78,7 +77,9 @@ class Portfolio {
   // opening_source and current_source rank `price` for the two valuations.
   void offer_price(PortfolioEntry& entry, std::uint32_t price, PriceSource opening_source, PriceSource current_source);
 
-  bool replaces_stale_prices_;  // Version 2 of the valuation rules kept the last narrow quote, however old.
+  // Version 1 of the valuation rules took the midpoint of every two-sided book, also in a halt or after a cross.
+  // Version 2 kept the last narrow quote, however old.
+  std::uint32_t version_;
   // The source of a narrow quote. After market hours there is none, because quotes no longer move a valuation.
   std::optional<PriceSource> followed_source_ = PriceSource::kMarketHoursQuote;
   bool has_opened_ = false;

@@ -28,18 +28,10 @@ class RecordedSession {
 
   // The event is valid until the next call. Throws DigestMismatchError at a digest, or Error for a damaged journal.
   Event read_event();
-  // A faster read_event for after an input: passes the next events to `consume` while it returns true and they are
-  // known to be feed events. It may pass none.
-  template <typename Consumer>
-  [[gnu::always_inline]] void read_feed_run(Consumer consume) {
-    const std::uint64_t end_count = std::min({frontier_, outputs_.empty() ? frontier_ : outputs_.front().input_count,
-                                              marks_.empty() ? frontier_ : marks_.front().position.input_count});
-    if (get_input_count() >= end_count) return;
-    queue_.take_feed_run(kNever, [&](const Input& input) __attribute__((always_inline)) {
-      input_digest_ = extend_digest(input_digest_, input);
-      return consume(input) && get_input_count() < end_count;
-    });
-  }
+  // A faster read_event: returns up to max_count of the next events, or none unless they are known to be feed events.
+  FeedRun peek_feed_run(std::uint64_t max_count = UINT64_MAX);
+  // Takes a prefix of the last peek_feed_run.
+  void take_feed_run(const FeedRun& run);
   // After the last event: whether the session ended with on_stop.
   bool is_finished() const { return is_finished_; }
   // After the last event: returns the input that was next, or nullptr.
@@ -54,11 +46,13 @@ class RecordedSession {
  private:
   bool read_to_frontier();
   bool is_before_start(const SessionEntry& entry);
+  void digest_feed_run(const FeedRun& run);
   void check_digests();
 
   SessionReader reader_;
   InputQueue queue_;
   QueuePosition start_;
+  bool has_digest_v1_;
   std::uint64_t input_digest_;
   std::uint64_t verified_count_;
   std::uint64_t frontier_ = 0;

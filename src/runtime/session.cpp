@@ -174,35 +174,39 @@ bool Session::deliver_inputs(Timestamp barrier, std::uint64_t input_limit) {
   }
 }
 
+// Returns false if the next input needs take_input.
+bool Session::deliver_feed_run(Timestamp barrier, std::uint64_t input_limit) {
+  if (has_unsaved_inputs_ || unsaved_input_ != nullptr) return false;
+  // A run ends at the first input that needs more than delivery.
+  const std::uint64_t first_index = input_count_;
+  const std::uint64_t end_index =
+      std::min({input_limit, (first_index / kMarkInterval + 1) * kMarkInterval,
+                expected_outputs_.empty() ? UINT64_MAX : std::max(first_index, expected_outputs_.front().input_count)});
+  const FeedRun run = queue_->peek_feed_run(barrier, end_index - first_index);
+  if (run.size == 0) return false;
+  runner_->deliver_feed_run(run, first_index, [this](const FeedRun& delivered) {
+    input_digest_ = extend_digest(input_digest_, delivered);
+    input_count_ += delivered.size;
+    queue_->take_feed_run(delivered);
+  });
+  return true;
+}
+
 DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t input_limit) {
-  InputQueue& queue = *queue_;
-  StrategyRunner& runner = *runner_;
-  const std::vector<Output>& outputs = runner.get_context().get_outputs();
-  const auto deliver_input = [&](const Input& input) __attribute__((always_inline)) {
-    const std::uint64_t digest = extend_digest(input_digest_, input);
-    runner.deliver_input(input, input_count_);
-    input_digest_ = digest;
-    ++input_count_;
-  };
+  const std::vector<Output>& outputs = runner_->get_context().get_outputs();
   while (input_count_ < input_limit) {
-    const Input* input = unsaved_input_ != nullptr ? std::exchange(unsaved_input_, nullptr) : queue.take_input(barrier);
-    if (input == nullptr) break;
-    const bool is_unsaved_timer = input->timer_id > saved_timer_id_ && last_timer_id_ > saved_timer_id_;
-    if (has_unsaved_inputs_ || is_unsaved_timer) {
-      unsaved_input_ = input;
-      return DeliveryStop::kUnsavedInput;
-    }
-    // A run of feed events ends at the first input that needs more than delivery.
-    const std::uint64_t run_end =
-        std::min({input_limit, (input_count_ / kMarkInterval + 1) * kMarkInterval,
-                  expected_outputs_.empty() ? UINT64_MAX : expected_outputs_.front().input_count});
-    const auto can_continue_run = [&] { return input_count_ < run_end && outputs.empty(); };
-    deliver_input(*input);
-    if (can_continue_run()) {
-      queue.take_feed_run(barrier, [&](const Input& event) __attribute__((always_inline)) {
-        deliver_input(event);
-        return can_continue_run();
-      });
+    if (!deliver_feed_run(barrier, input_limit)) {
+      const Input* input =
+          unsaved_input_ != nullptr ? std::exchange(unsaved_input_, nullptr) : queue_->take_input(barrier);
+      if (input == nullptr) break;
+      const bool is_unsaved_timer = input->timer_id > saved_timer_id_ && last_timer_id_ > saved_timer_id_;
+      if (has_unsaved_inputs_ || is_unsaved_timer) {
+        unsaved_input_ = input;
+        return DeliveryStop::kUnsavedInput;
+      }
+      runner_->deliver_input(*input, input_count_);
+      input_digest_ = extend_digest(input_digest_, *input);
+      ++input_count_;
     }
     if (is_recovering_) {
       check_recovered_outputs();

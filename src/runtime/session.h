@@ -79,6 +79,7 @@ class Session {
   std::uint64_t restore_checkpoint(SliceSource& slices);
   void recover_records(std::uint64_t first_record_index);
   void recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest);
+  bool deliver_feed_run(Timestamp barrier, std::uint64_t input_limit);
   void collect_outputs();
   void digest_output(ByteSpan encoding);
   void check_recovered_outputs();

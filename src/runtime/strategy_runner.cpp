@@ -1,6 +1,8 @@
 #include "runtime/strategy_runner.h"
 
 #include "base/codec.h"
+#include "book/event_rules.h"
+#include "runtime/event_merger.h"
 #include "runtime/halt_error.h"
 
 namespace lomond {
@@ -43,6 +45,21 @@ HaltError make_fatal_call_error(const CallMonitor& monitor, const std::string& c
   return HaltError(monitor.fatal_cause, "{}, in {}", monitor.fatal_reason.data(), call);
 }
 
+// Compilers load adjacent fields of the quote together. Such a load stalls unless one store wrote all of them, and a
+// plain copy would split the quote between two stores.
+[[gnu::always_inline]] inline void copy_event(const MarketEvent& source, MarketEvent& target) {
+  const auto copy_bytes = [&]<typename Part>(std::size_t offset, Part part) {
+    std::memcpy(&part, reinterpret_cast<const std::byte*>(&source) + offset, sizeof(part));
+    std::memcpy(reinterpret_cast<std::byte*>(&target) + offset, &part, sizeof(part));
+  };
+  using Block [[gnu::vector_size(16)]] = std::uint32_t;
+  copy_bytes(0, Block{});
+  copy_bytes(sizeof(Block), Block{});
+  copy_bytes(2 * sizeof(Block), Block{});
+  copy_bytes(offsetof(MarketEvent, bid_price), Block{});
+  copy_bytes(offsetof(MarketEvent, instrument_id), std::uint32_t{});
+}
+
 }  // namespace
 
 std::unique_ptr<Strategy> construct_strategy(const std::function<std::unique_ptr<Strategy>()>& create_strategy,
@@ -77,8 +94,7 @@ StrategyRunner::StrategyRunner(const SessionHeader& header, std::unique_ptr<Stra
       monitor_(monitor),
       fatal_event_index_(get_call_event_index(monitor.fatal_call)),
       first_live_key_(header.config.strategy.start_time > 0 ? get_last_key_at(header.config.strategy.start_time) + 1
-                                                            : 0),
-      has_normalization_v1_(header.rules.normalization == 1) {}
+                                                            : 0) {}
 
 StrategyRunner::~StrategyRunner() { destroy_strategy(std::move(strategy_), context_.get_input_count(), monitor_); }
 
@@ -105,6 +121,72 @@ void StrategyRunner::throw_earlier_failure(const Input& input) const {
   const CallId call = monitor_.fatal_call;
   if (get_call_kind(call) != CallKind::kInput) throw make_fatal_call_error(monitor_, describe_call(call));
   throw InputHaltError(make_fatal_call_error(monitor_, "the callback for " + describe_input(input)));
+}
+
+void StrategyRunner::dispatch_market_event(const MarketEvent& feed_event) {
+  MarketEvent event;
+  copy_event(feed_event, event);
+  const auto& instrument = context_.apply_market_event(event);
+  if (event.type >= MarketEventType::kListing) {
+    if (event.type != MarketEventType::kOther) strategy_->on_market_status(context_, event);
+  } else if (has_traded_shares(event)) {
+    call_market_callbacks(event, instrument.is_book_subscribed, instrument.is_trade_subscribed);
+  } else {
+    dispatch_empty_event(event, instrument);
+  }
+}
+
+void StrategyRunner::dispatch_empty_event(const MarketEvent& event, const TradingContext::Instrument& instrument) {
+  if (event.quantity != 0) call_market_callbacks(event, instrument.is_book_subscribed, false);
+}
+
+void StrategyRunner::deliver_input(const Input& input, std::uint64_t event_index) {
+  if (event_index == fatal_event_index_) throw_earlier_failure(input);
+  monitor_.current_call.store(event_index, std::memory_order_relaxed);
+  try {
+    context_.begin_input(input.delivery_time);
+    if (input.source == InputSource::kReport) {
+      dispatch_report(*input.report);
+    } else if (input.source == InputSource::kTimer) {
+      dispatch_timer(input.timer_id);
+    } else if (input.event->key < first_live_key_) {
+      dispatch_snapshot_event(*input.event, input.ends_snapshot);
+    } else {
+      dispatch_market_event(*input.event);
+    }
+  } catch (...) {
+    throw_callback_failure(input);
+  }
+  monitor_.end_call();
+}
+
+void StrategyRunner::deliver_feed_run(const FeedRun& run, std::uint64_t first_index,
+                                      const std::function<void(const FeedRun&)>& on_delivered) {
+  if (first_index == fatal_event_index_) throw_earlier_failure(run.get_input(0));
+  const auto [events, delivery_times, size] = run.get_prefix(std::min(run.size, fatal_event_index_ - first_index));
+  std::atomic<CallId>& current_call = monitor_.current_call;
+  std::size_t index = 0;
+  try {
+    for (; index < size && context_.get_outputs().empty(); ++index) {
+      __builtin_prefetch(events[index + EventBatch::kPrefetchDistance]);
+      current_call.store(first_index + index, std::memory_order_relaxed);
+      context_.begin_input(delivery_times[index]);
+      const MarketEvent& feed_event = *events[index];
+      if (const InstrumentId id = context_.apply_quantity_change(feed_event); id != kNoInstrument) [[likely]] {
+        MarketEvent event;
+        copy_event(feed_event, event);
+        event.instrument_id = id;
+        strategy_->on_book_update(context_, event);
+      } else {
+        dispatch_market_event(feed_event);
+      }
+    }
+  } catch (...) {
+    on_delivered(run.get_prefix(index));
+    throw_callback_failure(run.get_input(index));
+  }
+  monitor_.end_call();
+  on_delivered(run.get_prefix(index));
 }
 
 void StrategyRunner::dispatch_timer(TimerId timer_id) {
@@ -137,11 +219,6 @@ void StrategyRunner::restore_state(ByteSpan state) {
 }
 
 void StrategyRunner::dispatch_snapshot_event(MarketEvent event, bool ends_snapshot) {
-  if (has_normalization_v1_) {
-    context_.apply_market_event(event);
-    if (event.type >= MarketEventType::kListing) strategy_->on_market_status(context_, event);
-    return;
-  }
   context_.apply_snapshot_event(event);
   if (!ends_snapshot) return;
   for (const MarketEvent& status : context_.complete_snapshot()) strategy_->on_market_status(context_, status);

@@ -3,7 +3,6 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "base/units.h"
-#include "book/event_rules.h"
 #include "runtime/halt_error.h"
 #include "runtime/input.h"
 #include "venue/report_codes.h"
@@ -20,8 +19,6 @@ TradingContext::TradingContext(const SessionConfig& config, const RuleVersions& 
     : strategy_(config.strategy),
       clock_offset_(config.environment.clock_offset),
       random_key_(hash_bytes(to_bytes(strategy_.name), strategy_.seed)),
-      has_valuation_v1_(rules.valuation == 1),
-      first_special_type_(has_valuation_v1_ ? MarketEventType::kAdd : MarketEventType::kAuctionTrade),
       state_{.time = strategy_.start_time, .portfolio = Portfolio(rules.valuation)} {
   for (const Symbol symbol : strategy_.symbols.symbols) intern_symbol(symbol);
   for (const StartingPosition& position : strategy_.starting_positions) {
@@ -30,38 +27,47 @@ TradingContext::TradingContext(const SessionConfig& config, const RuleVersions& 
   }
 }
 
-const TradingContext::Instrument& TradingContext::apply_special_event(MarketEvent& event) {
+const TradingContext::Instrument& TradingContext::apply_market_event(MarketEvent& event) {
   apply_status(event);
   if (event.instrument_id == kNoInstrument) return market_wide_;
-  Instrument& instrument = update_quote(event);
-  if (event.type == MarketEventType::kAuctionTrade && !has_valuation_v1_) {
+  Instrument& instrument = state_.instruments[event.instrument_id];
+  copy_quote(event, instrument);
+  instrument.is_settled = false;
+  if (event.type == MarketEventType::kAuctionTrade) {
     state_.portfolio.apply_cross(instrument.holding, event);
-  } else {
+  } else if (event.type > MarketEventType::kAuctionTrade) {
     update_valuation(instrument);
+  } else if (!instrument.is_valuation_suspended) {
+    instrument.is_settled = state_.portfolio.apply_event(instrument.holding, event) && instrument.is_book_subscribed &&
+                            !state_.is_depth_subscribed;
   }
   if (state_.is_depth_subscribed) depth_.apply_event(event);
   return instrument;
 }
 
-void TradingContext::apply_status(MarketEvent& event) {
+[[gnu::always_inline]] inline void TradingContext::apply_status(MarketEvent& event) {
   if (event.type == MarketEventType::kListing) apply_listing(event);
   event.instrument_id = find_instrument_id(event.instrument_id);
   if (event.type == MarketEventType::kTradingAction && event.instrument_id != kNoInstrument) {
-    state_.instruments[event.instrument_id].is_halted = is_halting_action(event);
-  } else if (event.type == MarketEventType::kSystemEvent && state_.portfolio.apply_system_event(event.get_code())) {
-    for (Instrument& instrument : state_.instruments) {
-      Portfolio::begin_market_hours(instrument.holding);
-      update_valuation(instrument);
-    }
+    state_.instruments[event.instrument_id].is_valuation_suspended = state_.portfolio.suspends_valuation(event);
+  } else if (event.type == MarketEventType::kSystemEvent) {
+    apply_system_event(event.get_code());
+  }
+}
+
+void TradingContext::apply_system_event(char code) {
+  const bool has_opened = state_.portfolio.apply_system_event(code);
+  for (Instrument& instrument : state_.instruments) {
+    instrument.is_settled = false;
+    if (!has_opened) continue;
+    Portfolio::begin_market_hours(instrument.holding);
+    update_valuation(instrument);
   }
 }
 
 void TradingContext::update_valuation(Instrument& instrument) {
-  if (has_valuation_v1_) {
-    state_.portfolio.apply_quote_v1(instrument.holding, instrument.bid_price, instrument.ask_price);
-  } else if (!instrument.is_halted) {
-    state_.portfolio.apply_quote(instrument.holding, instrument.bid_price, instrument.ask_price);
-  }
+  if (instrument.is_valuation_suspended) return;
+  state_.portfolio.apply_quote(instrument.holding, instrument.bid_price, instrument.ask_price);
 }
 
 void TradingContext::apply_snapshot_event(MarketEvent event) {
@@ -122,7 +128,9 @@ Symbol TradingContext::get_symbol(InstrumentId instrument_id) const {
 }
 
 void TradingContext::subscribe_book(InstrumentId instrument_id, bool is_enabled) {
-  state_.instruments[check_instrument(instrument_id)].is_book_subscribed = is_enabled;
+  Instrument& instrument = state_.instruments[check_instrument(instrument_id)];
+  instrument.is_book_subscribed = is_enabled;
+  instrument.is_settled = false;
 }
 
 void TradingContext::subscribe_trades(InstrumentId instrument_id, bool is_enabled) {

@@ -22,30 +22,30 @@ class TradingContext final : public StrategyContext {
     std::uint32_t ask_quantity = 0;
     bool is_book_subscribed = true;
     bool is_trade_subscribed = true;
-    bool is_halted = false;
+    bool is_valuation_suspended = false;
+    // Its book is subscribed without depth, and its best prices would not change its valuation again.
+    bool is_settled = false;
     PortfolioEntry holding;
   };
 
   TradingContext(const SessionConfig& config, const RuleVersions& rules);
 
-  // Each input starts with begin_input and one of the four apply functions.
+  // Each input starts with begin_input and one of the apply functions.
   void begin_input(Timestamp delivery_time) {
     ++state_.input_count;
     state_.time = delivery_time;
   }
   // Replaces the event's stock locate with the strategy's instrument id.
-  [[gnu::always_inline]] const Instrument& apply_market_event(MarketEvent& event) {
-    if (event.type >= first_special_type_) [[unlikely]] {
-      return apply_special_event(event);
-    }
-    event.instrument_id = find_instrument_id(event.instrument_id);
-    if (event.instrument_id == kNoInstrument) [[unlikely]] {
-      return market_wide_;
-    }
-    Instrument& instrument = update_quote(event);
-    if (!instrument.is_halted) state_.portfolio.apply_event(instrument.holding, event);
-    if (state_.is_depth_subscribed) depth_.apply_event(event);
-    return instrument;
+  const Instrument& apply_market_event(MarketEvent& event);
+  // A faster apply_market_event for the commonest events: an add, a cancel or a replace of some shares that leaves the
+  // best prices of a settled instrument unchanged. Returns its id. For any other event, only returns kNoInstrument.
+  [[gnu::always_inline]] InstrumentId apply_quantity_change(const MarketEvent& event) {
+    const InstrumentId id = find_instrument_id(event.instrument_id);
+    if (id == kNoInstrument || event.type > MarketEventType::kReplace || event.quantity == 0) return kNoInstrument;
+    Instrument& instrument = state_.instruments[id];
+    if (pack_prices(event) != pack_prices(instrument) || !instrument.is_settled) return kNoInstrument;
+    std::tie(instrument.bid_quantity, instrument.ask_quantity) = std::pair(event.bid_quantity, event.ask_quantity);
+    return id;
   }
   // Takes an event of a late joiner's snapshot. Every book appears empty until complete_snapshot.
   void apply_snapshot_event(MarketEvent event);
@@ -117,20 +117,16 @@ class TradingContext final : public StrategyContext {
   InstrumentId find_instrument_id(Locate locate) const {
     return locate < state_.ids_by_locate.size() ? state_.ids_by_locate[locate] : kNoInstrument;
   }
-  [[gnu::always_inline]] Instrument& update_quote(const MarketEvent& event) {
-    Instrument& instrument = state_.instruments[event.instrument_id];
-    copy_quote(event, instrument);
-    return instrument;
-  }
+  static std::uint64_t pack_prices(const auto& quote) { return quote.bid_price | std::uint64_t{quote.ask_price} << 32; }
   [[gnu::always_inline]] static void copy_quote(const auto& source, auto& target) {
     target.bid_price = source.bid_price;
     target.ask_price = source.ask_price;
     target.bid_quantity = source.bid_quantity;
     target.ask_quantity = source.ask_quantity;
   }
-  const Instrument& apply_special_event(MarketEvent& event);
   // Applies listings, halts and system events, and replaces the event's stock locate.
   void apply_status(MarketEvent& event);
+  void apply_system_event(char code);
   void update_valuation(Instrument& instrument);
   InstrumentId intern_symbol(Symbol symbol);
   void apply_listing(const MarketEvent& event);
@@ -145,8 +141,6 @@ class TradingContext final : public StrategyContext {
   StrategyConfig strategy_;
   Duration clock_offset_;
   std::uint64_t random_key_;
-  bool has_valuation_v1_;
-  MarketEventType first_special_type_;  // Events of this and later types do more than change a book.
   State state_;
   Instrument market_wide_{.is_book_subscribed = false, .is_trade_subscribed = false};
   boost::unordered_flat_map<std::uint64_t, InstrumentId> ids_by_symbol_;

@@ -1,5 +1,6 @@
 #include "adapters/checks/session_replay.h"
 
+#include "adapters/checks/stored_session_runner.h"
 #include "runtime/halt_error.h"
 
 namespace lomond {
@@ -29,7 +30,7 @@ CheckResult replay_to_end(RecordedSession& session, StrategyRunner& runner) {
 }
 
 CheckResult construct_and_replay(const ReplayCheck& check, RecordSource& source, SliceSource& slices,
-                                 CallMonitor& monitor, std::optional<StrategyRunner>& runner) {
+                                 CallMonitor& monitor, std::optional<StoredSessionRunner>& runner) {
   const std::optional<SessionHeader> header = read_session_header(source);
   if (!header) return CheckAborted{"the session has not started"};
   SessionHeader runner_header = *header;
@@ -54,12 +55,16 @@ std::optional<OutputMismatch> SessionReplay::replay_inputs(std::uint64_t input_l
     if (auto mismatch = compare_outputs()) return mismatch;
   }
   const std::vector<Output>& outputs = runner_.get_context().get_outputs();
-  const auto deliver_input = [&](const Input& input) __attribute__((always_inline)) {
-    runner_.deliver_input(input, input_count_);
-    return ++input_count_ < input_limit && outputs.empty();
-  };
   while (next_input_ != nullptr && input_count_ < input_limit) {
-    if (deliver_input(*next_input_)) session_.read_feed_run(deliver_input);
+    runner_.deliver_input(*next_input_, input_count_);
+    for (++input_count_; outputs.empty();) {
+      const FeedRun run = session_.peek_feed_run(input_limit - input_count_);
+      if (run.size == 0) break;
+      runner_.deliver_feed_run(run, input_count_, [this](const FeedRun& delivered) {
+        session_.take_feed_run(delivered);
+        input_count_ += delivered.size;
+      });
+    }
     if (auto mismatch = compare_outputs()) return mismatch;
   }
   return std::nullopt;
@@ -95,7 +100,7 @@ std::optional<OutputMismatch> SessionReplay::compare_outputs() {
 
 CheckResult run_replay_check(const ReplayCheck& check, RecordSource& source, SliceSource& slices,
                              CallMonitor& monitor) {
-  std::optional<StrategyRunner> runner;
+  std::optional<StoredSessionRunner> runner;
   CheckResult result = construct_and_replay(check, source, slices, monitor, runner);
   if (check.save_result) check.save_result(result);
   return result;

@@ -28,7 +28,7 @@ class FeedReader {
  public:
   explicit FeedReader(const SessionScan& session)
       : slices_(session.run->open_slices(session.get_config().strategy.symbols)),
-        cursor_(session.get_config().strategy, *slices_, 0, session.header->rules) {}
+        cursor_(session.get_config().strategy, *slices_, 0) {}
 
   // Returns nullptr at the end.
   const MarketEvent* read_event() {

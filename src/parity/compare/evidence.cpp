@@ -56,7 +56,12 @@ Alignment Evidence::check_pair(const SessionPair& sessions, bool is_same_environ
     if (!sessions[side]->is_complete()) add_incomplete_reason(sessions[side]->explain_incompleteness());
   }
   add_read_error(alignment.read_error);
-  if (are_identical(*left, *right)) {
+  // Digests of different rules cannot be compared. The alignment has then compared every event, and checked each
+  // digest.
+  const bool have_equal_events = left->is_complete() && right->is_complete() && !alignment.difference &&
+                                 alignment.read_error.empty() &&
+                                 left->header->rules.digest != right->header->rules.digest;
+  if (have_equal_events || are_identical(*left, *right)) {
     add_pair_finding(sessions, explain_results(sessions, 0, {left->end->profit, right->end->profit}));
   } else if (left->header && right->header && (!alignment.difference || is_same_environment)) {
     const std::string changed_rules =

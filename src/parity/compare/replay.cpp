@@ -3,13 +3,13 @@
 #include <csignal>
 
 #include "adapters/checks/session_replay.h"
+#include "adapters/checks/stored_session_runner.h"
 #include "base/units.h"
 #include "parity/source/event_reader.h"
 #include "runtime/halt_error.h"
 #include "runtime/heap_fill.h"
 #include "runtime/loading/build_archive.h"
 #include "runtime/strategy_loader.h"
-#include "runtime/strategy_runner.h"
 
 namespace lomond {
 namespace {
@@ -133,7 +133,7 @@ class InteractiveReplay {
   RecordedSession recorded_;
   CallMonitor monitor_{.current_call = make_call_id(CallKind::kConstructor, 0)};
   HeapFill heap_fill_;
-  StrategyRunner runner_;
+  StoredSessionRunner runner_;
   SessionReplay replay_{recorded_, runner_};
 };
 

@@ -109,8 +109,7 @@ class Exporter {
 
   void export_feed_events(const SymbolSelection& selection) {
     const auto slices = run_.open_slices(selection);
-    for (FeedCursor cursor({.symbols = selection}, *slices, 0, run_.get_contents().rules);
-         cursor.get_next_time() != kNever;) {
+    for (FeedCursor cursor({.symbols = selection}, *slices, 0); cursor.get_next_time() != kNever;) {
       for (cursor.load_next_slice(); cursor.has_event();) {
         const MarketEvent& event = *cursor.take_event();
         write_event({.content = event, .feed_symbol = cursor.get_symbol(event.instrument_id)}, {});

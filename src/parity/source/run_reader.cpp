@@ -4,6 +4,7 @@
 #include "base/parallel.h"
 #include "feed/journal_slice_source.h"
 #include "io/process.h"
+#include "parity/source/converted_slices.h"
 #include "runtime/listing_filter.h"
 
 namespace lomond {
@@ -68,7 +69,9 @@ std::shared_ptr<JournalStore> RunReader::lease_store() const {
 }
 
 std::unique_ptr<SliceSource> RunReader::open_slices(const SymbolSelection& selection, bool has_book_index) const {
-  return std::make_unique<JournalSliceSource>(get_store(), ReadMode::kCommitted, selection, has_book_index);
+  auto slices = std::make_unique<JournalSliceSource>(get_store(), ReadMode::kCommitted, selection, has_book_index);
+  // The matcher has only the current rules.
+  return convert_slices(std::move(slices), has_book_index ? kCurrentRules : get_contents().rules);
 }
 
 bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {

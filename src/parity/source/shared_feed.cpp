@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "book/selection_union.h"
 #include "feed/journal_slice_source.h"
+#include "parity/source/converted_slices.h"
 #include "parity/source/store_pool.h"
 
 namespace lomond {
@@ -122,7 +123,9 @@ void visit_sessions(const RunReader& run, std::span<const SessionScan* const> se
     std::vector<std::unique_ptr<SliceSource>> consumers;
     consumers.reserve(batch.size());
     for (const SessionScan* session : batch)
-      consumers.push_back(std::make_unique<WindowConsumer>(window, pooled_run.open_slices(get_selection(session))));
+      consumers.push_back(
+          convert_slices(std::make_unique<WindowConsumer>(window, pooled_run.open_slices(get_selection(session))),
+                         run.get_contents().rules));
     const auto visit_session = [&](std::size_t index, std::unique_ptr<SliceSource> slices) {
       SessionScan session = *sessions[index];
       session.run = &pooled_run;

@@ -107,8 +107,8 @@ class Extremes(lomond.Strategy):
 
 def test_pandas_calls_of_the_manual_keep_every_value(tmp_path, tape):
     manual = {}
-    exec(re.search(r"```python\n(import json\nimport pandas\n.*?)```", (ROOT / "docs/verdicts.md").read_text(), re.S)[1],
-         manual)
+    page = (ROOT / "docs/verdicts.md").read_text()
+    exec(re.search(r"```python\n(import json\nimport pandas\n.*?)```", page, re.S)[1], manual)
     (tmp_path / "extremes.py").write_text(EXTREME_VALUE_STRATEGY)
     run = run_spec(tmp_path, tape, '[[strategy]]\nname = "0012"\npython = "extremes.py"\nsymbols = ["S0003"]\n',
                    command="backtest")

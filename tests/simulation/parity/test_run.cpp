@@ -123,11 +123,17 @@ class DefectiveSlices final : public SliceSource {
     image_copy_.resize(image.size() / sizeof(CacheLine) + 1);
     auto* bytes = reinterpret_cast<std::uint8_t*>(image_copy_.data());
     image = {bytes, std::ranges::copy(image, bytes).out};
-    const auto constant_events = get_instrument_events(image, target_.instrument_id);
-    const std::span events(const_cast<MarketEvent*>(constant_events.data()), constant_events.size());
+    const EventStream stream = get_event_stream(image, target_.instrument_id);
+    const std::span events(const_cast<MarketEvent*>(stream.events), stream.keys.size());
+    change_events(events);
+    std::ranges::transform(events, const_cast<TapeKey*>(stream.keys.data()), &MarketEvent::key);
+    return view_;
+  }
+
+  void change_events(std::span<MarketEvent> events) {
     const auto event = std::ranges::lower_bound(events, target_.key, {}, &MarketEvent::key);
     if (defect_ == kDroppedLastFeedEvent && event != events.end()) event->key = kMaxTapeKey;
-    if (events.end() - event < 2) return view_;
+    if (events.end() - event < 2) return;
     changed_key_ = event->key;
     if (defect_ == kDuplicatedFeedEvent) event[1] = event[0];
     if (defect_ == kAlteredFeedEvents) {
@@ -136,7 +142,6 @@ class DefectiveSlices final : public SliceSource {
     if (defect_ == kReorderedFeedEvents) std::swap(event[0], event[1]);
     if (defect_ == kDroppedFeedEvent) std::shift_left(event, events.end(), 1)->key = kMaxTapeKey;
     defect_ = kNone;
-    return view_;
   }
 
   TapeKey get_changed_key() const { return changed_key_; }
@@ -243,7 +248,7 @@ TestTape::TestTape(std::uint64_t seed, std::uint64_t message_count, std::uint32_
                 {.tape_path = directory.get_path() / "tape", .slice_messages = slice_messages, .checkpoint_slices = 3});
   const StrategyConfig observer{.symbols = {.is_all = true}};
   JournalSliceSource slices(feed, ReadMode::kCommitted, observer.symbols, false);
-  for (FeedCursor cursor(observer, slices, 0, kCurrentRules); cursor.get_next_time() != kNever;) {
+  for (FeedCursor cursor(observer, slices, 0); cursor.get_next_time() != kNever;) {
     for (cursor.load_next_slice(); cursor.has_event();) events.push_back(*cursor.take_event());
   }
 }
@@ -254,8 +259,9 @@ TestRun::TestRun(const TestTape& tape, std::uint64_t program_hash, RuleVersions 
 }
 
 void TestRun::damage_journal(Plant plant) {
-  reader_.emplace(RunContents{.paths = {"live"}, .strategy_names = {kStrategyName}, .program_hash = program_hash_},
-                  RunLocation(), [this, plant] { return std::make_unique<RunStore>(tape_.feed, sessions_, plant); });
+  reader_.emplace(
+      RunContents{.paths = {"live"}, .strategy_names = {kStrategyName}, .program_hash = program_hash_, .rules = rules_},
+      RunLocation(), [this, plant] { return std::make_unique<RunStore>(tape_.feed, sessions_, plant); });
 }
 
 SessionResult TestRun::run_path(const std::string& path, const SessionConfig& config, Plant plant) {

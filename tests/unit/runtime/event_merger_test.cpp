@@ -10,15 +10,24 @@ namespace {
 using EventStreams = std::vector<std::vector<MarketEvent>>;
 
 std::vector<TapeKey> merge_keys(EventMerger& merger, const EventStreams& streams) {
-  merger.reset_streams({streams.begin(), streams.end()});
+  std::vector<std::vector<TapeKey>> stream_keys(streams.size());
+  std::vector<EventStream> views;
+  for (std::size_t index = 0; index < streams.size(); ++index) {
+    std::ranges::transform(streams[index], std::back_inserter(stream_keys[index]), &MarketEvent::key);
+    views.push_back({stream_keys[index], streams[index].data()});
+  }
   std::vector<TapeKey> keys;
-  while (merger.get_next_key() != kMaxTapeKey) keys.push_back(merger.take_event()->key);
+  TapeKey max_key = 0;
+  for (merger.reset_streams(views); merger.get_batch().size > 0; merger.skip_events(1)) {
+    max_key = std::max(max_key, keys.emplace_back(merger.get_batch().events[0]->key));
+    EXPECT_EQ(merger.get_batch().keys[0], max_key);
+  }
   return keys;
 }
 
 TEST(EventMerger, HasNoEventsWithEmptyStreams) {
   EventMerger merger;
-  EXPECT_EQ(merger.get_next_key(), kMaxTapeKey);
+  EXPECT_EQ(merger.get_batch().size, 0U);
   EXPECT_TRUE(merge_keys(merger, EventStreams(3)).empty());
 }
 
@@ -38,6 +47,15 @@ TEST(EventMerger, RestoresTheTapeOrderAcrossBatches) {
       ASSERT_EQ(merge_keys(merger, streams), expected) << stream_count << " streams, " << event_count << " events";
     }
   }
+}
+
+TEST(EventMerger, SplitsABatchWhoseKeyOffsetsLeaveNoBitsForTheStream) {
+  EventStreams streams(100);
+  std::vector<TapeKey> expected;
+  for (TapeKey index = 0; index < 250; ++index)
+    streams[index * 7 % 100].push_back({expected.emplace_back(index << 56)});
+  EventMerger merger;
+  EXPECT_EQ(merge_keys(merger, streams), expected);
 }
 
 // Sorting them would hide a defective feed from the check of the key order.

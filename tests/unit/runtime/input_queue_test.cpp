@@ -7,8 +7,9 @@
 namespace lomond {
 namespace {
 
-// The tape has a listing at time 0 and trades at 100, 200 and 300, in two slices. The feed delay is 10.
-class InputQueueTest : public testing::Test {
+// The tape has a listing at time 0 and trades at 100, 200 and 300, in two slices. The feed delay is 10. The parameter
+// is the size limit of a feed run.
+class InputQueueTest : public testing::TestWithParam<std::uint64_t> {
  protected:
   InputQueueTest() {
     header_.config.strategy.symbols.is_all = true;
@@ -42,6 +43,9 @@ class InputQueueTest : public testing::Test {
       text += kSourceNames[static_cast<std::size_t>(input->source)];
       if (input->source == InputSource::kTimer) text += std::to_string(input->timer_id);
       text += fmt::format("@{}", input->delivery_time);
+      const FeedRun run = queue_->peek_feed_run(barrier, GetParam());
+      for (const Timestamp time : std::span(run.delivery_times, run.size)) text += fmt::format(" feed@{}", time);
+      queue_->take_feed_run(run);
     }
     return text;
   }
@@ -51,7 +55,9 @@ class InputQueueTest : public testing::Test {
   std::optional<InputQueue> queue_;
 };
 
-TEST_F(InputQueueTest, BreaksTiesByFeedThenReportThenTimerId) {
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutRuns, InputQueueTest, testing::Values(0, UINT64_MAX));
+
+TEST_P(InputQueueTest, BreaksTiesByFeedThenReportThenTimerId) {
   add_timer({2, 110});
   add_timer({1, 110});
   add_report(110);
@@ -60,7 +66,7 @@ TEST_F(InputQueueTest, BreaksTiesByFeedThenReportThenTimerId) {
   EXPECT_EQ(queue_->get_input_count(), 8U);
 }
 
-TEST_F(InputQueueTest, WithholdsExactlyWhatAReportAtTheBarrierWouldPrecede) {
+TEST_P(InputQueueTest, WithholdsExactlyWhatAReportAtTheBarrierWouldPrecede) {
   add_timer({1, 110});
   add_report(110);
   EXPECT_EQ(take_inputs(109), "feed@10");
@@ -69,7 +75,7 @@ TEST_F(InputQueueTest, WithholdsExactlyWhatAReportAtTheBarrierWouldPrecede) {
   EXPECT_EQ(take_inputs(111), "report@110 timer1@110");
 }
 
-TEST_F(InputQueueTest, PeriodicTimerEndsWithItsCancelOrTheDay) {
+TEST_P(InputQueueTest, PeriodicTimerEndsWithItsCancelOrTheDay) {
   add_timer({1, 50, 100});
   add_timer({2, 60, 100});
   EXPECT_EQ(take_inputs(155), "feed@10 timer1@50 timer2@60 feed@110 timer1@150");
@@ -81,12 +87,12 @@ TEST_F(InputQueueTest, PeriodicTimerEndsWithItsCancelOrTheDay) {
   EXPECT_TRUE(queue_->is_drained());
 }
 
-TEST_F(InputQueueTest, RecordedTimerCommandTakesEffectAfterItsCause) {
+TEST_P(InputQueueTest, RecordedTimerCommandTakesEffectAfterItsCause) {
   queue_->add_entry(Output{3, 210, TimerOutput{1, 0}});
   EXPECT_EQ(take_inputs(), "feed@10 feed@110 feed@210 timer1@210 feed@310");
 }
 
-TEST_F(InputQueueTest, TimerFollowsTheClockOffsetAndTheTimerDelay) {
+TEST_P(InputQueueTest, TimerFollowsTheClockOffsetAndTheTimerDelay) {
   header_.config.environment.clock_offset = 1000;
   header_.config.environment.timer_delay = DelayDistribution::make_constant(7);
   open_queue();
@@ -94,7 +100,7 @@ TEST_F(InputQueueTest, TimerFollowsTheClockOffsetAndTheTimerDelay) {
   EXPECT_EQ(take_inputs(100), "feed@10 timer1@57");
 }
 
-TEST_F(InputQueueTest, ReplayUsesOnlyInheritedTimers) {
+TEST_P(InputQueueTest, ReplayUsesOnlyInheritedTimers) {
   header_.is_replay = true;
   open_queue();
   add_timer({1, 50});
@@ -102,7 +108,7 @@ TEST_F(InputQueueTest, ReplayUsesOnlyInheritedTimers) {
   EXPECT_EQ(take_inputs(100), "feed@10 timer2@60");
 }
 
-TEST_F(InputQueueTest, ResumesAtItsPosition) {
+TEST_P(InputQueueTest, ResumesAtItsPosition) {
   add_timer({1, 50, 120});
   EXPECT_EQ(take_inputs(215), "feed@10 timer1@50 feed@110 timer1@170 feed@210");
   open_queue(queue_->get_position());
@@ -110,7 +116,7 @@ TEST_F(InputQueueTest, ResumesAtItsPosition) {
   EXPECT_EQ(queue_->get_input_count(), 7U);
 }
 
-TEST_F(InputQueueTest, StampsReplaceTheDelaysOnTheWallClock) {
+TEST_P(InputQueueTest, StampsReplaceTheDelaysOnTheWallClock) {
   header_.config.clock = ClockMode::kWall;
   open_queue();
   add_timer({1, 50});
