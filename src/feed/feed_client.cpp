@@ -7,6 +7,7 @@
 #include "feed/datagram_socket.h"
 #include "feed/feed_receiver.h"
 #include "feed/packet_fault_injector.h"
+#include "io/wait_monitor.h"
 
 namespace lomond {
 
@@ -27,8 +28,14 @@ class FeedClient::EngineLink final : ReceiverOutput {
              // In virtual time the window hides the latency, and a busy machine makes short timeouts fire needlessly.
              .rerequest_timeout = (config.network.pacing ? 4 : 16) * kMillisecond},
             *this),
-        retry_timer_(loop, [this] { update_receiver(); }) {
+        retry_timer_(loop, [this] { update_receiver(); }),
+        wait_monitor_(std::bind_front(config.resolve_engine, engine_index)) {
     loop_.post_callback([this, engine_index] { connect(engine_index); });
+  }
+
+  void request_slice(FeedSliceRequest request) {
+    const std::scoped_lock lock(mutex_);
+    receiver_.request_slice(std::move(request));
   }
 
   void expect_chunk(const ChunkInfo& info) {
@@ -46,7 +53,10 @@ class FeedClient::EngineLink final : ReceiverOutput {
     for (;; start_requests()) {
       std::unique_lock lock(mutex_);
       awaited_chunk_ = &info;
+      // A tick may not be due yet.
+      if (!config_.network.pacing) wait_monitor_.begin_wait();
       chunk_condition_.wait(lock, [&] { return receiver_.is_chunk_ready(info); });
+      wait_monitor_.end_wait();
       awaited_chunk_ = nullptr;
       FeedReceiver::ChunkResult result = receiver_.take_chunk(info, get_monotonic_time());
       if (std::holds_alternative<std::monostate>(result)) continue;
@@ -115,6 +125,7 @@ class FeedClient::EngineLink final : ReceiverOutput {
   const ChunkInfo* awaited_chunk_ = nullptr;
   std::condition_variable chunk_condition_;
   Timer retry_timer_;
+  WaitMonitor wait_monitor_;
   Endpoint engine_endpoint_;
   std::optional<ChannelClient> channel_;
   Counter& packets_received_ = get_counter("packets_received");
@@ -159,6 +170,8 @@ SliceChunks FeedClient::read_chunks(const PartitionSet& partitions) {
   const std::optional<PacingClock>& pacing = config_.network.pacing;
   const SliceManifest& manifest = pacing ? tick_manifest_ : *slice_manifest_;
   const std::vector<ChunkInfo> infos = manifest.select_chunks(partitions);
+  if (config_.uses_publisher)
+    get_link(0).request_slice({{.info = manifest.info, .chunks = manifest.chunks}, partitions});
   for (const ChunkInfo& info : infos) get_link(info.partition).expect_chunk(info);
   for (const auto& link : links_) {
     if (link) link->start_requests();

@@ -1,8 +1,9 @@
-// The control and replay protocol between a host and an engine, which runs over one authenticated channel.
+// The control and replay protocol between a host and an engine or publisher, which runs over one authenticated channel.
 #pragma once
 
 #include <variant>
 
+#include "base/codec.h"
 #include "feed/feed_config.h"
 #include "protocol/moldudp64.h"
 
@@ -10,6 +11,19 @@ namespace lomond {
 
 // A 1,500-byte MTU less the IPv4, UDP and MoldUDP64 headers.
 inline constexpr std::size_t kMaxBlocksSize = 1500 - 20 - 8 - moldudp64::kHeaderSize;
+
+// A PartitionSet with an encoding.
+struct PartitionMask : PartitionSet {
+  using Encoding = std::array<std::uint8_t, sizeof(PartitionSet)>;
+
+  PartitionMask(const PartitionSet& partitions = {}) : PartitionSet(partitions) {}
+
+  void append_encoding(Bytes& output) const { append_bytes(output, std::bit_cast<Encoding, PartitionSet>(*this)); }
+  ByteSpan read_encoding(ByteSpan input) {
+    *this = std::bit_cast<PartitionSet>(decode_value<Encoding>(input));
+    return input.subspan(sizeof(Encoding));
+  }
+};
 
 struct SessionPosition {
   PartitionId partition = 0;
@@ -58,7 +72,13 @@ struct FeedReloadReply {
   Bytes chunk;
 };
 
-using FeedHostMessage = std::variant<FeedSubscription, FeedReplayRequest, FeedReloadRequest>;
+// Asks a publisher to send the chunks of `partitions`, and to release the previous slice.
+struct FeedSliceRequest {
+  SliceManifest manifest;
+  PartitionMask partitions;
+};
+
+using FeedHostMessage = std::variant<FeedSubscription, FeedReplayRequest, FeedReloadRequest, FeedSliceRequest>;
 using FeedEngineMessage = std::variant<FeedProgress, FeedReplayReply>;
 
 inline moldudp64::Session make_session_field(std::string_view run_tag, PartitionId partition) {

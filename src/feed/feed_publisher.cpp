@@ -26,8 +26,10 @@ void FeedPublisher::handle_message(SubscriberId subscriber_id, const FeedHostMes
   if (const auto* request = std::get_if<FeedReplayRequest>(&message)) {
     check_partition(request->partition);
     output_.send_message(subscriber_id, read_range(*request, kMaxReplaySize));
+  } else if (const auto* subscription = std::get_if<FeedSubscription>(&message)) {
+    handle_subscription(subscribers_[subscriber_id], *subscription);
   } else {
-    handle_subscription(subscribers_[subscriber_id], std::get<FeedSubscription>(message));
+    throw Error("this node does not serve feed messages of type {}", message.index());
   }
 }
 

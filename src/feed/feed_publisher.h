@@ -1,4 +1,4 @@
-// An engine's side of the live feed as a state machine without I/O.
+// The sender's side of the live feed as a state machine without I/O.
 #pragma once
 
 #include "feed/packet_log.h"
@@ -28,6 +28,8 @@ class FeedPublisher {
  public:
   // Packets per destination and call. Re-requests wait for the end of a burst.
   static constexpr std::uint64_t kMaxBurstSize = 128;
+  // The least delay between two calls, which lets the caller poll its sockets.
+  static constexpr Duration kMinSendDelay = 1;
   static constexpr Duration kHeartbeatPeriod = kSecond;
   static constexpr Duration kRateLimitPeriod = 10 * kMillisecond;
   static constexpr std::uint32_t kMaxRerequestsPerPeriod = 500;  // Per source.

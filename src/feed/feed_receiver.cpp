@@ -25,6 +25,7 @@ FeedReceiver::Session& FeedReceiver::get_session(PartitionId partition) {
 
 void FeedReceiver::handle_connect() {
   is_connected_ = true;
+  is_slice_request_due_ = slice_request_.has_value();
   is_subscription_due_ = true;
   packet_count_ = 0;
   for (Gap& gap : gaps_) gap.requested_sequence = 0;
@@ -107,6 +108,7 @@ void FeedReceiver::fail_session(PartitionId partition, SequenceRange range, std:
 
 Timestamp FeedReceiver::send_requests(Timestamp now) {
   if (!is_connected_) return kNever;
+  if (std::exchange(is_slice_request_due_, false)) output_.send_message(slice_request_.value());
   if (std::exchange(is_subscription_due_, false)) send_subscription();
   has_unrequested_gaps_ = false;
   Timestamp deadline = kNever;
@@ -165,6 +167,11 @@ void FeedReceiver::request_range(Gap& gap, SequenceRange missing, Timestamp now)
     ++tcp_replays_;
     output_.send_message(FeedReplayRequest{gap.partition, missing.first, count});
   }
+}
+
+void FeedReceiver::request_slice(FeedSliceRequest request) {
+  slice_request_ = std::move(request);
+  is_slice_request_due_ = true;
 }
 
 void FeedReceiver::expect_chunk(const ChunkInfo& info) {

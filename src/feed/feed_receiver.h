@@ -1,4 +1,4 @@
-// A host's side of one engine's live feed as a state machine without I/O.
+// A host's side of the live feed of one engine or publisher, as a state machine without I/O.
 #pragma once
 
 #include <list>
@@ -50,6 +50,8 @@ class FeedReceiver {
   // Call it after the members above, when needs_requests, and at the time that it returns.
   Timestamp send_requests(Timestamp now);
 
+  // A publisher needs this for each slice. An engine sends the slices of its window without a request.
+  void request_slice(FeedSliceRequest request);
   // Announces the next chunk of its partition. The first one subscribes to the partition.
   void expect_chunk(const ChunkInfo& info);
   // Whether take_chunk can make progress.
@@ -58,7 +60,7 @@ class FeedReceiver {
   ChunkResult take_chunk(const ChunkInfo& info, Timestamp now);
   // Removes the recovered gaps that start before the end of the chunk. Their slice_index is not set.
   std::vector<RecoveredGap> take_recovered_gaps(const ChunkInfo& info);
-  bool needs_requests() const { return is_subscription_due_ || has_unrequested_gaps_; }
+  bool needs_requests() const { return is_slice_request_due_ || is_subscription_due_ || has_unrequested_gaps_; }
 
  private:
   struct Session {
@@ -98,7 +100,9 @@ class FeedReceiver {
   std::size_t buffer_size_ = 0;
   std::uint64_t packet_count_ = 0;
   std::uint64_t acknowledged_count_ = 0;
+  std::optional<FeedSliceRequest> slice_request_;  // The latest one.
   bool is_connected_ = false;
+  bool is_slice_request_due_ = false;
   bool is_subscription_due_ = false;
   bool has_unrequested_gaps_ = false;
   Counter& gap_requests_ = get_counter("gap_requests");

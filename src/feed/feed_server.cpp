@@ -11,8 +11,6 @@ namespace {
 
 // Several times what the outstanding replay requests of one host can amount to.
 constexpr std::size_t kMaxBacklogSize = 64 << 20;
-// Lets the loop poll its sockets between two bursts.
-constexpr Duration kMinSendDelay = 1;
 
 bool is_loopback(std::uint32_t address) { return address >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET; }
 
@@ -94,7 +92,8 @@ class FeedServer::Implementation final : PublisherOutput {
     socket_.flush_packets();
     const Duration tick_delay =
         config_.network.pacing ? config_.network.pacing->get_delay(log_.get_next_due_time()) : kNever;
-    send_timer_.schedule_once(std::max(kMinSendDelay, std::min(deadline - get_monotonic_time(), tick_delay)));
+    send_timer_.schedule_once(
+        std::max(FeedPublisher::kMinSendDelay, std::min(deadline - get_monotonic_time(), tick_delay)));
   }
 
   // A source address can be forged, so replies go only to addresses that have proved themselves over TCP.

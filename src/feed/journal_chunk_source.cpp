@@ -2,7 +2,6 @@
 
 #include "base/hash.h"
 #include "feed/chunk_codec.h"
-#include "feed/chunk_tasks.h"
 
 namespace lomond {
 namespace {
@@ -21,6 +20,16 @@ Bytes decode_record(ByteSpan record, std::uint64_t hash, std::string_view stream
 }  // namespace
 
 std::string get_chunk_stream(PartitionId partition) { return fmt::format("feed/partition-{:03}", partition); }
+
+ChunkArray decode_slice_records(SliceIndex index, const std::vector<ChunkInfo>& infos, const ChunkViews& records,
+                                std::size_t thread_count) {
+  ChunkArray chunks;
+  run_chunk_tasks(records, get_partitions(infos), thread_count, [&](PartitionId partition) {
+    const ChunkInfo& info = *std::ranges::find(infos, partition, &ChunkInfo::partition);
+    chunks[partition] = decode_record(records[partition], info.hash, get_chunk_stream(partition), index);
+  });
+  return chunks;
+}
 
 Catalog read_catalog(JournalStore& store, ReadMode mode, SliceIndex slice_count) {
   Catalog catalog;
@@ -58,13 +67,7 @@ SliceChunks JournalChunkSource::read_chunks(const PartitionSet& partitions) {
   }
   ChunkViews records;
   for (const ChunkInfo& info : infos) records[info.partition] = read_chunk_record(info.partition);
-  SliceChunks result;
-  run_chunk_tasks(records, get_partitions(infos), thread_count_, [&](PartitionId partition) {
-    const ChunkInfo& info = *std::ranges::find(infos, partition, &ChunkInfo::partition);
-    result.chunks[partition] =
-        decode_record(records[partition], info.hash, get_chunk_stream(partition), manifest_.info.index);
-  });
-  return result;
+  return {decode_slice_records(manifest_.info.index, infos, records, thread_count_)};
 }
 
 ChunkArray JournalChunkSource::read_checkpoint(const PartitionSet& partitions) {

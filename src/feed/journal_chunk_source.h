@@ -2,6 +2,7 @@
 #pragma once
 
 #include "feed/chunk_source.h"
+#include "feed/chunk_tasks.h"
 #include "journal/store.h"
 
 namespace lomond {
@@ -10,6 +11,10 @@ inline constexpr char kManifestStream[] = "feed/manifests";
 inline constexpr char kCheckpointStream[] = "feed/checkpoints";
 
 std::string get_chunk_stream(PartitionId partition);
+
+// Decodes the records of the chunks `infos` of slice `index`. Throws Error unless each matches its hash.
+ChunkArray decode_slice_records(SliceIndex index, const std::vector<ChunkInfo>& infos, const ChunkViews& records,
+                                std::size_t thread_count);
 
 // Returns the catalog of the first slice_count slices. Throws Error if the feed ends earlier.
 Catalog read_catalog(JournalStore& store, ReadMode mode, SliceIndex slice_count);

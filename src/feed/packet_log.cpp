@@ -20,6 +20,12 @@ PacketLog::PacketLog(const PartitionSet& partitions, const Catalog& catalog) : n
   if (catalog.is_complete()) tape_end_time_ = 0;
 }
 
+void PacketLog::skip_to_slice(const SliceManifest& manifest) {
+  release_slices(next_slice_);
+  next_slice_ = manifest.info.index;
+  for (const ChunkInfo& info : manifest.chunks) sessions_.at(info.partition).first_sequence = info.first_sequence;
+}
+
 void PacketLog::add_slice(const SliceManifest& manifest, std::shared_ptr<const ChunkArray> chunks) {
   LOMOND_CHECK(manifest.info.index == next_slice_, "published slice {}; expected {}", manifest.info.index, next_slice_);
   const std::size_t previous_count = packets_.size();

@@ -31,7 +31,11 @@ class PacketLog {
  public:
   // `catalog` holds the slices that precede the first one to be added.
   PacketLog(const PartitionSet& partitions, const Catalog& catalog);
+  // Accepts all partitions.
+  PacketLog() : PacketLog(PartitionSet().set(), {}) {}
 
+  // Releases all slices, and makes that of `manifest` the next one.
+  void skip_to_slice(const SliceManifest& manifest);
   void add_slice(const SliceManifest& manifest, std::shared_ptr<const ChunkArray> chunks);
   void release_slices(SliceIndex index);
   // Makes the packets of all ticks up to tape_time due. In virtual time, pass kNever.

@@ -4,6 +4,8 @@
 
 #include "base/codec.h"
 #include "base/counters.h"
+#include "book/image_format.h"
+#include "book/partition_normalizer.h"
 #include "feed/chunk_source.h"
 #include "io/event_loop.h"
 #include "runtime/halt_error.h"
@@ -69,8 +71,13 @@ SliceIndex RingSource::find_slice(Timestamp time) {
 }
 
 Bytes RingSource::fetch_snapshot(PartitionId partition, Timestamp time) {
-  const bool is_live = options_.fetch_live_snapshot && find_journal_slice(ring_, time) >= first_live_slice_;
-  return is_live ? options_.fetch_live_snapshot(partition, time) : journal_slices_.fetch_snapshot(partition, time);
+  const SliceIndex index = find_journal_slice(ring_, time);
+  if (options_.fetch_live_snapshot && index >= first_live_slice_) return options_.fetch_live_snapshot(partition, time);
+  if (!options_.has_ticks && views_.contains(index)) {
+    const ByteSpan image = views_[index].partitions[partition];
+    if (!image.empty() && get_image_header(image).has_book_index != 0) return write_snapshot_at(image, time);
+  }
+  return journal_slices_.fetch_snapshot(partition, time);
 }
 
 void RingSource::retain_venue_slices(SliceIndex index) {

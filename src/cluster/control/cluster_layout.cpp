@@ -83,7 +83,7 @@ class LayoutPlanner {
   // The engines' loads depend on the hosts' subscriptions, and the hosts' capacities on the engines' machines. So a
   // first assignment places the engines, and a second one fills the capacity that remains.
   void plan_host_per_machine() {
-    constexpr std::size_t kNodesPerHost = 4;  // Three paths and a gateway.
+    constexpr std::size_t kNodesPerHost = 5;  // Three paths, a publisher and a gateway.
     std::vector<MachineIndex> host_machines = find_machines(machines_, Role::kHost);
     const std::size_t other_count = count_service_nodes() + requested_shape_.gateways;
     while (host_machines.size() > 1 && other_count + kNodesPerHost * host_machines.size() > kMaxNodeCount)
@@ -121,7 +121,7 @@ class LayoutPlanner {
     const std::vector<MachineIndex> host_machines = find_machines(machines_, Role::kHost);
     const std::size_t core_count = sum_cores(machines_, host_machines) / std::max(host_count, host_machines.size());
     const std::size_t free_count =
-        kMaxNodeCount - std::min<std::size_t>(count_service_nodes() + 3 * host_count, kMaxNodeCount);
+        kMaxNodeCount - std::min<std::size_t>(count_service_nodes() + 4 * host_count, kMaxNodeCount);
     const std::size_t gateways_per_host =
         std::min(core_count / kCoresPerGateway, std::min(spec_.strategies.size(), free_count) / host_count);
     spec_.cluster.hosts = host_count;

@@ -12,7 +12,7 @@ namespace lomond {
 // Indexes a node's listening ports.
 enum class Service : std::uint8_t {
   kInternal,  // The role's main service.
-  kFeed,      // Engines: TCP control and replay, and UDP re-requests.
+  kFeed,      // Engines and publishers: TCP control and replay, and UDP re-requests.
   kPublic,    // Engines: GLIMPSE.
 };
 inline constexpr std::size_t kServiceCount = 3;

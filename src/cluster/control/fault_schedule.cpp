@@ -32,7 +32,8 @@ std::vector<FaultEvent> draw_events(std::uint32_t event_count, Random& random) {
     // Losing two disks of a group before either has recovered is outside the journal's fault model.
     const bool loses_disk = action == FaultAction::kWipeDisk || action == FaultAction::kRollBackDisk;
     if (loses_disk && std::exchange(has_lost_disk, true)) continue;
-    const Role role = get_required_role(action).value_or(static_cast<Role>(random.draw_below(kRoleNames.size())));
+    const Role role =
+        get_required_role(action).value_or(static_cast<Role>(random.draw_below(kMachineRoleNames.size())));
     events.push_back({.action = action,
                       .node = std::string(get_name(role)),
                       .progress = 0.9 * random.draw_fraction(),

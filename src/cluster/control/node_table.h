@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/control/control_messages.h"
+#include "feed/chunk_source.h"
 #include "io/injected_faults.h"
 #include "io/process.h"
 #include "journal/journal_address.h"
@@ -11,8 +12,12 @@ namespace lomond {
 
 struct NodeTable {
   std::array<std::array<std::atomic<Endpoint>, kServiceCount>, kMaxNodeCount> endpoints;
+  NodeIndex first_publisher;
+  std::uint32_t publisher_count;
   std::array<InjectedFaults, kMaxNodeCount> faults;
   std::array<WriterAssignment, kMaxNodeCount> assignments;  // Of this machine's nodes. Constant while the node runs.
+
+  void set_publishers(const std::vector<NodeSpec>& topology);
 };
 
 // Nodes and workers inherit the node table as this descriptor.
@@ -27,6 +32,12 @@ class ClusterDirectory {
   EndpointResolver get_resolver(Role role, std::uint32_t role_index, Service service = Service::kInternal) const;
   std::array<EndpointResolver, 3> get_replica_resolvers(std::uint32_t group) const;
   JournalAddress get_journal_address() const;
+  std::uint32_t get_publisher_count() const { return node_table_.get_data<NodeTable>()->publisher_count; }
+  // Returns the role index of a publisher on this machine.
+  std::optional<std::uint32_t> find_local_publisher() const;
+  // Follows the journalled feed through this machine's publisher, or in `store` if it has none.
+  std::unique_ptr<ChunkSource> open_feed(JournalStore& store, ReadMode mode, SliceIndex first_slice = 0,
+                                         std::size_t thread_count = 1) const;
   std::unique_ptr<JournalStore> open_journal() const;
   const SecretKey& get_key() const { return key_; }
   const ClusterShape& get_shape() const { return shape_; }
@@ -34,6 +45,7 @@ class ClusterDirectory {
  private:
   ClusterShape shape_;
   SecretKey key_;
+  NodeIndex node_index_;
   SharedMapping node_table_;
 };
 

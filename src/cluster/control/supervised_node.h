@@ -12,6 +12,7 @@ namespace lomond {
 inline constexpr int kSupervisorDescriptor = kNodeTableDescriptor + 1;
 inline constexpr int kFirstServiceDescriptor = kNodeTableDescriptor + 2;
 inline constexpr int kRequestDescriptor = kFirstServiceDescriptor + kServiceCount;  // Engines: the UDP port of kFeed.
+inline constexpr int kPublisherRequestDescriptor = kRequestDescriptor - 1;          // Publishers lack Service::kPublic.
 inline constexpr int kHostCountersDescriptor = kFirstServiceDescriptor;             // Hosts, which have no sockets.
 
 constexpr int get_service_descriptor(Service service) { return kFirstServiceDescriptor + static_cast<int>(service); }

@@ -9,6 +9,7 @@ constexpr int kMaxBindAttempts = 1000;
 
 std::size_t count_services(Role role) {
   if (role == Role::kSequencer || role == Role::kHost) return 0;
+  if (role == Role::kPublisher) return 2;
   return role == Role::kEngine ? kServiceCount : 1;
 }
 
@@ -24,6 +25,7 @@ Supervisor::Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoi
       silence_check_(loop, [this] {
         for (auto& [index, node] : nodes_) node.add_silence(kSilenceCheckInterval);
       }) {
+  context_.node_table.set_publishers(topology_);
   raise_descriptor_limit();
   std::filesystem::create_directories(Path(context_.launch.directory) / "logs");
   silence_check_.schedule_periodic(kSilenceCheckInterval);

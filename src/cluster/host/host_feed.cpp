@@ -14,15 +14,16 @@ void count_recovery_latency(const RecoveredGap& gap) {
 }
 
 // Slices below passed_end are replayed after a restart, and the sessions' streams reference them in the journal. Those
-// from config.first_slice on, which may be kNoSlice, are in the engines' window. The engines reload those between.
+// from config.first_slice on, which may be kNoSlice, come as packets. The engines reload those between.
 class LiveFeed final : public ChunkSource {
  public:
   LiveFeed(JournalStore& store, const ClusterDirectory& directory, SliceIndex first_slice, SliceIndex passed_end,
-           FeedClientConfig config)
+           FeedClientConfig config, std::function<void(SliceIndex)> wait_for_engines)
       : store_(store),
         directory_(directory),
         passed_end_(passed_end),
         config_(std::move(config)),
+        wait_for_engines_(std::move(wait_for_engines)),
         next_slice_(first_slice),
         source_end_(first_slice) {}
 
@@ -36,12 +37,15 @@ class LiveFeed final : public ChunkSource {
     renumbered_manifest_.info.index = renumbered_count_++;
     return &renumbered_manifest_;
   }
-  SliceChunks read_chunks(const PartitionSet& partitions) override { return source_->read_chunks(partitions); }
+  SliceChunks read_chunks(const PartitionSet& partitions) override {
+    if (wait_for_engines_) wait_for_engines_(next_slice_ - 1);
+    return source_->read_chunks(partitions);
+  }
 
  private:
   void open_next_source() {
     if (next_slice_ < passed_end_) {
-      source_ = std::make_unique<JournalChunkSource>(store_, ReadMode::kFollow, next_slice_, get_bulk_thread_count());
+      source_ = directory_.open_feed(store_, ReadMode::kFollow, next_slice_, get_bulk_thread_count());
       source_end_ = passed_end_;
     } else if (next_slice_ < config_.first_slice) {
       source_ = std::make_unique<ReloadedChunkSource>(store_, directory_, next_slice_);
@@ -56,6 +60,7 @@ class LiveFeed final : public ChunkSource {
   const ClusterDirectory& directory_;
   const SliceIndex passed_end_;
   const FeedClientConfig config_;
+  const std::function<void(SliceIndex)> wait_for_engines_;  // Optional.
   SliceIndex next_slice_;
   SliceIndex source_end_;
   std::unique_ptr<ChunkSource> source_;
@@ -65,17 +70,53 @@ class LiveFeed final : public ChunkSource {
 
 }  // namespace
 
+void HostFeed::set_window(const FlowWindow& window) {
+  clock_.set_clock(window.clock);
+  const std::scoped_lock lock(mutex_);
+  window_end_ = window.end;
+  window_changed_.notify_all();
+}
+
+// A session beyond the engines' window would make them build its books a second time.
+void HostFeed::wait_for_engines(SliceIndex index) {
+  std::unique_lock lock(mutex_);
+  window_changed_.wait(lock, [&] { return index < window_end_; });
+}
+
 std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceIndex first_slice,
                                                    SliceIndex first_live_slice, WindowIndex window_index) {
+  const ClusterDirectory& directory = context_.get_directory();
   if (context_.get_node().path != SessionPath::kLive)
-    return std::make_unique<JournalChunkSource>(store, ReadMode::kFollow, first_slice, get_bulk_thread_count());
+    return directory.open_feed(store, ReadMode::kFollow, first_slice, get_bulk_thread_count());
+  FeedClientConfig config = make_client_config();
+  if (config.uses_publisher) {
+    config.first_slice = std::max(first_slice, first_live_slice);
+  } else {
+    config.first_slice = window_index == kMainWindow ? std::max(first_slice, first_window_base_) : kNoSlice;
+  }
+  std::function<void(SliceIndex)> wait;
+  if (window_index == kMainWindow && !has_ticks_) wait = std::bind_front(&HostFeed::wait_for_engines, this);
+  return std::make_unique<LiveFeed>(store, directory, first_slice, first_live_slice, std::move(config), wait);
+}
+
+FeedClientConfig HostFeed::make_client_config() {
   const RunSpec& spec = context_.get_spec();
-  const PacketFaultRates& rates = spec.faults.packets;
+  const ClusterDirectory& directory = context_.get_directory();
   FeedClientConfig config{make_feed_network(context_, clock_), context_.get_launch().key};
-  config.resolve_engine = [this](std::uint32_t index) {
-    return context_.get_directory().get_resolver(Role::kEngine, index, Service::kFeed)();
-  };
-  config.first_slice = window_index == kMainWindow ? std::max(first_slice, first_window_base_) : kNoSlice;
+  config.uses_publisher = spec.cluster.is_unicast && directory.get_publisher_count() > 0;
+  if (config.uses_publisher) {
+    const std::uint32_t index =
+        directory.find_local_publisher().value_or(context_.get_node().role_index % directory.get_publisher_count());
+    config.network.engine_count = 1;
+    config.resolve_engine = [resolve = directory.get_resolver(Role::kPublisher, index, Service::kFeed)](std::uint32_t) {
+      return resolve();
+    };
+  } else {
+    config.resolve_engine = [&directory](std::uint32_t index) {
+      return directory.get_resolver(Role::kEngine, index, Service::kFeed)();
+    };
+  }
+  const PacketFaultRates& rates = spec.faults.packets;
   config.faults = {1 - (1 - rates.loss) * (1 - spec.feed_loss),
                    rates.burst_loss,
                    rates.burst_length,
@@ -87,7 +128,7 @@ std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceInd
     const std::scoped_lock lock(mutex_);
     gaps_.push_back(gap);
   };
-  return std::make_unique<LiveFeed>(store, context_.get_directory(), first_slice, first_live_slice, std::move(config));
+  return config;
 }
 
 // One annotation covers all gaps since the previous one, so that annotations do not grow with the loss rate.

@@ -1,7 +1,6 @@
 // A host: normalizes the feed once, into the ring that its workers read.
 #include "cluster/host/window_set.h"
 #include "cluster/nodes/window_client.h"
-#include "feed/journal_chunk_source.h"
 
 namespace lomond {
 namespace {
@@ -29,7 +28,7 @@ class Host {
   void handle_window(const FlowWindow& window) {
     // The other paths get their first window when the live path has ended.
     if (!is_live_) return windows_->end_throttling();
-    feed_.set_clock(window.clock);
+    feed_.set_window(window);
     if (window.clock.is_started()) ring_.start_clock(window.clock);
     if (!pool_) {
       ring_.get_header().first_live_slice = window.passed_end;
@@ -62,8 +61,8 @@ class Host {
 
   void follow_catalog() {
     const auto store = context_.get_directory().open_journal();
-    JournalChunkSource source(*store, ReadMode::kFollowInBatches);
-    while (const SliceManifest* manifest = source.read_manifest()) ring_.add_catalog_entry(manifest->info);
+    const auto source = context_.get_directory().open_feed(*store, ReadMode::kFollowInBatches);
+    while (const SliceManifest* manifest = source->read_manifest()) ring_.add_catalog_entry(manifest->info);
   }
 
   NodeContext& context_;

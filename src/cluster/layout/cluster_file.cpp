@@ -42,7 +42,7 @@ std::vector<std::string> expand_names(const TomlValue& values) {
 }
 
 std::vector<Role> read_roles(const TomlValue* values) {
-  const std::vector<std::string> names(kRoleNames.begin(), kRoleNames.end());
+  const std::vector<std::string> names(kMachineRoleNames.begin(), kMachineRoleNames.end());
   std::vector<Role> roles;
   if (values == nullptr) {
     while (roles.size() < names.size()) roles.push_back(static_cast<Role>(roles.size()));

@@ -15,7 +15,9 @@ struct MachineSpec {
 
   std::uint32_t core_count = 1;  // As the machine reports it; see fetch_core_counts.
 
-  bool has_role(Role role) const { return std::ranges::count(roles, role) > 0; }
+  bool has_role(Role role) const {
+    return std::ranges::count(roles, role == Role::kPublisher ? Role::kHost : role) > 0;
+  }
 };
 
 struct ClusterFile {

@@ -21,8 +21,8 @@ std::vector<double> sum_loads(const std::vector<NodeSpec>& topology, const std::
                               std::size_t machine_count);
 
 // Gives each of `nodes` the machine that may run it and then has the least load per core. It keeps a group's replicas
-// on three machines, and a gateway with its live host. Spares take only nodes that had a machine, or that no other
-// machine can run. Returns the nodes that it placed; the others keep their entries.
+// on three machines, and a gateway or publisher with its live host. Spares take only nodes that had a machine, or that
+// no other machine can run. Returns the nodes that it placed; the others keep their entries.
 std::vector<NodeIndex> assign_machines(const std::vector<NodeSpec>& topology, const std::vector<MachineSpec>& machines,
                                        const std::vector<bool>& is_excluded, std::vector<MachineIndex>& placement,
                                        std::vector<NodeIndex> nodes);

@@ -8,7 +8,7 @@
 namespace lomond {
 namespace {
 
-// Indexed by Role; hosts come last and are not counted.
+// Indexed by Role; hosts and publishers come last and are not counted.
 std::array<std::uint32_t, 5> count_nodes(const ClusterShape& shape) {
   return {3 * shape.journal_groups, 1, 1, shape.engines, shape.gateways};
 }
@@ -48,6 +48,15 @@ void add_hosts(const RunSpec& spec, SessionPath path, std::vector<NodeSpec>& nod
         node.sessions.push_back({check, index});
     }
     nodes.push_back(std::move(node));
+  }
+}
+
+// On the wall clock, the hop from the engines is part of what `live` measures.
+void add_publishers(const RunSpec& spec, std::vector<NodeSpec>& nodes) {
+  if (spec.clock == ClockMode::kWall || (!spec.cluster.is_unicast && !spec.strategies.front().host_index)) return;
+  const NodeIndex first_host = get_node_index(spec.cluster, Role::kHost, 0);
+  for (std::uint32_t index = 0; nodes[first_host + index].path == SessionPath::kLive; ++index) {
+    nodes.push_back({.role = Role::kPublisher, .role_index = index, .live_host = first_host + index});
   }
 }
 
@@ -98,6 +107,7 @@ std::vector<NodeSpec> build_topology(const RunSpec& spec, RunKind kind) {
   }
   if (kind == RunKind::kParity) {
     for (const auto path : {SessionPath::kLive, SessionPath::kSim, SessionPath::kReplay}) add_hosts(spec, path, nodes);
+    add_publishers(spec, nodes);
   }
   if (nodes.size() > kMaxNodeCount) {
     throw InputError("[cluster] asks for {} nodes; the limit is {}", nodes.size(), kMaxNodeCount);

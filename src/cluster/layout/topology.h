@@ -9,9 +9,11 @@ using NodeIndex = std::uint32_t;
 
 inline constexpr NodeIndex kMaxNodeCount = 4096;
 
-enum class Role : std::uint8_t { kJournal, kCoordinator, kSequencer, kEngine, kGateway, kHost };
-inline constexpr std::array<std::string_view, 6> kRoleNames{"journal", "coordinator", "sequencer",
-                                                            "engine",  "gateway",     "host"};
+enum class Role : std::uint8_t { kJournal, kCoordinator, kSequencer, kEngine, kGateway, kHost, kPublisher };
+inline constexpr std::array<std::string_view, 7> kRoleNames{"journal", "coordinator", "sequencer", "engine",
+                                                            "gateway", "host",        "publisher"};
+// The roles that a cluster file gives to machines. A publisher may run wherever a host may.
+inline constexpr auto kMachineRoleNames = std::span(kRoleNames).first<6>();
 
 // The last three are the checks of reconciliation. They follow the `sim` and `live` streams, on `replay` hosts.
 enum class SessionPath : std::uint8_t { kLive, kSim, kReplay, kReplaySim, kAuditSim, kAuditLive };
@@ -50,7 +52,7 @@ struct NodeSpec {
   bool holds_window = false;  // Engines keep the slices that it needs: a live host, or a gateway of `lomond serve`.
 
   std::vector<std::uint32_t> gateway_indices;  // Hosts only: the gateways that its workers may use.
-  std::optional<NodeIndex> live_host;          // Gateways only: the node whose machine it should share.
+  std::optional<NodeIndex> live_host;          // Gateways and publishers: the node whose machine it should share.
   double load = 1;                             // For placement; see load_model.h.
 };
 
@@ -69,6 +71,7 @@ std::vector<NodeSpec> build_topology(const RunSpec& spec, RunKind kind);
 inline std::vector<NodeSpec> build_topology(const RunRecord& record) {
   return build_topology(record.spec, record.kind);
 }
+// Requires a role other than kPublisher.
 NodeIndex get_node_index(const ClusterShape& shape, Role role, std::uint32_t role_index);
 
 }  // namespace lomond

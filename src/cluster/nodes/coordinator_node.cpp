@@ -1,6 +1,4 @@
 // The coordinator: moves the live path's window and starts the wall clock. It is on no data path.
-#include <set>
-
 #include "cluster/nodes/flow_window.h"
 #include "cluster/nodes/node_context.h"
 #include "journal/last_record.h"
@@ -38,7 +36,8 @@ class Coordinator {
               subscribers_.erase(id);
               node_indices_.erase(id);
             }),
-        update_timer_(loop, [this] { update_window(); }) {
+        update_timer_(loop, [this] { update_window(); }),
+        coalescing_timer_(loop, [this] { send_windows(kWindowCoalescingDelay); }) {
     for (const NodeSpec& node : context.get_topology()) nodes_.push_back({node});
     if (sink_->get_record_count() > 0) window_ = decode_stored_window(read_last_record(*store_, kWindowStream, *sink_));
   }
@@ -85,7 +84,7 @@ class Coordinator {
 
   void add_subscriber(ChannelServer::ChannelId channel_id) {
     Channel* channel = server_.find_channel(channel_id);
-    if (channel != nullptr && subscribers_.insert(channel_id).second) channel->send_message(window_);
+    if (channel != nullptr && subscribers_.try_emplace(channel_id, window_).second) channel->send_message(window_);
   }
 
   void update_window() {
@@ -107,7 +106,7 @@ class Coordinator {
     FlowWindow window = advance_window(window_, demand, spec.cluster.window_slices);
     window.passed_end = std::max(window.passed_end, std::min({window.base, demand.low, trailing_low}));
     window.is_final = demand.low == kNoSlice;
-    const auto is_waiting = [&](const NodeState& node) { return node.report.demand.end > window.end; };
+    const auto is_waiting = [](const NodeState& node) { return node.report.is_waiting; };
     window.has_waiting_host =
         context_.get_clock_policy().has_trailing_windows() && std::ranges::any_of(nodes_, is_waiting);
     if (context_.get_clock_policy().is_start_pending(window.clock)) {
@@ -115,12 +114,26 @@ class Coordinator {
       window.clock = {std::max(spec.wall.start_time, first_tick_time),
                       can_start ? TapeClock::get_real_time() + kClockStartDelay : 0, spec.wall.speed};
     }
-    if (window == window_) return;
-    // Engines drop slices below the base, so a successor must never announce a lower one.
-    sink_->append_record(encode_value(kWindowFormatVersion, window));
-    sink_->wait_for_commit();
-    window_ = window;
-    for (const auto channel_id : subscribers_) server_.find_channel(channel_id)->send_message(window_);
+    if (window != window_) {
+      // Engines drop slices below the base, so a successor must never announce a lower one.
+      sink_->append_record(encode_value(kWindowFormatVersion, window));
+      sink_->wait_for_commit();
+      window_ = window;
+    }
+    send_windows(0);
+  }
+
+  void send_windows(Duration max_delay) {
+    for (auto& [channel_id, sent_window] : subscribers_) {
+      const NodeState& node = nodes_[node_indices_.at(channel_id)];
+      const Duration delay = get_window_delay(node.spec, node.report, sent_window, window_);
+      if (delay <= max_delay) {
+        sent_window = window_;
+        server_.find_channel(channel_id)->send_message(window_);
+      } else if (delay != kNever && !coalescing_timer_.is_scheduled()) {
+        coalescing_timer_.schedule_once(delay);
+      }
+    }
   }
 
   bool have_engines_loaded(SliceIndex index) const {
@@ -134,9 +147,10 @@ class Coordinator {
   std::unique_ptr<RecordSink> sink_;
   ChannelServer server_;
   Timer update_timer_;
+  Timer coalescing_timer_;
   std::vector<NodeState> nodes_;
   std::map<ChannelServer::ChannelId, NodeIndex> node_indices_;
-  std::set<ChannelServer::ChannelId> subscribers_;
+  std::map<ChannelServer::ChannelId, FlowWindow> subscribers_;  // With the window that each was last sent.
   FlowWindow window_;
 };
 

@@ -143,8 +143,8 @@ class Engine {
         [this, catalog = std::make_shared<Catalog>(read_catalog(store, ReadMode::kFollow, first_slice))] {
           publisher_.restart_feed(*catalog);
         });
-    JournalChunkSource source(store, ReadMode::kFollow, first_slice);
-    SliceBuilder builder(store, source,
+    const auto source = context_.get_directory().open_feed(store, ReadMode::kFollow, first_slice);
+    SliceBuilder builder(store, *source,
                          {.partitions = get_engine_partitions(context_.get_node().role_index, shape.engines),
                           .build_book_index = true,
                           .restore_thread_count = get_bulk_thread_count(),

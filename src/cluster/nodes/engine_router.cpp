@@ -2,7 +2,6 @@
 
 #include "cluster/nodes/match_protocol.h"
 #include "cluster/nodes/node_context.h"
-#include "feed/journal_chunk_source.h"
 
 namespace lomond {
 
@@ -11,8 +10,8 @@ EngineRouter::EngineRouter(EventLoop& loop, const ClusterDirectory& directory)
   start_thread([this, &loop, &directory] {
     set_thread_class(ThreadClass::kNormal);
     const auto store = directory.open_journal();
-    JournalChunkSource source(*store, ReadMode::kFollowInBatches);
-    while (const SliceManifest* manifest = source.read_manifest()) {
+    const auto source = directory.open_feed(*store, ReadMode::kFollowInBatches);
+    while (const SliceManifest* manifest = source->read_manifest()) {
       loop.post_callback([this, copy = *manifest] { add_manifest(copy); });
     }
   });

@@ -7,6 +7,9 @@
 namespace lomond {
 
 inline constexpr SliceIndex kNoSlice = UINT64_MAX;
+// Windows and reports that no other node waits for are coalesced for this long, so that the coordinator's packets per
+// slice do not grow with the number of hosts.
+inline constexpr Duration kWindowCoalescingDelay = 250 * kMillisecond;
 
 // A consumer needs no slice below `low`, and cannot advance until the slices below `end` exist.
 struct SliceDemand {
@@ -40,9 +43,30 @@ struct WindowReport {
   bool is_ready = false;               // The wall clock may start.
   Timestamp first_tick_time = 0;       // Of the tape, from an engine.
   SliceIndex trailing_low = kNoSlice;  // The first slice that a host's trailing windows need.
+  bool is_waiting = false;             // `demand` exceeds the latest window that the subscriber has received.
 
   bool operator==(const WindowReport&) const = default;
 };
+
+// Returns whether the coordinator, which has sent_report, needs `report` at once.
+inline bool is_report_urgent(const WindowReport& sent_report, WindowReport report, const FlowWindow& window) {
+  const SliceIndex low = report.demand.low;
+  if (sent_report.demand.low <= window.base || low < sent_report.demand.low || low == kNoSlice) return true;
+  report.demand = sent_report.demand;
+  report.is_waiting = sent_report.is_waiting;
+  return report != sent_report;
+}
+
+// Returns how long the coordinator may withhold `window` from a node that has sent_window, or kNever.
+inline Duration get_window_delay(const NodeSpec& node, const WindowReport& report, const FlowWindow& sent_window,
+                                 const FlowWindow& window) {
+  if (window == sent_window) return kNever;
+  if (window.clock != sent_window.clock) return 0;
+  if (node.holds_window) return report.demand.low <= window.base ? 0 : kWindowCoalescingDelay;
+  const bool has_moved = window.base != sent_window.base || window.end != sent_window.end;
+  if (node.role == Role::kEngine) return has_moved ? 0 : kNever;
+  return node.role == Role::kSequencer ? 0 : kNever;
+}
 
 // Returns `window` after the merged demand of all consumers.
 inline FlowWindow advance_window(FlowWindow window, const SliceDemand& demand, SliceIndex window_slices) {

@@ -124,8 +124,8 @@ void run_node_process() {
   log_info("started with pid {}", getpid());
   set_thread_cores(context.get_lane_layout().shared_cores);
   set_thread_class(ThreadClass::kUrgent);
-  constexpr std::array kRoles{run_journal_node, run_coordinator_node, run_sequencer_node,
-                              run_engine_node,  run_gateway_node,     run_host_node};
+  constexpr std::array kRoles{run_journal_node, run_coordinator_node, run_sequencer_node, run_engine_node,
+                              run_gateway_node, run_host_node,        run_publisher_node};
   std::thread(kRoles[static_cast<std::size_t>(context.get_node().role)], std::ref(context)).join();
   std::abort();
 }

@@ -63,6 +63,7 @@ class NodeContext {
 [[noreturn]] void run_engine_node(NodeContext& context);
 [[noreturn]] void run_gateway_node(NodeContext& context);
 [[noreturn]] void run_host_node(NodeContext& context);
+[[noreturn]] void run_publisher_node(NodeContext& context);
 
 // Entry points of the internal subcommands, which read their launch from standard input.
 [[noreturn]] void run_node_process();

@@ -13,17 +13,33 @@ class WindowClient {
       : channel_(
             loop, context.get_directory().get_resolver(Role::kCoordinator, 0), context.get_launch().key,
             [this, &launch = context.get_launch()] {
+              sent_report_ = report_;
               channel_.send_message(report_, launch.node_index, launch.assignment, launch.node);
             },
-            [on_window](ByteSpan frame) { on_window(decode_value<FlowWindow>(frame)); }) {}
+            [this, on_window](ByteSpan frame) {
+              window_ = decode_value<FlowWindow>(frame);
+              on_window(window_);
+              send_report(report_);
+            }),
+        report_timer_(loop, [this] { flush_report(); }) {}
 
   void send_report(const WindowReport& report) {
-    if (std::exchange(report_, report) != report) channel_.send_message(report_);
+    report_ = report;
+    report_.is_waiting = report_.demand.end > window_.end;
+    if (is_report_urgent(sent_report_, report_, window_)) flush_report();
+    if (report_ != sent_report_ && !report_timer_.is_scheduled()) report_timer_.schedule_once(kWindowCoalescingDelay);
   }
 
  private:
+  void flush_report() {
+    if (std::exchange(sent_report_, report_) != report_) channel_.send_message(report_);
+  }
+
+  FlowWindow window_;
   WindowReport report_;
+  WindowReport sent_report_;
   ChannelClient channel_;
+  Timer report_timer_;
 };
 
 }  // namespace lomond

@@ -124,7 +124,7 @@ TEST_F(ClusterLayoutTest, KeepsExplicitCounts) {
   add_instrument(1, 6);
   spec.cluster = {.engines = 7, .gateways = 6, .hosts = 5, .journal_groups = 2};
   plan_nodes();
-  EXPECT_EQ(layout.topology.size(), 7U + 6 + 3 * 5 + 3 * 2 + 2);
+  EXPECT_EQ(layout.topology.size(), 7U + 6 + 4 * 5 + 3 * 2 + 2);
   check_local_gateways();
 }
 
@@ -134,7 +134,7 @@ TEST_F(ClusterLayoutTest, MovesAGatewayWithItsHost) {
   plan_nodes();
   std::vector<bool> is_lost(cluster.machines.size());
   is_lost[kFirstWorker] = true;
-  EXPECT_EQ(place_nodes(layout.topology, cluster.machines, is_lost, layout.placement).size(), 5U);
+  EXPECT_EQ(place_nodes(layout.topology, cluster.machines, is_lost, layout.placement).size(), 6U);
   check_local_gateways();
 }
 

@@ -1,0 +1,104 @@
+// A publisher's cache of compressed chunks as a state machine without I/O. It fetches each chunk once for all consumers
+// on its machine, and forwards slices to other publishers.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/counters.h"
+#include "feed/distribution/chunk_messages.h"
+#include "feed/distribution/slice_tree.h"
+
+namespace lomond {
+
+using RequesterId = std::uint64_t;
+
+class CacheOutput {
+ public:
+  virtual ~CacheOutput() = default;
+
+  // The request is lost if there is no connection yet.
+  virtual void send_request(PublisherIndex parent, const ChunkRequest& request) = 0;
+  // Must lead to a call of handle_journal_reply.
+  virtual void read_journal(SliceIndex slice_index, const PartitionSet& partitions) = 0;
+  virtual void send_reply(RequesterId requester_id, const ChunkReply& reply) = 0;
+};
+
+struct ChunkCacheConfig {
+  PublisherIndex publisher_index = 0;
+  std::uint32_t publisher_count = 1;
+  // The largest default slices have 4.3 MB, so this covers twice the sequencer's lead over the live path.
+  std::size_t max_size = 384 << 20;
+};
+
+class ChunkCache {
+ public:
+  // Beyond the foremost consumer. They hide the tree's latency and a slow leader.
+  static constexpr SliceIndex kPrefetchedSlices = 16;
+  // Prefetching pauses at this many incomplete slices, which bounds the bursts that share a link with steps.
+  static constexpr std::size_t kMaxIncompleteSlices = 4;
+  // A parent's time to answer before the journal is read: while a consumer waits for the slice, and otherwise.
+  static constexpr Duration kDemandTimeout = kSecond;
+  static constexpr Duration kPrefetchTimeout = 3 * kSecond;
+
+  ChunkCache(const ChunkCacheConfig& config, CacheOutput& output) : config_(config), output_(output) {}
+
+  // Requires consecutive slices from 0.
+  void add_committed_slice(const PartitionSet& nonempty_partitions) {
+    committed_slices_.push_back(nonempty_partitions);
+  }
+  void handle_request(RequesterId requester_id, const ChunkRequest& request);
+  void remove_requester(RequesterId requester_id) { consumers_.erase(requester_id); }
+  void handle_parent_connect(PublisherIndex parent);
+  void handle_parent_disconnect(PublisherIndex parent) { unresponsive_parents_.insert(parent); }
+  void handle_parent_reply(PublisherIndex parent, const ChunkReply& reply);
+  void handle_journal_reply(const ChunkReply& reply) { store_records(reply); }
+  // Call it after the members above, and at the time that it returns.
+  Timestamp send_messages(Timestamp now);
+
+  std::size_t get_size() const { return size_; }
+
+ private:
+  struct StoredRecord {
+    std::uint64_t checksum = 0;
+    Bytes bytes;
+  };
+
+  struct CachedSlice {
+    PartitionSet nonempty_partitions;
+    std::optional<PublisherIndex> parent;  // Absent once only the journal can supply the slice.
+    PartitionSet needed_partitions;
+    PartitionSet held_partitions;
+    PartitionSet parent_partitions;  // Of the one outstanding request, which was sent at request_time.
+    PartitionSet journal_partitions;
+    Timestamp request_time = 0;
+    std::map<PartitionId, StoredRecord> records;
+    std::size_t size = 0;
+    std::vector<std::pair<RequesterId, ChunkRequest>> waiting_requests;
+  };
+
+  CachedSlice& require_partitions(SliceIndex index, const PartitionSet& partitions,
+                                  const PartitionSet& nonempty_partitions);
+  void update_consumer(RequesterId requester_id, const ChunkRequest& request);
+  void store_records(const ChunkReply& reply);
+  void answer_requests(SliceIndex index, CachedSlice& slice);
+  void start_prefetches();
+  Timestamp request_records(SliceIndex index, CachedSlice& slice, Timestamp now);
+  void send_parent_request(SliceIndex index, const CachedSlice& slice);
+  void evict_slices();
+
+  const ChunkCacheConfig config_;
+  CacheOutput& output_;
+  std::vector<PartitionSet> committed_slices_;     // Their nonempty partitions.
+  std::map<RequesterId, ChunkRequest> consumers_;  // Their latest requests.
+  std::map<SliceIndex, CachedSlice> slices_;
+  std::set<SliceIndex> incomplete_slices_;
+  std::set<PublisherIndex> unresponsive_parents_;  // Until they connect or answer again.
+  SliceIndex next_prefetch_index_ = 0;
+  SliceIndex evicted_end_ = 0;  // Other publishers have probably evicted the slices below it too.
+  std::size_t size_ = 0;
+  Counter& forwarded_bytes_ = get_counter("feed_bytes_forwarded");
+  Counter& parent_failures_ = get_counter("feed_parent_failures");
+};
+
+}  // namespace lomond

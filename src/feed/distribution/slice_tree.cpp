@@ -1,0 +1,27 @@
+#include "feed/distribution/slice_tree.h"
+
+#include "base/hash.h"
+
+namespace lomond {
+
+// The planner gives the widest subscriptions to the first hosts, so consecutive publishers are in different groups.
+PublisherIndex SliceTree::get_leader(std::uint32_t group) const {
+  const std::uint32_t member_count = (publisher_count_ - group + group_count_ - 1) / group_count_;
+  return group + group_count_ * static_cast<std::uint32_t>(slice_index_ % member_count);
+}
+
+std::optional<PublisherIndex> SliceTree::find_parent(PublisherIndex publisher) const {
+  const std::uint32_t group = publisher % group_count_;
+  if (get_leader(group) != publisher) return get_leader(group);
+  // A second rotation could stay in step with that of the leaders.
+  const auto root_group = static_cast<std::uint32_t>(draw_random(slice_index_, 0) % group_count_);
+  const std::uint32_t heap_index = (group + group_count_ - root_group) % group_count_;
+  if (heap_index == 0) return std::nullopt;
+  return get_leader((root_group + (heap_index - 1) / 2) % group_count_);
+}
+
+bool SliceTree::has_children(PublisherIndex publisher) const {
+  return publisher_count_ > 1 && get_leader(publisher % group_count_) == publisher;
+}
+
+}  // namespace lomond
