@@ -13,7 +13,11 @@ PublisherIndex SliceTree::get_leader(std::uint32_t group) const {
 std::optional<PublisherIndex> SliceTree::find_parent(PublisherIndex publisher) const {
   const std::uint32_t group = publisher % group_count_;
   if (get_leader(group) != publisher) return get_leader(group);
-  return std::nullopt;
+  // A second rotation could stay in step with that of the leaders.
+  const auto root_group = static_cast<std::uint32_t>(draw_random(slice_index_, 0) % group_count_);
+  const std::uint32_t heap_index = (group + group_count_ - root_group) % group_count_;
+  if (heap_index == 0) return std::nullopt;
+  return get_leader((root_group + (heap_index - 1) / 2) % group_count_);
 }
 
 bool SliceTree::has_children(PublisherIndex publisher) const {
