@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include "base/error.h"
 
@@ -30,6 +31,16 @@ FileDescriptor bind_socket(int type, Endpoint endpoint, bool reuse_address) {
   const std::string operation = "cannot bind " + format_endpoint(endpoint);
   check_system_call(bind(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), operation);
   return result;
+}
+
+FileDescriptor create_local_socket() {
+  return FileDescriptor(check_system_call(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+}
+
+sockaddr_un to_local_address(std::string_view name) {
+  sockaddr_un address{AF_UNIX};
+  name.copy(&address.sun_path[1], sizeof(address.sun_path) - 1);
+  return address;
 }
 
 }  // namespace
@@ -67,6 +78,21 @@ FileDescriptor bind_udp(Endpoint endpoint, bool is_shared) { return bind_socket(
 FileDescriptor connect_tcp(Endpoint endpoint) {
   FileDescriptor result = create_socket(SOCK_STREAM);
   const sockaddr_in address = to_socket_address(endpoint);
+  std::ignore = connect(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  return result;
+}
+
+FileDescriptor listen_local(std::string_view name) {
+  FileDescriptor result = create_local_socket();
+  const sockaddr_un address = to_local_address(name);
+  check_system_call(bind(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), "bind");
+  check_system_call(listen(result.get(), SOMAXCONN), "listen");
+  return result;
+}
+
+FileDescriptor connect_local(std::string_view name) {
+  FileDescriptor result = create_local_socket();
+  const sockaddr_un address = to_local_address(name);
   std::ignore = connect(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address));
   return result;
 }

@@ -33,5 +33,8 @@ FileDescriptor listen_tcp(Endpoint endpoint);
 FileDescriptor bind_udp(Endpoint endpoint, bool is_shared = false);
 // Starts connecting. A failure appears as an error on the first read or write.
 FileDescriptor connect_tcp(Endpoint endpoint);
+// Likewise for a stream socket in Linux's abstract namespace.
+FileDescriptor listen_local(std::string_view name);
+FileDescriptor connect_local(std::string_view name);
 
 }  // namespace lomond

@@ -28,6 +28,7 @@ class RingWriter {
   int get_descriptor() const { return file_.get(); }
   RingHeader& get_header() const { return *mapping_.get_data<RingHeader>(); }
   Extent get_extent(ByteSpan bytes) const;
+  std::size_t get_size() const { return size_; }
   double get_used_share() const { return static_cast<double>(used_size_) / static_cast<double>(size_); }
 
   // Allocates `size` more bytes of pages now instead of at their first use, or as many as the ring has.

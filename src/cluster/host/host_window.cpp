@@ -12,10 +12,12 @@ constexpr std::chrono::microseconds kThrottledTimePerMessage(10);
 
 }  // namespace
 
-HostWindow::HostWindow(NodeContext& context, RingWriter& ring, WindowIndex index, bool has_ticks)
+HostWindow::HostWindow(NodeContext& context, RingWriter& ring, WindowIndex index,
+                       std::vector<SessionAssignment> sessions, bool has_ticks)
     : context_(context),
       ring_(ring),
       index_(index),
+      sessions_(std::move(sessions)),
       has_ticks_(has_ticks),
       is_throttled_(context.get_clock_policy().is_throttled(context.get_node().path)) {
   ring.get_header().windows[index].published_end = 0;
@@ -36,23 +38,6 @@ std::vector<RingSlice> HostWindow::list_slices() {
   std::vector<RingSlice> slices;
   for (const RetainedSlice& slice : retained_) slices.push_back(slice.memory);
   return slices;
-}
-
-void HostWindow::set_sessions(std::vector<SessionAssignment> sessions) {
-  const std::scoped_lock lock(mutex_);
-  sessions_ = std::move(sessions);
-  first_complete_slice_ = kNoSlice;
-}
-
-std::vector<SessionAssignment> HostWindow::take_sessions(SliceIndex first_slice) {
-  const std::scoped_lock lock(mutex_);
-  first_complete_slice_ = first_slice;
-  return sessions_;
-}
-
-SliceIndex HostWindow::get_first_complete_slice() {
-  const std::scoped_lock lock(mutex_);
-  return first_complete_slice_;
 }
 
 bool HostWindow::is_full() {

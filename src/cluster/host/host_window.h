@@ -13,7 +13,8 @@ namespace lomond {
 // All members are thread-safe.
 class HostWindow {
  public:
-  HostWindow(NodeContext& context, RingWriter& ring, WindowIndex index, bool has_ticks);
+  HostWindow(NodeContext& context, RingWriter& ring, WindowIndex index, std::vector<SessionAssignment> sessions,
+             bool has_ticks);
 
   WindowIndex get_index() const { return index_; }
   // Starts a trailing window with the slices of `parent`, and returns the index of the next one.
@@ -21,11 +22,7 @@ class HostWindow {
   std::vector<RingSlice> list_slices();
 
   // The window's slices have the instruments of these sessions.
-  void set_sessions(std::vector<SessionAssignment> sessions);
-  // Returns them for a builder that starts at first_slice.
-  std::vector<SessionAssignment> take_sessions(SliceIndex first_slice);
-  // Returns the slice from which the latest sessions apply, or kNoSlice until a builder has taken them.
-  SliceIndex get_first_complete_slice();
+  const std::vector<SessionAssignment>& get_sessions() const { return sessions_; }
 
   // Returns whether the next slice waits for the workers.
   bool is_full();
@@ -67,6 +64,7 @@ class HostWindow {
   NodeContext& context_;
   RingWriter& ring_;
   const WindowIndex index_;
+  const std::vector<SessionAssignment> sessions_;
   const bool has_ticks_;
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable demand_changed_;
@@ -74,8 +72,6 @@ class HostWindow {
   PoolDemand demand_{.slices = {}, .is_ready = false};
   SliceIndex first_tick_index_ = 0;  // In the ring. Whole journal slices precede it, from which the workers recover.
   std::deque<RetainedSlice> retained_;
-  std::vector<SessionAssignment> sessions_;
-  SliceIndex first_complete_slice_ = kNoSlice;
   SliceIndex next_slice_ = 0;
   bool has_books_ = false;  // wait_for_first_slice has chosen where to restore them.
   bool is_full_ = false;

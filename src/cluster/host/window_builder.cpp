@@ -1,12 +1,22 @@
 #include "cluster/host/window_builder.h"
 
+#include <unistd.h>
+
 #include "book/selection_union.h"
+#include "cluster/host/slice_sharing.h"
 
 namespace lomond {
 namespace {
 
 // Allocating a page of the ring stalls every shard for milliseconds, so this much per shard precedes the first tick.
 constexpr std::size_t kReservedTickMemorySize = 16 << 20;
+// How long a `replay` host waits for the `sim` host to build a slice.
+constexpr Duration kSliceImportTimeout = 2 * kSecond;
+
+// The rest of the ring is for trailing windows, and the rest of the machine for its other nodes.
+std::size_t compute_max_export_size(const RingWriter& ring) {
+  return std::min<std::size_t>(ring.get_size() / 8 * 3, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 4);
+}
 
 // A tick is too short to be divided among threads that start for it. So each shard has threads of its own, which
 // receive and normalize the partitions of some engines.
@@ -24,6 +34,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
     } else {
       set_thread_class(ThreadClass::kBulk);
     }
+    if (window_.get_index() == kMainWindow) start_sharing();
     const SliceIndex first_slice = config_.first_slice ? *config_.first_slice : window_.wait_for_first_slice();
     if (first_slice == kNoSlice) return;
     for (std::size_t shard_index = 0; shard_index < shard_count_; ++shard_index) {
@@ -32,6 +43,21 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   }
 
  private:
+  // One shard's books, and the source of their chunks.
+  struct Books {
+    std::unique_ptr<ChunkSource> source;
+    std::optional<SliceBuilder> builder;
+  };
+
+  void start_sharing() {
+    const SecretKey& key = config_.context.get_launch().key;
+    const std::string name = get_sharing_socket_name(key, window_.get_sessions());
+    if (config_.context.get_node().path == SessionPath::kReplay) importer_.emplace(name, key, kSliceImportTimeout);
+    if (config_.context.get_node().path != SessionPath::kSim) return;
+    exporter_.emplace(export_loop_.emplace(), name, key, config_.ring, compute_max_export_size(config_.ring));
+    start_thread([builder = shared_from_this()] { builder->export_loop_->run_forever(); });
+  }
+
   void run_shard(std::size_t shard_index, SliceIndex first_slice) {
     const auto store = config_.context.get_directory().open_journal();
     while (first_slice != kNoSlice) first_slice = build_slices(*store, shard_index, first_slice);
@@ -40,23 +66,47 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   // Returns the slice at which to restore the books next, or kNoSlice once the window is closed.
   SliceIndex build_slices(JournalStore& store, std::size_t shard_index, SliceIndex first_slice) {
     config_.on_advance();
-    const auto source =
-        config_.feed.open_source(store, first_slice, config_.ring.get_header().first_live_slice, window_.get_index());
-    SliceBuilder builder(store, *source, make_builder_config(shard_index, first_slice));
+    std::optional<Books> books;
     for (SliceIndex index = has_ticks_ ? 0 : first_slice;; ++index) {
       if (const SliceIndex next_slice = window_.wait_for_space(index); next_slice != index) return next_slice;
-      const auto part = builder.build_slice(
-          [&](PartitionId, std::size_t size) { return assembler_.allocate_memory(shard_index, size); });
+      const SliceAllocator allocate_image = [&](PartitionId, std::size_t size) {
+        return assembler_.allocate_memory(shard_index, size);
+      };
+      std::optional<BuiltSlice> part = import_slice(index, books.has_value(), allocate_image);
+      if (part) {
+        books.reset();
+      } else {
+        if (!books) open_books(books.emplace(), store, shard_index, has_ticks_ ? first_slice : index);
+        part = books->builder->build_slice(allocate_image);
+      }
       if (!part) return window_.wait_for_space(kNoSlice - 1);
       LOMOND_CHECK(part->view.info.index == index, "built slice {}; expected {}", part->view.info.index, index);
       std::optional<RingSlice> slice = assembler_.add_part(shard_index, *part);
       if (!slice) continue;
+      if (exporter_) exporter_->add_slice(*slice, *part);
       // No later slice completes without this shard, so slices are published in order.
       window_.publish_slice(std::move(*slice), part->manifest);
       config_.on_advance();
       if (window_.get_index() == kMainWindow) config_.feed.annotate_gaps(part->manifest);
       window_.throttle_slice();
+      if (part->view.info.is_last) return window_.wait_for_space(kNoSlice - 1);
     }
+  }
+
+  // Books are given up only at a checkpoint, so that restoring them never costs more than the imports have saved.
+  std::optional<BuiltSlice> import_slice(SliceIndex index, bool has_books, const SliceAllocator& allocate_image) {
+    if (!importer_) return std::nullopt;
+    if (!has_books || index % spec_.cluster.checkpoint_slices == 0) {
+      return importer_->import_slice(index, !has_books, allocate_image);
+    }
+    importer_->skip_slice(index);
+    return std::nullopt;
+  }
+
+  void open_books(Books& books, JournalStore& store, std::size_t shard_index, SliceIndex first_slice) const {
+    books.source =
+        config_.feed.open_source(store, first_slice, config_.ring.get_header().first_live_slice, window_.get_index());
+    books.builder.emplace(store, *books.source, make_builder_config(shard_index, first_slice));
   }
 
   SliceBuilderConfig make_builder_config(std::size_t shard_index, SliceIndex first_slice) const {
@@ -65,7 +115,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       if (engine_index % shard_count_ == shard_index)
         partitions |= get_engine_partitions(engine_index, spec_.cluster.engines);
     }
-    const std::vector<SessionAssignment> sessions = window_.take_sessions(first_slice);
+    const std::vector<SessionAssignment>& sessions = window_.get_sessions();
     const auto get_symbols = [this](const SessionAssignment& session) {
       return spec_.strategies[session.strategy_index].sim.strategy.symbols;
     };
@@ -83,6 +133,9 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   const bool has_ticks_ = config_.context.get_clock_policy().uses_ticks(config_.context.get_node().path);
   const std::size_t shard_count_ = has_ticks_ ? choose_tick_shard_count(spec_.cluster) : 1;
   SliceAssembler assembler_{config_.ring, shard_count_};
+  std::optional<SliceImporter> importer_;
+  std::optional<EventLoop> export_loop_;
+  std::optional<SliceExporter> exporter_;
 };
 
 }  // namespace

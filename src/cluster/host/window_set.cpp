@@ -7,8 +7,7 @@ constexpr Duration kActivitySampleInterval = 25 * kMillisecond;
 constexpr std::uint32_t kSamplesPerPeriod = 80;
 // A window that is full less often is limited by building its slices, and a second one would repeat that work.
 constexpr std::uint32_t kMinFullSampleCount = kSamplesPerPeriod * 3 / 4;
-constexpr std::size_t kMaxMemorySizeForSplit = std::size_t{2} << 30;
-constexpr double kMaxRingShareForSplit = 0.25;
+constexpr double kMaxRingShareForSplit = 0.5;
 
 }  // namespace
 
@@ -35,8 +34,7 @@ std::optional<WindowIndex> WindowSet::find_free_index() const {
 }
 
 HostWindow& WindowSet::open_window(WindowIndex index, std::vector<SessionAssignment> sessions) {
-  slots_[index].window = std::make_shared<HostWindow>(context_, ring_, index, has_ticks_);
-  slots_[index].window->set_sessions(std::move(sessions));
+  slots_[index].window = std::make_shared<HostWindow>(context_, ring_, index, std::move(sessions), has_ticks_);
   return *slots_[index].window;
 }
 
@@ -90,9 +88,7 @@ void WindowSet::sample_activity() {
 // Only the main window has the instruments of every session.
 void WindowSet::merge_windows() {
   for (WindowIndex index = kMainWindow + 1; index < kMaxWindowCount; ++index) {
-    const Slot& main_slot = slots_[kMainWindow];
-    const SliceIndex first_slice = std::max(main_slot.low, main_slot.window->get_first_complete_slice());
-    if (!slots_[index].window || slots_[index].low < first_slice) continue;
+    if (!slots_[index].window || slots_[index].low < slots_[kMainWindow].low) continue;
     move_sessions(index, kMainWindow, [](std::uint32_t) { return true; });
     ++get_counter("window_merges");
   }
@@ -113,9 +109,7 @@ void WindowSet::split_window(WindowIndex index, std::span<const SessionActivity>
   ++get_counter("window_splits");
 }
 
-bool WindowSet::has_memory_for_window() const {
-  return read_peak_memory_size() <= kMaxMemorySizeForSplit && ring_.get_used_share() <= kMaxRingShareForSplit;
-}
+bool WindowSet::has_memory_for_window() const { return ring_.get_used_share() <= kMaxRingShareForSplit; }
 
 void WindowSet::move_sessions(WindowIndex source, WindowIndex target,
                               const std::function<bool(std::uint32_t)>& is_selected) {

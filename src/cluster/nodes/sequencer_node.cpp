@@ -12,7 +12,7 @@ namespace {
 // Beyond this lead over the window, the sequencer slows down. Thus its writes do not delay dependent commits, and `sim`
 // stays within the slices that publishers hold for `live`. It never stops, because a long order delay can make a
 // gateway wait for any later slice.
-constexpr SliceIndex kLeadSlices = 48;
+constexpr SliceIndex kLeadSlices = 20;
 constexpr Duration kMinSlowSliceInterval = 200 * kMillisecond;
 constexpr Duration kSlowTimePerMessage = 10 * kMicrosecond;
 

@@ -27,7 +27,7 @@ class CacheOutput {
 struct ChunkCacheConfig {
   PublisherIndex publisher_index = 0;
   std::uint32_t publisher_count = 1;
-  // The largest default slices have 4.3 MB, so this covers twice the sequencer's lead over the live path.
+  // The largest default slices have 4.3 MB, so this covers four times the sequencer's lead over the live path.
   std::size_t max_size = 384 << 20;
 };
 
