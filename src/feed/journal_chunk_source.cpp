@@ -33,9 +33,13 @@ ChunkArray decode_slice_records(SliceIndex index, const std::vector<ChunkInfo>& 
 
 Catalog read_catalog(JournalStore& store, ReadMode mode, SliceIndex slice_count) {
   Catalog catalog;
-  JournalChunkSource source(store, mode);
-  while (catalog.get_slice_count() < slice_count) catalog.add_manifest(source.require_manifest());
+  extend_catalog(catalog, store, mode, slice_count);
   return catalog;
+}
+
+void extend_catalog(Catalog& catalog, JournalStore& store, ReadMode mode, SliceIndex slice_count) {
+  JournalChunkSource source(store, mode, catalog.get_slice_count());
+  while (catalog.get_slice_count() < slice_count) catalog.add_manifest(source.require_manifest());
 }
 
 JournalChunkSource::JournalChunkSource(JournalStore& store, ReadMode mode, SliceIndex first_slice,

@@ -18,6 +18,8 @@ ChunkArray decode_slice_records(SliceIndex index, const std::vector<ChunkInfo>& 
 
 // Returns the catalog of the first slice_count slices. Throws Error if the feed ends earlier.
 Catalog read_catalog(JournalStore& store, ReadMode mode, SliceIndex slice_count);
+// Adds the manifests below slice_count that `catalog` lacks. Throws likewise.
+void extend_catalog(Catalog& catalog, JournalStore& store, ReadMode mode, SliceIndex slice_count);
 
 // Reports no failures: a missing or damaged chunk throws Error.
 class JournalChunkSource final : public ChunkSource {

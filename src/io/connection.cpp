@@ -100,7 +100,8 @@ void Connection::handle_readiness(std::uint32_t events) {
 }
 
 void Connection::read_input() {
-  const ssize_t size = recv(socket_.get(), &input_[input_size_], input_.size() - input_size_, MSG_DONTWAIT);
+  const ssize_t size =
+      recv(socket_.get(), &input_[input_size_], std::min(input_.size() - input_size_, max_read_size_), MSG_DONTWAIT);
   if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
   if (size <= 0) return close(size == 0 ? "closed by peer" : std::generic_category().message(errno));
   input_size_ += size;

@@ -32,10 +32,8 @@ class Connection {
   void set_send_delay(Duration delay) { send_delay_ = delay; }
   // Bytes that the socket has not accepted yet.
   std::size_t get_backlog_size() const { return output_.size() - sent_size_; }
-  // Reads what has arrived, without asking the loop whether there is any.
-  void poll_input() {
-    if (is_open()) handle_readiness(EPOLLIN);
-  }
+  // Reads at most this much per turn of the loop, so that a burst does not delay other connections.
+  void set_max_read_size(std::size_t size) { max_read_size_ = size; }
   // Stops or resumes reading, for back pressure. Resuming offers unconsumed input again, from the loop.
   void pause_input(bool is_paused);
   // Sends what the socket accepts and closes it.
@@ -56,6 +54,7 @@ class Connection {
   Timer deferred_work_;
   Timer fault_retry_;
   Duration send_delay_ = 0;
+  std::size_t max_read_size_ = SIZE_MAX;
   Bytes input_;
   std::size_t input_size_ = 0;
   Bytes output_;

@@ -52,10 +52,15 @@ void EventLoop::post_callback(Callback callback) {
 }
 
 bool EventLoop::run_due_timers() {
-  const Timestamp now = get_monotonic_time();
+  time_ = get_monotonic_time();
+  return run_timers();
+}
+
+bool EventLoop::run_timers() {
   bool has_run = false;
-  while (!timers_.empty() && timers_.begin()->first <= now) {
-    Timer& timer = *timers_.begin()->second;
+  while (!immediate_timers_.empty() || (!timers_.empty() && timers_.begin()->first <= time_)) {
+    Timer& timer =
+        immediate_timers_.empty() ? *timers_.begin()->second : static_cast<Timer&>(immediate_timers_.front());
     if (timer.period_ > 0) {
       timer.schedule_periodic(timer.period_);
     } else {
@@ -70,9 +75,9 @@ bool EventLoop::run_due_timers() {
 
 void EventLoop::run_once(Duration timeout) {
   if (run_due_timers()) timeout = 0;
-  if (!timers_.empty()) timeout = std::min(timeout, timers_.begin()->first - get_monotonic_time());
+  if (!timers_.empty()) timeout = std::min(timeout, timers_.begin()->first - time_);
   timeout = std::clamp<Duration>(timeout, 0, 3600 * kSecond);
-  const Timestamp deadline = get_monotonic_time() + timeout;
+  const Timestamp deadline = time_ + timeout;
   std::array<epoll_event, 256> events;
   int event_count = 0;
   const auto wait_for_events = [&](Duration duration) {
@@ -86,10 +91,11 @@ void EventLoop::run_once(Duration timeout) {
   };
   if (!spin_until(std::ref(poll_events))) wait_for_events(timeout);
   if (event_count < 0 && errno != EINTR) throw_system_error("epoll_pwait2");
+  time_ = get_monotonic_time();
   for (int index = 0; index < event_count; ++index) {
     if (const auto handler = handlers_[events[index].data.fd]) (*handler)(events[index].events);
   }
-  run_due_timers();
+  run_timers();
 }
 
 void EventLoop::run_forever() {
@@ -98,8 +104,9 @@ void EventLoop::run_forever() {
 
 void Timer::schedule_once(Duration delay) {
   cancel();
-  position_ = loop_.timers_.emplace(delay <= 0 ? 0 : get_monotonic_time() + delay, this);
-  is_scheduled_ = true;
+  if (delay <= 0) return loop_.immediate_timers_.push_back(*this);
+  position_ = loop_.timers_.emplace(get_monotonic_time() + delay, this);
+  is_in_queue_ = true;
 }
 
 void Timer::schedule_periodic(Duration period) {
@@ -108,7 +115,8 @@ void Timer::schedule_periodic(Duration period) {
 }
 
 void Timer::cancel() {
-  if (std::exchange(is_scheduled_, false)) loop_.timers_.erase(position_);
+  unlink();
+  if (std::exchange(is_in_queue_, false)) loop_.timers_.erase(position_);
   period_ = 0;
 }
 

@@ -1,6 +1,7 @@
 // A single-threaded epoll loop with timers. It sleeps when it has no work.
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <functional>
 #include <map>
 #include <memory>
@@ -15,6 +16,9 @@ namespace lomond {
 // CLOCK_MONOTONIC in nanoseconds.
 Timestamp get_monotonic_time();
 void sleep_for(Duration duration);
+
+class Timer;
+using TimerHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
 class EventLoop {
  public:
@@ -36,21 +40,28 @@ class EventLoop {
   // Runs the timers that are due, which sends queued output, without polling descriptors.
   bool run_due_timers();
   [[noreturn]] void run_forever();
+  // Returns the monotonic time at which the current handlers or timers began to run.
+  Timestamp get_time() const { return time_; }
 
  private:
   friend class Timer;
-  using TimerQueue = std::multimap<Timestamp, class Timer*>;
+  using TimerQueue = std::multimap<Timestamp, Timer*>;
+
+  bool run_timers();
 
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   std::vector<std::shared_ptr<ReadinessHandler>> handlers_;  // Indexed by descriptor.
   TimerQueue timers_;
+  // Those without a delay. Each send schedules one, so they need neither the clock nor an allocation.
+  boost::intrusive::list<TimerHook, boost::intrusive::constant_time_size<false>> immediate_timers_;
+  Timestamp time_ = get_monotonic_time();
   std::mutex posted_mutex_;
   std::vector<Callback> posted_callbacks_;
 };
 
 // Destroying a timer cancels it. Its callback may destroy it.
-class Timer {
+class Timer : private TimerHook {
  public:
   Timer(EventLoop& loop, EventLoop::Callback callback) : loop_(loop), callback_(std::move(callback)) {}
   Timer(const Timer&) = delete;
@@ -59,9 +70,11 @@ class Timer {
 
   // Replaces any earlier schedule. A delay of 0 fires before the loop next sleeps, which batches work.
   void schedule_once(Duration delay);
+  // Fires as soon as the loop has polled its descriptors again, which lets long work take turns with them.
+  void schedule_after_poll() { schedule_once(1); }
   void schedule_periodic(Duration period);
   void cancel();
-  bool is_scheduled() const { return is_scheduled_; }
+  bool is_scheduled() const { return is_in_queue_ || is_linked(); }
 
  private:
   friend class EventLoop;
@@ -70,7 +83,7 @@ class Timer {
   EventLoop::Callback callback_;
   EventLoop::TimerQueue::iterator position_;
   Duration period_ = 0;
-  bool is_scheduled_ = false;
+  bool is_in_queue_ = false;
 };
 
 }  // namespace lomond

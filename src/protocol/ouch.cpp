@@ -1,7 +1,5 @@
 #include "protocol/ouch.h"
 
-#include <string>
-
 #include "base/error.h"
 
 namespace lomond::ouch {
@@ -35,7 +33,9 @@ class DecimalTokenMap final : public TokenMap {
   }
   WireToken encode_token(Token token) const override {
     LOMOND_CHECK(token <= kMaxDecimalToken, "token {} has more than 14 digits", token);
-    return wire::pad_left<sizeof(WireToken)>(std::to_string(token), '0');
+    WireToken text = wire::pad_left<sizeof(WireToken)>("", '0');
+    for (auto digit = text.rbegin(); token != 0; token /= 10) *digit++ = static_cast<char>('0' + token % 10);
+    return text;
   }
 };
 

@@ -65,6 +65,28 @@ void append_parts(Bytes& output, const auto& message) {
 
 }  // namespace
 
+void validate_request(const MatchRequest& request) {
+  Timestamp min_time = 0;
+  for (const MatchCommand& command : request.commands) {
+    if (command.order.arrival_time < min_time || command.order.arrival_time > request.target_time) {
+      throw Error("token {} has arrival_time={}; expected {} to {}", command.order.message.token,
+                  command.order.arrival_time, min_time, request.target_time);
+    }
+    min_time = command.order.arrival_time;
+  }
+  const auto validate_orders = [](const OrderQueue& orders, std::optional<Side> side) {
+    for (const RestingOrder& order : orders) {
+      if (order.open_shares != 0 && order.get_side() == side.value_or(order.get_side())) continue;
+      throw Error("the overlay's token {} has open_shares={} or is on the wrong side", order.token, order.open_shares);
+    }
+  };
+  for (const Side side : {Side::kBuy, Side::kSell}) {
+    validate_orders(request.overlay.sides[static_cast<std::size_t>(side)].orders, side);
+    validate_orders(request.overlay.sides[static_cast<std::size_t>(side)].held_orders, side);
+  }
+  validate_orders(request.overlay.cross_orders, std::nullopt);
+}
+
 void MatchRequest::append_encoding(Bytes& output) const { append_parts(output, *this); }
 ByteSpan MatchRequest::read_encoding(ByteSpan input) { return read_parts(input, *this); }
 void MatchResult::append_encoding(Bytes& output) const { append_parts(output, *this); }

@@ -75,6 +75,8 @@ struct MatchResult {
   ByteSpan read_encoding(ByteSpan input);
 };
 
+// Throws Error if a request from another process would break an invariant of match_orders.
+void validate_request(const MatchRequest& request);
 // Overwrites `result` with a function of the other arguments. Moves from request.overlay, so a request can be matched
 // only once. Throws Error if partition_image has no book index for request.locate.
 void match_orders(ByteSpan partition_image, MatchRequest& request, MatchResult& result);

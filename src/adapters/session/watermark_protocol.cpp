@@ -1,7 +1,5 @@
 #include "adapters/session/watermark_protocol.h"
 
-#include <sodium.h>
-
 #include <charconv>
 
 #include "protocol/ouch.h"
@@ -19,6 +17,7 @@ constexpr char kArrivalTag = 'T';     // arrival_time of the following orders
 constexpr char kWatermarkTag = 'P';   // watermark, forecast_duration; ends a request
 constexpr char kForecastTag = 'F';    // A forecast report's OUCH message, in hexadecimal.
 constexpr char kNextReportTag = 'N';  // watermark, next_report_time, slice_index, digest, forecast end; ends a reply
+constexpr char kRefusalTag = 'X';     // The reason why the request is invalid; replaces the reply.
 
 constexpr char kPredictionTag = 'E';      // prediction_end_time
 constexpr char kPredictedOrderTag = 'O';  // A predicted order's OUCH message, in hexadecimal.
@@ -44,24 +43,68 @@ void parse_numbers(ByteSpan payload, Numbers&... numbers) {
   (parse_number(numbers), ...);
 }
 
-void append_hexadecimal(Bytes& output, char tag, ByteSpan bytes) {
-  for (std::size_t offset = 0; offset < bytes.size(); offset += kHexadecimalPartSize) {
-    const std::size_t size = std::min(kHexadecimalPartSize, bytes.size() - offset);
-    std::string text(1 + 2 * size, tag);
-    sodium_bin2hex(&text[1], text.size(), &bytes[offset], size);
-    append_packet(output, PacketType::kDebug, to_bytes(text));
+constexpr std::string_view kHexadecimalDigits = "0123456789abcdef";
+constexpr std::uint8_t kInvalidDigitValue = 0xFF;
+constexpr auto kDigitValues = [] {
+  std::array<std::uint8_t, 256> values{};
+  values.fill(kInvalidDigitValue);
+  for (std::uint8_t value = 0; const char digit : kHexadecimalDigits) values[digit] = value++;
+  return values;
+}();
+
+// append_payload appends the payload in place.
+void append_packet_with(Bytes& output, PacketType type, const auto& append_payload) {
+  const std::size_t offset = output.size();
+  wire::append_fields(output, std::uint16_t{0}, type);
+  append_payload();
+  wire::store_fields(&output[offset], static_cast<std::uint16_t>(output.size() - offset - wire::kLengthPrefixSize));
+}
+
+// Converts the bytes that append_binary appends.
+void append_hexadecimal(Bytes& output, char tag, const auto& append_binary) {
+  append_packet_with(output, PacketType::kDebug, [&] {
+    output.push_back(tag);
+    const std::size_t offset = output.size();
+    append_binary();
+    const std::size_t size = output.size() - offset;
+    output.resize(offset + 2 * size);
+    std::uint8_t* text = &output[offset];
+    for (std::size_t index = size; index-- > 0;) {
+      const std::uint8_t byte = text[index];
+      text[2 * index] = kHexadecimalDigits[byte >> 4];
+      text[2 * index + 1] = kHexadecimalDigits[byte & 15];
+    }
+  });
+}
+
+void append_state(Bytes& output, ByteSpan state) {
+  for (std::size_t offset = 0; offset < state.size(); offset += kHexadecimalPartSize) {
+    const ByteSpan part = state.subspan(offset, std::min(kHexadecimalPartSize, state.size() - offset));
+    append_hexadecimal(output, kStateTag, [&] { append_bytes(output, part); });
   }
 }
 
-void parse_hexadecimal(ByteSpan payload, Bytes& bytes) {
-  const std::string_view text = to_text(payload).substr(1);
-  const std::size_t offset = bytes.size();
-  bytes.resize(offset + text.size() / 2);
-  if (text.size() < 2 ||
-      sodium_hex2bin(&bytes[offset], text.size() / 2, text.data(), text.size(), nullptr, nullptr, nullptr) != 0) {
-    throw Error("debug packet '{}' is not hexadecimal", static_cast<char>(payload[0]));
+// Returns the used part of `buffer`.
+ByteSpan parse_hexadecimal(ByteSpan payload, std::span<std::uint8_t> buffer) {
+  const std::size_t size = std::min(payload.size() / 2, buffer.size());
+  unsigned merged_values = 0;
+  for (std::size_t index = 0; index < size; ++index) {
+    const unsigned high = kDigitValues[payload[2 * index + 1]];
+    const unsigned low = kDigitValues[payload[2 * index + 2]];
+    buffer[index] = static_cast<std::uint8_t>(high << 4 | low);
+    merged_values |= high | low;
   }
+  if (size == 0 || payload.size() != 1 + 2 * size || merged_values == kInvalidDigitValue)
+    throw Error("debug packet '{}' is not hexadecimal, or too long", static_cast<char>(payload[0]));
+  return buffer.first(size);
 }
+
+void parse_state(ByteSpan payload, Bytes& state) {
+  state.resize(state.size() + payload.size() / 2);
+  parse_hexadecimal(payload, std::span(state).last(payload.size() / 2));
+}
+
+using MessageBuffer = std::array<std::uint8_t, 80>;  // Holds any OUCH message.
 
 bool has_tag(const soupbintcp::Packet& packet, char tag) {
   return packet.type == PacketType::kDebug && to_text(packet.payload).starts_with(tag);
@@ -107,41 +150,38 @@ std::uint64_t digest_reply(std::uint64_t order_digest, const ExchangeReply& repl
 void append_request(Bytes& output, const ExchangeRequest& request) {
   if (request.checkpoint != nullptr) {
     append_numbers(output, kRestoreTag, request.checkpoint->slice_index, request.checkpoint->watermark);
-    append_hexadecimal(output, kStateTag, request.checkpoint->state);
+    append_state(output, request.checkpoint->state);
   }
   Timestamp arrival_time = -1;
-  Bytes message;
-  const auto encode_order = [&](const TimedOrder& order) {
+  const auto append_arrival_time = [&](const TimedOrder& order) {
     if (order.arrival_time != arrival_time) append_numbers(output, kArrivalTag, order.arrival_time);
     arrival_time = order.arrival_time;
-    message.clear();
-    ouch::append_order(message, order.message);
   };
   for (const TimedOrder& order : request.orders) {
-    encode_order(order);
-    append_packet(output, PacketType::kUnsequencedData, message);
+    append_arrival_time(order);
+    append_packet_with(output, PacketType::kUnsequencedData, [&] { ouch::append_order(output, order.message); });
   }
   for (const TimedOrder& order : request.predicted_orders) {
-    encode_order(order);
-    append_hexadecimal(output, kPredictedOrderTag, message);
+    append_arrival_time(order);
+    append_hexadecimal(output, kPredictedOrderTag, [&] { ouch::append_order(output, order.message); });
   }
   if (request.has_prediction()) append_numbers(output, kPredictionTag, request.prediction_end_time);
   append_numbers(output, kWatermarkTag, request.watermark, request.forecast_duration);
 }
 
-void append_reply(Bytes& output, const ExchangeReply& reply, std::uint64_t digest) {
-  Bytes message;
-  for (const Report& report : reply.reports) {
-    message.clear();
-    ouch::append_report(message, report);
-    append_packet(output, PacketType::kSequencedData, message);
-  }
-  for (const Report& report : reply.forecast.reports) {
-    message.clear();
-    ouch::append_report(message, report);
-    append_hexadecimal(output, kForecastTag, message);
-  }
-  append_hexadecimal(output, kStateTag, reply.state);
+void append_reports(Bytes& output, std::span<const Report> reports) {
+  for (const Report& report : reports)
+    append_packet_with(output, PacketType::kSequencedData, [&] { ouch::append_report(output, report); });
+}
+
+void append_refusal(Bytes& output, std::string_view reason) {
+  append_packet(output, PacketType::kDebug, to_bytes(fmt::format("{}{:.1000}", kRefusalTag, reason)));
+}
+
+void append_reply_end(Bytes& output, const ExchangeReply& reply, std::uint64_t digest) {
+  for (const Report& report : reply.forecast.reports)
+    append_hexadecimal(output, kForecastTag, [&] { ouch::append_report(output, report); });
+  append_state(output, reply.state);
   append_numbers(output, kNextReportTag, reply.watermark, reply.next_report_time, reply.slice_index, digest,
                  reply.forecast.end_time);
 }
@@ -155,14 +195,13 @@ bool RequestParser::parse_packet(const soupbintcp::Packet& packet) {
     checkpoint.emplace();
     parse_numbers(packet.payload, checkpoint->slice_index, checkpoint->watermark);
   } else if (has_tag(packet, kStateTag) && checkpoint) {
-    parse_hexadecimal(packet.payload, checkpoint->state);
+    parse_state(packet.payload, checkpoint->state);
   } else if (has_tag(packet, kWatermarkTag)) {
     parse_numbers(packet.payload, watermark, forecast_duration);
     return true;
   } else if (has_tag(packet, kPredictedOrderTag)) {
-    Bytes message;
-    parse_hexadecimal(packet.payload, message);
-    predicted_orders.push_back({arrival_time, ouch::parse_order(message)});
+    MessageBuffer buffer;
+    predicted_orders.push_back({arrival_time, ouch::parse_order(parse_hexadecimal(packet.payload, buffer))});
   } else if (has_tag(packet, kPredictionTag)) {
     parse_numbers(packet.payload, prediction_end_time);
   }
@@ -180,11 +219,13 @@ bool ReplyParser::parse_packet(const soupbintcp::Packet& packet) {
   if (packet.type == PacketType::kSequencedData) {
     reply.reports.push_back(ouch::parse_report(packet.payload));
   } else if (has_tag(packet, kStateTag)) {
-    parse_hexadecimal(packet.payload, reply.state);
+    parse_state(packet.payload, reply.state);
   } else if (has_tag(packet, kForecastTag)) {
-    Bytes message;
-    parse_hexadecimal(packet.payload, message);
-    reply.forecast.reports.push_back(ouch::parse_report(message));
+    MessageBuffer buffer;
+    reply.forecast.reports.push_back(ouch::parse_report(parse_hexadecimal(packet.payload, buffer)));
+  } else if (has_tag(packet, kRefusalTag)) {
+    refusal = to_text(packet.payload).substr(1);
+    return true;
   } else if (has_tag(packet, kNextReportTag)) {
     parse_numbers(packet.payload, reply.watermark, reply.next_report_time, reply.slice_index, digest,
                   reply.forecast.end_time);

@@ -18,8 +18,12 @@ std::uint64_t digest_reports(std::uint64_t order_digest, std::span<const Report>
 std::uint64_t digest_reply(std::uint64_t order_digest, const ExchangeReply& reply);
 
 void append_request(Bytes& output, const ExchangeRequest& request);
-// `digest` covers the orders as the gateway received them, and the reports as the venue made them.
-void append_reply(Bytes& output, const ExchangeReply& reply, std::uint64_t digest);
+// A reply is its reports, in any number of parts, and then its end. `digest` covers the orders as the gateway received
+// them, and the reports as the venue made them.
+void append_reports(Bytes& output, std::span<const Report> reports);
+void append_reply_end(Bytes& output, const ExchangeReply& reply, std::uint64_t digest);
+// Replaces the reply to an invalid request.
+void append_refusal(Bytes& output, std::string_view reason);
 
 // The parsers throw Error for a malformed packet. parse_packet returns true when the message is complete.
 struct RequestParser {
@@ -46,6 +50,7 @@ struct RequestParser {
 struct ReplyParser {
   ExchangeReply reply;
   std::uint64_t digest = 0;
+  std::optional<std::string> refusal;
 
   bool parse_packet(const soupbintcp::Packet& packet);
   // Whether each end received exactly what the other sent.

@@ -4,12 +4,25 @@
 #include "cluster/serve/client_gateway.h"
 
 namespace lomond {
+namespace {
+
+void follow_manifests(const ClusterDirectory& directory, EventLoop& loop, EngineRouter& router) {
+  set_thread_class(ThreadClass::kNormal);
+  const auto store = directory.open_journal();
+  const auto source = directory.open_feed(*store, ReadMode::kFollowInBatches);
+  while (const SliceManifest* manifest = source->read_manifest()) {
+    loop.post_callback([&router, copy = *manifest] { router.add_manifest(copy); });
+  }
+}
+
+}  // namespace
 
 void run_gateway_node(NodeContext& context) {
   EventLoop loop;
   TapeClock clock;
   WindowClient window_client(loop, context, [&](const FlowWindow& window) { clock = window.clock; });
-  EngineRouter router(loop, context.get_directory());
+  EngineRouter router(loop, context.get_directory(), context.get_node().role_index);
+  start_thread([&] { follow_manifests(context.get_directory(), loop, router); });
   const CoreList& cores = context.get_lane_layout().gateway_cores;
   if (const std::size_t index = context.get_node().role_index; index < cores.size()) pin_polling_thread({cores[index]});
   if (context.get_record().kind == RunKind::kServe) {

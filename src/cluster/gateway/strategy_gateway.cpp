@@ -6,6 +6,9 @@
 namespace lomond {
 namespace {
 constexpr Duration kLoginTimeout = 30 * kSecond;
+// A burst takes turns with the other sessions, in parts of about 50 us.
+constexpr std::size_t kMaxRequestPartSize = 16 << 10;
+constexpr std::size_t kMaxReplyPartReportCount = 256;
 constexpr std::uint64_t kDefectiveReplyIndex = 5;
 }  // namespace
 
@@ -26,6 +29,8 @@ void StrategyGateway::accept_connection(FileDescriptor socket) {
         router_.cancel_exchange(session->exchange_id);
         sessions_.erase(session);
       });
+  session->connection->set_max_read_size(kMaxRequestPartSize);
+  session->reply_timer.emplace(loop_, [session] { send_reply_part(*session); });
   session->login_timeout.emplace(loop_, [session] { session->connection->close("login timeout"); });
   session->login_timeout->schedule_once(kLoginTimeout);
 }
@@ -59,27 +64,43 @@ void StrategyGateway::handle_login(OrderSession& session, const soupbintcp::Logi
 
 void StrategyGateway::begin_exchange(OrderSession& session) {
   RequestParser& request = session.request;
-  session.order_digest = digest_orders(request.orders);
+  session.digest = digest_orders(request.orders);
   clock_policy_.stamp_arrivals(clock_, request.orders, request.watermark);
-  session.exchange->begin_exchange(request.get_request());
+  try {
+    session.exchange->begin_exchange(request.get_request());
+  } catch (const Error& error) {
+    return handle_reply(session, nullptr, error.what());
+  }
   session.is_exchanging = true;
-  session.exchange_id = router_.run_exchange(
-      *session.exchange, [this, &session](const ExchangeReply* reply) { send_reply(session, reply); });
+  session.exchange_id = router_.run_exchange(*session.exchange, std::bind_front(handle_reply, std::ref(session)));
 }
 
-void StrategyGateway::send_reply(OrderSession& session, const ExchangeReply* reply) {
-  if (reply == nullptr) return session.connection->close("the session is behind the window");
-  session.is_exchanging = false;
-  session.request.clear_request();
-  const std::uint64_t digest = digest_reply(session.order_digest, *reply);
-  ExchangeReply defective_reply;
+void StrategyGateway::handle_reply(OrderSession& session, const ExchangeReply* reply, std::string_view error) {
+  if (reply == nullptr) {
+    append_refusal(session.connection->get_output(), error);
+    return session.connection->close(std::string(error));
+  }
+  session.digest = digest_reply(session.digest, *reply);
+  session.reply = reply;
+  session.unsent_reports = reply->reports;
   if ((is_bug_planted("drop_report") || is_bug_planted("duplicate_report")) && !reply->reports.empty() &&
       session.reply_count++ == kDefectiveReplyIndex) {
-    reply = &(defective_reply = *reply);
-    defective_reply.reports.resize(reply->reports.size() + (is_bug_planted("drop_report") ? -1 : 1),
-                                   reply->reports.back());
+    const std::span<const Report> reports = reply->reports;
+    if (is_bug_planted("duplicate_report")) append_reports(session.connection->get_output(), reports);
+    session.unsent_reports = is_bug_planted("drop_report") ? reports.first(reports.size() - 1) : reports.last(1);
   }
-  append_reply(session.connection->get_output(), *reply, digest);
+  send_reply_part(session);
+}
+
+void StrategyGateway::send_reply_part(OrderSession& session) {
+  Bytes& output = session.connection->get_output();
+  const std::size_t report_count = std::min(session.unsent_reports.size(), kMaxReplyPartReportCount);
+  append_reports(output, session.unsent_reports.first(report_count));
+  session.unsent_reports = session.unsent_reports.subspan(report_count);
+  if (!session.unsent_reports.empty()) return session.reply_timer->schedule_after_poll();
+  append_reply_end(output, *session.reply, session.digest);
+  session.is_exchanging = false;
+  session.request.clear_request();
 }
 
 }  // namespace lomond

@@ -4,8 +4,8 @@
 #include <list>
 
 #include "adapters/session/watermark_protocol.h"
+#include "cluster/matching/engine_router.h"
 #include "cluster/nodes/clock_policy.h"
-#include "cluster/nodes/engine_router.h"
 #include "feed/tape_clock.h"
 
 namespace lomond {
@@ -22,10 +22,13 @@ class StrategyGateway {
   struct OrderSession {
     std::optional<Connection> connection;
     std::optional<Timer> login_timeout;
+    std::optional<Timer> reply_timer;
     std::optional<VenueExchange> exchange;  // Present after the login.
     RequestParser request;
     EngineRouter::ExchangeId exchange_id = 0;
-    std::uint64_t order_digest = 0;
+    std::uint64_t digest = 0;  // Of the orders, and then also of the reply.
+    const ExchangeReply* reply = nullptr;
+    std::span<const Report> unsent_reports;
     std::uint64_t reply_count = 0;
     bool is_exchanging = false;
   };
@@ -34,7 +37,8 @@ class StrategyGateway {
   std::size_t handle_input(OrderSession& session, ByteSpan input);
   void handle_login(OrderSession& session, const soupbintcp::LoginRequest& login);
   void begin_exchange(OrderSession& session);
-  void send_reply(OrderSession& session, const ExchangeReply* reply);
+  static void handle_reply(OrderSession& session, const ExchangeReply* reply, std::string_view error);
+  static void send_reply_part(OrderSession& session);
 
   EventLoop& loop_;
   const NodeLaunch& launch_;

@@ -104,9 +104,9 @@ class Worker {
   void run_live_session(const SessionSetup& setup) {
     // A gateway stores nothing, so a session can move to another at any time.
     RemoteVenue venue(
-        [this](bool has_bursts) {
+        [this] {
           const std::uint32_t index = select_gateway(launch_.gateway_indices, launch_.cores.polling_gateway_count,
-                                                     launch_.assignment.strategy_index, has_bursts);
+                                                     launch_.assignment.strategy_index, false);
           return directory_.get_resolver(Role::kGateway, index)();
         },
         login_);

@@ -1,13 +1,14 @@
 // An engine. One thread builds its partitions' books from the journal, one publishes them, and one matches orders,
-// so that a dependent step never waits behind bulk work. A fourth reloads slices for the hosts' trailing windows.
+// so that a dependent step never waits behind bulk work. A fourth reloads slices for the hosts' trailing windows,
+// and two more build copies of other engines' partitions.
 #include <unistd.h>
 
 #include <condition_variable>
 
 #include "book/partition_normalizer.h"
 #include "cluster/control/credentials.h"
+#include "cluster/matching/match_server.h"
 #include "cluster/nodes/feed_network.h"
-#include "cluster/nodes/match_server.h"
 #include "cluster/nodes/window_client.h"
 #include "feed/feed_server.h"
 #include "feed/journal_chunk_source.h"
@@ -91,12 +92,14 @@ class Engine {
         reloader_(context.get_directory()),
         publisher_(feed_loop_, context, reloader_),
         matcher_(
-            match_loop_, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
-            [this](SliceIndex index) { raise_demand({0, index + 1}); },
-            context.get_clock_policy().has_trailing_windows() ? &reloader_ : nullptr),
+            match_loop_, NodeContext::take_socket(Service::kInternal), context.get_directory(),
+            get_engine_partitions(context.get_node().role_index, context.get_spec().cluster.engines),
+            [this](SliceIndex index) { raise_demand({0, index + 1}); }, reloader_),
         window_client_(match_loop_, context, [this](const FlowWindow& window) { handle_window(window); }) {}
 
   [[noreturn]] void run_threads() {
+    start_thread([this] { matcher_.get_copy_builder().restore_partitions(); });
+    start_thread([this] { matcher_.get_copy_builder().build_slices(); });
     start_thread([this] {
       context_.get_clock_policy().configure_feed_thread();
       feed_loop_.run_forever();
@@ -110,7 +113,7 @@ class Engine {
   void handle_window(const FlowWindow& window) {
     // One slice beyond the window is ready when the window moves.
     raise_demand({window.base, window.end + 1});
-    matcher_.set_window(window);
+    matcher_.set_window(window.base, window.end);
     feed_loop_.post_callback([this, window] { publisher_.set_window(window); });
     if (!std::exchange(is_loading_, true)) start_thread([this] { load_slices(); });
   }
@@ -163,7 +166,7 @@ class Engine {
   }
 
   void add_slice(const SlicePointer& slice) {
-    matcher_.add_slice({slice, &slice->built.view});
+    matcher_.add_slice({slice, &slice->built.view}, slice->built.manifest.chunks);
     // The coordinator needs the report only to start a clock.
     if (!context_.get_clock_policy().is_start_pending(TapeClock())) return;
     report_.demand.end = slice->built.view.info.index + 1;

@@ -73,14 +73,15 @@ void ClientAccount::begin_exchange() {
 
 void ClientAccount::run_exchange(VenueExchange& exchange) {
   is_idle_ = false;
-  services_.router.run_exchange(exchange, [this](const ExchangeReply* reply) { handle_reply(reply); });
+  services_.router.run_exchange(exchange, [this](const ExchangeReply* reply, std::string_view error) {
+    LOMOND_CHECK(reply != nullptr, "an engine refused a request of {}: {}", stream_, error);
+    handle_reply(*reply);
+  });
 }
 
-void ClientAccount::handle_reply(const ExchangeReply* reply) {
-  LOMOND_CHECK(reply != nullptr, "the engines released a slice that {} needs; its checkpoint is in slice {}", stream_,
-               commit_point_.checkpoint_slice);
+void ClientAccount::handle_reply(const ExchangeReply& reply) {
   is_idle_ = true;
-  if (Bytes record = session_.finish_exchange(*reply); !record.empty()) {
+  if (Bytes record = session_.finish_exchange(reply); !record.empty()) {
     const auto on_commit = [this, point = describe_session(), size = record.size()] { handle_commit(point, size); };
     uncommitted_size_ += record.size();
     services_.journal.submit_commit({sink_.get(), std::move(record), session_.is_ended(),

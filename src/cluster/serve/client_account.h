@@ -2,7 +2,7 @@
 #pragma once
 
 #include "adapters/session/client_session.h"
-#include "cluster/nodes/engine_router.h"
+#include "cluster/matching/engine_router.h"
 #include "cluster/serve/client_journal.h"
 #include "feed/tape_clock.h"
 
@@ -45,7 +45,7 @@ class ClientAccount {
   void schedule_exchange();
   void begin_exchange();
   void run_exchange(VenueExchange& exchange);
-  void handle_reply(const ExchangeReply* reply);
+  void handle_reply(const ExchangeReply& reply);
   void handle_commit(const CommitPoint& point, std::size_t record_size);
   CommitPoint describe_session() const;
 

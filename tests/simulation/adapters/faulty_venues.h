@@ -19,7 +19,8 @@ class UnreliableVenue final : public VenueLink {
     const ExchangeReply& reply = *venue_.exchange_orders(received.get_request());
     if (random_.draw_boolean(0.02)) return nullptr;
     reply_.clear_reply();
-    append_reply(wire_, reply, digest_reply(digest_orders(received.orders), reply));
+    append_reports(wire_, reply.reports);
+    append_reply_end(wire_, reply, digest_reply(digest_orders(received.orders), reply));
     parse_wire(reply_);
     EXPECT_TRUE(reply_.matches_request(request));
     return &reply_.reply;

@@ -45,6 +45,21 @@ TEST(MatcherDeathTest, CommandsAreOutOfOrder) {
   EXPECT_DEATH(count_match_reports({20, 51}), "arrival_time=51, but applied_time=20 and target_time=50");
 }
 
+TEST(MatcherTest, ValidationRefusesRequestsThatWouldBreakAnInvariant) {
+  MatchRequest request{.target_time = 50, .commands = {{{20}}, {{20}}}};
+  request.overlay.sides[get_side_index(Side::kBuy)].orders = {kBid};
+  validate_request(request);
+  for (const Timestamp time : {19, 51}) {
+    request.commands[1].order.arrival_time = time;
+    EXPECT_THROW(validate_request(request), Error);
+  }
+  request.commands.clear();
+  for (const RestingOrder& order : {kAsk, RestingOrder{.side_code = 'B'}}) {
+    request.overlay.sides[get_side_index(Side::kBuy)].orders = {order};
+    EXPECT_THROW(validate_request(request), Error);
+  }
+}
+
 TEST(MatcherTest, RefusesAnOverlayWhoseOrdersCross) {
   Overlay overlay;
   overlay.sides[get_side_index(Side::kBuy)].orders = {kBid};

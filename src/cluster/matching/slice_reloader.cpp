@@ -1,4 +1,4 @@
-#include "cluster/nodes/slice_reloader.h"
+#include "cluster/matching/slice_reloader.h"
 
 #include "feed/book_restore.h"
 #include "io/scheduling.h"
@@ -83,8 +83,7 @@ SliceReloader::Cursor& SliceReloader::find_or_add_cursor(PartitionId partition, 
   if (nearest != nullptr && index - nearest->next_slice <= directory_.get_shape().checkpoint_slices) return *nearest;
 
   if (!store_) store_ = directory_.open_journal();
-  JournalChunkSource manifests(*store_, ReadMode::kFollow, catalog_.get_slice_count());
-  while (catalog_.get_slice_count() < index) catalog_.add_manifest(manifests.require_manifest());
+  extend_catalog(catalog_, *store_, ReadMode::kFollow, index);
   std::unique_lock lock(mutex_);
   Cursor& cursor = cursors_.emplace(std::piecewise_construct, std::tie(partition), std::tie(*store_, index))->second;
   lock.unlock();
