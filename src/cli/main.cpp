@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 #include <charconv>
+#include <csignal>
 
 #include "base/allocator.h"
 #include "base/error.h"
@@ -94,6 +95,8 @@ std::optional<std::uint64_t> Arguments::get_integer(const std::string& name, std
 
 int main(int argument_count, char** argument_values) {
   lomond::limit_allocator_arenas();
+  // If the parent ignores SIGCHLD, the kernel would discard the exit status of each child.
+  std::signal(SIGCHLD, SIG_DFL);
   try {
     const lomond::ExitStatus status = lomond::run_command_line(argument_count, argument_values);
     lomond::flush_standard_output();

@@ -13,7 +13,7 @@ constexpr Duration kThirdReplicaTimeout = 500 * kMillisecond;
 struct VerdictRequest {
   RunContents contents;
   StrategySpec strategy;
-  std::optional<std::vector<StrategyOutcome>> previous;  // With --previous: that run's outcome, if it has one.
+  std::optional<StoredOutcome> previous;
   SecretKey key{};
   DirectoryTimeouts timeouts;
   StreamGroups groups;
@@ -31,11 +31,7 @@ StrategyResult RemoteEvaluator::evaluate_on_machine(const std::string& machine_n
                          .key = derive_run_key(cluster_.secret, record.run_id),
                          .timeouts = {record.spec.cluster.failure_timeout, kThirdReplicaTimeout},
                          .groups = record.spec.cluster.get_stream_groups()};
-  if (previous_ != nullptr) {
-    request.previous.emplace();
-    const auto entry = previous_->strategies.find(request.strategy.sim.strategy.name);
-    if (entry != previous_->strategies.end()) request.previous->push_back(entry->second);
-  }
+  if (previous_ != nullptr) request.previous = previous_->select_strategy(request.strategy.sim.strategy.name);
   const MachineSpec& machine = *std::ranges::find(cluster_.machines, machine_name, &MachineSpec::name);
   journal_->wait_for_groups();
   for (;;) {
@@ -57,10 +53,7 @@ void run_verdict_task() {
     const RunReader run(request.contents, {run_directory, run_directory / "builds", true}, [&] {
       return std::make_unique<RemoteDirectoryStore>(request.groups, request.key, get_status, request.timeouts);
     });
-    StoredOutcome previous;
-    for (const StrategyOutcome& outcome : request.previous.value_or(std::vector<StrategyOutcome>()))
-      previous.strategies[outcome.name] = outcome;
-    return encode_value(evaluate_strategy(run, request.strategy, request.previous ? &previous : nullptr));
+    return encode_value(evaluate_strategy(run, request.strategy, request.previous ? &*request.previous : nullptr));
   });
 }
 

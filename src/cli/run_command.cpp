@@ -1,6 +1,8 @@
 // `lomond run` and `lomond backtest`.
+#include "base/units.h"
 #include "cli/remote_evaluator.h"
 #include "cli/spec_arguments.h"
+#include "cli/stop_request.h"
 #include "cluster/backtest.h"
 #include "cluster/control/launcher.h"
 #include "cluster/control/open_run.h"
@@ -11,9 +13,34 @@
 namespace lomond {
 namespace {
 
-ExitStatus get_exit_status(const RunOutcome& outcome) {
-  if (outcome.result == RunResult::kFailed) return ExitStatus::kDivergence;
-  return outcome.result == RunResult::kIncomplete ? ExitStatus::kIncomplete : ExitStatus::kSuccess;
+// After a stop, the verdicts of the strategies that have finished get this long. Slurm kills a job 30 s after SIGTERM.
+constexpr Duration kStoppedVerdictTimeout = 15 * kSecond;
+
+ExitStatus get_exit_status(RunResult result) {
+  if (result == RunResult::kFailed) return ExitStatus::kDivergence;
+  return result == RunResult::kIncomplete ? ExitStatus::kIncomplete : ExitStatus::kSuccess;
+}
+
+Timestamp compute_deadline(const Arguments& arguments) {
+  if (!arguments.has_option("--timeout")) return kNever;
+  try {
+    const Duration timeout = parse_duration(arguments.get_text("--timeout"));
+    if (timeout <= 0) throw InputError("it must be positive, not {}", format_duration(timeout));
+    return get_monotonic_time() + timeout;
+  } catch (const InputError& error) {
+    throw InputError("--timeout: {}", error.what());
+  }
+}
+
+// An earlier night that failed in any way must not cancel this one.
+std::optional<StoredOutcome> read_previous_outcome(const Arguments& arguments) {
+  if (!arguments.has_option("--previous")) return std::nullopt;
+  try {
+    return read_available_outcome(arguments.get_text("--previous"));
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "warning: --previous is ignored: {}\n", error.what());
+    return std::nullopt;
+  }
 }
 
 // Only a wrong path is an error. A damaged run merely predicts less.
@@ -25,49 +52,117 @@ Path find_prediction_directory(const Path& directory) {
   return std::filesystem::canonical(directory);
 }
 
+// Runs the nodes of a parity run and evaluates its strategies.
+class ParityJob {
+ public:
+  // `previous` may be null.
+  ParityJob(const Arguments& arguments, RunArchive& archive, const ClusterLayout& layout, const StoredOutcome* previous)
+      : arguments_(arguments),
+        archive_(archive),
+        layout_(layout),
+        remote_evaluator_(archive, layout.cluster, previous),
+        evaluator_(archive, previous, [&archive] { return open_run(archive.get_directory()); }) {}
+
+  // With finished_status, it only evaluates.
+  RunResult run_to_end(const std::optional<RunStatus>& finished_status) {
+    RunStatus status;
+    try {
+      status = finished_status ? *finished_status : run_nodes();
+      is_evaluating_ = true;
+      if (!run_until_stop_request([this] { evaluate_run(); }))
+        throw Error("interrupted; the same command resumes the run");
+    } catch (const InputError&) {
+      throw;
+    } catch (const Error& error) {
+      exit_with_partial_results(error.what());
+    }
+    const RunOutcome outcome = evaluator_.write_results({.counters = status.counters});
+    status.state = "finished";
+    write_run_status(archive_.get_directory(), status);
+    publish_table(archive_.get_directory(), format_verdict_table(outcome));
+    return outcome.result;
+  }
+
+ private:
+  RunStatus run_nodes() {
+    const RunObserver observer{.on_strategy_sealed = [this](std::size_t index, const std::string& machine_name) {
+      if (archive_.get_record().cluster_file.empty()) return evaluator_.start_strategy(index);
+      evaluator_.start_strategy(
+          index, std::bind_front(&RemoteEvaluator::evaluate_on_machine, &remote_evaluator_, machine_name, index));
+    }};
+    return run_cluster(archive_, layout_, arguments_.values.at("--abandon-disk"), observer);
+  }
+
+  void evaluate_run() {
+    archive_.confirm_tape();
+    const RunArchive finished_run = open_run(archive_.get_directory());
+    check_against_journalled_tape(archive_.get_spec(), *finished_run.open_store());
+    evaluator_.evaluate_remaining_strategies(finished_run);
+  }
+
+  // The verdicts of a slow strategy can take as long as its session, so this abandons the threads that compute them.
+  [[noreturn]] void exit_with_partial_results(const std::string& reason) {
+    try {
+      if (!is_evaluating_)
+        std::ignore =
+            run_until_stop_request([this] { evaluator_.wait_for_started_strategies(); }, kStoppedVerdictTimeout);
+      const RunOutcome outcome =
+          evaluator_.write_results({.result = RunResult::kIncomplete,
+                                    .counters = read_run_status(archive_.get_directory()).counters,
+                                    .stop_reason = reason,
+                                    .is_final = false});
+      fmt::print("{}", format_verdict_table(outcome));
+      print_report_path(arguments_);
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "warning: the run has no summary: {}\n", error.what());
+    }
+    std::fflush(stdout);
+    fmt::print(stderr, "lomond: {}\n", reason);
+    exit_immediately(static_cast<int>(ExitStatus::kIncomplete));
+  }
+
+  const Arguments& arguments_;
+  RunArchive& archive_;
+  const ClusterLayout& layout_;
+  RemoteEvaluator remote_evaluator_;
+  RunEvaluator evaluator_;
+  bool is_evaluating_ = false;
+};
+
 ExitStatus run_parity_job(const Arguments& arguments) {
+  const Timestamp deadline = compute_deadline(arguments);
   RunSpec spec = load_checked_spec(arguments, RunKind::kParity);
   if (arguments.has_option("--predict-from")) {
     spec.cluster.prediction_directory = find_prediction_directory(arguments.get_text("--predict-from"));
   }
-  std::optional<StoredOutcome> previous;
-  if (arguments.has_option("--previous")) previous = read_stored_outcome(arguments.get_text("--previous"));
+  const std::optional<StoredOutcome> previous = read_previous_outcome(arguments);
   const ClusterLayout layout = prepare_run_layout(arguments, RunKind::kParity, spec);
   const Path cluster_file = get_cluster_file(arguments);
   // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
   if (cluster_file.empty()) enter_private_network();
   auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file);
+  defer_stop_requests(deadline);
   const std::optional<RunStatus> finished_status = report_earlier_run(archive);
-  const StoredOutcome* previous_outcome = previous ? &*previous : nullptr;
-  RemoteEvaluator remote_evaluator(archive, layout.cluster, previous_outcome);
-  RunEvaluator evaluator(archive, previous_outcome, [&] { return open_run(archive.get_directory()); });
-  const RunObserver observer{.on_strategy_sealed = [&](std::size_t index, const std::string& machine_name) {
-    if (cluster_file.empty()) return evaluator.start_strategy(index);
-    evaluator.start_strategy(
-        index, std::bind_front(&RemoteEvaluator::evaluate_on_machine, &remote_evaluator, machine_name, index));
-  }};
-  RunStatus status = finished_status ? *finished_status
-                                     : run_cluster(archive, layout, arguments.values.at("--abandon-disk"), observer);
-  archive.confirm_tape();
-  const RunArchive finished_run = open_run(archive.get_directory());
-  check_against_journalled_tape(spec, *finished_run.open_store());
-  const RunOutcome outcome = evaluator.finish_run(finished_run, status.counters);
-  status.state = "finished";
-  write_run_status(archive.get_directory(), status);
-  print_verdict_table(outcome);
-  fmt::print("Report: {}\n", (Path(arguments.get_text("--output")) / "report.html").string());
-  return get_exit_status(outcome);
+  std::optional<RunResult> result = print_final_result(archive.get_directory());
+  if (!result)
+    result = ParityJob(arguments, archive, layout, previous ? &*previous : nullptr).run_to_end(finished_status);
+  print_report_path(arguments);
+  return get_exit_status(*result);
 }
 
 ExitStatus run_backtest_job(const Arguments& arguments) {
   RunSpec spec = load_checked_spec(arguments, RunKind::kBacktest);
   apply_default_shape(spec);
   auto archive = create_or_resume_run(arguments, RunKind::kBacktest, spec);
-  run_backtest(archive);
+  const bool is_finished = report_earlier_run(archive).has_value();
+  if (const auto result = print_final_result(archive.get_directory())) return get_exit_status(*result);
+  if (!is_finished) run_backtest(archive);
   archive.confirm_tape();
   check_against_journalled_tape(archive.get_spec(), *archive.open_store());
+  const BacktestOutcome outcome = write_backtest_summary(archive);
   write_run_status(archive.get_directory(), {.state = "finished", .progress = 1});
-  return get_exit_status(write_backtest_summary(archive));
+  publish_table(archive.get_directory(), outcome.table);
+  return get_exit_status(outcome.result);
 }
 
 std::vector<CommandOption> get_run_options() {
@@ -76,6 +171,8 @@ std::vector<CommandOption> get_run_options() {
                      "Mark each verdict and limit breach as new, unchanged or fixed since this run"});
   options.push_back({"--predict-from", OptionKind::kOptional, "DIR",
                      "Run faster while strategies repeat their orders of this run. It changes no result"});
+  options.push_back({"--timeout", OptionKind::kOptional, "DURATION",
+                     "Stop after this real time, such as 6h, and report what has finished. The run can resume"});
   return options;
 }
 

@@ -35,11 +35,16 @@ ExitStatus serve_venue(const Arguments& arguments) {
   const ClusterLayout layout = prepare_run_layout(arguments, RunKind::kServe, spec);
   const auto archive = create_or_resume_run(arguments, RunKind::kServe, spec, get_cluster_file(arguments));
   const std::optional<RunStatus> finished_status = report_earlier_run(archive);
-  RunStatus status = finished_status ? *finished_status : serve_until_stopped(archive, layout, arguments);
-  const RunOutcome outcome = write_served_results(open_run(archive.get_directory()), status.counters);
-  print_verdict_table(outcome);
-  fmt::print("Report: {}\n", (Path(arguments.get_text("--output")) / "report.html").string());
-  return outcome.result == RunResult::kFailed ? ExitStatus::kDivergence : ExitStatus::kSuccess;
+  std::optional<RunResult> result = print_final_result(archive.get_directory());
+  if (!result) {
+    const RunStatus status = finished_status ? *finished_status : serve_until_stopped(archive, layout, arguments);
+    const RunOutcome outcome = write_served_results(
+        open_run(archive.get_directory()), {.counters = status.counters, .is_final = status.state == "finished"});
+    publish_table(archive.get_directory(), format_verdict_table(outcome));
+    result = outcome.result;
+  }
+  print_report_path(arguments);
+  return result == RunResult::kFailed ? ExitStatus::kDivergence : ExitStatus::kSuccess;
 }
 
 const CommandRegistration kServe({

@@ -2,10 +2,10 @@
 #pragma once
 
 #include "cli/command.h"
+#include "cli/finished_run.h"
 #include "cluster/control/cluster_layout.h"
 #include "cluster/control/preflight.h"
 #include "cluster/control/remote_tape.h"
-#include "cluster/control/run_status.h"
 #include "spec/tape_check.h"
 
 namespace lomond {
@@ -52,9 +52,7 @@ inline RunSpec load_checked_spec(const Arguments& arguments, RunKind kind) {
 // Completes spec.cluster. A finished run starts no nodes, so its machines need not exist any more.
 inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind, RunSpec& spec) {
   const Path directory = arguments.get_text("--output");
-  const bool is_finished =
-      std::filesystem::exists(directory / kRunRecordFile) && read_run_status(directory).state == "finished";
-  if (!is_finished) return prepare_layout(spec, kind, get_cluster_file(arguments), directory);
+  if (!is_run_finished(directory)) return prepare_layout(spec, kind, get_cluster_file(arguments), directory);
   apply_default_shape(spec);
   return {};
 }
@@ -65,21 +63,11 @@ inline RunArchive create_or_resume_run(const Arguments& arguments, RunKind kind,
                                              ? std::make_shared<RemoteTape>(spec, load_cluster_file(cluster_file))
                                              : std::make_shared<TapeFile>(spec.tape_path);
   return RunArchive::create_or_resume(arguments.get_text("--output"), kind, spec, tape, cluster_file,
-                                      arguments.has_option("--allow-different-build"));
+                                      arguments.has_option("--allow-different-build"), is_run_finished);
 }
 
-// Tells the user if the output directory held the run already. Returns its status if nothing remains to run.
-inline std::optional<RunStatus> report_earlier_run(const RunArchive& archive) {
-  if (!archive.is_resumed()) return std::nullopt;
-  const std::string directory = archive.get_directory();
-  RunStatus status = read_run_status(directory);
-  if (status.state != "finished") {
-    fmt::print(stderr, "Resuming the run in {}. Sessions that have ended do not run again.\n", directory);
-    return std::nullopt;
-  }
-  fmt::print("Nothing ran: {} already holds the finished run of this spec. To run it again, choose another --output.\n",
-             directory);
-  return status;
+inline void print_report_path(const Arguments& arguments) {
+  fmt::print("Report: {}\n", (Path(arguments.get_text("--output")) / "report.html").string());
 }
 
 }  // namespace lomond

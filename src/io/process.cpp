@@ -152,11 +152,16 @@ std::string describe_wait_status(int status) {
   return fmt::format("signal {} ({})", WTERMSIG(status), strsignal(WTERMSIG(status)));
 }
 
-FileDescriptor watch_signals(EventLoop& loop, std::initializer_list<int> signals, EventLoop::Callback on_signal) {
+sigset_t block_signals(std::initializer_list<int> signals) {
   sigset_t mask;
   sigemptyset(&mask);
   for (const int signal : signals) sigaddset(&mask, signal);
   pthread_sigmask(SIG_BLOCK, &mask, nullptr);
+  return mask;
+}
+
+FileDescriptor watch_signals(EventLoop& loop, std::initializer_list<int> signals, EventLoop::Callback on_signal) {
+  const sigset_t mask = block_signals(signals);
   FileDescriptor result(check_system_call(signalfd(-1, &mask, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
   loop.watch_descriptor(result.get(), EPOLLIN,
                         [descriptor = result.get(), on_signal = std::move(on_signal)](std::uint32_t) {

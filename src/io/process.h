@@ -87,6 +87,8 @@ class ChildProcess {
 // Returns "exit status 3" or "signal 11 (Segmentation fault)".
 std::string describe_wait_status(int status);
 
+// Blocks `signals` in this thread and those that it starts. Returns their set.
+sigset_t block_signals(std::initializer_list<int> signals);
 // Delivers `signals` to the loop. Call it before starting threads.
 FileDescriptor watch_signals(EventLoop& loop, std::initializer_list<int> signals, EventLoop::Callback on_signal);
 

@@ -146,7 +146,7 @@ RunArchive::RunArchive(const Path& directory) : directory_(std::filesystem::abso
 
 RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec,
                                         const std::shared_ptr<const TapeFile>& tape, const Path& cluster_file,
-                                        bool allow_different_build) {
+                                        bool allow_different_build, bool (*is_finished)(const Path& directory)) {
   const std::optional<std::uint64_t> tape_fingerprint = tape->read_fingerprint();
   if (!tape_fingerprint) throw InputError("the tape {} is not a file", spec.tape_path);
   RunRecord record{kind,
@@ -167,8 +167,16 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   if (!lock->is_open()) throw InputError("another run is writing to {}", directory.string());
 
   const bool is_resumed = std::filesystem::exists(directory / kRunRecordFile);
+  const auto open_locked_archive = [&] {
+    RunArchive archive(directory);
+    archive.lock_ = lock;
+    archive.tape_ = tape;
+    archive.is_resumed_ = is_resumed;
+    return archive;
+  };
   if (is_resumed) {
-    const RunRecord stored = RunArchive(directory).record_;
+    RunArchive archive = open_locked_archive();
+    const RunRecord& stored = archive.record_;
     check_resumable_versions(stored, directory);
     if (const std::string difference = find_difference(stored, record); !difference.empty()) {
       throw InputError("{} holds a run with a different {}; choose another --output or delete it", directory.string(),
@@ -179,6 +187,12 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
                        directory.string(), "--allow-different-build");
     }
     check_resumed_tape(stored, *tape, directory);
+    if (is_finished(directory)) {
+      if (std::ranges::equal(stored.spec.strategies, spec.strategies, {}, &StrategySpec::limits, &StrategySpec::limits))
+        return archive;
+      throw InputError("{} holds a finished run with different [limits]; choose another --output or delete it",
+                       directory.string());
+    }
     record.tape_hash = stored.tape_hash;
     record.start_time = stored.start_time;
     record.program_hash = stored.program_hash;
@@ -196,12 +210,9 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   write_run_record(directory, record);
   flush_directory(directory / "..");
   replace_file(directory / "spec.toml", spec.text);
-  RunArchive archive(directory);
+  RunArchive archive = open_locked_archive();
   archive_builds(archive.get_builds_directory(), spec);
   write_shared_inputs(list_shared_inputs(spec), directory);
-  archive.lock_ = std::move(lock);
-  archive.tape_ = tape;
-  archive.is_resumed_ = is_resumed;
   if (!record.tape_hash) archive.tape_hasher_ = std::make_shared<TapeHasher>(archive.directory_, record, tape);
   return archive;
 }

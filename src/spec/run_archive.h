@@ -30,10 +30,11 @@ class RunArchive {
   // Throws InputError unless `directory` holds a run.
   explicit RunArchive(const Path& directory);
   // Creates the directory, or opens it if it holds a run with the same results. Otherwise throws InputError.
-  // A run that is resumed with `allow_different_build` keeps the program_hash of the build that created it.
+  // A run that is resumed with `allow_different_build` keeps the program_hash of the build that created it. A run for
+  // which is_finished returns true must have the same limits too, and none of its files changes.
   static RunArchive create_or_resume(const Path& directory, RunKind kind, const RunSpec& spec,
                                      const std::shared_ptr<const TapeFile>& tape, const Path& cluster_file,
-                                     bool allow_different_build);
+                                     bool allow_different_build, bool (*is_finished)(const Path& directory));
 
   // After create_or_resume: whether the directory held the run already.
   bool is_resumed() const { return is_resumed_; }

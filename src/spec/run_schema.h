@@ -72,12 +72,20 @@ template <> struct Schema<OutsideSession> : StructSchema<Positional{2},
     Field<1, &OutsideSession::username>,
     Field<2, &OutsideSession::password_file>> {};
 
+template <> struct Schema<SymbolLimit> : StructSchema<Positional{0},
+    Field<1, &SymbolLimit::symbol>,
+    Field<2, &SymbolLimit::limit>> {};
+
 template <> struct Schema<DivergenceLimits> : StructSchema<Positional{2},
     Field<1, &DivergenceLimits::max_position_difference>,
     Field<2, &DivergenceLimits::max_pnl_difference>,
     Field<3, &DivergenceLimits::max_peak_position>,
     Field<4, &DivergenceLimits::max_peak_open_orders>,
-    Field<5, &DivergenceLimits::max_peak_position_difference>> {};
+    Field<5, &DivergenceLimits::max_peak_position_difference>,
+    Field<6, &DivergenceLimits::max_peak_positions>,
+    Field<7, &DivergenceLimits::max_peak_notional>,
+    Field<8, &DivergenceLimits::max_rejects>,
+    Field<9, &DivergenceLimits::min_order_messages>> {};
 
 template <> struct Schema<StrategySpec> : StructSchema<Positional{5},
     Field<1, &StrategySpec::sim>,

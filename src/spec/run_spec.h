@@ -86,13 +86,30 @@ struct OutsideSession {
   std::string password_file;  // Absolute path; empty if the password is generated.
 };
 
-// [limits]. A value above its limit fails the run.
+struct SymbolLimit {
+  Symbol symbol;
+  Quantity limit = 0;
+
+  bool operator==(const SymbolLimit&) const = default;
+};
+
+// [limits]. A value beyond its limit fails the run.
 struct DivergenceLimits {
   std::optional<Quantity> max_position_difference;
   std::optional<Money> max_pnl_difference;
   std::optional<Quantity> max_peak_position;
   std::optional<Quantity> max_peak_open_orders;
   std::optional<Quantity> max_peak_position_difference;
+  std::vector<SymbolLimit> max_peak_positions;  // Each replaces max_peak_position for its symbol.
+  std::optional<Money> max_peak_notional;
+  std::optional<std::int64_t> max_rejects;
+  std::optional<std::int64_t> min_order_messages;
+
+  std::optional<Quantity> find_position_limit(Symbol symbol) const {
+    const auto entry = std::ranges::find(max_peak_positions, symbol, &SymbolLimit::symbol);
+    return entry == max_peak_positions.end() ? max_peak_position : entry->limit;
+  }
+  bool operator==(const DivergenceLimits&) const = default;
 };
 
 struct StrategySpec {

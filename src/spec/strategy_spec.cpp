@@ -130,6 +130,73 @@ void parse_starting_prices(const TomlValue& table, std::vector<StartingPosition>
   }
 }
 
+// A number replaces every inherited limit, and a table only those that it names.
+void apply_position_limits(const TomlValue& value, DivergenceLimits& limits) {
+  if (!value.is_table()) {
+    limits.max_peak_position = value.get_integer(0, kMaxPosition);
+    limits.max_peak_positions.clear();
+    return;
+  }
+  std::unordered_set<std::uint64_t> seen_symbols;
+  std::vector<SymbolLimit> symbol_limits;
+  for (const TomlValue& entry : value.get_entries()) {
+    if (entry.get_key() == "*") {
+      limits.max_peak_position = entry.get_integer(0, kMaxPosition);
+      continue;
+    }
+    const Symbol symbol = parse_symbol_key(entry);
+    if (!seen_symbols.insert(symbol.get_bits()).second)
+      throw entry.make_error("'max_peak_position' lists '{}' twice", symbol.get_text());
+    symbol_limits.push_back({symbol, entry.get_integer(0, kMaxPosition)});
+  }
+  std::ranges::copy_if(limits.max_peak_positions, std::back_inserter(symbol_limits), [&](const SymbolLimit& inherited) {
+    return !seen_symbols.contains(inherited.symbol.get_bits());
+  });
+  limits.max_peak_positions = std::move(symbol_limits);
+}
+
+void apply_limits(const TomlValue& table, DivergenceLimits& limits) {
+  table.read_integer("max_position_difference", limits.max_position_difference, 0, kMaxPosition);
+  table.read_integer("max_peak_open_orders", limits.max_peak_open_orders, 0, kMaxPosition);
+  table.read_integer("max_peak_position_difference", limits.max_peak_position_difference, 0, kMaxPosition);
+  table.read_integer("max_rejects", limits.max_rejects, 0, kMaxPosition);
+  table.read_integer("min_order_messages", limits.min_order_messages, 0, kMaxPosition);
+  if (const TomlValue* value = table.find_value("max_peak_position")) apply_position_limits(*value, limits);
+  const auto read_dollars = [&](std::string_view key, std::optional<Money>& limit) {
+    if (const TomlValue* value = table.find_value(key)) limit = parse_dollars(*value, kDollar, 0, 1e11);
+  };
+  read_dollars("max_pnl_difference", limits.max_pnl_difference);
+  read_dollars("max_peak_notional", limits.max_peak_notional);
+}
+
+// Until its first fill, only starting_prices gives a position a notional value.
+void check_notional_prices(const TomlValue& entry, const StrategySpec& strategy) {
+  if (!strategy.limits.max_peak_notional) return;
+  for (const StartingPosition& position : strategy.sim.strategy.starting_positions) {
+    if (position.quantity == 0 || position.price != 0) continue;
+    throw entry.make_error(
+        "'max_peak_notional' needs the price of the starting position in '{}'; add it to 'starting_prices'",
+        position.symbol.get_text());
+  }
+}
+
+// A misspelled symbol would otherwise leave the intended one without a limit.
+void check_limited_symbols(std::span<const StrategySpec> strategies) {
+  std::unordered_set<std::uint64_t> selected_symbols;
+  for (const StrategySpec& strategy : strategies) {
+    if (strategy.sim.strategy.symbols.is_all) return;
+    for (const Symbol symbol : strategy.sim.strategy.symbols.symbols) selected_symbols.insert(symbol.get_bits());
+  }
+  for (const StrategySpec& strategy : strategies) {
+    for (const auto& [symbol, limit] : strategy.limits.max_peak_positions) {
+      if (selected_symbols.contains(symbol.get_bits())) continue;
+      throw InputError(
+          R"({}: 'max_peak_position' has '{}', which is in no strategy's 'symbols'; "*" stands for all others)",
+          strategy.location, symbol.get_text());
+    }
+  }
+}
+
 // A setting with one or more alternative values. An entry expands to the Cartesian product of its dimensions.
 struct Dimension {
   const TomlValue* value;
@@ -229,7 +296,7 @@ class StrategyExpander {
  private:
   // Returns the size of `strategy` and all earlier ones. Throws if that exceeds the limit.
   std::size_t compute_total_size(const TomlValue& entry, const StrategySpec& strategy) const {
-    const std::size_t size = total_size_ + encode_value(strategy.sim, strategy.live).size();
+    const std::size_t size = total_size_ + encode_value(strategy.sim, strategy.live, strategy.limits).size();
     if (size <= kMaxTotalConfigSize) return size;
     throw entry.make_error("the strategies' symbols, parameter files and delay samples exceed the limit of {} MiB",
                            kMaxTotalConfigSize >> 20);
@@ -250,6 +317,7 @@ class StrategyExpander {
     if (const TomlValue* prices = entry.find_value("starting_prices")) {
       parse_starting_prices(*prices, config.starting_positions);
     }
+    check_notional_prices(entry, strategy);
     strategy.live.strategy = config;
     total_size_ = compute_total_size(entry, strategy);
     strategies_.push_back(std::move(strategy));
@@ -295,15 +363,7 @@ void apply_inherited_tables(const TomlValue& parent, StrategyTemplate& base) {
     table->read_integer("max_position", limits.max_position, 0, kMaxPosition);
     strategy.live.limits = limits;
   }
-  if (const TomlValue* table = parent.find_value("limits")) {
-    table->read_integer("max_position_difference", strategy.limits.max_position_difference, 0, kMaxPosition);
-    table->read_integer("max_peak_position", strategy.limits.max_peak_position, 0, kMaxPosition);
-    table->read_integer("max_peak_open_orders", strategy.limits.max_peak_open_orders, 0, kMaxPosition);
-    table->read_integer("max_peak_position_difference", strategy.limits.max_peak_position_difference, 0, kMaxPosition);
-    if (const TomlValue* value = table->find_value("max_pnl_difference")) {
-      strategy.limits.max_pnl_difference = parse_dollars(*value, kDollar, 0, 1e11);
-    }
-  }
+  if (const TomlValue* table = parent.find_value("limits")) apply_limits(*table, strategy.limits);
 }
 
 std::vector<StrategySpec> parse_strategies(const TomlValue& entries, const StrategyTemplate& defaults) {
@@ -323,7 +383,9 @@ std::vector<StrategySpec> parse_strategies(const TomlValue& entries, const Strat
     expander.expand_entry(entry, base, find_dimensions(entry));
     entry.check_unknown_keys();
   }
-  return expander.take_strategies();
+  std::vector<StrategySpec> strategies = expander.take_strategies();
+  check_limited_symbols(strategies);
+  return strategies;
 }
 
 }  // namespace lomond

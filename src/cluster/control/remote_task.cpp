@@ -2,9 +2,15 @@
 
 #include <unistd.h>
 
+#include <csignal>
+
 #include "cluster/control/remote_machine.h"
 
 namespace lomond {
+namespace {
+// A task that is stopped at two successive checks is not merely paused by a profiler or a throttle.
+constexpr Duration kStoppedTaskCheckPeriod = 2 * kSecond;
+}  // namespace
 
 std::optional<Bytes> run_remote_task(const MachineSpec& machine, const SecretKey& secret, StartTask task,
                                      Duration loss_timeout, const std::function<bool()>& is_canceled) {
@@ -36,7 +42,12 @@ TaskProcess::TaskProcess(EventLoop& loop, const StartTask& task, const Path& run
                  if (status != 0) return on_result({.error = "the task ended with " + describe_wait_status(status)});
                  lseek(output_.get(), 0, SEEK_SET);
                  on_result(decode_value<TaskResult>(to_bytes(read_all(output_.get()))));
-               }) {}
+               }),
+      stop_check_(loop, [this] {
+        if (std::exchange(was_stopped_, process_.is_stopped()) && was_stopped_) process_.send_signal(SIGKILL);
+      }) {
+  stop_check_.schedule_periodic(kStoppedTaskCheckPeriod);
+}
 
 void serve_task(const std::function<Bytes(ByteSpan input, const Path& run_directory)>& compute_output) {
   const std::string request = read_all(STDIN_FILENO);

@@ -17,7 +17,7 @@ class MachineLossError : public Error {
 std::optional<Bytes> run_remote_task(const MachineSpec& machine, const SecretKey& secret, StartTask task,
                                      Duration loss_timeout, const std::function<bool()>& is_canceled);
 
-// The machine's side. Destroying it kills the process.
+// The machine's side. Destroying it kills the process. A process that stays stopped is killed, so its task fails.
 class TaskProcess {
  public:
   TaskProcess(EventLoop& loop, const StartTask& task, const Path& run_directory,
@@ -26,6 +26,8 @@ class TaskProcess {
  private:
   FileDescriptor output_ = create_memory_file(0);
   ChildProcess process_;
+  Timer stop_check_;
+  bool was_stopped_ = false;
 };
 
 // The body of a task's command. run_directory is this machine's directory of StartTask::run_id.

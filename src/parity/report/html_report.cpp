@@ -40,7 +40,9 @@ void write_overview_row(JsonWriter& json, const StrategyOutcome& strategy) {
   json.write_value("peak_position", strategy.peak_position);
   json.write_value("peak_open_orders", strategy.peak_open_orders);
   json.write_value("peak_position_difference", strategy.peak_position_difference);
-  json.write_value("is_limit_exceeded", !strategy.breaches.empty());
+  json.write_value("is_limit_exceeded", strategy.is_limit_exceeded());
+  json.write_value("has_failed_check", strategy.has_failed_check());
+  json.write_value("has_warning", !strategy.warnings.empty());
   if (strategy.change) json.write_value("change", get_change_name(*strategy.change));
 }
 

@@ -9,7 +9,7 @@ namespace lomond {
 struct StrategyVerdicts {
   std::vector<SessionScan> sessions;
   std::vector<Comparison> comparisons;  // They correspond to outcome.verdicts.
-  std::vector<LimitBreach> breaches;
+  LimitResults limits;
   StrategyOutcome outcome;
 };
 

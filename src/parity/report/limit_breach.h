@@ -1,4 +1,4 @@
-// Compares a strategy's results with the spec's [limits].
+// Compares a strategy's results with the spec's [limits]. A failed check counts as a breach of the limit 0.
 #pragma once
 
 #include "parity/compare/comparison.h"
@@ -8,22 +8,22 @@
 namespace lomond {
 
 struct LimitBreach {
-  std::string_view key;  // In [limits].
-  Cell limit;
-  Cell value;                                // The greatest magnitude.
+  BreachOutcome outcome;
   std::optional<Peak::Breach> first_breach;  // Absent for a limit on the end of the day.
   std::string description;
 };
 
-// These append to `breaches`. The first two require scans with limits.
-void find_session_breaches(const SessionScan& session, std::vector<LimitBreach>& breaches);
-void find_peak_difference_breach(const PairScan& scans, std::vector<LimitBreach>& breaches);
-void find_result_breaches(const Comparison& sim_vs_live, const DivergenceLimits& limits,
-                          std::vector<LimitBreach>& breaches);
+struct LimitResults {
+  std::vector<LimitBreach> breaches;  // Failed checks come first.
+  std::vector<LimitMeasurement> measurements;
+  std::vector<std::string> warnings;
 
-// `path` is that of the breach's first event.
-BreachOutcome make_breach_outcome(std::string_view key, const std::string& path);
-std::vector<BreachOutcome> list_breach_outcomes(std::span<const LimitBreach> breaches);
+  // These require scans with `limits`.
+  void add_session(const SessionScan& session, const DivergenceLimits& limits);
+  void add_differences(const PairScan& scans, const Comparison& sim_vs_live, const DivergenceLimits& limits);
+
+  std::vector<BreachOutcome> list_outcomes() const;
+};
 
 // Writes the members on limits of the strategy's object. strategy.breaches corresponds to `breaches`.
 void write_breach_members(JsonWriter& json, std::span<const LimitBreach> breaches, const StrategyOutcome& strategy);

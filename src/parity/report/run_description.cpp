@@ -24,11 +24,19 @@ void write_run_identity(JsonWriter& json, const RunArchive& archive) {
   });
 }
 
+void write_run_end(JsonWriter& json, const RunOutcome& outcome) {
+  const auto& [time, is_complete] = outcome.tape_end;
+  json.write_value("tape_end_time", time ? Cell(*time) : Cell());
+  json.write_value("is_tape_complete", is_complete ? Cell(*is_complete) : Cell());
+  json.write_value("is_final", outcome.is_final);
+  if (!outcome.stop_reason.empty()) json.write_value("stop_reason", outcome.stop_reason);
+}
+
 void write_previous_run(JsonWriter& json, const RunOutcome& outcome) {
   std::set<std::string> absent_names;
-  for (const auto& [name, strategy] : outcome.previous->strategies) absent_names.insert(name);
+  for (const StrategyOutcome& strategy : outcome.previous->strategies) absent_names.insert(strategy.name);
   for (const StrategyOutcome& strategy : outcome.strategies) absent_names.erase(strategy.name);
-  json.write_value("directory", outcome.previous->directory.string());
+  json.write_value("directory", outcome.previous->directory);
   json.write_value("result", get_result_name(outcome.previous->result));
   json.write_array("absent_strategies", absent_names, [&](const std::string& name) { json.write_value({}, name); });
 }
@@ -37,7 +45,10 @@ void write_previous_run(JsonWriter& json, const RunOutcome& outcome) {
 
 void write_run_members(JsonWriter& json, const RunArchive& archive, const RunOutcome& outcome) {
   json.write_value("result", get_result_name(outcome.result));
-  json.write_object("run", [&] { write_run_identity(json, archive); });
+  json.write_object("run", [&] {
+    write_run_identity(json, archive);
+    write_run_end(json, outcome);
+  });
   if (outcome.previous != nullptr) json.write_object("previous", [&] { write_previous_run(json, outcome); });
   json.write_object("counters", [&] {
     for (const CounterValue& counter : outcome.counters) json.write_value(counter.name, counter.value);

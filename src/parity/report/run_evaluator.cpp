@@ -33,7 +33,7 @@ class RunEvaluator::Queue {
   Queue(const RunArchive& archive, const StoredOutcome* previous)
       : strategies_(archive.get_spec().strategies),
         previous_(previous),
-        file_(open_file(archive.get_directory() / "verdicts.jsonl", O_WRONLY | O_CREAT | O_TRUNC)),
+        file_(open_file(archive.get_directory() / kEarlyVerdictsFile, O_WRONLY | O_CREAT | O_TRUNC)),
         delegates_(strategies_.size()),
         results_(strategies_.size()) {}
 
@@ -66,13 +66,31 @@ class RunEvaluator::Queue {
   }
 
   // Requires that no other thread is judging.
-  std::vector<StrategyResult> complete_results(const RunReader& run) {
+  void complete_results(const RunArchive& finished_run) {
+    if (!get_tape_end().time) find_tape_end(finished_run);
+    const RunReader run(finished_run);
     run_in_parallel(results_.size(), count_verdict_threads(run), [&](std::size_t index) {
       if (!results_[index]) publish_result(index, compute_result(run, index));
     });
+  }
+
+  std::vector<StrategyResult> copy_results() {
+    const std::scoped_lock lock(mutex_);
     std::vector<StrategyResult> results;
-    for (std::optional<StrategyResult>& result : results_) results.push_back(std::move(*result));
+    for (std::size_t index = 0; index < results_.size(); ++index)
+      results.push_back(results_[index] ? *results_[index] : make_unevaluated_result(strategies_[index]));
     return results;
+  }
+
+  void find_tape_end(const RunArchive& archive) {
+    const TapeEnd tape_end = read_tape_end(archive);
+    const std::scoped_lock lock(mutex_);
+    tape_end_ = tape_end;
+  }
+
+  TapeEnd get_tape_end() {
+    const std::scoped_lock lock(mutex_);
+    return tape_end_;
   }
 
  private:
@@ -103,6 +121,7 @@ class RunEvaluator::Queue {
   std::priority_queue<std::pair<std::size_t, std::size_t>> waiting_strategies_;  // The cost and index of each.
   std::vector<Delegate> delegates_;  // Each is constant once its strategy waits.
   std::vector<std::optional<StrategyResult>> results_;
+  TapeEnd tape_end_;
   bool is_closed_ = false;
 };
 
@@ -116,17 +135,31 @@ RunEvaluator::RunEvaluator(const RunArchive& archive, const StoredOutcome* previ
 RunEvaluator::~RunEvaluator() { queue_->close_queue(true); }
 
 void RunEvaluator::start_strategy(std::size_t strategy_index, const Delegate& delegate) {
-  if (!running_reader_) running_reader_ = std::make_shared<const RunReader>(open_archive_());
+  if (!running_reader_) {
+    const RunArchive archive = open_archive_();
+    running_reader_ = std::make_shared<const RunReader>(archive);
+    threads_.emplace_back([queue = queue_, archive] { queue->find_tape_end(archive); });
+  }
   queue_->add_strategy(strategy_index, delegate);
-  if (threads_.size() < (delegate ? kMaxDelegatingThreadCount : count_verdict_threads(*running_reader_)))
+  if (threads_.size() <= (delegate ? kMaxDelegatingThreadCount : count_verdict_threads(*running_reader_)))
     threads_.emplace_back([queue = queue_, run = running_reader_] { queue->evaluate_waiting_strategies(*run); });
 }
 
-RunOutcome RunEvaluator::finish_run(const RunArchive& finished_run, std::span<const CounterValue> physical_counters) {
+void RunEvaluator::wait_for_started_strategies() {
   queue_->close_queue(false);
   threads_.clear();
   running_reader_.reset();
-  return write_run_results(archive_, queue_->complete_results(RunReader(finished_run)), physical_counters, previous_);
+}
+
+void RunEvaluator::evaluate_remaining_strategies(const RunArchive& finished_run) {
+  wait_for_started_strategies();
+  queue_->complete_results(finished_run);
+}
+
+RunOutcome RunEvaluator::write_results(RunOutcome outcome) const {
+  outcome.previous = previous_;
+  outcome.tape_end = queue_->get_tape_end();
+  return write_run_results(archive_, queue_->copy_results(), std::move(outcome));
 }
 
 }  // namespace lomond

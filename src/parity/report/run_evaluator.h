@@ -17,10 +17,15 @@ class RunEvaluator {
   ~RunEvaluator();
 
   // Evaluates the strategy on another thread, and appends the result to verdicts.jsonl. Requires that the feed is
-  // sealed. `delegate` may be empty. If it throws, finish_run evaluates the strategy.
+  // sealed. `delegate` may be empty. If it throws, the strategy is postponed.
   void start_strategy(std::size_t strategy_index, const Delegate& delegate = {});
-  // After the run has ended: evaluates the remaining strategies, and writes summary.json and report.html.
-  RunOutcome finish_run(const RunArchive& finished_run, std::span<const CounterValue> physical_counters);
+  // Returns when the strategies of start_strategy have been evaluated or postponed.
+  void wait_for_started_strategies();
+  // After the run has ended.
+  void evaluate_remaining_strategies(const RunArchive& finished_run);
+  // Writes summary.json and report.html with the results so far; see write_run_results. Another thread may be in one of
+  // the two calls above.
+  RunOutcome write_results(RunOutcome outcome) const;
 
  private:
   class Queue;

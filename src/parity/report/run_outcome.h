@@ -1,15 +1,15 @@
 // What decides whether a run passed, and how that changed since an earlier run.
 #pragma once
 
-#include <map>
-
 #include "base/counters.h"
 #include "io/file.h"
 #include "parity/compare/verdict.h"
+#include "parity/source/tape_end.h"
 
 namespace lomond {
 
 inline constexpr std::string_view kSummaryFile = "summary.json";
+inline constexpr std::string_view kEarlyVerdictsFile = "verdicts.jsonl";
 inline constexpr std::int64_t kSummaryFormatVersion = 1;
 
 // The keys of the comparisons in summary.json.
@@ -19,7 +19,13 @@ inline constexpr std::string_view kLiveVsAudit = "live_vs_audit";
 
 // Both are in order of increasing importance.
 enum class RunResult : std::uint8_t { kPassed, kIncomplete, kFailed };
-enum class Change : std::uint8_t { kUnchanged, kFixed, kNew };
+enum class Change : std::uint8_t {
+  kUnchanged,
+  kFixed,
+  kNotTriggered,  // A failure did not recur, although nothing that could have fixed it has changed.
+  kNotChecked,    // Its limit or check was removed or relaxed.
+  kNew,
+};
 
 std::string_view get_result_name(RunResult result);
 std::string_view get_change_name(Change change);
@@ -31,35 +37,72 @@ struct VerdictOutcome {
   std::optional<Change> change;
 };
 
+inline constexpr std::string_view kPositionCheckKey = "check_position";
+inline constexpr std::string_view kInvariantCheckKey = "check_invariant";
+
+struct LimitId {
+  std::string key;     // In [limits], or one of the two check keys.
+  std::string path;    // Of the session; empty for a limit on a difference.
+  std::string symbol;  // Only of a limit that applies to each symbol.
+
+  bool is_check() const { return key == kPositionCheckKey || key == kInvariantCheckKey; }
+  bool is_difference() const { return key.ends_with("_difference"); }
+  bool is_in_dollars() const { return key == "max_pnl_difference" || key == "max_peak_notional"; }
+  bool is_breached(std::int64_t limit, std::int64_t value) const {
+    return key.starts_with("min_") ? value < limit : value > limit;
+  }
+};
+
 struct BreachOutcome {
-  std::string key;   // In [limits].
-  std::string path;  // Of the session that exceeded it; empty for a limit on a difference.
+  LimitId id;
+  std::int64_t limit = 0;  // Shares, Money or a count.
+  std::int64_t value = 0;  // The most extreme one. For a check, the number of failed checks.
+  std::optional<std::int64_t> previous_value;
   std::optional<Change> change;
+};
+
+// A limit or check that applied to this run, whether or not it was breached.
+struct LimitMeasurement {
+  LimitId id;
+  std::optional<std::int64_t> value;  // Absent unless the limit is known to have held all day.
 };
 
 // Each `change` is set only by mark_changes.
 struct StrategyOutcome {
   std::string name;
   std::vector<VerdictOutcome> verdicts;
-  std::vector<BreachOutcome> breaches;
+  std::vector<BreachOutcome> breaches;  // Failed checks come first.
   std::optional<Money> pnl_difference;  // live - sim, if both finished.
   // The first two are the greatest of any path.
   Quantity peak_position = 0;
   Quantity peak_open_orders = 0;
   Quantity peak_position_difference = 0;
   std::vector<std::string> explanations;  // Of each breached limit, and of the more severe verdict.
-  std::vector<BreachOutcome> fixed_breaches;
-  std::optional<Change> change;  // The most important of its verdicts and breaches.
+  std::vector<std::string> warnings;      // Remarks that do not fail the run.
+  std::string build;
+  std::string parameters_hash;                 // Also covers the symbols. Empty in the summaries of earlier releases.
+  bool is_bundled = false;                     // Its code is part of the program.
+  bool is_evaluated = true;                    // False if the run stopped before the strategy had its verdicts.
+  std::vector<BreachOutcome> former_breaches;  // Those of the previous run that did not recur.
+  std::optional<Change> change;                // The most important of its verdicts and breaches.
 
+  bool has_failed_check() const { return !breaches.empty() && breaches.front().id.is_check(); }
+  bool is_limit_exceeded() const { return !breaches.empty() && !breaches.back().id.is_check(); }
   Verdict get_severest_verdict() const;
   RunResult get_result() const;
 };
 
 // The names, verdicts and breaches in a run's summary.json.
 struct StoredOutcome {
-  Path directory;
-  std::map<std::string, StrategyOutcome> strategies;
+  std::string directory;
+  std::vector<StrategyOutcome> strategies;
   RunResult result = RunResult::kPassed;
+  std::string program_build;
+  bool has_all_strategies = true;  // False if the run has no summary.
+  std::optional<bool> is_final;    // As in RunOutcome. Earlier releases did not store it.
+
+  // Returns a copy with at most this strategy.
+  StoredOutcome select_strategy(const std::string& name) const;
 };
 
 struct RunOutcome {
@@ -67,11 +110,17 @@ struct RunOutcome {
   std::vector<CounterValue> counters;       // Those of summary.json, in name order.
   std::vector<StrategyOutcome> strategies;  // The most important first.
   const StoredOutcome* previous = nullptr;
+  TapeEnd tape_end;
+  std::string stop_reason;  // Why the run stopped before every strategy had its verdicts; otherwise empty.
+  bool is_final = true;     // False if repeating the command could complete the result.
 };
 
 // Throws InputError if the directory has no readable summary.json.
 StoredOutcome read_stored_outcome(const Path& directory);
-// Compares the strategy with the one of the same name in `previous`.
-void mark_changes(const StoredOutcome& previous, StrategyOutcome& strategy);
+// As read_stored_outcome, but a run without a summary yields the verdicts that it has published.
+StoredOutcome read_available_outcome(const Path& directory);
+// Compares the strategy with the one of the same name in `previous`. Marks nothing if that has no verdicts yet.
+void mark_changes(const StoredOutcome& previous, std::span<const LimitMeasurement> measurements,
+                  StrategyOutcome& strategy);
 
 }  // namespace lomond

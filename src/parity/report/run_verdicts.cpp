@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "base/codec.h"
+#include "base/hash.h"
 #include "base/parallel.h"
 #include "base/units.h"
 #include "parity/compare/child_replayer.h"
@@ -61,12 +63,16 @@ void write_totals_members(JsonWriter& json, const SessionScan& session) {
   json.write_value("event_count", session.input_count);
   json.write_dollars("pnl", session.get_profit());
   json.write_dollars("fees", session.fills.fees);
-  json.write_value("peak_position", session.peak_position.magnitude);
-  json.write_value("peak_open_orders", session.peak_open_orders.magnitude);
+  json.write_value("peak_position", session.exposure.position.magnitude);
+  json.write_dollars("peak_notional", session.exposure.notional.magnitude);
+  json.write_value("peak_open_orders", session.exposure.open_orders.magnitude);
+  json.write_value("rejects", session.rejects.magnitude);
+  json.write_value("failed_checks", session.count_failed_checks());
   if (!session.end) return;
   json.write_value("order_messages", session.end->totals.order_messages);
   json.write_value("fills", session.end->totals.fills);
   json.write_value("cancel_fill_races", session.end->totals.cancel_fill_races);
+  json.write_value("checks", session.end->checks.position_checks + session.end->checks.invariant_checks);
   if (session.get_halt() == nullptr) return;
   json.write_object("halt", [&] {
     write_halt_members(json, *session.get_halt());
@@ -91,22 +97,29 @@ void write_summary(const RunArchive& archive, std::span<const std::string> strat
   replace_file_durably(archive.get_directory() / kSummaryFile, text + "\n");
 }
 
-// Requires `sessions`, `comparisons` and `breaches`. `keys` names the comparisons.
+// Requires `sessions`, `comparisons` and `limits`. `keys` names the comparisons.
 void set_outcome(StrategyVerdicts& result, std::span<const std::string_view> keys) {
   StrategyOutcome& outcome = result.outcome;
   outcome.name = result.sessions[0].strategy_name;
   for (std::size_t index = 0; index < keys.size(); ++index)
     outcome.verdicts.push_back({std::string(keys[index]), result.comparisons[index].verdict});
-  outcome.breaches = list_breach_outcomes(result.breaches);
+  outcome.breaches = result.limits.list_outcomes();
+  outcome.warnings = result.limits.warnings;
   outcome.pnl_difference = result.comparisons[0].trading.profit;
   for (const SessionScan& session : result.sessions) {
-    outcome.peak_position = std::max(outcome.peak_position, session.peak_position.magnitude);
-    outcome.peak_open_orders = std::max(outcome.peak_open_orders, session.peak_open_orders.magnitude);
+    outcome.peak_position = std::max(outcome.peak_position, session.exposure.position.magnitude);
+    outcome.peak_open_orders = std::max(outcome.peak_open_orders, session.exposure.open_orders.magnitude);
   }
-  std::ranges::transform(result.breaches, std::back_inserter(outcome.explanations), &LimitBreach::description);
+  std::ranges::transform(result.limits.breaches, std::back_inserter(outcome.explanations), &LimitBreach::description);
   const Comparison& severe = *std::ranges::max_element(result.comparisons, {}, &Comparison::verdict);
   if (severe.verdict != Verdict::kIdentical)
     outcome.explanations.push_back(severe.trading.race.empty() ? severe.explanation : severe.trading.race);
+}
+
+void set_revision(const StrategyConfig& config, StrategyOutcome& outcome) {
+  outcome.build = config.build;
+  outcome.parameters_hash = fmt::format("{:016x}", hash_bytes(encode_value(config.symbols, config.parameters)));
+  outcome.is_bundled = config.kind == StrategyKind::kBundled;
 }
 
 StrategyVerdicts compare_paths(const RunReader& run, const StrategySpec& strategy) {
@@ -120,8 +133,7 @@ StrategyVerdicts compare_paths(const RunReader& run, const StrategySpec& strateg
   });
   auto& [sim, live] = sim_and_live.sessions;
   if (are_identical(live, replay)) {
-    replay.peak_position = live.peak_position;
-    replay.peak_open_orders = live.peak_open_orders;
+    replay.exposure = live.exposure;
   } else {
     replay = scan_session(run, "replay", name, &strategy.limits);
   }
@@ -131,10 +143,9 @@ StrategyVerdicts compare_paths(const RunReader& run, const StrategySpec& strateg
   result.comparisons.push_back(compare_sessions({&live, &replay}, options));
 
   const Comparison& sim_vs_live = result.comparisons[0];
-  find_session_breaches(live, result.breaches);
-  if (sim_vs_live.verdict != Verdict::kIdentical) find_session_breaches(sim, result.breaches);
-  find_peak_difference_breach(sim_and_live, result.breaches);
-  find_result_breaches(sim_vs_live, strategy.limits, result.breaches);
+  result.limits.add_session(live, strategy.limits);
+  if (sim_vs_live.verdict != Verdict::kIdentical) result.limits.add_session(sim, strategy.limits);
+  result.limits.add_differences(sim_and_live, sim_vs_live, strategy.limits);
 
   for (SessionScan* session : {&sim, &live, &replay}) result.sessions.push_back(std::move(*session));
   set_outcome(result, std::array{kSimVsLive, kLiveVsReplay});
@@ -148,7 +159,9 @@ std::string format_summary_entry(const StrategyVerdicts& result) {
   JsonWriter json(text);
   json.write_object({}, [&] {
     json.write_value("name", outcome.name);
-    if (const auto& header = result.sessions[0].header) json.write_value("build", header->config.strategy.build);
+    json.write_value("build", outcome.build);
+    json.write_value("parameters_hash", outcome.parameters_hash);
+    json.write_value("is_evaluated", outcome.is_evaluated);
     if (outcome.change) json.write_value("change", get_change_name(*outcome.change));
     for (std::size_t index = 0; index < result.comparisons.size(); ++index) {
       const VerdictOutcome& verdict = outcome.verdicts[index];
@@ -159,7 +172,7 @@ std::string format_summary_entry(const StrategyVerdicts& result) {
       });
     }
     json.write_value("peak_position_difference", outcome.peak_position_difference);
-    write_breach_members(json, result.breaches, outcome);
+    write_breach_members(json, result.limits.breaches, outcome);
     for (const SessionScan& session : result.sessions)
       json.write_object(session.path, [&] { write_totals_members(json, session); });
   });
@@ -177,9 +190,9 @@ StrategyResult format_result(const StrategyVerdicts& verdicts) {
 auto get_importance(const StrategyOutcome& strategy) {
   const Verdict verdict = strategy.get_severest_verdict();
   const bool is_new_problem = strategy.change == Change::kNew && strategy.get_result() != RunResult::kPassed;
-  return std::tuple(is_real_divergence(verdict), !strategy.breaches.empty(), verdict == Verdict::kIncomplete,
-                    is_new_problem, strategy.peak_position_difference, std::abs(strategy.pnl_difference.value_or(0)),
-                    verdict);
+  return std::tuple(is_real_divergence(verdict), strategy.has_failed_check(), strategy.is_limit_exceeded(),
+                    verdict == Verdict::kIncomplete, strategy.is_evaluated, is_new_problem, !strategy.warnings.empty(),
+                    strategy.peak_position_difference, std::abs(strategy.pnl_difference.value_or(0)), verdict);
 }
 
 std::string format_verdict_cells(const StrategyOutcome& strategy, bool is_heading) {
@@ -194,16 +207,31 @@ std::string format_verdict_cells(const StrategyOutcome& strategy, bool is_headin
 
 StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous) {
   StrategyVerdicts verdicts = compare_paths(run, strategy);
-  if (previous != nullptr) mark_changes(*previous, verdicts.outcome);
+  set_revision(strategy.sim.strategy, verdicts.outcome);
+  if (previous != nullptr) mark_changes(*previous, verdicts.limits.measurements, verdicts.outcome);
   StrategyResult result = format_result(verdicts);
   result.live_end = std::ranges::find(verdicts.sessions, "live", &SessionScan::path)->end.value_or(SessionEnd());
   return result;
 }
 
-RunOutcome write_run_results(const RunArchive& archive, std::span<const StrategyResult> results,
-                             std::span<const CounterValue> physical_counters, const StoredOutcome* previous) {
-  RunCounters counters(physical_counters);
-  RunOutcome outcome{.previous = previous};
+StrategyResult make_unevaluated_result(const StrategySpec& strategy) {
+  StrategyVerdicts verdicts;
+  for (const char* path : kPathNames)
+    verdicts.sessions.push_back({.path = path, .strategy_name = strategy.sim.strategy.name});
+  for (std::size_t index = 0; index + 1 < kPathNames.size(); ++index) {
+    Comparison& comparison = verdicts.comparisons.emplace_back();
+    comparison.verdict = Verdict::kIncomplete;
+    comparison.labels = {kPathNames[index], kPathNames[index + 1]};
+    comparison.explanation = "The run stopped before this strategy had its verdicts. The same command resumes it.";
+  }
+  set_outcome(verdicts, std::array{kSimVsLive, kLiveVsReplay});
+  set_revision(strategy.sim.strategy, verdicts.outcome);
+  verdicts.outcome.is_evaluated = false;
+  return format_result(verdicts);
+}
+
+RunOutcome write_run_results(const RunArchive& archive, std::span<const StrategyResult> results, RunOutcome outcome) {
+  RunCounters counters(outcome.counters);
   std::vector<std::string> summaries;
   for (const StrategyResult& result : results) {
     if (result.live_end) counters.add_session(*result.live_end);
@@ -211,6 +239,8 @@ RunOutcome write_run_results(const RunArchive& archive, std::span<const Strategy
     outcome.result = std::max(outcome.result, result.outcome.get_result());
     summaries.push_back(result.summary);
   }
+  if (outcome.result == RunResult::kIncomplete && std::ranges::any_of(results, &StrategyResult::has_read_error))
+    outcome.is_final = false;
   std::ranges::stable_sort(outcome.strategies, std::greater(), get_importance);
   outcome.counters = counters.get_values();
   write_html_report(archive, outcome, results);
@@ -218,7 +248,7 @@ RunOutcome write_run_results(const RunArchive& archive, std::span<const Strategy
   return outcome;
 }
 
-RunOutcome write_served_results(const RunArchive& archive, std::span<const CounterValue> physical_counters) {
+RunOutcome write_served_results(const RunArchive& archive, RunOutcome outcome) {
   const RunReader run(archive);
   const std::vector<OutsideSession>& clients = archive.get_spec().sessions;
   const DivergenceLimits no_limits;
@@ -230,41 +260,56 @@ RunOutcome write_served_results(const RunArchive& archive, std::span<const Count
     set_outcome(verdicts, std::array{kLiveVsAudit});
     results[index] = format_result(verdicts);
   });
-  return write_run_results(archive, results, physical_counters, nullptr);
+  if (outcome.is_final) outcome.tape_end = read_tape_end(archive);
+  return write_run_results(archive, results, std::move(outcome));
 }
 
-void print_verdict_table(const RunOutcome& outcome) {
+std::string format_verdict_table(const RunOutcome& outcome) {
   constexpr std::size_t kMaxRowCount = 20;
   const auto rows = std::span(outcome.strategies).first(std::min(outcome.strategies.size(), kMaxRowCount));
   std::size_t name_width = 8;
   for (const StrategyOutcome& row : rows) name_width = std::max(name_width, row.name.size());
   const bool has_differences = rows.front().verdicts.front().key == kSimVsLive;
-  const auto print_row = [&](const auto& name, const std::string& verdicts, const auto&... differences) {
-    fmt::print("{:{}}  {}{}\n", name, name_width, verdicts,
-               has_differences ? fmt::format("{:>14}  {:>24}{}", differences...) : "");
+  std::string text;
+  const auto append_row = [&](const auto& name, const std::string& verdicts, const auto&... differences) {
+    text += fmt::format("{:{}}  {}{}\n", name, name_width, verdicts,
+                        has_differences ? fmt::format("{:>14}  {:>24}{}", differences...) : "");
   };
-  print_row("strategy", format_verdict_cells(rows.front(), true), "P&L difference", "peak position difference", "");
+  append_row("strategy", format_verdict_cells(rows.front(), true), "P&L difference", "peak position difference", "");
   for (const StrategyOutcome& row : rows) {
-    std::string notes = row.breaches.empty() ? "" : "  limit exceeded";
+    std::string notes = row.has_failed_check() ? "  check failed" : "";
+    if (row.is_limit_exceeded()) notes += "  limit exceeded";
     if (row.change) notes += fmt::format("  ({})", get_change_name(*row.change));
-    print_row(row.name, format_verdict_cells(row, false), row.pnl_difference ? format_price(*row.pnl_difference) : "-",
-              row.peak_position_difference, notes);
-    for (const std::string& explanation : row.explanations) fmt::print("    {}\n", make_printable(explanation));
+    append_row(row.name, format_verdict_cells(row, false), row.pnl_difference ? format_price(*row.pnl_difference) : "-",
+               row.peak_position_difference, notes);
+    for (const std::string& explanation : row.explanations)
+      text += fmt::format("    {}\n", make_printable(explanation));
+    for (const std::string& warning : row.warnings) text += fmt::format("    Warning: {}\n", make_printable(warning));
   }
-  if (rows.size() < outcome.strategies.size()) fmt::print("and {} more\n", outcome.strategies.size() - rows.size());
+  if (rows.size() < outcome.strategies.size())
+    text += fmt::format("and {} more\n", outcome.strategies.size() - rows.size());
   if (outcome.previous != nullptr) {
     const auto count_changes = [&](Change change) {
       return std::ranges::count(outcome.strategies, std::optional(change), &StrategyOutcome::change);
     };
-    fmt::print("Since {}: {} new, {} fixed, {} unchanged\n", outcome.previous->directory.string(),
-               count_changes(Change::kNew), count_changes(Change::kFixed), count_changes(Change::kUnchanged));
+    text += fmt::format("Since {}: {} new, {} fixed, {} unchanged", outcome.previous->directory,
+                        count_changes(Change::kNew), count_changes(Change::kFixed), count_changes(Change::kUnchanged));
+    if (const auto count = count_changes(Change::kNotTriggered)) text += fmt::format(", {} not triggered", count);
+    if (const auto count = count_changes(Change::kNotChecked)) text += fmt::format(", {} not checked", count);
+    text += '\n';
   }
   std::vector<Verdict> verdicts;
   std::ranges::transform(outcome.strategies, std::back_inserter(verdicts), &StrategyOutcome::get_severest_verdict);
-  fmt::print("{}\n", format_verdict_counts(verdicts));
+  text += format_verdict_counts(verdicts);
+  if (const auto count = std::ranges::count_if(outcome.strategies, &StrategyOutcome::has_failed_check))
+    text += fmt::format("; {} with a failed check", count);
+  if (const auto count = std::ranges::count_if(outcome.strategies, &StrategyOutcome::is_limit_exceeded))
+    text += fmt::format("; {} beyond a limit", count);
+  if (const std::string warning = outcome.tape_end.format_warning(); !warning.empty()) text += ". Warning: " + warning;
+  return text + '\n';
 }
 
-RunOutcome write_backtest_summary(const RunArchive& archive) {
+BacktestOutcome write_backtest_summary(const RunArchive& archive) {
   const RunReader run(archive);
   const std::vector<StrategySpec>& strategies = archive.get_spec().strategies;
   RunCounters counters({});
@@ -276,13 +321,13 @@ RunOutcome write_backtest_summary(const RunArchive& archive) {
     const SessionScan session =
         scan_session(run, "sim", strategies[index].sim.strategy.name, &strategies[index].limits);
     counters.add_session(session.end.value_or(SessionEnd()));
-    std::vector<LimitBreach> breaches;
-    find_session_breaches(session, breaches);
-    if (!breaches.empty()) is_limit_exceeded = true;
+    LimitResults limits;
+    limits.add_session(session, strategies[index].limits);
+    if (!limits.breaches.empty()) is_limit_exceeded = true;
     JsonWriter json(summaries[index]);
     json.write_object({}, [&] {
       json.write_value("name", session.strategy_name);
-      write_breach_members(json, breaches, {.breaches = list_breach_outcomes(breaches)});
+      write_breach_members(json, limits.breaches, {.breaches = limits.list_outcomes(), .warnings = limits.warnings});
       json.write_object("sim", [&] { write_totals_members(json, session); });
     });
     if (!session.is_complete()) has_incomplete = true;
@@ -291,15 +336,18 @@ RunOutcome write_backtest_summary(const RunArchive& archive) {
                                      format_price(session.end->profit), session.end->totals.order_messages,
                                      session.end->totals.fills)
                        : fmt::format("{}: {}", session.strategy_name, session.explain_incompleteness());
-    for (const LimitBreach& breach : breaches) lines[index] += "\n    " + breach.description;
+    for (const LimitBreach& breach : limits.breaches) lines[index] += "\n    " + breach.description;
+    for (const std::string& warning : limits.warnings) lines[index] += "\n    Warning: " + warning;
   });
-  RunOutcome outcome{.counters = counters.get_values()};
+  RunOutcome outcome{.counters = counters.get_values(), .tape_end = read_tape_end(archive)};
   if (has_incomplete) outcome.result = RunResult::kIncomplete;
   if (is_limit_exceeded) outcome.result = RunResult::kFailed;
   write_summary(archive, summaries, outcome);
-  for (const std::string& line : lines) fmt::print("{}\n", make_printable(line));
-  fmt::print("{}\n", kBacktestDurability);
-  return outcome;
+  if (const std::string warning = outcome.tape_end.format_warning(); !warning.empty())
+    lines.push_back("Warning: " + warning);
+  std::string text;
+  for (const std::string& line : lines) text += fmt::format("{}\n", make_printable(line));
+  return {outcome.result, fmt::format("{}{}\n", text, kBacktestDurability)};
 }
 
 }  // namespace lomond

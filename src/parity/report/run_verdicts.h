@@ -19,15 +19,22 @@ struct StrategyResult {
 
 // Computes both verdicts, and checks the limits. `previous` may be null.
 StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous);
-// Writes summary.json and report.html. `results` is in the order of the spec.
-RunOutcome write_run_results(const RunArchive& archive, std::span<const StrategyResult> results,
-                             std::span<const CounterValue> physical_counters, const StoredOutcome* previous);
-// Audits the venue for each outside client, and writes summary.json and report.html.
-RunOutcome write_served_results(const RunArchive& archive, std::span<const CounterValue> physical_counters);
-// Prints the most important rows and the number of each verdict to standard output.
-void print_verdict_table(const RunOutcome& outcome);
+// The result of a strategy that had no verdicts when the run stopped.
+StrategyResult make_unevaluated_result(const StrategySpec& strategy);
+// Writes summary.json and report.html. `results` is in the order of the spec. `outcome` has the physical counters, and
+// lacks the result and the strategies. Returns it complete.
+RunOutcome write_run_results(const RunArchive& archive, std::span<const StrategyResult> results, RunOutcome outcome);
+// Audits the venue for each outside client, and calls write_run_results.
+RunOutcome write_served_results(const RunArchive& archive, RunOutcome outcome);
+// Returns the most important rows and the number of each verdict, for the terminal.
+std::string format_verdict_table(const RunOutcome& outcome);
 
-// Writes summary.json for the `sim` path alone, and prints each strategy's totals. The result has no strategies.
-RunOutcome write_backtest_summary(const RunArchive& archive);
+struct BacktestOutcome {
+  RunResult result = RunResult::kPassed;
+  std::string table;  // Each strategy's totals, for the terminal.
+};
+
+// Writes summary.json for the `sim` path alone.
+BacktestOutcome write_backtest_summary(const RunArchive& archive);
 
 }  // namespace lomond

@@ -1,7 +1,9 @@
+#include <cmath>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "parity/report/limit_breach.h"
+#include "parity/report/run_outcome.h"
 
 namespace lomond {
 namespace {
@@ -12,6 +14,16 @@ Verdict parse_verdict(const std::string& name) {
   return static_cast<Verdict>(entry - kVerdictNames.begin());
 }
 
+BreachOutcome parse_breach(const nlohmann::json& entry) {
+  LimitId id{entry.at("key").get<std::string>()};
+  if (!id.is_difference()) id.path = entry.value("path", "");
+  if (!id.is_check()) id.symbol = entry.value("symbol", "");
+  const auto parse_amount = [&](const char* key) -> std::int64_t {
+    return std::llround(entry.at(key).get<double>() * static_cast<double>(id.is_in_dollars() ? kDollar : 1));
+  };
+  return {id, parse_amount("limit"), parse_amount("value")};
+}
+
 StrategyOutcome parse_strategy_outcome(const nlohmann::json& entry) {
   StrategyOutcome strategy{entry.at("name").get<std::string>()};
   for (const std::string_view key : {kSimVsLive, kLiveVsReplay, kLiveVsAudit}) {
@@ -19,9 +31,12 @@ StrategyOutcome parse_strategy_outcome(const nlohmann::json& entry) {
       strategy.verdicts.push_back({std::string(key), parse_verdict(entry.at(key).at("verdict").get<std::string>())});
   }
   for (const nlohmann::json& breach : entry.value("limit_breaches", nlohmann::json::array()))
-    strategy.breaches.push_back(make_breach_outcome(breach.at("key").get<std::string>(), breach.value("path", "")));
+    strategy.breaches.push_back(parse_breach(breach));
   // Summaries of earlier releases do not name the limit.
   if (strategy.breaches.empty() && entry.value("is_limit_exceeded", false)) strategy.breaches.emplace_back();
+  strategy.build = entry.value("build", "");
+  strategy.parameters_hash = entry.value("parameters_hash", "");
+  strategy.is_evaluated = entry.value("is_evaluated", true);
   return strategy;
 }
 
@@ -42,10 +57,30 @@ StoredOutcome read_stored_outcome(const Path& directory) {
       const bool is_halted_backtest = strategy.verdicts.empty() && entry.at("sim").at("pnl").is_null();
       if (is_halted_backtest) outcome.result = std::max(outcome.result, RunResult::kIncomplete);
       outcome.result = std::max(outcome.result, strategy.get_result());
-      outcome.strategies[strategy.name] = strategy;
+      outcome.strategies.push_back(strategy);
     }
+    const nlohmann::json run = summary.value("run", nlohmann::json::object());
+    outcome.program_build = run.value("build", "");
+    if (run.contains("is_final")) outcome.is_final = run.at("is_final").get<bool>();
   } catch (const std::exception& error) {
     throw InputError("cannot read {}: {}", path.string(), error.what());
+  }
+  return outcome;
+}
+
+StoredOutcome read_available_outcome(const Path& directory) {
+  std::ifstream lines(directory / kEarlyVerdictsFile);
+  if (!lines || std::filesystem::exists(directory / kSummaryFile)) return read_stored_outcome(directory);
+  StoredOutcome outcome{
+      .directory = std::filesystem::absolute(directory), .result = RunResult::kIncomplete, .has_all_strategies = false};
+  try {
+    // A launcher that was killed can leave a last line without its end.
+    for (std::string line; std::getline(lines, line) && !lines.eof();) {
+      outcome.strategies.push_back(parse_strategy_outcome(nlohmann::json::parse(line)));
+      outcome.result = std::max(outcome.result, outcome.strategies.back().get_result());
+    }
+  } catch (const std::exception& error) {
+    throw InputError("cannot read {}: {}", (directory / kEarlyVerdictsFile).string(), error.what());
   }
   return outcome;
 }

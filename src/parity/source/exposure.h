@@ -1,4 +1,4 @@
-// The greatest position and number of open orders of a session, and where each first exceeded its limit.
+// The greatest values of a session, such as its position, and where each first exceeded its limit.
 #pragma once
 
 #include <deque>
@@ -23,6 +23,20 @@ struct Peak {
     if (std::abs(value) <= magnitude) return;
     magnitude = std::abs(value);
     if (limit && magnitude > *limit && !first_breach) first_breach = make_breach();
+  }
+};
+
+// One Peak for each symbol.
+struct SymbolPeaks {
+  Quantity magnitude = 0;                                // The greatest of them.
+  boost::unordered_flat_map<std::uint64_t, Peak> peaks;  // By Symbol::get_bits.
+
+  // get_limit is called once per symbol.
+  void add_value(Symbol symbol, Quantity value, const auto& get_limit, const auto& make_breach) {
+    const auto [entry, is_new] = peaks.try_emplace(symbol.get_bits());
+    if (is_new) entry->second.limit = get_limit();
+    entry->second.add_value(value, make_breach);
+    magnitude = std::max(magnitude, entry->second.magnitude);
   }
 };
 

@@ -18,7 +18,8 @@ std::int64_t compute_fee(const StrategyConfig& strategy, const Report& fill) {
 FillSeriesBuilder::FillSeriesBuilder(const StrategyConfig& strategy, FillSeries& series)
     : strategy_(strategy), series_(series) {
   for (const StartingPosition& start : strategy.starting_positions) {
-    series_.holdings[start.symbol.get_bits()] = {start.quantity, start.price};
+    const Holding& holding = series_.holdings[start.symbol.get_bits()] = {start.quantity, start.price};
+    series_.notional += holding.get_notional();
     position_ += start.quantity;
   }
   series_.starting_position = position_;
@@ -30,7 +31,9 @@ void FillSeriesBuilder::add_fill(const ReportInput& fill) {
   const Quantity change = fill.side == Side::kBuy ? shares : -shares;
   Holding& holding = series_.holdings[fill.symbol.get_bits()];
   if (holding.last_fill_price != 0) gross_profit_ += holding.position * (report.price - holding.last_fill_price);
+  series_.notional -= holding.get_notional();
   holding = {holding.position + change, report.price};
+  series_.notional += holding.get_notional();
   position_ += change;
   fees_ += compute_fee(strategy_, report);
   series_.fees = fees_ / (1'000'000 / kDollar);

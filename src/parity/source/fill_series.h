@@ -16,6 +16,8 @@ struct FillSample {
 struct Holding {
   Quantity position = 0;
   Price last_fill_price = 0;
+
+  Money get_notional() const { return std::abs(position) * last_fill_price; }
 };
 
 struct FillSeries {
@@ -23,6 +25,7 @@ struct FillSeries {
 
   Quantity starting_position = 0;  // Summed over symbols.
   Money fees = 0;
+  Money notional = 0;               // The sum of the holdings' absolute values.
   std::vector<FillSample> samples;  // After the first fill, and after the last fill of each time interval.
   std::unordered_map<std::uint64_t, Holding> holdings;  // By Symbol::get_bits.
 

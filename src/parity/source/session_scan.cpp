@@ -44,10 +44,11 @@ class ScannedRecordSource final : public RecordSource {
 // Belongs to one thread at a time.
 class SessionScanner {
  public:
-  SessionScanner(SessionScan& scan, const DivergenceLimits* limits) : scan_(scan), has_limits_(limits != nullptr) {
-    if (!has_limits_) return;
-    scan.peak_position.limit = limits->max_peak_position;
-    scan.peak_open_orders.limit = limits->max_peak_open_orders;
+  SessionScanner(SessionScan& scan, const DivergenceLimits* limits) : scan_(scan), limits_(limits) {
+    if (limits == nullptr) return;
+    scan.exposure.notional.limit = limits->max_peak_notional;
+    scan.exposure.open_orders.limit = limits->max_peak_open_orders;
+    scan.rejects.limit = limits->max_rejects;
   }
 
   // These four require limits.
@@ -89,8 +90,7 @@ class SessionScanner {
     scan_.coverage = get_session_coverage(*scan_.header);
     fills_.emplace(scan_.get_config().strategy, scan_.fills);
     for (const StartingPosition& start : scan_.get_config().strategy.starting_positions) {
-      scan_.peak_position.add_value(start.quantity,
-                                    [&] { return Peak::Breach{start.symbol, std::nullopt, scan_.path}; });
+      if (limits_ != nullptr) measure_position(start.symbol, nullptr);
     }
     return true;
   }
@@ -119,13 +119,17 @@ class SessionScanner {
   void scan_entry(ByteSpan encoding) {
     std::visit(Overloaded{[&](const Output& output) {
                             output_digest_ = mix_bits(output_digest_ ^ hash_bytes(encoding));
-                            if (has_limits_) count_open_orders(output);
+                            if (limits_ != nullptr) count_open_orders(output);
+                            if (std::holds_alternative<FailedCheck>(output.command))
+                              scan_.first_failed_check = {output, output.time, get_event_index(output)};
                           },
                           [&](const ReportInput& input) {
                             ++scan_.report_count;
                             report_digests_.push_back(mix_bits(report_digests_.back() ^ hash_bytes(encoding)));
                             if (input.report.type == ReportType::kFilled) add_fill(input);
-                            if (has_limits_) open_orders_.add_report(input);
+                            if (input.report.type == ReportType::kRejected) add_reject(input);
+                            scan_.accepted_order_count += input.report.type == ReportType::kAccepted;
+                            if (limits_ != nullptr) open_orders_.add_report(input);
                           },
                           [&](const Frontier& frontier) { scan_.input_count = frontier.input_count; },
                           [&](const Mark& mark) { add_mark(mark); },
@@ -140,7 +144,7 @@ class SessionScanner {
   void count_open_orders(const Output& output) {
     const auto* order = std::get_if<OrderOutput>(&output.command);
     if (order == nullptr) return;
-    scan_.peak_open_orders.add_value(open_orders_.add_order(output.time, *order), [&] {
+    scan_.exposure.open_orders.add_value(open_orders_.add_order(output.time, *order), [&] {
       return Peak::Breach{order->message.symbol, SessionEvent{output, output.time, get_event_index(output)},
                           scan_.path};
     });
@@ -148,10 +152,29 @@ class SessionScanner {
 
   void add_fill(const ReportInput& fill) {
     fills_->add_fill(fill);
-    if (!has_limits_) return;
-    unread_fills_.push_back({fill, fill.get_delivery_time(), std::nullopt, scan_.report_count});
-    scan_.peak_position.add_value(scan_.fills.get_position(fill.symbol),
-                                  [&] { return Peak::Breach{fill.symbol, unread_fills_.back(), scan_.path}; });
+    if (limits_ == nullptr) return;
+    unread_fills_.push_back(make_report_event(fill));
+    measure_position(fill.symbol, &unread_fills_.back());
+  }
+
+  // `fill` is null for a starting position.
+  void measure_position(Symbol symbol, const SessionEvent* fill) {
+    const auto make_breach = [&] {
+      return Peak::Breach{symbol, fill != nullptr ? std::optional(*fill) : std::nullopt, scan_.path};
+    };
+    const auto get_limit = [&] { return limits_->find_position_limit(symbol); };
+    scan_.exposure.position.add_value(symbol, scan_.fills.get_position(symbol), get_limit, make_breach);
+    scan_.exposure.notional.add_value(scan_.fills.notional, make_breach);
+  }
+
+  void add_reject(const ReportInput& reject) {
+    if (!scan_.first_reject) scan_.first_reject = make_report_event(reject);
+    scan_.rejects.add_value(scan_.rejects.magnitude + 1,
+                            [&] { return Peak::Breach{reject.symbol, make_report_event(reject), scan_.path}; });
+  }
+
+  SessionEvent make_report_event(const ReportInput& input) const {
+    return {input, input.get_delivery_time(), std::nullopt, scan_.report_count};
   }
 
   void add_mark(const Mark& mark) {
@@ -165,7 +188,7 @@ class SessionScanner {
   }
 
   SessionScan& scan_;
-  const bool has_limits_;
+  const DivergenceLimits* const limits_;
   std::shared_ptr<JournalStore> store_;
   std::unique_ptr<RecordSource> source_;
   bool is_at_end_ = false;
@@ -243,21 +266,21 @@ SessionScan scan_session(const RunReader& run, const std::string& path, const st
 }
 
 PairScan scan_sim_and_live(const RunReader& run, const std::string& strategy_name, const DivergenceLimits& limits) {
-  PairScan scans{{SessionScan{&run, "sim", strategy_name, "sim"}, SessionScan{&run, "live", strategy_name, "live"}},
-                 {.limit = limits.max_peak_position_difference}};
+  PairScan scans{{SessionScan{&run, "sim", strategy_name, "sim"}, SessionScan{&run, "live", strategy_name, "live"}}};
   Sides<SessionScanner> scanners{SessionScanner(scans.sessions[0], &limits),
                                  SessionScanner(scans.sessions[1], &limits)};
   // The position of a session that stopped early is unknown from its last fill on.
   const auto has_stopped = [&](std::size_t side) {
     return peek_fill(scanners, side) == nullptr && !scans.sessions[side].is_finished();
   };
+  const auto get_limit = [&] { return limits.max_peak_position_difference; };
   boost::unordered_flat_map<std::uint64_t, Quantity> differences;
   for (std::vector<std::pair<std::size_t, SessionEvent>> fills;; fills.clear()) {
     apply_earliest_fills(scanners, differences, fills);
     if (fills.empty() || has_stopped(0) || has_stopped(1)) break;
     for (const auto& fill : fills) {
       const Symbol symbol = fill.second.get_symbol();
-      scans.peak_position_difference.add_value(differences[symbol.get_bits()], [&] {
+      scans.peak_position_difference.add_value(symbol, differences[symbol.get_bits()], get_limit, [&] {
         return Peak::Breach{symbol, fill.second, scans.sessions[fill.first].path};
       });
     }

@@ -18,6 +18,13 @@ struct ScannedMark {
   bool operator==(const ScannedMark& other) const;
 };
 
+// Only a scan with limits measures it.
+struct SessionExposure {
+  SymbolPeaks position;
+  Peak notional;  // The sum of the absolute positions, each at its last fill price or else its starting price.
+  Peak open_orders;
+};
+
 struct SessionScan {
   const RunReader* run = nullptr;  // Supplies the feed and the strategy's build.
   std::string path;
@@ -34,9 +41,11 @@ struct SessionScan {
   bool is_sealed = false;  // The stream and its feed are sealed and intact.
   std::string damage;      // Why the rest of the stream, or its feed, is unreadable.
   FillSeries fills;
-  // Only a scan with limits measures these.
-  Peak peak_position;  // In one instrument.
-  Peak peak_open_orders;
+  std::uint64_t accepted_order_count = 0;
+  Peak rejects;  // Only a scan with limits finds its breach.
+  std::optional<SessionEvent> first_reject;
+  std::optional<SessionEvent> first_failed_check;
+  SessionExposure exposure;
 
   const SessionConfig& get_config() const { return header->config; }
   std::string get_stream() const { return get_session_stream(path, strategy_name); }
@@ -50,6 +59,11 @@ struct SessionScan {
   bool has_all_trading() const { return is_finished() || is_stopped(); }
   std::optional<Money> get_profit() const {
     return is_finished() && coverage.has_profit ? std::optional(end->profit) : std::nullopt;
+  }
+  // A session that has no end, or halted during a recovery, shows only its first.
+  std::int64_t count_failed_checks() const {
+    return std::max<std::int64_t>(end ? static_cast<std::int64_t>(end->checks.failed_checks) : 0,
+                                  first_failed_check.has_value());
   }
   // Returns one sentence that says why the session is not complete.
   std::string explain_incompleteness() const;
@@ -75,8 +89,8 @@ using Sides = std::array<Type, 2>;
 using SessionPair = Sides<const SessionScan*>;
 
 struct PairScan {
-  Sides<SessionScan> sessions;    // `sim` and `live`.
-  Peak peak_position_difference;  // In one instrument, at one time of the venue.
+  Sides<SessionScan> sessions;           // `sim` and `live`.
+  SymbolPeaks peak_position_difference;  // At one time of the venue.
 };
 
 // Reads each of the two streams once, on two threads.

@@ -181,7 +181,7 @@ def test_returning_machine_restores_the_third_copy(network, tape, expected_diges
         kill_replica(output_directory, 1)
     finish_program(launcher)
     run_program("collect", output_directory)
-    [segment_file] = (output_directory / "journal" / "local").iterdir()
+    segment_file = output_directory / "journal/local/segments"
     content = segment_file.read_bytes()
     offset = len(content) // 2
     for damaged_content in (content[:offset] + bytes(16) + content[offset + 16:], content[:offset], b""):

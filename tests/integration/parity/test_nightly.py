@@ -57,18 +57,47 @@ def test_verdicts_and_breaches_are_marked_against_the_previous_run(directory, mo
         breach["change"] for breach in strategy["limit_breaches"] + strategy["fixed_limit_breaches"]])
         for strategy in summary["strategies"]} == {
         "steady": ("unchanged", []), "known": ("unchanged", ["unchanged"]), "reduced": ("unchanged", ["fixed"]),
-        "seeded": ("fixed", []), "regressed": ("new", []), "grown": ("unchanged", ["new"]), "halted": ("new", []),
-        "added": ("new", [])}
+        "seeded": ("not_triggered", []), "regressed": ("new", []), "grown": ("unchanged", ["new"]),
+        "halted": ("new", []), "added": ("new", [])}
     assert summary["previous"]["absent_strategies"] == ["retired"]
-    assert "4 new, 2 fixed, 2 unchanged" in output and output.index("\ngrown") < output.index("\nknown")
+    assert "4 new, 1 fixed, 2 unchanged, 1 not triggered" in output
+    assert output.index("\ngrown") < output.index("\nknown")
 
 
-def test_unusable_previous_run_is_refused_before_anything_runs(directory, tmp_path):
-    spec, run = write_spec(directory, "monday.itch", format_spec(steady=""), "refused")
-    command = ("run", spec, "--output", run, "--previous", tmp_path)
-    assert "has no summary.json" in run_program(*command, expected_status=2).stderr
-    (tmp_path / "summary.json").write_text("{")
-    assert "cannot read" in run_program(*command, expected_status=2).stderr and not run.exists()
+def test_only_a_changed_strategy_that_passes_the_same_check_is_fixed(directory):
+    (directory / "revised.py").write_text(STRATEGY.replace("os.getpid()", "1").replace("(9 if", "(4 if"))
+    limit, delay = "limits.max_peak_open_orders = ", 'environment.live.report_delay = "5ms"\n'
+    nights = {  # The mode, the settings of each night, and the second night's file.
+        "repaired": ("random", "", "", "revised"),
+        "reduced": ("exceeding", f"{limit}5", f"{limit}5", "revised"),
+        "removed": ("exceeding", f"{limit}5", "", "revised"),
+        "relaxed": ("exceeding", f"{limit}3", f"{limit}5", "revised"),
+        "identical": ("exceeding", f"{delay}{limit}5", f"{limit}5", "probe"),
+        "untriggered": ("exceeding", f"{limit}5", f'{limit}5\nstart_time = "09:30:09.99"', "probe")}
+
+    def run_night(index, *arguments):
+        text = "".join(f'[[strategy]]\nname = "{name}"\npython = "{("probe", file)[index]}.py"\nsymbols = ["S0001"]\n'
+                       f'parameters.mode = "{mode}"\n{settings[index]}\n'
+                       for name, (mode, *settings, file) in nights.items())
+        return run_spec(directory, "monday.itch", text, *arguments, name=f"night-{index}", expected_status=1)
+
+    strategies = read_summary(run_night(1, "--previous", run_night(0)))["strategies"]
+    assert {strategy["name"]: (strategy["change"], len(strategy["fixed_limit_breaches"]),
+                               len(strategy["absent_limit_breaches"])) for strategy in strategies} == {
+        "repaired": ("fixed", 0, 0), "reduced": ("fixed", 1, 0), "removed": ("not_checked", 0, 1),
+        "relaxed": ("not_checked", 0, 1), "identical": ("new", 0, 0), "untriggered": ("not_triggered", 0, 1)}
+    assert strategies[4]["limit_breaches"][0]["previous_value"] == 9
+
+
+@pytest.mark.parametrize("summary", [None, "{"])
+def test_missing_or_damaged_previous_run_only_causes_a_warning(directory, tmp_path, summary):
+    previous = tmp_path / "previous"
+    if summary:
+        previous.mkdir()
+        (previous / "summary.json").write_text(summary)
+    spec, run = write_spec(tmp_path, directory / "monday.itch", '[[strategy]]\ntype = "observer"\n')
+    assert "--previous is ignored" in run_program("run", spec, "--output", run, "--previous", previous).stderr
+    assert "previous" not in read_summary(run)
 
 
 def test_summary_describes_the_run_and_runs_lists_its_result(directory, monday):

@@ -1,0 +1,21 @@
+// How `run`, `backtest` and `serve` end a run, and what they do when its command is repeated.
+#pragma once
+
+#include "cluster/control/run_status.h"
+#include "parity/report/run_outcome.h"
+
+namespace lomond {
+
+// Whether the directory holds a run whose sessions have all ended and have been evaluated.
+bool is_run_finished(const Path& directory);
+
+// Tells the user if the output directory held the run already. Returns its status if nothing remains to run.
+std::optional<RunStatus> report_earlier_run(const RunArchive& archive);
+
+// If the run has a final result, prints the table that it ended with and returns that result. It reads no journal.
+std::optional<RunResult> print_final_result(const Path& directory);
+
+// Prints the table and stores it for print_final_result.
+void publish_table(const Path& directory, const std::string& table);
+
+}  // namespace lomond
