@@ -2,19 +2,12 @@
 #include <ctime>
 
 #include "adapters/drivers/simulation.h"
+#include "bench/retained_slices.h"
 #include "journal/memory_store.h"
 #include "runtime/strategy_loader.h"
-#include "tape/generator/tape_generator.h"
-#include "tests/support/memory_slice_source.h"
 
 namespace lomond {
 namespace {
-
-class RetainedSlices final : public MemorySliceSource {
- public:
-  using MemorySliceSource::MemorySliceSource;
-  void release_slices(SliceIndex /*index*/) override {}
-};
 
 // The strategy observes the symbol_count busiest instruments.
 void measure_delivery(SliceSource& slices, int symbol_count) {
@@ -39,8 +32,6 @@ void measure_delivery(SliceSource& slices, int symbol_count) {
 
 int main() {
   using namespace lomond;
-  Bytes tape;
-  generate_tape({4'000'000, 2'000, 1}, TapeCompression::kNone, 1, [&](ByteSpan bytes) { append_bytes(tape, bytes); });
-  RetainedSlices slices(std::move(tape), 512 * 1024);
+  RetainedSlices slices;
   for (const int symbol_count : {1, 4, 20, 160, 2'000}) measure_delivery(slices, symbol_count);
 }
