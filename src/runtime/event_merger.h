@@ -50,14 +50,14 @@ class EventMerger {
 
   void merge_batch();
   std::pair<TapeKey, TapeKey> select_key_range() const;
-  void gather_runs(TapeKey first_key, TapeKey end_key);
+  std::span<std::uint64_t> gather_entries(TapeKey first_key, TapeKey end_key, std::uint64_t scale);
+  void sort_entries(std::span<std::uint64_t> entries);
 
-  std::vector<Stream> streams_;  // Those that have events left, longest first.
+  std::vector<Stream> streams_;  // Those that have events left.
   // While a batch is sorted, each entry is a key's offset from the least one, followed by the index of its stream.
   // Afterwards it is the key.
   std::vector<std::uint64_t> entries_;
   std::vector<std::uint64_t> scratch_;
-  std::vector<std::uint32_t> run_bounds_;  // 0, and then the end of each stream's entries before they are sorted.
   std::vector<const MarketEvent*> events_;
   EventBatch batch_;
 };
