@@ -30,8 +30,6 @@ if(LOMOND_SANITIZERS)
 else()
   # Sanitizers intercept only the shared libstdc++.
   add_link_options(-static-libstdc++)
-  # Hundreds of processes take turns on a core. With their code at one address, they share its branch predictor.
-  string(APPEND CMAKE_EXE_LINKER_FLAGS " -no-pie")
 endif()
 include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
 

@@ -8,23 +8,24 @@
 
 namespace lomond {
 
-// Zero bytes are an empty table. Any process may read it, while one thread at a time may add names.
+// Zero bytes are an empty table, and an entry whose name has been overwritten is free again. Any process may read it,
+// while one thread at a time may add names.
 class CounterTable {
  public:
   Counter& get_counter(std::string_view name);
-  // In the order in which the names were added.
   std::vector<CounterValue> read_counters() const;
 
  private:
   struct Entry {
-    std::string_view get_name() const;
+    // Returns an empty string for a free entry.
+    std::string read_name() const;
 
-    std::array<char, 56> name;  // Padded with zeros.
+    std::array<char, 52> name;  // Padded with zeros.
+    std::atomic<std::uint32_t> name_checksum;
     Counter value;
   };
 
-  std::array<Entry, 63> entries_;
-  alignas(sizeof(Entry)) std::atomic<std::size_t> entry_count_;
+  std::array<Entry, 64> entries_;
 };
 
 // Makes get_counter return the counters of `table` from now on. Only the table lists them. It must stay mapped until

@@ -4,10 +4,10 @@
 #include <cstring>
 #include <map>
 #include <mutex>
-#include <span>
 
 #include "base/counter_table.h"
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace lomond {
 namespace {
@@ -22,6 +22,8 @@ Registry& get_registry() {
   static Registry registry;
   return registry;
 }
+
+std::uint32_t compute_name_checksum(std::string_view name) { return hash_bytes(to_bytes(name)) | 1; }
 
 }  // namespace
 
@@ -43,26 +45,31 @@ void use_counter_table(CounterTable& table) {
   get_registry().table = &table;
 }
 
-std::string_view CounterTable::Entry::get_name() const { return {name.data(), strnlen(name.data(), name.size())}; }
+std::string CounterTable::Entry::read_name() const {
+  const std::uint32_t checksum = name_checksum;
+  if (checksum == 0) return "";
+  const std::string text(name.data(), strnlen(name.data(), name.size()));
+  return checksum == compute_name_checksum(text) ? text : "";
+}
 
 Counter& CounterTable::get_counter(std::string_view name) {
-  const std::size_t entry_count = entry_count_;
-  for (Entry& entry : std::span(entries_).first(std::min(entry_count, entries_.size()))) {
-    if (entry.get_name() == name) return entry.value;
-  }
-  LOMOND_CHECK(entry_count < entries_.size() && name.size() <= sizeof(Entry::name),
-               "counter {} does not fit a table with entry_count={}", name, entry_count);
-  Entry& entry = entries_[entry_count];
-  entry.name = {};
-  name.copy(entry.name.data(), name.size());
-  entry_count_ = entry_count + 1;
-  return entry.value;
+  if (const auto entry = std::ranges::find(entries_, name, &Entry::read_name); entry != entries_.end())
+    return entry->value;
+  const auto entry = std::ranges::find(entries_, "", &Entry::read_name);
+  LOMOND_CHECK(entry != entries_.end() && name.size() <= sizeof(Entry::name), "counter {} does not fit its table",
+               name);
+  entry->name = {};
+  name.copy(entry->name.data(), name.size());
+  entry->value = 0;
+  entry->name_checksum = compute_name_checksum(name);
+  return entry->value;
 }
 
 std::vector<CounterValue> CounterTable::read_counters() const {
   std::vector<CounterValue> values;
-  for (const Entry& entry : std::span(entries_).first(std::min(entry_count_.load(), entries_.size()))) {
-    values.push_back({std::string(entry.get_name()), entry.value});
+  for (const Entry& entry : entries_) {
+    const std::uint64_t value = entry.value;  // An overrun damages the name before the value.
+    if (std::string name = entry.read_name(); !name.empty()) values.push_back({std::move(name), value});
   }
   return values;
 }

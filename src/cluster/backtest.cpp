@@ -6,6 +6,7 @@
 
 #include "adapters/drivers/simulation.h"
 #include "adapters/isolation/metered_slice_source.h"
+#include "adapters/isolation/shared_page.h"
 #include "base/allocator.h"
 #include "base/log.h"
 #include "base/parallel.h"
@@ -34,51 +35,51 @@ struct BacktestLaunch {
   std::string rejection;
 };
 
-struct BacktestPage {
-  CallMonitor monitor;
-  bool is_finished = false;
-  bool has_feed_error = false;
-};
+constexpr int kBacktestMonitorDescriptor = kFirstInheritedDescriptor;
+// Receives the BacktestResult. It is a file, because a strategy can overwrite memory and call exit.
+constexpr int kBacktestResultDescriptor = kFirstInheritedDescriptor + 1;
+
+enum class BacktestResult : std::uint8_t { kNone, kSealed, kFeedError };
 
 // Runs one strategy's process until its stream is sealed.
 class BacktestJob {
  public:
   BacktestJob(EventLoop& loop, const BacktestLaunch& launch, StrategyLimits limits)
-      : page_file_(create_memory_file(sizeof(BacktestPage))),
-        mapping_(page_file_.get(), true),
-        page_(*std::construct_at(mapping_.get_data<BacktestPage>())),
-        options_{{"internal-backtest", launch.config.strategy.name}, encode_value(launch), {page_file_.get()}},
-        failures_(launch.config.strategy.name, page_.monitor),
-        process_(loop, page_.monitor, limits,
+      : options_{{"internal-backtest", launch.config.strategy.name},
+                 encode_value(launch),
+                 {monitor_.get_descriptor(), result_file_.get()}},
+        failures_(launch.config.strategy.name, *monitor_),
+        process_(loop, *monitor_, limits,
                  [name = launch.config.strategy.name](const std::string& warning) {
                    fmt::print(stderr, "warning: {}: {}\n", get_session_stream("sim", name), warning);
                  }),
         limit_check_(loop, [this] { process_.enforce_limits(); }) {
+    process_.set_memory_check([this] { return monitor_.is_intact(); });
     limit_check_.schedule_periodic(HangDetector::kCheckInterval);
     start_process();
   }
 
-  bool has_ended() const { return has_ended_; }
-  bool has_feed_error() const { return page_.has_feed_error; }
+  bool has_ended() const { return result_ == BacktestResult::kSealed || has_feed_error(); }
+  bool has_feed_error() const { return result_ == BacktestResult::kFeedError; }
 
  private:
   void start_process() {
     process_.start_process(options_, [this](const ProcessExit& process_exit) {
-      has_ended_ = page_.is_finished || page_.has_feed_error;
-      if (has_ended_) return;
+      check_system_call(pread(result_file_.get(), &result_, sizeof(result_), 0), "pread");
+      if (has_ended()) return;
+      monitor_.reset();
       failures_.record_exit(process_exit);
       start_process();
     });
   }
 
-  FileDescriptor page_file_;
-  SharedMapping mapping_;
-  BacktestPage& page_;
+  SharedPage<CallMonitor> monitor_;
+  FileDescriptor result_file_ = create_memory_file(0);
   ChildOptions options_;
   FailureTracker failures_;
   StrategyProcess process_;
   Timer limit_check_;
-  bool has_ended_ = false;
+  BacktestResult result_ = BacktestResult::kNone;
 };
 
 void write_feed(const RunArchive& archive, bool validate_orders) {
@@ -108,11 +109,10 @@ bool run_strategies(const RunArchive& archive) {
       jobs.emplace_back(loop,
                         BacktestLaunch{strategy->sim, archive.get_journal_directory(), archive.get_builds_directory(),
                                        thread_count, strategy->rejection},
-                        get_strategy_limits(spec.cluster));
+                        get_strategy_limits(spec.cluster, strategy->sim.strategy));
     }
     loop.run_once();
-    if (std::ranges::any_of(jobs, [](const BacktestJob& job) { return job.has_ended() && job.has_feed_error(); }))
-      return false;
+    if (std::ranges::any_of(jobs, &BacktestJob::has_feed_error)) return false;
     jobs.remove_if([](const BacktestJob& job) { return job.has_ended(); });
   }
   return true;
@@ -135,27 +135,27 @@ void run_backtest_process() {
   configure_strategy_process();
   const auto launch = decode_value<BacktestLaunch>(to_bytes(read_all(STDIN_FILENO)));
   const StrategyConfig& strategy = launch.config.strategy;
-  const SharedMapping mapping(kFirstInheritedDescriptor, true);
-  BacktestPage& page = *mapping.get_data<BacktestPage>();
+  const SharedPage<CallMonitor> monitor{FileDescriptor(kBacktestMonitorDescriptor)};
   const SessionSetup setup{
       .header = {launch.config},
       .stream = get_session_stream("sim", strategy.name),
       .create_strategy = [&] { return load_strategy(strategy, launch.builds_directory, launch.rejection); },
       .wait_for_commits = false};
   set_log_name(setup.stream);
-  const HeapFill heap_fill(page.monitor, "sim");
+  const HeapFill heap_fill(*monitor, "sim");
+  BacktestResult result = BacktestResult::kSealed;
   try {
     add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
     check_shared_inputs(launch.config);
     const auto store = create_local_journal(launch.journal_directory);
     JournalSliceSource journal_slices(*store, ReadMode::kCommitted, strategy.symbols, true, launch.thread_count);
-    MeteredSliceSource slices(journal_slices, page.monitor);
-    run_simulation(setup, *store, slices, page.monitor);
-    page.is_finished = true;
+    MeteredSliceSource slices(journal_slices, *monitor);
+    run_simulation(setup, *store, slices, *monitor);
   } catch (const Error& error) {
     log_error("{}", error.what());
-    page.has_feed_error = true;
+    result = BacktestResult::kFeedError;
   }
+  check_system_call(pwrite(kBacktestResultDescriptor, &result, sizeof(result), 0), "pwrite");
   std::fflush(nullptr);
   _exit(0);
 }

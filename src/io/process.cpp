@@ -7,6 +7,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -17,6 +18,8 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "io/descendant_reaper.h"
+#include "io/process_template.h"
 
 namespace lomond {
 namespace {
@@ -32,19 +35,22 @@ void* suggest_address(std::size_t size) {
 }
 
 // posix_spawn cannot set the parent-death signal, which is what leaves no process behind after a crash.
-[[gnu::noinline]] pid_t spawn_process(char** arguments, std::span<int> descriptors, bool is_group_leader) {
+[[gnu::noinline]] pid_t spawn_process(const ChildOptions& options, std::span<int> descriptors) {
+  std::vector<char*> arguments{program_invocation_name};
+  for (const std::string& argument : options.arguments) arguments.push_back(const_cast<char*>(argument.c_str()));
+  arguments.push_back(nullptr);
+  const bool is_marked = options.lifetime == ChildLifetime::kEndsWithDescendants;
+  const rlimit mark = is_marked ? get_descendant_mark() : rlimit();
   const pid_t parent = getpid();
-  const int count = static_cast<int>(descriptors.size());
   if (const pid_t pid = vfork(); pid != 0) return pid;
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (is_group_leader) setpgid(0, 0);
+  if (options.lifetime != ChildLifetime::kOutlivesParent) prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (is_marked) setrlimit(kDescendantMarkResource, &mark);
+  if (options.is_group_leader) setpgid(0, 0);
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-  for (int& descriptor : descriptors) descriptor = fcntl(descriptor, F_DUPFD, count);
-  for (int index = 0; index < count; ++index) dup2(descriptors[index], index);
-  closefrom(count);
-  if (getppid() == parent) execv("/proc/self/exe", arguments);
+  renumber_descriptors(descriptors);
+  if (getppid() == parent) execv("/proc/self/exe", arguments.data());
   _exit(127);
 }
 
@@ -56,10 +62,26 @@ FileDescriptor create_memory_file(std::size_t size) {
   return file;
 }
 
+std::pair<FileDescriptor, FileDescriptor> create_socket_pair(int type) {
+  std::array<int, 2> sockets{};
+  check_system_call(socketpair(AF_UNIX, type | SOCK_CLOEXEC, 0, sockets.data()), "socketpair");
+  return {FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
+}
+
+void renumber_descriptors(std::span<int> descriptors) {
+  const int count = static_cast<int>(descriptors.size());
+  for (int& descriptor : descriptors) descriptor = fcntl(descriptor, F_DUPFD, count);
+  for (int index = 0; index < count; ++index) dup2(descriptors[index], index);
+  closefrom(count);
+}
+
 SharedMapping::SharedMapping(int descriptor, bool is_writable)
-    : size_(check_system_call(lseek(descriptor, 0, SEEK_END), "lseek")),
-      data_(
-          mmap(suggest_address(size_), size_, PROT_READ | (is_writable ? PROT_WRITE : 0), MAP_SHARED, descriptor, 0)) {
+    : SharedMapping(descriptor, is_writable, 0, check_system_call(lseek(descriptor, 0, SEEK_END), "lseek")) {}
+
+SharedMapping::SharedMapping(int descriptor, bool is_writable, std::size_t offset, std::size_t size)
+    : size_(size),
+      data_(mmap(suggest_address(size_), size_, PROT_READ | (is_writable ? PROT_WRITE : 0), MAP_SHARED, descriptor,
+                 static_cast<off_t>(offset))) {
   if (data_ == MAP_FAILED) throw_system_error("mmap");
 }
 
@@ -90,11 +112,10 @@ ChildProcess::ChildProcess(EventLoop& loop, const ChildOptions& options, std::fu
   lseek(input.get(), 0, SEEK_SET);
   std::vector<int> descriptors{input.get(), options.log_descriptor, options.log_descriptor};
   descriptors.insert(descriptors.end(), options.descriptors.begin(), options.descriptors.end());
-  std::vector<char*> arguments{program_invocation_name};
-  for (const std::string& argument : options.arguments) arguments.push_back(const_cast<char*>(argument.c_str()));
-  arguments.push_back(nullptr);
-
-  pid_ = check_system_call(spawn_process(arguments.data(), descriptors, is_group_leader_), "cannot start a process");
+  pid_ = options.process_template != nullptr
+             ? options.process_template->start_child(options.arguments, descriptors)
+             : check_system_call(spawn_process(options, descriptors), "cannot start a process");
+  clock_getcpuclockid(pid_, &cpu_clock_);
   pid_descriptor_ = FileDescriptor(check_system_call(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)), "pidfd_open"));
   loop_.watch_descriptor(pid_descriptor_.get(), EPOLLIN, [this, on_exit = std::move(on_exit)](std::uint32_t) {
     if (has_state(WEXITED)) on_exit(reap_child());
@@ -110,10 +131,14 @@ void ChildProcess::send_signal(int signal) const {
 }
 
 ProcessUsage ChildProcess::read_usage() {
-  if (!pid_descriptor_.is_open()) return final_usage_;
-  clockid_t clock = 0;
-  timespec cpu_time{};
-  if (clock_getcpuclockid(pid_, &clock) == 0) clock_gettime(clock, &cpu_time);
+  if (!pid_descriptor_.is_open()) return usage_;
+  timespec time{};
+  clock_gettime(cpu_clock_, &time);
+  const Duration cpu_time = time.tv_sec * kSecond + time.tv_nsec;
+  usage_.cpu_time = cpu_time;
+  // Reading the memory sizes is the expensive part, and a process needs CPU time to change them.
+  if (cpu_time < next_memory_read_cpu_time_) return usage_;
+  next_memory_read_cpu_time_ = cpu_time + kMillisecond;
 
   if (!memory_statistics_.is_open()) memory_statistics_ = open_file(fmt::format("/proc/{}/statm", pid_), O_RDONLY);
   std::array<char, 128> text{};
@@ -122,8 +147,7 @@ ProcessUsage ChildProcess::read_usage() {
   std::size_t shared_page_count = 0;
   std::sscanf(text.data(), "%*s %zu %zu", &resident_page_count, &shared_page_count);
   const auto page_size = static_cast<std::size_t>(getpagesize());
-  return {cpu_time.tv_sec * kSecond + cpu_time.tv_nsec, resident_page_count * page_size,
-          (resident_page_count - shared_page_count) * page_size};
+  return usage_ = {cpu_time, resident_page_count * page_size, (resident_page_count - shared_page_count) * page_size};
 }
 
 bool ChildProcess::has_state(int wait_flag) const {
@@ -139,9 +163,9 @@ int ChildProcess::reap_child() {
   TEMP_FAILURE_RETRY(wait4(pid_, &status, 0, &usage));
   // A child inherits this process's peak, so a value that does not exceed it says nothing about the child.
   const std::size_t peak_memory_size = static_cast<std::size_t>(usage.ru_maxrss) << 10;
-  final_usage_ = {(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * kSecond +
-                      (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) * kMicrosecond,
-                  peak_memory_size > read_peak_memory_size() ? peak_memory_size : 0};
+  usage_ = {(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * kSecond +
+                (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) * kMicrosecond,
+            peak_memory_size > read_peak_memory_size() ? peak_memory_size : 0};
   loop_.unwatch_descriptor(pid_descriptor_.get());
   pid_descriptor_ = {};
   return status;

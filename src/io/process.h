@@ -12,12 +12,16 @@ namespace lomond {
 // A zero-filled anonymous file.
 FileDescriptor create_memory_file(std::size_t size);
 
+// `type` is as for socket(2).
+std::pair<FileDescriptor, FileDescriptor> create_socket_pair(int type);
+
 inline constexpr std::size_t kHugePageSize = 2 << 20;
 
-// Owns a shared mapping of a whole file.
+// Owns a shared mapping of a whole file, or of a range that starts at a page boundary.
 class SharedMapping {
  public:
   SharedMapping(int descriptor, bool is_writable);
+  SharedMapping(int descriptor, bool is_writable, std::size_t offset, std::size_t size);
   SharedMapping(const SharedMapping&) = delete;
   SharedMapping& operator=(const SharedMapping&) = delete;
   ~SharedMapping();
@@ -39,12 +43,22 @@ class SharedMapping {
 // A child finds ChildOptions::descriptors[i] at this number + i.
 inline constexpr int kFirstInheritedDescriptor = 3;
 
+enum class ChildLifetime : std::uint8_t {
+  kEndsWithParent,
+  kEndsWithDescendants,  // Its descendants also end with the parent; see descendant_reaper.h.
+  kOutlivesParent,
+};
+
+class ProcessTemplate;
+
 struct ChildOptions {
   std::vector<std::string> arguments;  // After the program name.
   Bytes input;                         // Its standard input, which keeps secrets off the command line.
   std::vector<int> descriptors;
   int log_descriptor = 2;        // Its standard output and error.
   bool is_group_leader = false;  // Signals then reach its children too, and the terminal's do not reach it.
+  ChildLifetime lifetime = ChildLifetime::kEndsWithParent;
+  ProcessTemplate* process_template = nullptr;  // If set, it forks the child, which is no group leader.
 };
 
 struct ProcessUsage {
@@ -81,8 +95,13 @@ class ChildProcess {
   pid_t pid_ = 0;
   FileDescriptor pid_descriptor_;
   FileDescriptor memory_statistics_;  // /proc/PID/statm, once it has been read.
-  ProcessUsage final_usage_;
+  clockid_t cpu_clock_ = 0;
+  Duration next_memory_read_cpu_time_ = 0;
+  ProcessUsage usage_;  // As of the last read, or the exit.
 };
+
+// Makes descriptors[i] descriptor i of this process, and closes all others.
+void renumber_descriptors(std::span<int> descriptors);
 
 // Returns "exit status 3" or "signal 11 (Segmentation fault)".
 std::string describe_wait_status(int status);

@@ -1,26 +1,9 @@
 #include "adapters/isolation/hang_detector.h"
 
-#include <unistd.h>
-
 #include <algorithm>
-#include <cstdio>
-#include <fstream>
 #include <utility>
 
-#include "base/error.h"
-
 namespace lomond {
-
-ThreadActivity read_main_thread_activity(pid_t pid) {
-  std::string text;
-  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", pid)), text, '\0');
-  char state = 0;
-  long user_ticks = 0;
-  long system_ticks = 0;
-  std::sscanf(text.c_str() + (text.rfind(')') + 1), " %c %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %ld %ld", &state,
-              &user_ticks, &system_ticks);
-  return {state == 'R', (user_ticks + system_ticks) * (kSecond / sysconf(_SC_CLK_TCK))};
-}
 
 bool HangDetector::check_for_hang(pid_t pid) {
   if (has_hung()) return true;
@@ -29,6 +12,7 @@ bool HangDetector::check_for_hang(pid_t pid) {
   const bool is_same_call = call == observed_call_ && call_count == observed_call_count_;
   observed_call_ = call;
   observed_call_count_ = call_count;
+  is_in_long_call_ = is_same_call && call != CallMonitor::kNoCall;
   if (call == CallMonitor::kNoCall) return false;
   const auto [is_runnable, cpu_time] = read_activity_(pid);
   const Duration cpu_duration =
@@ -39,6 +23,7 @@ bool HangDetector::check_for_hang(pid_t pid) {
 
 bool HangDetector::take_hang() {
   observed_call_ = CallMonitor::kNoCall;
+  is_in_long_call_ = false;
   return std::exchange(call_duration_, 0) > callback_timeout_;
 }
 

@@ -1,21 +1,12 @@
 // Finds a strategy's call that exceeds callback_timeout, from outside its process.
 #pragma once
 
-#include <sys/types.h>
-
 #include <functional>
 
+#include "adapters/isolation/thread_activity.h"
 #include "runtime/call_monitor.h"
 
 namespace lomond {
-
-struct ThreadActivity {
-  bool is_runnable = false;
-  Duration cpu_time = 0;
-};
-
-// Returns the default value if /proc does not show the process.
-ThreadActivity read_main_thread_activity(pid_t pid);
 
 // Neither a pause of the whole host nor a wait for a core counts toward the timeout, so load cannot halt a strategy.
 class HangDetector {
@@ -23,7 +14,7 @@ class HangDetector {
   static constexpr Duration kCheckInterval = 100 * kMillisecond;
 
   HangDetector(const CallMonitor& monitor, Duration callback_timeout,
-               std::function<ThreadActivity(pid_t)> read_activity = read_main_thread_activity)
+               std::function<ThreadActivity(pid_t)> read_activity = read_call_activity)
       : monitor_(monitor), callback_timeout_(callback_timeout), read_activity_(std::move(read_activity)) {}
 
   // Call it every kCheckInterval. Once it has returned true, it does so until take_hang.
@@ -31,6 +22,7 @@ class HangDetector {
   // Returns whether the process had hung, and prepares for the next process.
   bool take_hang();
   CallId get_observed_call() const { return observed_call_; }
+  bool is_in_long_call() const { return is_in_long_call_; }
 
  private:
   bool has_hung() const { return call_duration_ > callback_timeout_; }
@@ -42,6 +34,7 @@ class HangDetector {
   std::uint64_t observed_call_count_ = 0;
   Duration observed_cpu_time_ = 0;
   Duration call_duration_ = 0;
+  bool is_in_long_call_ = false;
 };
 
 }  // namespace lomond

@@ -6,10 +6,14 @@
 #include <cstdio>
 #include <fstream>
 
+#include "base/parallel.h"
 #include "base/units.h"
 
 namespace lomond {
 namespace {
+
+// A host has thousands of processes, so it looks for what is rare only at every tenth check.
+constexpr std::uint64_t kChecksPerFullCheck = 10;
 
 bool is_termination_request(int wait_status) {
   constexpr std::array kSignals{SIGKILL, SIGTERM, SIGINT, SIGHUP, SIGQUIT};
@@ -42,6 +46,7 @@ StrategyProcess::StrategyProcess(EventLoop& loop, CallMonitor& monitor, Strategy
 
 void StrategyProcess::start_process(ChildOptions options, std::function<void(const ProcessExit&)> on_exit) {
   options.log_descriptor = log_.get_write_descriptor();
+  options.lifetime = ChildLifetime::kEndsWithDescendants;
   process_.emplace(loop_, options,
                    [this, on_exit = std::move(on_exit)](int wait_status) { on_exit(finish_process(wait_status)); });
 }
@@ -57,8 +62,13 @@ ProcessExit StrategyProcess::run_to_exit(const ChildOptions& options) {
 
 void StrategyProcess::enforce_limits() {
   if (!process_ || violation_) return;
-  violation_ = find_violation();
-  if (violation_) kill_process();
+  const bool is_full_check = ++check_count_ % kChecksPerFullCheck == 0;
+  violation_ = find_stray_write();
+  if (!violation_) violation_ = find_violation(is_full_check);
+  if (violation_) return kill_process();
+  // Lomond's own threads in the process use at most a quarter of the cores.
+  if (is_full_check && limits_.limits_helper_threads)
+    limit_helper_weight(get_pid(), std::max<std::size_t>(get_core_count() / 4, 1));
 }
 
 std::uint64_t StrategyProcess::take_cpu_milliseconds() {
@@ -67,10 +77,17 @@ std::uint64_t StrategyProcess::take_cpu_milliseconds() {
   return milliseconds;
 }
 
-std::optional<ProcessExit> StrategyProcess::find_violation() {
+std::optional<ProcessExit> StrategyProcess::find_stray_write() const {
+  if (is_memory_intact_()) return std::nullopt;
+  return ProcessExit{ProcessExit::Kind::kStrayWrite, CallMonitor::kNoCall,
+                     "the strategy overwrote memory that it does not own; look for a buffer overrun"};
+}
+
+std::optional<ProcessExit> StrategyProcess::find_violation(bool is_full_check) {
   using enum ProcessExit::Kind;
   // A stopped process would delay every other strategy forever.
-  stop_duration_ = process_->is_stopped() ? stop_duration_ + HangDetector::kCheckInterval : 0;
+  const bool may_be_stopped = is_full_check || stop_duration_ > 0 || monitor_.current_call != CallMonitor::kNoCall;
+  stop_duration_ = may_be_stopped && process_->is_stopped() ? stop_duration_ + HangDetector::kCheckInterval : 0;
   if (stop_duration_ > limits_.stop_timeout) {
     return ProcessExit{kOutsideKill, monitor_.current_call, "a signal stopped the worker"};
   }
@@ -102,6 +119,7 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   process_.reset();
   std::string reason = "the worker ended with " + describe_wait_status(wait_status);
   if (const std::string error = log_.flush_output(); !error.empty()) reason += ": " + error;
+  if (!violation_) violation_ = find_stray_write();
   ProcessExit result = violation_.value_or(
       ProcessExit{is_termination_request(wait_status) ? kOutsideKill : kOwnExit, monitor_.current_call, reason});
   // The destructor follows the seal, so no verdict reports its failure.

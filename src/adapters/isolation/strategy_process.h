@@ -14,6 +14,7 @@ struct StrategyLimits {
   Duration stop_timeout = 10 * kSecond;  // A process that a signal has stopped for this long is killed.
   std::uint32_t memory_mib = 4096;
   std::uint32_t log_mib = 8;
+  bool limits_helper_threads = false;  // See limit_helper_weight.
 };
 
 struct ProcessExit {
@@ -22,6 +23,7 @@ struct ProcessExit {
     kOutsideKill,
     kCallTimeout,
     kMemoryLimit,
+    kStrayWrite,  // It damaged the memory that it shares with its parent, so its call is unknown.
   };
 
   Kind kind = Kind::kOwnExit;
@@ -39,7 +41,9 @@ class StrategyProcess {
   StrategyProcess(EventLoop& loop, CallMonitor& monitor, StrategyLimits limits, WarningHandler on_warning,
                   int log_descriptor = STDERR_FILENO);
 
-  // on_exit may start the next process.
+  // is_intact validates the memory that has the monitor. A process that has damaged it is killed.
+  void set_memory_check(std::function<bool()> is_intact) { is_memory_intact_ = std::move(is_intact); }
+  // The descendants of the process end with this one. on_exit may start the next process.
   void start_process(ChildOptions options, std::function<void(const ProcessExit&)> on_exit);
   // Starts a process, and runs the loop and enforces the limits until it has ended.
   ProcessExit run_to_exit(const ChildOptions& options);
@@ -47,15 +51,19 @@ class StrategyProcess {
   // These two require a running process.
   pid_t get_pid() const { return process_->get_pid(); }
   void kill_process() const { process_->send_signal(SIGKILL); }
-  // Kills a process that exceeds a limit. Call it every HangDetector::kCheckInterval.
+  // Kills a process that exceeds a limit, and limits its share of the cores. Call it every
+  // HangDetector::kCheckInterval.
   void enforce_limits();
+  // Whether the last two enforce_limits found the process in the same call.
+  bool is_in_long_call() const { return hang_detector_.is_in_long_call(); }
 
   // Returns the CPU time that the processes have used since the previous call, as of the last enforce_limits or exit.
   std::uint64_t take_cpu_milliseconds();
   std::size_t get_peak_memory_size() const { return peak_memory_size_; }
 
  private:
-  std::optional<ProcessExit> find_violation();
+  std::optional<ProcessExit> find_violation(bool is_full_check);
+  std::optional<ProcessExit> find_stray_write() const;
   ProcessExit finish_process(int wait_status);
   void record_usage(const ProcessUsage& usage);
 
@@ -63,12 +71,14 @@ class StrategyProcess {
   CallMonitor& monitor_;
   StrategyLimits limits_;
   WarningHandler on_warning_;
+  std::function<bool()> is_memory_intact_ = [] { return true; };
   HangDetector hang_detector_;
   BoundedLog log_;
   std::optional<ChildProcess> process_;
   std::optional<ProcessExit> violation_;  // Why enforce_limits killed the process.
   Duration stop_duration_ = 0;
   Duration process_cpu_time_ = 0;
+  std::uint64_t check_count_ = 0;
   Duration untaken_cpu_time_ = 0;
   std::size_t peak_memory_size_ = 0;
 };

@@ -52,7 +52,6 @@ void RingSource::release_slices(SliceIndex index) {
   if (first_ring_slice_ > 0 && !options_.has_ticks) journal_slices_.release_slices(index);
   views_.erase(views_.begin(), views_.lower_bound(index));
   if (index <= page_.low) return;
-  if (options_.on_release) options_.on_release();
   page_.low = index;
   if (!options_.has_ticks) wake_host();
 }

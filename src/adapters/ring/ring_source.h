@@ -18,8 +18,7 @@ class RingSource final : public SliceSource {
  public:
   struct Options {
     SymbolSelection selection;
-    bool has_ticks = false;            // The ring holds the wall clock's ticks instead of the journal's slices.
-    std::function<void()> on_release;  // Optional.
+    bool has_ticks = false;  // The ring holds the wall clock's ticks instead of the journal's slices.
     std::function<Bytes(PartitionId, Timestamp)> fetch_live_snapshot;  // Live path only.
   };
 

@@ -52,7 +52,7 @@ struct RingHeader {
   std::array<Timestamp, kMaxSliceCount> end_times;  // Of the journal's slices; kNever for the last.
 };
 
-// Written by one worker, and kept across its restarts.
+// Shared by one worker and its host, which validates what it reads; see HostedSession.
 struct WorkerPage {
   std::atomic<SliceIndex> low;  // It has released the slices below this index.
   std::atomic<SliceIndex> end;  // It needs the slices below this index.
@@ -63,12 +63,7 @@ struct WorkerPage {
   // The host sets window_index and then increments move_count. Slices that the worker has already read stay valid.
   std::atomic<WindowIndex> window_index;
   std::atomic<std::uint32_t> move_count;
-  std::atomic<bool> is_urgent;  // Set by the host: the other workers are ahead, and will have to wait for this one.
-  std::atomic<std::uint32_t> lane_index;  // Set by the host.
-  std::atomic<Duration> lane_cpu_time;    // Spent on a lane since the host last took it.
-  std::atomic<bool> may_use_spare_cores;  // Set by the host.
   std::atomic<bool> is_ready;
-  std::atomic<bool> is_finished;
   CallMonitor monitor;
 };
 

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "adapters/isolation/shared_page.h"
 #include "base/codec.h"
 #include "base/parallel.h"
 #include "cluster/control/strategy_limits.h"
@@ -43,13 +44,13 @@ struct ConstructorResult {
 class ConstructorCheck {
  public:
   ConstructorCheck(EventLoop& loop, StrategyLimits limits, StrategySpec& strategy, ConstructorResult& result)
-      : process_(loop, *std::construct_at(monitor_.get_data<CallMonitor>()), limits, [](const std::string&) {}) {
+      : process_(loop, *monitor_, limits, [](const std::string&) {}) {
     CheckRequest request{strategy.sim.strategy, export_shared_inputs(list_shared_inputs(strategy.sim.strategy))};
     request.config.build = strategy.build_path;
     const Path entry_path = get_entry_path(strategy.build_path, request.config.kind == StrategyKind::kPython);
     const ChildOptions options{{"internal-check", request.config.name},
                                encode_value(request),
-                               {monitor_file_.get(), error_file_.get(), trace_file_.get()}};
+                               {monitor_.get_descriptor(), error_file_.get(), trace_file_.get()}};
     process_.start_process(options, [this, &strategy, &result, entry_path](const ProcessExit& process_exit) {
       result = {read_from_start(error_file_), get_call_kind(process_exit.call) != CallKind::kConstructor};
       strategy.loaded_paths = decode_load_trace(read_from_start(trace_file_), entry_path);
@@ -59,10 +60,9 @@ class ConstructorCheck {
   StrategyProcess& get_process() { return process_; }
 
  private:
-  FileDescriptor monitor_file_ = create_memory_file(sizeof(CallMonitor));
   FileDescriptor error_file_ = create_memory_file(0);
   FileDescriptor trace_file_ = create_memory_file(0);
-  SharedMapping monitor_{monitor_file_.get(), true};
+  SharedPage<CallMonitor> monitor_;
   StrategyProcess process_;
 };
 
@@ -86,7 +86,7 @@ std::vector<ConstructorResult> run_constructors(RunSpec& spec) {
     for (ConstructorCheck& check : checks) {
       StrategyProcess& process = check.get_process();
       process.enforce_limits();
-      if (process.is_running() && !read_main_thread_activity(process.get_pid()).is_runnable) ++waiting_count;
+      if (process.is_running() && !read_call_activity(process.get_pid()).is_runnable) ++waiting_count;
     }
   });
   limit_check.schedule_periodic(HangDetector::kCheckInterval);
@@ -101,7 +101,7 @@ std::vector<ConstructorResult> run_constructors(RunSpec& spec) {
       continue;
     }
     while (checks.size() >= get_core_count() + std::min(waiting_count, kMaxWaitingCheckCount)) handle_events();
-    checks.emplace_back(loop, get_strategy_limits(spec.cluster), strategy, results[index]);
+    checks.emplace_back(loop, get_strategy_limits(spec.cluster, strategy.sim.strategy), strategy, results[index]);
   }
   while (!checks.empty()) handle_events();
   return results;
@@ -142,8 +142,8 @@ void run_strategy_check_process() {
   configure_strategy_process();
   const auto request = decode_value<CheckRequest>(to_bytes(read_all(STDIN_FILENO)));
   import_shared_inputs(request.shared_inputs);
-  const SharedMapping mapping(kCheckMonitorDescriptor, true);
-  CallMonitor& monitor = *mapping.get_data<CallMonitor>();
+  const SharedPage<CallMonitor> page{FileDescriptor(kCheckMonitorDescriptor)};
+  CallMonitor& monitor = *page;
   std::unique_ptr<Strategy> strategy;
   try {
     strategy = construct_strategy([&] { return trace_strategy(request.config, kCheckTraceDescriptor); }, monitor);

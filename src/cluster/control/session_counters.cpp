@@ -1,12 +1,23 @@
 #include "cluster/control/session_counters.h"
 
+#include <unistd.h>
+
 #include "runtime/session_reader.h"
 
 namespace lomond {
 namespace {
 // A host can send a status every 10 ms, which is too often to read hundreds of tables.
 constexpr Duration kSessionCounterInterval = 250 * kMillisecond;
+
+std::size_t get_counter_table_offset(std::size_t session_index, CounterWriter writer = CounterWriter::kWorker) {
+  static_assert(sizeof(CounterTable) <= 4096);
+  return (2 * session_index + static_cast<std::size_t>(writer)) * getpagesize();
+}
+
 }  // namespace
+
+SessionCounterTable::SessionCounterTable(int descriptor, std::size_t session_index, CounterWriter writer)
+    : mapping_(descriptor, true, get_counter_table_offset(session_index, writer), sizeof(CounterTable)) {}
 
 void add_counters(CounterTotals& totals, const std::vector<CounterValue>& counters) {
   for (const auto& [name, value] : counters) totals[name] = combine_counter(name, totals[name], value);
@@ -19,10 +30,10 @@ std::vector<CounterValue> list_counters(const CounterTotals& totals) {
 }
 
 SessionCounters::SessionCounters(const RunSpec& spec, const NodeSpec& host)
-    : file_(create_memory_file(host.sessions.size() * sizeof(CounterTable))), tables_(file_.get(), false) {
+    : file_(create_memory_file(get_counter_table_offset(host.sessions.size()))), tables_(file_.get(), false) {
   for (const SessionAssignment session : host.sessions) {
     const std::string& name = spec.strategies[session.strategy_index].sim.strategy.name;
-    reported_.push_back({get_session_stream(get_name(session.path), name)});
+    reported_.push_back({get_session_stream(get_name(session.path), name), {}});
   }
 }
 
@@ -39,15 +50,20 @@ void SessionCounters::complete_status(NodeStatus& status) {
 
 std::vector<SessionTiming> SessionCounters::take_increments() {
   std::vector<SessionTiming> increments;
-  const CounterTable* table = tables_.get_data<CounterTable>();
-  for (SessionTiming& reported : reported_) {
-    std::vector<CounterValue> counters = (table++)->read_counters();
-    reported.counters.resize(counters.size());
-    SessionTiming& increment = increments.emplace_back(SessionTiming{reported.stream, counters});
-    for (std::size_t index = 0; index < counters.size(); ++index) {
-      if (!is_peak_counter(counters[index].name)) increment.counters[index].value -= reported.counters[index].value;
+  for (std::size_t index = 0; index < reported_.size(); ++index) {
+    auto& [stream, reported_values] = reported_[index];
+    std::vector<CounterValue> changes;
+    for (const CounterWriter writer : {CounterWriter::kWorker, CounterWriter::kHost}) {
+      const auto* table =
+          reinterpret_cast<const CounterTable*>(tables_.get_data() + get_counter_table_offset(index, writer));
+      for (const auto& [name, value] : table->read_counters()) {
+        const auto [entry, is_new] = reported_values.try_emplace(name);
+        const std::uint64_t reported_value = std::exchange(entry->second, value);
+        if (is_new || value > reported_value)
+          changes.push_back({name, is_peak_counter(name) ? value : value - reported_value});
+      }
     }
-    reported.counters = std::move(counters);
+    if (!changes.empty()) increments.push_back({stream, std::move(changes)});
   }
   return increments;
 }

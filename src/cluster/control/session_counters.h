@@ -15,11 +15,26 @@ using CounterTotals = std::map<std::string, std::uint64_t>;
 void add_counters(CounterTotals& totals, const std::vector<CounterValue>& counters);
 std::vector<CounterValue> list_counters(const CounterTotals& totals);
 
+// Each has its own table for a session.
+enum class CounterWriter : std::uint8_t { kWorker, kHost };
+
+// Maps one table of the file of a SessionCounters, so that a stray write reaches no other.
+class SessionCounterTable {
+ public:
+  SessionCounterTable(int descriptor, std::size_t session_index, CounterWriter writer);
+
+  CounterTable& operator*() const { return *mapping_.get_data<CounterTable>(); }
+  CounterTable* operator->() const { return mapping_.get_data<CounterTable>(); }
+
+ private:
+  SharedMapping mapping_;
+};
+
 class SessionCounters {
  public:
   SessionCounters(const RunSpec& spec, const NodeSpec& host);
 
-  // A file with one CounterTable for each of the host's sessions, in their order.
+  // A file with the tables of the host's sessions, in their order.
   int get_descriptor() const { return file_.get(); }
   // Call it when the host's process starts, because a status has the totals since then.
   void reset_totals() { totals_.clear(); }
@@ -31,7 +46,7 @@ class SessionCounters {
 
   FileDescriptor file_;
   SharedMapping tables_;
-  std::vector<SessionTiming> reported_;
+  std::vector<std::pair<std::string, CounterTotals>> reported_;  // With each session's stream.
   CounterTotals totals_;
   Timestamp next_report_time_ = 0;
 };

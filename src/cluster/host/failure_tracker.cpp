@@ -9,11 +9,16 @@ void FailureTracker::record_exit(const ProcessExit& process_exit) {
   log_error("{}: {}, in {}", name_, process_exit.reason, describe_call(process_exit.call));
   if (process_exit.kind == ProcessExit::Kind::kOutsideKill) {
     record_outside_kill(process_exit);
+  } else if (process_exit.kind == ProcessExit::Kind::kStrayWrite) {
+    fatal_call_ = CallMonitor::kFirstCall;
+    fatal_cause_ = HaltCause::kStrategyFailure;
+    fatal_reason_ = process_exit.reason;
   } else if (process_exit.kind == ProcessExit::Kind::kOwnExit && process_exit.call == CallMonitor::kNoCall) {
     record_worker_failure(process_exit);
   } else {
     record_strategy_failure(process_exit);
   }
+  monitor_.set_fatal_call(fatal_call_, fatal_cause_, fatal_reason_);
 }
 
 void FailureTracker::record_outside_kill(const ProcessExit& process_exit) {
@@ -26,7 +31,7 @@ void FailureTracker::record_outside_kill(const ProcessExit& process_exit) {
 
 void FailureTracker::record_worker_failure(const ProcessExit& process_exit) {
   if (++worker_failure_count_ < kMaxFailureCount) return;
-  if (monitor_.fatal_call == CallMonitor::kFirstCall) {
+  if (fatal_call_ == CallMonitor::kFirstCall) {
     throw Error("{} cannot be sealed: {}", name_, process_exit.reason);
   }
   schedule_halt(HaltCause::kWorkerFailure, process_exit.call, process_exit.reason);
@@ -39,7 +44,7 @@ void FailureTracker::record_strategy_failure(const ProcessExit& process_exit) {
       process_exit.call == failed_call_ || (kind != CallKind::kInput && kind == get_call_kind(failed_call_));
   failed_call_ = process_exit.call;
   ++strategy_failure_count_;
-  const bool was_halting = monitor_.fatal_call != CallMonitor::kNoCall;
+  const bool was_halting = fatal_call_ != CallMonitor::kNoCall;
   if (is_repeated || was_halting || strategy_failure_count_ >= kMaxFailureCount ||
       process_exit.kind == ProcessExit::Kind::kMemoryLimit) {
     schedule_halt(HaltCause::kStrategyFailure, process_exit.call, process_exit.reason);
@@ -48,11 +53,10 @@ void FailureTracker::record_strategy_failure(const ProcessExit& process_exit) {
 
 // One process may try to reach the call, which saves the events before it.
 void FailureTracker::schedule_halt(HaltCause cause, CallId call, const std::string& reason) {
-  if (call != CallMonitor::kNoCall && monitor_.fatal_call == CallMonitor::kNoCall) {
-    monitor_.set_fatal_call(call, cause, reason);
-  } else {
-    monitor_.set_fatal_call(CallMonitor::kFirstCall, cause, fmt::format("{}, in {}", reason, describe_call(call)));
-  }
+  const bool reaches_call = call != CallMonitor::kNoCall && fatal_call_ == CallMonitor::kNoCall;
+  fatal_call_ = reaches_call ? call : CallMonitor::kFirstCall;
+  fatal_cause_ = cause;
+  fatal_reason_ = reaches_call ? reason : fmt::format("{}, in {}", reason, describe_call(call));
 }
 
 }  // namespace lomond

@@ -26,7 +26,10 @@ class FailureTracker {
   void schedule_halt(HaltCause cause, CallId call, const std::string& reason);
 
   std::string name_;
-  CallMonitor& monitor_;
+  CallMonitor& monitor_;  // It is never read, because a strategy can overwrite it.
+  CallId fatal_call_ = CallMonitor::kNoCall;
+  HaltCause fatal_cause_ = HaltCause::kStrategyFailure;
+  std::string fatal_reason_;
   CallId killed_call_ = CallMonitor::kNoCall;
   int kill_count_ = 0;  // In killed_call_.
   CallId failed_call_ = CallMonitor::kNoCall;

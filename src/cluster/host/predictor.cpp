@@ -13,6 +13,7 @@
 #include "cluster/control/strategy_limits.h"
 #include "cluster/nodes/node_context.h"
 #include "feed/journal_slice_source.h"
+#include "io/scheduling.h"
 #include "runtime/heap_fill.h"
 #include "runtime/strategy_loader.h"
 
@@ -64,12 +65,9 @@ class Predictor final : public PredictionSource {
  public:
   explicit Predictor(const PredictorLaunch& launch)
       : process_(
-            loop_, *std::construct_at(monitor_.get_data<CallMonitor>()), get_strategy_limits(launch.shape),
-            [](const std::string&) {}, null_device_.get()) {
-    std::array<int, 2> sockets{};
-    check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()), "socketpair");
-    socket_ = FileDescriptor(sockets[0]);
-    child_socket_ = FileDescriptor(sockets[1]);
+            loop_, *std::construct_at(monitor_.get_data<CallMonitor>()),
+            get_strategy_limits(launch.shape, launch.config.strategy), [](const std::string&) {}, null_device_.get()) {
+    std::tie(socket_, child_socket_) = create_socket_pair(SOCK_STREAM);
     setsockopt(child_socket_.get(), SOL_SOCKET, SO_SNDBUF, &kPredictorSendBufferSize, sizeof(int));
     const std::string name = "predictor/" + get_session_stream(get_name(launch.path), launch.config.strategy.name);
     thread_ = std::jthread(&Predictor::supervise_process, this,
@@ -144,7 +142,6 @@ void run_predictor_process() {
   prctl(PR_SET_NAME, "lomond-predict");
   set_thread_class(ThreadClass::kBulk);
   const auto launch = decode_value<PredictorLaunch>(to_bytes(read_all(STDIN_FILENO)));
-  set_thread_cores(launch.cores);
   const StrategyConfig& strategy = launch.config.strategy;
   add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
   const SharedMapping mapping(kPredictorMonitorDescriptor, true);

@@ -4,7 +4,6 @@
 #include "adapters/prediction/prediction_blocks.h"
 #include "cluster/layout/topology.h"
 #include "io/channel.h"
-#include "io/scheduling.h"
 
 namespace lomond {
 
@@ -16,7 +15,6 @@ struct PredictorLaunch {
   SecretKey key{};
   std::string builds_directory;
   NodeIndex host_index = 0;
-  CoreList cores;
 };
 
 // The process has a strategy's limits. However it ends, the source just ends too. Destroying the source kills it.

@@ -4,44 +4,14 @@
 #include <deque>
 #include <list>
 
-#include "adapters/ring/ring_writer.h"
-#include "cluster/host/failure_tracker.h"
+#include "cluster/host/hosted_session.h"
 #include "cluster/host/lag_policy.h"
-#include "cluster/host/worker_scheduler.h"
-#include "cluster/nodes/flow_window.h"
+#include "cluster/host/seal_checker.h"
 #include "cluster/nodes/node_context.h"
-#include "io/idle_meter.h"
+#include "io/process_template.h"
 #include "journal/commit_relay.h"
 
 namespace lomond {
-
-// The standard input of a worker process.
-struct WorkerLaunch {
-  SessionConfig config;
-  SessionAssignment assignment;
-  ClusterShape shape;
-  SecretKey key{};
-  std::uint64_t run_id = 0;
-  std::string builds_directory;
-  NodeIndex host_index = 0;
-  WorkerCores cores;
-  std::size_t session_index = 0;  // Among the host's sessions.
-  std::vector<std::uint32_t> gateway_indices;
-  std::string rejection;
-
-  bool has_dependent_steps() const {
-    return assignment.path == SessionPath::kLive || assignment.path == SessionPath::kSim;
-  }
-  bool has_ticks() const { return assignment.path == SessionPath::kLive && config.has_stamps(); }
-};
-
-// Descriptors that a worker inherits after the node table.
-inline constexpr int kRingDescriptor = kNodeTableDescriptor + 1;
-inline constexpr int kPageDescriptor = kNodeTableDescriptor + 2;
-inline constexpr int kHostWakeupDescriptor = kNodeTableDescriptor + 3;
-inline constexpr int kMailboxDescriptor = kNodeTableDescriptor + 4;
-inline constexpr int kRelayWakeupDescriptor = kNodeTableDescriptor + 5;
-inline constexpr int kCountersDescriptor = kNodeTableDescriptor + 6;
 
 // The needs of the unfinished workers in one window.
 struct PoolDemand {
@@ -58,11 +28,10 @@ class WorkerPool {
   // Starts the node's sessions in the main window.
   WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change);
 
-  // Also marks the slowest workers of each window as urgent, and balances the lanes.
   std::array<PoolDemand, kMaxWindowCount> update_demand();
   void kill_one_worker();
 
-  // Returns the sessions that have a process.
+  // Returns the sessions that are not sealed yet.
   std::vector<SessionAssignment> list_sessions() const;
 
   // Adds one sample of what each worker is doing.
@@ -75,25 +44,10 @@ class WorkerPool {
                      const std::function<std::vector<RingSlice>()>& list_source_slices);
 
  private:
-  struct Worker {
-    Worker(WorkerPool& pool, WorkerLaunch worker_launch);
-    WorkerPage& get_page() const { return *page.get_data<WorkerPage>(); }
-    void update_usage_counters();
-    std::uint64_t read_counter(std::string_view name) const;
-    std::uint64_t read_step_count() const { return read_counter("dependent_commits"); }
-    void set_window(WindowIndex index);
+  struct Worker : HostedSession {
+    Worker(WorkerPool& pool, SessionAssignment session);
 
-    WorkerLaunch launch;
-    std::string stream;
-    FileDescriptor page_file;
-    SharedMapping page;
-    StrategyProcess process;  // It runs until the session is sealed.
-    FailureTracker failures;
-    CounterTable& counters;
-    Counter& cpu_milliseconds;
-    Counter& peak_memory_kib;
-    WindowIndex window_index = kMainWindow;  // A strategy could overwrite the copy in the page.
-    std::vector<RingSlice> pinned_slices;    // Of the windows that it has left.
+    bool is_sealed = false;
     SessionActivity activity;
     std::uint64_t taken_step_count = read_step_count();  // This and the next are as of the last take_activity.
     SliceIndex taken_slice = 0;
@@ -101,10 +55,11 @@ class WorkerPool {
 
   double get_max_lead() const;
   double read_position(const Worker& worker) const;
-  void assign_lanes();
-  void check_core_saturation();
   void start_relays();
-  void create_worker(SessionAssignment session);
+  WorkerLaunch make_launch(SessionAssignment session) const;
+  ProcessTemplate& get_template(const Worker& worker);
+  void handle_wakeup(Worker& worker);
+  void update_urgency(Worker& worker) const;
   CommitRelay& get_relay(const Worker& worker);
   void start_worker(Worker& worker);
   void handle_exit(Worker& worker, const ProcessExit& process_exit);
@@ -112,19 +67,17 @@ class WorkerPool {
 
   EventLoop& loop_;
   NodeContext& context_;
+  FileDescriptor read_only_node_table_;
   FileDescriptor read_only_ring_;
   SharedMapping ring_;
-  SharedMapping counter_tables_{kHostCountersDescriptor, true};
-  FileDescriptor wakeup_;
   EventLoop::Callback on_demand_change_;
   std::deque<CommitRelay> relays_;
+  std::map<SessionPath, ProcessTemplate> templates_;  // Paths must differ in their addresses.
+  SealChecker seal_checker_;
   std::list<Worker> workers_;
-  const WorkerCores cores_;
-  const std::size_t lane_count_;
-  std::vector<SessionLoad> session_loads_;  // By session index.
-  SliceIndex assignment_slice_ = 0;
-  IdleMeter shared_core_meter_{cores_.shared};
-  Timer saturation_check_{loop_, [this] { check_core_saturation(); }};
+  // As of the last update_demand.
+  std::array<PoolDemand, kMaxWindowCount> demands_;
+  std::array<const Worker*, kMaxWindowCount> slowest_workers_{};
   Timer limit_check_;
 };
 

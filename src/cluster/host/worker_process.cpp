@@ -7,17 +7,22 @@
 #include "adapters/drivers/replay_driver.h"
 #include "adapters/drivers/wall_clock_loop.h"
 #include "adapters/isolation/metered_slice_source.h"
+#include "adapters/isolation/shared_page.h"
+#include "adapters/isolation/strategy_process.h"
 #include "adapters/session/local_venue.h"
 #include "adapters/session/remote_venue.h"
 #include "base/log.h"
 #include "base/planted_bug.h"
+#include "cluster/control/session_counters.h"
 #include "cluster/host/predictor.h"
 #include "cluster/host/reload_client.h"
-#include "cluster/host/worker_pool.h"
-#include "cluster/host/worker_scheduler.h"
+#include "cluster/host/worker_launch.h"
 #include "cluster/nodes/feed_network.h"
+#include "cluster/nodes/node_context.h"
 #include "feed/glimpse_client.h"
 #include "feed/journal_slice_source.h"
+#include "io/process_template.h"
+#include "io/scheduling.h"
 #include "journal/relayed_store.h"
 #include "runtime/heap_fill.h"
 #include "runtime/strategy_loader.h"
@@ -32,7 +37,7 @@ class Worker {
         path_(launch_.assignment.path),
         directory_(launch_.shape, launch_.key, launch_.host_index),
         ring_(kRingDescriptor, false),
-        page_(kPageDescriptor, true),
+        page_(FileDescriptor(kPageDescriptor)),
         stream_(get_session_stream(get_name(path_), launch_.config.strategy.name)),
         journal_(directory_.open_journal()),
         store_(*journal_, stream_, kMailboxDescriptor, kRelayWakeupDescriptor),
@@ -72,15 +77,13 @@ class Worker {
     } else if (CheckWriter writer(store_, stream_); !writer.has_result()) {
       run_check(setup, writer);
     }
-    get_page().is_finished = true;
   }
 
  private:
-  WorkerPage& get_page() const { return *page_.get_data<WorkerPage>(); }
+  WorkerPage& get_page() const { return *page_; }
 
   RingSource::Options make_ring_options() {
     RingSource::Options options{launch_.config.strategy.symbols, launch_.has_ticks()};
-    if (!launch_.has_ticks()) options.on_release = [this] { scheduler_.update_schedule(); };
     if (path_ == SessionPath::kLive) options.fetch_live_snapshot = std::bind_front(&Worker::fetch_live_snapshot, this);
     return options;
   }
@@ -102,14 +105,9 @@ class Worker {
   }
 
   void run_live_session(const SessionSetup& setup) {
-    // A gateway stores nothing, so a session can move to another at any time.
-    RemoteVenue venue(
-        [this] {
-          const std::uint32_t index = select_gateway(launch_.gateway_indices, launch_.cores.polling_gateway_count,
-                                                     launch_.assignment.strategy_index, false);
-          return directory_.get_resolver(Role::kGateway, index)();
-        },
-        login_);
+    const std::uint32_t gateway_index =
+        launch_.gateway_indices[launch_.assignment.strategy_index % launch_.gateway_indices.size()];
+    RemoteVenue venue(directory_.get_resolver(Role::kGateway, gateway_index), login_);
     if (launch_.has_ticks()) {
       WallClockLoop loop(launch_.config, venue, slices_);
       run_session(setup, store_, slices_.select_recovery_source(), loop, get_page().monitor);
@@ -128,11 +126,8 @@ class Worker {
     if (!launch_.shape.prediction_directory.empty()) {
       source = open_prediction_stream(store_, stream_);
     } else if (launch_.shape.has_predictors) {
-      // The lanes are idle while their workers wait for predictors.
-      CoreList cores = launch_.cores.shared;
-      std::ranges::copy(launch_.cores.spare, std::back_inserter(cores));
       source = start_predictor(
-          {launch_.config, path_, launch_.shape, launch_.key, launch_.builds_directory, launch_.host_index, cores});
+          {launch_.config, path_, launch_.shape, launch_.key, launch_.builds_directory, launch_.host_index});
     }
     return source ? std::make_unique<PredictionReader>(launch_.config, slices_, std::move(source)) : nullptr;
   }
@@ -159,8 +154,7 @@ class Worker {
   SessionPath path_;
   ClusterDirectory directory_;
   SharedMapping ring_;
-  SharedMapping page_;
-  WorkerScheduler scheduler_{get_page(), launch_.cores};
+  SharedPage<WorkerPage> page_;
   std::string stream_;
   std::unique_ptr<JournalStore> journal_;
   RelayedStore store_;
@@ -174,11 +168,13 @@ class Worker {
 
 void run_worker_process() {
   configure_strategy_process();
+  serve_process_template();
   auto launch = decode_value<WorkerLaunch>(to_bytes(read_all(STDIN_FILENO)));
   add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
   check_shared_inputs(launch.config);  // In the constructor, the error would be attributed to the strategy.
-  const SharedMapping counter_tables(kCountersDescriptor, true);
-  use_counter_table(counter_tables.get_data<CounterTable>()[launch.session_index]);
+  const SessionCounterTable counters(FileDescriptor(kCountersDescriptor).get(), launch.session_index,
+                                     CounterWriter::kWorker);
+  use_counter_table(*counters);
   Worker worker(std::move(launch));
   worker.run_to_end();
   std::fflush(nullptr);

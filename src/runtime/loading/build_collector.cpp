@@ -44,7 +44,7 @@ bool asks_for_location(std::string_view code) {
 // Returns the string constants of `code` that could be paths: of libraries, if `code` is a library itself.
 std::set<std::string_view> list_path_constants(std::string_view code) {
   const bool is_library = is_elf_image(code);
-  const std::string_view delimiters = is_library ? std::string_view("", 1) : "'\"";
+  const std::string delimiters = is_library ? std::string(1, '\0') : "'\"";
   std::set<std::string_view> constants;
   for (std::size_t size = 0; (size = code.find_first_of(delimiters)) != code.npos; code.remove_prefix(size + 1)) {
     const std::string_view text = code.substr(0, size);

@@ -8,6 +8,8 @@ import pytest
 from harness import (export_rows, finish_program, generate_tape, get_plugin_path, read_status, read_summary,
                      read_verdicts, run_program, run_spec, start_program, wait_until, write_spec)
 
+from promises.cluster import is_executing
+
 IDENTICAL = ("identical", "identical")
 CORRECT_STRATEGY = '[[strategy]]\nname = "correct"\ntype = "twap"\nsymbols = ["S0001"]\n'
 FREQUENT_CHECKPOINTS = "slice_messages = 500\ncheckpoint_slices = 1\n"
@@ -240,3 +242,92 @@ def test_counters_include_the_work_before_a_restart(tmp_path, tape, killed_proce
         assert session[f"cpu_ms.{path}_worker"] >= int((tmp_path / f"lomond-{path}").read_text())
     for name in ("dependent_commits", "venue_exchanges", "cpu_ms.live_worker"):
         assert status["counters"][name] == sum(session.get(name, 0) for session in status["sessions"].values())
+
+
+OVERWRITING_STRATEGY = """
+    def on_trade(self, context, event):
+        import ctypes
+        for line in open("/proc/self/maps").readlines():
+            if " rw-s " in line and "memfd:" in line:
+                start, end = (int(address, 16) for address in line.split()[0].split("-"))
+                ctypes.memset(start, {}, end - start)
+        {}
+    """
+
+
+@each_command
+def test_overwritten_shared_memory_halts_only_that_strategy(tmp_path, tape, command):
+    sequels = {"crash": "os.abort()", "exit": "os._exit(0)", "hang": "time.sleep(3600)"}
+    bodies = {f"{name}_{value}": OVERWRITING_STRATEGY.format(value, sequel)
+              for name, sequel in sequels.items() for value in (0, 1, 255)}
+    halts, _ = run_strategies(tmp_path, tape, command, bodies)
+    assert all(halt["cause"] == "strategy_failure" and "overwrote memory" in halt["reason"] for halt in halts.values())
+    if command == "run":
+        status = read_status(tmp_path / "run")
+        assert status["counters"]["node_restarts"] == 0 and max(status["counters"].values()) < 1 << 50
+        assert status["sessions"]["live/correct"]["dependent_commits"] > 0
+
+
+@each_command
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_descendants_end_with_the_run(tmp_path, tape, command, is_killed):
+    text = write_strategies(tmp_path, {"parent": f"""
+        def __init__(self, parameters):
+            os.system("setsid env -i sleep 900 >/dev/null 2>&1 & echo $! >>{tmp_path}/pids")
+        def on_start(self, context):
+            open("{tmp_path}/started", "w").close()
+            time.sleep({900 * is_killed})
+        """})
+    spec, output_directory = write_spec(tmp_path, tape, text)
+    process = start_program(command, spec, "--output", output_directory)
+    if is_killed:
+        wait_until((tmp_path / "started").exists)
+        process.kill()
+    finish_program(process, -signal.SIGKILL if is_killed else 0)
+    pids = (tmp_path / "pids").read_text().split()
+    assert len(pids) >= 2
+    wait_until(lambda: not any(map(is_executing, pids)))
+
+
+def test_busy_threads_share_the_weight_of_one(tmp_path, tape):
+    text = write_strategies(tmp_path, {"threaded": """
+        def on_start(self, context):
+            import hashlib, threading
+            threads = [threading.Thread(target=hashlib.pbkdf2_hmac, args=("sha1", b"", b"", 10**9), daemon=True)
+                       for _ in range(8)]
+            for thread in threads:
+                thread.start()
+            while sum(1.25 ** -os.getpriority(os.PRIO_PROCESS, thread.native_id) for thread in threads) > \\
+                    max(1.25 ** -os.nice(0), 8.001 * 1.25 ** -19):
+                time.sleep(0.05)
+            os._exit(7)
+        """})
+    output_directory = run_spec(tmp_path, tape, text, command="backtest", expected_status=3,
+                                prefix=("taskset", "-c", min(os.sched_getaffinity(0))))
+    assert "exit status 7" in read_summary(output_directory)["strategies"][0]["sim"]["halt"]["reason"]
+
+
+def test_workers_share_addresses_only_within_a_path(tmp_path, tape):
+    body = f"""
+        def on_start(self, context):
+            path = open("/proc/self/cmdline").read().split("\\0")[2].split("/")[0]
+            open("{tmp_path}/" + path + ".addresses", "a").write(open("/proc/self/maps").read(12) + " ")
+        """
+    run_strategies(tmp_path, tape, "run", {"first": body, "second": body}, "hosts = 1", expected_status=0)
+    addresses = [set((tmp_path / f"{path}.addresses").read_text().split()) for path in ("sim", "live", "replay")]
+    assert list(map(len, addresses)) == [1, 1, 1] and len(set.union(*addresses)) == 3
+
+
+def test_killed_template_is_replaced(tmp_path, tape):
+    run_strategies(tmp_path, tape, "run", {"killing": f"""
+        def on_start(self, context):
+            import glob
+            if open("/proc/self/comm").read() == "lomond-live\\n" and not os.path.exists("{tmp_path}/killed"):
+                open("{tmp_path}/killed", "w").close()
+                siblings = " ".join(open(path).read() for path in glob.glob(f"/proc/{{os.getppid()}}/task/*/children"))
+                [template] = [pid for pid in siblings.split() if "-template" in open(f"/proc/{{pid}}/cmdline").read()]
+                os.kill(int(template), signal.SIGKILL)
+                os.kill(os.getpid(), signal.SIGKILL)
+        """}, expected_status=0)
+    counters = read_status(tmp_path / "run")["counters"]
+    assert (counters["node_restarts"], counters["worker_restarts"]) == (0, 1)

@@ -59,7 +59,7 @@ TEST(ThreadActivityTest, ShowsTheStateAndTheCpuTimeOfTheMainThread) {
   };
   const Duration end_time = read_cpu_time() + 100 * kMillisecond;
   while (read_cpu_time() < end_time) continue;
-  const ThreadActivity activity = read_main_thread_activity(getpid());
+  const ThreadActivity activity = read_thread_activity(getpid());
   EXPECT_TRUE(activity.is_runnable);
   EXPECT_GE(activity.cpu_time, end_time - 20 * kMillisecond);  // Each of its two terms is rounded down to 10 ms.
   EXPECT_LE(activity.cpu_time, read_cpu_time());
