@@ -2,12 +2,23 @@
 
 #include "base/error.h"
 #include "base/planted_bug.h"
+#include "protocol/itch.h"
 
 namespace lomond {
 namespace {
 
 Bytes::iterator find_second_message(Bytes& chunk) {
   return chunk.begin() + static_cast<std::ptrdiff_t>(wire::get_frame_size(chunk));
+}
+
+// The books stay consistent.
+Bytes increase_added_shares(Bytes chunk) {
+  constexpr std::size_t kSharesOffset = 20;
+  for (const itch::MessageView message : itch::MessageRange(chunk)) {
+    if (message.get_type() != itch::kAddOrder) continue;
+    wire::store_fields(&chunk[message.get_bytes().data() - chunk.data() + kSharesOffset], message.get_shares() + 1);
+  }
+  return chunk;
 }
 
 }  // namespace
@@ -199,6 +210,7 @@ FeedReceiver::ChunkResult FeedReceiver::take_chunk(const ChunkInfo& info, Timest
     buffer_size_ -= chunk.size();
     if (is_bug_planted("duplicate_feed_message")) append_bytes(chunk, Bytes(chunk.begin(), find_second_message(chunk)));
     if (is_bug_planted("reorder_feed_messages")) std::ranges::rotate(chunk, find_second_message(chunk));
+    if (is_bug_planted("alter_unchecked_chunk")) return increase_added_shares(chunk);
     if (info.matches_bytes(chunk)) return chunk;
     if (std::exchange(session.replay_end, range.end) != range.end) {
       session.messages.rewind_to(range.first);

@@ -63,7 +63,7 @@ WallClockConfig parse_wall_clock(const TomlValue& table) {
 
 // Checks the role in a node name. Whether the node exists is known only when the cluster's shape is.
 std::string parse_fault_node(const TomlValue& node, FaultAction action) {
-  std::vector<std::string> roles = {"sequencer", "journal", "engine", "gateway", "host", "coordinator"};
+  std::vector<std::string> roles = {"sequencer", "journal", "engine", "gateway", "host", "coordinator", "publisher"};
   if (action == FaultAction::kKillWorker) roles = {"host"};
   if (action >= FaultAction::kWipeDisk) roles = {"journal"};
   const std::string name = to_lowercase(node.get_string());

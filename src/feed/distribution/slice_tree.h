@@ -15,7 +15,7 @@ using PublisherIndex = std::uint32_t;
 class SliceTree {
  public:
   // A smaller group lets more machines receive whole slices. A larger one lengthens its leader's burst.
-  static constexpr std::uint32_t kMaxGroupSize = 12;
+  static constexpr std::uint32_t kMaxGroupSize = 8;
 
   SliceTree(std::uint32_t publisher_count, SliceIndex slice_index)
       : publisher_count_(publisher_count),

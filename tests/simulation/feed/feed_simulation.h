@@ -5,6 +5,7 @@
 #include "feed/feed_receiver.h"
 #include "feed/packet_fault_injector.h"
 #include "protocol/itch.h"
+#include "tests/simulation/feed/event_queue.h"
 #include "tests/unit/feed/test_tape.h"
 
 namespace lomond {
@@ -29,15 +30,13 @@ struct HostOutcome {
   std::uint64_t request_count = 0;
 };
 
-using BranchCounts = std::map<std::string, std::uint64_t>;
-
 // Throws Error if a rule of the wire is broken or the hosts do not finish.
-class FeedSimulation final : PublisherOutput {
+class FeedSimulation final : EventQueue, PublisherOutput {
  public:
   FeedSimulation(ByteSpan tape, const FeedScenario& scenario, BranchCounts& branches)
-      : scenario_(scenario),
+      : EventQueue(scenario.seed),
+        scenario_(scenario),
         branches_(branches),
-        random_(scenario.seed),
         slices_(cut_tape(tape, {.slice_messages = scenario.slice_messages, .tick_duration = scenario.tick_duration})) {
     for (const PacketFaultConfig& faults : scenario.host_faults) hosts_.emplace_back(*this, hosts_.size(), faults);
   }
@@ -46,10 +45,7 @@ class FeedSimulation final : PublisherOutput {
     start_engine();
     for (Host& host : hosts_) host.restart_host();
     while (get_window_base() < slices_.size()) {
-      if (now_ > kTimeLimit) throw Error("the hosts are stuck at slice {}", get_window_base());
-      auto event = events_.extract(events_.begin());
-      now_ = event.key();
-      event.mapped()();
+      run_next_event();
       if (fault_count_ < scenario_.fault_count && random_.draw_boolean(0.005)) inject_fault();
     }
     std::vector<HostOutcome> outcomes;
@@ -69,13 +65,7 @@ class FeedSimulation final : PublisherOutput {
  private:
   static constexpr char kRunTag[] = "RUN";
   static constexpr Endpoint kGroup{.port = 9999};
-  static constexpr Duration kTimeLimit = 600 * kSecond;
   static constexpr std::int64_t kSpeed = 20'000;
-
-  // A timer that keeps at most one useful event in the queue.
-  struct Wakeup {
-    Timestamp time = kNever;
-  };
 
   struct Host final : ReceiverOutput {
     Host(FeedSimulation& owner, std::size_t index, const PacketFaultConfig& faults)
@@ -121,8 +111,7 @@ class FeedSimulation final : PublisherOutput {
     void send_rerequest(const moldudp64::Header& request) override {
       ++outcome.request_count;
       ++parent.branches_["rerequest"];
-      Bytes datagram;
-      moldudp64::append_header(datagram, request);
+      const Bytes datagram = encode_rerequest(request);
       parent.events_.emplace(parent.draw_arrival_time(), [this, datagram] {
         if (parent.publisher_) parent.publisher_->handle_rerequest(endpoint, datagram, parent.now_);
       });
@@ -189,21 +178,9 @@ class FeedSimulation final : PublisherOutput {
     HostOutcome outcome;
   };
 
-  Timestamp draw_arrival_time() { return now_ + 20 * kMicrosecond + draw_duration(200 * kMicrosecond); }
-  Duration draw_duration(Duration bound) { return static_cast<Duration>(random_.draw_below(bound)); }
   Timestamp get_tape_time() const { return scenario_.tick_duration > 0 ? now_ * kSpeed : kNever; }
 
   SliceIndex get_window_base() const { return std::ranges::min_element(hosts_, {}, &Host::slice_index)->slice_index; }
-
-  void schedule_wakeup(Wakeup& wakeup, Timestamp time, std::function<void()> handler) {
-    if (time >= wakeup.time) return;
-    wakeup.time = std::max(time, now_);
-    events_.emplace(wakeup.time, [this, &wakeup, handler] {
-      if (wakeup.time != now_) return;
-      wakeup.time = kNever;
-      handler();
-    });
-  }
 
   void start_engine() {
     published_count_ = get_window_base();
@@ -262,11 +239,7 @@ class FeedSimulation final : PublisherOutput {
 
   void send_packet(Endpoint destination, const moldudp64::Header& header, ByteSpan blocks) override {
     check_blocks(blocks);
-    Bytes packet;
-    moldudp64::append_header(packet, header);
-    append_bytes(packet, blocks);
-    if (packet.size() > 1472 || !moldudp64::parse_packet(packet))
-      throw Error("invalid packet of {} bytes", packet.size());
+    const Bytes packet = encode_packet(header, blocks);
     if (blocks.empty()) ++branches_[header.is_end_of_session() ? "end of session" : "heartbeat"];
     for (Host& host : hosts_) {
       if (destination == kGroup || destination == host.endpoint) host.deliver_packet(packet, draw_arrival_time());
@@ -284,10 +257,7 @@ class FeedSimulation final : PublisherOutput {
 
   FeedScenario scenario_;
   BranchCounts& branches_;
-  Random random_;
   std::vector<TestSlice> slices_;
-  std::multimap<Timestamp, std::function<void()>> events_;
-  Timestamp now_ = 0;
   std::optional<PacketLog> log_;
   std::optional<FeedPublisher> publisher_;
   Wakeup engine_wakeup_;

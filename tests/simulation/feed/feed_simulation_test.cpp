@@ -14,24 +14,21 @@ const Bytes& get_tape() {
 
 FeedScenario draw_scenario(std::uint64_t seed) {
   Random random(~seed);
-  const auto choose = [&]<typename Type>(std::initializer_list<Type> values) {
-    return std::data(values)[random.draw_below(values.size())];
-  };
   FeedScenario scenario{.seed = seed,
                         .host_faults = std::vector<PacketFaultConfig>(1 + random.draw_below(4)),
-                        .slice_messages = choose({20U, 300U, 2500U}),
+                        .slice_messages = choose_value(random, {20U, 300U, 2500U}),
                         .window_slices = 1 + random.draw_below(6),
-                        .tick_duration = choose({Duration{0}, Duration{0}, 200 * kMillisecond}),
+                        .tick_duration = choose_value(random, {Duration{0}, Duration{0}, 200 * kMillisecond}),
                         .is_multicast = random.draw_boolean(0.5),
-                        .credit = choose({4U, 16U, 256U}),
-                        .max_buffer_size = choose({0U, 8000U, 1U << 20}),
-                        .corruption = choose({0.0, 0.02}),
-                        .fault_count = choose({0, 3, 12})};
+                        .credit = choose_value(random, {4U, 16U, 256U}),
+                        .max_buffer_size = choose_value(random, {0U, 8000U, 1U << 20}),
+                        .corruption = choose_value(random, {0.0, 0.02}),
+                        .fault_count = choose_value(random, {0, 3, 12})};
   for (PacketFaultConfig& faults : scenario.host_faults) {
-    faults = {.loss = choose({0.0, 0.05, 0.3, 1.0}),
-              .burst_loss = choose({0.0, 0.01}),
-              .duplication = choose({0.0, 0.2}),
-              .reordering = choose({0.0, 0.2}),
+    faults = {.loss = choose_value(random, {0.0, 0.05, 0.3, 1.0}),
+              .burst_loss = choose_value(random, {0.0, 0.01}),
+              .duplication = choose_value(random, {0.0, 0.2}),
+              .reordering = choose_value(random, {0.0, 0.2}),
               .seed = seed};
   }
   return scenario;
