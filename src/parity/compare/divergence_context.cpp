@@ -53,26 +53,21 @@ std::vector<Annotation> select_annotations(const SessionPair& sessions, Timestam
   return nearby;
 }
 
-// Returns the venue's time of a fill, and the send time of an order message.
-Timestamp get_origin_time(const std::optional<SessionEvent>& event) {
-  if (!event) return kNever;
-  return event->is_fill() ? event->get_report()->report.timestamp : event->time;
-}
-
-std::optional<SessionEvent> get_earlier_event(const std::optional<UnequalPair>& pair) {
-  return pair ? std::ranges::min(pair->events, {}, get_origin_time) : std::nullopt;
+std::optional<UnequalPair> remove_unrelated_event(std::optional<UnequalPair> pair) {
+  if (pair && pair->extra_side) pair->events[1 - *pair->extra_side].reset();
+  return pair;
 }
 
 // The first divergent event of `environment` is usually only a delivery time, so the context follows the trading.
 void add_trading_context(const SessionPair& sessions, Comparison& comparison) {
   TradingDifference& trading = comparison.trading;
-  const std::optional<SessionEvent> event = std::ranges::min(
-      {get_earlier_event(trading.first_fill), get_earlier_event(trading.first_order)}, {}, get_origin_time);
-  if (!event) return;
-  trading.is_fill_first = event->is_fill();
-  trading.split_time = get_origin_time(event);
-  trading.race = find_race(sessions, trading).value_or("");
-  comparison.trading_book = read_book(*sessions[0]->run, event->get_symbol(), trading.split_time);
+  const auto get_time = [](const auto& pair) { return pair ? get_origin_time(pair->get_earlier_event()) : kNever; };
+  trading.is_fill_first = get_time(trading.first_fill) <= get_time(trading.first_order);
+  if (!trading.get_leading_pair()) return;
+  trading.split_time = get_time(trading.get_leading_pair());
+  describe_races(sessions, trading);
+  comparison.trading_book =
+      read_book(*sessions[0]->run, trading.get_leading_pair()->get_earlier_event().get_symbol(), trading.split_time);
 }
 
 }  // namespace
@@ -88,8 +83,8 @@ void add_divergence_context(const SessionPair& sessions, Comparison& comparison)
   try {
     comparison.book = read_book_at(*sessions[0]->run, divergence);
     TradingDifference& trading = comparison.trading;
-    trading.first_order = find_first_differing_order(sessions);
-    trading.first_fill = find_first_differing_fill(sessions);
+    trading.first_order = remove_unrelated_event(find_first_differing_order(sessions));
+    trading.first_fill = remove_unrelated_event(find_first_differing_fill(sessions));
     trading.split_time = divergence.time;
     if (comparison.verdict == Verdict::kEnvironment) add_trading_context(sessions, comparison);
     for (const std::size_t side : {0, 1}) trading.timelines[side] = read_timeline(*sessions[side], trading.split_time);

@@ -150,6 +150,13 @@ Difference locate_event(const ComparedSession& compared, const Mark& start,
   return difference;
 }
 
+Difference locate_input(const ComparedSession& compared, std::uint64_t event_index) {
+  const Mark start = find_mark_before(compared.session, &QueuePosition::input_count, event_index);
+  return locate_event(compared, start, [&](const SessionEvent& event) {
+    return event.event_index == event_index && event.get_output() == nullptr;
+  });
+}
+
 std::optional<std::uint64_t> find_report_event_index(const SessionScan& session, std::uint64_t report_sequence) {
   try {
     const Mark start = find_mark_before(session, &QueuePosition::report_count, report_sequence);

@@ -43,6 +43,7 @@ Mark find_mark_before(const SessionScan& session, std::uint64_t QueuePosition::*
 // side's event is empty. Throws like EventReader, also if the next digest shows that those events were not delivered.
 Difference locate_event(const ComparedSession& compared, const Mark& start,
                         const std::function<bool(const SessionEvent&)>& is_target);
+Difference locate_input(const ComparedSession& compared, std::uint64_t event_index);
 // Returns nullopt if the report was never delivered, or if the feed before it is unreadable.
 std::optional<std::uint64_t> find_report_event_index(const SessionScan& session, std::uint64_t report_sequence);
 // Returns the input at which the session halted, if there is one, as the left event. Throws like EventReader.

@@ -7,10 +7,7 @@ namespace {
 
 // Returns a difference at an input that both sides have.
 Difference locate_common_input(const ComparedSession& compared, std::uint64_t event_index) {
-  const Mark start = find_mark_before(compared.session, &QueuePosition::input_count, event_index);
-  Difference difference = locate_event(compared, start, [&](const SessionEvent& event) {
-    return event.event_index == event_index && event.get_output() == nullptr;
-  });
+  Difference difference = locate_input(compared, event_index);
   difference.events[1 - compared.side] = difference.events[compared.side];
   return difference;
 }

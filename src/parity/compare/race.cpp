@@ -1,6 +1,7 @@
 #include "parity/compare/race.h"
 
 #include "base/units.h"
+#include "parity/compare/first_difference.h"
 #include "parity/source/trading_reader.h"
 
 namespace lomond {
@@ -15,11 +16,6 @@ std::string format_distance(Timestamp first, Timestamp second) {
   Duration unit = 1;
   while (distance / unit >= 1000) unit *= 10;
   return format_duration((distance + unit / 2) / unit * unit);
-}
-
-std::size_t find_earlier_side(const UnequalPair& pair, auto get_time) {
-  const auto& [left, right] = pair.events;
-  return !left || (right && get_time(*right) < get_time(*left)) ? 1 : 0;
 }
 
 ClientOrderId get_order_id(const SessionEvent& message) { return message.get_order()->client_order_id; }
@@ -90,8 +86,7 @@ OrderLifetime find_counterpart(const SessionScan& session, const SessionEvent& p
 }
 
 std::optional<std::string> find_fill_race(const SessionPair& sessions, const UnequalPair& fills) {
-  const std::size_t side =
-      find_earlier_side(fills, [](const SessionEvent& event) { return event.get_report()->report.timestamp; });
+  const std::size_t side = fills.get_earlier_side();
   const ReportInput& fill = *fills.events[side]->get_report();
   const Timestamp time = fill.report.timestamp;
   const OrderLifetime order = find_filled_order(*sessions[side], fill);
@@ -126,7 +121,7 @@ std::optional<std::string> find_fill_race(const SessionPair& sessions, const Une
 }
 
 std::string find_order_race(const SessionPair& sessions, const UnequalPair& orders) {
-  const std::size_t side = find_earlier_side(orders, std::mem_fn(&SessionEvent::time));
+  const std::size_t side = orders.get_earlier_side();
   const Timestamp time = orders.events[side]->time;
   const std::string decision =
       fmt::format("When {} decided on \"{}\"", sessions[side]->label, describe_event(*orders.events[side]));
@@ -153,13 +148,65 @@ std::string find_order_race(const SessionPair& sessions, const UnequalPair& orde
   }
 }
 
+struct Crossing {
+  SessionEvent report;
+  SessionEvent message;
+};
+
+bool changes_order_of(const SessionEvent& event, const SessionEvent& fill) {
+  const OrderMessage& message = event.get_order()->message;
+  const Token token = message.action == OrderAction::kReplace ? message.existing_token : message.token;
+  return message.action != OrderAction::kEnter && token == fill.get_report()->report.token;
+}
+
+CrossedReport describe_crossing(const SessionScan& session, Crossing crossing) {
+  auto& [report, message] = crossing;
+  report.event_index = find_report_event_index(session, report.report_sequence);
+  return {report,
+          fmt::format("The report \"{}\" crossed \"{}\": it was delivered at {}, {} after that message was sent.",
+                      describe_event(report), describe_event(message), format_time_of_day(report.time),
+                      format_distance(report.time, message.time))};
+}
+
 }  // namespace
 
-std::optional<std::string> find_race(const SessionPair& sessions, const TradingDifference& difference) {
-  std::optional<std::string> description;
-  if (difference.first_fill) description = find_fill_race(sessions, *difference.first_fill);
-  if (!description && difference.first_order) description = find_order_race(sessions, *difference.first_order);
-  return description;
+void describe_races(const SessionPair& sessions, TradingDifference& difference) {
+  if (auto& orders = difference.first_order) difference.race = orders->race = find_order_race(sessions, *orders);
+  auto& fills = difference.first_fill;
+  if (!fills) return;
+  if (const std::optional<std::string> race = find_fill_race(sessions, *fills)) {
+    difference.race = fills->race = *race;
+  } else {
+    fills->race = fmt::format("Only {} has the report \"{}\".", sessions[fills->get_earlier_side()]->label,
+                              describe_event(fills->get_earlier_event()));
+  }
+}
+
+std::optional<CrossedReport> find_preceding_race(const SessionScan& session, Symbol symbol, Timestamp time,
+                                                 bool includes_older_fills) {
+  std::deque<SessionEvent> messages;  // Those that had not reached the venue when it made the last report.
+  std::optional<Crossing> crossed_fill;
+  std::optional<Crossing> crossed_report;
+  TradingReader reader(session);
+  for (const SessionEvent* event; (event = reader.read_event()) != nullptr && event->time <= time + kMaxRaceDuration;) {
+    if (symbol != Symbol() && event->get_symbol() != symbol) continue;
+    if (event->get_order() != nullptr && event->time <= time) messages.push_back(*event);
+    if (event->get_report() == nullptr) continue;
+    while (!messages.empty() && messages.front().arrival_time < event->get_report()->report.timestamp)
+      messages.pop_front();
+    const bool is_recent = event->time >= time - kMaxRaceDuration;
+    if (event->is_fill() && event->time <= time && (is_recent || includes_older_fills)) {
+      const auto change =
+          std::ranges::find_if(messages, [&](const auto& message) { return changes_order_of(message, *event); });
+      if (change != messages.end()) crossed_fill = {*event, *change};
+    }
+    // A message's own answer has its arrival time.
+    if (is_recent && !messages.empty() && messages.back().arrival_time > event->get_report()->report.timestamp)
+      crossed_report = {*event, messages.back()};
+    if (event->time > time) break;
+  }
+  if (!crossed_fill && !crossed_report) return std::nullopt;
+  return describe_crossing(session, crossed_fill ? *crossed_fill : *crossed_report);
 }
 
 }  // namespace lomond

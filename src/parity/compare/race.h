@@ -5,8 +5,18 @@
 
 namespace lomond {
 
-// Returns one sentence on the race behind the first differing fill or, without one, behind the first differing order.
-// Throws Error for a damaged stream.
-std::optional<std::string> find_race(const SessionPair& sessions, const TradingDifference& difference);
+// Sets the `race` of `difference` and of its two pairs. Throws Error for a damaged stream.
+void describe_races(const SessionPair& sessions, TradingDifference& difference);
+
+// A report that was on its way to the strategy while the strategy sent an order message.
+struct CrossedReport {
+  SessionEvent report;
+  std::string description;
+};
+
+// Returns the race in the second before `time`, in `symbol` unless that is blank: the last fill that crossed the cancel
+// or replace of its order, or else the last report that crossed any order message. Throws Error for a damaged stream.
+std::optional<CrossedReport> find_preceding_race(const SessionScan& session, Symbol symbol, Timestamp time,
+                                                 bool includes_older_fills);
 
 }  // namespace lomond

@@ -10,6 +10,47 @@ namespace {
 
 constexpr std::size_t kTimelineEventsPerDirection = 8;
 
+// How far after an event the counterpart of the other session's event is searched for.
+constexpr std::size_t kMaxExtraEventCount = 8;
+constexpr Duration kMaxCounterpartDistance = kSecond;
+
+// Identifiers shift after an extra order, so these two ignore them.
+auto get_event_kind(const SessionEvent& event) {
+  const OrderOutput* order = event.get_order();
+  return order != nullptr ? std::tuple(order->message.action, event.get_symbol(), event.get_order_side())
+                          : std::tuple(OrderAction::kEnter, event.get_symbol(), event.get_report()->side);
+}
+
+auto get_event_terms(const SessionEvent& event) {
+  const auto get_terms = [&](const auto& message) {
+    return std::tuple(get_event_kind(event), Price{message.price}, Quantity{message.shares});
+  };
+  return event.is_fill() ? get_terms(event.get_report()->report) : get_terms(event.get_order()->message);
+}
+
+bool are_close_in_time(const SessionEvent& first, const SessionEvent& second) {
+  return std::abs(get_origin_time(first) - get_origin_time(second)) <= kMaxCounterpartDistance;
+}
+
+// Returns the side whose event has no counterpart, if any. The readers are positioned after the two events.
+std::optional<std::size_t> find_extra_side(const UnequalPair& pair, Sides<TradingReader>& readers, auto is_listed) {
+  const auto& [left, right] = pair.events;
+  const bool is_same_kind = get_event_kind(*left) == get_event_kind(*right);
+  if (is_same_kind && get_origin_time(*left) == get_origin_time(*right)) return std::nullopt;
+  Sides<bool> has_other_event_later{};
+  for (const std::size_t side : {0, 1}) {
+    const SessionEvent& other = *pair.events[1 - side];
+    for (std::size_t count = 0; count < kMaxExtraEventCount && !has_other_event_later[side]; ++count) {
+      const SessionEvent* event = readers[side].find_event(is_listed);
+      has_other_event_later[side] =
+          event != nullptr && get_event_terms(*event) == get_event_terms(other) && are_close_in_time(*event, other);
+    }
+  }
+  if (has_other_event_later[0] != has_other_event_later[1]) return has_other_event_later[0] ? 0 : 1;
+  const bool are_counterparts = (is_same_kind || has_other_event_later[0]) && are_close_in_time(*left, *right);
+  return are_counterparts ? std::nullopt : std::optional(pair.get_earlier_side());
+}
+
 std::optional<UnequalPair> find_first_unequal_pair(const SessionPair& sessions, auto is_listed, auto get_key) {
   Sides<TradingReader> readers{TradingReader(*sessions[0]), TradingReader(*sessions[1])};
   for (UnequalPair pair;; ++pair.index) {
@@ -22,6 +63,7 @@ std::optional<UnequalPair> find_first_unequal_pair(const SessionPair& sessions, 
         return std::nullopt;
       }
     }
+    if (pair.events[0] && pair.events[1]) pair.extra_side = find_extra_side(pair, readers, is_listed);
     return pair;
   }
 }
@@ -40,6 +82,14 @@ auto get_fill_terms(const SessionEvent& event) {
 }
 
 }  // namespace
+
+Timestamp get_origin_time(const SessionEvent& event) {
+  return event.is_fill() ? event.get_report()->report.timestamp : event.time;
+}
+
+std::size_t UnequalPair::get_earlier_side() const {
+  return !events[0] || (events[1] && get_origin_time(*events[1]) < get_origin_time(*events[0])) ? 1 : 0;
+}
 
 TradingDifference compare_results(const SessionPair& sessions) {
   const auto [left, right] = sessions;

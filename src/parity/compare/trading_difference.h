@@ -9,7 +9,12 @@ namespace lomond {
 // The first pair that differs when the two sessions' orders, or fills, are listed side by side.
 struct UnequalPair {
   std::uint64_t index = 0;
-  Sides<std::optional<SessionEvent>> events;  // Empty for a session whose list has ended.
+  Sides<std::optional<SessionEvent>> events;  // Empty for a session that has no such event.
+  std::optional<std::size_t> extra_side;      // Its event has no counterpart, so the other one is unrelated.
+  std::string race;                           // For `environment`: the sentence on the earlier event.
+
+  std::size_t get_earlier_side() const;
+  const SessionEvent& get_earlier_event() const { return *events[get_earlier_side()]; }
 };
 
 struct PositionDifference {
@@ -26,10 +31,15 @@ struct TradingDifference {
   std::optional<UnequalPair> first_order;
   std::optional<UnequalPair> first_fill;
   bool is_fill_first = false;  // The venue made first_fill before first_order was sent.
-  std::string race;
-  Timestamp split_time = 0;  // For `environment`, of the earlier of the two; otherwise of the divergence.
+  std::string race;            // Of first_fill if messages raced for it, and otherwise of first_order.
+  Timestamp split_time = 0;    // For `environment`, of the earlier of the two; otherwise of the divergence.
   Sides<std::vector<SessionEvent>> timelines;  // Orders and reports around split_time.
+
+  const std::optional<UnequalPair>& get_leading_pair() const { return is_fill_first ? first_fill : first_order; }
 };
+
+// Returns the venue's time of a fill, and the send time of an order message.
+Timestamp get_origin_time(const SessionEvent& event);
 
 // Sets `profit` and `position`, without reading the journal.
 TradingDifference compare_results(const SessionPair& sessions);

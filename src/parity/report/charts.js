@@ -19,6 +19,7 @@ const PRICE_FORMAT = new Intl.NumberFormat("en-US", { minimumFractionDigits: 2, 
 const MONEY_FORMAT = new Intl.NumberFormat("en-US", { style: "currency", currency: "USD" });
 const formatNumber = (value) => (value == null ? "–" : NUMBER_FORMAT.format(value));
 const formatMoney = (value) => (value == null ? "–" : MONEY_FORMAT.format(value));
+const formatScore = (value) => value?.toFixed(1) ?? "–";
 const formatSigned = (value, format) => (value > 0 ? "+" : "") + format(value);
 
 function formatTime(nanoseconds, digitCount = 9) {
@@ -50,40 +51,54 @@ const drawSplit = (x, bottom, text) =>
 
 const CLOCK_STEPS_MS = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 14400, 86400].map((step) => step * 1e3);
 
-// Each series is a flat array of (milliseconds, position, P&L); valueOffset selects one of the last two.
-function drawStepChart(seriesList, valueOffset, startingValue, splitTime) {
+// A limit further from the data than this factor would flatten the plot.
+const MAX_LIMIT_TO_PEAK_RATIO = 5;
+
+// A point has `time` in milliseconds, `value` and an optional `range`. A limit has `value` and an optional `symbol`.
+function drawStepChart(seriesList, startingValue, marker, limits = []) {
   const [width, height, left, right, top, bottom] = [460, 170, 44, 436, 18, 148];
-  const selectValues = (series, offset) => series.filter((_, index) => index % 3 === offset);
-  const times = seriesList.flatMap((series) => selectValues(series, 0));
+  const times = seriesList.flat().map((point) => point.time);
+  const values = [0, startingValue, ...seriesList.flat().flatMap((point) => [point.value, ...point.range ?? []])];
+  const isInRange = (limit) => limit.value <= MAX_LIMIT_TO_PEAK_RATIO * Math.max(...values.map(Math.abs));
   // The axis covers only the fills. A marker at its end stands for a time outside it.
-  const markerTime = Math.min(Math.max(splitTime / 1e6, Math.min(...times)), Math.max(...times));
-  const markerOffset = splitTime / 1e6 - markerTime;
-  const markerLabel = Math.abs(markerOffset) < 1e3 ? "split" : markerOffset < 0 ? "← split" : "split →";
+  const markerTime = Math.min(Math.max(marker.time / 1e6, Math.min(...times)), Math.max(...times));
+  const markerOffset = marker.time / 1e6 - markerTime;
+  const markerLabel = Math.abs(markerOffset) < 1e3 ? marker.label : markerOffset < 0 ? `← ${marker.label}` : `${marker.label} →`;
   const x = createScale(times, 1e3, left, right, 5, CLOCK_STEPS_MS);
-  const y = createScale([0, startingValue, ...seriesList.flatMap((series) => selectValues(series, valueOffset))], 1, bottom, top, 5);
-  const drawSeries = (series, side) => {
-    const steps = selectValues(series, valueOffset).map((value, index) => `H${x.toPixel(series[3 * index])}V${y.toPixel(value)}`);
-    return createSvg("path", { class: `series side-${side}`, d: `M${left} ${y.toPixel(startingValue)}${steps.join("")}H${right}` });
+  const y = createScale([...values, ...limits.filter(isInRange).flatMap(({ value }) => [value, -value])], 1, bottom, top, 5);
+  const drawSeries = (points, side) => {
+    const steps = points.map(({ time, value }) => `H${x.toPixel(time)}V${y.toPixel(value)}`);
+    const bars = points.map(({ time, range }) => (range ? `M${x.toPixel(time)} ${y.toPixel(range[0])}V${y.toPixel(range[1])}` : ""));
+    return [createSvg("path", { class: `bars side-${side}`, d: bars.join("") }),
+      createSvg("path", { class: `series side-${side}`, d: `M${left} ${y.toPixel(startingValue)}${steps.join("")}H${right}` })];
   };
+  const formatLimit = ({ symbol, value }) => `${symbol ?? ""} limit ±${formatNumber(value)}`;
+  const drawLimit = (limit) => createSvg("g", { class: "limit" },
+    [limit.value, -limit.value].map(y.toPixel).map((pixel) => createSvg("line", { x1: left, x2: right, y1: pixel, y2: pixel })),
+    drawLabel(right, y.toPixel(limit.value) - 3, "end", formatLimit(limit)));
+  const distantLimit = limits.find((limit) => !isInRange(limit));
   return createSvg("svg", { viewBox: `0 0 ${width} ${height}`, role: "img" },
     y.ticks.map((tick) => [
       drawGridLine(left, y.toPixel(tick), right, y.toPixel(tick)),
       drawLabel(left - 6, y.toPixel(tick) + 4, "end", COMPACT_FORMAT.format(tick))]),
     x.ticks.map((tick) => drawLabel(x.toPixel(tick), height - 4, "middle", formatTime(tick * 1e6, 0))),
     seriesList.map(drawSeries),
-    splitTime ? drawSplit(x.toPixel(markerTime), bottom, markerLabel) : null);
+    limits.filter(isInRange).map(drawLimit),
+    distantLimit && drawLabel(right, bottom - 3, "end", `${formatLimit(distantLimit)} is outside the plot`),
+    marker.time ? drawSplit(x.toPixel(markerTime), bottom, markerLabel) : null);
 }
 
 // One message sequence diagram per session, on a shared time axis around the split.
-function drawTimelines({ sides, split_time: splitTime }, labels) {
-  const [width, height, left, right, laneHeight] = [960, 206, 112, 930, 52];
+function drawTimelines({ sides, split_time: splitTime }, labels, markerLabel) {
+  const width = Math.max(400, document.querySelector("main").clientWidth - 64);
+  const [height, left, right, laneHeight] = [18 + 94 * labels.length, 112, width - 30, 52];
   // Shows the nearest messages whole. A quiet period would otherwise squeeze them into one pixel.
   const getDistance = (event) => Math.min(Math.abs(event.strategy_time - splitTime), Math.abs(event.venue_time - splitTime));
   const nearest = sides.flat().sort((first, second) => getDistance(first) - getDistance(second));
   const longestDelay = Math.max(...nearest.slice(0, 6).map((event) => Math.abs(event.strategy_time - event.venue_time)));
   const isShown = (event) => getDistance(event) <= getDistance(nearest[0]) + 3 * longestDelay;
   const offsets = nearest.filter(isShown).flatMap((event) => [event.strategy_time - splitTime, event.venue_time - splitTime]);
-  const x = createScale([0, ...offsets], 1e3, left + 16, right - 16, 8);
+  const x = createScale([0, ...offsets], 1e3, left + 16, right - 16, width / 120);
   const drawMessage = (event, top) => {
     const [x1, x2] = [event.strategy_time, event.venue_time].map((time) => x.toPixel(time - splitTime));
     const destination = event.kind === "order" ? { cx: x2, cy: top + laneHeight } : { cx: x1, cy: top };
@@ -94,7 +109,7 @@ function drawTimelines({ sides, split_time: splitTime }, labels) {
   };
   const drawLane = (events, side) => {
     const top = 26 + side * (laneHeight + 42);
-    return createSvg("g", { class: `side-${side}` },
+    return createSvg("g", { class: `side-${labels.length === 1 && labels[0] === "live" ? 1 : side}` },
       createSvg("text", { class: "name", x: 0, y: top + laneHeight / 2 + 4 }, labels[side]),
       [["strategy", top], ["venue", top + laneHeight]].map(([name, y]) =>
         [drawGridLine(left, y, right, y), drawLabel(left - 8, y + 4, "end", name)]),
@@ -102,7 +117,7 @@ function drawTimelines({ sides, split_time: splitTime }, labels) {
   };
   return createSvg("svg", { viewBox: `0 0 ${width} ${height}`, role: "img" },
     x.ticks.map((tick) => drawLabel(x.toPixel(tick), height - 6, "middle", formatSigned(tick, formatDuration))),
-    drawSplit(x.toPixel(0), height - 22, "split"),
+    drawSplit(x.toPixel(0), height - 22, markerLabel),
     sides.map(drawLane));
 }
 

@@ -77,6 +77,7 @@ void write_unequal_pair(JsonWriter& json, std::string_view key, const std::optio
   json.write_object(key, [&] {
     json.write_value("index", pair->index);
     write_event_pair(json, pair->events);
+    if (!pair->race.empty()) json.write_value("race", pair->race);
   });
 }
 
@@ -118,7 +119,7 @@ std::string format_cell(const Cell& cell) {
 }
 
 std::string format_event(const std::optional<SessionEvent>& event) {
-  return event ? fmt::format("{}  {}", format_time_of_day(event->time), describe_event(*event)) : "none";
+  return event ? fmt::format("{}  {}", format_time_of_day(event->time), describe_event(*event)) : "nothing";
 }
 
 std::string format_event_pair(const Sides<std::string>& labels, const EventPair& events) {
@@ -158,7 +159,7 @@ std::string format_trading_lead(const Comparison& comparison) {
   std::string text = format_unequal_pairs(comparison.labels, trading);
   if (comparison.trading_book) text += format_book(*comparison.trading_book);
   for (const std::size_t side : {0, 1}) {
-    const auto& event = (trading.is_fill_first ? trading.first_fill : trading.first_order)->events[side];
+    const auto& event = trading.get_leading_pair()->events[side];
     if (!event) continue;
     text += fmt::format("  To stop there, replay {} with {} {}\n", comparison.labels[side],
                         event->is_fill() ? "--until-report" : "--until",
@@ -212,14 +213,18 @@ void write_halt_members(JsonWriter& json, const Halt& halt) {
   json.write_value("reason", halt.reason);
 }
 
+void write_context_members(JsonWriter& json, const EventContext& context) {
+  if (context.input) json.write_object("input", [&] { write_event_members(json, *context.input); });
+  json.write_objects("preceding_events", context.preceding_events,
+                     [&](const SessionEvent& event) { write_event_members(json, event); });
+  if (context.book) json.write_object("book", [&] { write_book(json, *context.book); });
+  if (!context.error.empty()) json.write_value("context_error", context.error);
+}
+
 void write_halt_context_members(JsonWriter& json, const SessionScan& session) {
   try {
     const Difference position = locate_halt(session);
-    if (const auto& input = position.events[0]) json.write_object("input", [&] { write_event_members(json, *input); });
-    json.write_objects("preceding_events", position.preceding_events,
-                       [&](const SessionEvent& event) { write_event_members(json, event); });
-    if (const auto book = read_book_at(*session.run, position))
-      json.write_object("book", [&] { write_book(json, *book); });
+    write_context_members(json, {position.events[0], position.preceding_events, read_book_at(*session.run, position)});
   } catch (const Error& error) {
     json.write_value("context_error", error.what());
   }
@@ -249,6 +254,7 @@ void write_comparison_members(JsonWriter& json, const Comparison& comparison) {
   if (leads_with_trading(comparison)) {
     json.write_object("first_trading_difference", [&] {
       json.write_value("kind", comparison.trading.is_fill_first ? "fill" : "order");
+      json.write_value("side", kSideKeys[comparison.trading.get_leading_pair()->get_earlier_side()]);
       json.write_value("timestamp", comparison.trading.split_time);
       if (comparison.trading_book) json.write_object("book", [&] { write_book(json, *comparison.trading_book); });
     });
@@ -273,7 +279,11 @@ std::string format_comparison(std::string_view strategy_name, const Comparison& 
   text += fmt::format("\n  {}\n", comparison.explanation);
   for (const std::string& warning : comparison.warnings) text += fmt::format("  Warning: {}\n", warning);
   const TradingDifference& trading = comparison.trading;
-  if (!trading.race.empty()) text += fmt::format("  {}\n", trading.race);
+  if (leads_with_trading(comparison)) {
+    text += fmt::format("  {}\n", trading.get_leading_pair()->race);
+    if (!trading.race.empty() && trading.race != trading.get_leading_pair()->race)
+      text += fmt::format("  Later: {}\n", trading.race);
+  }
   if (const auto& position = trading.position) {
     text += fmt::format("  P&L difference: {}; position difference: {} {}\n",
                         trading.profit ? format_price(*trading.profit) : "unknown", position->quantity,

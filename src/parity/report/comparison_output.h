@@ -1,7 +1,7 @@
 // A comparison as JSON and as text.
 #pragma once
 
-#include "parity/compare/comparison.h"
+#include "parity/compare/event_context.h"
 #include "parity/compare/order_comparison.h"
 #include "parity/report/json_writer.h"
 
@@ -10,6 +10,8 @@ namespace lomond {
 // These write members of the current object.
 void write_event_members(JsonWriter& json, const SessionEvent& event);
 void write_halt_members(JsonWriter& json, const Halt& halt);
+// Omits the race and the timeline.
+void write_context_members(JsonWriter& json, const EventContext& context);
 // Reads the input at which the session halted, the events before it and the book.
 void write_halt_context_members(JsonWriter& json, const SessionScan& session);
 void write_comparison_members(JsonWriter& json, const OrderComparison& comparison);

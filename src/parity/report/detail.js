@@ -12,7 +12,12 @@ const HALT_CAUSES = {
   misdelivery: "The inputs differ from those that the journal holds",
 };
 const LOMOND_DEFECT_ADVICE = "This is a defect of Lomond, not of the trading code. Do not rely on this session's fills or P&L.";
-const VERDICT_ADVICE = { venue: LOMOND_DEFECT_ADVICE, adapter: LOMOND_DEFECT_ADVICE };
+const VERDICT_ADVICE = {
+  venue: LOMOND_DEFECT_ADVICE,
+  adapter: LOMOND_DEFECT_ADVICE,
+  environment: "The verdict environment means reproducible, not harmless: a strategy that mishandles a race gets it too.",
+};
+const MAX_LISTED_MEASURE_COUNT = 4;
 const NONDETERMINISM_ADVICE = "Look for the system clock, unseeded random numbers, uninitialized memory, files or threads.";
 const HALT_ADVICE = {
   nondeterminism: NONDETERMINISM_ADVICE,
@@ -26,59 +31,15 @@ const FIELD_WORDS = {
   display: { Y: "displayed", A: "attributed", P: "post-only", L: "post-only, attributed" },
 };
 
-const getElement = (id) => document.getElementById(id);
-const readData = (id) => JSON.parse(getElement(id).textContent);
-const run = readData("run");
-
-// A run of `lomond serve` has outside clients, with no code to debug and no measured send times.
-const isServed = "live_vs_audit" in run.strategies[0];
-
-const getEventTime = (event) => event.delivery_timestamp ?? event.send_timestamp;
-const quoteForShell = (text) => (/^[\w./:+-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
-
-const createBadge = (verdict) => createHtml("span", { class: `badge ${verdict}` }, verdict);
-const createTime = (nanoseconds) => createHtml("time", {}, formatTime(nanoseconds));
-const createEventTime = (event) => !(isServed && (event.source === "output" || event.event_index === 0)) && createTime(getEventTime(event));
-const createSideLabels = (labels) => labels.map((label, side) => createHtml("span", { class: `side-${side}` }, label));
-const createRow = (cells, attributes = {}, tag = "td") =>
-  createHtml("tr", attributes, cells.map((cell) => createHtml(tag, {}, cell)));
-const createTable = (headings, rows, attributes = {}) =>
-  createHtml("table", attributes, headings && createRow(headings, {}, "th"), rows);
-const createSection = (className, title, note, ...children) =>
-  createHtml("section", { class: className }, createHtml("h3", {}, title, createHtml("small", {}, note)), children);
-
-const createChangeTag = (change) => change && createHtml("span", { class: `tag ${change}` }, change);
-// A line must not break inside an option.
-const createCommand = (purpose, command) =>
-  createHtml("p", { class: "command" }, createHtml("small", {}, purpose),
-    createHtml("code", {}, command.split(/(?<= )(-\S+)/).map((part, index) => (index % 2 ? createHtml("span", {}, part) : part))));
-const formatSession = (path) => quoteForShell(`${run.directory}:${path}`);
-const formatReplayCommand = (summary, path) => `lomond replay ${formatSession(path)} --strategy ${summary.name}`;
-
-function createDebugCommand(summary, path, { event_index: eventIndex, sequence }, purpose = `Debug ${path}`, processPath = path) {
-  if (isServed) return null;
-  const stop = eventIndex === undefined ? `--until-report ${sequence}` : `--until ${eventIndex}`;
-  const command = `${formatReplayCommand(summary, path)}${processPath === path ? "" : ` --as ${processPath}`} ${stop}`;
-  return createCommand(purpose, /\.py(build)?$/.test(summary.build) ? `${command} --pdb` : `gdb -ex run --args ${command}`);
-}
-
-const listRealDivergences = (summary) =>
-  Object.values(summary).filter((member) => REAL_VERDICTS.includes(member?.verdict)).map((comparison) => comparison.first_divergence);
-
-// A replay stops at a real divergence, so it cannot reach a later event.
-function createLaterDebugCommand(summary, path, event) {
-  if (event.event_index === undefined) return null;
-  const isReachable = listRealDivergences(summary).every((divergence) => event.event_index <= divergence.event_index);
-  return isReachable ? createDebugCommand(summary, path, event)
-    : createHtml("p", {}, createHtml("small", {}, "This follows the first divergent event, so a replay may not reach it. Fix that first."));
-}
-
 // Returns the side whose halt decided the verdict, or -1.
 const findHaltedSide = ({ explanation }, labels) => labels.findIndex((label) => explanation.startsWith(`${label} halted`));
 
+const getLeadingPair = (comparison) => comparison[`first_differing_${comparison.first_trading_difference?.kind}`];
+
 // Returns a headline and further paragraphs. A halt's own section has its whole reason.
 function formatExplanation(comparison, labels) {
-  const { verdict, explanation, race, halts } = comparison;
+  const { verdict, explanation, halts } = comparison;
+  const race = getLeadingPair(comparison)?.race;
   const side = halts ? findHaltedSide(comparison, labels) : -1;
   if (side < 0) return [race, explanation, explanation.includes("so the strategy is nondeterministic.") ? NONDETERMINISM_ADVICE : VERDICT_ADVICE[verdict]];
   const { cause, event_index: eventIndex, reason } = [halts.left, halts.right][side];
@@ -91,7 +52,7 @@ function formatExplanation(comparison, labels) {
 function createExplanation(comparison, labels) {
   return createHtml("section", { class: `wide explanation ${comparison.verdict}` },
     formatExplanation(comparison, labels).map((text) => text && createHtml("p", {}, text)),
-    comparison.change && createHtml("p", {}, createChangeTag(comparison.change),
+    comparison.change && createHtml("p", {}, createChangeTag(comparison.change, REAL_VERDICTS.includes(comparison.verdict)),
       comparison.previous_verdict ? `The previous run's verdict was ${comparison.previous_verdict}.` : "The previous run has no such verdict."),
     comparison.warnings?.map((text) => createHtml("p", {}, `Warning: ${text}`)),
     comparison.context_error && createHtml("p", {}, `Some context is missing: ${comparison.context_error}`));
@@ -100,40 +61,28 @@ function createExplanation(comparison, labels) {
 function createFigures(summary, comparison, labels) {
   const paths = labels.filter((label) => summary[label]);
   const formatPair = (key, format) => paths.map((path) => format(summary[path][key])).join(" / ");
+  const subtraction = `${labels[1]} − ${labels[0]}`;
   const figures = [
     ["Peak position", formatPair("peak_position", formatNumber)],
     ["Peak open orders", formatPair("peak_open_orders", formatNumber)],
     comparison === summary.sim_vs_live && ["Peak position difference", formatNumber(summary.peak_position_difference)],
     ...(paths.length < 2 ? [] : [
-      ["Final position difference", `${formatSigned(comparison.position_difference, formatNumber)} ${comparison.position_symbol ?? ""}`],
-      ["P&L difference", formatSigned(comparison.pnl_difference, formatMoney)],
+      [`Final position, ${subtraction}`, `${formatSigned(comparison.position_difference, formatNumber)} ${comparison.position_symbol ?? ""}`],
+      [`P&L, ${subtraction}`, formatSigned(comparison.pnl_difference, formatMoney)],
       ["P&L", formatPair("pnl", formatMoney)],
       ["Fees", formatPair("fees", formatMoney)],
       ["Fills after a cancel was sent", formatPair("cancel_fill_races", formatNumber)],
     ]),
     ["Order messages", formatPair("order_messages", formatNumber)],
     ["Fills", formatPair("fills", formatNumber)],
+    ["Rejects", formatPair("rejects", formatNumber)],
     ["Events", formatPair("event_count", formatNumber)],
   ];
-  return createSection("wide", "Totals", paths.join(" / "), createHtml("div", { class: "figures" },
-    figures.map((figure) => figure && createHtml("div", {}, createHtml("small", {}, figure[0]), createHtml("b", {}, figure[1])))),
+  return createSection("wide", "Totals", paths.join(" / "), createFigureList(figures),
     isServed && [["Orders, with their tokens", "outputs"], ["Reports", "reports"]].map(([purpose, stream]) =>
       createCommand(purpose, `lomond export ${formatSession("live")} --strategy ${summary.name} --stream ${stream} --format csv`)),
     summary.live.cancel_fill_races > 0 && listRealDivergences(summary).length === 0 &&
       createDebugCommand(summary, "live", { sequence: "fill-after-cancel" }, "Debug a fill after a cancel"));
-}
-
-function createLimitBreaches(summary) {
-  const fixedBreaches = summary.fixed_limit_breaches ?? [];
-  const formatLimit = (key, value) => (key === "max_pnl_difference" ? formatMoney : formatNumber)(value);
-  return [
-    summary.limit_breaches.map(({ key, limit, value, description, change, path, first_event: event }) =>
-      createSection("wide problem", [createChangeTag(change), `Limit exceeded${key.endsWith("_difference") ? "" : ` in ${path}`}: ${key}`],
-        `${formatLimit(key, value)} against a limit of ${formatLimit(key, limit)}`,
-        createHtml("p", {}, description), event && createLaterDebugCommand(summary, path, event))),
-    fixedBreaches.length > 0 && createSection("wide", [createChangeTag("fixed"), "No longer exceeded"],
-      fixedBreaches.map(({ key, path }) => (key ?? "a limit") + (path ? ` in ${path}` : "")).join(", ")),
-  ];
 }
 
 // A replay gets the reports of live's orders, which contradict its own once its outputs differ. It also ends where a
@@ -161,37 +110,49 @@ function createHalts(summary) {
   }
   return [...pathsByHalt.values()].map((paths) => {
     const halt = summary[paths[0]].halt;
-    return createSection("wide problem halt", `Halted in ${paths.join(", ")}: ${HALT_CAUSES[halt.cause]}`, `at event ${formatNumber(halt.event_index)}`,
+    return createSection(`wide problem halt ${listRealDivergences(summary).length > 0 ? "" : "incomplete"}`,
+      `Halted in ${paths.join(", ")}: ${HALT_CAUSES[halt.cause]}`, `at event ${formatNumber(halt.event_index)}`,
       createHtml("pre", {}, halt.reason),
-      halt.input && createHtml("p", {}, `Input ${formatNumber(halt.event_index)}: `, createTime(getEventTime(halt.input)), ` ${halt.input.description}`),
+      halt.input && createInputLine(halt.input),
       halt.context_error && createHtml("p", {}, `Some context is missing: ${halt.context_error}`),
       createHaltCommand(summary, paths[0], halt),
       createHtml("div", { class: "context" }, createContext(halt, "")));
   });
 }
 
-function createPlots(series, startingPosition, splitTime) {
+function createDeviation({ score, measures }) {
+  const isUnusual = score >= run.unusual_deviation;
+  const rows = measures.slice(0, MAX_LISTED_MEASURE_COUNT).filter((measure) => measure.score >= Math.max(0.05, score / 4)).map((measure) =>
+    createRow([formatScore(measure.score), [measure.description, measure.score < measure.raw_score / 2 && createHtml("small", {}, " as in the previous run")]]));
+  return createSection(`wide deviation ${isUnusual ? "problem incomplete" : ""}`,
+    `Deviation ${formatScore(score)}: ${isUnusual ? "unusual" : "small"} for this strategy`,
+    `about the doublings from its own sim to live${run.previous ? ", less most of the previous run's" : ""}`, createTable(null, rows));
+}
+
+function createPlots({ series, starting_position: startingPosition, position_limits: limits }, marker) {
   const seriesList = Object.values(series);
   if (seriesList.every((samples) => samples.length === 0)) return null;
   const createLegend = (note) => [createSideLabels(Object.keys(series)).map((label) => [label, " · "]), note];
+  const selectPoints = (select) => seriesList.map((samples) => samples.map(select));
+  const positions = selectPoints(([time, value, , lowest, highest]) => ({ time, value, range: [lowest, highest] }));
   return [
-    createSection("", "Position", createLegend("net shares"), drawStepChart(seriesList, 1, startingPosition, splitTime)),
-    createSection("", "P&L", createLegend("dollars, at last fill prices"), drawStepChart(seriesList, 2, 0, splitTime)),
+    createSection("", "Position", createLegend("net shares; bars show single instruments"), drawStepChart(positions, startingPosition, marker, limits)),
+    createSection("", "P&L", createLegend("dollars, at last fill prices"), drawStepChart(selectPoints(([time, , value]) => ({ time, value })), 0, marker)),
   ];
 }
 
-function createTimelines(timelines, labels) {
+function createTimelines(timelines, labels, markerLabel = "split") {
   const events = timelines.sides.flatMap((sideEvents, side) => sideEvents.map((event) => ({ ...event, side })));
   if (events.length === 0) return null;
   const rows = [];
   for (const event of events.sort((first, second) => first.strategy_time - second.strategy_time)) {
     let row = rows.find((row) => row.time === event.strategy_time && !row.cells[event.side]);
-    if (!row) rows.push((row = { time: event.strategy_time, cells: ["", ""] }));
+    if (!row) rows.push((row = { time: event.strategy_time, cells: labels.map(() => "") }));
     const venueOffset = formatSigned(event.venue_time - timelines.split_time, formatDuration);
     row.cells[event.side] = [event.description, createHtml("small", {}, ` at venue: ${venueOffset}`)];
   }
   const note = `around ${formatTime(timelines.split_time)}; orders go down, reports go up, fills are bold`;
-  return createSection("wide", "Order timelines", note, drawTimelines(timelines, labels),
+  return createSection("wide", "Order timelines", note, drawTimelines(timelines, labels, markerLabel),
     createHtml("details", {}, createHtml("summary", {}, "Messages"),
       createTable(["Sent or delivered", ...createSideLabels(labels)],
         rows.map((row) => createRow([createTime(row.time), ...row.cells])), { class: "timeline" })));
@@ -201,7 +162,7 @@ function createEventPair(title, note, pair, labels, ...children) {
   if (!pair) return null;
   const rows = [pair.left, pair.right].map((event, side) =>
     createRow([createSideLabels(labels)[side],
-      event.description ? [event.description, createHtml("br", {}), createTime(getEventTime(event))] : "none"]));
+      event.description ? [event.description, createHtml("br", {}), createTime(getEventTime(event))] : "nothing"]));
   return createSection("", title, `after ${formatNumber(pair.index)} equal${note}`, createTable(null, rows), children);
 }
 
@@ -225,7 +186,7 @@ function createDivergentEvent(className, title, divergence, ...children) {
   return createSection(`wide ${className}`, title, `index ${range.map(formatNumber).join(" to ")}, at ${formatTime(divergence.timestamp)}`,
     names.length > 0 && [
       createTable(["", ...createSideLabels(divergence.labels)],
-        [createRow(["event", ...events.map((event) => event.description ?? "none")]), createFieldRows(true)], { class: "timeline" }),
+        [createRow(["event", ...events.map((event) => event.description ?? "nothing")]), createFieldRows(true)], { class: "timeline" }),
       createHtml("details", {}, createHtml("summary", {}, "Other fields"), createTable(null, createFieldRows(false), { class: "timeline" })),
     ], children);
 }
@@ -259,16 +220,15 @@ function createRealDivergence(summary, comparison, labels) {
     path && createCommand("Reproduce", `${formatReplayCommand(summary, path)} --as ${processPath}`),
     !isServed && createCommand("Compare", `lomond diff ${labels.map(formatSession).join(" ")} --strategy ${summary.name}`),
     verdict === "strategy" ? path && createDebugCommand(summary, path, divergence, `Debug ${debuggedPath}`, debuggedPath)
-      : createCommand("For a bug report", `lomond bundle ${quoteForShell(run.directory)} --strategy ${summary.name} --output ${summary.name}.bundle`));
+      : createCommand("For a bug report", `lomond bundle ${quoteForShell(locateRun())} --strategy ${summary.name} --output ${summary.name}.bundle`));
   return [section, createContext(divergence, "equal in both")];
 }
 
 function createTradingLead(summary, comparison, labels) {
-  const { kind, book } = comparison.first_trading_difference;
-  const pair = comparison[`first_differing_${kind}`];
-  const side = pair.right.description ? 1 : 0;
+  const { kind, book, side } = comparison.first_trading_difference;
+  const pair = getLeadingPair(comparison);
   return [
-    createEventPair(`First differing ${kind}`, "", pair, labels, createDebugCommand(summary, labels[side], [pair.left, pair.right][side])),
+    createEventPair(`First differing ${kind}`, "", pair, labels, createDebugCommand(summary, labels[side === "left" ? 0 : 1], pair[side])),
     book && createBook(book),
   ];
 }
@@ -280,7 +240,7 @@ function createLaterPairs(comparison, labels) {
     const isNoise = pair && REAL_VERDICTS.includes(comparison.verdict) &&
       [pair.left, pair.right].some((event) => getEventTime(event) < comparison.first_divergence.timestamp);
     return createEventPair(isNoise ? `Timing noise: first differing ${kind}` : `First differing ${kind}`,
-      isNoise ? "; it precedes the divergence and is not its cause" : "", pair, labels);
+      isNoise ? "; it precedes the divergence and is not its cause" : "", pair, labels, pair?.race && createHtml("p", {}, pair.race));
   });
 }
 
@@ -291,24 +251,31 @@ function createRecordedDelays(delays, labels) {
 }
 
 function createDetail(name, key, comparisonKeys) {
-  const { summary, series, timelines, starting_position: startingPosition } = readData(`strategy-${name}`);
+  const data = readData(`strategy-${name}`);
+  const { summary, timelines } = data;
   const comparison = summary[key];
   const labels = key.split("_vs_");
   const divergence = comparison.first_divergence;
   const isReal = REAL_VERDICTS.includes(comparison.verdict);
+  const breachEvent = !isReal && summary.limit_breaches[0]?.first_event;
+  const marker = breachEvent ? { time: getEventTime(breachEvent), label: "failure" } : { time: timelines[key].split_time, label: "split" };
+  const deviation = comparison.verdict === "environment" && summary.deviation;
+  const isUnusual = deviation?.score >= run.unusual_deviation;
   const createTab = (tabKey) =>
-    createHtml("button", { "aria-pressed": tabKey === key, onclick: () => selectStrategy(name, tabKey) },
+    createHtml("button", { "aria-pressed": tabKey === key, onclick: () => selectTab(name, tabKey) },
       `${tabKey.replaceAll("_", " ")} `, createBadge(summary[tabKey].verdict));
   return [
     createHtml("div", { class: "wide title" }, createHtml("h2", {}, name, " ", createHtml("small", {}, summary.build)),
       createHtml("div", { class: "title" }, comparisonKeys.map(createTab))),
     isReal && [createExplanation(comparison, labels), createRealDivergence(summary, comparison, labels)],
-    createLimitBreaches(summary),
+    createBreaches(summary, data.breach_contexts),
+    isUnusual && createDeviation(deviation),
     !isReal && createExplanation(comparison, labels),
     createHalts(summary),
     comparison.first_trading_difference && createTradingLead(summary, comparison, labels),
     createFigures(summary, comparison, labels),
-    createPlots(series, startingPosition, timelines[key].split_time),
+    createPlots(data, marker),
+    deviation && !isUnusual && createDeviation(deviation),
     (isReal || comparison.first_trading_difference) && createTimelines(timelines[key], labels),
     createLaterPairs(comparison, labels),
     comparison.verdict === "environment" && createDivergentEvent("noise", "Timing noise: first divergent event", divergence),

@@ -8,6 +8,7 @@ namespace {
 
 // Locating a breach's event reads the feed, and a strategy can exceed one limit in thousands of symbols.
 constexpr std::size_t kMaxListedSymbolCount = 5;
+constexpr std::size_t kMaxContextCount = 4;
 
 Cell make_amount_cell(const LimitId& id, std::int64_t amount) {
   return id.is_in_dollars() ? Cell(Dollars{amount}) : Cell(amount);
@@ -164,6 +165,7 @@ void write_breach(JsonWriter& json, const LimitBreach& breach, const BreachOutco
   if (!breach.first_breach || !breach.first_breach->event) return;
   const SessionEvent& event = *breach.first_breach->event;
   if (const FailedCheck* check = event.get_failed_check()) write_check_members(json, *check);
+  if (breach.context.race) json.write_value("race", breach.context.race->description);
   json.write_object("first_event", [&] { write_event_members(json, event); });
 }
 
@@ -203,6 +205,14 @@ void LimitResults::add_differences(const PairScan& scans, const Comparison& sim_
   checker.check_total("max_position_difference", fmt::format("The final positions in {} differ by", symbol.get_text()),
                       limits.max_position_difference, position);
   checker.check_total("max_pnl_difference", "The P&L differs by", limits.max_pnl_difference, profit);
+}
+
+void LimitResults::add_contexts(std::span<const SessionScan> sessions) {
+  for (LimitBreach& breach : std::span(breaches).first(std::min(breaches.size(), kMaxContextCount))) {
+    if (!breach.first_breach || !breach.first_breach->event) continue;
+    const auto& [symbol, event, path] = *breach.first_breach;
+    breach.context = read_event_context(*std::ranges::find(sessions, path, &SessionScan::path), *event, symbol);
+  }
 }
 
 std::vector<BreachOutcome> LimitResults::list_outcomes() const {

@@ -1,7 +1,7 @@
 // Compares a strategy's results with the spec's [limits]. A failed check counts as a breach of the limit 0.
 #pragma once
 
-#include "parity/compare/comparison.h"
+#include "parity/compare/event_context.h"
 #include "parity/report/json_writer.h"
 #include "parity/report/run_outcome.h"
 
@@ -11,6 +11,7 @@ struct LimitBreach {
   BreachOutcome outcome;
   std::optional<Peak::Breach> first_breach;  // Absent for a limit on the end of the day.
   std::string description;
+  EventContext context;
 };
 
 struct LimitResults {
@@ -21,6 +22,8 @@ struct LimitResults {
   // These require scans with `limits`.
   void add_session(const SessionScan& session, const DivergenceLimits& limits);
   void add_differences(const PairScan& scans, const Comparison& sim_vs_live, const DivergenceLimits& limits);
+  // Reads what led to the first few breaches.
+  void add_contexts(std::span<const SessionScan> sessions);
 
   std::vector<BreachOutcome> list_outcomes() const;
 };

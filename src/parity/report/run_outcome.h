@@ -67,6 +67,19 @@ struct LimitMeasurement {
   std::optional<std::int64_t> value;  // Absent unless the limit is known to have held all day.
 };
 
+struct DeviationMeasure {
+  std::string name;
+  std::string description;
+  double raw_score = 0;  // About the number of doublings from `sim` to `live`.
+  double score = 0;      // Less most of what the previous night had too.
+};
+
+// See deviation.h.
+struct Deviation {
+  double score = 0;
+  std::vector<DeviationMeasure> measures;  // By descending score, without those that are 0.
+};
+
 // Each `change` is set only by mark_changes.
 struct StrategyOutcome {
   std::string name;
@@ -77,6 +90,7 @@ struct StrategyOutcome {
   Quantity peak_position = 0;
   Quantity peak_open_orders = 0;
   Quantity peak_position_difference = 0;
+  std::optional<Deviation> deviation;     // For `environment`.
   std::vector<std::string> explanations;  // Of each breached limit, and of the more severe verdict.
   std::vector<std::string> warnings;      // Remarks that do not fail the run.
   std::string build;

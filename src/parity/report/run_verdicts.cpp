@@ -9,6 +9,7 @@
 #include "parity/compare/child_replayer.h"
 #include "parity/compare/client_audit.h"
 #include "parity/report/comparison_output.h"
+#include "parity/report/deviation.h"
 #include "parity/report/html_report.h"
 #include "parity/report/run_description.h"
 #include "parity/source/trading_reader.h"
@@ -110,7 +111,11 @@ void set_outcome(StrategyVerdicts& result, std::span<const std::string_view> key
     outcome.peak_position = std::max(outcome.peak_position, session.exposure.position.magnitude);
     outcome.peak_open_orders = std::max(outcome.peak_open_orders, session.exposure.open_orders.magnitude);
   }
-  std::ranges::transform(result.limits.breaches, std::back_inserter(outcome.explanations), &LimitBreach::description);
+  for (const LimitBreach& breach : result.limits.breaches) {
+    outcome.explanations.push_back(breach.description);
+    if (breach.outcome.id.is_check() && breach.context.race)
+      outcome.explanations.push_back(breach.context.race->description);
+  }
   const Comparison& severe = *std::ranges::max_element(result.comparisons, {}, &Comparison::verdict);
   if (severe.verdict != Verdict::kIdentical)
     outcome.explanations.push_back(severe.trading.race.empty() ? severe.explanation : severe.trading.race);
@@ -148,9 +153,19 @@ StrategyVerdicts compare_paths(const RunReader& run, const StrategySpec& strateg
   result.limits.add_differences(sim_and_live, sim_vs_live, strategy.limits);
 
   for (SessionScan* session : {&sim, &live, &replay}) result.sessions.push_back(std::move(*session));
+  result.limits.add_contexts(result.sessions);
+  result.spec_limits = strategy.limits;
   set_outcome(result, std::array{kSimVsLive, kLiveVsReplay});
   result.outcome.peak_position_difference = sim_and_live.peak_position_difference.magnitude;
   return result;
+}
+
+void add_deviation(StrategyVerdicts& verdicts, const StoredOutcome* previous) {
+  const Deviation& deviation =
+      verdicts.outcome.deviation.emplace(measure_deviation(verdicts.sessions[0], verdicts.sessions[1], previous));
+  if (deviation.score >= kUnusualDeviation)
+    verdicts.outcome.explanations.push_back(
+        fmt::format("Unusual for this strategy, {}.", deviation.measures[0].description));
 }
 
 std::string format_summary_entry(const StrategyVerdicts& result) {
@@ -172,6 +187,7 @@ std::string format_summary_entry(const StrategyVerdicts& result) {
       });
     }
     json.write_value("peak_position_difference", outcome.peak_position_difference);
+    if (outcome.deviation) json.write_object("deviation", [&] { write_deviation_members(json, *outcome.deviation); });
     write_breach_members(json, result.limits.breaches, outcome);
     for (const SessionScan& session : result.sessions)
       json.write_object(session.path, [&] { write_totals_members(json, session); });
@@ -192,7 +208,8 @@ auto get_importance(const StrategyOutcome& strategy) {
   const bool is_new_problem = strategy.change == Change::kNew && strategy.get_result() != RunResult::kPassed;
   return std::tuple(is_real_divergence(verdict), strategy.has_failed_check(), strategy.is_limit_exceeded(),
                     verdict == Verdict::kIncomplete, strategy.is_evaluated, is_new_problem, !strategy.warnings.empty(),
-                    strategy.peak_position_difference, std::abs(strategy.pnl_difference.value_or(0)), verdict);
+                    strategy.deviation ? strategy.deviation->score : 0, strategy.peak_position_difference,
+                    std::abs(strategy.pnl_difference.value_or(0)), verdict);
 }
 
 std::string format_verdict_cells(const StrategyOutcome& strategy, bool is_heading) {
@@ -207,6 +224,7 @@ std::string format_verdict_cells(const StrategyOutcome& strategy, bool is_headin
 
 StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous) {
   StrategyVerdicts verdicts = compare_paths(run, strategy);
+  if (verdicts.comparisons[0].verdict == Verdict::kEnvironment) add_deviation(verdicts, previous);
   set_revision(strategy.sim.strategy, verdicts.outcome);
   if (previous != nullptr) mark_changes(*previous, verdicts.limits.measurements, verdicts.outcome);
   StrategyResult result = format_result(verdicts);

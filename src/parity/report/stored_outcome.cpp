@@ -32,6 +32,11 @@ StrategyOutcome parse_strategy_outcome(const nlohmann::json& entry) {
   }
   for (const nlohmann::json& breach : entry.value("limit_breaches", nlohmann::json::array()))
     strategy.breaches.push_back(parse_breach(breach));
+  if (entry.contains("deviation")) {
+    strategy.deviation.emplace();
+    for (const nlohmann::json& measure : entry.at("deviation").at("measures"))
+      strategy.deviation->measures.push_back({.name = measure.at("name"), .raw_score = measure.at("raw_score")});
+  }
   // Summaries of earlier releases do not name the limit.
   if (strategy.breaches.empty() && entry.value("is_limit_exceeded", false)) strategy.breaches.emplace_back();
   strategy.build = entry.value("build", "");

@@ -9,12 +9,15 @@ namespace lomond {
 LOMOND_EMBED_FILE(kReportPage, "src/parity/report/report.html");
 LOMOND_EMBED_FILE(kReportStyle, "src/parity/report/report.css");
 LOMOND_EMBED_FILE(kReportCharts, "src/parity/report/charts.js");
+LOMOND_EMBED_FILE(kReportElements, "src/parity/report/elements.js");
+LOMOND_EMBED_FILE(kReportBreaches, "src/parity/report/breaches.js");
 LOMOND_EMBED_FILE(kReportDetail, "src/parity/report/detail.js");
 LOMOND_EMBED_FILE(kReportScript, "src/parity/report/report.js");
 
 std::string fill_report_template(std::string_view data_elements) {
   return fmt::format(fmt::runtime(kReportPage), fmt::arg("style", kReportStyle), fmt::arg("data", data_elements),
-                     fmt::arg("charts", kReportCharts), fmt::arg("detail", kReportDetail),
+                     fmt::arg("charts", kReportCharts), fmt::arg("elements", kReportElements),
+                     fmt::arg("breaches", kReportBreaches), fmt::arg("detail", kReportDetail),
                      fmt::arg("script", kReportScript));
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "parity/source/order_ledger.h"
+#include "parity/source/trading_profile.h"
 
 namespace lomond {
 
@@ -44,7 +45,13 @@ struct SymbolPeaks {
 // entries in the order of the stream, in which a report can precede outputs that precede its delivery.
 class OpenOrderCounter {
  public:
-  void add_report(const ReportInput& report) { undelivered_reports_.push_back(report); }
+  // Also adds each entry to `profile`.
+  explicit OpenOrderCounter(TradingProfile& profile) : profile_(profile) {}
+
+  void add_report(const ReportInput& report) {
+    undelivered_reports_.push_back(report);
+    profile_.add_report(report);
+  }
 
   // Returns the count after the order message. A report precedes the outputs that have its delivery time.
   Quantity add_order(Timestamp send_time, const OrderOutput& order) {
@@ -52,11 +59,13 @@ class OpenOrderCounter {
       ledger_.apply_report(undelivered_reports_.front());
       undelivered_reports_.pop_front();
     }
-    ledger_.apply_order(order);
+    const std::optional<OrderTerms> terms = ledger_.apply_order(order);
+    profile_.add_order(send_time, order.message, terms, ledger_.get_working_order_count());
     return static_cast<Quantity>(ledger_.get_open_order_count());
   }
 
  private:
+  TradingProfile& profile_;
   OrderLedger ledger_;
   std::deque<ReportInput> undelivered_reports_;
 };

@@ -37,16 +37,20 @@ void FillSeriesBuilder::add_fill(const ReportInput& fill) {
   position_ += change;
   fees_ += compute_fee(strategy_, report);
   series_.fees = fees_ / (1'000'000 / kDollar);
-  add_sample({report.timestamp, position_, gross_profit_ - series_.fees});
+  add_sample({report.timestamp, position_, gross_profit_ - series_.fees, holding.position, holding.position});
   while (series_.samples.size() > FillSeries::kMaxSampleCount) {
     ++interval_bits_;
     for (const FillSample& sample : std::exchange(series_.samples, {})) add_sample(sample);
   }
 }
 
-void FillSeriesBuilder::add_sample(const FillSample& sample) {
+void FillSeriesBuilder::add_sample(FillSample sample) {
   std::vector<FillSample>& samples = series_.samples;
-  if (samples.size() > 1 && sample.time >> interval_bits_ <= samples.back().time >> interval_bits_) samples.pop_back();
+  if (samples.size() > 1 && sample.time >> interval_bits_ <= samples.back().time >> interval_bits_) {
+    sample.lowest_position = std::min(sample.lowest_position, samples.back().lowest_position);
+    sample.highest_position = std::max(sample.highest_position, samples.back().highest_position);
+    samples.pop_back();
+  }
   samples.push_back(sample);
 }
 

@@ -11,6 +11,9 @@ struct FillSample {
   Timestamp time = 0;
   Quantity position = 0;  // Summed over symbols.
   Money profit = 0;       // After fees, with each position valued at the session's last fill price in that symbol.
+  // Of the positions in single instruments after the fills since the previous sample.
+  Quantity lowest_position = 0;
+  Quantity highest_position = 0;
 };
 
 struct Holding {
@@ -43,7 +46,7 @@ class FillSeriesBuilder {
   void add_fill(const ReportInput& fill);
 
  private:
-  void add_sample(const FillSample& sample);
+  void add_sample(FillSample sample);
 
   const StrategyConfig& strategy_;
   FillSeries& series_;

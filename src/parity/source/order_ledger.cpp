@@ -16,8 +16,9 @@ std::optional<OrderTerms> OrderLedger::apply_order(const OrderOutput& order) {
   if (message.action == OrderAction::kEnter) {
     const OrderTerms terms{message.symbol, message.side == 'B' ? Side::kBuy : Side::kSell, message.price,
                            message.shares};
-    check_order(orders_.try_emplace(id, OpenOrder{terms, terms.quantity, message.token}).second, id,
-                "was submitted twice");
+    const auto [entry, is_new] = orders_.try_emplace(id, OpenOrder{terms, terms.quantity, message.token});
+    check_order(is_new, id, "was submitted twice");
+    set_working(entry->second, message.time_in_force != kImmediateOrCancel);
     return std::nullopt;
   }
   const auto found = orders_.find(id);
@@ -32,6 +33,7 @@ std::optional<OrderTerms> OrderLedger::apply_order(const OrderOutput& order) {
     open_order.terms.quantity = message.shares;
     open_order.max_quantity = std::max(open_order.max_quantity, open_order.terms.quantity);
   }
+  if (message.action == OrderAction::kCancel && message.shares == 0) set_working(open_order, false);
   return previous;
 }
 
@@ -67,6 +69,7 @@ std::optional<OrderTerms> OrderLedger::apply_report(const ReportInput& input) {
     closed_orders_.clear();
   if (order.leaves_quantity <= 0) {
     closed_orders_.emplace_back(id, terms);
+    set_working(order, false);
     orders_.erase(found);
   }
   return terms;
@@ -92,6 +95,10 @@ std::vector<ReportInput> OrderLedger::make_halt_reports(Timestamp time) const {
   }
   std::ranges::sort(reports, {}, &ReportInput::client_order_id);
   return reports;
+}
+
+void OrderLedger::set_working(OpenOrder& order, bool is_working) {
+  if (std::exchange(order.is_working, is_working) != is_working) working_order_count_ += is_working ? 1 : -1;
 }
 
 void OrderLedger::check_order(bool condition, ClientOrderId id, std::string_view violation) {

@@ -13,6 +13,8 @@ class OrderLedger {
   std::optional<OrderTerms> apply_order(const OrderOutput& order);
   std::optional<OrderTerms> apply_report(const ReportInput& input);
   std::size_t get_open_order_count() const { return orders_.size(); }
+  // The open orders that can rest and whose cancel has not been sent.
+  Quantity get_working_order_count() const { return working_order_count_; }
 
   // Returns the first violation, or an empty string. In a finished session, an open order is one.
   std::string find_violation(bool is_session_finished) const;
@@ -28,14 +30,17 @@ class OrderLedger {
     Token token = 0;            // Of the submission or the last acknowledged replace.
     Quantity filled_quantity = 0;
     Quantity leaves_quantity = 0;  // 0 until the order is accepted.
+    bool is_working = false;
   };
 
+  void set_working(OpenOrder& order, bool is_working);
   void check_order(bool condition, ClientOrderId id, std::string_view violation);
 
   boost::unordered_flat_map<ClientOrderId, OpenOrder> orders_;
   // The orders that ended at the last report's delivery time. An input with the same time can precede that report.
   std::vector<std::pair<ClientOrderId, OrderTerms>> closed_orders_;
   Timestamp last_delivery_time_ = 0;
+  Quantity working_order_count_ = 0;
   Token last_token_ = 0;
   std::uint64_t last_match_number_ = 0;
   std::string violation_;

@@ -194,7 +194,7 @@ class SessionScanner {
   bool is_at_end_ = false;
   std::optional<FillSeriesBuilder> fills_;
   std::deque<SessionEvent> unread_fills_;
-  OpenOrderCounter open_orders_;
+  OpenOrderCounter open_orders_{scan_.profile};
   SessionEntry entry_;
   std::uint64_t output_digest_ = 0;
   // Element i covers the reports before the last mark and i more. Reports are journalled before their delivery.

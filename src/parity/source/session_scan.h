@@ -46,6 +46,7 @@ struct SessionScan {
   std::optional<SessionEvent> first_reject;
   std::optional<SessionEvent> first_failed_check;
   SessionExposure exposure;
+  TradingProfile profile;  // Only a scan with limits measures it.
 
   const SessionConfig& get_config() const { return header->config; }
   std::string get_stream() const { return get_session_stream(path, strategy_name); }

@@ -148,7 +148,7 @@ def test_environment_leads_with_trading_and_a_command_that_stops_there(run, tmp_
     assert offsets == sorted(offsets) and ", code " not in text
     arguments = shlex.split(command)
     output = run_program(*arguments[arguments.index("replay"):]).stdout.decode()
-    event = comparison[f"first_differing_{kind}"]["right"]
+    event = comparison[f"first_differing_{kind}"][comparison["first_trading_difference"]["side"]]
     assert (event["description"] if kind == "fill" else f"before event {event['event_index']},") in output
 
 
@@ -265,7 +265,8 @@ def test_served_run_has_a_view_of_each_client(tmp_path, private_network):
         client.send_messages(*(encode_enter(f"take {index}", ASK) for index in range(20)))
         client.read_reports(40)
         finish_program(venue.process)
-    # The planted bug was in that process's audit too. Repeating the command repeats the audit.
+    # The planted bug was in that process's audit too. Without a summary, the command repeats the audit.
+    (venue.output_directory / "summary.json").unlink()
     assert b"P&L" not in run_program(*venue.command, planted_bug="none", expected_status=1).stdout
     trader, idle = read_views(venue.output_directory, tmp_path).values()
     assert (trader["verdict"], idle["verdict"]) == ("venue", "identical")
