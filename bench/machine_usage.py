@@ -1,5 +1,6 @@
 """Samples the CPU time and network traffic of this machine, or of a cluster's machines, during a run."""
 
+import fcntl
 import json
 import os
 import re
@@ -12,6 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 USAGE_PORT = 7398
+SIOCGIFADDR = 0x8915
 SAMPLE_INTERVAL_SECONDS = 3
 REQUEST_TIMEOUT_SECONDS = 2
 PART_COUNT = 8
@@ -31,8 +33,18 @@ class Usage(NamedTuple):
 Sample = dict[str, Usage]
 
 
-def read_usage() -> Usage:
-    """Covers the cores that this process may use, and every interface except loopback."""
+def find_interface(address: str) -> str:
+    with socket.socket() as query_socket:
+        for _, name in socket.if_nameindex():
+            with suppress(OSError):
+                reply = fcntl.ioctl(query_socket, SIOCGIFADDR, name.encode().ljust(40, b"\0"))
+                if socket.inet_ntoa(reply[20:24]) == socket.gethostbyname(address):
+                    return name
+    raise ValueError(f"no interface has the address {address}")
+
+
+def read_usage(interface: str = "") -> Usage:
+    """Covers the cores that this process may use."""
     core_names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     cores = [fields for fields in map(str.split, Path("/proc/stat").read_text().splitlines())
              if fields[0] in core_names]
@@ -40,14 +52,16 @@ def read_usage() -> Usage:
         sum(int(fields[column]) for fields in cores) / os.sysconf("SC_CLK_TCK") for column in range(1, 9))
     interfaces = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     return Usage(user + nice + system + interrupt + soft_interrupt, idle + io_wait, steal,
-                 *(sum(int(fields[column]) for fields in interfaces if fields[0] != "lo") for column in (1, 2, 9, 10)))
+                 *(sum(int(fields[column]) for fields in interfaces if fields[0] == interface)
+                   for column in (1, 2, 9, 10)))
 
 
 def serve_usage(address: str) -> None:
+    interface = find_interface(address)
     with socket.create_server((address, USAGE_PORT)) as server:
         while True:
             with suppress(ConnectionError), server.accept()[0] as connection:
-                connection.sendall(json.dumps(read_usage()).encode())
+                connection.sendall(json.dumps(read_usage(interface)).encode())
 
 
 def request_usage(address: str) -> Usage | None:

@@ -12,12 +12,20 @@
 #include "base/error.h"
 
 namespace lomond {
+namespace {
 
-std::size_t get_core_count() {
+// The scheduler changes a node's affinity while it runs.
+const std::size_t kInitialCoreCount = [] {
   cpu_set_t cores;
   check_system_call(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
+  return CPU_COUNT(&cores);
+}();
+
+}  // namespace
+
+std::size_t get_core_count() {
   static const std::size_t quota = read_cpu_quota("/").value_or(CPU_SETSIZE);
-  return std::min<std::size_t>(CPU_COUNT(&cores), quota);
+  return std::min(kInitialCoreCount, quota);
 }
 
 void run_in_parallel(std::size_t task_count, std::size_t thread_count, const std::function<void(std::size_t)>& task) {

@@ -23,6 +23,7 @@ class Futex {
   // The two halves of notify_all. The second does not access `futex`, which may therefore have been unmapped.
   void count_change() { ++change_count_; }
   static void wake_waiters(const Futex* futex) { syscall(SYS_futex, futex, FUTEX_WAKE, INT_MAX); }
+  std::uint32_t get_change_count() const { return change_count_; }
   // Wakes those that have slept longest.
   void wake_first_waiters(int max_count) const { syscall(SYS_futex, this, FUTEX_WAKE, max_count); }
 

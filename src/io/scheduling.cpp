@@ -15,6 +15,11 @@ namespace {
 
 thread_local bool is_spinning_enabled = false;
 
+std::uint64_t get_time_slice_ns(ThreadClass thread_class) {
+  if (thread_class == ThreadClass::kUrgent) return 100'000;
+  return thread_class == ThreadClass::kStep ? 1'000'000 : 3'000'000;
+}
+
 }  // namespace
 
 CoreList get_thread_cores() {
@@ -27,10 +32,10 @@ CoreList get_thread_cores() {
   return cores;
 }
 
-void set_thread_cores(const CoreList& cores) {
+void set_thread_cores(const CoreList& cores, pid_t thread_id) {
   cpu_set_t set{};
   for (const int core : cores) CPU_SET(core, &set);
-  if (!cores.empty()) sched_setaffinity(0, sizeof(set), &set);
+  if (!cores.empty()) sched_setaffinity(thread_id, sizeof(set), &set);
 }
 
 std::int64_t get_thread_cpu_time() {
@@ -39,9 +44,9 @@ std::int64_t get_thread_cpu_time() {
   return time.tv_sec * std::nano::den + time.tv_nsec;
 }
 
-void set_thread_class(ThreadClass thread_class) {
+void set_thread_class(ThreadClass thread_class, pid_t thread_id) {
   constexpr int kBulkNiceness = 5;
-  const int niceness = getpriority(PRIO_PROCESS, 0);
+  const int niceness = getpriority(PRIO_PROCESS, thread_id);
   const bool is_urgent = thread_class == ThreadClass::kUrgent;
   const int background_policy = thread_class == ThreadClass::kIdle ? SCHED_IDLE : SCHED_BATCH;
   // glibc 2.36 declares neither sched_setattr nor its argument.
@@ -53,8 +58,8 @@ void set_thread_class(ThreadClass thread_class) {
   } attributes{.size = sizeof(attributes),
                .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : background_policy),
                .niceness = thread_class == ThreadClass::kBulk ? std::max(niceness, kBulkNiceness) : niceness,
-               .runtime_ns = is_urgent ? 100'000U : 0U};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
+               .runtime_ns = get_time_slice_ns(thread_class)};
+  syscall(SYS_sched_setattr, thread_id, &attributes, 0);
 }
 
 void pin_polling_thread(const CoreList& cores, ThreadClass thread_class) {

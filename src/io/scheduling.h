@@ -1,6 +1,8 @@
 // Scheduling classes and cores of threads. None needs a privilege, and a refusal costs only speed. Each setting
-// applies to the calling thread and those that it starts.
+// applies to one thread and those that it starts. A thread_id of 0 is the calling thread.
 #pragma once
+
+#include <sys/types.h>
 
 #include <cstdint>
 #include <functional>
@@ -9,7 +11,8 @@
 namespace lomond {
 
 enum class ThreadClass : std::uint8_t {
-  kUrgent,  // On a dependent step. A short time slice makes Linux 6.12 and later run it as soon as it wakes.
+  kUrgent,  // A short time slice makes Linux 6.12 and later run it as soon as it wakes.
+  kStep,    // Waits for the running thread, and then goes before those below.
   kNormal,  // Does not preempt other threads when it wakes.
   kBulk,    // As kNormal, with a lower weight for good.
   kIdle,    // Has the lowest weight, and any thread that wakes may preempt it.
@@ -19,8 +22,8 @@ using CoreList = std::vector<int>;
 
 CoreList get_thread_cores();
 // Does nothing if `cores` is empty.
-void set_thread_cores(const CoreList& cores);
-void set_thread_class(ThreadClass thread_class);
+void set_thread_cores(const CoreList& cores, pid_t thread_id = 0);
+void set_thread_class(ThreadClass thread_class, pid_t thread_id = 0);
 
 // In nanoseconds.
 std::int64_t get_thread_cpu_time();

@@ -5,6 +5,7 @@
 #include "feed/chunk_source.h"
 #include "io/injected_faults.h"
 #include "io/process.h"
+#include "io/scheduler/task_table.h"
 #include "journal/journal_address.h"
 #include "journal/writer_epoch.h"
 
@@ -16,6 +17,7 @@ struct NodeTable {
   std::uint32_t publisher_count;
   std::array<InjectedFaults, kMaxNodeCount> faults;
   std::array<WriterAssignment, kMaxNodeCount> assignments;  // Of this machine's nodes. Constant while the node runs.
+  TaskTable tasks;                                          // The only member that nodes write.
 
   void set_publishers(const std::vector<NodeSpec>& topology);
 };
@@ -39,6 +41,7 @@ class ClusterDirectory {
   std::unique_ptr<ChunkSource> open_feed(JournalStore& store, ReadMode mode, SliceIndex first_slice = 0,
                                          std::size_t thread_count = 1) const;
   std::unique_ptr<JournalStore> open_journal() const;
+  const TaskTable& get_tasks() const { return node_table_.get_data<NodeTable>()->tasks; }
   const SecretKey& get_key() const { return key_; }
   const ClusterShape& get_shape() const { return shape_; }
 

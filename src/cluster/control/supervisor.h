@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/control/supervised_node.h"
+#include "io/scheduler/machine_scheduler.h"
 
 namespace lomond {
 
@@ -35,6 +36,8 @@ class Supervisor final : public Machine {
   bool is_suspended_ = false;
   std::uint32_t stopped_count_ = 0;
   Timer silence_check_;
+  std::jthread scheduler_ =
+      start_scheduler(context_.node_table.tasks, get_reservable_cores(context_.launch.plan.record.run_id));
 };
 
 }  // namespace lomond

@@ -23,8 +23,7 @@ void run_gateway_node(NodeContext& context) {
   WindowClient window_client(loop, context, [&](const FlowWindow& window) { clock = window.clock; });
   EngineRouter router(loop, context.get_directory(), context.get_node().role_index);
   start_thread([&] { follow_manifests(context.get_directory(), loop, router); });
-  const CoreList& cores = context.get_lane_layout().gateway_cores;
-  if (const std::size_t index = context.get_node().role_index; index < cores.size()) pin_polling_thread({cores[index]});
+  join_service_stage(Stage::kGateway);
   if (context.get_record().kind == RunKind::kServe) {
     ClientGateway gateway(loop, context, router, clock, window_client);
     loop.run_forever();

@@ -105,7 +105,7 @@ class Engine {
       feed_loop_.run_forever();
     });
     start_thread([this] { reloader_.serve_requests(); });
-    pin_polling_thread(select_core(context_.get_lane_layout().engine_cores, context_.get_node().role_index));
+    join_service_stage(Stage::kEngine);
     match_loop_.run_forever();
   }
 
@@ -132,7 +132,6 @@ class Engine {
   }
 
   void load_slices() {
-    set_thread_cores(context_.get_lane_layout().shared_cores);
     set_thread_class(ThreadClass::kBulk);
     const auto store = context_.get_directory().open_journal();
     while (!load_from(*store, wait_for_demand(0))) {

@@ -45,7 +45,7 @@ void run_journal_node(NodeContext& context) {
                         .drop_unflushed_writes = can_lose_power(context.get_spec().faults),
                         .log_cores = layout.log_cores,
                         .is_trailing = !layout.log_cores.empty() && node.role_index == kTrailingReplicaIndex});
-  pin_polling_thread(select_core(layout.replica_cores, node.role_index));
+  join_service_stage(Stage::kCommit);
   // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
   int remaining_poll_count = 200;
   Timer shutdown_poll(loop, [&] {

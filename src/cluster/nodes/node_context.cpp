@@ -34,12 +34,6 @@ constexpr Duration kChangeReportDelay = 10 * kMillisecond;
   _exit(kSupersededStatus);
 }
 
-// Under a lower CPU quota the cores are shared with other jobs, and polling would consume the quota.
-CoreList get_pinnable_cores() {
-  const CoreList cores = get_thread_cores();
-  return get_core_count() < cores.size() ? CoreList() : cores;
-}
-
 void record_resource_usage(const std::string& stage) {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
@@ -57,7 +51,6 @@ std::size_t get_bulk_thread_count() { return std::clamp<std::size_t>(get_core_co
 NodeContext::NodeContext(NodeLaunch launch)
     : launch_(std::move(launch)),
       topology_(build_topology(get_record())),
-      lane_layout_(plan_lane_layout(get_record(), get_pinnable_cores())),
       directory_(get_spec().cluster, launch_.key, launch_.node_index),
       signals_(watch_signals(loop_, {SIGTERM}, [this] { on_termination_(); })),
       supervisor_(
@@ -122,7 +115,7 @@ void run_node_process() {
   // The role runs on a thread without a handler for its exceptions, so they terminate without unwinding.
   static NodeContext context(decode_value<NodeLaunch>(to_bytes(read_all(STDIN_FILENO))));
   log_info("started with pid {}", getpid());
-  set_thread_cores(context.get_lane_layout().shared_cores);
+  attach_to_scheduler(context.get_tasks());
   set_thread_class(ThreadClass::kUrgent);
   constexpr std::array kRoles{run_journal_node, run_coordinator_node, run_sequencer_node, run_engine_node,
                               run_gateway_node, run_host_node,        run_publisher_node};

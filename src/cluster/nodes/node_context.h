@@ -20,6 +20,7 @@ class NodeContext {
 
   const NodeLaunch& get_launch() const { return launch_; }
   const RunRecord& get_record() const { return launch_.plan.record; }
+  TaskTable& get_tasks() const { return node_table_.get_data<NodeTable>()->tasks; }
   const LaneLayout& get_lane_layout() const { return lane_layout_; }
   const RunSpec& get_spec() const { return get_record().spec; }
   const ClockPolicy& get_clock_policy() const { return *clock_policy_; }
@@ -42,6 +43,7 @@ class NodeContext {
 
   NodeLaunch launch_;
   std::vector<NodeSpec> topology_;
+  SharedMapping node_table_{kNodeTableDescriptor, true};
   LaneLayout lane_layout_;
   std::unique_ptr<const ClockPolicy> clock_policy_ = make_clock_policy(get_spec());
   ClusterDirectory directory_;

@@ -1,0 +1,49 @@
+// Divides a machine's cores among the stages by their measured loads. It does no I/O. See journal/scheduler.md.
+#pragma once
+
+#include <span>
+
+#include "io/scheduler/stage.h"
+#include "io/scheduling.h"
+
+namespace lomond {
+
+// A load is CPU time divided by elapsed time.
+struct MachineLoads {
+  StageArray<double> stages{};
+  StageArray<std::size_t> task_counts{};
+  double foreign = 0;  // Of processes that the scheduler does not know.
+  double idle = 0;
+};
+
+// Each measurement counts twice as much as the one before it.
+constexpr double update_mean(double mean, double measurement) { return (mean + measurement) / 2; }
+
+class CorePolicy {
+ public:
+  // Stages take `cores` from the front.
+  explicit CorePolicy(CoreList cores);
+
+  // Every core belongs to one stage, and Stage::kBulk has at least one.
+  const CoreList& get_cores(Stage stage) const { return cores_[stage]; }
+  void update_loads(const MachineLoads& loads);
+
+ private:
+  StageArray<double> compute_shares() const;
+  void resize_stage(Stage stage, std::size_t core_count);
+
+  std::size_t core_count_;
+  StageArray<CoreList> cores_;
+  StageArray<double> mean_loads_{};
+  double mean_excess_load_ = 0;  // The foreign load that the idle cores could not take.
+};
+
+struct ThreadLoad {
+  int core = 0;
+  double load = 0;
+};
+
+// Puts each thread on one of `cores`, and moves as few as it takes to make the cores' loads nearly equal.
+void balance_threads(std::span<ThreadLoad> threads, const CoreList& cores);
+
+}  // namespace lomond

@@ -1,0 +1,50 @@
+#include "io/scheduler/core_poller.h"
+
+#include <sched.h>
+
+#include "io/scheduling.h"
+
+namespace lomond {
+namespace {
+
+// A thread that the kernel has woken on the core waits for these polls, which take a few microseconds.
+constexpr int kPollsPerYield = 32;
+
+std::optional<TaskIndex> poll_sessions(TurnSelector& selector, std::atomic<bool>& is_polling) {
+  is_polling.store(true, std::memory_order_relaxed);
+  std::optional<TaskIndex> index;
+  for (int count = 0; count < kPollsPerYield; ++count) {
+    index = selector.take_session();
+    if (index) break;
+    __builtin_ia32_pause();
+  }
+  is_polling.store(false, std::memory_order_relaxed);
+  return index;
+}
+
+void start_turn(TaskSlot& slot, int core) {
+  if (const pid_t task_id = slot.task_id; task_id != 0 && slot.core != core) {
+    set_thread_cores({core}, task_id);
+    slot.core = core;
+  }
+  Futex::wake_waiters(&slot.turn_signal);
+}
+
+}  // namespace
+
+std::jthread start_core_poller(int core, Stage stage, DispatchState& dispatch) {
+  return std::jthread([core, stage, &dispatch](const std::stop_token& stop_token) {
+    pthread_setname_np(pthread_self(), "lomond-poller");
+    set_thread_cores({core});
+    set_thread_class(ThreadClass::kStep);
+    TurnSelector selector(dispatch, core);
+    for (; !stop_token.stop_requested(); sched_yield()) {
+      if (stage != Stage::kSession) continue;
+      if (const auto index = poll_sessions(selector, dispatch.cores[core].is_polling)) {
+        start_turn(dispatch.table.slots[*index], core);
+      }
+    }
+  });
+}
+
+}  // namespace lomond

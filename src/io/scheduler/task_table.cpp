@@ -1,0 +1,59 @@
+#include "io/scheduler/task_table.h"
+
+#include <algorithm>
+#include <bit>
+#include <optional>
+
+#include "base/error.h"
+#include "io/scheduling.h"
+
+namespace lomond {
+namespace {
+
+TaskTable* attached_table = nullptr;
+
+// Each priority covers four times the slack of the one before it.
+std::size_t get_priority(double slack) {
+  constexpr unsigned kScale = 1U << 2 * (kPriorityCount - 1);
+  return (std::bit_width(static_cast<unsigned>(std::clamp(slack * kScale, 0.0, kScale - 1.0))) + 1) / 2;
+}
+
+}  // namespace
+
+ScheduledTask::ScheduledTask(TaskTable& table, Stage stage, pid_t task_id) : table_(table) {
+  const pid_t owner_id = getpid();
+  for (pid_t free_id = 0; !table.slots[index_].owner_id.compare_exchange_strong(free_id, owner_id); free_id = 0) {
+    if (++index_ == kMaxTaskCount) throw Error("a machine can run at most {} sessions and nodes", kMaxTaskCount);
+  }
+  TaskSlot& slot = table.slots[index_];
+  slot.stage = stage;
+  slot.core = kNoCore;
+  slot.task_id = task_id;
+  for (TaskIndex count = table.slot_count; count <= index_;) table.slot_count.compare_exchange_weak(count, index_ + 1);
+}
+
+ScheduledTask::~ScheduledTask() {
+  set_task_id(0);
+  table_.slots[index_].owner_id = 0;
+}
+
+void ScheduledTask::grant_turn(double slack) {
+  TaskSlot& slot = table_.slots[index_];
+  slot.turn_signal.count_change();
+  if (slot.is_dispatched) table_.ready_sessions[get_priority(slack)][index_ / 64] |= std::uint64_t{1} << index_ % 64;
+  // Otherwise the scheduler wakes the session when it clears is_dispatched.
+  if (!slot.is_dispatched) Futex::wake_waiters(&slot.turn_signal);
+}
+
+void attach_to_scheduler(TaskTable& table) {
+  static const ScheduledTask process(table, Stage::kBulk, getpid());
+  attached_table = &table;
+}
+
+void join_service_stage(Stage stage) {
+  thread_local std::optional<ScheduledTask> thread;
+  set_thread_class(ThreadClass::kUrgent);
+  if (attached_table != nullptr) thread.emplace(*attached_table, stage, gettid());
+}
+
+}  // namespace lomond

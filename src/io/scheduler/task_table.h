@@ -1,0 +1,59 @@
+// The memory through which a machine's nodes tell its scheduler about their processes and threads. Workers map it
+// read-only. A turn is a worker's run from one commit to the next.
+#pragma once
+
+#include <sys/types.h>
+
+#include "io/futex.h"
+#include "io/scheduler/stage.h"
+
+namespace lomond {
+
+using TaskIndex = std::uint32_t;
+inline constexpr TaskIndex kMaxTaskCount = 1 << 16;
+inline constexpr std::size_t kPriorityCount = 4;
+inline constexpr int kNoCore = -1;
+
+struct alignas(64) TaskSlot {
+  std::atomic<pid_t> owner_id;  // The node's process, or 0 if the slot is free.
+  std::atomic<pid_t> task_id;   // A thread in a service stage, and otherwise a process; 0 while none runs.
+  std::atomic<Stage> stage;
+  std::atomic<bool> is_dispatched;  // Its turns wait for a core of Stage::kSession.
+  std::atomic<int> core;            // To which it is pinned, or kNoCore.
+  Futex turn_signal;
+};
+
+struct TaskTable {
+  using Bitmap = std::array<std::atomic<std::uint64_t>, kMaxTaskCount / 64>;
+
+  // The sessions that wait for a core, with the most urgent first. A killed node cannot leave a bitmap inconsistent.
+  alignas(64) std::array<Bitmap, kPriorityCount> ready_sessions;
+  alignas(64) std::atomic<TaskIndex> slot_count;  // Later slots have never been used.
+  std::array<TaskSlot, kMaxTaskCount> slots;
+};
+
+// Owns a slot. The scheduler frees those of a node that has ended.
+class ScheduledTask {
+ public:
+  ScheduledTask(TaskTable& table, Stage stage, pid_t task_id = 0);
+  ScheduledTask(const ScheduledTask&) = delete;
+  ScheduledTask& operator=(const ScheduledTask&) = delete;
+  ~ScheduledTask();
+
+  TaskIndex get_index() const { return index_; }
+  void set_task_id(pid_t task_id) { table_.slots[index_].task_id = task_id; }
+  // Wakes the waiter of the slot's turn_signal. `slack` is 0 for a session on the run's critical path, and 1 for one
+  // that is as far ahead as it may be.
+  void grant_turn(double slack);
+
+ private:
+  TaskTable& table_;
+  TaskIndex index_ = 0;
+};
+
+// Makes this process a task of Stage::kBulk for the rest of its life. `table` must stay mapped.
+void attach_to_scheduler(TaskTable& table);
+// Makes the calling thread urgent and, if the process is attached, a task of `stage` until the thread ends.
+void join_service_stage(Stage stage);
+
+}  // namespace lomond
