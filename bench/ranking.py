@@ -23,8 +23,8 @@ report_delay = "1ns"
 feed_delay = "1ns"
 """
 ORDERINGS: dict[str, Callable[[dict[str, Any]], float]] = {
-    "peak position difference": lambda row: row["peak_position_difference"],
-    "deviation": lambda row: row["deviation"]["score"],
+    "peak position difference": lambda row: float(row["peak_position_difference"]),
+    "deviation": lambda row: float(row["deviation"]["score"]),
 }
 
 

@@ -137,6 +137,6 @@ def test_page_fits_a_phone(run, tmp_path):
         const parts = [...document.querySelectorAll("style, header, nav, main")];
         document.body.append(frame);
         frame.contentDocument.body.append(...parts.map((part) => part.cloneNode(true)));
-        return [frame.contentDocument.body.scrollWidth,
-                [...frame.contentDocument.querySelectorAll("a.row > :first-child")].map((name) => name.offsetWidth)];""")
+        const names = [...frame.contentDocument.querySelectorAll("a.row > :first-child")];
+        return [frame.contentDocument.body.scrollWidth, names.map((name) => name.offsetWidth)];""")
     assert page_width <= 390 and min(name_widths) >= 150
