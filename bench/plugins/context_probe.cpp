@@ -98,6 +98,9 @@ class ContextProbe final : public Strategy {
     time_calls(context, "set_timer", [&](auto) { context.set_timer(kNever); });
     time_calls(context, "cancel_timer", [&](auto number) { context.cancel_timer(timer_id_ + number); });
     time_calls(context, "record_signal", [&](auto) { context.record_signal("", 0); });
+    const Quantity position = context.get_position(0);
+    time_calls(context, "check_position", [&](auto) { context.check_position(0, position); });
+    time_calls(context, "check_invariant", [&](auto) { context.check_invariant(true, "name"); });
     time_calls(context, "write_log", [&](auto) { context.write_log(""); });
   }
 

@@ -85,4 +85,7 @@ class ContextProbe(Strategy):
         self.time_calls("set_timer", lambda _: context.set_timer(2 * START_TIME))
         self.time_calls("cancel_timer", lambda number: context.cancel_timer(self.timer_id + number))
         self.time_calls("record_signal", lambda _: context.record_signal("", 0))
+        position = context.get_position(0)
+        self.time_calls("check_position", lambda _: context.check_position(0, position))
+        self.time_calls("check_invariant", lambda _: context.check_invariant(True, "name"))
         self.time_calls("write_log", lambda _: context.write_log(""))

@@ -1,7 +1,7 @@
 // `lomond collect`.
 #include "cli/command.h"
-#include "cluster/control/open_run.h"
 #include "cluster/control/remote_journal.h"
+#include "cluster/control/run_deletion.h"
 #include "cluster/control/run_status.h"
 #include "journal/directory_store.h"
 #include "parity/source/run_reader.h"
@@ -74,7 +74,10 @@ ExitStatus collect_run(const Arguments& arguments) {
     fmt::print("Nothing was copied: {} already holds its journal.\n", directory);
   }
   if (deletes_replicas) {
-    delete_remote_data(archive.get_record());
+    const auto failures = RemoteRunDeleter().delete_files(RemoteRun::from_record(archive.get_record()));
+    if (!failures.empty())
+      throw Error("cannot delete the run's journal on machine {}: {}", failures.begin()->first,
+                  failures.begin()->second);
     fmt::print("Deleted the run's files on the machines.\n");
   }
   return ExitStatus::kSuccess;

@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "io/channel.h"
 #include "journal/directory_store.h"
+#include "spec/remote_run_index.h"
 #include "spec/run_lock.h"
 #include "spec/strategy_spec.h"
 #include "spec/tape_identity.h"
@@ -72,6 +73,16 @@ void check_resumable_versions(const RunRecord& stored, const Path& directory) {
   if (stored.recovery_state_version != kRecoveryStateVersion) {
     throw InputError("the run in {} has recovery state version {}; expected {}. {}", directory.string(),
                      stored.recovery_state_version, kRecoveryStateVersion, kHint);
+  }
+}
+
+// The parent directory may be read-only, or on another file system.
+void try_add_remote_run(const Path& directory, const RunRecord& record) {
+  try {
+    add_remote_run(directory, RemoteRun::from_record(record));
+  } catch (const std::filesystem::filesystem_error& error) {
+    fmt::print(stderr, "warning: if {} is deleted by hand, its replicas will stay on the machines: {}\n",
+               directory.string(), error.what());
   }
 }
 
@@ -209,6 +220,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   }
   write_run_record(directory, record);
   flush_directory(directory / "..");
+  if (!cluster_file.empty()) try_add_remote_run(directory, record);
   replace_file(directory / "spec.toml", spec.text);
   RunArchive archive = open_locked_archive();
   archive_builds(archive.get_builds_directory(), spec);

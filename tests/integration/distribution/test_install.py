@@ -5,9 +5,9 @@ import re
 import subprocess
 
 import pytest
-from harness import BUILD_DIRECTORY, ROOT, TIMEOUT_SECONDS, export_rows, read_verdicts, run_program
+from harness import BUILD_DIRECTORY, ROOT, TIMEOUT_SECONDS, export_rows, read_summary, read_verdicts, run_program
 
-IDENTICAL = ("identical", "identical")
+EXPECTED = ("environment", "identical")
 
 
 def run_command(*arguments, **options):
@@ -45,11 +45,13 @@ def test_tutorial_works_with_the_installed_package(tmp_path, package_directory):
     output = run_command("bash", "-ec", script, cwd=tmp_path, env=environment)
 
     project = tmp_path / "my-strategy"
-    assert re.findall(r"^exit status (\d+)$", output, re.MULTILINE) == ["1", "1"]
+    assert re.findall(r"^exit status (\d+)$", output, re.MULTILINE) == ["1", "1", "1"]
     assert f"lomond_DIR:PATH={package_directory}/usr/" in (project / "build/CMakeCache.txt").read_text()
     for name in "results", "fixed":
-        assert read_verdicts(project / name) == {"cpp-quoter": IDENTICAL, "python-quoter": IDENTICAL}
-    assert read_verdicts(project / "defective") == {"cpp-quoter": IDENTICAL, "python-quoter": ("strategy", "strategy")}
+        assert read_verdicts(project / name) == {"cpp-quoter": EXPECTED, "python-quoter": EXPECTED}
+    assert read_verdicts(project / "defective") == {"cpp-quoter": EXPECTED, "python-quoter": ("strategy", "strategy")}
+    assert [{breach["key"] for breach in strategy["limit_breaches"]}
+            for strategy in read_summary(project / "racing")["strategies"]] == [set(), {"check_invariant"}]
     for strategy in "cpp-quoter", "python-quoter":
         assert any(row["type"] == "filled" for row in export_rows(project / "results", "live", "reports", strategy))
 

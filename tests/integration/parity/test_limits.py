@@ -109,6 +109,56 @@ def test_starting_position_counts_towards_the_peak_of_a_backtest(directory):
         "The position of sim in S0002 exceeded max_peak_position = 699 at the start, and peaked at 700."
 
 
+def run_script(directory, orders, limits, **options):
+    """Sends a marketable order for each (symbol, signed quantity), and returns the strategy's summary and fills."""
+    generate_tape(directory / "day.itch", 20_000, 3)
+    (directory / "orders.csv").write_text("time,action,client_order_id,symbol,side,price,quantity\n" + "".join(
+        f"09:30:0{index},submit,{index},{symbol},{'buy,9000' if quantity > 0 else 'sell,1'},{abs(quantity)}\n"
+        for index, (symbol, quantity) in enumerate(orders, 1)))
+    text = f'{limits}\n[[strategy]]\ntype = "scripted"\nparameters.orders_file = "orders.csv"\n'
+    run = run_spec(directory, "day.itch", text, command="backtest", **options)
+    return read_summary(run)["strategies"][0], list_fills(run, "sim", "scripted")
+
+
+@pytest.mark.parametrize("limit, expected", [
+    ("50", [("S0001", 50, 60), ("S0002", 50, 300)]),
+    ("{ S0002 = 299, s0001 = 60 }", [("S0002", 299, 300)]),
+    ('{ S0002 = 300, "*" = 9 }', [("S0001", 9, 60), ("S0003", 9, 10)])])
+def test_each_symbol_has_its_own_limit_and_peak(tmp_path, limit, expected):
+    strategy, _ = run_script(tmp_path, [("S0001", 60), ("S0002", -300), ("S0003", 10)],
+                             f"[limits]\nmax_peak_position = {limit}", expected_status=1)
+    breaches = strategy["limit_breaches"]
+    assert [(breach["symbol"], breach["limit"], breach["value"]) for breach in breaches] == expected
+    for breach, (symbol, _, peak) in zip(breaches, expected):
+        assert f"in {symbol} exceeded" in breach["description"] and breach["description"].endswith(f"peaked at {peak}.")
+
+
+def test_notional_value_adds_long_and_short_positions(tmp_path):
+    strategy, fills = run_script(tmp_path, [("S0001", 1), ("S0002", -1), ("S0001", -1)],
+                                 "[limits]\nmax_peak_notional = 0.5\nmin_order_messages = 3", expected_status=1)
+    [breach] = strategy["limit_breaches"]
+    assert breach["value"] == strategy["sim"]["peak_notional"] == pytest.approx(fills[0]["price"] + fills[1]["price"])
+
+
+@pytest.mark.parametrize("limits, expected", [
+    ("", {}), ("max_rejects = 1\nmin_order_messages = 3", {"max_rejects": 2, "min_order_messages": 2})])
+def test_strategy_with_only_rejected_orders_gets_a_warning(tmp_path, limits, expected):
+    strategy, _ = run_script(tmp_path, [("S0001", 2), ("S0002", 2)],
+                             f"[venue]\nmax_order_quantity = 1\n[limits]\n{limits}", expected_status=int(bool(expected)))
+    assert {breach["key"]: breach["value"] for breach in strategy["limit_breaches"]} == expected
+    assert strategy["sim"]["rejects"] == 2 and strategy["warnings"][0].startswith("Every order of sim was rejected")
+
+
+@pytest.mark.parametrize("settings, message", [
+    ("limits.max_peak_position = { S001 = 5 }", "'S001', which is in no strategy's 'symbols'"),
+    ("limits.max_peak_position = { S0001 = 5, s0001 = 6 }", "lists 'S0001' twice"),
+    ("limits.max_peak_notional = 5\nstarting_positions = { S0001 = 1 }", "add it to 'starting_prices'")])
+def test_limit_that_could_not_apply_is_refused(directory, settings, message):
+    text = f'[[strategy]]\ntype = "observer"\nsymbols = ["S0001"]\n{settings}\n'
+    spec, run = write_spec(directory, "day.itch", text, "refused")
+    assert message in run_program("backtest", spec, "--output", run, expected_status=2).stderr
+
+
 def test_verdicts_are_published_while_another_strategy_still_runs(directory):
     hold_file = directory / "hold"
     hold_file.touch()

@@ -1,0 +1,134 @@
+// `lomond runs`.
+#include "cli/command.h"
+#include "cluster/control/run_deletion.h"
+#include "cluster/control/run_status.h"
+#include "parity/report/run_outcome.h"
+
+namespace lomond {
+namespace {
+
+std::uint64_t measure_directory(const Path& directory) {
+  std::uint64_t size = 0;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    std::error_code error;  // A running run deletes files.
+    if (const auto file_size = entry.file_size(error); !error) size += file_size;
+  }
+  return size;
+}
+
+std::string_view read_result_name(const Path& directory) {
+  if (!std::filesystem::exists(directory / kSummaryFile)) return "-";
+  try {
+    return get_result_name(read_stored_outcome(directory).result);
+  } catch (const InputError&) {
+    return "unreadable";
+  }
+}
+
+double read_age_in_days(const Path& path) {
+  using Days = std::chrono::duration<double, std::chrono::days::period>;
+  return Days(std::chrono::file_clock::now() - std::filesystem::last_write_time(path)).count();
+}
+
+// The oldest come first.
+std::vector<Path> find_run_directories(const Path& parent) {
+  std::multimap<std::filesystem::file_time_type, Path> runs;
+  for (const auto& entry : std::filesystem::directory_iterator(parent)) {
+    std::error_code error;
+    const auto start_time = std::filesystem::last_write_time(entry.path() / kRunRecordFile, error);
+    if (!error && !entry.is_symlink()) runs.emplace(start_time, entry.path());
+  }
+  std::vector<Path> directories;
+  for (const auto& [start_time, directory] : runs) directories.push_back(directory);
+  return directories;
+}
+
+// One run that cannot be read or deleted does not keep the others from being deleted.
+class RunLister {
+ public:
+  RunLister(Path parent, std::optional<std::uint64_t> max_age_days)
+      : parent_(std::move(parent)), max_age_days_(max_age_days) {}
+
+  ExitStatus process_runs() {
+    fmt::print("{:<32}{:>10}{:>12}  {:<13}{}\n", "RUN", "AGE (DAYS)", "LOCAL MB", "STATE", "RESULT");
+    for (const Path& directory : find_run_directories(parent_))
+      report_errors(directory, [&] { process_run(directory); });
+    if (max_age_days_) delete_orphaned_files();
+    return status_;
+  }
+
+ private:
+  bool has_expired(const Path& path) const {
+    return max_age_days_ && read_age_in_days(path) >= static_cast<double>(*max_age_days_);
+  }
+
+  void report_errors(const Path& path, const std::function<void()>& action) {
+    try {
+      action();
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "lomond: {}: {}\n", path.string(), error.what());
+      status_ = ExitStatus::kIncomplete;
+    }
+  }
+
+  void process_run(const Path& directory) {
+    const double age = read_age_in_days(directory / kRunRecordFile);
+    const std::uint64_t size = measure_directory(directory);
+    std::string state = "unreadable";
+    report_errors(directory, [&] {
+      state = has_expired(directory / kRunRecordFile) && delete_run_directory(directory)
+                  ? "deleted"
+                  : read_run_status(directory).state;
+      if (max_age_days_ && state != "deleted") kept_run_ids_.insert(RunArchive(directory).get_record().run_id);
+    });
+    fmt::print("{:<32}{:>10.1f}{:>12}  {:<13}{}\n", directory.filename().string(), age, size / 1'000'000, state,
+               read_result_name(directory));
+  }
+
+  void delete_orphaned_files() {
+    RemoteRunDeleter deleter;
+    std::map<std::string, std::string> all_failures;
+    for (const Path& entry : list_orphaned_entries(parent_)) {
+      report_errors(entry, [&] {
+        const RemoteRun run = read_remote_run(entry);
+        // A copy of the output directory still needs the replicas.
+        if (!has_expired(entry) || kept_run_ids_.contains(run.run_id)) return;
+        if (!std::filesystem::exists(run.cluster_file)) {
+          return fmt::print(stderr, "warning: {} is missing; delete {} if that cluster is retired\n", run.cluster_file,
+                            entry.string());
+        }
+        auto failures = deleter.delete_files(run);
+        if (failures.empty()) std::filesystem::remove(entry);
+        all_failures.merge(failures);
+      });
+    }
+    for (const auto& [name, reason] : all_failures)
+      fmt::print(stderr, "warning: machine {} keeps files of deleted runs until the next such command: {}\n", name,
+                 reason);
+  }
+
+  Path parent_;
+  std::optional<std::uint64_t> max_age_days_;
+  std::set<std::uint64_t> kept_run_ids_;
+  ExitStatus status_ = ExitStatus::kSuccess;
+};
+
+ExitStatus list_runs(const Arguments& arguments) {
+  const Path parent = arguments.get_text("DIR");
+  const auto max_age_days = arguments.get_integer("--delete-older-than", 0, 100'000);
+  if (!std::filesystem::is_directory(parent)) throw InputError("{} is not a directory", parent.string());
+  return RunLister(parent, max_age_days).process_runs();
+}
+
+const CommandRegistration kRuns({
+    .name = "runs",
+    .description = "List the runs in a directory, and delete old ones",
+    .example = "lomond runs runs --delete-older-than 14",
+    .options = {{"DIR", OptionKind::kRequired, "DIR", "The parent of the runs' output directories"},
+                {"--delete-older-than", OptionKind::kOptional, "DAYS",
+                 "Delete such runs, on all their machines, unless they are running"}},
+    .run = list_runs,
+});
+
+}  // namespace
+}  // namespace lomond
