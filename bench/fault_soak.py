@@ -22,17 +22,20 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
 from promises.checker import Checker  # noqa: E402
 from promises.cluster import BUILD_DIRECTORY, PROGRAM, send_signal  # noqa: E402
+from promises.machine_run import draw_machine_scenario, inject_machine_faults, start_machine_run  # noqa: E402
 from promises.recorded_run import RecordedRun, generate_tape  # noqa: E402
 from promises.scenario import (Scenario, draw_large_scenario, draw_scenario,  # noqa: E402
                                draw_scenario_without_replica_restarts)
 
-COUNTERS = ["faults_injected", "node_restarts", "worker_restarts", "predicted_steps", "failed_predictions"]
+COUNTERS = ["faults_injected", "node_restarts", "worker_restarts", "machines_excluded", "controller_changes",
+            "predicted_steps", "failed_predictions"]
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=10)
     parser.add_argument("--first-seed", type=int, default=int(time.time()) * 1000, help="by default, a new one")
+    parser.add_argument("--seed-step", type=int, default=1, help="with 5, all or none of the runs use machines")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--directory", type=Path, default=BUILD_DIRECTORY / "soak", help="keeps the failed runs")
     parser.add_argument("--large", action="store_true", help="65 strategies; needs 16 cores to cover dedicated cores")
@@ -56,11 +59,16 @@ def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, to
     """Returns the violations.
 
     A third of the seeds use the wall clock. Half lose power once. Without --large, a quarter lose a replica for good.
+    Without --large and --predict, every fifth instead runs in network namespaces, with broken links and a stalled disk.
+    A run that does not end fails with a timeout.
     """
     tape = generate_tape(directory / "day.itch", seed)
     clock = "wall" if seed % 3 == 0 else "virtual"
     loses_replica = seed % 4 == 1 and not arguments.large
     draw_small_scenario = draw_scenario_without_replica_restarts if loses_replica else draw_scenario
+    uses_machines = seed % 5 == 0 and not arguments.large and not arguments.predict
+    if uses_machines:
+        draw_small_scenario = draw_machine_scenario
     scenario = replace((draw_large_scenario if arguments.large else draw_small_scenario)(seed, clock), seed=seed)
     reference_scenario = Scenario(seed, cluster={"slice_messages": 5000}, strategies=scenario.strategies)
     references = []
@@ -73,6 +81,12 @@ def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, to
     elif arguments.predict == "predictor":
         scenario.cluster["predictor"] = True
     totals[f"{clock}_clock_runs"] += 1
+    if uses_machines:
+        totals["machine_runs"] += 1
+        with start_machine_run(directory / "faults", tape, scenario) as machine_run:
+            inject_machine_faults(machine_run, seed)
+            machine_run.finish_run()
+        return check_run(machine_run, references, totals)
     generator = random.Random(seed)
     with RecordedRun(directory / "faults", tape, scenario) as run:
         for step in range(7):
@@ -89,6 +103,10 @@ def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, to
             elif arguments.large:
                 interrupt_workers(run, generator)
         run.finish_run()
+    return check_run(run, references, totals)
+
+
+def check_run(run: RecordedRun, references: list[Checker], totals: Counter[str]) -> list[str]:
     checker = Checker(run)
     counters = run.read_counters()
     totals.update({name: counters[name] for name in COUNTERS})
@@ -116,7 +134,7 @@ def run_schedule(arguments: argparse.Namespace, seed: int) -> Counter[str]:
 
 def main() -> int:
     arguments = parse_arguments()
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
+    seeds = range(arguments.first_seed, sys.maxsize, arguments.seed_step)[:arguments.runs]
     with ProcessPoolExecutor(arguments.jobs) as executor:
         totals = sum(executor.map(partial(run_schedule, arguments), seeds), Counter[str]())
     failure_count = totals.pop("failed", 0)

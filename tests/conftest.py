@@ -1,17 +1,10 @@
-import ctypes
-import fcntl
 import os
-import socket
-import struct
 import subprocess
 from contextlib import closing
 from pathlib import Path
 
 import pytest
-from machine_network import MachineNetwork
-
-CLONE_NEWUSER, CLONE_NEWNET = 0x10000000, 0x40000000
-SIOCSIFFLAGS, IFF_UP, IFF_MULTICAST = 0x8914, 0x1, 0x1000
+from machine_network import MachineNetwork, enter_private_network
 
 
 @pytest.fixture(scope="session", params=["midday", "premarket"])
@@ -41,16 +34,8 @@ def user_namespaces():
 
 @pytest.fixture(scope="session")
 def private_network():
-    """Moves this process to a network namespace that has only a loopback interface, for the rest of its life."""
-    unshare = ctypes.CDLL(None).unshare
-    if unshare(CLONE_NEWNET) != 0:
-        settings = {"setgroups": "deny", "uid_map": f"0 {os.geteuid()} 1", "gid_map": f"0 {os.getegid()} 1"}
-        if unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0:
-            skip_without_namespaces("network")
-        for name, value in settings.items():
-            Path("/proc/self", name).write_text(value)
-    with socket.socket() as control:
-        fcntl.ioctl(control, SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP | IFF_MULTICAST))
+    if not enter_private_network():
+        skip_without_namespaces("network")
 
 
 @pytest.fixture

@@ -1,10 +1,35 @@
 """Machines that run `lomond node`, each in its own network namespace, on a bridge in the test's private namespace."""
 
+import ctypes
+import fcntl
+import os
 import secrets
+import socket
+import struct
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
 from harness import start_program, wait_for_progress, write_spec
+
+CLONE_NEWUSER, CLONE_NEWNET = 0x10000000, 0x40000000
+SIOCSIFFLAGS, IFF_UP, IFF_MULTICAST = 0x8914, 0x1, 0x1000
+# What a machine does with the packets of one sender, as nftables statements.
+LINK_FAULTS = {"drop": "drop", "reject": "reject", "small_mtu": "meta length > 300 drop"}
+
+
+def enter_private_network():
+    """Moves this process to a network namespace that has only a loopback interface, for the rest of its life."""
+    unshare = ctypes.CDLL(None).unshare
+    if unshare(CLONE_NEWNET) != 0:
+        settings = {"setgroups": "deny", "uid_map": f"0 {os.geteuid()} 1", "gid_map": f"0 {os.getegid()} 1"}
+        if unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0:
+            return False
+        for name, value in settings.items():
+            Path("/proc/self", name).write_text(value)
+    with socket.socket() as control:
+        fcntl.ioctl(control, SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP | IFF_MULTICAST))
+    return True
 
 
 def run_shell(script, prefix=()):
@@ -59,6 +84,14 @@ class MachineNetwork:
     def connect_machine(self, number):
         run_shell(f"ip link set port{number} master bridge0")
 
+    def break_link(self, sender, receiver, fault="drop", name="cut"):
+        run_shell(f"nft 'add table ip {name}; add chain ip {name} input {{ type filter hook input priority 0; }};"
+                  f"add rule ip {name} input ip saddr 192.0.2.{sender} {LINK_FAULTS[fault]}'",
+                  self.get_prefix(receiver))
+
+    def repair_links(self, receiver, name="cut"):
+        run_shell(f"nft delete table ip {name}", self.get_prefix(receiver))
+
     def close(self):
         for number in list(self.agents):
             self.power_off_machine(number)
@@ -84,4 +117,4 @@ def start_held_run(network, tape, spec_text, **options):
         network, tape, f'{spec_text}parameters.hold_file = "{hold_file}"', **options)
     wait_for_progress(output_directory, 0.2)
     yield launcher, output_directory
-    hold_file.unlink()
+    hold_file.unlink(missing_ok=True)

@@ -140,7 +140,7 @@ ExitStatus run_parity_job(const Arguments& arguments) {
   const Path cluster_file = get_cluster_file(arguments);
   // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
   if (cluster_file.empty()) enter_private_network();
-  auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file);
+  auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file, layout.tape);
   defer_stop_requests(deadline);
   const std::optional<RunStatus> finished_status = report_earlier_run(archive);
   std::optional<RunResult> result = print_final_result(archive.get_directory());

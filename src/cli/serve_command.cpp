@@ -33,7 +33,7 @@ ExitStatus serve_venue(const Arguments& arguments) {
     if (!session.password_file.empty()) read_password(session.password_file);
   }
   const ClusterLayout layout = prepare_run_layout(arguments, RunKind::kServe, spec);
-  const auto archive = create_or_resume_run(arguments, RunKind::kServe, spec, get_cluster_file(arguments));
+  const auto archive = create_or_resume_run(arguments, RunKind::kServe, spec, get_cluster_file(arguments), layout.tape);
   const std::optional<RunStatus> finished_status = report_earlier_run(archive);
   std::optional<RunResult> result = print_final_result(archive.get_directory());
   if (!result) {

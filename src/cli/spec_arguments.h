@@ -3,7 +3,7 @@
 
 #include "cli/command.h"
 #include "cli/finished_run.h"
-#include "cluster/control/cluster_layout.h"
+#include "cluster/control/attachment.h"
 #include "cluster/control/preflight.h"
 #include "cluster/control/remote_tape.h"
 #include "spec/tape_check.h"
@@ -52,16 +52,24 @@ inline RunSpec load_checked_spec(const Arguments& arguments, RunKind kind) {
 // Completes spec.cluster. A finished run starts no nodes, so its machines need not exist any more.
 inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind, RunSpec& spec) {
   const Path directory = arguments.get_text("--output");
-  if (!is_run_finished(directory)) return prepare_layout(spec, kind, get_cluster_file(arguments), directory);
-  apply_default_shape(spec);
-  return {};
+  if (is_run_finished(directory)) {
+    apply_default_shape(spec);
+    return {};
+  }
+  const Path cluster_file = get_cluster_file(arguments);
+  std::optional<ClusterLayout> layout;
+  if (!cluster_file.empty() && arguments.values.at("--abandon-disk").empty())
+    layout = find_running_layout(spec, kind, cluster_file, directory);
+  if (!layout) return prepare_layout(spec, kind, cluster_file, directory);
+  fmt::print(stderr, "Attaching to the run, which has continued on the cluster.\n");
+  return *layout;
 }
 
 inline RunArchive create_or_resume_run(const Arguments& arguments, RunKind kind, const RunSpec& spec,
-                                       const Path& cluster_file = {}) {
-  const std::shared_ptr<TapeFile> tape = is_tape_remote(spec, cluster_file)
-                                             ? std::make_shared<RemoteTape>(spec, load_cluster_file(cluster_file))
-                                             : std::make_shared<TapeFile>(spec.tape_path);
+                                       const Path& cluster_file = {}, std::shared_ptr<const TapeFile> tape = nullptr) {
+  if (!tape && is_tape_remote(spec, cluster_file))
+    tape = std::make_shared<RemoteTape>(spec, load_cluster_file(cluster_file));
+  if (!tape) tape = std::make_shared<TapeFile>(spec.tape_path);
   return RunArchive::create_or_resume(arguments.get_text("--output"), kind, spec, tape, cluster_file,
                                       arguments.has_option("--allow-different-build"), is_run_finished);
 }

@@ -107,9 +107,12 @@ void ChannelClient::schedule_relocation_check() {
 }
 
 void ChannelClient::connect() {
-  endpoint_ = resolve_endpoint_();
+  if (const Endpoint previous = std::exchange(endpoint_, resolve_endpoint_()); previous != endpoint_)
+    failure_monitor_.reset();
   channel_ = std::make_unique<Channel>(loop_, connect_tcp(endpoint_), key_, false, on_frame_, [this](const auto&) {
     channel_.reset();
+    if (!is_connected_ && !failure_monitor_)
+      failure_monitor_.emplace(WaitKind::kConnection, "", [endpoint = endpoint_] { return endpoint; }).begin_wait();
     backoff_ = std::min(2 * backoff_ + 5 * kMillisecond, kMaxBackoff);
     reconnect_timer_.schedule_once(backoff_);
     if (std::exchange(is_connected_, false) && on_disconnect_) on_disconnect_();
@@ -117,6 +120,7 @@ void ChannelClient::connect() {
   channel_->on_authenticated_ = [this] {
     is_connected_ = true;
     backoff_ = 0;
+    failure_monitor_.reset();
     if (on_connect_) on_connect_();
   };
 }

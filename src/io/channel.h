@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "io/connection.h"
+#include "io/wait_monitor.h"
 
 namespace lomond {
 
@@ -94,6 +95,7 @@ class ChannelClient {
   std::unique_ptr<Channel> channel_;
   Timer reconnect_timer_;
   Timer relocation_check_;
+  std::optional<WaitMonitor> failure_monitor_;  // While attempts to connect fail.
   Duration backoff_ = 0;
   bool is_connected_ = false;
 };

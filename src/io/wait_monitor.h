@@ -10,7 +10,8 @@
 
 namespace lomond {
 
-enum class WaitKind : std::uint8_t { kPeer, kDisk, kStrategy };
+// With kConnection, attempts to connect to the peer fail. A later kind is more likely the cause of other waits.
+enum class WaitKind : std::uint8_t { kPeer, kConnection, kStrategy, kDisk };
 
 struct Wait {
   WaitKind kind = WaitKind::kPeer;

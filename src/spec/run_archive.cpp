@@ -48,22 +48,6 @@ void check_resumed_tape(const RunRecord& stored, const TapeFile& tape, const Pat
     throw InputError("{} holds a run with a different tape; choose another --output or delete it", directory.string());
 }
 
-// Returns what makes the results of two runs differ, or an empty string.
-std::string find_difference(const RunRecord& stored, const RunRecord& requested) {
-  const auto is_same_strategy = [](const StrategySpec& left, const StrategySpec& right) {
-    return left.sim == right.sim && left.live == right.live;
-  };
-  if (stored.kind != requested.kind) return "command";
-  if (stored.spec.seed != requested.spec.seed) return "seed";
-  if (stored.cluster_file != requested.cluster_file) return "cluster file";
-  const bool is_same_spec = std::ranges::equal(stored.spec.strategies, requested.spec.strategies, is_same_strategy) &&
-                            std::ranges::equal(stored.spec.sessions, requested.spec.sessions, {},
-                                               &OutsideSession::username, &OutsideSession::username) &&
-                            stored.spec.venue == requested.spec.venue &&
-                            encode_value(stored.spec.wall) == encode_value(requested.spec.wall);
-  return is_same_spec ? "" : "spec or strategy build";
-}
-
 void check_resumable_versions(const RunRecord& stored, const Path& directory) {
   constexpr std::string_view kHint =
       "This program can read the run but not resume it; use the release that started it, or choose another --output";
@@ -103,10 +87,25 @@ std::uint64_t get_program_hash() {
   return hash;
 }
 
+std::string find_run_difference(const RunRecord& stored, const RunRecord& requested) {
+  const auto is_same_strategy = [](const StrategySpec& left, const StrategySpec& right) {
+    return left.sim == right.sim && left.live == right.live;
+  };
+  if (stored.kind != requested.kind) return "command";
+  if (stored.spec.seed != requested.spec.seed) return "seed";
+  if (stored.cluster_file != requested.cluster_file) return "cluster file";
+  const bool is_same_spec = std::ranges::equal(stored.spec.strategies, requested.spec.strategies, is_same_strategy) &&
+                            std::ranges::equal(stored.spec.sessions, requested.spec.sessions, {},
+                                               &OutsideSession::username, &OutsideSession::username) &&
+                            stored.spec.venue == requested.spec.venue &&
+                            encode_value(stored.spec.wall) == encode_value(requested.spec.wall);
+  return is_same_spec ? "" : "spec or strategy build";
+}
+
 std::string Annotation::get_failed_node() const {
   // The other injected faults end in a restart, which has its own annotation.
   for (const char* fault : {"pause", "partition", "outbound partition", "inbound partition", "connection reset",
-                            "slow disk", "worker kill"}) {
+                            "slow disk", "stalled disk", "worker kill"}) {
     if (text.starts_with(fmt::format("injected {} of ", fault))) return text.substr(text.rfind(' ') + 1);
   }
   const std::string node = text.substr(0, text.find(' '));
@@ -131,6 +130,7 @@ class RunArchive::TapeHasher {
 
   // Returns nullopt if the tape changed or became unavailable while it was read.
   std::optional<std::uint64_t> wait_for_hash() const { return hash_.get(); }
+  bool is_done() const { return hash_.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }
 
  private:
   static std::optional<std::uint64_t> record_hash(const Path& directory, RunRecord record,
@@ -189,7 +189,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
     RunArchive archive = open_locked_archive();
     const RunRecord& stored = archive.record_;
     check_resumable_versions(stored, directory);
-    if (const std::string difference = find_difference(stored, record); !difference.empty()) {
+    if (const std::string difference = find_run_difference(stored, record); !difference.empty()) {
       throw InputError("{} holds a run with a different {}; choose another --output or delete it", directory.string(),
                        difference);
     }
@@ -236,6 +236,12 @@ void RunArchive::confirm_tape() {
   if (match == TapeMatch::kSame || match == TapeMatch::kUnavailable) return;
   throw InputError("the tape {} changed during the run; restore it and repeat the command, or choose another --output",
                    record_.spec.tape_path);
+}
+
+std::uint64_t RunArchive::get_tape_size() const { return tape_->get_size(); }
+
+std::optional<std::uint64_t> RunArchive::poll_tape_hash() const {
+  return tape_hasher_ && tape_hasher_->is_done() ? tape_hasher_->wait_for_hash() : record_.tape_hash;
 }
 
 bool RunArchive::is_journal_remote() const {

@@ -13,6 +13,9 @@ class TapeFile;
 // Identifies this build of lomond, which contains the venue and the bundled strategies.
 std::uint64_t get_program_hash();
 
+// Returns what makes the results of two runs differ, apart from the tape, or an empty string.
+std::string find_run_difference(const RunRecord& stored, const RunRecord& requested);
+
 // A physical event, such as a gap or a restart. It is never the cause of a difference.
 struct Annotation {
   Timestamp time = 0;  // Approximate tape time.
@@ -40,6 +43,9 @@ class RunArchive {
   bool is_resumed() const { return is_resumed_; }
   // Waits until run.bin has the tape's hash. Throws InputError if the tape has changed since create_or_resume.
   void confirm_tape();
+  // After create_or_resume. poll_tape_hash returns nullopt while the tape is being hashed.
+  std::uint64_t get_tape_size() const;
+  std::optional<std::uint64_t> poll_tape_hash() const;
 
   const Path& get_directory() const { return directory_; }
   Path get_builds_directory() const { return directory_ / "builds"; }

@@ -46,7 +46,7 @@ template <> struct Schema<FaultAction> : EnumSchema<
     FaultAction::kWipeDisk,
     FaultAction::kRollBackDisk,
     FaultAction::kSlowDisk,
-    FaultAction::kPowerLoss> {};
+    FaultAction::kPowerLoss, FaultAction::kStallDisk> {};
 
 template <> struct Schema<FaultEvent> : StructSchema<Positional{6},
     Field<1, &FaultEvent::action>,

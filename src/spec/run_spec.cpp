@@ -74,9 +74,9 @@ std::string parse_fault_node(const TomlValue& node, FaultAction action) {
 
 FaultEvent parse_fault_event(const TomlValue& table) {
   const std::vector<std::string> action_names = {// In the order of FaultAction.
-                                                 "kill",           "kill_worker",   "pause",     "partition",
-                                                 "block_send",     "block_receive", "reset",     "wipe_disk",
-                                                 "roll_back_disk", "slow_disk",     "power_loss"};
+                                                 "kill",           "kill_worker",   "pause",      "partition",
+                                                 "block_send",     "block_receive", "reset",      "wipe_disk",
+                                                 "roll_back_disk", "slow_disk",     "power_loss", "stall_disk"};
   FaultEvent event;
   event.action = static_cast<FaultAction>(table.get_value("action").get_choice(action_names));
   event.node = parse_fault_node(table.get_value("node"), event.action);

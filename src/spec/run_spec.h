@@ -53,6 +53,7 @@ enum class FaultAction : std::uint8_t {
   kRollBackDisk,
   kSlowDisk,
   kPowerLoss,
+  kStallDisk,
 };
 
 // [[faults.event]]

@@ -2,8 +2,10 @@
 
 import time
 
+import pytest
+
 from promises.cluster import pause_processes
-from promises.recorded_run import RecordedRun
+from promises.machine_run import SCHEDULE_MACHINES, MachineRun, draw_machine_scenario, inject_machine_faults
 from promises.scenario import PACKET_FAULTS, Scenario
 
 MACHINES = """feed = "unicast"
@@ -14,26 +16,8 @@ machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]", roles = ["journal
 """
 
 
-class MachineRun(RecordedRun):
-    def __init__(self, network, tape, scenario):
-        self.network = network
-        network.variables = [f"LOMOND_RECORDING_DIRECTORY={network.directory / 'recording'}"]
-        network.start_machines(6, MACHINES)
-        self.launcher_arguments = ["--cluster", network.cluster_file]
-        super().__init__(network.directory, tape, scenario)
-
-    def finish_run(self):
-        """Also links the replicas' final disks into journal_directory, where the checker reads them."""
-        status = super().finish_run()
-        self.journal_directory.mkdir()
-        for node in self.read_status()["nodes"][:3]:
-            [disk] = self.network.directory.glob(f"data{node['machine'][-1]}/run-*/journal/{node['name']}")
-            (self.journal_directory / node["name"]).symlink_to(disk)
-        return status
-
-
 def test_machine_reboots_while_its_peers_only_wait(network, tape, finish_and_check):
-    with MachineRun(network, tape, Scenario(faults=PACKET_FAULTS)) as run:
+    with MachineRun(network, MACHINES, tape, Scenario(faults=PACKET_FAULTS)) as run:
         run.advance_to(0.3, margin=0.3)
         pause_processes([node["pid"] for node in run.read_status()["nodes"] if node["role"] == "gateway"])
         time.sleep(1)  # The gateway's kernel acknowledges the workers' requests, so none is retransmitted.
@@ -45,9 +29,16 @@ def test_machine_reboots_while_its_peers_only_wait(network, tape, finish_and_che
 
 def test_replica_and_engine_move_to_a_spare(network, tape, finish_and_check):
     scenario = Scenario(clock="wall", cluster={"failure_timeout": "4s"}, faults=PACKET_FAULTS)
-    with MachineRun(network, tape, scenario) as run:
+    with MachineRun(network, MACHINES, tape, scenario) as run:
         run.advance_to(0.3, margin=0.3)
         network.power_off_machine(1)
         run.wait_until(lambda: run.read_counters()["machines_lost"] == 1)
         finish_and_check(run)
     assert run.read_status()["nodes"][0]["machine"] == "machine6"
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_random_schedule_of_cuts_and_stalled_disks(network, tape, finish_and_check, seed):
+    with MachineRun(network, SCHEDULE_MACHINES, tape, draw_machine_scenario(seed, "virtual")) as run:
+        inject_machine_faults(run, seed)
+        finish_and_check(run)

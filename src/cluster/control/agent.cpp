@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "base/parallel.h"
 #include "base/suggestion.h"
-#include "cluster/control/machine_lease.h"
+#include "cluster/control/joined_launch.h"
 #include "cluster/control/metric_set.h"
 #include "cluster/control/metrics_server.h"
 #include "cluster/control/remote_task.h"
@@ -29,25 +29,21 @@ class Agent {
         server_(
             loop, listen_tcp(endpoint), secret, [this](auto id, ByteSpan frame) { handle_frame(id, frame); },
             [this](auto id) {
-              runs_.erase(id);
+              readers_.erase(id);
+              watchers_.erase(id);
               tasks_.erase(id);
             }),
-        metrics_(loop, listen_tcp(get_endpoint(1)), [this] { return format_metrics(); }) {}
+        metrics_(loop, listen_tcp(get_endpoint(1)), [this] { return format_metrics(); }),
+        expiry_timer_(loop, [this] { check_launches(); }) {
+    expiry_timer_.schedule_periodic(kSecond);
+  }
 
  private:
   using ChannelId = ChannelServer::ChannelId;
 
-  struct Run {
-    std::uint64_t run_id = 0;
-    bool is_read_only = false;  // Any number of readers may share a run with its launcher.
+  struct Reader {
     Duration failure_timeout = 0;
-    // The run closes when the launcher is silent for failure_timeout, which is before it moves the replicas.
     std::optional<Timer> close_timer;
-    std::optional<MachineLease> lease;
-    std::optional<Timer> lease_timer;
-    std::optional<Timestamp> suspension_time;
-    std::vector<NodeSpec> topology;
-    std::map<NodeIndex, NodeStatus> statuses;
     std::optional<Supervisor> supervisor;
   };
 
@@ -58,59 +54,42 @@ class Agent {
   Path get_run_directory(std::uint64_t run_id) const { return data_directory_ / fmt::format("run-{:016x}", run_id); }
 
   void send_reply(ChannelId id, const AgentReply& reply) {
-    if (Channel* channel = server_.find_channel(id)) channel->send_message(reply);
+    if (Channel* channel = server_.find_channel(id)) send_agent_reply(*channel, reply);
   }
 
   void handle_frame(ChannelId id, ByteSpan frame) {
     try {
-      Decoder decoder(frame);
-      if (decoder.read<std::uint64_t>() != get_program_hash()) throw Error("it runs a different build of lomond");
-      std::visit(Overloaded{[&](const Heartbeat& heartbeat) { handle_heartbeat(id, heartbeat); },
-                            [&](const OpenRun& request) { open_run(id, request); },
-                            [&](const MachineCommand& command) { handle_command(runs_.at(id), command); },
-                            [&](const StartTask& task) { start_task(id, task); },
-                            [&](const DeleteRun& request) {
-                              std::filesystem::remove_all(get_run_directory(request.run_id));
-                              send_reply(id, NodesStopped{});
-                            }},
-                 decoder.read<AgentRequest>());
-      if (const auto run = runs_.find(id); run != runs_.end())
-        run->second.close_timer->schedule_once(run->second.failure_timeout);
+      std::visit(
+          Overloaded{
+              [&](const Heartbeat&) { handle_heartbeat(id); }, [&](const OpenRun& request) { open_run(id, request); },
+              [&](const MachineCommand& command) { readers_.at(id).supervisor->handle_command(command); },
+              [&](const JoinLaunch& request) { join_launch(request); },
+              [&](const WatchRun& request) { watch_run(id, request); },
+              [&](const LaunchCommand& command) { get_watched_launch(id).get_member().handle_command(command); },
+              [&](const SetTapeHash& request) {
+                get_watched_launch(id).get_plan().cluster.record.tape_hash = request.hash;
+              },
+              [&](const CloseLaunch& request) { close_launch(watchers_.at(id).run_id, request.number); },
+              [&](const PeerRequest& request) { handle_peer_request(id, request); },
+              [&](const ListLaunches&) { send_reply(id, list_launches()); },
+              [&](const FetchLaunch& request) {
+                JoinedLaunch& launch = launches_.at(request.run_id);
+                send_reply(id, LaunchState{launch.get_plan(), launch.get_member().get_peer().get_configuration()});
+              },
+              [&](const StartTask& task) { start_task(id, task); },
+              [&](const DeleteRun& request) { delete_run(id, request.run_id); }},
+          decode_agent_request(frame));
+      if (const auto reader = readers_.find(id); reader != readers_.end())
+        reader->second.close_timer->schedule_once(reader->second.failure_timeout);
     } catch (const std::exception& error) {
       log_error("refused a request: {}", error.what());
       send_reply(id, error.what());
     }
   }
 
-  // Suspends the nodes if the lease has expired. Returns whether it is valid.
-  static bool enforce_lease(Run& run) {
-    const Timestamp now = get_monotonic_time();
-    if (run.lease->is_valid(now)) {
-      run.lease_timer->schedule_once(run.lease->get_expiry_time() - now);
-      return true;
-    }
-    run.supervisor->suspend_nodes();
-    if (!run.suspension_time) run.suspension_time = now;
-    return false;
-  }
-
-  void handle_heartbeat(ChannelId id, const Heartbeat& heartbeat) {
-    send_reply(id, Heartbeat{get_monotonic_time(), core_count_});
-    if (!runs_.contains(id) || !runs_.at(id).supervisor) return;
-    Run& run = runs_.at(id);
-    enforce_lease(run);  // After a stall of this process, a heartbeat can precede the overdue timer.
-    run.lease->acknowledge_heartbeat(heartbeat.machine_time);
-    if (enforce_lease(run) && run.suspension_time)
-      send_reply(id, NodesSuspended{get_monotonic_time() - *run.suspension_time});
-  }
-
-  static void handle_command(Run& run, const MachineCommand& command) {
-    const bool has_lease = enforce_lease(run);
-    if (std::holds_alternative<ResumeNodes>(command)) {
-      if (!has_lease) return;  // The nodes may have moved since the launcher sent it.
-      run.suspension_time.reset();
-    }
-    run.supervisor->handle_command(command);
+  void handle_heartbeat(ChannelId id) {
+    send_reply(id, Heartbeat{core_count_});
+    if (watchers_.contains(id)) watchers_.at(id).heartbeat_time = get_monotonic_time();
   }
 
   void start_task(ChannelId id, const StartTask& task) {
@@ -118,50 +97,106 @@ class Agent {
                        [this, id](const TaskResult& result) { send_reply(id, result); });
   }
 
-  void close_run(ChannelId id, const std::string& reason) {
-    log_info("stopping run {:016x}: {}", runs_.at(id).run_id, reason);
-    server_.find_channel(id)->close(reason);
-    runs_.erase(id);
-  }
-
   void open_run(ChannelId id, const OpenRun& request) {
     const RunRecord& record = request.plan.record;
-    const auto previous = std::ranges::find_if(
-        runs_, [&](const auto& entry) { return entry.second.run_id == record.run_id && !entry.second.is_read_only; });
-    if (previous != runs_.end() && !request.plan.is_read_only)
-      close_run(previous->first, "its launcher has reconnected");
-    const Path directory = get_run_directory(record.run_id);
+    Reader& reader = readers_[id];
+    reader.failure_timeout = record.spec.cluster.failure_timeout;
+    reader.close_timer.emplace(loop_, [this, id] { server_.find_channel(id)->close("the reader is silent"); });
+    reader.supervisor.emplace(
+        loop_, NodeLaunch{request.plan, derive_run_key(secret_, record.run_id), get_run_directory(record.run_id)},
+        get_endpoint(2), [this, id](const MachineEvent& event) { send_reply(id, event); });
+  }
+
+  JoinedLaunch* find_launch(std::uint64_t run_id) {
+    return launches_.contains(run_id) ? &launches_.at(run_id) : nullptr;
+  }
+  JoinedLaunch& get_watched_launch(ChannelId id) { return launches_.at(watchers_.at(id).run_id); }
+  LaunchNumber get_last_closed_launch(std::uint64_t run_id) const {
+    return closed_launches_.contains(run_id) ? closed_launches_.at(run_id) : 0;
+  }
+
+  void join_launch(const JoinLaunch& request) {
+    const std::uint64_t run_id = request.plan.cluster.record.run_id;
+    if (request.plan.number <= get_last_closed_launch(run_id))
+      throw Error("launch {} of the run has ended", request.plan.number);
+    if (JoinedLaunch* launch = find_launch(run_id);
+        launch != nullptr && launch->get_plan().number == request.plan.number)
+      return;
+    closed_launches_[run_id] = request.plan.number - 1;
+    launches_.erase(run_id);
+    const Path directory = get_run_directory(run_id);
     write_archived_files(directory / "builds", request.builds);
     write_archived_files(directory / kInputsDirectoryName, request.inputs);
     flush_directory(data_directory_);
+    log_info("joining launch {} of run {:016x}", request.plan.number, run_id);
+    launches_.try_emplace(run_id, AgentContext{loop_, secret_, server_, watchers_, get_endpoint(2)}, request.plan,
+                          request.machine, directory);
+  }
 
-    log_info("opening run {:016x}", record.run_id);
-    Run& run = runs_[id];
-    run.run_id = record.run_id;
-    run.is_read_only = request.plan.is_read_only;
-    run.failure_timeout = record.spec.cluster.failure_timeout;
-    run.lease.emplace(record.spec.cluster, get_monotonic_time());
-    run.lease_timer.emplace(loop_, [&run] { enforce_lease(run); });
-    run.close_timer.emplace(loop_, [this, id] { close_run(id, "its launcher is silent"); });
-    run.topology = build_topology(record);
-    NodeLaunch launch{request.plan, derive_run_key(secret_, record.run_id), directory};
-    run.supervisor.emplace(loop_, std::move(launch), get_endpoint(2), [this, id, &run](const MachineEvent& event) {
-      const auto* report = std::get_if<NodeReport>(&event);
-      if (report != nullptr && !run.is_read_only) run.statuses[report->node_index] = report->status;
-      send_reply(id, event);
-    });
+  void watch_run(ChannelId id, const WatchRun& request) {
+    watchers_[id] = {request.run_id, get_monotonic_time()};
+    StoredLaunch stored = read_launch_files(get_run_directory(request.run_id), request.machines, request.replica_count);
+    JoinedLaunch* launch = find_launch(request.run_id);
+    stored.last_number = launch != nullptr ? launch->get_plan().number : get_last_closed_launch(request.run_id);
+    send_reply(id, stored);
+    if (launch != nullptr) launch->send_progress();
+  }
+
+  void close_launch(std::uint64_t run_id, LaunchNumber max_number) {
+    JoinedLaunch* launch = find_launch(run_id);
+    if (launch == nullptr || launch->get_plan().number > max_number) return;
+    closed_launches_[run_id] = launch->get_plan().number;
+    launch->close_launch();
+  }
+
+  void delete_run(ChannelId id, std::uint64_t run_id) {
+    if (JoinedLaunch* launch = find_launch(run_id)) {
+      if (launch->is_running()) throw Error("the run is still running; repeat its command, and interrupt that");
+      close_launch(run_id, launch->get_plan().number);
+      launches_.erase(run_id);
+    }
+    std::filesystem::remove_all(get_run_directory(run_id));
+    send_reply(id, NodesStopped{});
+  }
+
+  void handle_peer_request(ChannelId id, const PeerRequest& request) {
+    JoinedLaunch* launch = find_launch(request.run_id);
+    if (launch != nullptr && launch->get_plan().number == request.launch)
+      return launch->handle_peer_request(id, request);
+    send_reply(id, LaunchAbsent{request.launch <= get_last_closed_launch(request.run_id)});
+  }
+
+  std::vector<LaunchSummary> list_launches() const {
+    std::vector<LaunchSummary> summaries;
+    for (const auto& [run_id, launch] : launches_) {
+      if (LaunchSummary summary = launch.get_summary(); summary.number > get_last_closed_launch(run_id))
+        summaries.push_back(std::move(summary));
+    }
+    return summaries;
+  }
+
+  void check_launches() {
+    std::erase_if(launches_, [](const auto& entry) { return entry.second.has_expired(); });
+    if (tasks_.empty() && launches_.size() == 1) return;
+    for (auto& [run_id, launch] : launches_) launch.get_member().note_uncounted_work();
   }
 
   std::string format_metrics() const {
     MetricSet metrics;
-    metrics.set_value("runs", {}, static_cast<double>(runs_.size()));
-    for (const auto& [id, run] : runs_) {
-      for (const auto& [index, status] : run.statuses) {
-        const MetricSet::Labels labels{{"run", fmt::format("{:016x}", run.run_id)}, {"node", run.topology[index].name}};
-        metrics.set_value("ready", labels, status.is_ready ? 1 : 0);
-        metrics.set_value("progress", labels, status.progress);
-        for (const auto& [name, value] : status.counters) metrics.set_value(name, labels, static_cast<double>(value));
-      }
+    const auto is_running = [](const auto& entry) { return !entry.second.get_member().has_stopped(); };
+    metrics.set_value("runs", {}, static_cast<double>(readers_.size() + std::ranges::count_if(launches_, is_running)));
+    for (const auto& entry : launches_) {
+      if (!is_running(entry)) continue;
+      const std::string run = fmt::format("{:016x}", entry.first);
+      const LaunchMember& member = entry.second.get_member();
+      metrics.set_value("available_cpu_share", {{"run", run}}, member.get_load().available_share);
+      member.get_ledger().visit_nodes([&](const std::string& name, const NodeProgress& node, const auto& counters) {
+        const MetricSet::Labels labels{{"run", run}, {"node", name}};
+        metrics.set_value("ready", labels, node.health.state == NodeState::kReady ? 1 : 0);
+        metrics.set_value("progress", labels, node.progress);
+        for (const CounterValue& counter : counters)
+          metrics.set_value(counter.name, labels, static_cast<double>(counter.value));
+      });
     }
     return metrics.format_text();
   }
@@ -171,10 +206,15 @@ class Agent {
   Endpoint endpoint_;
   Path data_directory_;
   const std::uint32_t core_count_ = get_core_count();
-  std::map<ChannelId, Run> runs_;
+  std::map<ChannelId, Reader> readers_;
+  std::map<ChannelId, LaunchWatcher> watchers_;
+  std::map<std::uint64_t, JoinedLaunch> launches_;  // By run.
+  // By run. This keeps a controller that was cut off from reviving a launch.
+  std::map<std::uint64_t, LaunchNumber> closed_launches_;
   std::map<ChannelId, TaskProcess> tasks_;
   ChannelServer server_;
   MetricsServer metrics_;
+  Timer expiry_timer_;
 };
 
 }  // namespace

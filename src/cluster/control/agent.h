@@ -1,8 +1,10 @@
-// `lomond node`: runs a supervisor on this machine for each launcher that connects.
+// `lomond node`: takes part in launches, and serves journal readers and tasks.
 #pragma once
 
-#include "cluster/control/control_messages.h"
-#include "cluster/layout/cluster_file.h"
+#include "cluster/control/launch_files.h"
+#include "cluster/control/launch_plan.h"
+#include "cluster/control/machine_progress.h"
+#include "cluster/controller/peer_messages.h"
 
 namespace lomond {
 
@@ -11,10 +13,68 @@ struct ArchivedFile {
   std::string content;
 };
 
+// For a reader of the journal, until its connection closes or is silent.
 struct OpenRun {
   ClusterPlan plan;
+};
+
+// From a launcher or a controller. It ends an earlier launch of the run.
+struct JoinLaunch {
+  LaunchPlan plan;
+  MachineIndex machine = 0;
   std::vector<ArchivedFile> builds;
   std::vector<ArchivedFile> inputs;
+};
+
+JoinLaunch make_join_request(const LaunchPlan& plan, MachineIndex machine, const Path& run_directory);
+
+// Answered by a StoredLaunch, and then by the MachineProgress of any launch of the run. LaunchCommand, SetTapeHash and
+// CloseLaunch on the same connection apply to this run.
+struct WatchRun {
+  std::uint64_t run_id = 0;
+  std::vector<MachineSpec> machines;
+  std::size_t replica_count = 0;
+};
+
+struct SetTapeHash {
+  std::uint64_t hash = 0;
+};
+
+struct CloseLaunch {
+  LaunchNumber number = 0;
+};
+
+// Answered by a PeerMessage, a LaunchAbsent or nothing.
+struct PeerRequest {
+  std::uint64_t run_id = 0;
+  LaunchNumber launch = 0;
+  MachineIndex sender = 0;
+  PeerMessage message;
+};
+
+struct LaunchAbsent {
+  bool is_closed = false;  // Otherwise the machine can join it.
+};
+
+// Answered by a vector of LaunchSummary.
+struct ListLaunches {};
+
+struct LaunchSummary {
+  std::uint64_t run_id = 0;
+  LaunchNumber number = 0;
+  RunPhase phase = RunPhase::kRunning;
+  bool has_launcher = false;
+  std::string output_directory;
+};
+
+// Answered by a LaunchState.
+struct FetchLaunch {
+  std::uint64_t run_id = 0;
+};
+
+struct LaunchState {
+  LaunchPlan plan;
+  Configuration configuration;
 };
 
 // Answered by NodesStopped.
@@ -36,14 +96,23 @@ struct TaskResult {
 };
 
 struct Heartbeat {
-  Timestamp machine_time = 0;    // A reply has the machine's monotonic time, and a request repeats the latest reply's.
   std::uint32_t core_count = 0;  // Replies only.
 };
 
-// Each request follows the sender's get_program_hash.
-using AgentRequest = std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun, StartTask>;
+using AgentRequest = std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun, StartTask, JoinLaunch, WatchRun,
+                                  LaunchCommand, SetTapeHash, CloseLaunch, PeerRequest, ListLaunches, FetchLaunch>;
 // A string is the reason for a refusal.
-using AgentReply = std::variant<std::string, Heartbeat, MachineEvent, TaskResult>;
+using AgentReply = std::variant<std::string, Heartbeat, MachineEvent, TaskResult, StoredLaunch, MachineProgress,
+                                PeerMessage, LaunchAbsent, std::vector<LaunchSummary>, LaunchState>;
+
+inline constexpr std::string_view kDifferentBuildRefusal = "it runs a different build of lomond";
+
+// The codecs of the two variants are large, so only one file instantiates them.
+void send_agent_request(Channel& channel, const AgentRequest& request);
+void send_agent_reply(Channel& channel, const AgentReply& reply);
+// Throws Error if the sender is another build.
+AgentRequest decode_agent_request(ByteSpan frame);
+AgentReply decode_agent_reply(ByteSpan frame);
 
 // Returns after SIGINT or SIGTERM.
 void run_agent(const ClusterFile& cluster, const std::string& machine_name, const Path& data_directory);

@@ -168,7 +168,7 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
   } catch (const Error& error) {
     throw InputError("{}: {}", cluster_file.string(), error.what());
   }
-  fetch_core_counts(cluster);
+  fetch_core_counts(cluster, {spec.cluster.failure_timeout}, !stored.machines.empty());
   TapeProfile profile;
   if (is_tape_remote(spec, cluster_file)) {
     TapeSurvey survey = RemoteTape(spec, cluster).survey_tape(spec);

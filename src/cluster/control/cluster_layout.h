@@ -3,6 +3,7 @@
 
 #include "cluster/layout/load_model.h"
 #include "cluster/layout/placement.h"
+#include "spec/tape_identity.h"
 
 namespace lomond {
 
@@ -10,6 +11,10 @@ struct ClusterLayout {
   ClusterFile cluster;
   std::vector<NodeSpec> topology;
   std::vector<MachineIndex> placement;  // By node.
+
+  // These are set if a launch has this layout already; see attachment.h.
+  std::uint32_t running_launch = 0;
+  std::shared_ptr<const TapeFile> tape;  // No machine needs to have its file.
 };
 
 // Replaces each 0 in spec.cluster and sets each strategy's host_index. replica_machines is empty unless the replicas

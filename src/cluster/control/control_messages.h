@@ -1,11 +1,10 @@
-// Messages between the launcher, each machine's supervisor, and its nodes. None is on a data path.
+// Messages between a supervisor, its nodes and its owner. None is on a data path.
 #pragma once
 
 #include "base/counters.h"
-#include "cluster/layout/topology.h"
+#include "cluster/controller/configuration.h"
 #include "io/channel.h"
 #include "io/wait_monitor.h"
-#include "journal/writer_epoch.h"
 
 namespace lomond {
 
@@ -15,7 +14,6 @@ enum class Service : std::uint8_t {
   kFeed,      // Engines and publishers: TCP control and replay, and UDP re-requests.
   kPublic,    // Engines: GLIMPSE.
 };
-inline constexpr std::size_t kServiceCount = 3;
 using NodeAddress = std::array<Endpoint, kServiceCount>;
 
 struct ClusterPlan {
@@ -49,6 +47,9 @@ struct SessionTiming {
   std::vector<CounterValue> counters;
 };
 
+// It limits the resolution of the stalls in a run's status.
+inline constexpr Duration kSessionPositionInterval = 250 * kMillisecond;
+
 // Sent by a node to its supervisor, at least once a second.
 struct NodeStatus {
   bool is_ready = false;
@@ -58,18 +59,26 @@ struct NodeStatus {
   std::uint64_t message_count = 0;
   std::string slowest_strategy;
   std::vector<Wait> waits;
+  std::vector<double> session_positions;       // In slices, in the order of NodeSpec::sessions.
   std::vector<CounterValue> counters;          // Since the process started.
   std::vector<Annotation> annotations;         // Since the previous status.
   std::vector<SessionTiming> session_timings;  // Likewise.
   std::vector<std::string> warnings;           // Likewise. The launcher prints them.
 
   std::vector<SessionAssignment> sealed_sessions;  // Since the previous status.
+
+  Duration get_disk_wait() const {
+    Duration duration = 0;
+    for (const Wait& wait : waits) {
+      if (wait.kind == WaitKind::kDisk) duration = std::max(duration, wait.duration);
+    }
+    return duration;
+  }
 };
 
 // Binds the nodes' ports. They start with the next SetAddresses.
 struct BindNodes {
   std::vector<NodeIndex> nodes;
-  AssignmentNumber assignment = 0;
 };
 
 struct NodeBinding {
@@ -87,27 +96,8 @@ struct InjectFault {
   Duration duration = 0;
 };
 
-struct StopNodes {
-  bool is_graceful = true;  // Replicas first move their logs to segments.
-};
-
-// Kills the node, and answers with a final NodeExited.
-struct RetireNode {
-  NodeIndex node_index = 0;
-};
-
-// Starts a node again after its final NodeExited.
-struct RestartNode {
-  NodeIndex node_index = 0;
-};
-
-// Answers NodesSuspended with the nodes that are still placed on the machine. Its other suspended nodes are killed.
-struct ResumeNodes {
-  std::vector<NodeIndex> nodes;
-};
-
-using MachineCommand =
-    std::variant<BindNodes, SetAddresses, InjectFault, StopNodes, RetireNode, RestartNode, ResumeNodes>;
+// From a reader of the journal.
+using MachineCommand = std::variant<BindNodes, SetAddresses>;
 
 struct NodesBound {
   std::vector<NodeBinding> bindings;
@@ -126,7 +116,7 @@ struct NodeReport {
 struct NodeExited {
   NodeIndex node_index = 0;
   std::string reason;
-  bool is_final = false;  // The supervisor will not restart it.
+  bool is_final = false;  // The supervisor will not restart it, or only after a delay if it is a replica.
   bool is_input_error = false;
 };
 
@@ -134,14 +124,14 @@ struct NodesStopped {
   std::uint32_t node_count = 0;
 };
 
-// The machine's lease had expired and is valid again; see machine_lease.h. It repeats until ResumeNodes takes effect.
-struct NodesSuspended {
-  Duration duration = 0;
+// Something other than an injected fault has stopped its process.
+struct NodePaused {
+  NodeIndex node_index = 0;
 };
 
-using MachineEvent = std::variant<NodesBound, NodeStarted, NodeReport, NodeExited, NodesStopped, NodesSuspended>;
+using MachineEvent = std::variant<NodesBound, NodeStarted, NodeReport, NodeExited, NodesStopped, NodePaused>;
 
-// A machine as the launcher sees it.
+// A machine as a reader of the journal sees it.
 class Machine {
  public:
   using EventHandler = std::function<void(const MachineEvent&)>;

@@ -1,10 +1,9 @@
-// Starts a run's nodes on this machine or on those of its cluster file, and moves the nodes of lost machines.
+// The launcher's side of a launch: it starts one on this machine or on those of the cluster file, or attaches to one.
 #pragma once
 
-#include <set>
-
-#include "cluster/control/agent.h"
 #include "cluster/control/cluster_layout.h"
+#include "cluster/control/launch_plan.h"
+#include "cluster/control/machine_progress.h"
 
 namespace lomond {
 
@@ -13,85 +12,52 @@ Endpoint choose_multicast_group(std::uint64_t run_id);
 
 class Deployment {
  public:
-  // on_event receives NodeStarted, NodeReport and NodeExited. A replica may start again after a final NodeExited.
-  // abandoned_disks holds values of get_disk_name. Destroying the deployment kills the nodes.
-  Deployment(EventLoop& loop, const RunArchive& archive, const ClusterLayout& layout,
-             std::span<const std::string> abandoned_disks, Machine::EventHandler on_event);
+  using ProgressHandler = std::function<void(MachineIndex, const MachineProgress&)>;
 
-  // Throws if a machine refused the run or a node has no machine. Call it after each pass of the loop.
-  void check_health() const;
-  void inject_fault(const InjectFault& fault);
-  // Runs the loop until all nodes have ended.
-  void stop_nodes();
-
-  const std::vector<NodeSpec>& get_topology() const { return topology_; }
-  const ClusterPlan& get_plan() const { return std::get<OpenRun>(first_request_).plan; }
-  bool is_bound() const { return unbound_nodes_.empty(); }
-  const NodeAddress& get_address(NodeIndex index) const { return bindings_[index].address; }
-  const std::string& get_machine_name(NodeIndex index) const { return cluster_.machines[placement_[index]].name; }
-  // The value of --abandon-disk that selects the replica: the name of its machine, or its own in a local run.
-  const std::string& get_disk_name(NodeIndex replica) const;
-
- private:
-  enum class ReplicaState : std::uint8_t { kStarting, kReady, kRetiring, kStopped };
-
-  struct Replica {
-    ReplicaState state = ReplicaState::kStarting;
-    bool has_failed = false;           // It has not been ready since it was last kStopped.
-    bool accepts_any_machine = false;  // The operator abandoned its disk, and it has not been ready since.
-    Timestamp retry_time = 0;
-    std::set<MachineIndex> failed_machines;  // It does not move to these.
+  struct Arguments {
+    EventLoop& loop;
+    const RunArchive& archive;
+    const ClusterLayout& layout;
+    std::span<const std::string> abandoned_disks;  // The values of --abandon-disk.
+    ProgressHandler on_progress;
   };
 
-  bool is_local() const { return get_plan().record.cluster_file.empty(); }
-  void connect_machine(MachineIndex machine);
-  void handle_connection(MachineIndex machine);
-  void handle_event(MachineIndex machine, const MachineEvent& event);
-  void handle_loss(MachineIndex machine);
-  // Moves the nodes whose leases have expired, where a machine that answers can run them.
-  void fail_over_nodes();
-  std::vector<NodeIndex> list_nodes(MachineIndex machine) const;
-  void bind_nodes(MachineIndex machine, std::span<const NodeIndex> candidates);
-  void publish_addresses();
-  void broadcast_command(const MachineCommand& command);
-  std::vector<NodeIndex> update_placement();
+  virtual ~Deployment() = default;
 
-  // Defined in deployment_replicas.cpp.
-  void load_placement(std::span<const std::string> abandoned_disks);
-  void save_placement() const;
-  std::set<NodeIndex> find_abandoned_replicas(std::span<const std::string> disk_names) const;
-  void abandon_disk(NodeIndex replica);
-  bool is_reachable(MachineIndex machine) const;
-  void check_peers(NodeIndex lost_replica) const;
-  void handle_lost_replica(NodeIndex replica);
-  void track_replica(const MachineEvent& event);
-  // Moves or restarts a stopped replica, and separates one that shares a machine with a peer.
-  void restore_replica(NodeIndex index);
-  std::optional<MachineIndex> find_move_target(NodeIndex replica) const;
-  void move_replica(NodeIndex replica, MachineIndex target);
-  bool is_replica(NodeIndex index) const { return index < replicas_.size(); }
-  bool has_recovered(NodeIndex replica) const { return std::ranges::count(unrecovered_replicas_, replica) == 0; }
+  // Call it every few milliseconds. Throws if the launch cannot start, or if its controller cannot be reached.
+  virtual void advance_launch() = 0;
+  virtual void send_command(MachineIndex machine, const LaunchCommand& command) = 0;
+  // Whether the machine has joined the launch, and has answered within the silence timeout.
+  virtual bool is_reachable(MachineIndex machine) const = 0;
+  // After this call, advance_launch only receives progress.
+  virtual void stop_launching() {}
+  // Tells the machines that no launcher will attach any more.
+  virtual void close_launch() = 0;
 
-  EventLoop& loop_;
-  Path directory_;
-  Machine::EventHandler on_event_;
-  ClusterFile cluster_;
-  AgentRequest first_request_;
-  std::vector<NodeSpec> topology_;
-  std::vector<NodeIndex> all_nodes_;
-  std::vector<MachineIndex> placement_;
-  std::vector<Replica> replicas_;
-  std::vector<NodeIndex> unrecovered_replicas_;  // Moved to another disk, and not ready since.
-  std::vector<NodeBinding> bindings_;
-  std::set<NodeIndex> unbound_nodes_;
-  std::set<MachineIndex> running_machines_;
-  std::vector<bool> is_lost_;
-  AssignmentNumber last_assignment_ = 0;
-  std::string refusal_;
-  bool has_journal_ = false;  // The replicas may have started, in this process or an earlier one.
-  bool is_stopping_ = false;
-  std::vector<std::unique_ptr<Machine>> machines_;
-  Timer restore_timer_;
+  const LaunchPlan& get_launch_plan() const { return plan_; }
+  const ClusterPlan& get_plan() const { return plan_.cluster; }
+  // Its version is 0 until the launch has started.
+  const Configuration& get_configuration() const { return configuration_; }
+  NodeAddress get_address(NodeIndex index) const { return plan_.get_address(configuration_.nodes[index]); }
+
+ protected:
+  explicit Deployment(Arguments arguments);
+
+  void handle_progress(MachineIndex machine, const MachineProgress& progress);
+  // Also stores a new placement in the output directory, where readers and later launches find it.
+  void adopt_configuration(const Configuration& configuration);
+
+  Arguments arguments_;
+  LaunchPlan plan_;
+
+ private:
+  Configuration configuration_;
+  AssignmentNumber saved_placement_version_ = 0;
 };
+
+// Destroying it kills the nodes.
+std::unique_ptr<Deployment> deploy_locally(Deployment::Arguments arguments);
+// The run continues without it.
+std::unique_ptr<Deployment> deploy_on_cluster(Deployment::Arguments arguments);
 
 }  // namespace lomond

@@ -6,7 +6,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::array<std::string_view, 11> kDescriptions{"kill",
+constexpr std::array<std::string_view, 12> kDescriptions{"kill",
                                                          "worker kill",
                                                          "pause",
                                                          "partition",
@@ -16,7 +16,10 @@ constexpr std::array<std::string_view, 11> kDescriptions{"kill",
                                                          "disk wipe",
                                                          "disk rollback",
                                                          "slow disk",
-                                                         "power loss"};
+                                                         "power loss",
+                                                         "stalled disk"};
+// A seed keeps its schedule when actions are added.
+constexpr std::size_t kRandomActionCount = 11;
 
 std::optional<Role> get_required_role(FaultAction action) {
   if (action == FaultAction::kKillWorker) return Role::kHost;
@@ -27,8 +30,7 @@ std::vector<FaultEvent> draw_events(std::uint32_t event_count, Random& random) {
   std::vector<FaultEvent> events;
   bool has_lost_disk = false;
   while (events.size() < event_count) {
-    const auto action =
-        static_cast<FaultAction>(random.draw_boolean(0.3) ? 0 : random.draw_below(kDescriptions.size()));
+    const auto action = static_cast<FaultAction>(random.draw_boolean(0.3) ? 0 : random.draw_below(kRandomActionCount));
     // Losing two disks of a group before either has recovered is outside the journal's fault model.
     const bool loses_disk = action == FaultAction::kWipeDisk || action == FaultAction::kRollBackDisk;
     if (loses_disk && std::exchange(has_lost_disk, true)) continue;

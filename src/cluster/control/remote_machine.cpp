@@ -1,14 +1,29 @@
 #include "cluster/control/remote_machine.h"
 
 #include <list>
+#include <set>
 
 #include "io/process.h"
 
 namespace lomond {
 namespace {
 constexpr int kMinHeartbeatsPerTimeout = 16;
-constexpr Duration kMaxMachineHeartbeatInterval = 200 * kMillisecond;
-constexpr Duration kCoreCountTimeout = 2 * kSecond;
+constexpr Duration kMaxMachineHeartbeatInterval = 500 * kMillisecond;
+// A run starts at once without one machine, or without one in this many.
+constexpr std::size_t kMachinesPerAbsentMachine = 10;
+
+bool are_enough_machines_present(const std::vector<MachineSpec>& machines, bool has_journal) {
+  const std::size_t absent_count = std::ranges::count_if(
+      machines, [](const MachineSpec& machine) { return machine.is_absent && !machine.is_spare; });
+  if (absent_count > std::max<std::size_t>(1, machines.size() / kMachinesPerAbsentMachine)) return false;
+  for (const Role role : {Role::kSequencer, Role::kEngine, Role::kGateway, Role::kHost}) {
+    if (std::ranges::none_of(machines,
+                             [&](const MachineSpec& machine) { return machine.has_role(role) && !machine.is_absent; }))
+      return absent_count == 0;
+  }
+  return has_journal || std::ranges::count(machines, false, &MachineSpec::is_absent) >= kGroupSize;
+}
+
 }  // namespace
 
 RemoteMachine::RemoteMachine(EventLoop& loop, const MachineSpec& spec, const SecretKey& secret,
@@ -20,7 +35,6 @@ RemoteMachine::RemoteMachine(EventLoop& loop, const MachineSpec& spec, const Sec
           loop, [endpoint = resolve_machine(spec)] { return endpoint; }, secret,
           [this, &first_request] {
             has_answered_ = false;
-            last_heartbeat_ = {};  // A reboot resets the machine's clock.
             send_request(first_request);
             handlers_.on_connect();
           },
@@ -29,47 +43,80 @@ RemoteMachine::RemoteMachine(EventLoop& loop, const MachineSpec& spec, const Sec
   heartbeat_timer_.schedule_periodic(heartbeat_interval_);
 }
 
-void RemoteMachine::send_request(const AgentRequest& request) { channel_.send_message(get_program_hash(), request); }
+void RemoteMachine::send_request(const AgentRequest& request) {
+  if (Channel* channel = channel_.get_channel()) send_agent_request(*channel, request);
+}
 
 void RemoteMachine::handle_frame(ByteSpan frame) {
   silence_ = 0;
   has_answered_ = true;
+  const AgentReply reply = decode_agent_reply(frame);
+  if (handlers_.on_reply) handlers_.on_reply(reply);
   std::visit(Overloaded{[&](const std::string& reason) { handlers_.on_refusal(reason); },
                         [&](const MachineEvent& event) { handlers_.on_event(event); },
-                        [&](const TaskResult& result) { handlers_.on_task_result(result); },
-                        [&](const Heartbeat& heartbeat) { last_heartbeat_ = heartbeat; }},
-             decode_value<AgentReply>(frame));
+                        [&](const TaskResult& result) { handlers_.on_task_result(result); }, [](const auto&) {}},
+             reply);
 }
 
 void RemoteMachine::send_heartbeat() {
-  send_request(Heartbeat{last_heartbeat_.machine_time});
+  send_request(Heartbeat{});
   silence_ += heartbeat_interval_;
   if (silence_ % loss_timeout_ >= heartbeat_interval_) return;
   if (Channel* channel = channel_.get_channel()) channel->close("the machine does not answer");
   EventLoop::Callback(handlers_.on_loss)();
 }
 
-void fetch_core_counts(ClusterFile& cluster) {
+void survey_machines(const ClusterFile& cluster, const AgentRequest& request,
+                     const std::function<void(MachineIndex, const AgentReply&)>& on_reply,
+                     const std::function<bool(Duration elapsed)>& is_done) {
   raise_descriptor_limit();
   EventLoop loop;
-  const AgentRequest first_request = Heartbeat{};
-  bool has_failed = false;  // The deployment reports refusals and losses.
-  const RemoteMachine::Handlers handlers{[] {}, [](const MachineEvent&) {},
-                                         [&](const std::string&) { has_failed = true; }, [&] { has_failed = true; }};
+  std::set<MachineIndex> answering_machines;
   std::list<RemoteMachine> machines;
-  for (const MachineSpec& spec : cluster.machines)
-    machines.emplace_back(loop, spec, cluster.secret, first_request, kCoreCountTimeout, handlers);
-  const auto is_known = [](const RemoteMachine& machine) { return machine.get_core_count() > 0; };
-  while (!has_failed && !std::ranges::all_of(machines, is_known)) loop.run_once();
-
-  std::vector<std::uint32_t> known_counts;
-  for (const RemoteMachine& machine : machines) {
-    if (is_known(machine)) known_counts.push_back(machine.get_core_count());
+  for (MachineIndex machine = 0; machine < cluster.machines.size(); ++machine) {
+    const auto handle_reply = [&, machine](const AgentReply& reply) {
+      if (answering_machines.insert(machine).second) on_reply(machine, reply);
+    };
+    machines.emplace_back(
+        loop, cluster.machines[machine], cluster.secret, request, ControlTimeouts().get_loss_timeout(),
+        RemoteMachine::Handlers{
+            .on_connect = [] {}, .on_refusal = [](const std::string&) {}, .on_loss = [] {}, .on_reply = handle_reply});
   }
-  const std::uint32_t default_count = known_counts.empty() ? 1 : std::ranges::min(known_counts);
-  auto spec = cluster.machines.begin();
-  for (const RemoteMachine& machine : machines)
-    (spec++)->core_count = is_known(machine) ? machine.get_core_count() : default_count;
+  const Timestamp start_time = get_monotonic_time();
+  while (answering_machines.size() < machines.size() && !is_done(get_monotonic_time() - start_time)) loop.run_once();
+}
+
+void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_journal) {
+  std::vector<MachineSpec>& machines = cluster.machines;
+  for (MachineSpec& machine : machines) machine.is_absent = true;
+  std::optional<std::uint32_t> min_core_count;
+  Timestamp answer_time = get_monotonic_time();
+  bool has_announced_wait = false;
+  survey_machines(
+      cluster, Heartbeat{},
+      [&](MachineIndex machine, const AgentReply& reply) {
+        // The launch reports a refusal.
+        if (const auto* heartbeat = std::get_if<Heartbeat>(&reply))
+          machines[machine].core_count = heartbeat->core_count;
+        machines[machine].is_absent = false;
+        min_core_count = std::min(machines[machine].core_count, min_core_count.value_or(UINT32_MAX));
+        answer_time = get_monotonic_time();
+      },
+      [&](Duration elapsed) {
+        if (get_monotonic_time() - answer_time < kSurveyTimeout) return false;
+        if (are_enough_machines_present(machines, has_journal) || elapsed >= timeouts.get_long_timeout()) return true;
+        if (!std::exchange(has_announced_wait, true)) {
+          fmt::print(stderr, "Waiting up to {} s for `lomond node` on {} of {} machines, such as {}.\n",
+                     timeouts.get_long_timeout() / kSecond, std::ranges::count(machines, true, &MachineSpec::is_absent),
+                     machines.size(), std::ranges::find(machines, true, &MachineSpec::is_absent)->name);
+        }
+        return false;
+      });
+  for (MachineSpec& machine : machines) {
+    if (!machine.is_absent) continue;
+    machine.core_count = min_core_count.value_or(1);
+    machine.is_spare = true;
+  }
 }
 
 }  // namespace lomond

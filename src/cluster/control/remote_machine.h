@@ -1,4 +1,4 @@
-// The launcher's connection to one `lomond node`.
+// A command's connection to one `lomond node`.
 #pragma once
 
 #include "cluster/control/agent.h"
@@ -8,11 +8,12 @@ namespace lomond {
 class RemoteMachine final : public Machine {
  public:
   struct Handlers {
-    EventLoop::Callback on_connect;  // The machine runs no nodes at this point.
+    EventLoop::Callback on_connect;
     EventHandler on_event;
     std::function<void(const std::string& reason)> on_refusal;
     EventLoop::Callback on_loss;  // It may destroy this object.
     std::function<void(const TaskResult&)> on_task_result;
+    std::function<void(const AgentReply&)> on_reply;  // Optional. It receives every reply first.
   };
 
   // Sends `first_request` on every connection. The machine is lost after loss_timeout without a reply. Each loss closes
@@ -21,16 +22,12 @@ class RemoteMachine final : public Machine {
                 Duration loss_timeout, Handlers handlers);
 
   void handle_command(const MachineCommand& command) override { send_request(command); }
-  // Whether it has answered within half of the loss timeout.
-  bool is_responsive() const { return silence_ < loss_timeout_ / 2; }
+  void send_request(const AgentRequest& request);
   // Returns the time since the last frame, which is at most one heartbeat interval too high, or nullopt if the latest
   // connection has had none. A stall of this process does not count.
   std::optional<Duration> get_silence() const { return has_answered_ ? std::optional(silence_) : std::nullopt; }
-  // Returns 0 until the machine has answered a heartbeat.
-  std::uint32_t get_core_count() const { return last_heartbeat_.core_count; }
 
  private:
-  void send_request(const AgentRequest& request);
   void handle_frame(ByteSpan frame);
   void send_heartbeat();
 
@@ -39,12 +36,20 @@ class RemoteMachine final : public Machine {
   const Duration heartbeat_interval_;
   ChannelClient channel_;
   Timer heartbeat_timer_;
-  Heartbeat last_heartbeat_;
   Duration silence_ = 0;
   bool has_answered_ = false;
 };
 
-// Asks each machine for its core_count. One that does not answer within 2 s gets the lowest count of the others.
-void fetch_core_counts(ClusterFile& cluster);
+// A machine that runs answers within this time.
+inline constexpr Duration kSurveyTimeout = 2 * kSecond;
+
+// Passes each machine's first reply to `request` to on_reply. Returns when all have answered or is_done returns true.
+void survey_machines(const ClusterFile& cluster, const AgentRequest& request,
+                     const std::function<void(MachineIndex, const AgentReply&)>& on_reply,
+                     const std::function<bool(Duration elapsed)>& is_done);
+
+// Asks each machine for its core_count. One that does not answer becomes a spare with the lowest count of the others.
+// Machines may be starting, so this waits for the long timeout if more than a few are missing, or all that have a role.
+void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_journal);
 
 }  // namespace lomond

@@ -6,7 +6,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kStatusFormatVersion = 1;
+constexpr std::uint32_t kStatusFormatVersion = 2;
 constexpr std::string_view kStatusFile = "status.bin";
 
 template <typename Range, typename Format>
@@ -22,6 +22,21 @@ std::string format_counters(const std::vector<CounterValue>& counters) {
                     [](const auto& counter) { return fmt::format(R"("{}": {})", counter.name, counter.value); });
 }
 
+// Returns the percentiles of the sessions' longest stalls, for each path.
+std::string format_stalls(const std::vector<SessionTiming>& timings) {
+  std::map<std::string, std::vector<std::uint64_t>> stalls;
+  for (const auto& [stream, counters] : timings) {
+    const auto stall = std::ranges::find(counters, kLongestStallCounter, &CounterValue::name);
+    if (stall != counters.end()) stalls[stream.substr(0, stream.find('/'))].push_back(stall->value);
+  }
+  for (auto& [path, values] : stalls) std::ranges::sort(values);
+  return join_items(stalls, ", ", [](const auto& entry) {
+    const std::vector<std::uint64_t>& values = entry.second;
+    return fmt::format(R"("{}": {{"p50_ms": {}, "p99_ms": {}, "max_ms": {}}})", entry.first, values[values.size() / 2],
+                       values[values.size() * 99 / 100], values.back());
+  });
+}
+
 }  // namespace
 
 void write_run_status(const Path& directory, const RunStatus& status) {
@@ -29,17 +44,19 @@ void write_run_status(const Path& directory, const RunStatus& status) {
 }
 
 RunStatus read_run_status(const Path& directory) {
-  const std::string content =
-      std::filesystem::exists(directory / kStatusFile) ? read_file(directory / kStatusFile) : "";
+  std::string content = std::filesystem::exists(directory / kStatusFile) ? read_file(directory / kStatusFile) : "";
   if (content.empty()) return {.state = "interrupted"};
+  if (content[0] == 1) content += to_text(encode_value(std::string(), Bottleneck()));
   Decoder decoder(to_bytes(content));
-  if (decoder.read<std::uint32_t>() != kStatusFormatVersion) throw Error("{} has an unknown version", kStatusFile);
+  if (const auto version = decoder.read<std::uint32_t>(); version == 0 || version > kStatusFormatVersion)
+    throw Error("{} has an unknown version", kStatusFile);
   auto status = decoder.read<RunStatus>();
   // A new launcher takes the lock before it replaces the status.
   const bool has_exited = find_run_lock_holder(directory) != status.launcher_pid;
   if (status.state != "finished" && has_exited) status.state = "interrupted";
   if (status.state != "running") {
     for (NodeSummary& node : status.nodes) node.state = "stopped";
+    status.bottleneck = {};
   }
   return status;
 }
@@ -48,7 +65,7 @@ std::string format_progress_line(const RunStatus& status) {
   return fmt::format("{:5.1f}%  tape {}  {:.2f} M messages/s  {:.0f} s elapsed  {:.0f} s remaining{}{}",
                      100 * status.progress, format_time_of_day(status.tape_time).substr(0, 8),
                      status.messages_per_second / 1e6, status.elapsed_seconds, status.remaining_seconds,
-                     status.slowest_strategy.empty() ? "" : "  slowest ", status.slowest_strategy);
+                     status.bottleneck.text.empty() ? "" : "  waiting for ", status.bottleneck.text);
 }
 
 std::string format_status_text(const RunStatus& status) {
@@ -72,12 +89,15 @@ std::string format_status_json(const RunStatus& status) {
   });
   return fmt::format(R"({{"state": "{}", "progress": {:.6f}, "elapsed_seconds": {:.3f}, "remaining_seconds": {:.3f},
  "messages_per_second": {:.0f}, "tape_time": {}, "slowest_strategy": "{}",
+ "bottleneck": "{}", "bottleneck_kind": "{}", "controller": "{}",
+ "stalls": {{{}}},
  "counters": {{{}}},
  "sessions": {{{}}},
  "nodes": [{}]}}
 )",
                      status.state, status.progress, status.elapsed_seconds, status.remaining_seconds,
-                     status.messages_per_second, status.tape_time, status.slowest_strategy,
+                     status.messages_per_second, status.tape_time, status.slowest_strategy, status.bottleneck.text,
+                     status.bottleneck.kind, status.controller, format_stalls(status.session_timings),
                      format_counters(status.counters), sessions, nodes);
 }
 

@@ -15,6 +15,15 @@ struct NodeSummary {
   std::uint32_t restart_count = 0;
 };
 
+// What the run is waiting for. Both members are empty while nothing is known, and after the run.
+struct Bottleneck {
+  std::string kind;  // machine, link, disk or strategy.
+  std::string text;
+};
+
+// The session counter with the longest time between two advances of the session, as the launcher saw them.
+inline constexpr const char* kLongestStallCounter = "longest_stall_ms";
+
 struct RunStatus {
   std::string state = "running";  // running, judging, finished or interrupted.
   int launcher_pid = 0;
@@ -27,6 +36,9 @@ struct RunStatus {
   std::vector<NodeSummary> nodes;
   std::vector<CounterValue> counters;
   std::vector<SessionTiming> session_timings;
+  // Version 1 lacks the rest.
+  std::string controller;  // Its machine, or empty during an election.
+  Bottleneck bottleneck;
 };
 
 void write_run_status(const Path& directory, const RunStatus& status);

@@ -4,15 +4,32 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include <fstream>
+
+#include "base/log.h"
+
 namespace lomond {
 namespace {
 
 constexpr int kMaxConsecutiveFailures = 5;
 constexpr Duration kStableUptime = 60 * kSecond;
+// A stopped process is certainly not just short of CPU time, and a restart costs about this long.
+constexpr Duration kMaxPauseDuration = 1250 * kMillisecond;
 constexpr int kInputErrorStatus = 2;
 
+// A run does not depend on its logs.
+FileDescriptor open_node_log(const Path& path) {
+  try {
+    return open_file(path, O_WRONLY | O_CREAT | O_APPEND);
+  } catch (const Error& error) {
+    log_error("{}", error.what());
+    return open_file("/dev/null", O_WRONLY);
+  }
+}
+
 std::string read_last_line(const Path& path) {
-  std::string text = read_file(path);
+  std::ifstream file(path);
+  std::string text(std::istreambuf_iterator<char>(file), {});
   text.erase(text.find_last_not_of('\n') + 1);
   text.erase(0, text.find_last_of('\n') + 1);
   return text;
@@ -33,9 +50,6 @@ SupervisedNode::SupervisedNode(MachineContext& machine, NodeIndex index, const N
 }
 
 void SupervisedNode::start_process() {
-  is_start_deferred_ = is_suspended_;
-  if (is_start_deferred_) return;
-  on_stopped_ = nullptr;
   std::array<int, 2> pair{};
   check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, pair.data()), "socketpair");
   const FileDescriptor node_end(pair[1]);
@@ -43,12 +57,13 @@ void SupervisedNode::start_process() {
     silence_ = 0;
     auto status = decode_value<NodeStatus>(frame);
     if (session_counters_) session_counters_->complete_status(status);
+    if (on_stopped_ && status.get_disk_wait() >= get_failure_timeout()) send_signal(SIGKILL);
     machine_.on_event(NodeReport{index_, std::move(status)});
   };
   channel_.emplace(machine_.loop, FileDescriptor(pair[0]), machine_.launch.key, true, handle_status,
                    [](const auto&) {});
 
-  const FileDescriptor log = open_file(log_path_, O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor log = open_node_log(log_path_);
   machine_.launch.node_index = index_;
   machine_.launch.node = spec_;
   machine_.launch.assignment = machine_.node_table.assignments[index_].number;
@@ -68,27 +83,23 @@ void SupervisedNode::start_process() {
   machine_.on_event(NodeStarted{index_, process_->get_pid()});
 }
 
-void SupervisedNode::stop_process(bool is_graceful, EventLoop::Callback on_stopped) {
+void SupervisedNode::stop_process(EventLoop::Callback on_stopped) {
   restart_timer_.cancel();
   fault_timers_.clear();
-  std::filesystem::remove_all(Path(machine_.launch.directory) / "old-disks");
+  std::error_code ignored;
+  std::filesystem::remove_all(Path(machine_.launch.directory) / "old-disks", ignored);
   std::construct_at(&machine_.node_table.faults[index_]);
   if (!process_) return on_stopped();
   on_stopped_ = std::move(on_stopped);
-  send_signal(is_graceful && !is_suspended_ ? SIGTERM : SIGKILL);
+  send_signal(SIGTERM);
   send_signal(SIGCONT);
+  run_after(ControlTimeouts{get_failure_timeout()}.get_long_timeout(), [this] { send_signal(SIGKILL); });
 }
 
-void SupervisedNode::suspend_process() {
-  is_suspended_ = true;
-  send_signal(SIGSTOP);
-}
-
-void SupervisedNode::resume_process() {
-  if (!is_suspended_) return;
-  is_suspended_ = false;
-  send_signal(SIGCONT);
-  if (is_start_deferred_) start_process();
+void SupervisedNode::kill_process() {
+  send_signal(SIGKILL);
+  channel_.reset();
+  stop_process([] {});
 }
 
 void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
@@ -102,7 +113,11 @@ void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
       return;
     case FaultAction::kPause:
       send_signal(SIGSTOP);
-      return run_after(duration, [this] { send_signal(SIGCONT); });
+      ++injected_pause_count_;
+      return run_after(duration, [this] {
+        --injected_pause_count_;
+        send_signal(SIGCONT);
+      });
     case FaultAction::kPartition:
     case FaultAction::kBlockSend:
     case FaultAction::kBlockReceive:
@@ -113,7 +128,8 @@ void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
       ++faults.reset_count;
       return;
     case FaultAction::kSlowDisk:
-      faults.flush_delay_ns = 20 * kMillisecond;
+    case FaultAction::kStallDisk:
+      faults.flush_delay_ns = action == FaultAction::kSlowDisk ? 20 * kMillisecond : duration;
       return run_after(duration, [&faults] { faults.flush_delay_ns = 0; });
     case FaultAction::kWipeDisk:
       return replace_disk({});
@@ -130,8 +146,13 @@ void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
 }
 
 void SupervisedNode::add_silence(Duration interval) {
-  if (!is_suspended_) silence_ += interval;
-  if (silence_ > machine_.launch.plan.record.spec.cluster.failure_timeout) send_signal(SIGKILL);
+  silence_ += interval;
+  const bool is_paused = process_ && silence_ > interval && process_->is_stopped();
+  pause_duration_ = is_paused ? pause_duration_ + interval : 0;
+  if (pause_duration_ == 2 * interval && injected_pause_count_ == 0) machine_.on_event(NodePaused{index_});
+  // Nobody waits for one replica, or for the host of another path.
+  const bool is_awaited = spec_.role != Role::kJournal && spec_.path == SessionPath::kLive;
+  if (silence_ > get_failure_timeout() || (is_awaited && pause_duration_ >= kMaxPauseDuration)) send_signal(SIGKILL);
 }
 
 void SupervisedNode::handle_exit(int status) {
@@ -151,11 +172,11 @@ void SupervisedNode::handle_exit(int status) {
     event.reason = (WIFEXITED(status) ? "" : event.reason + " after: ") + read_last_line(log_path_);
   }
   if (!event.is_final) restart_timer_.schedule_once(was_killed ? 0 : failure_count_ * 100 * kMillisecond);
+  if (event.is_final && spec_.role == Role::kJournal) restart_timer_.schedule_once(get_failure_timeout() / 2);
   machine_.on_event(event);
 }
 
 void SupervisedNode::send_signal(int signal) const {
-  if (is_suspended_ && signal == SIGCONT) return;  // The end of an injected pause.
   if (process_) process_->send_signal(signal);
 }
 

@@ -36,16 +36,17 @@ class SupervisedNode {
 
   void start_process();
   // Calls on_stopped when the process has ended.
-  void stop_process(bool is_graceful, EventLoop::Callback on_stopped);
-  // Stops the process and its workers with SIGSTOP, and defers any start, until resume_process.
-  void suspend_process();
-  void resume_process();
+  void stop_process(EventLoop::Callback on_stopped);
+  // No restart or event follows.
+  void kill_process();
+  bool has_process() const { return process_.has_value(); }
   void inject_fault(FaultAction action, Duration duration);
-  // Restarts a node that has been silent for the failure timeout. Counting calls instead of reading a clock keeps a
-  // stall of the whole machine from looking like a failure.
+  // Restarts a node that has been silent for the failure timeout, or is paused while others wait. Counting calls
+  // instead of reading a clock keeps a stall of the whole machine from looking like a failure.
   void add_silence(Duration interval);
 
  private:
+  Duration get_failure_timeout() const { return machine_.launch.plan.record.spec.cluster.failure_timeout; }
   void handle_exit(int status);
   void send_signal(int signal) const;
   void run_after(Duration delay, EventLoop::Callback action);
@@ -66,8 +67,8 @@ class SupervisedNode {
   Duration silence_ = 0;
   Timestamp start_time_ = 0;
   int failure_count_ = 0;
-  bool is_suspended_ = false;
-  bool is_start_deferred_ = false;
+  Duration pause_duration_ = 0;
+  int injected_pause_count_ = 0;  // That have not ended.
 };
 
 }  // namespace lomond

@@ -1,7 +1,5 @@
 #include "cluster/control/supervisor.h"
 
-#include "cluster/control/machine_lease.h"
-
 namespace lomond {
 namespace {
 constexpr Duration kSilenceCheckInterval = 250 * kMillisecond;
@@ -24,6 +22,7 @@ Supervisor::Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoi
       next_endpoint_(first_endpoint),
       silence_check_(loop, [this] {
         for (auto& [index, node] : nodes_) node.add_silence(kSilenceCheckInterval);
+        std::erase_if(removed_nodes_, [](const auto& entry) { return !entry.second.has_process(); });
       }) {
   context_.node_table.set_publishers(topology_);
   raise_descriptor_limit();
@@ -32,76 +31,60 @@ Supervisor::Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoi
 }
 
 void Supervisor::handle_command(const MachineCommand& command) {
-  std::visit(
-      Overloaded{
-          [&](const BindNodes& bind) { bind_nodes(bind); },
-          [&](const SetAddresses& addresses) { set_addresses(addresses); },
-          [&](const InjectFault& fault) { nodes_.at(fault.node_index).inject_fault(fault.action, fault.duration); },
-          [&](const StopNodes& stop) { stop_nodes(stop); }, [&](const ResumeNodes& resume) { resume_nodes(resume); },
-          [&](const RetireNode& retire) { retire_node(retire.node_index); },
-          [&](const RestartNode& restart) { nodes_.at(restart.node_index).start_process(); }},
-      command);
+  std::visit(Overloaded{[&](const BindNodes& bind) {
+                          NodesBound event;
+                          for (const NodeIndex index : bind.nodes)
+                            event.bindings.push_back({index, bind_node(index, topology_.at(index), 0)});
+                          context_.on_event(event);
+                        },
+                        [&](const SetAddresses& addresses) {
+                          for (const auto& [index, address] : addresses.bindings) set_address(index, address);
+                          for (const NodeBinding& binding : addresses.bindings) start_node(binding.node_index);
+                        }},
+             command);
 }
 
-void Supervisor::bind_nodes(const BindNodes& command) {
-  NodesBound event;
-  for (const NodeIndex index : command.nodes) {
-    const NodeSpec& spec = topology_.at(index);
-    NodeBinding& binding = event.bindings.emplace_back(NodeBinding{index});
-    binding.address.fill({next_endpoint_.address, 0});
-    std::vector<FileDescriptor> sockets;
-    FileDescriptor request_socket;
-    for (std::size_t service = 0; service < count_services(spec.role); ++service) {
-      sockets.push_back(bind_next_port(static_cast<Service>(service) == Service::kFeed ? &request_socket : nullptr));
-      binding.address[service] = get_local_endpoint(sockets.back().get());
-    }
-    if (request_socket.is_open()) sockets.push_back(std::move(request_socket));
-    nodes_.erase(index);  // A replica can return to a machine that it has left.
-    context_.node_table.assignments.at(index) = {command.assignment, get_monotonic_time()};
-    nodes_.try_emplace(index, context_, index, spec, std::move(sockets));
-    unstarted_nodes_.insert(index);
+NodeAddress Supervisor::bind_node(NodeIndex index, const NodeSpec& spec, AssignmentNumber assignment) {
+  remove_node(index);
+  NodeAddress address;
+  address.fill({next_endpoint_.address, 0});
+  std::vector<FileDescriptor> sockets;
+  FileDescriptor request_socket;
+  for (std::size_t service = 0; service < count_services(spec.role); ++service) {
+    sockets.push_back(bind_next_port(static_cast<Service>(service) == Service::kFeed ? &request_socket : nullptr));
+    address[service] = get_local_endpoint(sockets.back().get());
   }
-  if (is_suspended_) suspend_nodes();
-  context_.on_event(event);
+  if (request_socket.is_open()) sockets.push_back(std::move(request_socket));
+  context_.node_table.assignments.at(index) = {assignment, get_monotonic_time()};
+  nodes_.try_emplace(index, context_, index, spec, std::move(sockets));
+  unstarted_nodes_.insert(index);
+  return address;
 }
 
-void Supervisor::set_addresses(const SetAddresses& command) {
-  for (const auto& [index, address] : command.bindings) {
-    std::ranges::copy(address, context_.node_table.endpoints.at(index).begin());
-  }
-  for (const NodeIndex index : std::exchange(unstarted_nodes_, {})) nodes_.at(index).start_process();
+void Supervisor::set_address(NodeIndex index, const NodeAddress& address) {
+  std::ranges::copy(address, context_.node_table.endpoints.at(index).begin());
 }
 
-void Supervisor::stop_nodes(const StopNodes& command) {
+void Supervisor::start_node(NodeIndex index) {
+  if (unstarted_nodes_.erase(index) > 0) nodes_.at(index).start_process();
+}
+
+void Supervisor::remove_node(NodeIndex index) {
+  unstarted_nodes_.erase(index);
+  if (nodes_.contains(index)) removed_nodes_.insert(nodes_.extract(index))->second.kill_process();
+}
+
+void Supervisor::inject_fault(const InjectFault& fault) {
+  if (nodes_.contains(fault.node_index)) nodes_.at(fault.node_index).inject_fault(fault.action, fault.duration);
+}
+
+void Supervisor::stop_nodes() {
   if (nodes_.empty()) context_.on_event(NodesStopped{});
   for (auto& [index, node] : nodes_) {
-    node.stop_process(command.is_graceful, [this] {
+    node.stop_process([this] {
       if (++stopped_count_ == nodes_.size()) context_.on_event(NodesStopped{stopped_count_});
     });
   }
-}
-
-void Supervisor::suspend_nodes() {
-  is_suspended_ = true;
-  for (auto& [index, node] : nodes_) {
-    if (needs_lease(topology_[index].role)) node.suspend_process();
-  }
-}
-
-void Supervisor::resume_nodes(const ResumeNodes& command) {
-  is_suspended_ = false;
-  const auto has_moved = [&](NodeIndex index) {
-    return needs_lease(topology_[index].role) && std::ranges::count(command.nodes, index) == 0;
-  };
-  std::erase_if(unstarted_nodes_, has_moved);
-  std::erase_if(nodes_, [&](const auto& entry) { return has_moved(entry.first); });
-  for (auto& [index, node] : nodes_) node.resume_process();
-}
-
-void Supervisor::retire_node(NodeIndex index) {
-  nodes_.at(index).stop_process(false, [this, index] {
-    context_.on_event(NodeExited{index, "it was stopped to move to a machine of its own", true});
-  });
 }
 
 FileDescriptor Supervisor::bind_next_port(FileDescriptor* udp_socket) {

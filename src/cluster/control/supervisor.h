@@ -1,4 +1,4 @@
-// Runs the nodes that the launcher places on this machine. Destroying it kills them.
+// Runs the nodes of one run on this machine. Destroying it kills them.
 #pragma once
 
 #include <set>
@@ -14,15 +14,19 @@ class Supervisor final : public Machine {
   Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoint, EventHandler on_event);
 
   void handle_command(const MachineCommand& command) override;
-  // Until ResumeNodes, no node that needs a lease runs, including those that are bound meanwhile.
-  void suspend_nodes();
+
+  NodeAddress bind_node(NodeIndex index, const NodeSpec& spec, AssignmentNumber assignment);
+  // For a node on any machine.
+  void set_address(NodeIndex index, const NodeAddress& address);
+  // Does nothing if the node has started since bind_node.
+  void start_node(NodeIndex index);
+  // Kills the node, which then has no further events.
+  void remove_node(NodeIndex index);
+  void inject_fault(const InjectFault& fault);
+  // Replicas first move their logs to segments. NodesStopped follows.
+  void stop_nodes();
 
  private:
-  void bind_nodes(const BindNodes& command);
-  void set_addresses(const SetAddresses& command);
-  void stop_nodes(const StopNodes& command);
-  void resume_nodes(const ResumeNodes& command);
-  void retire_node(NodeIndex index);
   // Returns a TCP socket, and binds udp_socket, if given, to the same port.
   FileDescriptor bind_next_port(FileDescriptor* udp_socket);
 
@@ -32,8 +36,9 @@ class Supervisor final : public Machine {
   std::vector<NodeSpec> topology_;
   Endpoint next_endpoint_;
   std::map<NodeIndex, SupervisedNode> nodes_;
+  // Reaping a process that waits for a stalled disk would hang, so these stay until they have exited.
+  std::multimap<NodeIndex, SupervisedNode> removed_nodes_;
   std::set<NodeIndex> unstarted_nodes_;
-  bool is_suspended_ = false;
   std::uint32_t stopped_count_ = 0;
   Timer silence_check_;
   std::jthread scheduler_ =

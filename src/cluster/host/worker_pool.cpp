@@ -44,6 +44,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
   for (const auto& [process_template, count] : worker_counts) process_template->reserve_children(count);
   for (Worker& worker : workers_) start_worker(worker);
   limit_check_.schedule_periodic(HangDetector::kCheckInterval);
+  position_timer_.schedule_periodic(kSessionPositionInterval);
 }
 
 WorkerLaunch WorkerPool::make_launch(SessionAssignment session) const {
@@ -223,6 +224,12 @@ void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
         [&](NodeStatus& status) { status.sealed_sessions.push_back(worker.get_launch().assignment); });
     handle_wakeup(worker);
   });
+}
+
+void WorkerPool::report_positions() {
+  std::vector<double> positions(workers_.size());
+  for (const Worker& worker : workers_) positions.at(worker.get_launch().session_index) = read_position(worker);
+  context_.update_status([&](NodeStatus& status) { status.session_positions = std::move(positions); });
 }
 
 void WorkerPool::enforce_limits() {

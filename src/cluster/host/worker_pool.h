@@ -63,6 +63,7 @@ class WorkerPool {
   CommitRelay& get_relay(const Worker& worker);
   void start_worker(Worker& worker);
   void handle_exit(Worker& worker, const ProcessExit& process_exit);
+  void report_positions();
   void enforce_limits();
 
   EventLoop& loop_;
@@ -79,6 +80,7 @@ class WorkerPool {
   std::array<PoolDemand, kMaxWindowCount> demands_;
   std::array<const Worker*, kMaxWindowCount> slowest_workers_{};
   Timer limit_check_;
+  Timer position_timer_{loop_, [this] { report_positions(); }};
 };
 
 }  // namespace lomond

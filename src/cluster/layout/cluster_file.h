@@ -14,6 +14,7 @@ struct MachineSpec {
   bool is_spare = false;  // Takes only the work of lost machines.
 
   std::uint32_t core_count = 1;  // As the machine reports it; see fetch_core_counts.
+  bool is_absent = false;        // It did not answer fetch_core_counts.
 
   bool has_role(Role role) const {
     return std::ranges::count(roles, role == Role::kPublisher ? Role::kHost : role) > 0;

@@ -66,11 +66,7 @@ def check_local_gateways(machines, host_count):
         assert machines[f"gateway-{index}"] == machines[f"host-{index}"]
 
 
-def is_stopped(pid):
-    return "(stopped)" in Path(f"/proc/{pid}/status").read_text()
-
-
-def test_partitioned_machine_is_fenced_before_its_nodes_move(network, tape, expected_digests):
+def test_partitioned_machine_kills_its_moved_nodes_when_it_returns(network, tape, expected_digests):
     with hold_run(network, tape, expected_digests) as run:
         machines = run.read_nodes("machine")
         assert [machines[f"host-{index}"] for index in range(3)] == ["machine4", "machine5", "machine6"]
@@ -79,19 +75,19 @@ def test_partitioned_machine_is_fenced_before_its_nodes_move(network, tape, expe
         for number in (4, 5):
             network.disconnect_machine(number)
         wait_until(lambda: not {"machine4", "machine5"} & set(run.read_nodes("machine").values()))
-        assert all(map(is_stopped, pids))
-        assert (run.read_counter("node_failovers"), run.read_counter("machines_lost")) == (len(pids), 0)
+        assert run.read_counter("machines_lost") == 0
         for number in (4, 5):
             network.connect_machine(number)
         wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for pid in pids))
 
 
-def test_paused_launcher_suspends_nodes_and_restarts_none(network, tape, expected_digests):
+def test_run_ends_while_its_launcher_is_paused(network, tape, expected_digests):
     with hold_run(network, tape, expected_digests) as run:
-        pids = run.read_nodes("pid")
+        pids = run.read_nodes("pid").values()
         run.launcher.send_signal(signal.SIGSTOP)
-        wait_until(lambda: all(is_stopped(pid) != name.startswith("journal") for name, pid in pids.items()))
-        time.sleep(1.5)  # The pause now exceeds the failover timeout.
+        time.sleep(4)  # The pause now exceeds the silence timeout.
+        (network.directory / "hold").unlink()
+        wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for pid in pids))
         run.launcher.send_signal(signal.SIGCONT)
     assert run.read_counter("node_restarts") == 0
 
@@ -99,7 +95,7 @@ def test_paused_launcher_suspends_nodes_and_restarts_none(network, tape, expecte
 def test_hosts_of_a_paused_agent_yield_to_their_successors(network, tape, expected_digests):
     with hold_run(network, tape, expected_digests) as run:
         machines = run.read_nodes("machine")
-        # The paused agents suspend nothing, so the hosts keep running beside their successors.
+        # The hosts keep running beside their successors.
         for number in (5, 6):
             network.agents[number].send_signal(signal.SIGSTOP)
         wait_until(lambda: not {"machine5", "machine6"} & set(run.read_nodes("machine").values()))
@@ -137,8 +133,8 @@ def hide_directory(directory):
 def test_launcher_without_the_tape_checks_it_and_resumes(network, tape, expected_digests, local_run):
     prefix = hide_directory(tape.parent)
     with hold_run(network, tape, expected_digests, prefix=prefix) as run:
-        run.launcher.kill()
-        finish_program(run.launcher, -signal.SIGKILL)
+        run.launcher.terminate()
+        finish_program(run.launcher, 3)
         run.launcher = start_program(*run.launcher.args[len(prefix) + 1:], prefix=prefix)
         wait_until(lambda: read_status(run.directory)["state"] == "running")
     assert read_summary(run.directory)["run"]["tape_hash"] == read_summary(local_run)["run"]["tape_hash"]
@@ -151,7 +147,7 @@ def test_launcher_without_the_tape_checks_it_and_resumes(network, tape, expected
     assert "different tape" in read_error(generate_tape(tape.with_name("other.itch"), 5_000, 12), spec_text)
     assert "machine machine1: the tape" in read_error(tape.with_name("absent.itch"), spec_text)
     shutil.rmtree(run.directory)
-    assert "does not list the symbol 'S0099'" in read_error(tape, SPEC.replace("S0001", "S0099"))
+    assert "does not list the symbol 'S0099'" in read_error(tape, 'strategy = [{type = "twap", symbols = ["S0099"]}]')
     assert not run.directory.exists()
 
 

@@ -211,8 +211,8 @@ def test_abandoned_machine_resumes_on_two_machines_until_a_spare_appears(network
     network.start_machines(3, """machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]" },
                                             { name = "machine4", address = "192.0.2.4", spare = true }]""")
     with start_held_run(network, tape, SPEC) as (launcher, output_directory):
-        launcher.kill()
-        finish_program(launcher, -signal.SIGKILL)
+        launcher.terminate()
+        finish_program(launcher, 3)
         network.power_off_machine(1)
         assert "has not finished" in run_program("collect", output_directory, expected_status=2).stderr
         command = launcher.args[1:]

@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "cluster/control/machine_lease.h"
-
 namespace lomond {
 namespace {
 
@@ -146,15 +144,6 @@ TEST_F(ClusterLayoutTest, BoundsEnginesAndGroupsOnAThousandMachines) {
   EXPECT_EQ(std::tuple(spec.cluster.engines, spec.cluster.journal_groups, spec.cluster.hosts),
             std::tuple(64U, 8U, 20U));
   check_local_gateways();
-}
-
-TEST(MachineLeaseTest, ExpiresBeforeTheFailoverWhateverTheDelayOfAnAcknowledgement) {
-  const ClusterShape shape;
-  MachineLease lease(shape, 0);
-  lease.acknowledge_heartbeat(10 * kSecond);
-  lease.acknowledge_heartbeat(0);
-  EXPECT_TRUE(lease.is_valid(12 * kSecond));
-  EXPECT_FALSE(lease.is_valid(10 * kSecond + get_failover_timeout(shape) - 500 * kMillisecond));
 }
 
 }  // namespace

@@ -1,0 +1,148 @@
+#include "cluster/control/attachment.h"
+
+#include "base/hash.h"
+#include "cluster/control/remote_machine.h"
+#include "cluster/control/remote_tape.h"
+
+namespace lomond {
+namespace {
+
+// Stands for a tape that the running launch reads, or has read.
+class RecordedTape final : public TapeFile {
+ public:
+  explicit RecordedTape(const LaunchPlan& plan)
+      : TapeFile(plan.cluster.record.spec.tape_path),
+        size_(plan.tape_size),
+        fingerprint_(plan.cluster.record.tape_fingerprint),
+        hash_(plan.cluster.record.tape_hash) {}
+
+  std::uint64_t get_size() const override { return size_; }
+  std::optional<std::uint64_t> read_fingerprint() const override { return fingerprint_; }
+  std::optional<std::uint64_t> compute_hash(std::size_t, const std::stop_token&) const override { return hash_; }
+
+ private:
+  std::uint64_t size_;
+  std::uint64_t fingerprint_;
+  std::optional<std::uint64_t> hash_;
+};
+
+ClusterFile select_machines(const ClusterFile& cluster, const std::vector<MachineIndex>& indices) {
+  ClusterFile selection{cluster.secret};
+  for (const MachineIndex index : indices) selection.machines.push_back(cluster.machines[index]);
+  return selection;
+}
+
+class LaunchFinder {
+ public:
+  LaunchFinder(const ClusterFile& cluster, const std::function<bool(const LaunchSummary&)>& is_candidate)
+      : cluster_(cluster) {
+    survey_machines(
+        cluster, ListLaunches{},
+        [&](MachineIndex machine, const AgentReply& reply) {
+          answering_machines_.push_back(machine);
+          const auto* launches = std::get_if<std::vector<LaunchSummary>>(&reply);
+          for (std::size_t index = 0; launches != nullptr && index < launches->size(); ++index) {
+            const LaunchSummary& launch = (*launches)[index];
+            if (is_candidate(launch)) holders_[{launch.number, launch.run_id}].push_back(machine);
+          }
+        },
+        [&](Duration elapsed) {
+          return elapsed >= kSurveyTimeout ||
+                 (holders_.empty() && 2 * answering_machines_.size() > cluster.machines.size());
+        });
+  }
+
+  // A machine that missed the end of a launch still lists it, so most of those that answer must agree.
+  std::optional<LaunchState> fetch_launch(const std::function<bool(const LaunchPlan&)>& is_match) const {
+    for (const auto& [key, machines] : holders_) {
+      if (2 * machines.size() <= answering_machines_.size()) continue;
+      std::optional<LaunchState> launch;
+      survey_machines(
+          select_machines(cluster_, {machines.front()}), FetchLaunch{key.second},
+          [&](MachineIndex, const AgentReply& reply) {
+            if (const auto* state = std::get_if<LaunchState>(&reply)) launch = *state;
+          },
+          [](Duration elapsed) { return elapsed >= ControlTimeouts().failure; });
+      if (launch && launch->configuration.version != 0 && is_match(launch->plan)) return launch;
+    }
+    return std::nullopt;
+  }
+
+  // A tape that no reachable machine has does not contradict the launch.
+  bool has_other_tape(const RunSpec& spec, const LaunchPlan& plan) const {
+    const ClusterFile reachable = select_machines(cluster_, answering_machines_);
+    std::unique_ptr<TapeFile> tape;
+    try {
+      tape = TapeFile(spec.tape_path).read_fingerprint() ? std::make_unique<TapeFile>(spec.tape_path)
+                                                         : std::make_unique<RemoteTape>(spec, reachable);
+    } catch (const Error&) {
+      return Path(spec.tape_path).filename() != Path(plan.cluster.record.spec.tape_path).filename();
+    }
+    return tape->get_size() != plan.tape_size || tape->compare_with_run(plan.cluster.record) == TapeMatch::kDifferent;
+  }
+
+ private:
+  const ClusterFile& cluster_;
+  std::vector<MachineIndex> answering_machines_;
+  std::map<std::pair<LaunchNumber, std::uint64_t>, std::vector<MachineIndex>, std::greater<>> holders_;
+};
+
+bool has_same_machines(const ClusterFile& cluster, const LaunchPlan& plan) {
+  const auto get_fields = [](const MachineSpec& machine) {
+    return std::tie(machine.name, machine.host, machine.port, machine.roles);
+  };
+  return std::ranges::equal(cluster.machines, plan.setup.machines, {}, get_fields, get_fields);
+}
+
+void restore_directory(const Path& directory, const Path& cluster_file, const LaunchState& launch) {
+  RunRecord record = launch.plan.cluster.record;
+  record.cluster_file = std::filesystem::canonical(cluster_file);
+  std::filesystem::create_directories(directory);
+  write_launch_files(directory, launch.plan.setup, launch.configuration);
+  replace_file_durably(directory / kRunRecordFile, to_text(encode_run_record(record)));
+}
+
+}  // namespace
+
+std::optional<ClusterLayout> find_running_layout(RunSpec& spec, RunKind kind, const Path& cluster_file,
+                                                 const Path& directory) {
+  std::error_code error;
+  const bool has_run = std::filesystem::exists(directory / kRunRecordFile, error);
+  if (!has_run && std::filesystem::exists(directory, error) && !std::filesystem::is_empty(directory, error))
+    return std::nullopt;
+  const std::uint64_t run_id = has_run ? RunArchive(directory).get_record().run_id : 0;
+  const auto normalize_path = [](const Path& path) {
+    return (std::filesystem::absolute(path) / "").lexically_normal().parent_path();
+  };
+  const Path own_path = normalize_path(directory);
+
+  ClusterFile cluster = load_cluster_file(cluster_file);
+  const LaunchFinder finder(cluster, [&](const LaunchSummary& launch) {
+    if (has_run) return launch.run_id == run_id;
+    const Path path = normalize_path(launch.output_directory);
+    return launch.phase != RunPhase::kStopped &&
+           (path == own_path || (path.filename() == own_path.filename() && !launch.has_launcher));
+  });
+  const std::optional<LaunchState> launch = finder.fetch_launch([&](const LaunchPlan& plan) {
+    const RunRecord& record = plan.cluster.record;
+    return find_run_difference(record, {.kind = kind, .cluster_file = record.cluster_file, .spec = spec}).empty() &&
+           !finder.has_other_tape(spec, plan);
+  });
+  if (!launch) return std::nullopt;
+  if (!has_run) restore_directory(directory, cluster_file, *launch);
+
+  const LaunchPlan& plan = launch->plan;
+  if (launch->configuration.phase > RunPhase::kFinished || plan.spec_text_hash != hash_bytes(to_bytes(spec.text)) ||
+      !has_same_machines(cluster, plan))
+    return std::nullopt;
+  const RunSpec& running_spec = plan.cluster.record.spec;
+  spec.cluster = running_spec.cluster;
+  spec.tape_path = running_spec.tape_path;
+  for (std::size_t index = 0; index < spec.strategies.size(); ++index)
+    spec.strategies[index].host_index = running_spec.strategies[index].host_index;
+  cluster.machines = plan.setup.machines;
+  return ClusterLayout{cluster, plan.setup.topology, plan.planned_machines, plan.number,
+                       std::make_shared<RecordedTape>(plan)};
+}
+
+}  // namespace lomond

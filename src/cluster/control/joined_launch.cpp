@@ -1,0 +1,127 @@
+#include "cluster/control/joined_launch.h"
+
+#include "base/log.h"
+
+namespace lomond {
+namespace {
+// A launch that ended without a launcher waits this long for the repeated command. It covers a long weekend.
+constexpr Duration kUnattendedRetention = 7 * 24 * 3600 * kSecond;
+}  // namespace
+
+JoinedLaunch::JoinedLaunch(const AgentContext& agent, LaunchPlan plan, MachineIndex machine, Path directory)
+    : agent_(agent),
+      plan_(std::move(plan)),
+      machine_(machine),
+      directory_(std::move(directory)),
+      progress_timer_(agent.loop, [this] { send_progress(); }),
+      member_(agent.loop, plan_, machine, derive_run_key(agent.secret, plan_.cluster.record.run_id), directory_,
+              agent.first_node_endpoint,
+              {std::bind_front(&JoinedLaunch::send_to_peer, this), [this] { progress_timer_.schedule_once(0); }}) {
+  progress_timer_.schedule_once(0);
+}
+
+void JoinedLaunch::handle_peer_request(ChannelServer::ChannelId channel_id, const PeerRequest& request) {
+  links_[request.sender].reply_channel_id = channel_id;
+  member_.handle_message(request.sender, request.message);
+}
+
+void JoinedLaunch::close_launch() {
+  is_closed_ = true;
+  member_.handle_command(StopLaunch{});
+}
+
+bool JoinedLaunch::is_running() const {
+  const ControlPeer& peer = member_.get_peer();
+  return !member_.is_stopping() && peer.get_configuration().version != 0 &&
+         peer.get_controller_silence() < plan_.setup.timeouts.get_loss_timeout();
+}
+
+bool JoinedLaunch::has_expired() const {
+  const Duration timeout = plan_.setup.timeouts.get_long_timeout();
+  if (!member_.is_stopping()) return member_.get_peer().get_controller_silence() > timeout;
+  const bool was_stopped = get_summary().phase == RunPhase::kStopped;
+  // The agent would hang on a process that waits for a stalled disk.
+  return member_.has_stopped() &&
+         (is_closed_ || get_monotonic_time() - running_time_ > (was_stopped ? timeout : kUnattendedRetention));
+}
+
+LaunchSummary JoinedLaunch::get_summary() const {
+  const std::uint64_t run_id = plan_.cluster.record.run_id;
+  const RunPhase phase = member_.get_peer().get_configuration().phase;
+  const bool has_launcher = std::ranges::any_of(
+      agent_.watchers, [&](const auto& entry) { return entry.second.run_id == run_id && entry.second.is_present(); });
+  return {run_id, plan_.number, phase == RunPhase::kRunning && member_.is_stopping() ? RunPhase::kStopped : phase,
+          has_launcher, plan_.output_directory};
+}
+
+void JoinedLaunch::send_to_peer(MachineIndex machine, const PeerMessage& message) {
+  PeerLink& link = links_[machine];
+  if (message.index() >= kPeerRequestTypeCount) {
+    if (Channel* channel = agent_.server.find_channel(link.reply_channel_id)) send_agent_reply(*channel, message);
+    return;
+  }
+  const Timestamp now = get_monotonic_time();
+  // By now, a machine that has missed the end has left the launch.
+  if (member_.is_stopping() && now - running_time_ > plan_.setup.timeouts.get_long_timeout()) return;
+  link.unsent_requests[message.index()] = message;
+  if (now >= link.reply_deadline) {
+    link.reply_deadline = now + plan_.setup.timeouts.get_suspicion_timeout();
+    link.client.emplace(
+        agent_.loop, [endpoint = plan_.agents[machine]] { return endpoint; }, agent_.secret,
+        [this, machine] { send_requests(machine); },
+        [this, machine](ByteSpan frame) { handle_reply(machine, decode_agent_reply(frame)); });
+  }
+  send_requests(machine);
+}
+
+void JoinedLaunch::send_requests(MachineIndex machine) {
+  PeerLink& link = links_[machine];
+  Channel* channel = link.client->get_channel();
+  for (std::optional<PeerMessage>& message : link.unsent_requests) {
+    if (channel == nullptr || !message) continue;
+    send_agent_request(*channel, PeerRequest{plan_.cluster.record.run_id, plan_.number, machine_,
+                                             *std::exchange(message, std::nullopt)});
+  }
+}
+
+void JoinedLaunch::handle_reply(MachineIndex machine, const AgentReply& reply) {
+  PeerLink& link = links_[machine];
+  // The connection must outlive this handler, also if the process is paused in it.
+  const Timestamp deadline = std::exchange(link.reply_deadline, kNever);
+  if (const auto* message = std::get_if<PeerMessage>(&reply)) member_.handle_message(machine, *message);
+  if (const auto* refusal = std::get_if<std::string>(&reply))
+    log_error("machine {} refused a request: {}", plan_.setup.machines[machine].name, *refusal);
+  const auto* absence = std::get_if<LaunchAbsent>(&reply);
+  if (absence != nullptr && absence->is_closed) close_launch();
+  link.reply_deadline = std::max(deadline, get_monotonic_time() + plan_.setup.timeouts.get_silence_timeout());
+  if (absence != nullptr && !member_.is_stopping()) invite_machine(machine);
+}
+
+void JoinedLaunch::invite_machine(MachineIndex machine) {
+  PeerLink& link = links_[machine];
+  if (!member_.get_peer().is_controller() || get_monotonic_time() < link.next_invitation_time) return;
+  link.next_invitation_time = get_monotonic_time() + plan_.setup.timeouts.get_silence_timeout();
+  link.reply_deadline = get_monotonic_time() + plan_.setup.timeouts.get_long_timeout();  // The files can be large.
+  send_agent_request(*link.client->get_channel(), make_join_request(plan_, machine, directory_));
+}
+
+void JoinedLaunch::send_progress() {
+  const Timestamp now = get_monotonic_time();
+  if (!member_.is_stopping()) running_time_ = now;
+  bool has_watcher = false;
+  for (auto& [channel_id, watcher] : agent_.watchers) {
+    if (watcher.run_id != plan_.cluster.record.run_id || !watcher.is_present()) continue;
+    if (watcher.has_final_progress && member_.has_stopped()) continue;
+    has_watcher = true;
+    const MachineProgress progress = member_.collect_progress(watcher.cursor);
+    watcher.has_final_progress = progress.has_stopped;
+    const bool has_news = progress.configuration || progress.has_stopped || !progress.nodes.empty() ||
+                          !progress.notes.empty() || !progress.counters.empty() || !progress.session_timings.empty();
+    if (!has_news && now - watcher.send_time < kControlHeartbeatInterval) continue;
+    watcher.send_time = now;
+    send_agent_reply(*agent_.server.find_channel(channel_id), progress);
+  }
+  progress_timer_.schedule_once(has_watcher ? get_progress_interval(plan_.agents.size()) : kControlHeartbeatInterval);
+}
+
+}  // namespace lomond

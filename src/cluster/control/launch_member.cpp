@@ -1,0 +1,196 @@
+#include "cluster/control/launch_member.h"
+
+#include <unistd.h>
+
+#include "base/log.h"
+#include "cluster/control/launch_files.h"
+
+namespace lomond {
+namespace {
+
+// A longer time between two passes of the loop is a stall of this process, which must not look like a peer's silence.
+constexpr Duration kMaxClockStep = 2 * kControlTickInterval;
+// Collects the changes of nodes that start together.
+constexpr Duration kHealthReportDelay = 5 * kMillisecond;
+
+Duration sum_cpu_time(const CounterTotals& counters) {
+  Duration cpu_time = 0;
+  for (const auto& [name, value] : counters) {
+    if (name.starts_with("cpu_ms.")) cpu_time += static_cast<Duration>(value) * kMillisecond;
+  }
+  return cpu_time;
+}
+
+}  // namespace
+
+LaunchMember::LaunchMember(EventLoop& loop, const LaunchPlan& plan, MachineIndex machine, const SecretKey& key,
+                           const Path& directory, Endpoint first_endpoint, Handlers handlers)
+    : plan_(plan),
+      machine_(machine),
+      incarnation_(hash_bytes(generate_key()) | 1),
+      directory_(directory),
+      handlers_(std::move(handlers)),
+      has_tape_(!plan.setup.machines[machine].has_role(Role::kSequencer) ||
+                access(plan.cluster.record.spec.tape_path.c_str(), R_OK) == 0),
+      supervisor_(loop, {plan.cluster, key, directory}, first_endpoint,
+                  [this](const MachineEvent& event) { handle_event(event); }),
+      peer_(plan.setup, machine, incarnation_, *this),
+      peer_timer_(loop, [this] { advance_peer(); }),
+      health_timer_(loop, [this] { peer_.report_health(); }) {
+  if (!plan.setup.is_local) load_meter_.emplace(loop, [this] { return sum_cpu_time(ledger_.sum_counters()); });
+  peer_timer_.schedule_once(0);
+}
+
+void LaunchMember::handle_command(const LaunchCommand& command) {
+  advance_peer();
+  std::visit(Overloaded{[&](const Configuration& first) { peer_.start_launch(first); },
+                        [&](const InjectFault& fault) {
+                          if (!is_stopping_) supervisor_.inject_fault(fault);
+                        },
+                        [&](const StopLaunch&) {
+                          stop_nodes();
+                          peer_.report_health();
+                        }},
+             command);
+}
+
+void LaunchMember::handle_message(MachineIndex sender, const PeerMessage& message) {
+  advance_peer();
+  peer_.handle_message(sender, message);
+}
+
+MachineProgress LaunchMember::collect_progress(Cursor& cursor) const {
+  if (cursor.incarnation != incarnation_) cursor = {incarnation_};
+  MachineProgress progress{.launch = plan_.number,
+                           .incarnation = incarnation_,
+                           .controller = peer_.get_controller(),
+                           .controller_silence = peer_.get_controller_silence(),
+                           .broken_links = broken_links_,
+                           .has_stopped = has_stopped_};
+  const Configuration& configuration = peer_.get_configuration();
+  if (cursor.version < configuration.version && std::ranges::count(configuration.voters, machine_) > 0) {
+    cursor.version = configuration.version;
+    progress.configuration = configuration;
+  }
+  ledger_.collect_changes(cursor.ledger, get_progress_interval(plan_.agents.size()), progress);
+  return progress;
+}
+
+void LaunchMember::send_message(MachineIndex machine, const PeerMessage& message) {
+  if (machine != machine_) return handlers_.send_to_peer(machine, message);
+  own_messages_.push_back(message);
+  peer_timer_.schedule_once(0);
+}
+
+void LaunchMember::advance_peer() {
+  const Timestamp now = get_monotonic_time();
+  peer_.advance_time(std::min(now - std::exchange(advance_time_, now), kMaxClockStep));
+  while (!own_messages_.empty()) {
+    for (const PeerMessage& message : std::exchange(own_messages_, {})) peer_.handle_message(machine_, message);
+  }
+  peer_timer_.schedule_once(peer_.get_timer_delay());
+}
+
+void LaunchMember::apply_configuration(const Configuration& configuration) {
+  handlers_.on_news();
+  save_placement(configuration);
+  if (configuration.phase != RunPhase::kRunning) stop_nodes();
+  if (is_stopping_) return;
+
+  std::set<NodeIndex> bound_nodes;
+  for (const NodeProgress* node : ledger_.list_nodes()) {
+    const NodeIndex index = node->health.index;
+    if (configuration.nodes[index].number == node->health.assignment) {
+      bound_nodes.insert(index);
+    } else {
+      supervisor_.remove_node(index);
+      ledger_.remove_node(index);
+    }
+  }
+  std::vector<NodeIndex> startable_nodes;
+  for (NodeIndex index = 0; index < configuration.nodes.size(); ++index) {
+    const NodeAssignment& node = configuration.nodes[index];
+    if (node.ports) supervisor_.set_address(index, plan_.get_address(node));
+    if (node.machine != machine_ || configuration.machines[machine_].incarnation != incarnation_) continue;
+    if (!bound_nodes.contains(index)) {
+      const NodeSpec& spec = configuration.get_spec(plan_.setup, index);
+      NodeHealth health{index, node.number};
+      std::ranges::transform(supervisor_.bind_node(index, spec, node.number), health.ports.begin(), &Endpoint::port);
+      ledger_.add_node(spec, health);
+      health_timer_.schedule_once(0);
+    }
+    if (node.ports) startable_nodes.push_back(index);
+  }
+  for (const NodeIndex index : startable_nodes) supervisor_.start_node(index);
+}
+
+// A later launch finds the replicas through these files if no launcher saw them move. They precede the replica's start.
+void LaunchMember::save_placement(const Configuration& configuration) {
+  const StoredPlacement placement = configuration.get_placement(plan_.setup);
+  if (plan_.setup.is_local || std::ranges::count(placement.machines, machine_) == 0) return;
+  if (std::exchange(saved_placement_version_, configuration.placement_version) == configuration.placement_version)
+    return;
+  try {
+    write_launch_files(directory_, plan_.setup, configuration);
+  } catch (const std::exception& error) {
+    log_error("{}", error.what());  // The replica fails on such a disk too.
+  }
+}
+
+void LaunchMember::stop_nodes() {
+  if (!std::exchange(is_stopping_, true)) supervisor_.stop_nodes();
+}
+
+void LaunchMember::handle_event(const MachineEvent& event) {
+  if (std::holds_alternative<NodesStopped>(event)) {
+    has_stopped_ = true;
+    handlers_.on_news();
+  }
+  const bool is_report = std::holds_alternative<NodeReport>(event);
+  const Timestamp tape_time = is_report ? 0 : std::max(ledger_.get_live_tape_time(), peer_.get_tape_time());
+  if (ledger_.handle_event(event, tape_time) && !health_timer_.is_scheduled())
+    health_timer_.schedule_once(kHealthReportDelay);
+}
+
+MachineHealth LaunchMember::get_health() {
+  MachineHealth health{
+      .tape_time = ledger_.get_live_tape_time(), .has_tape = has_tape_, .is_stop_requested = is_stopping_};
+  for (const NodeProgress* node : ledger_.list_nodes()) health.nodes.push_back(node->health);
+  if (plan_.setup.is_local) return health;
+  update_dependencies();
+  health.broken_links = broken_links_;
+  health.awaited_nodes = awaited_nodes_;
+  health.load = load_meter_->get_load();
+  return health;
+}
+
+void LaunchMember::update_dependencies() {
+  if (advance_time_ < next_dependency_check_time_) return;
+  next_dependency_check_time_ = advance_time_ + kControlHeartbeatInterval / 2;
+  const Configuration& configuration = peer_.get_configuration();
+  std::set<BrokenLink> links;
+  const auto add_link = [&](MachineIndex client, Endpoint server) {
+    const std::optional<NodeIndex> index = plan_.find_node(configuration, server);
+    if (index && configuration.nodes[*index].machine != client)
+      links.insert({client, *index, configuration.nodes[*index].number});
+  };
+  for (const auto& [local, remote] : tcp_monitor_.list_stalled_connections()) {
+    add_link(machine_, remote);
+    const auto client = std::ranges::find(plan_.agents, remote.address, &Endpoint::address);
+    if (client != plan_.agents.end()) add_link(client - plan_.agents.begin(), local);
+  }
+  std::set<NodeIndex> awaited_nodes;
+  for (const NodeProgress* node : ledger_.list_nodes()) {
+    for (const Wait& wait : node->waits) {
+      // A supervisor keeps a node's ports open, so only the network refuses a connection for this long.
+      if (wait.kind == WaitKind::kConnection && wait.duration >= plan_.setup.timeouts.get_suspicion_timeout())
+        add_link(machine_, wait.peer);
+      if (const std::optional<NodeIndex> index = plan_.find_node(configuration, wait.peer))
+        awaited_nodes.insert(*index);
+    }
+  }
+  broken_links_.assign(links.begin(), links.end());
+  awaited_nodes_.assign(awaited_nodes.begin(), awaited_nodes.end());
+}
+
+}  // namespace lomond

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "cluster/control/control_messages.h"
+
+namespace lomond {
+
+// What every machine needs to take part in a launch.
+struct LaunchPlan {
+  ClusterPlan cluster;
+  LaunchNumber number = 0;
+  LaunchSetup setup;
+  std::vector<MachineIndex> planned_machines;  // By node.
+  std::vector<Endpoint> agents;                // By machine.
+  std::string output_directory;                // The rest identifies the command, so that its repetition can attach.
+  std::uint64_t spec_text_hash = 0;
+  std::uint64_t tape_size = 0;
+
+  // Its ports are 0 while the node has none.
+  NodeAddress get_address(const NodeAssignment& node) const;
+  std::optional<NodeIndex> find_node(const Configuration& configuration, Endpoint endpoint) const;
+};
+
+struct StopLaunch {};
+
+// From the launcher. A Configuration is the launch's first.
+using LaunchCommand = std::variant<Configuration, InjectFault, StopLaunch>;
+
+}  // namespace lomond

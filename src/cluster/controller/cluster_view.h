@@ -1,0 +1,61 @@
+// What the controller has heard from the machines. A new controller starts without any of it.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "cluster/controller/machine_health.h"
+
+namespace lomond {
+
+struct MachineView {
+  static constexpr std::size_t kRoundTripCount = 8;
+
+  MachineIncarnation incarnation = 0;  // 0 until its first report.
+  MachineHealth health;
+  Timestamp report_time = 0;
+  // After an outage, TCP waits about as long again before it retransmits. Until then, its links only seem broken.
+  Timestamp link_recovery_time = 0;
+  std::deque<Duration> round_trips;  // The latest kRoundTripCount.
+};
+
+struct ClusterView {
+  Timestamp now = 0;
+  std::vector<MachineView> machines;
+
+  Duration get_silence(MachineIndex machine) const { return now - machines[machine].report_time; }
+  bool is_responsive(MachineIndex machine) const {
+    return machines[machine].incarnation != 0 && get_silence(machine) < 2 * kControlHeartbeatInterval;
+  }
+  Timestamp get_tape_time() const {
+    Timestamp tape_time = 0;
+    for (const MachineView& machine : machines) tape_time = std::max(tape_time, machine.health.tape_time);
+    return tape_time;
+  }
+};
+
+// Measures for how long conditions have held.
+template <typename Key>
+class ConditionTimer {
+ public:
+  // A condition ends when it has not been observed for max_gap.
+  explicit ConditionTimer(Duration max_gap = kControlHeartbeatInterval) : max_gap_(max_gap) {}
+
+  // Returns the time since the condition began.
+  Duration observe_condition(const Key& key, Timestamp now) {
+    Period& period = periods_.try_emplace(key, Period{now, now}).first->second;
+    if (now - std::exchange(period.end_time, now) > max_gap_) period.start_time = now;
+    return now - period.start_time;
+  }
+
+ private:
+  struct Period {
+    Timestamp start_time;
+    Timestamp end_time;
+  };
+
+  Duration max_gap_;
+  std::map<Key, Period> periods_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,105 @@
+// What runs where. The controller commits each version to a majority of the voters before any machine acts on it.
+#pragma once
+
+#include "cluster/controller/control_timeouts.h"
+#include "cluster/layout/placement.h"
+#include "journal/writer_epoch.h"
+
+namespace lomond {
+
+// A *launch* is one start or resumption of a run. Its assignments exceed those of all earlier launches.
+using LaunchNumber = std::uint32_t;
+
+inline constexpr AssignmentNumber kAssignmentsPerLaunch = 1 << 18;
+
+constexpr AssignmentNumber get_first_assignment(LaunchNumber launch) { return launch * kAssignmentsPerLaunch; }
+constexpr LaunchNumber get_launch_number(AssignmentNumber assignment) { return assignment / kAssignmentsPerLaunch; }
+
+inline constexpr std::size_t kServiceCount = 3;
+using NodePorts = std::array<std::uint16_t, kServiceCount>;
+
+// Random, and new whenever a machine joins a launch without memory of it. 0 if it has never joined.
+using MachineIncarnation = std::uint64_t;
+
+// What is constant during a launch.
+struct LaunchSetup {
+  std::vector<MachineSpec> machines;
+  std::vector<NodeSpec> topology;
+  ControlTimeouts timeouts;
+  bool is_local = false;
+};
+
+inline std::size_t count_replicas(const LaunchSetup& setup) {
+  return std::ranges::find(setup.topology, Role::kCoordinator, &NodeSpec::role) - setup.topology.begin();
+}
+
+// Why a machine gets no further nodes.
+enum class Exclusion : std::uint8_t {
+  kNone,
+  kFaulty,  // A node kept failing there. The others stay.
+  kSlow,    // Its replicas and replays stay.
+  kCutOff,  // It cannot reach a machine that stays. Its replicas stay.
+  kSilent,  // Its replicas stay.
+  kLost,
+};
+
+struct MachineEntry {
+  MachineIncarnation incarnation = 0;
+  Exclusion exclusion = Exclusion::kNone;
+};
+
+// The machines to which a replica may move. It returns to the first value once the replica is ready.
+enum class ReplicaScope : std::uint8_t {
+  kJournalMachines,
+  kSeparateMachines,  // Of any role, because a new group cannot start without its third replica.
+  kAllMachines,       // Also a peer's, because the operator has abandoned its disk.
+};
+
+struct NodeAssignment {
+  MachineIndex machine = kNoMachine;  // kNoMachine if the node has ended, or if other hosts have its sessions.
+  AssignmentNumber number = 0;        // The version that made this assignment.
+  std::optional<NodePorts> ports;     // The machine chooses them, and starts the node once they are committed.
+  ReplicaScope scope = ReplicaScope::kJournalMachines;
+  std::vector<MachineIndex> failed_machines;  // It does not return to these.
+  bool has_left_slow_machine = false;         // It does so once, because the node itself could be the cause.
+};
+
+enum class RunPhase : std::uint8_t { kRunning, kFinished, kStopped, kFailed, kRejected };
+
+struct ControlCounters {
+  std::uint64_t machines_lost = 0;
+  std::uint64_t machines_excluded = 0;
+  std::uint64_t node_failovers = 0;
+  std::uint64_t sessions_moved = 0;
+  std::uint64_t controller_changes = 0;
+};
+
+struct Configuration {
+  static constexpr std::size_t kMaxIncidentCount = 256;
+
+  AssignmentNumber version = 0;
+  RunPhase phase = RunPhase::kRunning;
+  std::string failure;               // With kFailed, and with kRejected, whose cause is the user's input.
+  std::vector<MachineIndex> voters;  // In the order in which they become the controller.
+  std::vector<MachineEntry> machines;
+  std::vector<NodeAssignment> nodes;  // Those of the topology, and then added_hosts.
+  std::vector<NodeSpec> added_hosts;
+  std::vector<NodeIndex> unrecovered_replicas;  // Moved to another disk, and not ready since.
+  AssignmentNumber placement_version = 0;       // The last version that changed the result of get_placement.
+  bool is_tape_journalled = false;
+  std::vector<Annotation> incidents;  // The first kMaxIncidentCount.
+  ControlCounters counters;
+
+  const NodeSpec& get_spec(const LaunchSetup& setup, NodeIndex index) const {
+    return index < setup.topology.size() ? setup.topology[index] : added_hosts.at(index - setup.topology.size());
+  }
+
+  StoredPlacement get_placement(const LaunchSetup& setup) const {
+    StoredPlacement placement{.unrecovered_replicas = unrecovered_replicas};
+    for (NodeIndex index = 0; index < count_replicas(setup); ++index)
+      placement.machines.push_back(nodes[index].machine);
+    return placement;
+  }
+};
+
+}  // namespace lomond

@@ -1,0 +1,36 @@
+// The next version of a configuration, with the queries and edits that the controller's policies share.
+#pragma once
+
+#include "cluster/controller/cluster_view.h"
+
+namespace lomond {
+
+class ConfigurationDraft : public Configuration {
+ public:
+  ConfigurationDraft(const LaunchSetup& setup, const ClusterView& view, const Configuration& current);
+
+  const NodeSpec& get_spec(NodeIndex index) const { return Configuration::get_spec(setup, index); }
+  const std::string& get_machine_name(NodeIndex index) const { return setup.machines[nodes[index].machine].name; }
+  bool is_replica(NodeIndex index) const { return get_spec(index).role == Role::kJournal; }
+  // Returns the latest report about the node's current assignment, or one with assignment 0.
+  const NodeHealth& get_health(NodeIndex index) const;
+  // Returns the machine's nodes, except replicas.
+  std::vector<NodeIndex> list_stateless_nodes(MachineIndex machine) const;
+  // By machine: whether it is unresponsive, or has an exclusion beyond max_exclusion.
+  std::vector<bool> list_unavailable_machines(Exclusion max_exclusion = Exclusion::kNone) const;
+  // These two are arguments for layout/placement.h.
+  std::vector<NodeSpec> list_specs() const;
+  std::vector<MachineIndex> list_node_machines() const;
+
+  // Gives the node a new assignment, also if it stays on its machine.
+  void assign_node(NodeIndex index, MachineIndex machine);
+  void exclude_machine(MachineIndex machine, Exclusion exclusion, std::string_view reason);
+  void add_incident(std::string text);
+  // Only the first call has an effect.
+  void end_run(RunPhase final_phase, std::string reason = "");
+
+  const LaunchSetup& setup;
+  const ClusterView& view;
+};
+
+}  // namespace lomond

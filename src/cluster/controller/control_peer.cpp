@@ -1,0 +1,225 @@
+#include "cluster/controller/control_peer.h"
+
+#include "base/planted_bug.h"
+
+namespace lomond {
+namespace {
+// Between the candidacies of two voters. It covers a connection's handshake and an election.
+constexpr Duration kCandidacyOffset = 2 * kControlTickInterval;
+}  // namespace
+
+ControlPeer::ControlPeer(const LaunchSetup& setup, MachineIndex machine, MachineIncarnation incarnation,
+                         PeerEnvironment& environment)
+    : setup_(setup), machine_(machine), incarnation_(incarnation), environment_(environment) {}
+
+void ControlPeer::start_launch(const Configuration& first) {
+  if (committed_.version != 0) return;
+  const Term term{0, first.voters.front()};
+  learn_commit({term, first});
+  follow_controller(term);
+  if (term.machine != machine_) return;
+  leadership_.emplace(
+      Leadership{.term = term, .controller = {setup_, now_}, .commit_time = now_, .next_heartbeat_time = now_});
+  for (MachineIndex machine = 0; machine < setup_.machines.size(); ++machine) send_heartbeat(machine, false);
+}
+
+void ControlPeer::handle_message(MachineIndex sender, const PeerMessage& message) {
+  std::visit(Overloaded{[&](const VoteRequest& request) { handle_request(sender, request); },
+                        [&](const Proposal& proposal) { handle_proposal(sender, proposal); },
+                        [&](const ControlHeartbeat& heartbeat) { handle_heartbeat(sender, heartbeat); },
+                        [&](const Vote& vote) { handle_vote(sender, vote); },
+                        [&](const Acceptance& acceptance) { handle_acceptance(sender, acceptance); },
+                        [&](const MachineReport& report) { handle_report(sender, report); }},
+             message);
+}
+
+void ControlPeer::advance_time(Duration elapsed) {
+  now_ += elapsed;
+  while (leadership_ && leadership_->next_heartbeat_time <= now_) {
+    const MachineIndex machine = leadership_->next_machine++ % setup_.machines.size();
+    leadership_->next_heartbeat_time += kControlHeartbeatInterval / std::ssize(setup_.machines);
+    send_heartbeat(machine, false);
+    if (leadership_->proposal && !leadership_->acceptors.contains(machine) &&
+        std::ranges::count(committed_.voters, machine) > 0)
+      environment_.send_message(machine, *leadership_->proposal);
+  }
+  if (now_ < next_tick_time_) return;
+  next_tick_time_ = now_ + kControlTickInterval;
+  if (leadership_) return check_leadership();
+  check_controller();
+}
+
+void ControlPeer::report_health() {
+  if (committed_.version != 0) send_report(get_controller(), std::nullopt);
+}
+
+Duration ControlPeer::get_timer_delay() const {
+  return std::min(next_tick_time_, leadership_ ? leadership_->next_heartbeat_time : kNever) - now_;
+}
+
+// While a voter hears its controller, it ignores the other candidates, so that one bad link starts no election.
+void ControlPeer::handle_request(MachineIndex sender, const VoteRequest& request) {
+  const Duration lease = setup_.timeouts.get_suspicion_timeout() - kControlHeartbeatInterval;
+  if (!is_voter() || (sender != get_controller() && get_controller_silence() < lease)) return;
+  if (request.term > promised_) {
+    promised_ = request.term;
+    next_candidacy_time_ = std::max(next_candidacy_time_, now_ + lease);
+  }
+  environment_.send_message(sender, Vote{promised_, incarnation_, accepted_});
+}
+
+void ControlPeer::handle_proposal(MachineIndex sender, const Proposal& proposal) {
+  if (!is_voter() || (proposal.term < promised_ && !is_bug_planted("accept_old_controller"))) return;
+  follow_controller(proposal.term);
+  if (proposal.get_rank() > accepted_.get_rank()) accepted_ = proposal;
+  environment_.send_message(sender, Acceptance{proposal.term, proposal.configuration.version});
+}
+
+void ControlPeer::handle_heartbeat(MachineIndex sender, const ControlHeartbeat& heartbeat) {
+  if (heartbeat.committed) learn_commit({heartbeat.term, *heartbeat.committed});
+  follow_controller(heartbeat.term);
+  tape_time_ = std::max(tape_time_, heartbeat.tape_time);
+  send_report(sender, heartbeat.send_time);
+}
+
+void ControlPeer::handle_vote(MachineIndex sender, const Vote& vote) {
+  max_term_number_ = std::max(max_term_number_, vote.promised.number);
+  if (!candidacy_ || vote.promised != candidacy_->term) return;
+  candidacy_->votes.insert_or_assign(sender, vote);
+  count_votes();
+}
+
+void ControlPeer::handle_acceptance(MachineIndex sender, const Acceptance& acceptance) {
+  if (!leadership_ || !leadership_->proposal ||
+      leadership_->proposal->get_rank() != std::pair(acceptance.term, acceptance.version))
+    return;
+  leadership_->acceptors.insert(sender);
+  if (!is_majority(leadership_->acceptors.size())) return;
+  learn_commit(*std::exchange(leadership_->proposal, std::nullopt));
+  leadership_->commit_time = now_;
+  for (MachineIndex machine = 0; machine < setup_.machines.size(); ++machine)
+    send_heartbeat(machine, committed_.machines[machine].exclusion < Exclusion::kSilent);
+  propose_change();
+}
+
+void ControlPeer::handle_report(MachineIndex sender, const MachineReport& report) {
+  if (!leadership_) return;
+  if (report.promised > leadership_->term) {
+    // If that candidate has lost, the other voters elect this machine again.
+    max_term_number_ = std::max(max_term_number_, report.promised.number);
+    return start_candidacy();
+  }
+  if (report.version < committed_.version) {
+    if (report.heartbeat_time >= leadership_->commit_time.value_or(kNever)) send_heartbeat(sender, true);
+    // With a wrong MTU, a machine answers heartbeats but never receives a configuration.
+    if (committed_.machines[sender].exclusion >= Exclusion::kSilent && leadership_->commit_time) return;
+  }
+  if (report.heartbeat_time) leadership_->controller.add_round_trip(sender, now_ - *report.heartbeat_time);
+  if (leadership_->controller.handle_report(sender, report.incarnation, report.health, now_)) propose_change();
+}
+
+// A restarted voter has forgotten its promises, so it abstains until the others have committed its new incarnation.
+bool ControlPeer::is_voter() const {
+  return std::ranges::count(committed_.voters, machine_) > 0 &&
+         (committed_.machines[machine_].incarnation == incarnation_ || is_bug_planted("vote_after_restart"));
+}
+
+void ControlPeer::follow_controller(Term term) {
+  promised_ = std::max(promised_, term);
+  if (term < controller_term_) return;
+  controller_term_ = term;
+  contact_time_ = now_;
+  if (leadership_ && leadership_->term < term) leadership_.reset();
+}
+
+void ControlPeer::learn_commit(const Proposal& proposal) {
+  if (proposal.configuration.version <= committed_.version) return;
+  if (proposal.get_rank() > accepted_.get_rank()) accepted_ = proposal;
+  committed_ = proposal.configuration;
+  environment_.apply_configuration(committed_);
+}
+
+void ControlPeer::send_report(MachineIndex controller, std::optional<Timestamp> heartbeat_time) {
+  environment_.send_message(controller, MachineReport{promised_, incarnation_, committed_.version, heartbeat_time,
+                                                      environment_.get_health()});
+}
+
+void ControlPeer::check_controller() {
+  if (!is_voter() || committed_.phase != RunPhase::kRunning || now_ < next_candidacy_time_) return;
+  std::vector<MachineIndex> successors = committed_.voters;
+  std::erase(successors, get_controller());
+  const std::ptrdiff_t rank = std::ranges::find(successors, machine_) - successors.begin();
+  if (get_controller_silence() >= setup_.timeouts.get_suspicion_timeout() + rank * kCandidacyOffset) start_candidacy();
+}
+
+void ControlPeer::start_candidacy() {
+  leadership_.reset();
+  max_term_number_ = std::max(max_term_number_, promised_.number) + 1;
+  candidacy_ = Candidacy{{max_term_number_, machine_}};
+  next_candidacy_time_ = now_ + kCandidacyOffset * std::ssize(committed_.voters);
+  for (const MachineIndex voter : committed_.voters) {
+    if (voter != machine_) environment_.send_message(voter, VoteRequest{candidacy_->term});
+  }
+  count_votes();
+}
+
+// The candidate's own vote comes last, so that a machine that is cut off promises nothing.
+void ControlPeer::count_votes() {
+  const Term term = candidacy_->term;
+  const Proposal* latest = &accepted_;
+  for (const auto& [voter, vote] : candidacy_->votes) {
+    if (vote.accepted.get_rank() > latest->get_rank()) latest = &vote.accepted;
+  }
+  // A vote of an incarnation that has been replaced binds nobody.
+  const auto is_valid = [&](const auto& entry) {
+    return entry.second.incarnation == latest->configuration.machines[entry.first].incarnation;
+  };
+  if (term < promised_ || !is_majority(std::ranges::count_if(candidacy_->votes, is_valid) + 1)) return;
+
+  Configuration configuration = latest->configuration;
+  candidacy_.reset();
+  leadership_.emplace(Leadership{.term = term, .controller = {setup_, now_}, .next_heartbeat_time = now_});
+  if (get_controller() != machine_) {
+    // The limit leaves a machine that has returned the time to answer.
+    const Duration max_silence = setup_.timeouts.get_suspicion_timeout() - kCandidacyOffset;
+    leadership_->controller.set_last_contact(get_controller(), std::max(contact_time_, now_ - max_silence));
+    ++configuration.counters.controller_changes;
+  }
+  follow_controller(term);
+  ++configuration.version;
+  send_proposal(std::move(configuration));
+}
+
+// A controller without a majority stops its heartbeats, so that the voters which it still reaches can elect another.
+void ControlPeer::check_leadership() {
+  const auto is_heard = [this](MachineIndex voter) {
+    return now_ - leadership_->controller.get_view().machines[voter].report_time <
+           setup_.timeouts.get_suspicion_timeout();
+  };
+  // Voters that have restarted answer, but accept nothing.
+  const bool is_stuck =
+      leadership_->proposal && now_ - leadership_->proposal_time >= setup_.timeouts.get_silence_timeout();
+  if (is_majority(std::ranges::count_if(committed_.voters, is_heard)) && !is_stuck) return propose_change();
+  leadership_.reset();
+}
+
+void ControlPeer::propose_change() {
+  if (leadership_->proposal) return;
+  if (auto next = leadership_->controller.plan_configuration(committed_, now_)) send_proposal(std::move(*next));
+}
+
+void ControlPeer::send_proposal(Configuration configuration) {
+  leadership_->proposal = {leadership_->term, std::move(configuration)};
+  leadership_->proposal_time = now_;
+  leadership_->acceptors.clear();
+  const PeerMessage message = *leadership_->proposal;
+  for (const MachineIndex voter : committed_.voters) environment_.send_message(voter, message);
+}
+
+void ControlPeer::send_heartbeat(MachineIndex machine, bool includes_configuration) {
+  ControlHeartbeat heartbeat{leadership_->term, now_, leadership_->controller.get_view().get_tape_time()};
+  if (includes_configuration) heartbeat.committed = committed_;
+  environment_.send_message(machine, std::move(heartbeat));
+}
+
+}  // namespace lomond

@@ -1,0 +1,30 @@
+// The controller's timing. No result depends on these values, only the time that a fault costs.
+#pragma once
+
+#include <algorithm>
+
+#include "lomond/types.h"
+
+namespace lomond {
+
+// Each heartbeat costs three packets on the controller's machine.
+inline constexpr Duration kControlHeartbeatInterval = 500 * kMillisecond;
+// Between two evaluations of the timeouts.
+inline constexpr Duration kControlTickInterval = 100 * kMillisecond;
+// A machine must be slow for this long. It exceeds a burst of the feed and the start of a host's workers.
+inline constexpr Duration kMinSlowDuration = 5 * kSecond;
+
+struct ControlTimeouts {
+  Duration failure = 10 * kSecond;  // The spec's failure_timeout.
+
+  // A machine that is silent for this long loses its nodes, except replicas.
+  constexpr Duration get_silence_timeout() const { return std::max(3 * kSecond, failure / 10 * 3); }
+  // The same if other machines wait for it too. A controller that is silent for this long is replaced.
+  constexpr Duration get_suspicion_timeout() const { return get_silence_timeout() / 2; }
+  // A machine that is silent for this long also loses its replicas, which abandons their disks.
+  constexpr Duration get_loss_timeout() const { return std::max(2 * failure, get_silence_timeout()); }
+  // The longest wait for machines that start, for nodes that stop, and for a controller. Also the shortest exclusion.
+  constexpr Duration get_long_timeout() const { return 3 * get_loss_timeout(); }
+};
+
+}  // namespace lomond

@@ -1,0 +1,87 @@
+#include "cluster/controller/controller.h"
+
+#include "cluster/controller/node_policy.h"
+
+namespace lomond {
+namespace {
+
+// One version has the ports of all machines that answer, so that nodes start with their peers' addresses.
+void add_ports(ConfigurationDraft& draft) {
+  std::vector<NodeIndex> bound_nodes;
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    const NodeAssignment& node = draft.nodes[index];
+    if (node.ports || node.machine == kNoMachine) continue;
+    if (draft.get_health(index).assignment != 0) {
+      bound_nodes.push_back(index);
+    } else if (draft.view.get_silence(node.machine) < 2 * kControlHeartbeatInterval) {
+      return;
+    }
+  }
+  for (const NodeIndex index : bound_nodes) draft.nodes[index].ports = draft.get_health(index).ports;
+}
+
+void detect_end(ConfigurationDraft& draft) {
+  bool has_work = false;
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    if (draft.nodes[index].machine == kNoMachine) continue;
+    const NodeSpec& spec = draft.get_spec(index);
+    const bool is_done = draft.get_health(index).is_done;
+    if (spec.role == Role::kSequencer) draft.is_tape_journalled |= is_done;
+    if (spec.role == Role::kJournal) has_work |= is_replica_recovering(draft, index);
+    if (spec.role == Role::kHost || spec.holds_window) has_work |= !is_done;
+  }
+  if (draft.is_tape_journalled && !has_work) draft.end_run(RunPhase::kFinished);
+  for (const MachineView& machine : draft.view.machines) {
+    if (machine.health.is_stop_requested) draft.end_run(RunPhase::kStopped);
+  }
+  // Elections use the other half.
+  if (draft.version % kAssignmentsPerLaunch > kAssignmentsPerLaunch / 2)
+    draft.end_run(RunPhase::kFailed, "the machines keep failing and returning; repeat the command");
+}
+
+}  // namespace
+
+Controller::Controller(const LaunchSetup& setup, Timestamp now)
+    : setup_(setup), view_{now, std::vector(setup.machines.size(), MachineView{.report_time = now})} {}
+
+bool Controller::handle_report(MachineIndex machine, MachineIncarnation incarnation, const MachineHealth& health,
+                               Timestamp now) {
+  MachineView& view = view_.machines.at(machine);
+  const bool has_news =
+      incarnation != view.incarnation || health.nodes != view.health.nodes || health.is_stop_requested;
+  const Duration silence = now - std::exchange(view.report_time, now);
+  if (silence >= 2 * kControlHeartbeatInterval)
+    view.link_recovery_time = now + std::min(silence, setup_.timeouts.get_loss_timeout()) + kSecond;
+  view.incarnation = incarnation;
+  view.health = health;
+  return has_news;
+}
+
+void Controller::add_round_trip(MachineIndex machine, Duration round_trip) {
+  std::deque<Duration>& round_trips = view_.machines[machine].round_trips;
+  round_trips.push_back(round_trip);
+  if (round_trips.size() > MachineView::kRoundTripCount) round_trips.pop_front();
+}
+
+std::optional<Configuration> Controller::plan_configuration(const Configuration& current, Timestamp now) {
+  if (current.phase != RunPhase::kRunning) return std::nullopt;
+  view_.now = now;
+  ConfigurationDraft draft(setup_, view_, current);
+  detect_end(draft);
+  if (draft.phase == RunPhase::kRunning) {
+    machine_policy_.update_membership(draft);
+    machine_policy_.exclude_slow_machines(draft);
+    handle_failed_nodes(draft);
+    replica_policy_.repair_groups(draft);
+    evacuate_machines(draft);
+    link_policy_.avoid_broken_links(draft);
+    add_ports(draft);
+  }
+  Configuration& next = draft;
+  const AssignmentNumber version = std::exchange(next.version, current.version);
+  if (encode_value(next) == encode_value(current)) return std::nullopt;
+  next.version = version;
+  return next;
+}
+
+}  // namespace lomond

@@ -1,0 +1,114 @@
+#include "cluster/controller/first_configuration.h"
+
+#include "base/suggestion.h"
+#include "cluster/controller/node_policy.h"
+#include "cluster/controller/replica_policy.h"
+
+namespace lomond {
+namespace {
+
+// Any two may fail at once.
+constexpr std::size_t kMaxVoterCount = 5;
+
+// The controller's heartbeats should delay no step, so machines with little load come first.
+void choose_voters(ConfigurationDraft& draft) {
+  const std::vector<double> loads = sum_loads(draft.list_specs(), draft.list_node_machines(), draft.machines.size());
+  for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
+    if (draft.view.is_responsive(machine)) draft.voters.push_back(machine);
+  }
+  std::ranges::stable_sort(draft.voters, {}, [&](MachineIndex machine) {
+    return loads[machine] / draft.setup.machines[machine].core_count;
+  });
+  draft.voters.resize(std::min(kMaxVoterCount, (draft.voters.size() - 1) | 1));
+}
+
+void place_new_replica(ConfigurationDraft& draft, NodeIndex replica) {
+  NodeAssignment& node = draft.nodes[replica];
+  node.scope = ReplicaScope::kSeparateMachines;
+  if (draft.view.is_responsive(node.machine)) return;
+  const std::optional<MachineIndex> target = find_replica_target(draft, replica);
+  if (!target) {
+    throw Error(
+        "no reachable machine can run {} (each replica of a group needs its own machine); check that `lomond node` "
+        "runs, and the secret",
+        draft.get_spec(replica).name);
+  }
+  node.machine = *target;
+}
+
+// Recovery needs all three replicas, so this one goes to any machine rather than to none.
+void abandon_disk(ConfigurationDraft& draft, NodeIndex replica) {
+  NodeAssignment& node = draft.nodes[replica];
+  node.scope = ReplicaScope::kAllMachines;
+  if (node.machine != kNoMachine) node.failed_machines.push_back(node.machine);
+  const std::optional<MachineIndex> target = draft.setup.is_local ? 0 : find_replica_target(draft, replica);
+  if (!target) throw InputError("the cluster has no other machine for {}", draft.get_spec(replica).name);
+  move_replica(draft, replica, *target);
+}
+
+}  // namespace
+
+std::set<NodeIndex> find_abandoned_replicas(const LaunchSetup& setup, const std::optional<StoredPlacement>& stored,
+                                            std::span<const std::string> disk_names) {
+  if (disk_names.empty()) return {};
+  if (!stored) throw InputError("--abandon-disk applies only to a run that is resumed");
+  std::vector<std::string> known_names;
+  std::set<NodeIndex> replicas;
+  for (NodeIndex replica = 0; replica < stored->machines.size(); ++replica) {
+    if (stored->machines[replica] == kNoMachine) continue;
+    const std::string& name =
+        setup.is_local ? setup.topology[replica].name : setup.machines[stored->machines[replica]].name;
+    if (setup.is_local) known_names.push_back(name);
+    if (std::ranges::count(disk_names, name) > 0) replicas.insert(replica);
+  }
+  if (!setup.is_local) std::ranges::transform(setup.machines, std::back_inserter(known_names), &MachineSpec::name);
+  for (const std::string& name : disk_names) {
+    if (std::ranges::count(known_names, name) > 0) continue;
+    throw InputError("--abandon-disk: there is no {} '{}'{}", setup.is_local ? "replica" : "machine", name,
+                     suggest_or_list_names(name, known_names));
+  }
+  for (const NodeIndex replica : replicas) {
+    for (const NodeIndex peer : get_peers(replica)) {
+      const bool has_disk =
+          std::ranges::count(stored->unrecovered_replicas, peer) == 0 && stored->machines[peer] != kNoMachine;
+      if (has_disk && !replicas.contains(peer)) continue;
+      throw InputError("abandoning the disk of {} could lose commits, because the disk of {} is abandoned too",
+                       setup.topology[replica].name, setup.topology[peer].name);
+    }
+  }
+  return replicas;
+}
+
+Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchRequest& request) {
+  ClusterView view;
+  ConfigurationDraft draft(setup, view, {.version = get_first_assignment(request.launch) - 1});
+  draft.placement_version = draft.version;
+  for (const MachineIncarnation incarnation : request.incarnations) {
+    view.machines.push_back({incarnation});
+    draft.machines.push_back({incarnation});
+    if (incarnation == 0)
+      draft.exclude_machine(draft.machines.size() - 1, Exclusion::kSilent, "it has not joined the run");
+  }
+  for (const MachineIndex machine : request.planned_machines) draft.nodes.push_back({machine, draft.version});
+  if (request.stored) draft.unrecovered_replicas = request.stored->unrecovered_replicas;
+  for (NodeIndex replica = 0; request.stored && draft.is_replica(replica); ++replica)
+    draft.nodes[replica].machine = request.stored->machines[replica];
+  for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
+    if (!request.stored) place_new_replica(draft, replica);
+    if (request.abandoned_replicas.contains(replica) || draft.nodes[replica].machine == kNoMachine)
+      abandon_disk(draft, replica);
+  }
+  evacuate_machines(draft);
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    const Role role = draft.get_spec(index).role;
+    const MachineIndex machine = draft.nodes[index].machine;
+    if (role == Role::kJournal || role == Role::kSequencer || machine == kNoMachine || view.is_responsive(machine))
+      continue;
+    throw Error("no reachable machine can run {}; check the roles, that `lomond node` runs, and the secret",
+                draft.get_spec(index).name);
+  }
+  choose_voters(draft);
+  return static_cast<const Configuration&>(draft);
+}
+
+}  // namespace lomond

@@ -1,0 +1,25 @@
+// The configuration with which `lomond run` starts or resumes a run.
+#pragma once
+
+#include <set>
+
+#include "cluster/controller/configuration.h"
+
+namespace lomond {
+
+struct LaunchRequest {
+  LaunchNumber launch = 0;
+  std::vector<MachineIncarnation> incarnations;  // By machine; 0 for one that has not joined.
+  std::vector<MachineIndex> planned_machines;    // By node.
+  std::optional<StoredPlacement> stored;         // Absent if the run has no journal yet.
+  std::set<NodeIndex> abandoned_replicas;
+};
+
+// disk_names holds the values of --abandon-disk. Throws InputError if one is unknown, or if they could lose commits.
+std::set<NodeIndex> find_abandoned_replicas(const LaunchSetup& setup, const std::optional<StoredPlacement>& stored,
+                                            std::span<const std::string> disk_names);
+
+// Throws Error if the machines that have joined cannot run it.
+Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchRequest& request);
+
+}  // namespace lomond

@@ -1,0 +1,131 @@
+#include "cluster/controller/machine_policy.h"
+
+namespace lomond {
+namespace {
+
+// Between healthy virtual machines, which differ by a factor of two, and a machine that is five times slower.
+constexpr double kMinSlowdown = 3;
+// Below this median, the machines share their cores or all have other work, and a move gains nothing.
+constexpr double kMinMedianAvailableShare = 0.6;
+// The round trip of a busier machine includes its own queues.
+constexpr double kMinIdleShareForRoundTrip = 0.5;
+// A smaller difference is within the cost of waking an idle core.
+constexpr Duration kMinRoundTripExcess = 3 * kMillisecond;
+// In seconds. A virtual network can cost the machine this much outside the run's processes, which makes it busy, not
+// slow.
+constexpr double kMaxPacketCost = 120e-6;
+constexpr std::size_t kMachinesPerSlowMachine = 16;
+
+// By machine: whether another machine, which answers, is waiting for one of its nodes.
+std::vector<bool> list_awaited_machines(const ConfigurationDraft& draft) {
+  std::vector<bool> is_awaited(draft.machines.size());
+  for (MachineIndex reporter = 0; reporter < is_awaited.size(); ++reporter) {
+    if (!draft.view.is_responsive(reporter)) continue;
+    const MachineHealth& health = draft.view.machines[reporter].health;
+    std::vector<NodeIndex> nodes = health.awaited_nodes;
+    for (const BrokenLink& link : health.broken_links) {
+      is_awaited[link.client] = true;
+      nodes.push_back(link.server);
+    }
+    for (const NodeIndex index : nodes) {
+      if (const MachineIndex machine = draft.nodes.at(index).machine; machine != kNoMachine) is_awaited[machine] = true;
+    }
+  }
+  return is_awaited;
+}
+
+// The machine has no processes of the run.
+void admit_incarnation(ConfigurationDraft& draft, MachineIndex machine) {
+  MachineEntry& entry = draft.machines[machine];
+  if (std::exchange(entry.incarnation, draft.view.machines[machine].incarnation) != 0 &&
+      entry.exclusion < Exclusion::kSilent)
+    draft.add_incident(draft.setup.machines[machine].name + " restarted");
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    if (draft.nodes[index].machine != machine) continue;
+    const bool has_ended = draft.get_spec(index).role == Role::kSequencer && draft.is_tape_journalled;
+    draft.assign_node(index, has_ended ? kNoMachine : machine);
+  }
+}
+
+// In shares of the machine per packet and second. It assumes that packets explain all the time that the run lacks.
+double get_packet_cost(const MachineView& machine) {
+  return (1 - machine.health.load.available_share) / (machine.health.load.packet_rate + 1);
+}
+
+double get_round_trip(const MachineView& machine) {
+  return machine.round_trips.empty() ? 0 : static_cast<double>(std::ranges::min(machine.round_trips));
+}
+
+double compute_median(const ClusterView& view, const std::function<double(const MachineView&)>& get_value) {
+  std::vector<double> values;
+  for (MachineIndex machine = 0; machine < view.machines.size(); ++machine) {
+    if (view.is_responsive(machine)) values.push_back(get_value(view.machines[machine]));
+  }
+  std::ranges::sort(values);
+  return values.empty() ? 0 : values[values.size() / 2];
+}
+
+}  // namespace
+
+void MachinePolicy::update_membership(ConfigurationDraft& draft) {
+  const ControlTimeouts& timeouts = draft.setup.timeouts;
+  const std::vector<bool> is_awaited = list_awaited_machines(draft);
+  for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
+    const Duration silence = draft.view.get_silence(machine);
+    if (silence >= timeouts.get_loss_timeout()) {
+      draft.exclude_machine(machine, Exclusion::kLost, fmt::format("it has not answered for {} s", silence / kSecond));
+    } else if (silence >= (is_awaited[machine] ? timeouts.get_suspicion_timeout() : timeouts.get_silence_timeout())) {
+      draft.exclude_machine(machine, Exclusion::kSilent, "it does not answer");
+    }
+    if (!draft.view.is_responsive(machine)) continue;
+    MachineEntry& entry = draft.machines[machine];
+    if (entry.incarnation != draft.view.machines[machine].incarnation) admit_incarnation(draft, machine);
+    if (entry.exclusion != Exclusion::kNone && entry.exclusion != Exclusion::kSlow) admit_when_due(draft, machine);
+  }
+}
+
+// Only silence shows its end. A machine without nodes has no broken links or failures, and may not look slow.
+void MachinePolicy::admit_when_due(ConfigurationDraft& draft, MachineIndex machine) {
+  Exclusion& exclusion = draft.machines[machine].exclusion;
+  if (exclusion < Exclusion::kSilent &&
+      excluded_machines_.observe_condition(machine, draft.view.now) < draft.setup.timeouts.get_long_timeout())
+    return;
+  exclusion = Exclusion::kNone;
+  draft.add_incident(draft.setup.machines[machine].name + " can take nodes again");
+}
+
+void MachinePolicy::exclude_slow_machines(ConfigurationDraft& draft) {
+  const double packet_cost = std::min(kMaxPacketCost, compute_median(draft.view, get_packet_cost));
+  const auto get_available_share = [&](const MachineView& machine) {
+    return std::min(1.0, machine.health.load.available_share + packet_cost * machine.health.load.packet_rate);
+  };
+  const auto get_speed = [&](const MachineView& machine) {
+    return get_available_share(machine) / static_cast<double>(machine.health.load.probe_time);
+  };
+  const double median_speed = compute_median(draft.view, get_speed);
+  const double median_round_trip = compute_median(draft.view, get_round_trip);
+  const bool has_capacity = compute_median(draft.view, get_available_share) >= kMinMedianAvailableShare;
+  for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
+    const MachineView& view = draft.view.machines[machine];
+    const bool has_slow_cores = has_capacity && get_speed(view) * kMinSlowdown < median_speed;
+    const bool has_slow_link =
+        view.health.load.idle_share >= kMinIdleShareForRoundTrip &&
+        get_round_trip(view) > std::max(kMinSlowdown * median_round_trip, median_round_trip + kMinRoundTripExcess);
+    if (!has_slow_cores && !has_slow_link) {
+      if (draft.machines[machine].exclusion == Exclusion::kSlow) admit_when_due(draft, machine);
+      continue;
+    }
+    const std::size_t slow_count = std::ranges::count(draft.machines, Exclusion::kSlow, &MachineEntry::exclusion);
+    if (slow_machines_.observe_condition(machine, draft.view.now) < kMinSlowDuration ||
+        slow_count > draft.machines.size() / kMachinesPerSlowMachine)
+      continue;
+    draft.exclude_machine(
+        machine, Exclusion::kSlow,
+        has_slow_cores
+            ? fmt::format("it computes at {:.0f}% of the median machine's speed", 100 * get_speed(view) / median_speed)
+            : fmt::format("its round trip is {:.1f} ms, and the median is {:.1f} ms",
+                          get_round_trip(view) / kMillisecond, median_round_trip / kMillisecond));
+  }
+}
+
+}  // namespace lomond

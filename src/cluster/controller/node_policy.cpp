@@ -1,0 +1,179 @@
+#include "cluster/controller/node_policy.h"
+
+namespace lomond {
+namespace {
+
+// Each new host builds its own books, so a wider spread costs more than it gains.
+constexpr std::size_t kMaxHostsPerSplit = 8;
+// A moved session repeats work until it has caught up, and a replay all of it.
+constexpr double kCatchUpLoadFactor = 3;
+
+std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeIndex index, Exclusion max_exclusion) {
+  const NodeAssignment& node = draft.nodes[index];
+  const Role role = draft.get_spec(index).role;
+  const std::vector<bool> is_unavailable = draft.list_unavailable_machines(max_exclusion);
+  std::vector<MachineIndex> targets;
+  for (MachineIndex machine = 0; machine < is_unavailable.size(); ++machine) {
+    if (is_unavailable[machine] || machine == node.machine || std::ranges::count(node.failed_machines, machine) > 0)
+      continue;
+    if (role != Role::kSequencer || draft.view.machines[machine].health.has_tape) targets.push_back(machine);
+  }
+  const auto lacks_role = [&](MachineIndex machine) { return !draft.setup.machines[machine].has_role(role); };
+  // The coordinator needs nothing from its machine, so its role is only a preference.
+  if (role != Role::kCoordinator || !std::ranges::all_of(targets, lacks_role)) std::erase_if(targets, lacks_role);
+  return targets;
+}
+
+// Any machine that answers is better than one that does not.
+std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeIndex index) {
+  std::vector<MachineIndex> targets = list_targets(draft, index, Exclusion::kNone);
+  if (!targets.empty() || draft.machines[draft.nodes[index].machine].exclusion < Exclusion::kSilent) return targets;
+  return list_targets(draft, index, Exclusion::kCutOff);
+}
+
+// A restarted coordinator needs a report from the hosts of all live sessions, also of finished ones.
+bool has_ended(const ConfigurationDraft& draft, NodeIndex index) {
+  const NodeSpec& spec = draft.get_spec(index);
+  return spec.role == Role::kSequencer ? draft.is_tape_journalled
+                                       : draft.get_health(index).is_done && !spec.holds_window;
+}
+
+class NodeMover {
+ public:
+  explicit NodeMover(ConfigurationDraft& draft) : draft_(draft) {}
+
+  // Returns false if no machine can take the node.
+  bool move_node(NodeIndex index) {
+    if (has_ended(draft_, index)) {
+      draft_.assign_node(index, kNoMachine);
+      return true;
+    }
+    const std::vector<MachineIndex> targets = list_targets(draft_, index);
+    if (targets.empty()) return false;
+    if (loads_.empty()) loads_ = sum_loads(draft_.list_specs(), draft_.list_node_machines(), draft_.machines.size());
+    ++draft_.counters.node_failovers;
+    NodeAssignment& node = draft_.nodes[index];
+    node.has_left_slow_machine |= draft_.machines[node.machine].exclusion == Exclusion::kSlow;
+    const NodeSpec spec = draft_.get_spec(index);
+    if (spec.role == Role::kHost) {
+      spread_host(index, spec, targets);
+    } else {
+      const MachineIndex host_machine = spec.live_host ? draft_.nodes[*spec.live_host].machine : kNoMachine;
+      const bool follows_host = std::ranges::count(targets, host_machine) > 0;
+      draft_.assign_node(index, reserve_machine(follows_host ? std::vector{host_machine} : targets, spec.load));
+    }
+    return true;
+  }
+
+ private:
+  MachineIndex reserve_machine(const std::vector<MachineIndex>& targets, double load) {
+    const MachineIndex target = std::ranges::min(targets, {}, [&](MachineIndex machine) {
+      return (loads_[machine] + load) / draft_.setup.machines[machine].core_count;
+    });
+    loads_[target] += load;
+    return target;
+  }
+
+  // A strategy's replay and checks stay together, because they need the same books.
+  void spread_host(NodeIndex index, const NodeSpec& spec, std::vector<MachineIndex> targets) {
+    std::map<std::uint32_t, std::vector<SessionAssignment>> strategies;
+    for (const SessionAssignment& session : spec.sessions) strategies[session.strategy_index].push_back(session);
+    const double strategy_load = spec.load / static_cast<double>(strategies.size());
+    const std::size_t max_host_count = draft_.nodes.size() + kMaxHostsPerSplit <= kMaxNodeCount ? kMaxHostsPerSplit : 1;
+    std::map<MachineIndex, std::vector<SessionAssignment>> hosts;
+    for (const auto& [strategy_index, sessions] : strategies) {
+      if (hosts.size() == max_host_count)
+        std::erase_if(targets, [&](MachineIndex machine) { return !hosts.contains(machine); });
+      std::ranges::copy(sessions,
+                        std::back_inserter(hosts[reserve_machine(targets, kCatchUpLoadFactor * strategy_load)]));
+    }
+    draft_.counters.sessions_moved += spec.sessions.size();
+    // The coordinator takes a host's index to stand for all its sessions, so no part of a split keeps it.
+    if (hosts.size() == 1) return draft_.assign_node(index, hosts.begin()->first);
+    for (const auto& [machine, sessions] : hosts) add_host(index, spec, sessions, machine);
+    draft_.assign_node(index, kNoMachine);
+  }
+
+  void add_host(NodeIndex origin, NodeSpec spec, const std::vector<SessionAssignment>& sessions, MachineIndex machine) {
+    const NodeIndex index = draft_.nodes.size();
+    spec.role_index += index - origin;
+    spec.name = fmt::format("{}-{}", get_name(spec.role), spec.role_index);
+    spec.load *= static_cast<double>(sessions.size()) / static_cast<double>(spec.sessions.size());
+    spec.sessions = sessions;
+    std::vector<std::uint32_t> local_gateways;
+    for (const NodeIndex other : draft_.list_stateless_nodes(machine)) {
+      if (draft_.get_spec(other).role == Role::kGateway) local_gateways.push_back(draft_.get_spec(other).role_index);
+    }
+    if (!local_gateways.empty()) spec.gateway_indices = local_gateways;
+    draft_.added_hosts.push_back(std::move(spec));
+    draft_.nodes.push_back(draft_.nodes[origin]);
+    draft_.assign_node(index, machine);
+  }
+
+  ConfigurationDraft& draft_;
+  std::vector<double> loads_;  // By machine; empty until a node moves.
+};
+
+// Returns whether the sequencer's machine lacks the tape, and another one has it or has not said.
+bool may_find_tape_elsewhere(const ConfigurationDraft& draft, MachineIndex machine) {
+  if (draft.view.machines[machine].health.has_tape) return false;
+  for (MachineIndex other = 0; other < draft.machines.size(); ++other) {
+    if (draft.setup.machines[other].has_role(Role::kSequencer) && draft.view.machines[other].health.has_tape)
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool can_leave_machine(const ConfigurationDraft& draft, NodeIndex index) {
+  return has_ended(draft, index) || !list_targets(draft, index).empty();
+}
+
+void handle_failed_nodes(ConfigurationDraft& draft) {
+  NodeMover mover(draft);
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    const NodeHealth& health = draft.get_health(index);
+    if (!health.has_failed()) continue;
+    const MachineIndex machine = draft.nodes[index].machine;
+    const std::string reason = fmt::format("{} keeps failing: {}", draft.get_spec(index).name, health.failure);
+    if (draft.get_spec(index).role == Role::kSequencer && may_find_tape_elsewhere(draft, machine)) {
+      mover.move_node(index);
+    } else if (health.is_input_error) {
+      draft.end_run(RunPhase::kRejected, health.failure);
+    } else if (draft.is_replica(index)) {
+      continue;
+    } else if (draft.nodes[index].failed_machines.empty() && can_leave_machine(draft, index)) {
+      draft.nodes[index].failed_machines.push_back(machine);
+      draft.exclude_machine(machine, Exclusion::kFaulty, reason);
+      mover.move_node(index);
+    } else {
+      draft.end_run(RunPhase::kFailed, reason);
+    }
+  }
+}
+
+void evacuate_machines(ConfigurationDraft& draft) {
+  const auto get_exclusion = [&](NodeIndex index) { return draft.machines[draft.nodes[index].machine].exclusion; };
+  std::vector<NodeIndex> indices;
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    if (draft.nodes[index].machine == kNoMachine || draft.is_replica(index)) continue;
+    // A replay would start again, so it stays and gets the whole slow machine.
+    const bool stays_if_slow =
+        draft.nodes[index].has_left_slow_machine || draft.get_spec(index).path == SessionPath::kReplay;
+    if (get_exclusion(index) >= (stays_if_slow ? Exclusion::kCutOff : Exclusion::kSlow)) indices.push_back(index);
+  }
+  // Nodes that follow a live host come last. The others keep their order, so engines and live hosts get the spares.
+  std::ranges::stable_sort(indices, {}, [&](NodeIndex index) { return draft.get_spec(index).live_host.has_value(); });
+  NodeMover mover(draft);
+  for (const NodeIndex index : indices) {
+    if (mover.move_node(index) || get_exclusion(index) != Exclusion::kLost ||
+        draft.get_spec(index).role == Role::kSequencer)
+      continue;
+    draft.end_run(RunPhase::kFailed, fmt::format("machine {} does not answer, and no other reachable machine can run "
+                                                 "{}; check the roles, that `lomond node` runs, and the secret",
+                                                 draft.get_machine_name(index), draft.get_spec(index).name));
+  }
+}
+
+}  // namespace lomond

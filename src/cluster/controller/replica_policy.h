@@ -1,0 +1,30 @@
+// Decides when a replica may leave its disk, and restores each group's third copy.
+#pragma once
+
+#include "cluster/controller/configuration_draft.h"
+
+namespace lomond {
+
+// Returns whether the replica is ready, on a machine and a disk that answer.
+bool is_replica_serving(const ConfigurationDraft& draft, NodeIndex replica);
+// Returns whether the replica is copying from its peers. Until it has, the last records can have a single copy.
+bool is_replica_recovering(const ConfigurationDraft& draft, NodeIndex replica);
+
+std::optional<MachineIndex> find_replica_target(const ConfigurationDraft& draft, NodeIndex replica);
+// Abandons the replica's disk. Each of its commits is then only certain to be on one of the two peers.
+void move_replica(ConfigurationDraft& draft, NodeIndex replica, MachineIndex target);
+// Calls move_replica if there is a target and both peers have their disks. Returns whether it did.
+bool try_moving_replica(ConfigurationDraft& draft, NodeIndex replica);
+
+class ReplicaPolicy {
+ public:
+  // Ends the run if a group can neither commit nor be repaired without an operator.
+  void repair_groups(ConfigurationDraft& draft);
+
+ private:
+  void check_peers(ConfigurationDraft& draft, NodeIndex failed_replica);
+
+  ConditionTimer<NodeIndex> blocked_replicas_;
+};
+
+}  // namespace lomond

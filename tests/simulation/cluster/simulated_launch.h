@@ -1,0 +1,93 @@
+// The production control peers of one launch, with simulated clocks, links and nodes.
+#pragma once
+
+#include "base/hash.h"
+#include "cluster/controller/control_peer.h"
+
+namespace lomond {
+
+class ControlViolation : public Error {
+ public:
+  using Error::Error;
+};
+
+class SimulatedLaunch;
+
+class SimulatedMachine final : PeerEnvironment {
+ public:
+  SimulatedMachine(SimulatedLaunch& launch, MachineIndex index) : launch_(launch), index_(index) {}
+
+  // Both erase its memory and its nodes.
+  void start_agent();
+  void power_off();
+  void run_step(Duration elapsed);
+
+  std::optional<ControlPeer> peer;  // Absent while it is off.
+  MachineIncarnation incarnation = 0;
+  std::map<NodeIndex, NodeHealth> nodes;
+  std::vector<std::pair<MachineIndex, PeerMessage>> inbox;
+  Timestamp paused_until = 0;
+  double clock_rate = 1;
+  Duration link_delay = 0;
+  MachineLoad load;
+  bool has_tape = true;
+
+ private:
+  void send_message(MachineIndex machine, const PeerMessage& message) override;
+  void apply_configuration(const Configuration& configuration) override;
+  MachineHealth get_health() override;
+
+  SimulatedLaunch& launch_;
+  MachineIndex index_;
+};
+
+class SimulatedLaunch {
+ public:
+  static constexpr MachineIndex kHead = 3;  // The journal machines precede it, and the workers follow it.
+  static constexpr MachineIndex kFirstWorker = 4;
+  static constexpr Duration kStep = 25 * kMillisecond;
+
+  // Each worker has four strategies. Spares come last, and have every role but `sequencer`.
+  SimulatedLaunch(std::uint64_t seed, std::size_t worker_count, std::size_t spare_count = 0);
+
+  // These throw ControlViolation.
+  bool run_until(const std::function<bool()>& is_done, Duration timeout);
+  void run_for(Duration duration);
+  void check_commit(const Configuration& configuration);
+
+  void cut_link(MachineIndex first, MachineIndex second) { cut_links.insert(std::minmax(first, second)); }
+  bool is_cut(MachineIndex first, MachineIndex second) const { return cut_links.contains(std::minmax(first, second)); }
+  void transmit_message(MachineIndex sender, MachineIndex receiver, const PeerMessage& message);
+
+  const Configuration& get_latest() const { return latest_; }
+  std::vector<MachineIndex> list_excluded_machines() const;
+  // Whether the node's latest assignment has a ready process.
+  bool is_node_ready(NodeIndex index) const;
+  bool are_all_nodes_ready() const;
+  std::size_t count_controllers() const;
+
+  LaunchSetup setup;
+  Random random;
+  Timestamp now = 0;
+  std::deque<SimulatedMachine> machines;
+  std::set<std::pair<MachineIndex, MachineIndex>> cut_links;
+  double loss_probability = 0;
+  Duration max_delay = 0;
+  std::uint64_t message_count = 0;
+  bool has_had_two_controllers = false;
+
+ private:
+  struct Packet {
+    Timestamp arrival_time;
+    PeerMessage message;
+  };
+
+  void check_successor(const Configuration& earlier, const Configuration& later) const;
+  void check_invariants(const Configuration& configuration) const;
+
+  std::map<std::pair<MachineIndex, MachineIndex>, std::deque<Packet>> links_;  // Each is in order, like a connection.
+  std::map<AssignmentNumber, Configuration> commits_;
+  Configuration latest_;
+};
+
+}  // namespace lomond
