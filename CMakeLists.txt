@@ -45,6 +45,9 @@ add_executable(lomond)
 target_link_libraries(lomond PRIVATE lomond_cli)
 # Plugins must use the program's exception runtime, because exceptions cross the strategy API in both directions.
 target_link_options(lomond_cli INTERFACE -static-libgcc LINKER:--dynamic-list=${PROJECT_SOURCE_DIR}/cmake/exported_symbols.txt)
+# See src/io/huge_code_pages.h.
+set(huge_page_alignment LINKER:-z,max-page-size=0x200000)
+target_link_options(lomond PRIVATE ${huge_page_alignment})
 
 # The program's hash covers the Python plugin through a digest of its sources.
 file(GLOB python_plugin_sources CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} python/*.cpp python/*.h python/*.py

@@ -11,3 +11,4 @@ endforeach()
 
 add_library(context_probe MODULE plugins/context_probe.cpp)
 add_dependencies(benchmarks context_probe)
+target_link_options(adapters_steps PRIVATE ${huge_page_alignment})

@@ -8,6 +8,7 @@
 
 #include "adapters/drivers/simulation.h"
 #include "bench/retained_slices.h"
+#include "io/huge_code_pages.h"
 #include "io/process.h"
 #include "runtime/strategy_loader.h"
 
@@ -113,6 +114,7 @@ void measure_steps(SliceSource& slices) {
 }  // namespace lomond
 
 int main() {
+  lomond::map_code_with_huge_pages();
   lomond::RetainedSlices slices;
   for (int run = 0; run < 3; ++run) lomond::measure_steps(slices);
 }

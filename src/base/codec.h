@@ -14,6 +14,7 @@
 #include <optional>
 #include <string>
 #include <tuple>
+#include <utility>
 #include <variant>
 
 #include "base/bytes.h"
@@ -149,15 +150,15 @@ class BasicEncoder {
 template <typename Layout>
 class BasicDecoder {
  public:
-  explicit BasicDecoder(ByteSpan input = {}) : input_(input) {}
+  explicit BasicDecoder(ByteSpan input = {}) : next_(input.data()), end_(input.data() + input.size()) {}
 
-  bool is_at_end() const { return input_.empty(); }
-  ByteSpan get_remainder() const { return input_; }
+  bool is_at_end() const { return next_ == end_; }
+  ByteSpan get_remainder() const { return {next_, end_}; }
 
   template <typename Type>
   Type read() {
     Type value{};
-    read_value(value);
+    read_into(value);
     return value;
   }
 
@@ -165,99 +166,145 @@ class BasicDecoder {
   template <typename Type>
   Type read_last() {
     Type value = read<Type>();
-    if (!is_at_end()) throw Error("malformed message: {} trailing bytes", input_.size());
+    if (!is_at_end()) throw Error("malformed message: {} trailing bytes", end_ - next_);
     return value;
   }
 
   template <typename... Types>
   void read_into(Types&... values) {
-    (read_value(values), ...);
+    next_ = read_values(next_, values...);
   }
 
-  ByteSpan read_bytes(std::size_t size) {
-    if (size > input_.size()) [[unlikely]] {
-      throw_truncation_error(size);
-    }
-    const ByteSpan bytes = input_.first(size);
-    input_ = input_.subspan(size);
-    return bytes;
-  }
+  ByteSpan read_bytes(std::size_t size) { return {std::exchange(next_, skip_bytes(next_, size)), size}; }
 
  private:
-  [[noreturn, gnu::noinline]] void throw_truncation_error(std::size_t size) const {
-    throw Error("truncated message: a field needs {} bytes and {} remain", size, input_.size());
+  // The next byte. Functions take and return it, because every store of a field could alias a member.
+  using Cursor = const std::uint8_t*;
+
+  struct Varint {
+    std::uint64_t value;
+    Cursor end;
+  };
+
+  [[noreturn, gnu::noinline]] void throw_truncation_error(Cursor cursor, std::size_t size) const {
+    throw Error("truncated message: a field needs {} bytes and {} remain", size, end_ - cursor);
   }
 
   [[noreturn, gnu::noinline]] static void throw_range_error(std::uint64_t value, std::uint64_t maximum) {
     throw Error("malformed message: encoded value {} exceeds the maximum {} of its field", value, maximum);
   }
 
-  static std::uint64_t check_range(std::uint64_t value, std::uint64_t maximum) {
+  [[gnu::always_inline]] static std::uint64_t check_range(std::uint64_t value, std::uint64_t maximum) {
     if (value > maximum) [[unlikely]] {
       throw_range_error(value, maximum);
     }
     return value;
   }
 
-  std::uint64_t read_varint() {
+  [[gnu::always_inline]] Cursor skip_bytes(Cursor cursor, std::size_t size) const {
+    if (size > static_cast<std::size_t>(end_ - cursor)) [[unlikely]] {
+      throw_truncation_error(cursor, size);
+    }
+    return cursor + size;
+  }
+
+  [[gnu::always_inline]] Varint read_varint(Cursor cursor) const {
+    return cursor != end_ && *cursor < 0x80 ? Varint{*cursor, cursor + 1} : read_any_varint(cursor);
+  }
+
+  // Takes up to eight bytes as one word, because the length of a loop over them would be unpredictable.
+  [[gnu::noinline]] Varint read_any_varint(Cursor cursor) const {
+    std::uint64_t word = UINT64_MAX;
+    if (end_ - cursor >= 8) std::memcpy(&word, cursor, sizeof(word));
+    if (const std::uint64_t last_bytes = ~word & 0x8080'8080'8080'8080; last_bytes != 0) [[likely]] {
+      word &= last_bytes ^ (last_bytes - 1);
+      word = (word & 0x007F'007F'007F'007F) | (word & 0x7F00'7F00'7F00'7F00) >> 1;
+      word = (word & 0x0000'3FFF'0000'3FFF) | (word & 0x3FFF'0000'3FFF'0000) >> 2;
+      word = (word & 0x0000'0000'0FFF'FFFF) | (word & 0x0FFF'FFFF'0000'0000) >> 4;
+      return {word, cursor + std::countr_zero(last_bytes) / 8 + 1};
+    }
     std::uint64_t value = 0;
     for (int shift = 0;; shift += 7) {
-      const std::uint8_t byte = read_bytes(1)[0];
+      const std::uint8_t byte = *std::exchange(cursor, skip_bytes(cursor, 1));
       value |= std::uint64_t{byte & 0x7FU} << shift;
       if (shift == 63) check_range(byte, 1);
-      if (byte < 0x80) return value;
+      if (byte < 0x80) return {value, cursor};
     }
   }
 
   template <std::size_t kIndex = 0, typename Variant>
-  void read_alternative(Variant& value, std::uint64_t index) {
+  Cursor read_alternative(Cursor cursor, Variant& value, std::uint64_t index) const {
     if constexpr (kIndex == std::variant_size_v<Variant>) {
       throw Error("malformed message: type index {} is not below {}", index, kIndex);
     } else if (index == kIndex) {
-      read_value(value.template emplace<kIndex>());
+      return read_value(cursor, value.template emplace<kIndex>());
     } else {
-      read_alternative<kIndex + 1>(value, index);
+      return read_alternative<kIndex + 1>(cursor, value, index);
+    }
+  }
+
+  template <typename... Types>
+  Cursor read_values(Cursor cursor, Types&... values) const {
+    ((cursor = read_value(cursor, values)), ...);
+    return cursor;
+  }
+
+  template <typename Type>
+  [[gnu::always_inline]] Cursor read_value(Cursor cursor, Type& value) const {
+    if constexpr (EncodedVerbatim<Type>) {
+      const Cursor end = skip_bytes(cursor, sizeof(Type));
+      if constexpr (std::is_same_v<Type, bool>) check_range(*cursor, 1);
+      std::memcpy(reinterpret_cast<std::uint8_t*>(&value), cursor, sizeof(Type));
+      if constexpr (std::is_enum_v<Type>) Layout::check_value(value);
+      return end;
+    } else if constexpr (std::is_scalar_v<Type>) {
+      const auto [bits, end] = read_varint(cursor);
+      check_range(bits, std::numeric_limits<std::make_unsigned_t<Type>>::max());
+      value = static_cast<Type>(std::is_signed_v<Type> ? bits >> 1 ^ (0 - (bits & 1)) : bits);
+      if constexpr (std::is_enum_v<Type>) Layout::check_value(value);
+      return end;
+    } else {
+      return read_compound(cursor, value);
     }
   }
 
   template <typename Type>
-  void read_value(Type& value) {
-    if constexpr (std::is_same_v<Type, bool>) {
-      value = check_range(read_bytes(1)[0], 1) != 0;
-    } else if constexpr (std::is_enum_v<Type>) {
-      value = static_cast<Type>(read<std::make_unsigned_t<Type>>());
-      Layout::check_value(value);
-    } else if constexpr (EncodedVerbatim<Type>) {
-      std::copy_n(read_bytes(sizeof(Type)).data(), sizeof(Type), reinterpret_cast<std::uint8_t*>(&value));
-    } else if constexpr (std::is_unsigned_v<Type>) {
-      value = static_cast<Type>(check_range(read_varint(), std::numeric_limits<Type>::max()));
-    } else if constexpr (std::is_integral_v<Type>) {
-      const std::uint64_t bits = check_range(read_varint(), std::numeric_limits<std::make_unsigned_t<Type>>::max());
-      value = static_cast<Type>(bits >> 1 ^ (0 - (bits & 1)));
-    } else if constexpr (ByteString<Type>) {
-      const ByteSpan bytes = read_bytes(read_varint());
-      value = Type(bytes.begin(), bytes.end());
+  Cursor read_compound(Cursor cursor, Type& value) const {
+    if constexpr (ByteString<Type>) {
+      const auto [size, begin] = read_varint(cursor);
+      cursor = skip_bytes(begin, size);
+      value = Type(begin, cursor);
     } else if constexpr (requires { value.emplace_back(); }) {
+      auto [count, begin] = read_varint(cursor);
       value.clear();
-      for (std::uint64_t count = read_varint(); count > 0; --count) read_value(value.emplace_back());
+      // The count is untrusted until the elements have been read.
+      constexpr std::uint64_t kMaxReservedCount = 64;
+      if constexpr (requires { value.reserve(0); }) value.reserve(std::min(count, kMaxReservedCount));
+      for (cursor = begin; count > 0; --count) cursor = read_value(cursor, value.emplace_back());
     } else if constexpr (requires { value.begin(); }) {
-      for (auto& element : value) read_value(element);
+      for (auto& element : value) cursor = read_value(cursor, element);
     } else if constexpr (kIsInstanceOf<Type, std::optional>) {
+      bool is_present = false;
+      cursor = read_value(cursor, is_present);
       value.reset();
-      if (read<bool>()) read_value(value.emplace());
+      if (is_present) cursor = read_value(cursor, value.emplace());
     } else if constexpr (kIsInstanceOf<Type, std::variant>) {
-      read_alternative(value, read_varint());
-    } else if constexpr (requires { value.read_encoding(input_); }) {
-      input_ = value.read_encoding(input_);
+      const auto [index, begin] = read_varint(cursor);
+      cursor = read_alternative(begin, value, index);
+    } else if constexpr (requires { value.read_encoding(ByteSpan()); }) {
+      cursor = end_ - value.read_encoding(ByteSpan(cursor, end_)).size();
     } else if constexpr (requires { value.get_fields(); }) {
-      std::apply([this](auto&... fields) { this->read_into(fields...); }, value.get_fields());
+      cursor = std::apply([&](auto&... fields) { return this->read_values(cursor, fields...); }, value.get_fields());
     } else {
-      Layout::visit_members(value, [this](auto& member) { this->read_value(member); });
+      Layout::visit_members(
+          value, [&](auto& member) __attribute__((always_inline)) { cursor = this->read_value(cursor, member); });
       Layout::check_value(value);
     }
+    return cursor;
   }
 
-  ByteSpan input_;
+  Cursor next_;
+  Cursor end_;
 };
 
 using Encoder = BasicEncoder<ReflectedLayout>;

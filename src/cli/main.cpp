@@ -5,6 +5,7 @@
 #include "base/allocator.h"
 #include "base/error.h"
 #include "cli/command.h"
+#include "io/huge_code_pages.h"
 
 namespace lomond {
 namespace {
@@ -95,6 +96,7 @@ std::optional<std::uint64_t> Arguments::get_integer(const std::string& name, std
 
 int main(int argument_count, char** argument_values) {
   lomond::limit_allocator_arenas();
+  lomond::map_code_with_huge_pages();
   // If the parent ignores SIGCHLD, the kernel would discard the exit status of each child.
   std::signal(SIGCHLD, SIG_DFL);
   try {

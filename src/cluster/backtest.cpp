@@ -124,6 +124,8 @@ void run_backtest(const RunArchive& archive) {
   retain_freed_memory();
   // Each strategy validates the orders of its own instruments as it builds their books.
   write_feed(archive, false);
+  // A strategy's process reads its books and slices at random. The C library takes this setting only at its start.
+  setenv("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1", 0);
   if (run_strategies(archive)) return;
   // Only the sequencer knows the byte offset of an inconsistent order.
   write_feed(archive, true);
@@ -147,7 +149,7 @@ void run_backtest_process() {
   try {
     add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
     check_shared_inputs(launch.config);
-    const auto store = create_local_journal(launch.journal_directory);
+    const auto store = create_local_journal(launch.journal_directory, journal::Compression::kFast);
     JournalSliceSource journal_slices(*store, ReadMode::kCommitted, strategy.symbols, true, launch.thread_count);
     MeteredSliceSource slices(journal_slices, *monitor);
     run_simulation(setup, *store, slices, *monitor);

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "io/file.h"
+#include "journal/file_format.h"
 #include "journal/journal_identity.h"
 #include "journal/store.h"
 
@@ -21,7 +22,8 @@ std::function<std::unique_ptr<JournalStore>()> share_journal_directory(const Pat
 
 // Returns the single-copy store. wait_for_commit does nothing: records are visible to readers after seal_stream, and
 // flushed when every open sink of the store is sealed. Several stores or processes may write different streams.
-std::unique_ptr<JournalStore> create_local_journal(const Path& journal_directory);
+std::unique_ptr<JournalStore> create_local_journal(const Path& journal_directory,
+                                                   journal::Compression compression = journal::Compression::kNormal);
 // Stores the identity of the single copy, before its first record is written.
 void claim_local_journal(const Path& journal_directory, const JournalIdentity& identity);
 bool has_local_journal(const Path& journal_directory);

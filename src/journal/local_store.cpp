@@ -34,8 +34,9 @@ class FileLock {
 
 class LocalStore final : public JournalStore {
  public:
-  explicit LocalStore(const Path& journal_directory)
-      : path_(journal_directory / kLocalDirectoryName / kFileNames[kSegmentFile]),
+  LocalStore(const Path& journal_directory, Compression compression)
+      : compression_(compression),
+        path_(journal_directory / kLocalDirectoryName / kFileNames[kSegmentFile]),
         file_(open_file(path_, O_WRONLY | O_CREAT)),
         disk_(path_.parent_path()),
         reader_(open_journal_directory(journal_directory)) {}
@@ -77,6 +78,7 @@ class LocalStore final : public JournalStore {
     has_failed_flush_ = false;
   }
 
+  Compression compression_;
   Path path_;
   FileDescriptor file_;
   FileDisk disk_;
@@ -151,8 +153,10 @@ class LocalStore::Sink final : public RecordSink {
     state_.record_count = batch.end_index;
     state_.digest = batch.end_digest;
     state_.commit_length = state_.get_length();
-    append_segment_frame(output, {{stream_, 0, batch.first_index, batch.first_digest, state_},
-                                  std::exchange(records_, {batch.end_index, batch.end_digest})});
+    append_segment_frame(output,
+                         {{stream_, 0, batch.first_index, batch.first_digest, state_},
+                          std::exchange(records_, {batch.end_index, batch.end_digest})},
+                         std::nullopt, store_.compression_);
   }
 
   // Requires the lock. A sink that may not write keeps its block, and throws at its own next write.
@@ -214,9 +218,9 @@ std::unique_ptr<RecordSink> LocalStore::open_sink(const std::string& stream, Str
 
 }  // namespace
 
-std::unique_ptr<JournalStore> create_local_journal(const Path& journal_directory) {
+std::unique_ptr<JournalStore> create_local_journal(const Path& journal_directory, Compression compression) {
   std::filesystem::create_directories(journal_directory / kLocalDirectoryName);
-  return std::make_unique<LocalStore>(journal_directory);
+  return std::make_unique<LocalStore>(journal_directory, compression);
 }
 
 bool has_local_journal(const Path& journal_directory) {

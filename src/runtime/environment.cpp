@@ -1,5 +1,7 @@
 #include "runtime/environment.h"
 
+#include <cmath>
+
 #include "runtime/shared_inputs.h"
 
 namespace lomond {
@@ -7,15 +9,11 @@ namespace {
 
 Duration compute_geometric_mean(Duration low, Duration high) {
   const __int128_t product = static_cast<__int128_t>(low) * high;
-  while (low < high) {
-    const Duration middle = (low + high + 1) / 2;
-    if (static_cast<__int128_t>(middle) * middle <= product) {
-      low = middle;
-    } else {
-      high = middle - 1;
-    }
-  }
-  return low;
+  // The loops make the result exact, however the estimate was rounded.
+  auto mean = static_cast<__int128_t>(std::sqrt(static_cast<double>(product)));
+  while (mean * mean > product) --mean;
+  while ((mean + 1) * (mean + 1) <= product) ++mean;
+  return static_cast<Duration>(mean);
 }
 
 std::uint64_t derive_source_key(const SessionConfig& config, std::string_view source) {
@@ -77,16 +75,20 @@ void DelaySampler::draw_delays(std::uint64_t first_sequence, std::span<Duration>
   }
 }
 
-Environment::Environment(const SessionConfig& config)
-    : order_(config.environment.order_delay, derive_source_key(config, "order")),
-      report_(config.environment.report_delay, derive_source_key(config, "report")),
-      feed_(config.environment.feed_delay, derive_source_key(config, "feed")),
-      recovery_(config.environment.recovery_delay, derive_source_key(config, "recovery")),
-      timer_(config.environment.timer_delay, derive_source_key(config, "timer")),
-      loss_key_(derive_source_key(config, "loss")),
-      loss_threshold_(static_cast<std::uint64_t>(config.environment.feed_loss * 0x1p63)) {}
+MessageDelays::MessageDelays(const SessionConfig& config, const DelayDistribution& distribution,
+                             std::string_view source)
+    : sampler_(distribution, derive_source_key(config, source)) {
+  sampler_.draw_delays(first_sequence_, delays_);
+}
 
-void Environment::draw_feed_delays(std::uint64_t first_sequence, FeedDelayBlock& delays) const {
+InputDelays::InputDelays(const SessionConfig& config)
+    : feed_(config.environment.feed_delay, derive_source_key(config, "feed")),
+      loss_key_(derive_source_key(config, "loss")),
+      loss_threshold_(static_cast<std::uint64_t>(config.environment.feed_loss * 0x1p63)),
+      timer_(config.environment.timer_delay, derive_source_key(config, "timer")),
+      recovery_(config.environment.recovery_delay, derive_source_key(config, "recovery")) {}
+
+void InputDelays::draw_feed_delays(std::uint64_t first_sequence, FeedDelayBlock& delays) const {
   feed_.draw_delays(first_sequence, delays);
   const auto is_loss = [this](std::uint64_t draw) { return draw >> 1 < loss_threshold_; };
   if (loss_threshold_ == 0 || !is_loss(dispatch_min_draw(loss_key_, first_sequence))) return;

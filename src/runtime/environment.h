@@ -28,32 +28,46 @@ class DelaySampler {
   std::span<const Duration> samples_;  // For kEmpirical.
 };
 
+// The delays of orders or of reports, which a session needs in sequence and several times each. Drawing a block at once
+// overlaps the cache misses in the distribution's table.
+class MessageDelays {
+ public:
+  MessageDelays(const SessionConfig& config, const DelayDistribution& distribution, std::string_view source);
+
+  // At least 1 ns, so that a report never sorts before its cause.
+  Duration draw_delay(std::uint64_t sequence) const {
+    if (sequence - first_sequence_ >= delays_.size()) [[unlikely]] {
+      sampler_.draw_delays(first_sequence_ = sequence - sequence % delays_.size(), delays_);
+    }
+    return std::max<Duration>(1, delays_[sequence - first_sequence_]);
+  }
+
+ private:
+  mutable std::uint64_t first_sequence_ = 0;
+  mutable std::array<Duration, 16> delays_{};
+  DelaySampler sampler_;
+};
+
 inline constexpr std::size_t kFeedDelayBlockSize = 64;
 using FeedDelayBlock = std::array<Duration, kFeedDelayBlockSize>;
 
-class Environment {
+// The delays of feed events and timers.
+class InputDelays {
  public:
-  explicit Environment(const SessionConfig& config);
+  explicit InputDelays(const SessionConfig& config);
 
   // Draws the delays of the feed events from first_sequence on. That of a lost event includes the recovery delay.
   void draw_feed_delays(std::uint64_t first_sequence, FeedDelayBlock& delays) const;
-  // At least 1 ns, so that a report never sorts before its cause.
-  Duration draw_order_delay(std::uint64_t sequence) const { return std::max<Duration>(1, order_.draw_delay(sequence)); }
-  Duration draw_report_delay(std::uint64_t sequence) const {
-    return std::max<Duration>(1, report_.draw_delay(sequence));
-  }
   Duration draw_timer_delay(TimerId timer_id, std::uint64_t tick) const {
     return timer_.draw_delay(mix_bits(timer_id) + tick);
   }
 
  private:
-  DelaySampler order_;
-  DelaySampler report_;
   DelaySampler feed_;
-  DelaySampler recovery_;
-  DelaySampler timer_;
   std::uint64_t loss_key_;
   std::uint64_t loss_threshold_;  // feed_loss x 2^63.
+  DelaySampler timer_;
+  DelaySampler recovery_;
 };
 
 }  // namespace lomond

@@ -43,8 +43,8 @@ void EventMerger::merge_batch() {
     events[index] = streams[static_cast<Locate>(entry)].events++;
     entries[index] = first_key + (entry >> shift);
   }
-  for (std::size_t index = 0; index < EventBatch::kPrefetchDistance; ++index) __builtin_prefetch(events[index]);
   batch_ = {entries.data(), events, entries.size()};
+  batch_.prefetch_first_events();
 }
 
 // Assumes that the longest stream has its average share of the batch.

@@ -16,6 +16,11 @@ struct EventBatch {
   const TapeKey* keys = nullptr;
   const MarketEvent* const* events = nullptr;
   std::size_t size = 0;
+
+  [[gnu::always_inline]] void prefetch_first_events() const {
+    __builtin_prefetch(keys);
+    for (std::size_t index = 0; index < std::min(size, kPrefetchDistance); ++index) __builtin_prefetch(events[index]);
+  }
 };
 
 class EventMerger {

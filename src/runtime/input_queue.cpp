@@ -5,7 +5,7 @@
 namespace lomond {
 
 InputQueue::InputQueue(const SessionHeader& header, SliceSource& slices, QueuePosition position)
-    : environment_(header.config),
+    : delays_(header.config),
       clock_offset_(header.config.environment.clock_offset),
       is_stamped_(header.config.has_stamps()),
       is_replay_(header.is_replay),
@@ -13,7 +13,7 @@ InputQueue::InputQueue(const SessionHeader& header, SliceSource& slices, QueuePo
       feed_(header.config.strategy, slices, position_.next_key) {
   position_.time = std::max(position_.time, header.config.strategy.start_time);
   position_.last_feed_time = std::max(position_.last_feed_time, header.config.strategy.start_time);
-  environment_.draw_feed_delays(position_.feed_count - position_.feed_count % kFeedDelayBlockSize, feed_delays_);
+  delays_.draw_feed_delays(position_.feed_count - position_.feed_count % kFeedDelayBlockSize, feed_delays_);
   for (const auto& timer : std::exchange(position_.timers, {})) {
     timers_by_id_[timer.timer_id] = timers_.insert(timer).first;
   }
@@ -106,7 +106,7 @@ Timestamp InputQueue::get_feed_time() const {
 void InputQueue::count_feed_events(std::size_t count, Timestamp last_time) {
   count_inputs(count, position_.last_feed_time = last_time);
   if ((position_.feed_count += count) % kFeedDelayBlockSize == 0) {
-    environment_.draw_feed_delays(position_.feed_count, feed_delays_);
+    delays_.draw_feed_delays(position_.feed_count, feed_delays_);
   }
 }
 
@@ -173,7 +173,7 @@ void InputQueue::apply_next_timer_command() {
 }
 
 void InputQueue::schedule_timer(PendingTimer timer, Timestamp earliest_time) {
-  const Duration delay = is_stamped_ ? 0 : environment_.draw_timer_delay(timer.timer_id, timer.tick_count);
+  const Duration delay = is_stamped_ ? 0 : delays_.draw_timer_delay(timer.timer_id, timer.tick_count);
   timer.due_time = std::max(earliest_time, timer.deadline + delay);
   timers_by_id_[timer.timer_id] = timers_.insert(timer).first;
 }

@@ -31,6 +31,9 @@ class InputQueue {
   // Takes a prefix of the last peek_feed_run.
   void take_feed_run(const FeedRun& run);
 
+  // Starts loading the next feed events, which a wait has evicted from the caches.
+  void prefetch_inputs() const { feed_.get_batch().prefetch_first_events(); }
+
   std::uint64_t get_input_count() const { return position_.input_count; }
   Timestamp get_time() const { return position_.time; }
   bool is_drained() const { return position_.is_closed && reports_.empty() && feed_.get_next_time() == kNever; }
@@ -62,7 +65,7 @@ class InputQueue {
   void apply_next_timer_command();
   void schedule_timer(PendingTimer timer, Timestamp earliest_time);
 
-  Environment environment_;
+  InputDelays delays_;
   Duration clock_offset_;
   bool is_stamped_;
   bool is_replay_;

@@ -24,27 +24,30 @@ class OrderTiming {
  public:
   // Times beyond the end of `recorded`, or all times if it is null, come from the seeded environment.
   explicit OrderTiming(const SessionConfig& config, const RecordedEnvironment* recorded = nullptr)
-      : environment_(config), recorded_(recorded) {}
+      : recorded_(recorded),
+        order_delays_(config, config.environment.order_delay, "order"),
+        report_delays_(config, config.environment.report_delay, "report") {}
 
   Timestamp get_arrival_time(std::uint64_t sequence, Timestamp send_time, Timestamp previous_arrival_time) const {
     if (recorded_ != nullptr && sequence < recorded_->arrival_times.size()) {
       return std::max({previous_arrival_time, send_time + 1, recorded_->arrival_times[sequence]});
     }
-    return std::max({previous_arrival_time, send_time + environment_.draw_order_delay(sequence), get_end_time()});
+    return std::max({previous_arrival_time, send_time + order_delays_.draw_delay(sequence), get_end_time()});
   }
 
   Timestamp get_delivery_time(std::uint64_t sequence, Timestamp venue_time, Timestamp previous_delivery_time) const {
     if (recorded_ != nullptr && sequence < recorded_->delivery_times.size()) {
       return std::max({previous_delivery_time, venue_time + 1, recorded_->delivery_times[sequence]});
     }
-    return std::max({previous_delivery_time, venue_time + environment_.draw_report_delay(sequence), get_end_time()});
+    return std::max({previous_delivery_time, venue_time + report_delays_.draw_delay(sequence), get_end_time()});
   }
 
  private:
   Timestamp get_end_time() const { return recorded_ != nullptr ? recorded_->end_time : 0; }
 
-  Environment environment_;
   const RecordedEnvironment* recorded_;
+  MessageDelays order_delays_;
+  MessageDelays report_delays_;
 };
 
 }  // namespace lomond

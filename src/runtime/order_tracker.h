@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/hash.h"
 #include "lomond/strategy.h"
 #include "runtime/session_entries.h"
 
@@ -59,14 +60,22 @@ class OrderTracker {
     void erase_id(ClientOrderId id);
   };
 
+  // Ids and tokens are mostly consecutive. Four of them share a group of the table, and therefore its cache lines.
+  struct SequenceHash {
+    using is_avalanching = void;  // NOLINT(readability-identifier-naming)
+
+    // The table takes the group from the high bits and the tag from the low byte.
+    std::size_t operator()(std::uint64_t number) const { return mix_bits(number / 4) + number % 4; }
+  };
+
   TrackedOrder* find_changeable_order(ClientOrderId client_order_id);
   TrackedOrder& insert_order(const TrackedOrder& tracked);
   void erase_order(const TrackedOrder& tracked);
   Token assign_token(TrackedOrder& tracked);
   void acknowledge_token(TrackedOrder& tracked, const Report& report);
 
-  boost::unordered_flat_map<ClientOrderId, TrackedOrder> orders_;
-  boost::unordered_flat_map<Token, ClientOrderId> ids_by_token_;
+  boost::unordered_flat_map<ClientOrderId, TrackedOrder, SequenceHash> orders_;
+  boost::unordered_flat_map<Token, ClientOrderId, SequenceHash> ids_by_token_;
   std::vector<IdList> ids_by_instrument_;
   ClientOrderId highest_id_ = 0;
   Token last_token_ = 0;

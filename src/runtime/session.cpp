@@ -234,6 +234,7 @@ void Session::finish_commit() {
   static Counter& commit_time = get_counter("commit_wait_ns");
   if (!setup_.wait_for_commits) return;
   sink_->wait_for_commit();
+  queue_->prefetch_inputs();
   ++commit_count;
   commit_time += get_monotonic_time() - commit_start_time_;
 }

@@ -4,17 +4,18 @@
 
 #include <set>
 
+#include "runtime/order_timing.h"
+
 namespace lomond {
 namespace {
 
 constexpr std::uint64_t kDrawCount = 10'000;
 
-std::vector<Duration> draw_delays(const SessionConfig& config,
-                                  Duration (Environment::*draw_delay)(std::uint64_t) const) {
-  const Environment environment(config);
+std::vector<Duration> draw_delays(const SessionConfig& config, decltype(&OrderTiming::get_arrival_time) get_time) {
+  const OrderTiming timing(config);
   std::vector<Duration> delays;
   for (std::uint64_t sequence = 0; sequence < kDrawCount; ++sequence)
-    delays.push_back((environment.*draw_delay)(sequence));
+    delays.push_back((timing.*get_time)(sequence, 0, 0));
   return delays;
 }
 
@@ -28,7 +29,7 @@ SessionConfig make_log_uniform_config() {
 }
 
 TEST(Environment, LogUniformDelaysFillEachDecadeEqually) {
-  const auto delays = draw_delays(make_log_uniform_config(), &Environment::draw_order_delay);
+  const auto delays = draw_delays(make_log_uniform_config(), &OrderTiming::get_arrival_time);
   EXPECT_EQ(get_share_below(delays, 1'000), 0);
   EXPECT_NEAR(get_share_below(delays, 10'000), 0.25, 0.02);
   EXPECT_NEAR(get_share_below(delays, 100'000), 0.5, 0.02);
@@ -38,22 +39,22 @@ TEST(Environment, LogUniformDelaysFillEachDecadeEqually) {
 
 TEST(Environment, DelaysDependOnTheSeedTheNameAndTheSource) {
   SessionConfig config = make_log_uniform_config();
-  const auto expected = draw_delays(config, &Environment::draw_order_delay);
-  EXPECT_NE(draw_delays(config, &Environment::draw_report_delay), expected);
+  const auto expected = draw_delays(config, &OrderTiming::get_arrival_time);
+  EXPECT_NE(draw_delays(config, &OrderTiming::get_delivery_time), expected);
   config.strategy.name = "b";
-  EXPECT_NE(draw_delays(config, &Environment::draw_order_delay), expected);
+  EXPECT_NE(draw_delays(config, &OrderTiming::get_arrival_time), expected);
   config.delay_name = "a";
   config.strategy.seed = 1;
   config.environment.feed_loss = 0.5;
-  EXPECT_EQ(draw_delays(config, &Environment::draw_order_delay), expected);
+  EXPECT_EQ(draw_delays(config, &OrderTiming::get_arrival_time), expected);
   config.environment_seed = 1;
-  EXPECT_NE(draw_delays(config, &Environment::draw_order_delay), expected);
+  EXPECT_NE(draw_delays(config, &OrderTiming::get_arrival_time), expected);
 }
 
 TEST(Environment, EmpiricalSamplesAreEquallyLikely) {
   SessionConfig config;
   config.environment.order_delay = {DelayDistribution::Kind::kEmpirical, {5, 5, 5, 90}};
-  const auto delays = draw_delays(config, &Environment::draw_order_delay);
+  const auto delays = draw_delays(config, &OrderTiming::get_arrival_time);
   EXPECT_EQ(std::set(delays.begin(), delays.end()), (std::set<Duration>{5, 90}));
   EXPECT_NEAR(get_share_below(delays, 90), 0.75, 0.02);
 }
@@ -61,10 +62,9 @@ TEST(Environment, EmpiricalSamplesAreEquallyLikely) {
 TEST(Environment, OrdersAndReportsTakeAtLeastOneNanosecond) {
   SessionConfig config;
   config.environment.order_delay = config.environment.report_delay = DelayDistribution::make_constant(0);
-  const Environment environment(config);
-  EXPECT_EQ(environment.draw_order_delay(0), 1);
-  EXPECT_EQ(environment.draw_report_delay(0), 1);
-  EXPECT_EQ(environment.draw_timer_delay(1, 0), 0);
+  EXPECT_EQ(OrderTiming(config).get_arrival_time(0, 0, 0), 1);
+  EXPECT_EQ(OrderTiming(config).get_delivery_time(0, 0, 0), 1);
+  EXPECT_EQ(InputDelays(config).draw_timer_delay(1, 0), 0);
 }
 
 }  // namespace
