@@ -51,7 +51,7 @@ def test_tutorial_works_with_the_installed_package(tmp_path, package_directory):
         assert read_verdicts(project / name) == {"cpp-quoter": EXPECTED, "python-quoter": EXPECTED}
     assert read_verdicts(project / "defective") == {"cpp-quoter": EXPECTED, "python-quoter": ("strategy", "strategy")}
     assert [{breach["key"] for breach in strategy["limit_breaches"]}
-            for strategy in read_summary(project / "racing")["strategies"]] == [set(), {"check_invariant"}]
+            for strategy in read_summary(project / "racing")["strategies"]] == [set(), {"check_position"}]
     for strategy in "cpp-quoter", "python-quoter":
         assert any(row["type"] == "filled" for row in export_rows(project / "results", "live", "reports", strategy))
 

@@ -79,7 +79,8 @@ def test_first_fill_that_crosses_a_cancel_fails_only_the_defective_strategy(run)
 
 
 def test_restarts_change_neither_the_first_failed_check_nor_the_counts(directory, run):
-    faults = "".join(f'[[faults.event]]\naction = "kill"\nnode = "host-{index}"\nprogress = 0.5\n' for index in range(3))
+    faults = "".join(f'[[faults.event]]\naction = "kill"\nnode = "host-{index}"\nprogress = 0.5\n'
+                     for index in range(3))
     restarted = read_summary(run_spec(directory, "day.itch", SPEC + faults, name="restarted", expected_status=1))
     assert restarted["counters"]["node_restarts"] > 0
     for strategy, expected in zip(restarted["strategies"], read_summary(run)["strategies"]):

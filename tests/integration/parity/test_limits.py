@@ -144,7 +144,8 @@ def test_notional_value_adds_long_and_short_positions(tmp_path):
     ("", {}), ("max_rejects = 1\nmin_order_messages = 3", {"max_rejects": 2, "min_order_messages": 2})])
 def test_strategy_with_only_rejected_orders_gets_a_warning(tmp_path, limits, expected):
     strategy, _ = run_script(tmp_path, [("S0001", 2), ("S0002", 2)],
-                             f"[venue]\nmax_order_quantity = 1\n[limits]\n{limits}", expected_status=int(bool(expected)))
+                             f"[venue]\nmax_order_quantity = 1\n[limits]\n{limits}",
+                             expected_status=int(bool(expected)))
     assert {breach["key"]: breach["value"] for breach in strategy["limit_breaches"]} == expected
     assert strategy["sim"]["rejects"] == 2 and strategy["warnings"][0].startswith("Every order of sim was rejected")
 
