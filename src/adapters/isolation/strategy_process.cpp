@@ -63,11 +63,13 @@ ProcessExit StrategyProcess::run_to_exit(const ChildOptions& options) {
 void StrategyProcess::enforce_limits() {
   if (!process_ || violation_) return;
   const bool is_full_check = ++check_count_ % kChecksPerFullCheck == 0;
+  const Duration earlier_cpu_time = process_cpu_time_;
   violation_ = find_stray_write();
   if (!violation_) violation_ = find_violation(is_full_check);
   if (violation_) return kill_process();
+  const bool is_busy = process_cpu_time_ - earlier_cpu_time >= HangDetector::kCheckInterval / 10;
   // Lomond's own threads in the process use at most a quarter of the cores.
-  if (is_full_check && limits_.limits_helper_threads)
+  if ((is_full_check || is_busy) && limits_.limits_helper_threads)
     limit_helper_weight(get_pid(), std::max<std::size_t>(get_core_count() / 4, 1));
 }
 

@@ -9,6 +9,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include "io/scheduling.h"
+
 namespace lomond {
 
 ThreadActivity read_thread_activity(pid_t thread_id) {
@@ -57,7 +59,9 @@ void limit_helper_weight(pid_t pid, std::size_t tolerated_count) {
   const double increment = std::ceil(std::log(thread_ids.size()) / std::log(kWeightRatioPerNiceness));
   const int niceness = getpriority(PRIO_PROCESS, pid) + static_cast<int>(increment);
   for (const pid_t thread_id : thread_ids) {
-    if (getpriority(PRIO_PROCESS, thread_id) < niceness) setpriority(PRIO_PROCESS, thread_id, niceness);
+    if (getpriority(PRIO_PROCESS, thread_id) >= niceness) continue;
+    set_thread_class(ThreadClass::kNormal, thread_id);  // It has inherited the short time slice of a worker.
+    setpriority(PRIO_PROCESS, thread_id, niceness);
   }
 }
 
