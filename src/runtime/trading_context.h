@@ -108,7 +108,8 @@ class TradingContext final : public StrategyContext {
     CheckTotals checks;
     std::vector<Instrument> instruments;
     std::vector<InstrumentId> ids_by_locate;
-    Portfolio portfolio;
+    // Without a default value, Boost.PFR needs 40 s of compile time to count these members.
+    Portfolio portfolio{kCurrentRules.valuation};
     // Of an incomplete snapshot: its status events, and by instrument id its last event.
     std::vector<MarketEvent> snapshot_statuses;
     std::vector<MarketEvent> snapshot_quotes;
