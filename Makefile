@@ -13,6 +13,7 @@ BUILD_PACKAGES := g++ cmake ninja-build libboost1.81-dev libcli11-dev libfmt-dev
 TEST_PACKAGES := libgtest-dev clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19 flake8 mypy \
   python3-pandas python3-pytest python3-pytest-xdist chromium dpkg-dev file gdb git iproute2 nftables spin tshark zstd \
   prometheus slurm-client systemd $(if $(shell command -v npm),,npm)
+QUICK_TESTS := tests/test_source_layout.py tests/sanitizer/whole_runs.py tests/integration/python tests/integration/spec
 
 # $(call run_ctest,BUILD_DIRECTORY)
 run_ctest = GTEST_OUTPUT="xml:$(RESULT_DIRECTORY)/$(1)/" \
@@ -22,7 +23,7 @@ CONFIGURE_WITH_CLANG := $(CONFIGURE) -DCMAKE_CXX_COMPILER=clang++-19
 # Runs stages one after another, also after a failure, without repeating their prerequisites.
 STAGE_OPTIONS := --jobs=1 --keep-going --old-file=test-dependencies --old-file=test-programs
 
-.PHONY: all configure install package demo test test-dependencies test-programs test-cpp test-python lint \
+.PHONY: all configure install package demo test test-dependencies test-programs test-cpp test-python test-quick lint \
   sanitizer-programs sanitize gcc-stages clang-stages
 
 all: configure
@@ -70,6 +71,12 @@ test-cpp: test-programs
 test-python: test-programs
 	$(PYTHON) -m pytest -q -n $(CORE_COUNT) --dist loadfile --durations 15 --junitxml "$(RESULT_DIRECTORY)/pytest.xml"
 
+# For use after a small change. It builds no simulation, and runs only short tests of the program.
+test-quick: test-dependencies
+	cmake --build build --target all unit_tests
+	$(call run_ctest,build) --tests-regex _unit_test
+	$(PYTHON) -m pytest -q -n $(CORE_COUNT) $(QUICK_TESTS)
+
 # Delayed parsing skips the templates that a unit does not instantiate, which are most of each library header.
 lint: test-dependencies
 	find $(SOURCE_DIRECTORIES) -name '*.cpp' -o -name '*.h' | xargs clang-format-19 --dry-run --Werror
@@ -83,9 +90,11 @@ sanitizer-programs: test-dependencies
 	$(CONFIGURE_WITH_CLANG) -B build-asan -DLOMOND_SANITIZERS=address,undefined
 	nice -n 19 cmake --build build-asan --parallel $(CORE_COUNT) --target cpp_tests
 	$(CONFIGURE_WITH_CLANG) -B build-tsan -DLOMOND_SANITIZERS=thread
-	nice -n 19 cmake --build build-tsan --parallel $(CORE_COUNT) --target threaded_tests
+	nice -n 19 cmake --build build-tsan --parallel $(CORE_COUNT) --target threaded_tests lomond
 
 sanitize: export LOMOND_MAX_SEED_COUNT ?= 20
 sanitize: sanitizer-programs
 	$(call run_ctest,build-asan)
 	$(call run_ctest,build-tsan) --label-regex threaded
+	LOMOND_BUILD_DIRECTORY=build-tsan $(PYTHON) -m pytest -q tests/sanitizer/whole_runs.py \
+	  --junitxml "$(RESULT_DIRECTORY)/build-tsan/pytest.xml"
