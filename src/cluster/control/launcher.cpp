@@ -71,26 +71,39 @@ class Launcher {
 
   // The controller passes the request on to machines that the launcher cannot reach.
   void stop_nodes() {
-    std::vector<bool> is_requested(setup_.machines.size());
+    std::set<MachineIndex> requested_machines;
     const Timestamp start_time = get_monotonic_time();
+    Duration timeout = setup_.timeouts.get_long_timeout();
     deployment_->stop_launching();
     poll_until([&] {
-      // A launcher that has just attached to a finished run has not heard from all machines yet.
-      const bool is_connecting =
-          configuration_.version != 0 && get_monotonic_time() - start_time_ < setup_.timeouts.get_suspicion_timeout();
-      bool is_waiting = false;
-      for (MachineIndex machine = 0; machine < setup_.machines.size(); ++machine) {
-        if (!deployment_->is_reachable(machine)) {
-          is_waiting |= is_connecting && configuration_.machines[machine].exclusion < Exclusion::kSilent;
-          continue;
-        }
-        if (!is_requested[machine]) deployment_->send_command(machine, StopLaunch{});
-        is_requested[machine] = true;
-        is_waiting |= !tracker_.has_machine_stopped(machine);
+      const std::set<MachineIndex> running_machines = list_running_machines();
+      for (const MachineIndex machine : running_machines) {
+        if (deployment_->is_reachable(machine) && requested_machines.insert(machine).second) deployment_->send_command(machine, StopLaunch{});
       }
-      return !is_waiting || get_monotonic_time() - start_time >= setup_.timeouts.get_long_timeout();
+      const Duration elapsed = get_monotonic_time() - start_time;
+      if (!has_journal_quorum(running_machines)) timeout = std::min(timeout, 2 * elapsed + setup_.timeouts.get_silence_timeout());
+      return running_machines.empty() || elapsed >= timeout;
     });
     deployment_->close_launch();
+  }
+
+  std::set<MachineIndex> list_running_machines() const {
+    // A launcher that has just attached to a finished run has not heard from all machines yet.
+    const bool is_connecting = configuration_.version != 0 && get_monotonic_time() - start_time_ < setup_.timeouts.get_suspicion_timeout();
+    std::set<MachineIndex> machines;
+    for (MachineIndex machine = 0; machine < setup_.machines.size(); ++machine) {
+      const bool is_expected = is_connecting && configuration_.machines[machine].exclusion < Exclusion::kSilent;
+      if ((is_expected || deployment_->is_reachable(machine)) && !tracker_.has_machine_stopped(machine)) machines.insert(machine);
+    }
+    return machines;
+  }
+
+  // Returns whether `machines` have two replicas of some group. Otherwise, readers can do without them.
+  bool has_journal_quorum(const std::set<MachineIndex>& machines) const {
+    for (NodeIndex replica = 0; replica < std::min(count_replicas(setup_), configuration_.nodes.size()); ++replica) {
+      if (machines.contains(configuration_.nodes[replica].machine) && machines.contains(configuration_.nodes[get_peers(replica)[0]].machine)) return true;
+    }
+    return false;
   }
 
   void handle_progress(MachineIndex machine, const MachineProgress& progress) {
