@@ -162,7 +162,7 @@ class Agent {
   void handle_peer_request(ChannelId id, const PeerRequest& request) {
     JoinedLaunch* launch = find_launch(request.run_id);
     if (launch != nullptr && launch->get_plan().number == request.launch)
-      return launch->handle_peer_request(id, request);
+      return launch->get_transport().handle_request(id, request);
     send_reply(id, LaunchAbsent{request.launch <= get_last_closed_launch(request.run_id)});
   }
 

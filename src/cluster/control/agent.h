@@ -49,7 +49,9 @@ struct PeerRequest {
   std::uint64_t run_id = 0;
   LaunchNumber launch = 0;
   MachineIndex sender = 0;
+  MachineIndex receiver = 0;
   PeerMessage message;
+  std::optional<MachineIndex> forwarder;
 };
 
 struct LaunchAbsent {

@@ -1,7 +1,5 @@
 #include "cluster/control/joined_launch.h"
 
-#include "base/log.h"
-
 namespace lomond {
 namespace {
 // A launch that ended without a launcher waits this long for the repeated command. It covers a long weekend.
@@ -11,18 +9,15 @@ constexpr Duration kUnattendedRetention = 7 * 24 * 3600 * kSecond;
 JoinedLaunch::JoinedLaunch(const AgentContext& agent, LaunchPlan plan, MachineIndex machine, Path directory)
     : agent_(agent),
       plan_(std::move(plan)),
-      machine_(machine),
       directory_(std::move(directory)),
+      transport_(agent.loop, agent.secret, agent.server, plan_, machine,
+                 {std::bind_front(&LaunchMember::handle_message, &member_),
+                  std::bind_front(&JoinedLaunch::handle_absence, this)}),
       progress_timer_(agent.loop, [this] { send_progress(); }),
       member_(agent.loop, plan_, machine, derive_run_key(agent.secret, plan_.cluster.record.run_id), directory_,
               agent.first_node_endpoint,
               {std::bind_front(&JoinedLaunch::send_to_peer, this), [this] { progress_timer_.schedule_once(0); }}) {
   progress_timer_.schedule_once(0);
-}
-
-void JoinedLaunch::handle_peer_request(ChannelServer::ChannelId channel_id, const PeerRequest& request) {
-  links_[request.sender].reply_channel_id = channel_id;
-  member_.handle_message(request.sender, request.message);
 }
 
 void JoinedLaunch::close_launch() {
@@ -55,54 +50,15 @@ LaunchSummary JoinedLaunch::get_summary() const {
 }
 
 void JoinedLaunch::send_to_peer(MachineIndex machine, const PeerMessage& message) {
-  PeerLink& link = links_[machine];
-  if (message.index() >= kPeerRequestTypeCount) {
-    if (Channel* channel = agent_.server.find_channel(link.reply_channel_id)) send_agent_reply(*channel, message);
-    return;
-  }
-  const Timestamp now = get_monotonic_time();
-  // By now, a machine that has missed the end has left the launch.
-  if (member_.is_stopping() && now - running_time_ > plan_.setup.timeouts.get_long_timeout()) return;
-  link.unsent_requests[message.index()] = message;
-  if (now >= link.reply_deadline) {
-    link.reply_deadline = now + plan_.setup.timeouts.get_suspicion_timeout();
-    link.client.emplace(
-        agent_.loop, [endpoint = plan_.agents[machine]] { return endpoint; }, agent_.secret,
-        [this, machine] { send_requests(machine); },
-        [this, machine](ByteSpan frame) { handle_reply(machine, decode_agent_reply(frame)); });
-  }
-  send_requests(machine);
+  // By then, a machine that has missed the end has left the launch.
+  if (member_.is_stopping() && get_monotonic_time() - running_time_ > plan_.setup.timeouts.get_long_timeout()) return;
+  transport_.send_message(machine, message, member_.get_peer().get_configuration().voters);
 }
 
-void JoinedLaunch::send_requests(MachineIndex machine) {
-  PeerLink& link = links_[machine];
-  Channel* channel = link.client->get_channel();
-  for (std::optional<PeerMessage>& message : link.unsent_requests) {
-    if (channel == nullptr || !message) continue;
-    send_agent_request(*channel, PeerRequest{plan_.cluster.record.run_id, plan_.number, machine_,
-                                             *std::exchange(message, std::nullopt)});
-  }
-}
-
-void JoinedLaunch::handle_reply(MachineIndex machine, const AgentReply& reply) {
-  PeerLink& link = links_[machine];
-  // The connection must outlive this handler, also if the process is paused in it.
-  const Timestamp deadline = std::exchange(link.reply_deadline, kNever);
-  if (const auto* message = std::get_if<PeerMessage>(&reply)) member_.handle_message(machine, *message);
-  if (const auto* refusal = std::get_if<std::string>(&reply))
-    log_error("machine {} refused a request: {}", plan_.setup.machines[machine].name, *refusal);
-  const auto* absence = std::get_if<LaunchAbsent>(&reply);
-  if (absence != nullptr && absence->is_closed) close_launch();
-  link.reply_deadline = std::max(deadline, get_monotonic_time() + plan_.setup.timeouts.get_silence_timeout());
-  if (absence != nullptr && !member_.is_stopping()) invite_machine(machine);
-}
-
-void JoinedLaunch::invite_machine(MachineIndex machine) {
-  PeerLink& link = links_[machine];
-  if (!member_.get_peer().is_controller() || get_monotonic_time() < link.next_invitation_time) return;
-  link.next_invitation_time = get_monotonic_time() + plan_.setup.timeouts.get_silence_timeout();
-  link.reply_deadline = get_monotonic_time() + plan_.setup.timeouts.get_long_timeout();  // The files can be large.
-  send_agent_request(*link.client->get_channel(), make_join_request(plan_, machine, directory_));
+std::optional<JoinLaunch> JoinedLaunch::handle_absence(MachineIndex machine, const LaunchAbsent& absence) {
+  if (absence.is_closed) close_launch();
+  if (!is_running()) return std::nullopt;
+  return make_join_request(plan_, machine, directory_);
 }
 
 void JoinedLaunch::send_progress() {

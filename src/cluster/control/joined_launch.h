@@ -1,8 +1,8 @@
 // An agent's membership in one launch, with its connections to the other machines and to launchers.
 #pragma once
 
-#include "cluster/control/agent.h"
 #include "cluster/control/launch_member.h"
+#include "cluster/control/peer_transport.h"
 
 namespace lomond {
 
@@ -30,7 +30,6 @@ class JoinedLaunch {
  public:
   JoinedLaunch(const AgentContext& agent, LaunchPlan plan, MachineIndex machine, Path directory);
 
-  void handle_peer_request(ChannelServer::ChannelId channel_id, const PeerRequest& request);
   // Sends each watcher what is new, now and then periodically.
   void send_progress();
   // Stops the nodes. The launch expires when they have ended.
@@ -41,30 +40,19 @@ class JoinedLaunch {
   bool has_expired() const;
 
   LaunchPlan& get_plan() { return plan_; }
+  PeerTransport& get_transport() { return transport_; }
   LaunchMember& get_member() { return member_; }
   const LaunchMember& get_member() const { return member_; }
   LaunchSummary get_summary() const;
 
  private:
-  // Requests go out on this machine's own connection, and replies on the one that the peer used last.
-  struct PeerLink {
-    std::optional<ChannelClient> client;
-    std::array<std::optional<PeerMessage>, kPeerRequestTypeCount> unsent_requests;  // The latest of each type.
-    Timestamp reply_deadline = 0;  // A new connection is faster than the retransmissions after an outage.
-    Timestamp next_invitation_time = 0;
-    ChannelServer::ChannelId reply_channel_id = 0;
-  };
-
   void send_to_peer(MachineIndex machine, const PeerMessage& message);
-  void send_requests(MachineIndex machine);
-  void handle_reply(MachineIndex machine, const AgentReply& reply);
-  void invite_machine(MachineIndex machine);
+  std::optional<JoinLaunch> handle_absence(MachineIndex machine, const LaunchAbsent& absence);
 
   const AgentContext agent_;
   LaunchPlan plan_;
-  const MachineIndex machine_;
   const Path directory_;
-  std::map<MachineIndex, PeerLink> links_;
+  PeerTransport transport_;
   Timer progress_timer_;
   LaunchMember member_;
   Timestamp running_time_ = get_monotonic_time();  // When the launch last was running.

@@ -78,10 +78,12 @@ class Launcher {
     poll_until([&] {
       const std::set<MachineIndex> running_machines = list_running_machines();
       for (const MachineIndex machine : running_machines) {
-        if (deployment_->is_reachable(machine) && requested_machines.insert(machine).second) deployment_->send_command(machine, StopLaunch{});
+        if (deployment_->is_reachable(machine) && requested_machines.insert(machine).second)
+          deployment_->send_command(machine, StopLaunch{});
       }
       const Duration elapsed = get_monotonic_time() - start_time;
-      if (!has_journal_quorum(running_machines)) timeout = std::min(timeout, 2 * elapsed + setup_.timeouts.get_silence_timeout());
+      if (!has_journal_quorum(running_machines))
+        timeout = std::min(timeout, 2 * elapsed + setup_.timeouts.get_silence_timeout());
       return running_machines.empty() || elapsed >= timeout;
     });
     deployment_->close_launch();
@@ -89,11 +91,13 @@ class Launcher {
 
   std::set<MachineIndex> list_running_machines() const {
     // A launcher that has just attached to a finished run has not heard from all machines yet.
-    const bool is_connecting = configuration_.version != 0 && get_monotonic_time() - start_time_ < setup_.timeouts.get_suspicion_timeout();
+    const bool is_connecting =
+        configuration_.version != 0 && get_monotonic_time() - start_time_ < setup_.timeouts.get_suspicion_timeout();
     std::set<MachineIndex> machines;
     for (MachineIndex machine = 0; machine < setup_.machines.size(); ++machine) {
       const bool is_expected = is_connecting && configuration_.machines[machine].exclusion < Exclusion::kSilent;
-      if ((is_expected || deployment_->is_reachable(machine)) && !tracker_.has_machine_stopped(machine)) machines.insert(machine);
+      if ((is_expected || deployment_->is_reachable(machine)) && !tracker_.has_machine_stopped(machine))
+        machines.insert(machine);
     }
     return machines;
   }
@@ -101,7 +105,9 @@ class Launcher {
   // Returns whether `machines` have two replicas of some group. Otherwise, readers can do without them.
   bool has_journal_quorum(const std::set<MachineIndex>& machines) const {
     for (NodeIndex replica = 0; replica < std::min(count_replicas(setup_), configuration_.nodes.size()); ++replica) {
-      if (machines.contains(configuration_.nodes[replica].machine) && machines.contains(configuration_.nodes[get_peers(replica)[0]].machine)) return true;
+      if (machines.contains(configuration_.nodes[replica].machine) &&
+          machines.contains(configuration_.nodes[get_peers(replica)[0]].machine))
+        return true;
     }
     return false;
   }

@@ -103,7 +103,7 @@ void ControlPeer::handle_acceptance(MachineIndex sender, const Acceptance& accep
 }
 
 void ControlPeer::handle_report(MachineIndex sender, const MachineReport& report) {
-  if (!leadership_) return;
+  if (!leadership_ || is_outdated(sender, report)) return;
   if (report.promised > leadership_->term) {
     // If that candidate has lost, the other voters elect this machine again.
     max_term_number_ = std::max(max_term_number_, report.promised.number);
@@ -116,6 +116,17 @@ void ControlPeer::handle_report(MachineIndex sender, const MachineReport& report
   }
   if (report.heartbeat_time) leadership_->controller.add_round_trip(sender, now_ - *report.heartbeat_time);
   if (leadership_->controller.handle_report(sender, report.incarnation, report.health, now_)) propose_change();
+}
+
+bool ControlPeer::is_outdated(MachineIndex sender, const MachineReport& report) {
+  std::uint64_t& sequence = report_sequences_[report.incarnation];
+  if (report.sequence <= sequence) return true;
+  sequence = report.sequence;
+  // Only an answer to a heartbeat that followed the last report of the known incarnation proves that this one is later.
+  const MachineView& known = leadership_->controller.get_view().machines[sender];
+  const MachineIncarnation incarnation =
+      known.incarnation != 0 ? known.incarnation : accepted_.configuration.machines[sender].incarnation;
+  return report.incarnation != incarnation && report.heartbeat_time <= known.report_time;
 }
 
 // A restarted voter has forgotten its promises, so it abstains until the others have committed its new incarnation.
@@ -140,8 +151,8 @@ void ControlPeer::learn_commit(const Proposal& proposal) {
 }
 
 void ControlPeer::send_report(MachineIndex controller, std::optional<Timestamp> heartbeat_time) {
-  environment_.send_message(controller, MachineReport{promised_, incarnation_, committed_.version, heartbeat_time,
-                                                      environment_.get_health()});
+  environment_.send_message(controller, MachineReport{promised_, incarnation_, committed_.version, ++report_count_,
+                                                      heartbeat_time, environment_.get_health()});
 }
 
 void ControlPeer::check_controller() {

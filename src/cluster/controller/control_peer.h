@@ -68,6 +68,7 @@ class ControlPeer {
   void handle_acceptance(MachineIndex sender, const Acceptance& acceptance);
   void handle_report(MachineIndex sender, const MachineReport& report);
 
+  bool is_outdated(MachineIndex sender, const MachineReport& report);
   bool is_voter() const;
   bool is_majority(std::size_t voter_count) const { return 2 * voter_count > committed_.voters.size(); }
   void follow_controller(Term term);
@@ -97,6 +98,8 @@ class ControlPeer {
   Timestamp next_candidacy_time_ = 0;
   std::uint32_t max_term_number_ = 0;
   Timestamp tape_time_ = 0;
+  std::uint64_t report_count_ = 0;
+  std::map<MachineIncarnation, std::uint64_t> report_sequences_;  // The highest that it has received.
   std::optional<Candidacy> candidacy_;
   std::optional<Leadership> leadership_;
 };

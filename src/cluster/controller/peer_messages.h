@@ -1,4 +1,4 @@
-// Messages between the machines of one launch. Any of them may be lost or delayed.
+// Messages between the machines of one launch. Any of them may be lost, delayed, repeated or reordered.
 #pragma once
 
 #include "cluster/controller/machine_health.h"
@@ -51,6 +51,7 @@ struct MachineReport {
   Term promised;
   MachineIncarnation incarnation = 0;
   AssignmentNumber version = 0;
+  std::uint64_t sequence = 0;  // Within the incarnation.
   std::optional<Timestamp> heartbeat_time;
   MachineHealth health;
 };

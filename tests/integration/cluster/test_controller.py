@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -141,6 +142,18 @@ def test_broken_link_excludes_one_of_its_machines(network, tape, expected_digest
     assert read_summary(output_directory)["counters"]["machines_excluded"] == 1
     assert any(f"machine{first} failed: its link to machine{second} is broken" in list_failures(output_directory)
                for first, second in ((5, 6), (6, 5)))
+    assert digest_exports(output_directory) == expected_digests
+
+
+def test_broken_link_of_the_controller_excludes_no_machine_that_others_reach(network, tape, expected_digests):
+    spare = '{ name = "machine8", address = "192.0.2.8", spare = true }'
+    network.start_machines(8, MACHINES.replace("}]\n", f"}}, {spare}]"))
+    with start_held_run(network, tape, SPEC) as (launcher, output_directory):
+        assert read_status(output_directory)["controller"] == "machine8"
+        network.break_link(8, 5)
+        time.sleep(4)  # The silence timeout is 3 s.
+    finish_program(launcher)
+    assert list_failures(output_directory) == ""
     assert digest_exports(output_directory) == expected_digests
 
 

@@ -100,11 +100,10 @@ SimulatedLaunch::SimulatedLaunch(std::uint64_t seed, std::size_t worker_count, s
 bool SimulatedLaunch::run_until(const std::function<bool()>& is_done, Duration timeout) {
   for (const Timestamp deadline = now + timeout; !is_done(); now += kStep) {
     if (now >= deadline) return false;
-    for (auto& [ends, packets] : links_) {
-      for (; !packets.empty() && packets.front().arrival_time <= now; packets.pop_front())
-        machines[ends.second].inbox.emplace_back(ends.first, std::move(packets.front().message));
+    for (; !packets_.empty() && packets_.begin()->first <= now; packets_.erase(packets_.begin())) {
+      Packet& packet = packets_.begin()->second;
+      machines[packet.receiver].inbox.emplace_back(packet.sender, std::move(packet.message));
     }
-    std::erase_if(links_, [](const auto& entry) { return entry.second.empty(); });
     for (SimulatedMachine& machine : machines) machine.run_step(kStep);
     has_had_two_controllers |= count_controllers() > 1;
   }
@@ -120,8 +119,10 @@ void SimulatedLaunch::transmit_message(MachineIndex sender, MachineIndex receive
   if (sender == receiver) {
     machines[receiver].inbox.emplace_back(sender, message);
   } else if (!is_cut(sender, receiver) && !random.draw_boolean(loss_probability)) {
-    const auto delay = static_cast<Duration>(random.draw_below(1 + (max_delay >> random.draw_below(8))));
-    links_[{sender, receiver}].push_back({now + machines[sender].link_delay + delay, message});
+    for (int copy_count = random.draw_boolean(loss_probability) ? 2 : 1; copy_count > 0; --copy_count) {
+      const auto delay = static_cast<Duration>(random.draw_below(1 + (max_delay >> random.draw_below(8))));
+      packets_.emplace(now + machines[sender].link_delay + delay, Packet{sender, receiver, message});
+    }
   }
 }
 

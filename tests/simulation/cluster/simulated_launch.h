@@ -71,21 +71,22 @@ class SimulatedLaunch {
   Timestamp now = 0;
   std::deque<SimulatedMachine> machines;
   std::set<std::pair<MachineIndex, MachineIndex>> cut_links;
-  double loss_probability = 0;
+  double loss_probability = 0;  // Also that of a duplicate.
   Duration max_delay = 0;
   std::uint64_t message_count = 0;
   bool has_had_two_controllers = false;
 
  private:
   struct Packet {
-    Timestamp arrival_time;
+    MachineIndex sender;
+    MachineIndex receiver;
     PeerMessage message;
   };
 
   void check_successor(const Configuration& earlier, const Configuration& later) const;
   void check_invariants(const Configuration& configuration) const;
 
-  std::map<std::pair<MachineIndex, MachineIndex>, std::deque<Packet>> links_;  // Each is in order, like a connection.
+  std::multimap<Timestamp, Packet> packets_;  // By arrival time.
   std::map<AssignmentNumber, Configuration> commits_;
   Configuration latest_;
 };
