@@ -34,18 +34,9 @@ bool OrderLoop::advance_session() {
     }
     if (barrier == kNever) return false;
     if (confirm_forecast_report()) continue;
-    begin_exchange(std::min(get_arrival_time(barrier), barrier + kMaxLookahead), update_forecast_duration(barrier));
+    begin_exchange(std::min(get_arrival_time(barrier), barrier + kMaxLookahead), plan_forecast(barrier));
     return true;
   }
-}
-
-// The next order voids a forecast, so it covers about twice the time that the session takes to send one.
-Duration OrderLoop::update_forecast_duration(Timestamp time) {
-  if (!session_->waits_for_commits()) return 0;
-  if (log_.get_first_unanswered_order() != nullptr) {
-    mean_order_interval_ = (3 * mean_order_interval_ + time - std::exchange(last_order_time_, time)) / 4;
-  }
-  return 2 * std::max(mean_order_interval_, time - last_order_time_);
 }
 
 Timestamp OrderLoop::get_arrival_time(Timestamp send_time) const {

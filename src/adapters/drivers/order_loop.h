@@ -25,12 +25,9 @@ class OrderLoop : public VenueClient {
   void retain_slices(SliceIndex index) override { session_->get_queue().get_feed().retain_slices(index); }
   bool advance_session();
   Timestamp get_barrier() const;
-  Duration update_forecast_duration(Timestamp time);
 
   OrderTiming timing_;
   const RecordedEnvironment* recorded_;
-  Timestamp last_order_time_ = 0;  // Of an exchange with orders.
-  Duration mean_order_interval_ = 0;
 };
 
 }  // namespace lomond

@@ -70,6 +70,12 @@ void VenueClient::complete_steps() {
   }
 }
 
+Duration VenueClient::plan_forecast(Timestamp time) {
+  if (!session_->waits_for_commits()) return 0;
+  if (log_.get_first_unanswered_order() != nullptr) forecast_policy_.record_exchange_with_orders(time);
+  return forecast_policy_.get_duration(time);
+}
+
 void VenueClient::begin_exchange(Timestamp watermark, Duration forecast_duration) {
   if (prediction_.is_active()) {
     static Counter& step_count = get_counter("predicted_steps");
@@ -123,7 +129,7 @@ void VenueClient::save_local_reports() {
     // A reply with a checkpoint needs a commit of its own anyway.
     if (!reports || !reply.state.empty()) return;
     local_reports_.assign(reports->begin(), reports->end());
-    std::ranges::copy(reply.get_expected_reports(), std::back_inserter(local_reports_));
+    std::ranges::copy(select_expected_reports(reply), std::back_inserter(local_reports_));
     if (save_reports(local_reports_)) request_commit();
   } catch (const HaltError&) {
     // Only the venue's reply and the delivered feed may halt a session, so nothing else may read ahead any more.
@@ -157,11 +163,15 @@ void VenueClient::handle_reply(const ExchangeReply& reply) {
     session_->add_entry(input);
     log_.add_report(input);
   }
+  const bool had_orders = log_.get_first_unanswered_order() != nullptr;
   log_.finish_exchange(reply);
   next_report_time_ = reply.next_report_time;
-  save_reports(reply.get_expected_reports());
-  forecast_count_ = reply.forecast.reports.size();
-  forecast_end_time_ = reply.forecast.end_time;
+  save_reports(select_expected_reports(reply));
+  const auto& [forecast, forecast_end_time] = reply.forecast;
+  forecast_count_ = select_forecast(reply).size();
+  forecast_end_time_ = forecast_count_ < forecast.size() ? forecast[forecast_count_].timestamp : forecast_end_time;
+  // Only now, because the local reply and this one must be cut to the same size.
+  if (!had_orders) forecast_policy_.record_passive_reports(reports->size());
 
   if (reply.state.empty()) return;
   session_->add_entry(uncommitted_checkpoint_.emplace(log_.make_checkpoint(reply.slice_index, reply.state)));
@@ -175,6 +185,17 @@ void VenueClient::handle_commit() {
   uncommitted_checkpoint_.reset();
   // The previous checkpoint's slice may be released only when no recovery can return to it.
   retain_slices(log_.get_checkpoint().slice_index);
+}
+
+std::span<const Report> VenueClient::select_forecast(const ExchangeReply& reply) const {
+  const std::span<const Report> reports = reply.forecast.reports;
+  // A prediction has saved them all.
+  if (prediction_.is_active()) return reports;
+  return reports.first(std::min(reports.size(), forecast_policy_.get_max_report_count()));
+}
+
+std::span<const Report> VenueClient::select_expected_reports(const ExchangeReply& reply) const {
+  return reply.predicted_reports.empty() ? select_forecast(reply) : reply.predicted_reports;
 }
 
 // Returns the length of the prefix of `reports` that is saved. They follow the log's last report.
@@ -234,6 +255,7 @@ bool VenueClient::confirm_forecast_report() {
   if (saved_reports_.back().report.timestamp == next_report_time_) {
     add_saved_report();
     --forecast_count_;
+    forecast_policy_.record_passive_reports(1);
   }
   next_report_time_ = forecast_count_ == 0 ? forecast_end_time_ : saved_reports_.back().report.timestamp;
   return true;

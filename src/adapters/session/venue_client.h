@@ -4,6 +4,7 @@
 
 #include "adapters/prediction/prediction_reader.h"
 #include "adapters/prediction/prediction_tracker.h"
+#include "adapters/session/forecast_policy.h"
 #include "adapters/session/venue_log.h"
 #include "runtime/session.h"
 
@@ -44,6 +45,8 @@ class VenueClient : public SessionDriver {
   // Keeps the venue's slices from `index` on.
   virtual void retain_slices(SliceIndex index) = 0;
 
+  // Returns the forecast_duration for an exchange that the session needs at `time`.
+  Duration plan_forecast(Timestamp time);
   // Makes the pending step send the unanswered orders. Its reply adds the new reports to the session.
   void begin_exchange(Timestamp watermark, Duration forecast_duration = 0);
   // Makes the pending step save the next predicted orders and have them matched. Returns false if none are due.
@@ -66,6 +69,8 @@ class VenueClient : public SessionDriver {
   void withdraw_prediction();
   void set_request(Timestamp watermark, Duration forecast_duration, bool is_prediction_new = false);
   void save_local_reports();
+  std::span<const Report> select_forecast(const ExchangeReply& reply) const;
+  std::span<const Report> select_expected_reports(const ExchangeReply& reply) const;
   bool save_reports(std::span<const Report> reports);
   std::size_t count_saved_reports(std::span<const Report> reports) const;
   void add_saved_report();
@@ -83,6 +88,7 @@ class VenueClient : public SessionDriver {
   std::uint64_t recovered_report_count_ = 0;  // An earlier worker may have delivered this many reports.
   std::size_t forecast_count_ = 0;            // Of saved_reports_, those that the venue itself has forecast.
   Timestamp forecast_end_time_ = 0;
+  ForecastPolicy forecast_policy_;
 
   // Kept for their capacity.
   std::vector<Report> local_reports_;

@@ -31,10 +31,6 @@ struct ExchangeReply {
   ReportForecast forecast;
   // For a request with a prediction: the reports that follow if it holds. A gateway does not send them.
   std::span<const Report> predicted_reports;
-
-  std::span<const Report> get_expected_reports() const {
-    return predicted_reports.empty() ? forecast.reports : predicted_reports;
-  }
 };
 
 class VenueLink {
