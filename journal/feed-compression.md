@@ -54,6 +54,22 @@ of these choices. With coders whose pointers no store can alias, and one bounds 
 
 A night's feed grows by 0.45 GB per copy. Because encodings now differ between builds, a resumed sequencer compares decoded chunks.
 
+## Small columns
+
+On a cluster each machine decodes its chunks twice, and building Huffman tables showed in the profile. These are the results for 8 M messages of the news
+night, with columns below a threshold left uncompressed. *Sent* is the bytes per tape message that 118 hosts subscribe to. Each row is one run on a loaded machine.
+
+| Slice | Threshold | Bytes | Sent | Encode ns | Decode ns |
+|---|---|---|---|---|---|
+| 131,072 | 96 | 8.47 | 281 | 107 | 67 |
+| | **384** | 9.90 | 314 | 66 | 44 |
+| | 1,024 | 10.72 | 342 | 55 | 36 |
+| 524,288 | 96 | 7.84 | 266 | 70 | 46 |
+| | **384** | 8.01 | 269 | 74 | 50 |
+| | 1,024 | 9.09 | 293 | 61 | 42 |
+
+384 costs a full night 2% more bytes, and saves a short one a third of the codec's time.
+
 ## What to know
 
 - The real excerpts have few symbols and so large chunks. No full real day has been measured.
