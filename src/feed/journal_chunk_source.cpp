@@ -6,6 +6,9 @@
 namespace lomond {
 namespace {
 
+// A source has usually prefetched this many, and a new one costs two round trips.
+constexpr std::uint64_t kMaxSkippedSnapshots = 32;
+
 // Returns the record's verified chunk.
 Bytes decode_record(ByteSpan record, std::uint64_t hash, std::string_view stream, std::uint64_t record_index) {
   try {
@@ -79,11 +82,11 @@ ChunkArray JournalChunkSource::read_checkpoint(const PartitionSet& partitions) {
   ChunkStream stream;
   for (const auto& [partition, record_index, hash] : manifest_.checkpoint) {
     if (!partitions[partition]) continue;
-    if (!stream.source || stream.next_index != record_index) {
-      stream.source = store_.open_source(kCheckpointStream, record_index, ReadMode::kCommitted);
+    if (!stream.source || record_index - stream.next_index > kMaxSkippedSnapshots) {
+      stream = {store_.open_source(kCheckpointStream, record_index, ReadMode::kCommitted), record_index};
     }
-    stream.next_index = record_index + 1;
-    const std::optional<ByteSpan> record = stream.source->read_record();
+    std::optional<ByteSpan> record;
+    for (; stream.next_index <= record_index; ++stream.next_index) record = stream.source->read_record();
     if (!record) throw Error("{}: record {} is missing", kCheckpointStream, record_index);
     append_bytes(snapshots[partition], *record);
   }

@@ -1,6 +1,7 @@
 #include "adapters/ring/ring_writer.h"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "base/codec.h"
 
@@ -45,6 +46,10 @@ RingWriter::RingWriter()
       mapping_(file_.get(), true),
       allocated_end_(align_size(sizeof(RingHeader), kHugePageSize)) {
   free_ranges_[allocated_end_] = size_ - allocated_end_;
+}
+
+std::size_t RingWriter::get_memory_budget() const {
+  return std::min<std::size_t>(size_ / 2, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 5);
 }
 
 void RingWriter::reserve_memory(std::size_t size) {

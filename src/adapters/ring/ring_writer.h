@@ -28,8 +28,10 @@ class RingWriter {
   int get_descriptor() const { return file_.get(); }
   RingHeader& get_header() const { return *mapping_.get_data<RingHeader>(); }
   Extent get_extent(ByteSpan bytes) const;
-  std::size_t get_size() const { return size_; }
-  double get_used_share() const { return static_cast<double>(used_size_) / static_cast<double>(size_); }
+  std::size_t get_used_size() const { return used_size_; }
+  // Returns the size up to which a host keeps slices that its main window does not need. It leaves room for the
+  // machine's other hosts, and for a window that long delays enlarge.
+  std::size_t get_memory_budget() const;
 
   // Allocates `size` more bytes of pages now instead of at their first use, or as many as the ring has.
   void reserve_memory(std::size_t size);

@@ -1,7 +1,5 @@
 #include "cluster/host/window_builder.h"
 
-#include <unistd.h>
-
 #include "base/planted_bug.h"
 #include "book/selection_union.h"
 #include "cluster/host/slice_sharing.h"
@@ -13,11 +11,6 @@ namespace {
 constexpr std::size_t kReservedTickMemorySize = 16 << 20;
 // How long a `replay` host waits for the `sim` host to build a slice.
 constexpr Duration kSliceImportTimeout = 2 * kSecond;
-
-// The rest of the ring is for trailing windows, and the rest of the machine for its other nodes.
-std::size_t compute_max_export_size(const RingWriter& ring) {
-  return std::min<std::size_t>(ring.get_size() / 8 * 3, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 4);
-}
 
 // A tick is too short to be divided among threads that start for it. So each shard has threads of its own, which
 // receive and normalize the partitions of some engines.
@@ -63,7 +56,8 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
     const std::string name = get_sharing_socket_name(key, window_.get_sessions());
     if (config_.context.get_node().path == SessionPath::kReplay) importer_.emplace(name, key, kSliceImportTimeout);
     if (config_.context.get_node().path != SessionPath::kSim) return;
-    exporter_.emplace(export_loop_.emplace(), name, key, config_.ring, compute_max_export_size(config_.ring));
+    // The rest of the budget lets a trailing window open.
+    exporter_.emplace(export_loop_.emplace(), name, key, config_.ring, config_.ring.get_memory_budget() / 4 * 3);
     start_thread([builder = shared_from_this()] { builder->export_loop_->run_forever(); });
   }
 

@@ -7,7 +7,6 @@ constexpr Duration kActivitySampleInterval = 25 * kMillisecond;
 constexpr std::uint32_t kSamplesPerPeriod = 80;
 // A window that is full less often is limited by building its slices, and a second one would repeat that work.
 constexpr std::uint32_t kMinFullSampleCount = kSamplesPerPeriod * 3 / 4;
-constexpr double kMaxRingShareForSplit = 0.5;
 
 }  // namespace
 
@@ -97,7 +96,7 @@ void WindowSet::merge_windows() {
 void WindowSet::split_window(WindowIndex index, std::span<const SessionActivity> activity) {
   const bool is_peer_waiting = index == kMainWindow && 2 * peer_wait_count_ >= kSamplesPerPeriod;
   const std::set<std::uint32_t> strategies = slots_[index].lag_policy.select_strategies(activity, is_peer_waiting);
-  if (strategies.empty() || !find_free_index() || !has_memory_for_window()) return;
+  if (strategies.empty() || !find_free_index() || ring_.get_used_size() > ring_.get_memory_budget()) return;
 
   std::vector<SessionAssignment> sessions = pool_.list_sessions();
   std::erase_if(sessions,
@@ -108,8 +107,6 @@ void WindowSet::split_window(WindowIndex index, std::span<const SessionActivity>
   move_sessions(index, target, [&](std::uint32_t strategy_index) { return strategies.contains(strategy_index); });
   ++get_counter("window_splits");
 }
-
-bool WindowSet::has_memory_for_window() const { return ring_.get_used_share() <= kMaxRingShareForSplit; }
 
 void WindowSet::move_sessions(WindowIndex source, WindowIndex target,
                               const std::function<bool(std::uint32_t)>& is_selected) {
