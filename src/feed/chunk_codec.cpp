@@ -14,7 +14,8 @@ namespace {
 constexpr int kZstdLevel = 1;
 // Smaller chunks gain less than the columns' headers cost.
 constexpr std::size_t kMinCompressedSize = 96;
-// The Huffman tables of smaller columns took a third of the codec's time on small slices; see journal/feed-compression.md.
+// The Huffman tables of smaller columns took a third of the codec's time on small slices; see
+// journal/feed-compression.md.
 constexpr std::size_t kMinCompressedColumnSize = 384;
 constexpr std::size_t kMaxDecodedSize = std::size_t{1} << 31;
 

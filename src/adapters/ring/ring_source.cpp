@@ -29,10 +29,12 @@ RingSource::RingSource(const RingHeader& ring, WorkerPage& page, int host_wakeup
       host_wakeup_(host_wakeup),
       journal_slices_(journal_slices),
       options_(std::move(options)),
+      low_(options_.is_predictor ? page.predictor_low : page.low),
+      end_(options_.is_predictor ? page.predictor_end : page.end),
       listing_filter_(options_.selection),
-      first_ring_slice_(page.low),
-      first_live_slice_(std::max<SliceIndex>(ring.first_live_slice, options_.has_ticks ? page.venue_slice : page.low)),
-      polled_end_(page.low) {}
+      first_ring_slice_(low_),
+      first_live_slice_(std::max<SliceIndex>(ring.first_live_slice, options_.has_ticks ? page.venue_slice : low_)),
+      polled_end_(low_) {}
 
 const SliceView& RingSource::get_slice(SliceIndex index) {
   if (index < first_ring_slice_) return journal_slices_.get_slice(index);
@@ -51,20 +53,20 @@ const SliceView& RingSource::get_slice(SliceIndex index) {
 void RingSource::release_slices(SliceIndex index) {
   if (first_ring_slice_ > 0 && !options_.has_ticks) journal_slices_.release_slices(index);
   views_.erase(views_.begin(), views_.lower_bound(index));
-  if (index <= page_.low) return;
-  page_.low = index;
+  if (index <= low_) return;
+  low_ = index;
   if (!options_.has_ticks) wake_host();
 }
 
 SliceIndex RingSource::find_slice(Timestamp time) {
   if (!options_.has_ticks) return find_journal_slice(ring_, time, [this](SliceIndex bound) { release_slices(bound); });
-  if (!ring_.is_clock_started) return page_.low;
+  if (!ring_.is_clock_started) return low_;
   if (!page_.is_ready) {
     page_.recovery_slice = find_journal_slice(ring_, time);
     page_.is_ready = true;
   }
-  for (;; release_slices(page_.low + 1)) {
-    const SliceInfo& info = wait_for_slice(page_.low).info;
+  for (;; release_slices(low_ + 1)) {
+    const SliceInfo& info = wait_for_slice(low_).info;
     if (time < info.end_time || info.is_last) return info.index;
   }
 }
@@ -109,7 +111,8 @@ ByteSpan RingSource::get_bytes(Extent extent) const {
 }
 
 const SliceDescriptor& RingSource::wait_for_slice(SliceIndex index) {
-  LOMOND_CHECK(index >= page_.low, "slice index={} is below the released index={}", index, page_.low.load());
+  LOMOND_CHECK(index >= low_, "slice index={} is below the released index={}", index, low_.load());
+  if (options_.is_predictor) end_ = index + 1;
   for (;;) {
     const std::uint32_t move_count = page_.move_count;
     const auto has_moved = [&] { return page_.move_count != move_count; };
@@ -117,7 +120,7 @@ const SliceDescriptor& RingSource::wait_for_slice(SliceIndex index) {
     if (window.published_end <= index) {
       static Counter& wait_time = get_counter("feed_wait_ns");
       const Timestamp start_time = get_monotonic_time();
-      page_.end = index + 1;
+      end_ = index + 1;
       if (!options_.has_ticks) wake_host();
       window.slice_signal.wait_until([&] { return window.published_end > index || has_moved(); });
       wait_time += get_monotonic_time() - start_time;

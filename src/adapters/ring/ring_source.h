@@ -20,6 +20,7 @@ class RingSource final : public SliceSource {
     SymbolSelection selection;
     bool has_ticks = false;  // The ring holds the wall clock's ticks instead of the journal's slices.
     std::function<Bytes(PartitionId, Timestamp)> fetch_live_snapshot;  // Live path only.
+    bool is_predictor = false;
   };
 
   // A write to host_wakeup makes the host read `page`; a host with ticks also polls it. A recovering worker reads the
@@ -55,6 +56,8 @@ class RingSource final : public SliceSource {
   int host_wakeup_;
   SliceSource& journal_slices_;
   Options options_;
+  std::atomic<SliceIndex>& low_;  // This and end_ are members of page_.
+  std::atomic<SliceIndex>& end_;
   ListingFilter listing_filter_;
   SliceIndex first_ring_slice_;
   SliceIndex first_live_slice_;

@@ -56,6 +56,11 @@ struct RingHeader {
 struct WorkerPage {
   std::atomic<SliceIndex> low;  // It has released the slices below this index.
   std::atomic<SliceIndex> end;  // It needs the slices below this index.
+  // Likewise for a predictor that reads the ring. Its `end` is 0 before its first slice, and counts only while the
+  // worker waits for a prediction.
+  std::atomic<SliceIndex> predictor_low = kMaxSliceCount;
+  std::atomic<SliceIndex> predictor_end;
+  std::atomic<bool> needs_prediction;
   // On the wall clock the ring holds ticks, and this is the journal slice that the session's venue needs.
   std::atomic<SliceIndex> venue_slice;
   // On the wall clock: the journal slice at which the ring of a restarted host must start. Valid once is_ready.

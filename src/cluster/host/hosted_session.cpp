@@ -17,6 +17,16 @@ std::string format_usage_counter_name(std::string_view resource, const WorkerLau
   return fmt::format("{}.{}_worker", resource, get_name(launch.get_main_path()));
 }
 
+SliceDemand read_slice_demand(const WorkerPage& page) {
+  const SliceDemand demand{page.low, page.end};
+  const SliceDemand predictor{page.predictor_low, page.predictor_end};
+  if (predictor.low == kMaxSliceCount) return demand;
+  // A predictor that has not started may still skip to a late start_time.
+  if (predictor.end == 0 && predictor.low < demand.low) return predictor;
+  return {std::min(demand.low, page.predictor_low.load()),
+          std::max(demand.end, page.needs_prediction ? predictor.end : 0)};
+}
+
 }  // namespace
 
 HostedSession::HostedSession(EventLoop& loop, WorkerLaunch launch, StrategyProcess::WarningHandler on_warning,
@@ -80,7 +90,7 @@ void HostedSession::enforce_limits() {
 
 bool HostedSession::read_demand() {
   const bool is_ready = page_->is_ready;  // It makes recovery_slice valid.
-  const SessionDemand demand{{page_->low, page_->end}, page_->venue_slice, page_->recovery_slice, is_ready};
+  const SessionDemand demand{read_slice_demand(*page_), page_->venue_slice, page_->recovery_slice, is_ready};
   const SliceIndex slice_limit = launch_.has_ticks() ? kMaxTickCount : kMaxSliceCount;
   const bool is_valid = demand.slices.low >= demand_.slices.low && demand.venue_slice >= demand_.venue_slice &&
                         std::max(demand.slices.low, demand.slices.end) <= slice_limit &&

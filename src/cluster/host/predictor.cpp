@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
@@ -9,8 +10,11 @@
 
 #include "adapters/drivers/simulation.h"
 #include "adapters/isolation/metered_slice_source.h"
+#include "adapters/isolation/shared_page.h"
+#include "adapters/ring/ring_source.h"
 #include "base/log.h"
 #include "cluster/control/strategy_limits.h"
+#include "cluster/host/worker_launch.h"
 #include "cluster/nodes/node_context.h"
 #include "feed/journal_slice_source.h"
 #include "io/scheduling.h"
@@ -20,9 +24,15 @@
 namespace lomond {
 namespace {
 
-// A stream socket to the worker, on which each block follows its size. Its buffer bounds the predictor's lead.
-constexpr int kPredictorSocketDescriptor = kNodeTableDescriptor + 1;
-constexpr int kPredictorMonitorDescriptor = kNodeTableDescriptor + 2;
+// Descriptors that a predictor inherits after the node table and the ring.
+enum PredictorDescriptor {
+  // A stream socket to the worker, on which each block follows its size. Its buffer bounds the predictor's lead.
+  kPredictorSocketDescriptor = kRingDescriptor + 1,
+  kPredictorMonitorDescriptor,
+  kPredictorPageDescriptor,
+  kPredictorWakeupDescriptor,
+};
+
 constexpr int kPredictorSendBufferSize = 100 << 10;
 
 using PredictionBlockSize = std::uint32_t;
@@ -30,6 +40,8 @@ using PredictionBlockSize = std::uint32_t;
 // Passes on the orders of a session stream, and stores nothing.
 class PredictorSink final : public RecordSink {
  public:
+  explicit PredictorSink(WorkerPage& page) : page_(page) {}
+
   void append_record(ByteSpan record) override {
     const bool is_header = record_count_ == 0;
     ++record_count_;
@@ -41,39 +53,50 @@ class PredictorSink final : public RecordSink {
   bool is_sealed() const override { return false; }
 
  private:
-  static void send_block(ByteSpan block) {
+  void send_block(ByteSpan block) {
+    page_.needs_prediction = false;
     const auto size = static_cast<PredictionBlockSize>(block.size());
     write_all(kPredictorSocketDescriptor, std::bit_cast<std::array<std::uint8_t, sizeof(size)>>(size));
     write_all(kPredictorSocketDescriptor, block);
   }
 
-  PredictionWriter writer_{send_block};
+  WorkerPage& page_;
+  PredictionWriter writer_{std::bind_front(&PredictorSink::send_block, this)};
   std::uint64_t record_count_ = 0;
 };
 
 class PredictorStore final : public JournalStore {
  public:
+  explicit PredictorStore(WorkerPage& page) : page_(page) {}
+
   std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t, ReadMode) override {
     throw Error("a predictor does not store stream {}", stream);
   }
   std::unique_ptr<RecordSink> open_sink(const std::string&, StreamClass) override {
-    return std::make_unique<PredictorSink>();
+    return std::make_unique<PredictorSink>(page_);
   }
+
+ private:
+  WorkerPage& page_;
 };
 
 class Predictor final : public PredictionSource {
  public:
-  explicit Predictor(const PredictorLaunch& launch)
-      : process_(
+  Predictor(const PredictorLaunch& launch, WorkerPage& page, FileDescriptor page_file)
+      : page_(page),
+        page_file_(std::move(page_file)),
+        process_(
             loop_, *std::construct_at(monitor_.get_data<CallMonitor>()),
             get_strategy_limits(launch.shape, launch.config.strategy), [](const std::string&) {}, null_device_.get()) {
+    if (launch.reads_ring) page.predictor_low = page.low.load();
     std::tie(socket_, child_socket_) = create_socket_pair(SOCK_STREAM);
     setsockopt(child_socket_.get(), SOL_SOCKET, SO_SNDBUF, &kPredictorSendBufferSize, sizeof(int));
     const std::string name = "predictor/" + get_session_stream(get_name(launch.path), launch.config.strategy.name);
     thread_ = std::jthread(&Predictor::supervise_process, this,
                            ChildOptions{{"internal-predictor", name},
                                         encode_value(launch),
-                                        {kNodeTableDescriptor, child_socket_.get(), monitor_file_.get()}});
+                                        {kNodeTableDescriptor, kRingDescriptor, child_socket_.get(),
+                                         monitor_file_.get(), page_file_.get(), kHostWakeupDescriptor}});
   }
 
   ~Predictor() override {
@@ -88,6 +111,12 @@ class Predictor final : public PredictionSource {
   }
 
   std::optional<ByteSpan> read_block() override {
+    page_.needs_prediction = true;
+    if (is_block_ready()) {
+      page_.needs_prediction = false;
+    } else {
+      eventfd_write(kHostWakeupDescriptor, 1);
+    }
     std::array<std::uint8_t, sizeof(PredictionBlockSize)> header{};
     if (!receive_bytes(header)) return std::nullopt;
     const auto size = std::bit_cast<PredictionBlockSize>(header);
@@ -106,6 +135,8 @@ class Predictor final : public PredictionSource {
     } catch (const Error& error) {
       log_error("the predictor has failed: {}", error.what());
     }
+    page_.predictor_low = kMaxSliceCount;
+    eventfd_write(kHostWakeupDescriptor, 1);
     shutdown(child_socket_.get(), SHUT_WR);
   }
 
@@ -119,6 +150,8 @@ class Predictor final : public PredictionSource {
     return true;
   }
 
+  WorkerPage& page_;
+  FileDescriptor page_file_;
   EventLoop loop_;
   // The worker logs the same lines.
   FileDescriptor null_device_ = open_file("/dev/null", O_WRONLY);
@@ -133,8 +166,9 @@ class Predictor final : public PredictionSource {
 
 }  // namespace
 
-std::unique_ptr<PredictionSource> start_predictor(const PredictorLaunch& launch) {
-  return std::make_unique<Predictor>(launch);
+std::unique_ptr<PredictionSource> start_predictor(const PredictorLaunch& launch, WorkerPage& page,
+                                                  FileDescriptor page_file) {
+  return std::make_unique<Predictor>(launch, page, std::move(page_file));
 }
 
 void run_predictor_process() {
@@ -149,10 +183,14 @@ void run_predictor_process() {
   const HeapFill heap_fill(monitor, get_name(launch.path));
   const ClusterDirectory directory(launch.shape, launch.key, launch.host_index);
   const auto journal = directory.open_journal();
-  // In the host's ring, it could wait for a slice that the window admits only after its own worker has advanced.
   JournalSliceSource journal_slices(*journal, ReadMode::kFollow, strategy.symbols, true);
-  MeteredSliceSource slices(journal_slices, monitor);
-  PredictorStore store;
+  MeteredSliceSource private_slices(journal_slices, monitor);
+  const SharedMapping ring(kRingDescriptor, false);
+  const SharedPage<WorkerPage> page{FileDescriptor(kPredictorPageDescriptor)};
+  RingSource ring_slices(*ring.get_data<RingHeader>(), *page, kPredictorWakeupDescriptor, private_slices,
+                         {.selection = strategy.symbols, .is_predictor = true});
+  SliceSource& slices = launch.reads_ring ? static_cast<SliceSource&>(ring_slices) : private_slices;
+  PredictorStore store(*page);
   // Its commits cost nothing, and end a record at each slice.
   run_simulation({.header = {launch.config},
                   .create_strategy = [&] { return load_strategy(strategy, launch.builds_directory); },

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "adapters/prediction/prediction_blocks.h"
+#include "adapters/ring/slice_ring.h"
 #include "cluster/layout/topology.h"
 #include "io/channel.h"
 
@@ -15,9 +16,13 @@ struct PredictorLaunch {
   SecretKey key{};
   std::string builds_directory;
   NodeIndex host_index = 0;
+  // The worker starts from on_start too, so the host's ring will have every slice. Otherwise the predictor builds its
+  // own books from the journal.
+  bool reads_ring = false;
 };
 
 // The process has a strategy's limits. However it ends, the source just ends too. Destroying the source kills it.
-std::unique_ptr<PredictionSource> start_predictor(const PredictorLaunch& launch);
+std::unique_ptr<PredictionSource> start_predictor(const PredictorLaunch& launch, WorkerPage& page,
+                                                  FileDescriptor page_file);
 
 }  // namespace lomond

@@ -1,4 +1,5 @@
 // A worker: one strategy on one path, or one check of such a session.
+#include <fcntl.h>
 #include <sys/prctl.h>
 
 #include "adapters/checks/session_replay.h"
@@ -126,8 +127,10 @@ class Worker {
     if (!launch_.shape.prediction_directory.empty()) {
       source = open_prediction_stream(store_, stream_);
     } else if (launch_.shape.has_predictors) {
+      const bool is_new = !store_.open_source(stream_, 1, ReadMode::kCommitted)->read_record();
       source = start_predictor(
-          {launch_.config, path_, launch_.shape, launch_.key, launch_.builds_directory, launch_.host_index});
+          {launch_.config, path_, launch_.shape, launch_.key, launch_.builds_directory, launch_.host_index, is_new},
+          get_page(), std::move(predictor_page_file_));
     }
     return source ? std::make_unique<PredictionReader>(launch_.config, slices_, std::move(source)) : nullptr;
   }
@@ -154,6 +157,7 @@ class Worker {
   SessionPath path_;
   ClusterDirectory directory_;
   SharedMapping ring_;
+  FileDescriptor predictor_page_file_{launch_.shape.has_predictors ? fcntl(kPageDescriptor, F_DUPFD_CLOEXEC, 0) : -1};
   SharedPage<WorkerPage> page_;
   std::string stream_;
   std::unique_ptr<JournalStore> journal_;
