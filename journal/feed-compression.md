@@ -61,14 +61,15 @@ night, with columns below a threshold left uncompressed. *Sent* is the bytes per
 
 | Slice | Threshold | Bytes | Sent | Encode ns | Decode ns |
 |---|---|---|---|---|---|
-| 131,072 | 96 | 8.47 | 281 | 107 | 67 |
-| | **384** | 9.90 | 314 | 66 | 44 |
+| 131,072 | **96** | 8.47 | 281 | 107 | 67 |
+| | 384 | 9.90 | 314 | 66 | 44 |
 | | 1,024 | 10.72 | 342 | 55 | 36 |
-| 524,288 | 96 | 7.84 | 266 | 70 | 46 |
-| | **384** | 8.01 | 269 | 74 | 50 |
+| 524,288 | **96** | 7.84 | 266 | 70 | 46 |
+| | 384 | 8.01 | 269 | 74 | 50 |
 | | 1,024 | 9.09 | 293 | 61 | 42 |
 
-384 costs a full night 2% more bytes, and saves a short one a third of the codec's time.
+384 saves a short night a third of the codec's time, and was committed first. The next cluster run showed that a byte costs a small machine 25 ns
+in its network tunnel. The 1.4 further bytes then cost as much as the time saved, so the threshold stays at 96.
 
 ## What to know
 

@@ -12,11 +12,8 @@ namespace lomond {
 namespace {
 
 constexpr int kZstdLevel = 1;
-// Smaller chunks gain less than the columns' headers cost.
+// Smaller inputs gain less than a zstd frame and its tables cost.
 constexpr std::size_t kMinCompressedSize = 96;
-// The Huffman tables of smaller columns took a third of the codec's time on small slices; see
-// journal/feed-compression.md.
-constexpr std::size_t kMinCompressedColumnSize = 384;
 constexpr std::size_t kMaxDecodedSize = std::size_t{1} << 31;
 
 // A number is stored as a width byte in its column and that many bytes in the next one, so decoding has no branches.
@@ -253,7 +250,7 @@ void write_columns(ByteSpan chunk, Bytes& record) {
   Bytes frame;
   for (std::size_t column = 0; column < kColumnCount; ++column) {
     const ByteSpan bytes(starts[column], ends[column]);
-    if (bytes.size() < kMinCompressedColumnSize || holds_number_bytes(column)) {
+    if (bytes.size() < kMinCompressedSize || holds_number_bytes(column)) {
       Encoder(record).write(false, bytes);
       continue;
     }
