@@ -78,13 +78,15 @@ def test_correct_prediction_removes_the_commits_of_steps(tmp_path, tape, plain_r
     run_program("verify", run)
 
 
-def test_predictor_needs_slices_beyond_the_window_and_skips_to_a_late_start(tmp_path, tape):
-    text = 'cluster.slice_messages = 200\ncluster.window_slices = 2\nenvironment.order_delay = "300ms"\n' + QUOTER + \
-        '[[strategy]]\ntype = "twap"\nstart_time = "09:30:06"\n'
+@pytest.mark.parametrize("order_delay, counter", [("30ms", "predicted_steps"), ("300ms", "prediction_wait_ns")])
+def test_predictor_shares_a_small_window_and_skips_to_a_late_start(tmp_path, tape, order_delay, counter):
+    """The longer delay exceeds the window. No order then arrives within its own slice, so no step is predicted."""
+    text = (f'cluster.slice_messages = 200\ncluster.window_slices = 2\nenvironment.order_delay = "{order_delay}"\n'
+            f'{QUOTER}[[strategy]]\ntype = "twap"\nstart_time = "09:30:06"\n')
     run = run_spec(tmp_path, tape, PREDICTOR + text)
     assert read_results(run) == read_results(run_spec(tmp_path, tape, text, name="plain"))
     assert read_summary(run)["counters"].get("failed_predictions", 0) == 0
-    assert all(read_session_counter(run, stream, "predicted_steps") for stream in ("live/quoter", "sim/twap"))
+    assert all(read_session_counter(run, stream, counter) for stream in ("live/quoter", "sim/twap"))
 
 
 def test_backtest_predicts_the_path_with_its_environment(tmp_path, tape, plain_results):
