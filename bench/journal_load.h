@@ -45,12 +45,12 @@ class NightLoad {
   static std::string get_feed_stream(int index) { return fmt::format("load/partition-{}", index); }
 
   void run_relay(int relay_index) {
-    journal::JournalConnections connections(replicas_.get_address());
+    journal::JournalConnections connections(replicas_.get_address(), 0);
+    journal::GroupClient& group = connections.get_group(get_session_stream(0)).client;
     std::deque<StreamWriter> writers;
     for (int index = relay_index; index < kSessionCount; index += kRelayCount) {
       const std::string stream = get_session_stream(index);
-      writers.emplace_back(connections.get_group(stream).client, stream, false, journal::choose_epoch_number(),
-                           StreamWriter::Owner::kWriter);
+      writers.emplace_back(group, stream, false, journal::choose_epoch_number(), StreamWriter::Owner::kWriter);
     }
     const auto is_idle = [](const StreamWriter& writer) {
       return writer.get_phase() == StreamWriter::Phase::kWriting && writer.is_committed();
@@ -70,9 +70,11 @@ class NightLoad {
         writer.append_record(ByteSpan(record).first(100 + random.draw_below(200)));
         ++commit_count_;
       }
+      group.send_round();
     }
     wait_until_idle();
     for (StreamWriter& writer : writers) writer.append_seal();
+    group.send_round();
     wait_until_idle();
   }
 

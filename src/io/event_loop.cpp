@@ -77,19 +77,9 @@ void EventLoop::run_once(Duration timeout) {
   if (run_due_timers()) timeout = 0;
   if (!timers_.empty()) timeout = std::min(timeout, timers_.begin()->first - time_);
   timeout = std::clamp<Duration>(timeout, 0, 3600 * kSecond);
-  const Timestamp deadline = time_ + timeout;
   std::array<epoll_event, 256> events;
-  int event_count = 0;
-  const auto wait_for_events = [&](Duration duration) {
-    const timespec wait_time{duration / kSecond, duration % kSecond};
-    event_count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &wait_time, nullptr);
-  };
-  const auto poll_events = [&] {
-    wait_for_events(0);
-    timeout = deadline - get_monotonic_time();
-    return event_count != 0 || timeout <= 0;
-  };
-  if (!spin_until(std::ref(poll_events))) wait_for_events(timeout);
+  const timespec wait_time{timeout / kSecond, timeout % kSecond};
+  const int event_count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &wait_time, nullptr);
   if (event_count < 0 && errno != EINTR) throw_system_error("epoll_pwait2");
   time_ = get_monotonic_time();
   for (int index = 0; index < event_count; ++index) {

@@ -57,8 +57,9 @@ void* suggest_address(std::size_t size) {
 }  // namespace
 
 FileDescriptor create_memory_file(std::size_t size) {
-  FileDescriptor file(check_system_call(memfd_create("lomond", MFD_CLOEXEC), "memfd_create"));
+  FileDescriptor file(check_system_call(memfd_create("lomond", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create"));
   check_system_call(ftruncate(file.get(), static_cast<off_t>(size)), "ftruncate");
+  check_system_call(fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_SEAL), "cannot seal a memory file");
   return file;
 }
 

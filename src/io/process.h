@@ -9,7 +9,7 @@
 
 namespace lomond {
 
-// A zero-filled anonymous file.
+// A zero-filled anonymous file. No process can shrink it under the mapping of another.
 FileDescriptor create_memory_file(std::size_t size);
 
 // `type` is as for socket(2).
@@ -30,6 +30,7 @@ class SharedMapping {
   Type* get_data() const {
     return static_cast<Type*>(data_);
   }
+  std::size_t get_size() const { return size_; }
 
   // Advises the kernel to back the memory file with a huge page at `offset`, a multiple of kHugePageSize. Every
   // process then maps it as one. Requires a writable mapping.

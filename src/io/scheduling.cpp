@@ -13,8 +13,6 @@
 namespace lomond {
 namespace {
 
-thread_local bool is_spinning_enabled = false;
-
 std::uint64_t get_time_slice_ns(ThreadClass thread_class) {
   if (thread_class == ThreadClass::kUrgent) return 100'000;
   return thread_class == ThreadClass::kStep ? 1'000'000 : 3'000'000;
@@ -48,7 +46,6 @@ void set_thread_class(ThreadClass thread_class, pid_t thread_id) {
   constexpr int kBulkNiceness = 5;
   const int niceness = getpriority(PRIO_PROCESS, thread_id);
   const bool is_urgent = thread_class == ThreadClass::kUrgent;
-  const int background_policy = thread_class == ThreadClass::kIdle ? SCHED_IDLE : SCHED_BATCH;
   // glibc 2.36 declares neither sched_setattr nor its argument.
   const struct {
     std::uint32_t size, policy;
@@ -56,27 +53,10 @@ void set_thread_class(ThreadClass thread_class, pid_t thread_id) {
     std::int32_t niceness, priority;
     std::uint64_t runtime_ns, deadline_ns, period_ns;
   } attributes{.size = sizeof(attributes),
-               .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : background_policy),
+               .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : SCHED_BATCH),
                .niceness = thread_class == ThreadClass::kBulk ? std::max(niceness, kBulkNiceness) : niceness,
                .runtime_ns = get_time_slice_ns(thread_class)};
   syscall(SYS_sched_setattr, thread_id, &attributes, 0);
-}
-
-void pin_polling_thread(const CoreList& cores, ThreadClass thread_class) {
-  if (cores.empty()) return;
-  set_thread_cores(cores);
-  set_thread_class(thread_class);
-  is_spinning_enabled = true;
-}
-
-bool spin_until(const std::function<bool()>& is_done) {
-  if (!is_spinning_enabled) return false;
-  using Clock = std::chrono::steady_clock;
-  // The yield lets the other threads of this core run.
-  for (const auto deadline = Clock::now() + std::chrono::milliseconds(2); Clock::now() < deadline; sched_yield()) {
-    if (is_done()) return true;
-  }
-  return false;
 }
 
 }  // namespace lomond

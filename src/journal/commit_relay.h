@@ -1,46 +1,32 @@
-// Lets many processes on one machine share journal connections, so that a replica handles one message per flush
-// instead of one per commit. It also paces them by the slowest. See journal/commit-relay.md.
+// Lets the processes of one machine share their rounds to the journal, and follow each other's streams without a
+// replica. It has no durable state: if its process ends, another one takes the name and the writers reconnect. See
+// journal/rounds.md.
 #pragma once
 
-#include "io/scheduling.h"
+#include "io/scheduler/task_table.h"
 #include "journal/journal_address.h"
 
 namespace lomond {
 
+struct RelayConfig {
+  JournalAddress journal;
+  int standby_index = 0;            // See ClientOptions.
+  std::size_t tail_size = 1 << 20;  // Per followed stream.
+  // If a later assignment has fenced a writer with this host_id, the relay reports it for its own process.
+  std::uint32_t host_id = 0;
+};
+
+// Blocks until no other process has the relay with this name, and returns its listener. A caller with a longer `delay`
+// leaves the name to the others.
+FileDescriptor acquire_relay_name(const std::string& name, Duration delay = 0);
+
 class CommitRelay {
  public:
-  // As a position, it exempts a writer from pacing.
-  static constexpr double kUnpaced = std::numeric_limits<double>::infinity();
-
-  struct WriterPolicy {
-    // Otherwise its records wait a few milliseconds to share a flush with others.
-    bool is_dependent = true;
-    // Returns how far the writer has come, on the relay's thread. A writer without it is not paced.
-    std::function<double()> read_position;
-  };
-
-  // A writer that is more than max_lead ahead of the slowest waits for its reply. That spreads the others' work evenly
-  // over the slowest writer's steps, which would otherwise queue behind bursts of it.
-  CommitRelay(JournalAddress address, double max_lead);
+  CommitRelay(FileDescriptor listener, TaskTable& tasks, RelayConfig config);
   ~CommitRelay();
 
-  // Returns the mailbox through which one process writes `stream`, and disconnects the stream's previous process. Any
-  // thread may call it.
-  FileDescriptor connect_stream(const std::string& stream, WriterPolicy policy);
-  int get_wakeup_descriptor() const;
-  // Makes the relay poll while it has traffic, and wake the writers on lane_cores through a polling thread on each.
-  // Only the relay's thread may call it, which must have a core to itself.
-  void enable_polling(const CoreList& lane_cores);
-  // For replicas on other machines, where a packet costs more than a step. The writers of one journal group then commit
-  // together: a record waits for the commits of slower writers, and briefly for the writers that have just resumed.
-  // Only the relay's thread may call it.
-  void enable_batching();
-  // For one journal group on this machine. Records then start no flush by themselves. The relay requests one when its
-  // urgent writers have all returned, so that none of them waits for a flush that it has just missed. Only the relay's
-  // thread may call it.
-  void enable_flush_requests();
-  // Relays what is pending, after waiting for it.
-  void run_once();
+  // Relays what is pending, after waiting for it for at most `timeout`.
+  void run_once(Duration timeout = kNever);
 
  private:
   class Implementation;

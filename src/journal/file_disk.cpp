@@ -99,7 +99,13 @@ void FileDisk::open_for_reading(FileId file) {
   read_descriptors_[file] = FileDescriptor(descriptor);
 }
 
+ScopedWait FileDisk::report_wait(FileId file) {
+  if (!wait_monitors_[file]) wait_monitors_[file].emplace(WaitKind::kDisk, directory_.string());
+  return ScopedWait(*wait_monitors_[file]);
+}
+
 void FileDisk::open_for_writing(bool drop_unflushed_writes) {
+  const ScopedWait wait = report_wait(kSegmentFile);
   drop_unflushed_writes_ = drop_unflushed_writes;
   std::filesystem::create_directories(directory_);
   for (const FileId file : {kSegmentFile, kEvenLogFile, kOddLogFile}) {
@@ -167,6 +173,7 @@ ByteSpan FileDisk::copy_to_direct_buffer(ByteSpan bytes) {
 }
 
 void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
+  const ScopedWait wait = report_wait(file);
   if (file != kSegmentFile) bytes = copy_to_direct_buffer(bytes);
   const Duration flush_delay = get_injected_faults().flush_delay_ns;
   if (drop_unflushed_writes_) sleep_for(flush_delay);
@@ -176,6 +183,7 @@ void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
 }
 
 void FileDisk::start_writeback(std::uint64_t offset, ByteSpan bytes) {
+  const ScopedWait wait = report_wait(kSegmentFile);
   const FileDescriptor& file = write_descriptors_[kSegmentFile];
   write_at_offset(file, paths_[kSegmentFile], offset, bytes);
   // The next fdatasync reports a failure.
@@ -183,6 +191,7 @@ void FileDisk::start_writeback(std::uint64_t offset, ByteSpan bytes) {
 }
 
 void FileDisk::truncate_file(FileId file, std::uint64_t size) {
+  const ScopedWait wait = report_wait(file);
   const int descriptor = write_descriptors_[file].get();
   if (ftruncate(descriptor, static_cast<off_t>(size)) < 0 || fdatasync(descriptor) < 0) {
     throw_system_error("cannot truncate " + get_path(file));
@@ -190,11 +199,13 @@ void FileDisk::truncate_file(FileId file, std::uint64_t size) {
 }
 
 void FileDisk::replace_manifest(ByteSpan content) {
+  const ScopedWait wait = report_wait(kManifestFile);
   replace_file_durably(paths_[kManifestFile], to_text(content));
   open_for_reading(kManifestFile);
 }
 
 void FileDisk::remove_file(FileId file) {
+  const ScopedWait wait = report_wait(file);
   if (unlink(paths_[file].c_str()) < 0) throw_system_error("cannot remove " + get_path(file));
 }
 

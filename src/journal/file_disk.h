@@ -3,8 +3,10 @@
 
 #include <cstdlib>
 #include <memory>
+#include <optional>
 
 #include "io/file.h"
+#include "io/wait_monitor.h"
 #include "journal/disk.h"
 
 namespace lomond::journal {
@@ -36,12 +38,14 @@ class FileDisk final : public Disk {
 
  private:
   void open_for_reading(FileId file);
+  ScopedWait report_wait(FileId file);
   ByteSpan copy_to_direct_buffer(ByteSpan bytes);
 
   Path directory_;
   std::array<Path, kFileNames.size()> paths_;
   std::array<FileDescriptor, kFileNames.size()> read_descriptors_;
   std::array<FileDescriptor, kFileNames.size()> write_descriptors_;
+  std::array<std::optional<WaitMonitor>, kFileNames.size()> wait_monitors_;
   std::unique_ptr<std::uint8_t, void (*)(void*)> direct_buffer_{nullptr, std::free};
   std::size_t direct_buffer_size_ = 0;
   bool drop_unflushed_writes_ = false;

@@ -1,11 +1,14 @@
 // A client's state for one group of replicas, which its writers and readers share.
 #pragma once
 
+#include <boost/intrusive/list.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <optional>
 
-#include "base/hash.h"
+#include "base/counters.h"
 #include "journal/messages.h"
+#include "journal/replica_selection.h"
 #include "lomond/types.h"
 
 namespace lomond::journal {
@@ -20,9 +23,22 @@ class ClientEnvironment {
   virtual Timestamp get_time() const = 0;
 };
 
-inline constexpr Duration kTrailingDelay = 8 * kMillisecond;
+struct ClientOptions {
+  // With it, each round goes to two replicas, preferably not this one, and the third gets batches. That requires a
+  // client that keeps handling its wake-ups.
+  std::optional<int> standby_index;
+  // The replicas compete for one disk. All clients then prefer the same standby, and read from it.
+  bool has_shared_disk = false;
+};
 
 class GroupClient;
+class StreamWriter;
+
+// A writer's entry in a queue of its GroupClient.
+struct WriterLink : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  StreamWriter* writer = nullptr;
+  Timestamp entry_time = 0;
+};
 
 // A writer or a reader.
 class ClientSession {
@@ -48,21 +64,27 @@ class ClientSession {
 class GroupClient {
  public:
   // No two clients have the same seed.
-  GroupClient(ClientEnvironment& environment, std::uint64_t seed);
+  GroupClient(ClientEnvironment& environment, std::uint64_t seed, ClientOptions options = {});
 
   void handle_connect(int replica_index);
   void handle_reply(int replica_index, const Reply& reply);
   void handle_disconnect(int replica_index);
   // Must be called at get_wakeup_time.
   void handle_wakeup();
-  Timestamp get_wakeup_time() const { return wakeup_time_; }
+  Timestamp get_wakeup_time() const { return std::min(wakeup_time_, round_time_); }
+  // Sends the records that the writers have appended since the last call, in one message per replica.
+  void send_round();
 
   bool is_available(int replica_index) const { return views_[replica_index].has_value(); }
   Timestamp get_last_records_time(int replica_index) const { return last_records_times_[replica_index]; }
-  // Returns how long requests to the replica may wait for others, without delaying a commit.
-  Duration get_append_delay(int replica_index) const;
-  // Makes the replicas that a commit waits for flush the deferred appends.
-  void request_flush();
+  bool has_shared_disk() const { return options_.has_shared_disk; }
+  Duration get_commit_latency() const { return standby_selector_.get_commit_latency(standby_index_); }
+  // Whether the replica is unavailable, or has not flushed all appends that it was sent.
+  bool is_awaited(int replica_index) const {
+    return !is_available(replica_index) || !queues_[replica_index].unflushed.empty();
+  }
+  // Sets read_replica_index for a read of records that are known to be committed.
+  void select_read_replica();
   // Rounds `time` up, so that hundreds of sessions share a wake-up.
   void request_wakeup(Timestamp time) {
     wakeup_time_ = std::min(wakeup_time_, (time / kMillisecond + 1) * kMillisecond);
@@ -85,21 +107,44 @@ class GroupClient {
 
   ClientEnvironment& environment;
   Random random;
-  int read_replica_index;       // Shared, so that only one reader has to detect an unresponsive replica.
-  bool defers_flushes = false;  // Sets AppendRequest::is_deferred.
+  int read_replica_index;  // Shared, so that only one reader has to detect an unresponsive replica.
+  ReadSelector read_selector;
   std::size_t reader_count = 0;
   std::size_t uncommitted_size = 0;  // Of all writers.
+  std::uint64_t progress_count = 0;  // Rises with each commit and each received batch of records.
 
  private:
   friend class ClientSession;
+  friend class StreamWriter;
+
+  using WriterQueue = boost::intrusive::list<WriterLink, boost::intrusive::constant_time_size<false>>;
+
+  // The writers that have records for one replica, oldest first.
+  struct ReplicaQueues {
+    WriterQueue unsent;
+    WriterQueue unflushed;
+    std::size_t unsent_size = 0;
+    Timestamp batch_deadline = kNever;
+    bool is_congested = false;  // As of the last attempt to send.
+  };
 
   void change_view(int replica_index, std::optional<Incarnations> view);
+  void handle_flushes(int replica_index, const FlushReply& reply);
+  void advance_sessions();
+  bool defer_batch(const StandbySelector::Waits& waits, Timestamp now);
+  void send_appends(int replica_index, Timestamp now);
 
+  const ClientOptions options_;
   std::array<std::optional<Incarnations>, kReplicaCount> views_;
   std::array<Timestamp, kReplicaCount> last_records_times_{};
-  std::array<Timestamp, kReplicaCount> flush_times_{};  // Of the last FlushReply.
-  std::optional<int> trailing_replica_index_;
+  std::array<ReplicaQueues, kReplicaCount> queues_;
+  StandbySelector standby_selector_;
+  int standby_index_ = 0;
+  Request round_ = RoundRequest{};
+  Timestamp round_time_ = kNever;  // When send_round has work without any further event.
+  Counter& message_count_ = get_counter("journal_append_messages");
   std::map<SessionId, ClientSession*> sessions_;
+  boost::unordered_flat_map<SessionId, StreamWriter*> writers_;
   SessionId next_session_id_ = 0;
   Timestamp wakeup_time_ = kNever;
 };

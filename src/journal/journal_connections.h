@@ -1,6 +1,7 @@
 // A thread's connections to the journal groups.
 #pragma once
 
+#include "io/wait_monitor.h"
 #include "journal/group_client.h"
 #include "journal/journal_address.h"
 #include "journal/message_codec.h"
@@ -9,20 +10,12 @@ namespace lomond::journal {
 
 class GroupConnection final : public ClientEnvironment {
  public:
-  GroupConnection(EventLoop& loop, const std::array<EndpointResolver, 3>& replicas, const SecretKey& key)
-      : client(*this, hash_bytes(generate_key())) {
-    for (int index = 0; index < kReplicaCount; ++index) {
-      channels_[index].emplace(
-          loop, replicas[index], key, [this, index] { client.handle_connect(index); },
-          [this, index](ByteSpan frame) { client.handle_reply(index, decode_reply(frame)); },
-          [this, index] { client.handle_disconnect(index); });
-    }
-  }
+  // See ClientOptions for standby_index.
+  GroupConnection(EventLoop& loop, const ReplicaResolvers& replicas, const SecretKey& key,
+                  std::optional<int> standby_index = std::nullopt);
 
   void send_request(int replica_index, const Request& request) override {
-    Channel* channel = channels_[replica_index]->get_channel();
-    if (may_delay_requests && channel != nullptr) channel->set_send_delay(client.get_append_delay(replica_index));
-    send_message(channel, request);
+    send_message(channels_[replica_index]->get_channel(), request);
   }
   bool is_congested(int replica_index) const override { return get_backlog_size(replica_index) > kMaxBacklogSize; }
   Timestamp get_time() const override { return get_monotonic_time(); }
@@ -38,8 +31,10 @@ class GroupConnection final : public ClientEnvironment {
     return sent_count >= 2;
   }
 
+  // Reports the replicas that prevent a quorum, for as long as the client is blocked without progress.
+  void update_waits(bool is_blocked);
+
   GroupClient client;
-  bool may_delay_requests = false;  // Requires that the loop keeps running.
 
  private:
   static constexpr std::size_t kMaxBacklogSize = 4 << 20;
@@ -50,28 +45,32 @@ class GroupConnection final : public ClientEnvironment {
   }
 
   std::array<std::optional<ChannelClient>, kReplicaCount> channels_;
+  std::array<std::optional<WaitMonitor>, kReplicaCount> wait_monitors_;
+  std::uint64_t reported_progress_count_ = 0;
 };
 
 class JournalConnections {
  public:
-  explicit JournalConnections(JournalAddress address)
+  explicit JournalConnections(JournalAddress address, std::optional<int> standby_index = std::nullopt)
       : address_(std::move(address)),
+        standby_index_(standby_index),
         stream_groups_{address_.replicas.size(), address_.assignments},
         groups_(address_.replicas.size()) {}
 
   EventLoop& get_loop() { return loop_; }
-  std::size_t find_group_index(const std::string& stream) const { return stream_groups_.find_group(stream); }
   // Starts connecting on first use.
   GroupConnection& get_group(const std::string& stream);
-  GroupConnection& get_group(std::size_t index);
   // Handles replies and deadlines, and waits for them until `deadline` at most.
   void run_loop(Timestamp deadline);
+  // Must follow the last run_loop before the thread does other work.
+  void end_waits();
   // Sends queued requests without waiting.
   void send_output();
 
  private:
   EventLoop loop_;
   JournalAddress address_;
+  std::optional<int> standby_index_;
   StreamGroups stream_groups_;
   std::vector<std::unique_ptr<GroupConnection>> groups_;
   Timestamp poll_time_ = 0;

@@ -14,7 +14,7 @@ using SessionId = std::uint64_t;
 // The latest incarnation of each replica that the sender knows. Each start of a replica is a new incarnation.
 using Incarnations = std::array<std::uint64_t, kReplicaCount>;
 
-inline constexpr std::uint32_t kProtocolVersion = 3;
+inline constexpr std::uint32_t kProtocolVersion = 4;
 
 // A client's first request. It sends no other before the ViewReply.
 struct HelloRequest {
@@ -35,17 +35,16 @@ struct AdoptRequest {
   StreamState log;
 };
 
-struct AppendRequest {
+struct Append {
   SessionId session_id;
   std::uint64_t commit_length;
   RecordBatch batch;  // Empty for the seal.
-  // It starts no write to the log, but joins the next one. That follows a FlushRequest, or another request that needs
-  // one, or a short timeout.
-  bool is_deferred = false;
 };
 
-// Starts the write of the deferred appends. It has no reply of its own.
-struct FlushRequest {};
+// The records of any number of a client's writers.
+struct RoundRequest {
+  std::vector<Append> appends;
+};
 
 // Answered by a StateReply.
 struct QueryRequest {
@@ -79,13 +78,12 @@ struct TransferRequest {
   StreamState log;
 };
 
-using Request = std::variant<HelloRequest, FenceRequest, AdoptRequest, AppendRequest, QueryRequest, ReadRequest,
-                             CloseRequest, SubscribeRequest, TransferRequest, FlushRequest>;
+using Request = std::variant<HelloRequest, FenceRequest, AdoptRequest, RoundRequest, QueryRequest, ReadRequest,
+                             CloseRequest, SubscribeRequest, TransferRequest>;
 
 // Sent once the replica serves, and whenever it learns of a new incarnation.
 struct ViewReply {
   Incarnations incarnations;
-  bool is_trailing = false;  // See ReplicaConfig.
 };
 
 struct StateReply {
@@ -97,10 +95,15 @@ struct StateReply {
 };
 
 // The replica has flushed the writer's log up to `length`.
-struct FlushReply {
+struct FlushedLength {
   SessionId session_id;
   std::uint64_t epoch_number;
   std::uint64_t length;
+};
+
+// Everything of one client that a write has made durable.
+struct FlushReply {
+  std::vector<FlushedLength> lengths;
 };
 
 // The replica dropped appends, and can now continue from `length`.

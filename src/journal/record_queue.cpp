@@ -14,7 +14,9 @@ void RecordQueue::append_records(std::span<const ByteSpan> records) {
   for (const ByteSpan record : records) validate_record_size(record);
   for (const ByteSpan record : records) {
     Encoder(records_).write(record);
-    boundaries_.push_back({hash_bytes(record, boundaries_.back().digest), records_.size()});
+    // Another process may be changing `record`, so the digest comes from the copy.
+    boundaries_.push_back(
+        {hash_bytes(ByteSpan(records_).last(record.size()), boundaries_.back().digest), records_.size()});
   }
 }
 
@@ -34,8 +36,14 @@ RecordBatch RecordQueue::get_batch(std::uint64_t first_index, std::size_t max_si
   const auto first = boundaries_.begin() + static_cast<std::ptrdiff_t>(first_index - base_index_);
   const auto end =
       std::ranges::lower_bound(first, boundaries_.end() - 1, first->offset + max_size, {}, &Boundary::offset);
-  return {first_index, first_index + (end - first), first->digest, end->digest,
-          ByteSpan(records_).subspan(first->offset, end->offset - first->offset)};
+  return get_records(first_index, first_index + (end - first));
+}
+
+RecordBatch RecordQueue::get_records(std::uint64_t first_index, std::uint64_t end_index) const {
+  const Boundary& first = boundaries_[first_index - base_index_];
+  const Boundary& end = boundaries_[end_index - base_index_];
+  return {first_index, end_index, first.digest, end.digest,
+          ByteSpan(records_).subspan(first.offset, end.offset - first.offset)};
 }
 
 std::size_t RecordQueue::get_memory_size() const {

@@ -18,6 +18,8 @@ class RecordQueue {
   // Returns the records from first_index to the end, or to the one that reaches max_size bytes. The result is valid
   // until the queue changes.
   RecordBatch get_batch(std::uint64_t first_index, std::size_t max_size) const;
+  RecordBatch get_records(std::uint64_t first_index, std::uint64_t end_index) const;
+  std::uint64_t get_end_digest() const { return boundaries_.back().digest; }
   std::size_t get_memory_size() const;
 
  private:

@@ -29,11 +29,11 @@ Replica::Stream& Replica::get_stream(const std::string& name) {
 }
 
 // Returns nullptr if the session has been fenced.
-Replica::Stream* Replica::find_written_stream(SessionKey key) {
-  const auto position = sessions_.find(key);
-  if (position == sessions_.end()) return nullptr;
-  Stream* stream = position->second;
-  return stream->writer && stream->writer->key == key ? stream : nullptr;
+Replica::Stream* Replica::find_written_stream(const Client& client, SessionId session_id) {
+  const auto position = client.sessions.find(session_id);
+  if (position == client.sessions.end()) return nullptr;
+  const std::optional<WriterSession>& writer = position->second->writer;
+  return writer && writer->client == &client && writer->key.second == session_id ? position->second : nullptr;
 }
 
 void Replica::handle_request(ConnectionId connection_id, const Request& request) {
@@ -45,33 +45,32 @@ void Replica::handle_request(ConnectionId connection_id, const Request& request)
 }
 
 void Replica::handle_disconnect(ConnectionId connection_id) {
-  clients_.erase(connection_id);
   subscriber_incarnations_.erase(connection_id);
-  boost::unordered::erase_if(sessions_, [&](const auto& session) {
-    if (session.first.first != connection_id) return false;
-    close_session(*session.second, session.first);
-    return true;
-  });
+  for (const auto& [session_id, stream] : clients_[connection_id].sessions)
+    close_session(*stream, {connection_id, session_id});
+  clients_.erase(connection_id);
+  std::erase(flushed_client_ids_, connection_id);
 }
 
 void Replica::finish_batch() {
-  if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes(/*may_defer=*/!is_flush_due_);
-  if (is_flush_due_) last_flush_tick_ = tick_;
-  is_flush_due_ = false;
+  if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes();
+  send_flush_replies();
   if (!is_serving_) finish_recovery();
   if (std::exchange(are_transfers_due_, false)) request_transfers();
   request_resends();
   publish_changes(urgent_streams_);
 }
 
-void Replica::flush_deferred_appends() {
-  is_flush_due_ = true;
-  finish_batch();
+void Replica::send_flush_replies() {
+  for (const ConnectionId connection_id : flushed_client_ids_) {
+    Reply& reply = clients_.at(connection_id).flushes;
+    network_.send_reply(connection_id, reply);
+    std::get<FlushReply>(reply).lengths.clear();
+  }
+  flushed_client_ids_.clear();
 }
 
 void Replica::handle_tick() {
-  const bool has_recent_flush = !is_flush_due_ && last_flush_tick_ == tick_;
-  storage_.flush_changes(/*may_defer=*/has_recent_flush && !is_bug_planted("acknowledge_before_flush"));
   ++tick_;
   for (const std::size_t index : changed_streams_) streams_[index].is_changed = false;
   publish_changes(changed_streams_);
@@ -79,9 +78,7 @@ void Replica::handle_tick() {
   finish_batch();
 }
 
-bool Replica::is_tick_needed() const {
-  return !changed_streams_.empty() || !lagging_streams_.empty() || storage_.has_deferred_changes();
-}
+bool Replica::is_tick_needed() const { return !changed_streams_.empty() || !lagging_streams_.empty(); }
 
 void Replica::mark_changed(Stream& stream, bool is_urgent) {
   if (is_urgent || stream.state.is_bulk || stream.state.is_sealed) {
@@ -108,7 +105,7 @@ void Replica::handle_message(ConnectionId connection_id, const HelloRequest& req
   if (request.version != kProtocolVersion) {
     throw Error("the client has protocol version {}; expected {}", request.version, kProtocolVersion);
   }
-  clients_.insert(connection_id);
+  clients_.try_emplace(connection_id);
   if (is_serving_) network_.send_reply(connection_id, ViewReply{incarnations_});
 }
 
@@ -119,13 +116,14 @@ void Replica::handle_message(ConnectionId connection_id, const FenceRequest& req
   // A late request on the writer's previous connection must not take the stream from its present one.
   if (stream.writer && stream.writer->epoch == request.epoch && connection_id < stream.writer->key.first) return;
   raise_fence(stream, request.epoch, request.is_bulk);
-  sessions_[key] = &stream;
-  stream.writer = WriterSession{key, request.epoch};
+  Client& client = clients_[connection_id];
+  client.sessions[request.session_id] = &stream;
+  stream.writer = WriterSession{key, request.epoch, &client};
   acknowledge_flush(stream);
 }
 
 void Replica::handle_message(ConnectionId connection_id, const AdoptRequest& request) {
-  Stream* stream = find_written_stream({connection_id, request.session_id});
+  Stream* stream = find_written_stream(clients_[connection_id], request.session_id);
   if (stream == nullptr || stream->state.get_position().epoch == stream->writer->epoch) return;
   const StreamState& log = request.log;
   // A replica that lacks some of the records copies the log, with the new epoch, from a peer that has them.
@@ -134,29 +132,32 @@ void Replica::handle_message(ConnectionId connection_id, const AdoptRequest& req
   mark_changed(*stream, true);
 }
 
-void Replica::handle_message(ConnectionId connection_id, const AppendRequest& request) {
-  Stream* stream = find_written_stream({connection_id, request.session_id});
-  if (stream == nullptr) return;
-  StreamState& state = stream->state;
-  const RecordBatch& batch = request.batch;
+void Replica::handle_message(ConnectionId connection_id, const RoundRequest& request) {
+  const Client& client = clients_[connection_id];
+  for (const Append& append : request.appends) {
+    if (Stream* stream = find_written_stream(client, append.session_id)) append_batch(*stream, append);
+  }
+}
+
+void Replica::append_batch(Stream& stream, const Append& append) {
+  StreamState& state = stream.state;
+  const RecordBatch& batch = append.batch;
   const LogPosition position = state.get_position();
-  const Epoch epoch = stream->writer->epoch;
+  const Epoch epoch = stream.writer->epoch;
   LOMOND_CHECK(epoch == state.fence_epoch, "stream {}: the writer's epoch={} differs from fence_epoch={}",
-               stream->stored.log.name, epoch.number, state.fence_epoch.number);
+               stream.stored.log.name, epoch.number, state.fence_epoch.number);
+  stream.transfer_due_tick = tick_ + kTransferDelayTicks;
   if (LogPosition{epoch, batch.end_index + (batch.records.empty() ? 1 : 0)} <= position) return;
   if (LogPosition{epoch, batch.first_index} > position || storage_.is_backlog_full()) {
-    return drop_append(*stream, batch.first_index);
+    return drop_append(stream, batch.first_index);
   }
   verify_batch(batch);
   // A peer may have supplied the start of the batch.
-  Storage::write_batch(stream->stored, slice_batch(batch, position.length, batch.end_index));
+  Storage::write_batch(stream.stored, slice_batch(batch, position.length, batch.end_index));
   state.is_sealed = batch.records.empty();
-  state.commit_length = std::max(state.commit_length, std::min(request.commit_length, batch.first_index));
-  stream->transfer_due_tick = tick_ + kTransferDelayTicks;
-  save_stream(*stream, request.is_deferred);
+  state.commit_length = std::max(state.commit_length, std::min(append.commit_length, batch.end_index));
+  save_stream(stream);
 }
-
-void Replica::handle_message(ConnectionId /*connection_id*/, const FlushRequest& /*request*/) { is_flush_due_ = true; }
 
 void Replica::drop_append(Stream& stream, std::uint64_t index) {
   stream.writer->first_dropped_index = std::min(index, stream.writer->first_dropped_index.value_or(index));
@@ -190,7 +191,7 @@ void Replica::handle_message(ConnectionId connection_id, const ReadRequest& requ
                          request.is_batched,
                          request.end_index.value_or(UINT64_MAX)};
   Stream& stream = get_stream(request.stream);
-  sessions_[read.key] = &stream;
+  clients_[connection_id].sessions[request.session_id] = &stream;
   close_session(stream, read.key);
   const bool is_deferred = request.is_batched && stream.is_changed && !stream.state.is_sealed;
   if (is_deferred || !answer_read(stream, read)) stream.waiting_reads.push_back(read);
@@ -219,10 +220,11 @@ bool Replica::answer_read(const Stream& stream, const WaitingRead& read) {
 }
 
 void Replica::handle_message(ConnectionId connection_id, const CloseRequest& request) {
-  const auto position = sessions_.find({connection_id, request.session_id});
-  if (position == sessions_.end()) return;
-  close_session(*position->second, position->first);
-  sessions_.erase(position);
+  auto& sessions = clients_[connection_id].sessions;
+  const auto position = sessions.find(request.session_id);
+  if (position == sessions.end()) return;
+  close_session(*position->second, {connection_id, request.session_id});
+  sessions.erase(position);
 }
 
 void Replica::close_session(Stream& stream, SessionKey key) {
@@ -262,8 +264,7 @@ void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBa
   save_stream(stream);
 }
 
-void Replica::save_stream(Stream& stream, bool may_defer) {
-  is_flush_due_ |= !may_defer;
+void Replica::save_stream(Stream& stream) {
   storage_.save_stream(stream.stored);
   if (is_bug_planted("acknowledge_before_flush")) {
     stream.stored.flushed_fence = stream.state.fence_epoch;
@@ -288,10 +289,12 @@ void Replica::acknowledge_flush(Stream& stream) {
   if (auto& writer = stream.writer; writer && writer->epoch == stored.flushed_fence) {
     if (!std::exchange(writer->is_fence_sent, true)) send_state(stream, writer->key, writer->epoch);
     if (stream.vote.epoch == writer->epoch) {
-      network_.send_reply(writer->key.first, FlushReply{writer->key.second, writer->epoch.number, stream.vote.length});
+      std::vector<FlushedLength>& lengths = std::get<FlushReply>(writer->client->flushes).lengths;
+      if (lengths.empty()) flushed_client_ids_.push_back(writer->key.first);
+      lengths.push_back({writer->key.second, writer->epoch.number, stream.vote.length});
     }
   }
-  update_commit_length(stream);
+  if (stream.max_peer_length > stream.state.commit_length) update_commit_length(stream);
   mark_changed(stream, false);
 }
 

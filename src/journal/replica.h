@@ -47,8 +47,6 @@ class Replica {
 
   // Must follow each batch of the calls above and of task completions. All their changes share one flush.
   void finish_batch();
-  // As finish_batch after a FlushRequest. A whole tick period without a flush also causes one.
-  void flush_deferred_appends();
   // Must be called kTickPeriod after is_tick_needed becomes true.
   void handle_tick();
   bool is_tick_needed() const;
@@ -60,11 +58,20 @@ class Replica {
  private:
   using SessionKey = std::pair<ConnectionId, SessionId>;
 
-  static constexpr std::uint64_t kTransferDelayTicks = 2;
+  // Several times the period in which a writer sends batches to its standby.
+  static constexpr std::uint64_t kTransferDelayTicks = 8;
+
+  struct Stream;
+
+  struct Client {
+    boost::unordered_flat_map<SessionId, Stream*> sessions;
+    Reply flushes = FlushReply{};  // Sent at the end of the batch.
+  };
 
   struct WriterSession {
     SessionKey key;
     Epoch epoch;
+    Client* client;
     bool is_fence_sent = false;
     std::optional<std::uint64_t> first_dropped_index;
   };
@@ -93,6 +100,7 @@ class Replica {
     std::optional<WriterSession> writer;
     std::vector<WaitingRead> waiting_reads;
     std::uint64_t transfer_due_tick = 0;  // Until then, the missing records may be on their way from the writer.
+    std::uint64_t max_peer_length = 0;    // No vote or commit_length of a peer exceeds it.
     bool is_changed = false;              // Since the last tick.
     bool needs_full_report = true;        // A ProgressReport cannot describe the changes since the last report.
     std::array<PeerStream, kReplicaCount> peers;
@@ -106,20 +114,21 @@ class Replica {
 
   Stream& get_stream(const std::string& name);
   Stream& register_stream(StoredStream& stored);
-  Stream* find_written_stream(SessionKey key);
+  static Stream* find_written_stream(const Client& client, SessionId session_id);
   void handle_message(ConnectionId connection_id, const HelloRequest& request);
   void handle_message(ConnectionId connection_id, const FenceRequest& request);
   void handle_message(ConnectionId connection_id, const AdoptRequest& request);
-  void handle_message(ConnectionId connection_id, const AppendRequest& request);
+  void handle_message(ConnectionId connection_id, const RoundRequest& request);
   void handle_message(ConnectionId connection_id, const QueryRequest& request);
   void handle_message(ConnectionId connection_id, const ReadRequest& request);
   void handle_message(ConnectionId connection_id, const CloseRequest& request);
-  void handle_message(ConnectionId connection_id, const FlushRequest& request);
+  void append_batch(Stream& stream, const Append& append);
+  void send_flush_replies();
   static void close_session(Stream& stream, SessionKey key);
   void send_state(const Stream& stream, SessionKey key, Epoch requested_epoch, bool is_preempted = false);
   void raise_fence(Stream& stream, Epoch epoch, bool is_bulk);
   void copy_log(Stream& stream, const StreamState& source, const RecordBatch& batch);
-  void save_stream(Stream& stream, bool may_defer = false);
+  void save_stream(Stream& stream);
   void acknowledge_flush(Stream& stream);
   void drop_append(Stream& stream, std::uint64_t index);
   void request_resends();
@@ -155,8 +164,8 @@ class Replica {
 
   std::deque<Stream> streams_;  // Parallel to Storage::get_streams.
   boost::unordered_flat_map<std::string, Stream*> streams_by_name_;
-  boost::unordered_flat_map<SessionKey, Stream*> sessions_;
-  std::set<ConnectionId> clients_;
+  std::map<ConnectionId, Client> clients_;
+  std::vector<ConnectionId> flushed_client_ids_;  // These have an unsent FlushReply.
   std::map<ConnectionId, std::uint64_t> subscriber_incarnations_;
   std::array<Peer, kReplicaCount> peers_;
 
@@ -166,8 +175,6 @@ class Replica {
   std::set<std::size_t> lagging_streams_;      // A peer has a greater log.
   std::set<std::size_t> interrupted_streams_;  // An append was dropped.
   std::size_t last_transfer_index_ = 0;
-  std::uint64_t last_flush_tick_ = 0;
-  bool is_flush_due_ = false;
   bool are_transfers_due_ = false;
 };
 

@@ -58,7 +58,7 @@ void Replica::learn_incarnation(int peer_index, std::uint64_t incarnation) {
 }
 
 void Replica::send_view() {
-  for (const ConnectionId connection_id : clients_) network_.send_reply(connection_id, ViewReply{incarnations_});
+  for (const auto& [connection_id, client] : clients_) network_.send_reply(connection_id, ViewReply{incarnations_});
 }
 
 StreamReport Replica::make_report(const Stream& stream) {
@@ -119,8 +119,10 @@ void Replica::handle_gossip(int peer_index, const GossipReply& gossip) {
 }
 
 void Replica::compare_with_peer(Stream& stream, int peer_index) {
+  const PeerStream& peer = stream.peers[peer_index];
+  stream.max_peer_length = std::max({stream.max_peer_length, peer.vote.length, peer.state.commit_length});
   update_commit_length(stream);
-  if (can_copy_log(stream, stream.peers[peer_index].state) && lagging_streams_.insert(stream.stored.index).second) {
+  if (can_copy_log(stream, peer.state) && lagging_streams_.insert(stream.stored.index).second) {
     stream.transfer_due_tick = tick_ + kTransferDelayTicks;
   }
 }

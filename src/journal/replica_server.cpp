@@ -1,10 +1,7 @@
 #include "journal/replica_server.h"
 
-#include <boost/container/flat_set.hpp>
-
 #include "base/log.h"
 #include "journal/file_disk.h"
-#include "journal/flush_scheduler.h"
 #include "journal/message_codec.h"
 #include "journal/replica.h"
 #include "journal/thread_task_runner.h"
@@ -23,13 +20,11 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
         disk_(config_.directory),
         batch_timer_(loop, [this] { run_step(&Replica::finish_batch); }),
         tick_timer_(loop, [this] { run_step(&Replica::handle_tick); }),
-        deferral_timer_(loop, [this] { flush_deferred_appends(); }),
-        tasks_(
-            loop, [this] { schedule_batch(); }, config_.log_cores, !config_.log_cores.empty() && !config_.is_trailing) {
+        tasks_(loop, [this] { schedule_batch(); }) {
     // Verifying a large disk takes seconds, during which the loop's other users must keep running.
     tasks_.start_task(kWriteQueue, [this] {
       disk_.open_for_writing(config_.drop_unflushed_writes);
-      storage_.emplace(disk_, tasks_, config_.log_cores.empty() ? StorageLimits() : get_log_core_limits());
+      storage_.emplace(disk_, tasks_, StorageLimits());
       return [this] { start_replica(); };
     });
   }
@@ -57,10 +52,9 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     replica_.emplace(config_.replica_index, choose_epoch_number(), *storage_, static_cast<ReplicaNetwork&>(*this));
     server_.emplace(
         loop_, std::move(listening_socket_), config_.key,
-        [this](ConnectionId id, ByteSpan frame) { handle_request(id, decode_request(frame)); },
+        [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },
         [this](ConnectionId id) {
           gossip_backlogs_.erase(id);
-          acknowledged_ids_.erase(id);
           deliver_event(&Replica::handle_disconnect, id);
         });
     for (int index = 0; index < kReplicaCount; ++index) {
@@ -71,12 +65,6 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
           [this, index](ByteSpan frame) { deliver_event(&Replica::handle_peer_reply, index, decode_reply(frame)); },
           [this, index] { deliver_event(&Replica::handle_peer_disconnect, index); });
     }
-  }
-
-  void handle_request(ConnectionId id, const Request& request) {
-    if (!std::holds_alternative<FlushRequest>(request)) return deliver_event(&Replica::handle_request, id, request);
-    flush_scheduler_.add_request(id);
-    schedule_batch();
   }
 
   template <typename Handler, typename... Arguments>
@@ -94,35 +82,16 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   void run_step(void (Replica::*step)()) {
     if (is_shut_down_) return;
     (*replica_.*step)();
-    // Acknowledgements go first. Each reply to a reader may be large, and wakes a process.
-    for (const ConnectionId id : acknowledged_ids_) server_->find_channel(id)->flush_output();
-    acknowledged_ids_.clear();
-    schedule_deferred_flush();
     if (replica_->is_tick_needed() && !tick_timer_.is_scheduled()) tick_timer_.schedule_once(Replica::kTickPeriod);
-  }
-
-  void schedule_deferred_flush() {
-    const Timestamp now = get_monotonic_time();
-    const Timestamp due_time =
-        flush_scheduler_.update_schedule(now, storage_->is_writing_log(), storage_->has_deferred_changes());
-    if (due_time == kNever) return deferral_timer_.cancel();
-    deferral_timer_.schedule_once(due_time - now);
-  }
-
-  void flush_deferred_appends() {
-    flush_scheduler_.begin_write(get_monotonic_time());
-    run_step(&Replica::flush_deferred_appends);
   }
 
   void send_reply(ConnectionId connection_id, const Reply& reply) override {
     Channel* channel = server_->find_channel(connection_id);
     if (channel == nullptr) return;
     if (std::holds_alternative<GossipReply>(reply)) return send_gossip(connection_id, *channel, reply);
-    if (const auto* view = std::get_if<ViewReply>(&reply)) {
-      return send_message(channel, Reply(ViewReply{view->incarnations, config_.is_trailing}));
-    }
-    if (std::holds_alternative<FlushReply>(reply)) acknowledged_ids_.insert(connection_id);
     send_message(channel, reply);
+    // Acknowledgements go first. Each reply to a reader may be large, and wakes a process.
+    if (std::holds_alternative<FlushReply>(reply)) channel->flush_output();
   }
 
   // Gossip is the only output that no request bounds. A peer that reconnects gets a complete report instead.
@@ -149,11 +118,8 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   std::optional<ChannelServer> server_;
   std::array<std::optional<ChannelClient>, kReplicaCount> peers_;
   std::map<ConnectionId, GossipBacklog> gossip_backlogs_;
-  boost::container::flat_set<ConnectionId> acknowledged_ids_;  // These have an unsent FlushReply.
-  FlushScheduler flush_scheduler_;
   Timer batch_timer_;
   Timer tick_timer_;
-  Timer deferral_timer_;
   bool is_shut_down_ = false;
   ThreadTaskRunner tasks_;  // Last, because its threads use the other members.
 };

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "io/channel.h"
-#include "io/scheduling.h"
 
 namespace lomond {
 
@@ -15,12 +14,6 @@ struct ReplicaConfig {
   // This switch keeps them there during an injected flush delay too; otherwise that delay follows the write. It
   // matters only to fault tests (journal/journal-storage.md).
   bool drop_unflushed_writes = false;
-  // The core that the disk interrupts, if it is reserved. All log writes then run on a second thread there, so that
-  // the replica handles requests during a flush and no completion crosses cores.
-  CoreList log_cores;
-  // For one of three replicas on the same disk. It asks for the readers, and for appends in batches while the other two
-  // answer, so that a commit competes with fewer flushes (journal/shared-disk.md). Its votes count like theirs.
-  bool is_trailing = false;
 };
 
 // A full disk or a failed flush is never acknowledged. EventLoop::run_once then throws an exception that names the

@@ -40,6 +40,7 @@ class ReplicatedStore final : public JournalStore {
   template <typename Predicate>
   void wait_until(Predicate is_done) {
     while (!is_done()) connections_.run_loop(kNever);
+    connections_.end_waits();
   }
 
   JournalConnections connections_;
@@ -94,6 +95,7 @@ class ReplicatedStore::Sink final : public RecordSink {
     });
     if (writer_.is_sealed()) throw Error("cannot append to stream {}: it is sealed", writer_.get_stream());
     writer_.append_records(records);
+    group_.client.send_round();
     if (!is_bulk_) store_.connections_.send_output();
     wait_until([this] { return group_.is_output_sent(is_bulk_ ? kMaxUnsentBulkSize : 0) || !group_.has_quorum(); });
   }
@@ -105,6 +107,7 @@ class ReplicatedStore::Sink final : public RecordSink {
   void seal_stream() override {
     wait_for_commit();
     if (!writer_.is_sealed()) writer_.append_seal();
+    group_.client.send_round();
     wait_for_commit();
   }
 
@@ -123,14 +126,9 @@ class ReplicatedStore::Sink final : public RecordSink {
 
   template <typename Predicate>
   void wait_until(Predicate is_done) const {
-    store_.wait_until([&] {
-      const Phase phase = writer_.get_phase();
-      if (phase == Phase::kFenced) {
-        throw FencedError("stream {} has a writer with a higher epoch", writer_.get_stream());
-      }
-      if (phase == Phase::kLost) throw make_lost_record_error(writer_.get_stream(), writer_.get_record_count());
-      return phase == Phase::kWriting && is_done();
-    });
+    store_.wait_until(
+        [&] { return writer_.get_phase() > Phase::kWriting || (writer_.get_phase() == Phase::kWriting && is_done()); });
+    writer_.get_status().check_phase(writer_.get_stream());
   }
 
   void wait_for_takeover() const {

@@ -19,12 +19,6 @@ struct StorageLimits {
   std::size_t max_blocking_write_size = 1 << 20;
 };
 
-// For a replica with a reserved core for its log, whose clients want the lowest mean commit time. Few large segment
-// writes delay fewer commits than many small ones, each for longer.
-inline StorageLimits get_log_core_limits() {
-  return {.segment_write_size = 4 << 20, .writeback_size = SIZE_MAX, .max_blocking_write_size = 0};
-}
-
 struct StoredStream {
   StreamLog log;
   std::size_t index = 0;  // In Storage::get_streams.
@@ -56,11 +50,8 @@ class Storage {
   static void write_batch(StoredStream& stream, const RecordBatch& batch);
   // Includes the stream in the next flush_changes.
   void save_stream(StoredStream& stream);
-  // Starts the writes that are due. It may block for a small write to the log. With may_defer, it starts no write to
-  // the log.
-  void flush_changes(bool may_defer = false);
-  bool is_writing_log() const { return log_.get_backlog_size() > 0; }
-  bool has_deferred_changes() const { return log_.has_unsubmitted_updates(); }
+  // Starts the writes that are due. It may block for a small write to the log.
+  void flush_changes();
   std::size_t get_block_size() const { return limits_.block_size; }
   bool is_backlog_full() const { return std::max(backlog_size_, log_.get_backlog_size()) >= limits_.max_backlog_size; }
 

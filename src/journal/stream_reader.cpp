@@ -20,10 +20,10 @@ constexpr Duration kFailoverDelay = 10 * kMillisecond;
 constexpr Duration kQueryPeriod = 20 * kMillisecond;
 constexpr Duration kTakeoverDelay = 2 * kSecond;
 
+}  // namespace
+
 // A young follower is close behind a writer that has only just started, and others may wait for it.
 Duration get_follower_pause(Duration age) { return std::min(kMaxFollowerPause, age / kReaderAgePerPause); }
-
-}  // namespace
 
 StreamReader::StreamReader(GroupClient& group, std::string stream, std::uint64_t first_index, ReadMode mode,
                            std::optional<std::uint64_t> end_index)
@@ -48,7 +48,7 @@ void StreamReader::reset_replica(int replica_index) {
 void StreamReader::handle_reply(int replica_index, const Reply& reply) {
   ReplicaProgress& replica = replicas_[replica_index];
   if (const auto* records = std::get_if<RecordsReply>(&reply)) {
-    if (ending_ == Ending::kNone) handle_records(*records);
+    if (ending_ == Ending::kNone) handle_records(replica_index, *records);
   } else if (const auto* availability = std::get_if<AvailabilityReply>(&reply)) {
     if (availability->first_index != next_index_) return;
     replica.available_index = next_index_;
@@ -59,13 +59,17 @@ void StreamReader::handle_reply(int replica_index, const Reply& reply) {
   }
 }
 
-void StreamReader::handle_records(const RecordsReply& reply) {
+void StreamReader::handle_records(int replica_index, const RecordsReply& reply) {
   if (reply.batch.end_index > next_index_) {
     verify_batch(reply.batch);
     const RecordBatch batch = slice_batch(reply.batch, next_index_, reply.batch.end_index);
     if (digest_.value_or(batch.first_digest) != batch.first_digest) {
       throw std::logic_error(fmt::format("stream {}: the replicas disagree before record {}", stream_, next_index_));
     }
+    if (is_next_committed_ && replica_index == source_index_) {
+      group_.read_selector.add_sample(replica_index, group_.environment.get_time() - request_time_);
+    }
+    is_next_committed_ = reply.successor == RecordsReply::Successor::kCommitted;
     buffered_size_ += batches_.emplace_back(batch).get_size();
     next_index_ = batch.end_index;
     digest_ = batch.end_digest;
@@ -143,6 +147,7 @@ void StreamReader::request_records() {
   const auto is_reading = [this](const ReplicaProgress& replica) {
     return replica.requested_index == next_index_ && replica.are_records_requested;
   };
+  if (is_next_committed_ && std::ranges::none_of(replicas_, is_reading)) group_.select_read_replica();
   for (int offset = 0; offset < kReplicaCount && std::ranges::none_of(replicas_, is_reading); ++offset) {
     const int index = (group_.read_replica_index + offset) % kReplicaCount;
     if (group_.is_available(index)) send_read(index, max_size);
@@ -154,6 +159,7 @@ void StreamReader::request_records() {
     if (replica.available_index == next_index_ &&
         group_.poll_deadline(std::max(availability_time_, get_probe_deadline()) + kFailoverDelay)) {
       ++get_counter("journal_read_failovers");
+      group_.read_selector.add_timeout(source_index_, kProbeDelay);
       send_read(index, max_size);
       group_.request_wakeup(get_probe_deadline());
     } else if (replica.requested_index != next_index_ && group_.poll_deadline(get_probe_deadline())) {

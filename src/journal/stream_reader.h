@@ -10,6 +10,9 @@
 
 namespace lomond::journal {
 
+// How long a reader of ReadMode::kFollowInBatches pauses when it has caught up.
+Duration get_follower_pause(Duration age);
+
 class StreamReader final : public ClientSession {
  public:
   enum class Ending : std::uint8_t { kNone, kUnsealed, kSealed, kLost };
@@ -40,7 +43,7 @@ class StreamReader final : public ClientSession {
   void reset_replica(int replica_index) override;
   void handle_reply(int replica_index, const Reply& reply) override;
   void advance_state() override;
-  void handle_records(const RecordsReply& reply);
+  void handle_records(int replica_index, const RecordsReply& reply);
   void find_end();
   void settle_takeover();
   void request_records();
@@ -56,7 +59,8 @@ class StreamReader final : public ClientSession {
   const std::optional<std::uint64_t> end_index_;
   std::optional<std::uint64_t> digest_;
   Ending ending_ = Ending::kNone;
-  bool is_caught_up_ = false;  // Only if it follows the stream.
+  bool is_caught_up_ = false;                        // Only if it follows the stream.
+  bool is_next_committed_ = end_index_.has_value();  // The next read then takes only the replica's own time.
   const Timestamp start_time_ = group_.environment.get_time();
   Timestamp pause_end_time_ = 0;
   int source_index_ = 0;  // The replica that was last asked for records, at request_time_.

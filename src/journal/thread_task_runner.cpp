@@ -1,18 +1,14 @@
 #include "journal/thread_task_runner.h"
 
 #include <csignal>
-#include <optional>
 
-#include "io/idle_spinner.h"
+#include "io/scheduler/task_table.h"
+#include "io/scheduling.h"
 
 namespace lomond::journal {
 
-ThreadTaskRunner::ThreadTaskRunner(EventLoop& loop, EventLoop::Callback on_completion, CoreList log_cores,
-                                   bool polls_log_queue)
-    : loop_(loop),
-      on_completion_(std::move(on_completion)),
-      log_cores_(std::move(log_cores)),
-      polls_log_queue_(polls_log_queue) {
+ThreadTaskRunner::ThreadTaskRunner(EventLoop& loop, EventLoop::Callback on_completion)
+    : loop_(loop), on_completion_(std::move(on_completion)) {
   // The threads inherit a full mask, so that signals reach the loop's thread.
   sigset_t all_signals;
   sigset_t previous_mask;
@@ -37,7 +33,6 @@ void ThreadTaskRunner::start_task(TaskQueue queue, Task task) {
   std::unique_lock lock(mutex_);
   workers_[queue].tasks.push_back(std::move(task));
   lock.unlock();
-  workers_[queue].has_task = true;
   workers_[queue].task_condition.notify_one();
 }
 
@@ -51,16 +46,12 @@ void ThreadTaskRunner::finish_tasks() {
 }
 
 void ThreadTaskRunner::run_tasks(Worker& worker) {
-  const bool is_log_thread = &worker == &workers_[kLogQueue];
-  set_thread_class(is_log_thread ? ThreadClass::kUrgent : ThreadClass::kNormal);
-  std::optional<IdleSpinner> spinner;
-  if (is_log_thread) set_thread_cores(log_cores_);
-  if (is_log_thread && polls_log_queue_) {
-    pin_polling_thread(log_cores_, ThreadClass::kUrgent);
-    spinner.emplace(log_cores_);
+  if (&worker == &workers_[kLogQueue]) {
+    join_service_stage(Stage::kCommit);
+  } else {
+    set_thread_class(ThreadClass::kNormal);
   }
   while (Task task = wait_for_task(worker)) {
-    if (spinner) spinner->extend_spinning();
     Completion completion;
     try {
       completion = std::exchange(task, {})();
@@ -72,13 +63,11 @@ void ThreadTaskRunner::run_tasks(Worker& worker) {
 }
 
 TaskRunner::Task ThreadTaskRunner::wait_for_task(Worker& worker) {
-  spin_until([&] { return worker.has_task.load(); });
   std::unique_lock lock(mutex_);
   worker.task_condition.wait(lock, [&] { return is_stopping_ || !worker.tasks.empty(); });
   if (is_stopping_) return {};
   Task task = std::move(worker.tasks.front());
   worker.tasks.pop_front();
-  worker.has_task = !worker.tasks.empty();
   return task;
 }
 

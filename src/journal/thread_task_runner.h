@@ -6,16 +6,14 @@
 #include <thread>
 
 #include "io/event_loop.h"
-#include "io/scheduling.h"
 #include "journal/task_runner.h"
 
 namespace lomond::journal {
 
 class ThreadTaskRunner final : public TaskRunner {
  public:
-  // Calls on_completion after each completion. The thread of kLogQueue runs on log_cores, if there are any.
-  ThreadTaskRunner(EventLoop& loop, EventLoop::Callback on_completion, CoreList log_cores = {},
-                   bool polls_log_queue = false);
+  // Calls on_completion after each completion.
+  ThreadTaskRunner(EventLoop& loop, EventLoop::Callback on_completion);
   // Waits for the running tasks, and discards the other tasks and all completions.
   ~ThreadTaskRunner() override;
 
@@ -25,7 +23,6 @@ class ThreadTaskRunner final : public TaskRunner {
  private:
   struct Worker {
     std::deque<Task> tasks;
-    std::atomic<bool> has_task = false;  // Can be polled without the mutex.
     std::condition_variable task_condition;
     std::thread thread;
   };
@@ -38,8 +35,6 @@ class ThreadTaskRunner final : public TaskRunner {
 
   EventLoop& loop_;
   EventLoop::Callback on_completion_;
-  const CoreList log_cores_;
-  const bool polls_log_queue_;
   std::shared_ptr<ThreadTaskRunner*> self_ = std::make_shared<ThreadTaskRunner*>(this);  // Posted callbacks outlive it.
   std::size_t incomplete_count_ = 0;
   std::mutex mutex_;  // Guards the members below.

@@ -31,12 +31,6 @@ void WriteAheadLog::submit_updates() {
   }
 }
 
-void WriteAheadLog::join_waiting_write() {
-  if (added_.states.empty()) return;
-  const std::scoped_lock lock(queue_mutex_);
-  if (!queued_.states.empty()) queue_updates();
-}
-
 // Requires queue_mutex_.
 void WriteAheadLog::queue_updates() {
   backlog_size_ += added_.updates.size();

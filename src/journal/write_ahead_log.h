@@ -29,9 +29,6 @@ class WriteAheadLog {
   // Starts a write in the background. An idle log writes a small submission before it returns, which saves two
   // wake-ups.
   void submit_updates();
-  // Submits the updates only if a write that has not started yet can take them.
-  void join_waiting_write();
-  bool has_unsubmitted_updates() const { return !added_.states.empty(); }
   // Later submissions overwrite the other file.
   void switch_file();
 

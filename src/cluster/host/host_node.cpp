@@ -1,4 +1,5 @@
 // A host: normalizes the feed once, into the ring that its workers read.
+#include "cluster/host/machine_relays.h"
 #include "cluster/host/window_set.h"
 #include "cluster/nodes/window_client.h"
 
@@ -16,6 +17,7 @@ class Host {
         has_ticks_(context.get_clock_policy().uses_ticks(context.get_node().path)) {}
 
   [[noreturn]] void run_threads() {
+    start_machine_relays(context_);
     start_thread([this] { follow_catalog(); });
     if (is_live_ || context_.get_clock_policy().is_throttled(context_.get_node().path)) {
       window_client_.emplace(loop_, context_, [this](const FlowWindow& window) { handle_window(window); });

@@ -17,6 +17,7 @@ struct WorkerLaunch {
   std::size_t session_index = 0;  // Among the host's sessions.
   std::vector<std::uint32_t> gateway_indices;
   std::string rejection;
+  std::string relay_name;
 
   bool has_dependent_steps() const {
     return assignment.path == SessionPath::kLive || assignment.path == SessionPath::kSim;
@@ -30,8 +31,6 @@ struct WorkerLaunch {
 enum WorkerDescriptor {
   // From WorkerPool::start_worker.
   kRingDescriptor = kNodeTableDescriptor + 1,
-  kMailboxDescriptor,
-  kRelayWakeupDescriptor,
   // From HostedSession::start_worker.
   kPageDescriptor,
   kHostWakeupDescriptor,

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/parallel.h"
+#include "cluster/host/machine_relays.h"
 #include "runtime/loading/archive_file.h"
 
 namespace lomond {
@@ -32,7 +33,6 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
       on_demand_change_(std::move(on_demand_change)),
       seal_checker_(loop, context.get_directory().open_journal()),
       limit_check_(loop, [this] { enforce_limits(); }) {
-  start_relays();
   std::set<Path> builds;
   std::map<ProcessTemplate*, std::size_t> worker_counts;
   for (const SessionAssignment session : context.get_node().sessions) {
@@ -59,7 +59,8 @@ WorkerLaunch WorkerPool::make_launch(SessionAssignment session) const {
           .host_index = launch.node_index,
           .session_index = workers_.size(),
           .gateway_indices = context_.get_node().gateway_indices,
-          .rejection = strategy.rejection};
+          .rejection = strategy.rejection,
+          .relay_name = get_relay_name(context_, session.strategy_index)};
 }
 
 ProcessTemplate& WorkerPool::get_template(const Worker& worker) {
@@ -74,26 +75,6 @@ std::vector<SessionAssignment> WorkerPool::list_sessions() const {
     if (!worker.is_sealed) sessions.push_back(worker.get_launch().assignment);
   }
   return sessions;
-}
-
-CommitRelay& WorkerPool::get_relay(const Worker& worker) {
-  return relays_[worker.get_launch().assignment.strategy_index % relays_.size()];
-}
-
-double WorkerPool::get_max_lead() const { return std::max(1.0, context_.get_spec().cluster.window_slices / 2.0); }
-
-void WorkerPool::start_relays() {
-  const SessionPath path = context_.get_node().path;
-  // With ticks, every worker commits every few milliseconds, and one relay cannot wake them all in that time.
-  const bool has_ticks = context_.get_clock_policy().uses_ticks(path);
-  while (relays_.size() < std::clamp<std::size_t>(has_ticks ? get_core_count() / 8 : 1, 1, 4)) {
-    relays_.emplace_back(context_.get_directory().get_journal_address(), get_max_lead());
-    start_thread([this, has_ticks, &relay = relays_.back()] {
-      pthread_setname_np(pthread_self(), "lomond-relay");
-      if (!has_ticks && !context_.get_record().cluster_file.empty()) relay.enable_batching();
-      for (;;) relay.run_once();
-    });
-  }
 }
 
 std::array<PoolDemand, kMaxWindowCount> WorkerPool::update_demand() {
@@ -130,18 +111,12 @@ void WorkerPool::handle_wakeup(Worker& worker) {
 
 void WorkerPool::sample_activity() {
   const RingHeader& ring = *ring_.get_data<RingHeader>();
-  double paced_position = CommitRelay::kUnpaced;
-  for (const Worker& worker : workers_) {
-    if (!worker.is_sealed && worker.get_window_index() == kMainWindow && worker.get_launch().has_dependent_steps())
-      paced_position = std::min(paced_position, read_position(worker) + get_max_lead());
-  }
   for (Worker& worker : workers_) {
     const WorkerPage& page = worker.get_untrusted_page();
     ++worker.activity.sample_count;
     if (page.monitor.current_call != CallMonitor::kNoCall) {
       ++worker.activity.call_count;
-    } else if (worker.get_demand().slices.end > ring.windows[worker.get_window_index()].published_end ||
-               (worker.get_window_index() == kMainWindow && read_position(worker) > paced_position)) {
+    } else if (worker.get_demand().slices.end > ring.windows[worker.get_window_index()].published_end) {
       ++worker.activity.wait_count;
     }
   }
@@ -182,35 +157,10 @@ void WorkerPool::kill_one_worker() {
   workers_.splice(workers_.end(), workers_, worker);
 }
 
-// Returns the worker's first retained slice, plus the fraction of that slice's time that it has passed. The worker
-// that holds the window back thus never waits for a reply.
-double WorkerPool::read_position(const Worker& worker) const {
-  const RingHeader& ring = *ring_.get_data<RingHeader>();
-  const WorkerPage& page = worker.get_untrusted_page();
-  const SliceIndex index = page.low;
-  if (index == 0 || index >= ring.catalog_size) return static_cast<double>(index);
-  const Timestamp start_time = ring.end_times[index - 1];
-  const Duration elapsed =
-      std::clamp<Timestamp>(page.monitor.commit_time, start_time, ring.end_times[index]) - start_time;
-  return static_cast<double>(index) +
-         static_cast<double>(elapsed) / static_cast<double>(ring.end_times[index] - start_time + 1);
-}
-
 void WorkerPool::start_worker(Worker& worker) {
-  CommitRelay::WriterPolicy policy{.is_dependent = worker.get_launch().has_dependent_steps()};
-  if (policy.is_dependent && !worker.get_launch().has_ticks()) {
-    policy.read_position = [this, &worker] {
-      return worker.get_untrusted_page().window_index == kMainWindow ? read_position(worker) : CommitRelay::kUnpaced;
-    };
-  }
-  // With deferred records, a replay would be slower than a live session whose orders are predicted.
-  if (worker.get_launch().shape.predicts_orders()) policy.is_dependent = true;
-  CommitRelay& relay = get_relay(worker);
-  const FileDescriptor mailbox = relay.connect_stream(worker.get_stream(), std::move(policy));
-  worker.start_worker({.descriptors = {read_only_node_table_.get(), read_only_ring_.get(), mailbox.get(),
-                                       relay.get_wakeup_descriptor()},
-                       .process_template = &get_template(worker)},
-                      [this, &worker](const ProcessExit& process_exit) { handle_exit(worker, process_exit); });
+  worker.start_worker(
+      {.descriptors = {read_only_node_table_.get(), read_only_ring_.get()}, .process_template = &get_template(worker)},
+      [this, &worker](const ProcessExit& process_exit) { handle_exit(worker, process_exit); });
 }
 
 void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
@@ -228,7 +178,9 @@ void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
 
 void WorkerPool::report_positions() {
   std::vector<double> positions(workers_.size());
-  for (const Worker& worker : workers_) positions.at(worker.get_launch().session_index) = read_position(worker);
+  for (const Worker& worker : workers_)
+    positions.at(worker.get_launch().session_index) =
+        read_session_position(*ring_.get_data<RingHeader>(), worker.get_untrusted_page());
   context_.update_status([&](NodeStatus& status) { status.session_positions = std::move(positions); });
 }
 

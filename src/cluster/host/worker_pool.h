@@ -9,7 +9,6 @@
 #include "cluster/host/seal_checker.h"
 #include "cluster/nodes/node_context.h"
 #include "io/process_template.h"
-#include "journal/commit_relay.h"
 
 namespace lomond {
 
@@ -53,14 +52,10 @@ class WorkerPool {
     SliceIndex taken_slice = 0;
   };
 
-  double get_max_lead() const;
-  double read_position(const Worker& worker) const;
-  void start_relays();
   WorkerLaunch make_launch(SessionAssignment session) const;
   ProcessTemplate& get_template(const Worker& worker);
   void handle_wakeup(Worker& worker);
   void update_urgency(Worker& worker) const;
-  CommitRelay& get_relay(const Worker& worker);
   void start_worker(Worker& worker);
   void handle_exit(Worker& worker, const ProcessExit& process_exit);
   void report_positions();
@@ -72,7 +67,6 @@ class WorkerPool {
   FileDescriptor read_only_ring_;
   SharedMapping ring_;
   EventLoop::Callback on_demand_change_;
-  std::deque<CommitRelay> relays_;
   std::map<SessionPath, ProcessTemplate> templates_;  // Paths must differ in their addresses.
   SealChecker seal_checker_;
   std::list<Worker> workers_;

@@ -15,6 +15,7 @@
 #include "base/log.h"
 #include "base/planted_bug.h"
 #include "cluster/control/session_counters.h"
+#include "cluster/host/machine_relays.h"
 #include "cluster/host/predictor.h"
 #include "cluster/host/reload_client.h"
 #include "cluster/host/worker_launch.h"
@@ -41,7 +42,7 @@ class Worker {
         page_(FileDescriptor(kPageDescriptor)),
         stream_(get_session_stream(get_name(path_), launch_.config.strategy.name)),
         journal_(directory_.open_journal()),
-        store_(*journal_, stream_, kMailboxDescriptor, kRelayWakeupDescriptor),
+        store_(*journal_, make_relayed_stream()),
         login_(make_strategy_login(launch_.key, launch_.assignment.strategy_index)),
         journal_slices_(store_, ReadMode::kFollow, launch_.config.strategy.symbols,
                         !launch_.has_ticks() && needs_book_index(path_),
@@ -82,6 +83,20 @@ class Worker {
 
  private:
   WorkerPage& get_page() const { return *page_; }
+
+  RelayedStream make_relayed_stream() const {
+    RelayedStream relayed{launch_.relay_name, directory_.get_tasks(), stream_, launch_.host_index,
+                          launch_.has_dependent_steps()};
+    if (launch_.has_ticks()) {
+      relayed.read_progress = [] { return journal::kRealTimeProgress; };
+    } else if (launch_.has_dependent_steps()) {
+      // In half windows, which is the scheduler's unit of slack.
+      relayed.read_progress = [this] {
+        return 2 * read_session_position(*ring_.get_data<RingHeader>(), get_page()) / launch_.shape.window_slices;
+      };
+    }
+    return relayed;
+  }
 
   RingSource::Options make_ring_options() {
     RingSource::Options options{launch_.config.strategy.symbols, launch_.has_ticks()};

@@ -6,8 +6,6 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kTrailingReplicaIndex = 2;
-
 bool can_lose_power(const FaultConfig& faults) {
   return faults.random_events > 0 ||
          std::ranges::count(faults.events, FaultAction::kPowerLoss, &FaultEvent::action) > 0;
@@ -35,16 +33,13 @@ void run_journal_node(NodeContext& context) {
   if (context.get_launch().plan.is_read_only) serve_replica_files(context);
   get_replica_identity(context).claim_directory(get_replica_directory(context));
   const NodeSpec& node = context.get_node();
-  const LaneLayout& layout = context.get_lane_layout();
   EventLoop loop;
   ReplicaServer server(loop, NodeContext::take_socket(Service::kInternal),
                        {.directory = get_replica_directory(context),
                         .replica_index = static_cast<int>(node.role_index % 3),
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,
-                        .drop_unflushed_writes = can_lose_power(context.get_spec().faults),
-                        .log_cores = layout.log_cores,
-                        .is_trailing = !layout.log_cores.empty() && node.role_index == kTrailingReplicaIndex});
+                        .drop_unflushed_writes = can_lose_power(context.get_spec().faults)});
   join_service_stage(Stage::kCommit);
   // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
   int remaining_poll_count = 200;

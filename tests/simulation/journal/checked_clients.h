@@ -74,6 +74,12 @@ class CheckedWriter {
       records.emplace_back(record);
     }
     writer.append_records(records);
+    client.group.send_round();
+  }
+
+  void append_seal() {
+    writer.append_seal();
+    client.group.send_round();
   }
 
   // Returns true if the writer has taken over and everything is committed.

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "tests/simulation/journal/checked_clients.h"
+#include "tests/simulation/journal/checked_relay.h"
 
 namespace lomond::journal {
 namespace {
@@ -13,7 +13,8 @@ constexpr Duration kProgressTimeout = 60 * kSecond;
 
 class RandomRun {
  public:
-  RandomRun(std::uint64_t seed, AppendMode append_mode) : append_mode_(append_mode), cluster_(seed) {
+  RandomRun(std::uint64_t seed, AppendMode append_mode)
+      : append_mode_(append_mode), cluster_(seed, append_mode == AppendMode::kRelayed) {
     simulator_.max_network_delay = kMillisecond + simulator_.draw_delay(20 * kMillisecond);
     for (const Action fault :
          {&RandomRun::crash_replica, &RandomRun::crash_all_replicas, &RandomRun::interrupt_disk_change,
@@ -23,6 +24,11 @@ class RandomRun {
       if (random_.draw_boolean(0.6)) faults_.push_back(fault);
     }
     if (append_mode == AppendMode::kSingleRecords) return;
+    if (append_mode == AppendMode::kRelayed) {
+      for (ClientNode& client : cluster_.clients) relays_.emplace_back(simulator_, client);
+      while (oracles_.size() < 8) oracles_.push_back({fmt::format("stream-{}", oracles_.size())});
+      faults_.insert(faults_.end(), {&RandomRun::stall_disk, &RandomRun::cut_pair, &RandomRun::kill_session});
+    }
     // Most writes to the log then run in the background, as they do under load.
     for (ReplicaNode& replica : cluster_.replicas) {
       replica.limits.max_blocking_write_size = random_.draw_below(150);
@@ -39,22 +45,53 @@ class RandomRun {
 
   void run_phases_with_lost_replica() {
     run_fault_phase();
-    for (ReplicaNode& replica : cluster_.replicas) replica.disk->changes_until_power_loss.reset();
-    wait_until("every replica serves",
-               [this] { return std::ranges::all_of(cluster_.replicas, &ReplicaNode::is_serving); });
+    wait_for_replicas();
     faults_ = {&RandomRun::lose_replica, &RandomRun::pause_node,       &RandomRun::block_direction,
                &RandomRun::isolate_node, &RandomRun::reset_connection, &RandomRun::change_disk_speed};
     run_fault_phase();
     lose_replica();
+    finish_on_two_replicas();
+  }
+
+  void run_phases_with_gray_failure() {
+    constexpr Duration kRestOfRun = 1000 * kProgressTimeout;
+    const std::size_t index = random_.draw_below(kReplicaCount);
+    ReplicaNode& replica = cluster_.replicas[index];
+    replica.limits.max_blocking_write_size = 0;
+    replica.crash();
+    run_fault_phase();
+    wait_for_replicas();
+    simulator_.run_for(kMaxFaultDuration);
+    for (CheckedWriter& writer : writers_) append_records(writer);
+    simulator_.run_for(simulator_.draw_delay(simulator_.max_network_delay));
+    const std::uint64_t failure_kind = random_.draw_below(3);
+    if (failure_kind == 0) replica.disk_stalled_until = simulator_.get_time() + kRestOfRun;
+    if (failure_kind == 1) replica.paused_until = simulator_.get_time() + kRestOfRun;  // As in a blocking write.
+    for (std::size_t other_index = 0; failure_kind == 2 && other_index < kNodeCount; ++other_index) {
+      if (random_.draw_boolean(0.5)) block_messages(index, other_index, kRestOfRun);
+      if (random_.draw_boolean(0.5)) block_messages(other_index, index, kRestOfRun);
+    }
+    faults_ = {&RandomRun::reset_connection, &RandomRun::change_disk_speed, &RandomRun::kill_session};
+    run_fault_phase();
+    finish_on_two_replicas();
+  }
+
+ private:
+  using Action = void (RandomRun::*)();
+
+  void wait_for_replicas() {
+    for (ReplicaNode& replica : cluster_.replicas) replica.disk->changes_until_power_loss.reset();
+    wait_until("every replica serves",
+               [this] { return std::ranges::all_of(cluster_.replicas, &ReplicaNode::is_serving); });
+  }
+
+  void finish_on_two_replicas() {
     wait_for_writers();
     seal_streams();
     for (StreamOracle& oracle : oracles_) {
       wait_until("two replicas have every record", [&] { return disk_reader_.check_copies(oracle) >= 2; });
     }
   }
-
- private:
-  using Action = void (RandomRun::*)();
 
   template <typename Container>
   typename Container::reference draw_element(Container& container) {
@@ -77,12 +114,15 @@ class RandomRun {
       if (random_.draw_boolean(0.01)) disk_reader_.check_copies(draw_element(oracles_));
       if (random_.draw_boolean(0.01)) save_disk_image();
       if (!writers_.empty()) append_records(draw_element(writers_));
+      if (!relays_.empty() && random_.draw_boolean(0.1)) add_session();
       restart_replica(draw_element(cluster_.replicas));
     }
   }
 
   void wait_for_writers() {
     wait_until("the writers commit", [this] { return std::ranges::all_of(writers_, &CheckedWriter::check_progress); });
+    for (const CheckedRelay& relay : relays_)
+      wait_until("the relayed sessions end", [&] { return relay.get_session_count() == 0; });
   }
 
   void seal_streams() {
@@ -95,7 +135,7 @@ class RandomRun {
     for (StreamOracle& oracle : oracles_) {
       CheckedWriter writer(cluster_.clients[1], oracle, std::uint64_t{1} << 60);
       wait_until("the last writer takes over", [&] { return writer.check_progress(); });
-      if (!writer.writer.is_sealed()) writer.writer.append_seal();
+      if (!writer.writer.is_sealed()) writer.append_seal();
       wait_until("the seal commits", [&] { return writer.check_progress(); });
     }
     wait_until("the followers end", [this] { return followers_.empty(); });
@@ -166,15 +206,32 @@ class RandomRun {
 
   void append_records(CheckedWriter& writer) {
     if (!writer.is_writing() || writer.writer.is_sealed() || writer.client.paused_until > simulator_.get_time()) return;
-    if (writer.writer.is_committed() && random_.draw_boolean(0.003)) return writer.writer.append_seal();
+    if (writer.writer.is_committed() && random_.draw_boolean(0.003)) return writer.append_seal();
     if (writer.writer.get_uncommitted_size() > 6000) return;
-    if (append_mode_ == AppendMode::kDeferred) {
-      writer.client.group.defers_flushes = random_.draw_boolean(0.8);
-      if (random_.draw_boolean(0.3)) writer.client.group.request_flush();
-    }
     std::size_t count = random_.draw_boolean(0.05) ? 40 : 1 + random_.draw_below(3);
     if (append_mode_ == AppendMode::kBatches) return writer.append_random_records(count);
     for (; count > 0; --count) writer.append_random_record();
+  }
+
+  void add_session() {
+    const std::array<double, 4> progress_values{kRealTimeProgress, kBackgroundProgress, 0, 100};
+    const CheckedRelay::Workload workload{
+        random_.draw_below(20), simulator_.draw_delay(30 * kMillisecond) + kMicrosecond,
+        progress_values[random_.draw_below(progress_values.size())], random_.draw_fraction()};
+    CheckedRelay& relay = random_.draw_boolean(0.5) ? relays_.front() : draw_element(relays_);
+    relay.add_session(draw_element(oracles_), workload);
+  }
+
+  void kill_session() { draw_element(relays_).kill_first_session(); }
+  void stall_disk() {
+    draw_element(cluster_.replicas).disk_stalled_until = simulator_.get_time() + draw_fault_duration();
+  }
+
+  void cut_pair() {
+    const std::array indices = {random_.draw_below(kReplicaCount), random_.draw_below(kNodeCount)};
+    const Duration duration = draw_fault_duration();
+    block_messages(indices[0], indices[1], duration);
+    block_messages(indices[1], indices[0], duration);
   }
 
   void restart_replica(ReplicaNode& replica) {
@@ -254,7 +311,8 @@ class RandomRun {
   Simulator& simulator_ = cluster_.simulator;
   Random& random_ = simulator_.random;
   std::vector<Action> faults_;
-  std::array<StreamOracle, 3> oracles_{{{"first"}, {"second"}, {"bulk", true}}};
+  std::deque<StreamOracle> oracles_{{"first"}, {"second"}, {"bulk", true}};
+  std::deque<CheckedRelay> relays_;
   std::list<CheckedWriter> writers_;
   std::list<CheckedReader> readers_;
   std::list<CheckedReader> followers_;
@@ -269,6 +327,8 @@ class RandomRun {
 std::uint64_t simulate_random_run(std::uint64_t seed, AppendMode append_mode) {
   return RandomRun(seed, append_mode).run_phases();
 }
+
+void simulate_gray_failure(std::uint64_t seed) { RandomRun(seed, AppendMode::kRelayed).run_phases_with_gray_failure(); }
 
 void simulate_permanent_replica_loss(std::uint64_t seed, AppendMode append_mode) {
   RandomRun(seed, append_mode).run_phases_with_lost_replica();

@@ -47,15 +47,19 @@ TEST(RandomRunTest, KeepsBatchedCommitsAndMakesProgress) {
                  [](std::uint64_t seed) { simulate_random_run(seed, AppendMode::kBatches); });
 }
 
-TEST(RandomRunTest, KeepsCommitsWithDeferredFlushes) {
+TEST(RandomRunTest, KeepsRelayedCommitsAndMakesProgress) {
   simulate_seeds(get_test_seeds(kDefaultSeedCount / 4, 0),
-                 [](std::uint64_t seed) { simulate_random_run(seed, AppendMode::kDeferred); });
+                 [](std::uint64_t seed) { simulate_random_run(seed, AppendMode::kRelayed); });
 }
 
 TEST(RandomRunTest, FinishesWithAReplicaThatNeverReturns) {
   simulate_seeds(get_test_seeds(kDefaultSeedCount / 2, 0), [](std::uint64_t seed) {
     simulate_permanent_replica_loss(seed, seed % 2 == 0 ? AppendMode::kSingleRecords : AppendMode::kBatches);
   });
+}
+
+TEST(RandomRunTest, FinishesWithAStalledDiskOrCutLinks) {
+  simulate_seeds(get_test_seeds(kDefaultSeedCount / 4, 0), simulate_gray_failure);
 }
 
 TEST(RandomRunTest, IgnoresAFenceRequestFromAReplacedConnection) {
@@ -68,14 +72,14 @@ TEST(RandomRunTest, IsDeterministic) {
 }
 
 // Only a wrong answer to a client counts. The product's own checks do not, and they stop only the child process.
-bool violates_safety(std::uint64_t seed) {
+bool violates_safety(std::uint64_t seed, AppendMode append_mode) {
   constexpr int kViolationStatus = 42;
   const pid_t child_id = check_system_call(fork(), "fork");
   if (child_id == 0) {
     const rlimit core_size_limit{};
     setrlimit(RLIMIT_CORE, &core_size_limit);
     try {
-      simulate_random_run(seed);
+      simulate_random_run(seed, append_mode);
     } catch (const SafetyViolation& violation) {
       fmt::print(stderr, "seed {}: {}\n", seed, violation.what());
       _exit(kViolationStatus);
@@ -89,9 +93,9 @@ bool violates_safety(std::uint64_t seed) {
   return WIFEXITED(status) && WEXITSTATUS(status) == kViolationStatus;
 }
 
-std::optional<std::uint64_t> find_unsafe_seed() {
+std::optional<std::uint64_t> find_unsafe_seed(AppendMode append_mode) {
   for (std::uint64_t seed = 0; seed < 1000; ++seed) {
-    if (violates_safety(seed)) return seed;
+    if (violates_safety(seed, append_mode)) return seed;
   }
   return std::nullopt;
 }
@@ -99,8 +103,10 @@ std::optional<std::uint64_t> find_unsafe_seed() {
 TEST(RandomRunTest, CatchesPlantedBugs) {
   for (const char* bug : {"acknowledge_before_flush", "commit_on_one_acknowledgement", "vote_before_recovery"}) {
     setenv("LOMOND_PLANTED_BUG", bug, 1);
-    EXPECT_TRUE(find_unsafe_seed()) << bug;
+    EXPECT_TRUE(find_unsafe_seed(AppendMode::kSingleRecords)) << bug;
   }
+  setenv("LOMOND_PLANTED_BUG", "commit_on_one_acknowledgement", 1);
+  EXPECT_TRUE(find_unsafe_seed(AppendMode::kRelayed));
   unsetenv("LOMOND_PLANTED_BUG");
 }
 

@@ -188,9 +188,16 @@ void ReplicaNode::start_task(TaskQueue queue, Task task) {
   task_steps_[queue].emplace_back([completion, task = std::move(task)] { *completion = task(); });
   task_steps_[queue].emplace_back([completion] { (*completion)(); });
   for (int count = 0; count < 2; ++count) {
-    schedule_event(simulator_.draw_delay(8 * max_disk_delay),
-                   [=, this] { deliver_event([&] { run_task_step(queue); }); });
+    schedule_task_step(queue, simulator_.draw_delay(8 * max_disk_delay));
   }
+}
+
+void ReplicaNode::schedule_task_step(TaskQueue queue, Duration delay) {
+  schedule_event(delay, [=, this] {
+    const Duration stall = disk_stalled_until - simulator_.get_time();
+    if (stall > 0) return schedule_task_step(queue, stall);
+    deliver_event([&] { run_task_step(queue); });
+  });
 }
 
 void ReplicaNode::run_task_step(TaskQueue queue) {
@@ -205,20 +212,26 @@ void ReplicaNode::finish_tasks() {
   }
 }
 
-ClientNode::ClientNode(Simulator& simulator, int index)
-    : Node(simulator, index), group(*this, simulator.random.draw_bits()) {
+ClientNode::ClientNode(Simulator& simulator, int index, ClientOptions options)
+    : Node(simulator, index), group(*this, simulator.random.draw_bits(), options) {
   start_connections();
   poll_wakeup_time();
 }
 
 void ClientNode::poll_wakeup_time() {
-  if (group.get_wakeup_time() <= get_time()) group.handle_wakeup();
+  if (group.get_wakeup_time() <= get_time()) {
+    group.handle_wakeup();
+    on_event();
+  }
   schedule_event(5 * kMillisecond, [this] { poll_wakeup_time(); });
 }
 
-SimulatedCluster::SimulatedCluster(std::uint64_t seed) : simulator(seed) {
+SimulatedCluster::SimulatedCluster(std::uint64_t seed, bool has_standbys) : simulator(seed) {
   for (int index = 0; index < kReplicaCount; ++index) replicas.emplace_back(simulator, index).start();
-  for (int index = kReplicaCount; index < kNodeCount; ++index) clients.emplace_back(simulator, index);
+  for (int index = kReplicaCount; index < kNodeCount; ++index) {
+    const ClientOptions options{index % kReplicaCount, index == kNodeCount - 1};
+    clients.emplace_back(simulator, index, has_standbys ? options : ClientOptions());
+  }
 }
 
 }  // namespace lomond::journal

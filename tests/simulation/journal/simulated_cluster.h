@@ -111,6 +111,7 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
                        .max_backlog_size = 2000,
                        .writeback_size = 250};
   Duration max_disk_delay = kMillisecond;
+  Timestamp disk_stalled_until = 0;  // No task runs until then.
 
  private:
   void handle_connect(int replica_index) override;
@@ -126,6 +127,7 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
 
   void run_guarded(const std::function<void()>& step);
   void deliver_event(const std::function<void()>& step);
+  void schedule_task_step(TaskQueue queue, Duration delay);
   void run_task_step(TaskQueue queue);
 
   std::optional<Storage> storage_;
@@ -137,22 +139,34 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
 
 class ClientNode final : public Node, ClientEnvironment {
  public:
-  ClientNode(Simulator& simulator, int index);
+  ClientNode(Simulator& simulator, int index, ClientOptions options);
 
   GroupClient group;
+  std::function<void()> on_event = [] {};  // Follows each event of `group`.
+  std::array<std::size_t, kReplicaCount> round_counts{};
 
  private:
   void handle_connect(int replica_index) override { group.handle_connect(replica_index); }
-  void handle_reply(int replica_index, const Reply& reply) override { group.handle_reply(replica_index, reply); }
-  void handle_disconnect(int replica_index) override { group.handle_disconnect(replica_index); }
-  void send_request(int replica_index, const Request& request) override { send_to_replica(replica_index, request); }
+  void handle_reply(int replica_index, const Reply& reply) override {
+    group.handle_reply(replica_index, reply);
+    on_event();
+  }
+  void handle_disconnect(int replica_index) override {
+    group.handle_disconnect(replica_index);
+    on_event();
+  }
+  void send_request(int replica_index, const Request& request) override {
+    round_counts[replica_index] += std::holds_alternative<RoundRequest>(request) ? 1 : 0;
+    send_to_replica(replica_index, request);
+  }
   bool is_congested(int replica_index) const override { return get_queued_request_count(replica_index) > 12; }
   Timestamp get_time() const override { return simulator_.get_time(); }
   void poll_wakeup_time();
 };
 
 struct SimulatedCluster {
-  explicit SimulatedCluster(std::uint64_t seed);
+  // With has_standbys, each client sends its rounds to two replicas.
+  explicit SimulatedCluster(std::uint64_t seed, bool has_standbys = false);
 
   Simulator simulator;
   std::deque<ReplicaNode> replicas;

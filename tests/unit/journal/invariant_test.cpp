@@ -20,8 +20,8 @@ class ReplicaDeathTest : public testing::Test, ReplicaNetwork, TaskRunner {
     replica_.finish_batch();
     send_request(FenceRequest{kSessionId, "a", false, kEpoch});
     send_request(AdoptRequest{kSessionId, {.fence_epoch = kEpoch, .history = {{kEpoch, 0}}}});
-    send_request(AppendRequest{kSessionId, 0, get_records(0, 2)});
-    send_request(AppendRequest{kSessionId, 2, get_records(2, 3)});
+    send_request(RoundRequest{{{kSessionId, 0, get_records(0, 2)}}});
+    send_request(RoundRequest{{{kSessionId, 2, get_records(2, 3)}}});
     finish_tasks();
   }
 
@@ -33,7 +33,7 @@ class ReplicaDeathTest : public testing::Test, ReplicaNetwork, TaskRunner {
   RecordBatch get_records(std::uint64_t first_index, std::uint64_t end_index) const {
     return slice_batch(records_.get_batch(), first_index, end_index);
   }
-  void append_fourth_record() { send_request(AppendRequest{kSessionId, 2, get_records(3, 4)}); }
+  void append_fourth_record() { send_request(RoundRequest{{{kSessionId, 2, get_records(3, 4)}}}); }
   StoredStream& get_stream() { return storage_.get_streams().front(); }
   StreamState& get_state() { return get_stream().log.state; }
 

@@ -22,9 +22,8 @@ class ReplicaProcesses {
  public:
   static inline const SecretKey kKey = generate_key();
 
-  // With log_cores, the last replica trails, as on a large machine.
-  explicit ReplicaProcesses(Path journal_directory, int group_index = 0, CoreList log_cores = {})
-      : journal_directory_(std::move(journal_directory)), group_index_(group_index), log_cores_(std::move(log_cores)) {
+  explicit ReplicaProcesses(Path journal_directory, int group_index = 0)
+      : journal_directory_(std::move(journal_directory)), group_index_(group_index) {
     for (int index = 0; index < 3; ++index) {
       sockets_[index] = listen_tcp({});
       resolvers_[index] = [endpoint = get_local_endpoint(sockets_[index].get())] { return endpoint; };
@@ -107,20 +106,15 @@ class ReplicaProcesses {
     EventLoop loop;
     bool is_terminated = false;
     loop.watch_descriptor(signalfd(-1, &signals, 0), EPOLLIN, [&](std::uint32_t) { is_terminated = true; });
-    ReplicaServer server(loop, FileDescriptor(kSocketDescriptor),
-                         {.directory = get_directory(index),
-                          .replica_index = index,
-                          .replicas = resolvers_,
-                          .key = kKey,
-                          .log_cores = log_cores_,
-                          .is_trailing = index == 2 && !log_cores_.empty()});
+    ReplicaServer server(
+        loop, FileDescriptor(kSocketDescriptor),
+        {.directory = get_directory(index), .replica_index = index, .replicas = resolvers_, .key = kKey});
     while (!is_terminated) loop.run_once();
     server.shut_down();
   }
 
   Path journal_directory_;
   int group_index_;
-  CoreList log_cores_;
   std::array<FileDescriptor, 3> sockets_;
   std::array<EndpointResolver, 3> resolvers_;
   std::array<pid_t, 3> process_ids_{};

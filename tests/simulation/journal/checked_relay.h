@@ -1,0 +1,107 @@
+// The production relay on a simulated client, with sessions that check each reply. It runs a pass only when the real
+// one would wake, so a lost wake-up stalls a session.
+#pragma once
+
+#include "journal/mailbox_relay.h"
+#include "tests/simulation/journal/checked_clients.h"
+
+namespace lomond::journal {
+
+class CheckedRelay final : RelayEnvironment {
+ public:
+  struct Workload {
+    std::uint64_t step_count = 0;
+    Duration max_turn_duration = kMillisecond;
+    double progress = 0;
+    double step_size = 0;
+  };
+
+  CheckedRelay(Simulator& simulator, ClientNode& client) : simulator_(simulator), client_(client) {
+    client.on_event = [this] { schedule_pass(0); };
+  }
+
+  void add_session(StreamOracle& oracle, Workload workload) {
+    auto session = std::make_shared<Session>(oracle, workload);
+    session->index = relay_.add_mailbox(session->mailbox, oracle.name, simulator_.get_time());
+    sessions_[session->index] = session;
+    schedule_pass(0);
+  }
+
+  void kill_first_session() {
+    if (!sessions_.empty()) remove_session(sessions_.begin()->first);
+  }
+
+  // A session ends after its steps, or when it is fenced.
+  std::size_t get_session_count() const { return sessions_.size(); }
+
+ private:
+  struct Session {
+    Session(StreamOracle& oracle, Workload workload) : oracle(oracle), workload(workload) {}
+
+    StreamOracle& oracle;
+    Workload workload;
+    MailboxIndex index = 0;
+    std::uint64_t min_length = oracle.get_length();
+    std::optional<Bytes> record;
+    RelayMailbox mailbox;
+  };
+
+  void remove_session(MailboxIndex index) {
+    relay_.remove_mailbox(index);
+    sessions_.erase(index);
+    schedule_pass(0);
+  }
+
+  void schedule_pass(Timestamp time) {
+    time = std::max(time, simulator_.get_time() + 1);
+    if (time >= pass_time_) return;
+    pass_time_ = time;
+    client_.schedule_event(time - simulator_.get_time(), [this, time] {
+      if (time != pass_time_) return;
+      pass_time_ = kNever;
+      const Timestamp now = simulator_.get_time();
+      if (client_.group.get_wakeup_time() <= now) client_.group.handle_wakeup();
+      relay_.run_pass(now);
+      schedule_pass(std::min(relay_.prepare_sleep(now), client_.group.get_wakeup_time()));
+    });
+  }
+
+  void run_turn(Session& session) {
+    const StreamWriter::Status status = session.mailbox.status;
+    if (status.phase == StreamWriter::Phase::kLost)
+      throw SafetyViolation("stream {}: a session reports a loss", session.oracle.name);
+    if (status.phase != StreamWriter::Phase::kWriting) return remove_session(session.index);
+    session.oracle.require_length("a session", status.record_count + (status.is_sealed ? 1 : 0), session.min_length);
+    if (session.record) session.oracle.observe_record(status.record_count - 1, *session.record);
+    if (status.is_sealed || session.workload.step_count-- == 0) return remove_session(session.index);
+    session.min_length = status.record_count + 1;
+    const ByteSpan record = session.record.emplace(encode_value(simulator_.random.draw_bits()));
+    const double progress = session.workload.progress += session.workload.step_size;
+    session.mailbox.post_request(RelayRequest::kRecordEnd, record, progress);
+    if (doorbell_.announce_request(session.index, progress)) schedule_pass(0);
+  }
+
+  GroupClient& get_group(const std::string& /*stream*/) override { return client_.group; }
+  void flush_output() override {}
+
+  void publish_commit(MailboxIndex index, const RecordBatch& records, const StreamWriter& /*writer*/) override {
+    sessions_.at(index)->oracle.observe_batch(records);
+  }
+
+  void wake_writer(MailboxIndex index, double /*slack*/) override {
+    const std::shared_ptr<Session>& session = sessions_.at(index);
+    client_.schedule_event(simulator_.draw_delay(session->workload.max_turn_duration),
+                           [this, weak = std::weak_ptr(session)] {
+                             if (const auto woken = weak.lock()) run_turn(*woken);
+                           });
+  }
+
+  Simulator& simulator_;
+  ClientNode& client_;
+  RelayDoorbell doorbell_;
+  std::map<MailboxIndex, std::shared_ptr<Session>> sessions_;
+  MailboxRelay relay_{*this, doorbell_};
+  Timestamp pass_time_ = kNever;
+};
+
+}  // namespace lomond::journal

@@ -1,0 +1,90 @@
+// Messages and simulated time of relayed steps and of reads, with healthy replicas and with one that is not.
+#include <gtest/gtest.h>
+
+#include "tests/simulation/journal/checked_relay.h"
+
+namespace lomond::journal {
+namespace {
+
+constexpr std::uint64_t kStepCount = 300;
+constexpr int kRelayNode = kReplicaCount;
+
+// The relay prefers replica 0 as its standby.
+struct RelayScenario : SimulatedCluster {
+  RelayScenario() : SimulatedCluster(1, true) {
+    for (ReplicaNode& replica : replicas) {
+      replica.limits = {.block_size = 200, .segment_write_size = 600, .max_blocking_write_size = 0};
+      replica.crash();
+      replica.start();
+    }
+    simulator.run_for(200 * kMillisecond);
+    run_sessions(1);
+    clients[0].round_counts = {};
+  }
+
+  // Each further session is far ahead of the previous one. Returns their time.
+  Duration run_sessions(int session_count) {
+    for (int index = 0; index < session_count; ++index) {
+      oracles.push_back({fmt::format("stream-{}", oracles.size())});
+      relay.add_session(oracles.back(), {kStepCount, 200 * kMicrosecond, 1000.0 * index, 1});
+    }
+    return measure_wait([this] { return relay.get_session_count() == 0; });
+  }
+
+  // Returns the time of kStepCount reads of one record, one after the other.
+  Duration run_reads() {
+    Duration duration = 0;
+    for (std::uint64_t count = 0; count < kStepCount; ++count) {
+      const StreamReader reader(clients[0].group, oracles[0].name, 0, ReadMode::kFollow, 1);
+      duration += measure_wait([&] { return reader.has_batch(); });
+    }
+    return duration;
+  }
+
+  Duration measure_wait(const std::function<bool()>& is_done) {
+    const Timestamp start_time = simulator.get_time();
+    EXPECT_TRUE(simulator.run_until(is_done, 60 * kSecond));
+    return simulator.get_time() - start_time;
+  }
+
+  std::deque<StreamOracle> oracles;
+  CheckedRelay relay{simulator, clients[0]};
+};
+
+TEST(RoundsTest, SessionsShareRoundsToTwoReplicasAndTheThirdNeedsNoTransfer) {
+  RelayScenario scenario;
+  scenario.simulator.run_for(kSecond);
+  const std::uint64_t transferred_count = get_counter("journal_transferred_records");
+  scenario.run_sessions(6);
+  const auto& counts = scenario.clients[0].round_counts;
+  // Alone and to all replicas, these steps would take 18 messages.
+  EXPECT_LT(counts[0] + counts[1] + counts[2], 3 * kStepCount);
+  EXPECT_EQ(get_counter("journal_transferred_records"), transferred_count);
+  scenario.simulator.run_for(kSecond);
+  for (StreamOracle& oracle : scenario.oracles)
+    EXPECT_EQ(CheckedDiskReader(scenario).check_copies(oracle), kReplicaCount);
+}
+
+TEST(RoundsTest, UnhealthyReplicaSetsThePaceOfNeitherStepsNorReads) {
+  RelayScenario healthy;
+  const Duration step_duration = healthy.run_sessions(2);
+  const Duration read_duration = healthy.run_reads();
+  const std::map<std::string, std::function<void(RelayScenario&, int)>> faults{
+      {"stalled disk",
+       [](RelayScenario& scenario, int index) { scenario.replicas[index].disk_stalled_until = 3600 * kSecond; }},
+      {"slow disk", [](RelayScenario& scenario, int index) { scenario.replicas[index].max_disk_delay *= 5; }},
+      {"cut link", [](RelayScenario& scenario, int index) { scenario.simulator.is_blocked[kRelayNode][index] = true; }},
+      {"crash", [](RelayScenario& scenario, int index) { scenario.replicas[index].crash(); }}};
+  for (const auto& [name, inject_fault] : faults) {
+    for (int index = 0; index < kReplicaCount; ++index) {
+      SCOPED_TRACE(fmt::format("{} of replica {}", name, index));
+      RelayScenario scenario;
+      inject_fault(scenario, index);
+      EXPECT_LT(scenario.run_sessions(2), step_duration * 3 / 2);
+      EXPECT_LT(scenario.run_reads(), read_duration * 3 / 2);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lomond::journal
