@@ -11,6 +11,8 @@ namespace lomond {
 // Sets the `node` field of later lines. Call it before starting threads.
 void set_log_name(std::string name);
 void write_log_line(std::string_view level, std::string_view message);
+// Whether some thread is in write_log_line, where a stalled disk holds it.
+bool is_log_write_pending();
 
 template <typename... Arguments>
 void log_info(fmt::format_string<Arguments...> format, Arguments&&... arguments) {

@@ -74,22 +74,25 @@ class ParityJob {
     } catch (const InputError&) {
       throw;
     } catch (const Error& error) {
+      release_run_();
       exit_with_partial_results(error.what());
     }
     const RunOutcome outcome = evaluator_.write_results({.counters = status.counters});
     status.state = "finished";
     write_run_status(archive_.get_directory(), status);
     publish_table(archive_.get_directory(), format_verdict_table(outcome));
+    release_run_();
     return outcome.result;
   }
 
  private:
   RunStatus run_nodes() {
-    const RunObserver observer{.on_strategy_sealed = [this](std::size_t index, const std::string& machine_name) {
+    RunObserver observer{.on_strategy_sealed = [this](std::size_t index, const std::string& machine_name) {
       if (archive_.get_record().cluster_file.empty()) return evaluator_.start_strategy(index);
       evaluator_.start_strategy(
           index, std::bind_front(&RemoteEvaluator::evaluate_on_machine, &remote_evaluator_, machine_name, index));
     }};
+    observer.on_finish = [this](std::function<void()> release_run) { release_run_ = std::move(release_run); };
     return run_cluster(archive_, layout_, arguments_.values.at("--abandon-disk"), observer);
   }
 
@@ -126,6 +129,7 @@ class ParityJob {
   const ClusterLayout& layout_;
   RemoteEvaluator remote_evaluator_;
   RunEvaluator evaluator_;
+  std::function<void()> release_run_ = [] {};
   bool is_evaluating_ = false;
 };
 

@@ -11,6 +11,8 @@ namespace lomond {
 namespace {
 
 constexpr Duration kTapeHashPollInterval = kSecond;
+// Of launches whose controller never commits a configuration.
+constexpr int kMaxFailedLaunchCount = 2;
 
 class ClusterDeployment final : public Deployment {
  public:
@@ -59,11 +61,12 @@ class ClusterDeployment final : public Deployment {
   const ControlTimeouts& get_timeouts() const { return plan_.setup.timeouts; }
   Duration get_step_duration() const { return get_monotonic_time() - step_time_; }
   void send_request(MachineIndex machine, const AgentRequest& request) {
-    machines_[machine].connection->send_request(request);
+    if (machines_[machine].connection) machines_[machine].connection->send_request(request);
   }
 
   bool is_answering(MachineIndex machine) const {
-    return machines_[machine].connection->get_silence().value_or(kNever) < get_timeouts().get_silence_timeout();
+    const std::optional<RemoteMachine>& connection = machines_[machine].connection;
+    return connection && connection->get_silence().value_or(kNever) < get_timeouts().get_silence_timeout();
   }
 
   void start_step(Step step) {
@@ -73,8 +76,9 @@ class ClusterDeployment final : public Deployment {
 
   void connect_machine(MachineIndex machine) {
     const MachineSpec& spec = plan_.setup.machines[machine];
-    plan_.agents.push_back(resolve_machine(spec));
+    plan_.agents.push_back(find_agent(spec).value_or(Endpoint{}));
     MachineState& state = machines_.emplace_back();
+    if (plan_.agents.back().port == 0) return;
     RemoteMachine::Handlers handlers{
         .on_connect = [&state] { state.incarnation = 0; },
         .on_refusal = [&state](const std::string& reason) { state.refusal = reason; },
@@ -129,6 +133,7 @@ class ClusterDeployment final : public Deployment {
                 plan_.planned_machines,
                 latest.placement,
                 find_abandoned_replicas(plan_.setup, latest.placement, std::exchange(arguments_.abandoned_disks, {}))};
+    request_.is_tape_journalled = get_configuration().is_tape_journalled;
     AgentRequest invitation = make_join_request(plan_, 0, arguments_.archive.get_directory());
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
       machines_[machine].incarnation = 0;
@@ -196,6 +201,12 @@ class ClusterDeployment final : public Deployment {
   }
 
   void launch_again() {
+    if (get_configuration().version == get_first_assignment(plan_.number) &&
+        ++failed_launch_count_ == kMaxFailedLaunchCount) {
+      close_launch();
+      throw Error(
+          "the machines cannot elect a controller; check that each reaches the port of the others' `lomond node`");
+    }
     log_error("the machines cannot elect a controller, so the run starts again from its journal");
     own_launch_ = read_own_launch();
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
@@ -230,6 +241,7 @@ class ClusterDeployment final : public Deployment {
   Duration join_timeout_ = get_timeouts().get_long_timeout();
   Timestamp check_time_ = step_time_;
   Duration controller_silence_ = 0;  // For how long no machine has reported a controller. A pause does not count.
+  int failed_launch_count_ = 0;
   bool is_superseded_ = false;
   Timer tape_hash_timer_;
 };

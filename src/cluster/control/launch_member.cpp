@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMaxClockStep = 2 * kControlTickInterval;
 // Collects the changes of nodes that start together.
 constexpr Duration kHealthReportDelay = 5 * kMillisecond;
+// A check can take milliseconds. This does not divide the heartbeat interval, so that it delays few round trips.
+constexpr Duration kDependencyCheckInterval = 310 * kMillisecond;
 
 Duration sum_cpu_time(const CounterTotals& counters) {
   Duration cpu_time = 0;
@@ -36,9 +38,12 @@ LaunchMember::LaunchMember(EventLoop& loop, const LaunchPlan& plan, MachineIndex
                   [this](const MachineEvent& event) { handle_event(event); }),
       peer_(plan.setup, machine, incarnation_, *this),
       peer_timer_(loop, [this] { advance_peer(); }),
-      health_timer_(loop, [this] { peer_.report_health(); }) {
-  if (!plan.setup.is_local) load_meter_.emplace(loop, [this] { return sum_cpu_time(ledger_.sum_counters()); });
+      health_timer_(loop, [this] { peer_.report_health(); }),
+      dependency_timer_(loop, [this] { update_dependencies(); }) {
   peer_timer_.schedule_once(0);
+  if (plan.setup.is_local) return;
+  load_meter_.emplace(loop, [this] { return sum_cpu_time(ledger_.sum_counters()); });
+  dependency_timer_.schedule_periodic(kDependencyCheckInterval);
 }
 
 void LaunchMember::handle_command(const LaunchCommand& command) {
@@ -138,6 +143,7 @@ void LaunchMember::save_placement(const Configuration& configuration) {
 }
 
 void LaunchMember::stop_nodes() {
+  dependency_timer_.cancel();
   if (!std::exchange(is_stopping_, true)) supervisor_.stop_nodes();
 }
 
@@ -157,7 +163,6 @@ MachineHealth LaunchMember::get_health() {
       .tape_time = ledger_.get_live_tape_time(), .has_tape = has_tape_, .is_stop_requested = is_stopping_};
   for (const NodeProgress* node : ledger_.list_nodes()) health.nodes.push_back(node->health);
   if (plan_.setup.is_local) return health;
-  update_dependencies();
   health.broken_links = broken_links_;
   health.awaited_nodes = awaited_nodes_;
   health.load = load_meter_->get_load();
@@ -165,8 +170,6 @@ MachineHealth LaunchMember::get_health() {
 }
 
 void LaunchMember::update_dependencies() {
-  if (advance_time_ < next_dependency_check_time_) return;
-  next_dependency_check_time_ = advance_time_ + kControlHeartbeatInterval / 2;
   const Configuration& configuration = peer_.get_configuration();
   std::set<BrokenLink> links;
   const auto add_link = [&](MachineIndex client, Endpoint server) {
@@ -189,6 +192,7 @@ void LaunchMember::update_dependencies() {
         awaited_nodes.insert(*index);
     }
   }
+  if (!std::ranges::includes(broken_links_, links)) health_timer_.schedule_once(0);
   broken_links_.assign(links.begin(), links.end());
   awaited_nodes_.assign(awaited_nodes.begin(), awaited_nodes.end());
 }

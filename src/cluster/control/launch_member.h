@@ -63,9 +63,9 @@ class LaunchMember final : PeerEnvironment {
   Timestamp advance_time_ = get_monotonic_time();
   Timer peer_timer_;
   Timer health_timer_;
+  Timer dependency_timer_;
   std::optional<LoadMeter> load_meter_;  // Absent in a local run.
   TcpMonitor tcp_monitor_;
-  Timestamp next_dependency_check_time_ = 0;
   std::vector<BrokenLink> broken_links_;
   std::vector<NodeIndex> awaited_nodes_;
   AssignmentNumber saved_placement_version_ = get_first_assignment(plan_.number);  // The launcher has that one.

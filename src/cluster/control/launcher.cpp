@@ -58,6 +58,8 @@ class Launcher {
     return status_;
   }
 
+  void release_run() { deployment_->close_launch(); }
+
  private:
   void poll_until(const std::function<bool()>& is_done) {
     bool has_ended = false;
@@ -86,7 +88,7 @@ class Launcher {
         timeout = std::min(timeout, 2 * elapsed + setup_.timeouts.get_silence_timeout());
       return running_machines.empty() || elapsed >= timeout;
     });
-    deployment_->close_launch();
+    if (configuration_.phase != RunPhase::kFinished || !observer_.on_finish) release_run();
   }
 
   std::set<MachineIndex> list_running_machines() const {
@@ -238,7 +240,9 @@ RunStatus run_cluster(const RunArchive& archive, const ClusterLayout& layout,
                       std::span<const std::string> abandoned_disks, const RunObserver& observer) {
   sigset_t mask;
   pthread_sigmask(SIG_SETMASK, nullptr, &mask);
-  RunStatus status = Launcher(archive, layout, abandoned_disks, observer).run_to_end();
+  const auto launcher = std::make_shared<Launcher>(archive, layout, abandoned_disks, observer);
+  RunStatus status = launcher->run_to_end();
+  if (observer.on_finish) observer.on_finish([launcher] { launcher->release_run(); });
   pthread_sigmask(SIG_SETMASK, &mask, nullptr);
   return status;
 }

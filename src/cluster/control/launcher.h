@@ -13,6 +13,9 @@ struct RunObserver {
   // At most once per strategy, after its sessions, its checks and the feed are sealed. The last of its sessions
   // ended on machine_name.
   std::function<void(std::size_t strategy_index, const std::string& machine_name)> on_strategy_sealed;
+  // The machines keep a finished run ready for another launcher to attach, until it is released. If this is set, it
+  // receives the function that does so, and should call it once the results are written.
+  std::function<void(std::function<void()> release_run)> on_finish;
 };
 
 // Returns after every stream is sealed and the nodes have stopped. Throws Error if the run is interrupted or a node

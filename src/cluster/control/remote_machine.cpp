@@ -3,6 +3,7 @@
 #include <list>
 #include <set>
 
+#include "base/log.h"
 #include "io/process.h"
 
 namespace lomond {
@@ -66,6 +67,15 @@ void RemoteMachine::send_heartbeat() {
   EventLoop::Callback(handlers_.on_loss)();
 }
 
+std::optional<Endpoint> find_agent(const MachineSpec& machine) {
+  try {
+    return resolve_machine(machine);
+  } catch (const Error& error) {
+    log_error("{}", error.what());
+    return std::nullopt;
+  }
+}
+
 void survey_machines(const ClusterFile& cluster, const AgentRequest& request,
                      const std::function<void(MachineIndex, const AgentReply&)>& on_reply,
                      const std::function<bool(Duration elapsed)>& is_done) {
@@ -74,6 +84,7 @@ void survey_machines(const ClusterFile& cluster, const AgentRequest& request,
   std::set<MachineIndex> answering_machines;
   std::list<RemoteMachine> machines;
   for (MachineIndex machine = 0; machine < cluster.machines.size(); ++machine) {
+    if (!find_agent(cluster.machines[machine])) continue;
     const auto handle_reply = [&, machine](const AgentReply& reply) {
       if (answering_machines.insert(machine).second) on_reply(machine, reply);
     };

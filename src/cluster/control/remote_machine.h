@@ -40,6 +40,9 @@ class RemoteMachine final : public Machine {
   bool has_answered_ = false;
 };
 
+// Logs the error and returns nullopt if the machine's name does not resolve. The others can run without it.
+std::optional<Endpoint> find_agent(const MachineSpec& machine);
+
 // A machine that runs answers within this time.
 inline constexpr Duration kSurveyTimeout = 2 * kSecond;
 

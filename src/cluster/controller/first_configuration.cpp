@@ -83,6 +83,7 @@ Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchReq
   ClusterView view;
   ConfigurationDraft draft(setup, view, {.version = get_first_assignment(request.launch) - 1});
   draft.placement_version = draft.version;
+  draft.is_tape_journalled = request.is_tape_journalled;
   for (const MachineIncarnation incarnation : request.incarnations) {
     view.machines.push_back({incarnation});
     draft.machines.push_back({incarnation});

@@ -13,6 +13,7 @@ struct LaunchRequest {
   std::vector<MachineIndex> planned_machines;    // By node.
   std::optional<StoredPlacement> stored;         // Absent if the run has no journal yet.
   std::set<NodeIndex> abandoned_replicas;
+  bool is_tape_journalled = false;  // If so, the sequencer needs no machine.
 };
 
 // disk_names holds the values of --abandon-disk. Throws InputError if one is unknown, or if they could lose commits.

@@ -134,8 +134,13 @@ void handle_failed_nodes(ConfigurationDraft& draft) {
   NodeMover mover(draft);
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
     const NodeHealth& health = draft.get_health(index);
-    if (!health.has_failed()) continue;
     const MachineIndex machine = draft.nodes[index].machine;
+    if (!draft.is_replica(index) && health.disk_wait >= draft.setup.timeouts.get_silence_timeout() &&
+        mover.move_node(index)) {
+      draft.exclude_machine(machine, Exclusion::kFaulty, "its disk has stalled");
+      continue;
+    }
+    if (!health.has_failed()) continue;
     const std::string reason = fmt::format("{} keeps failing: {}", draft.get_spec(index).name, health.failure);
     if (draft.get_spec(index).role == Role::kSequencer && may_find_tape_elsewhere(draft, machine)) {
       mover.move_node(index);

@@ -1,4 +1,5 @@
-// Moves nodes without a disk: off excluded machines, and off machines on which they keep failing.
+// Moves nodes without a disk: off excluded machines, and off machines on which they keep failing or cannot write their
+// logs.
 #pragma once
 
 #include "cluster/controller/configuration_draft.h"

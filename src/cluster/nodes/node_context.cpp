@@ -101,6 +101,7 @@ void NodeContext::send_status() {
                                                  : std::string(get_name(node.role)));
   const std::scoped_lock lock(status_mutex_);
   status_.counters = read_counters();
+  is_log_write_pending() ? log_wait_.begin_wait() : log_wait_.end_wait();
   status_.waits = sample_waits(get_monotonic_time());
   supervisor_.send_message(status_);
   status_.annotations.clear();

@@ -54,6 +54,7 @@ class NodeContext {
   Timer change_timer_;
   std::function<void(FaultAction)> on_fault_;
   EventLoop::Callback on_termination_;
+  WaitMonitor log_wait_{WaitKind::kDisk, "logs"};
   std::mutex status_mutex_;
   NodeStatus status_;
 };

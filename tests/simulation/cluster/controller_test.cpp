@@ -156,11 +156,13 @@ TEST(ControllerTest, GivesAFailingNodeOneMoreMachine) {
   }
 }
 
-TEST(ControllerTest, MovesAReplicaOffAStalledDisk) {
+TEST(ControllerTest, MovesNodesOffStalledDisks) {
   RunningLaunch launch(2, 1);
+  launch.machines[kHead].nodes[kCoordinator].disk_wait = launch.setup.timeouts.get_silence_timeout();
   launch.machines[0].nodes[0].disk_wait = launch.setup.timeouts.get_loss_timeout();
   launch.run_for(3 * kSecond);
   EXPECT_EQ(launch.get_latest().nodes[0].machine, kWorker + 2);
+  EXPECT_EQ(launch.get_latest().nodes[kCoordinator].machine, kWorker + 2);
   EXPECT_TRUE(launch.get_latest().unrecovered_replicas.empty());
 }
 
