@@ -23,6 +23,10 @@ lomond_add_module(adapters lomond_runtime lomond_feed)
 lomond_add_module(spec lomond_runtime lomond_feed)
 lomond_add_module(parity lomond_adapters lomond_spec)
 lomond_add_module(cluster lomond_adapters lomond_spec)
+# As one optimized unit, this module alone would take most of the time of `make test-quick`.
+if(CMAKE_BUILD_TYPE STREQUAL Release)
+  set_target_properties(lomond_cluster PROPERTIES UNITY_BUILD_BATCH_SIZE 24)
+endif()
 # These configure or instantiate a library, which must precede any other use of its headers.
 set_source_files_properties(src/base/fmt_library.cpp src/base/hash_avx2.cpp src/spec/toml_file.cpp
                             src/parity/report/stored_outcome.cpp

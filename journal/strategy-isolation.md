@@ -68,3 +68,35 @@ part of 1 MiB in flight on a bulk stream, none exceeds 39 MiB. These runs also s
 Workers reported their counters when they finished, so a kill lost them. Reporting periodically from the host would still lose the last interval at each host
 kill. The supervisor now owns a table for each session, in which the worker counts directly. A killed host loses only up to 100 ms of its workers' CPU
 time and its own counters since its last status.
+
+## Memory that a worker can overwrite
+
+A worker mapped all of its host's counter tables, and its page said whether the session was sealed. An overrun could thus abort the host at each restart, or end a session without a seal.
+
+| State | Now |
+|---|---|
+| The seal | The host reads it from the journal after each exit. A message from the worker was rejected, because the worker learns of the seal from shared memory too |
+| Slices, window and fatal call | The host has its own copy and builds each new worker's page from it. A page with a damaged canary or an impossible value halts the strategy |
+| Counters | A worker maps only its own table, and the host counts in another. A name has a checksum, and a damaged entry is free again |
+
+A single stray write of a plausible value passes these checks. It can make that worker hold a window, as a slow strategy does.
+
+## Busy threads
+
+Three market makers ran beside a strategy with 32 spinning threads per path, on 200,000 messages and three cores. Without the threads, the run takes 0.5 s.
+
+| Treatment of the threads | Seconds |
+|---|---|
+| None, at 25c739a | 5.0, 5.1 |
+| A higher nice value, checked once a second | 10, 31 |
+| The same, checked every 100 ms while the process is busy | 6.0, 7.6, 9.6 |
+| That with `SCHED_IDLE` | 2.5, 7.1, 7.7 |
+| That with `SCHED_BATCH` and a 3 ms time slice. Chosen | 0.88, 0.90, 0.98 |
+
+The weight alone was expected to suffice. But in the last four rows the threads had inherited a worker's 100 us slice. cgroups need a delegation that a user's shell may lack, and `setsid` with
+autogroups would cancel the scheduler's own nice values. A call that waits for such threads is charged only their CPU time, so their low priority cannot cause a timeout.
+
+## Descendants
+
+Killing a node's process group missed the children of backtests, those that call `setsid`, and all of them after a `SIGKILL` of the command. A subreaper can be killed too, an environment
+variable is lost with `env -i`, and a PID namespace needs permission. An unused resource limit is inherited by every descendant and readable with `prlimit`, so a random value in it marks them.

@@ -41,3 +41,11 @@ one measurement each:
 they took 121 of the 739 s under AddressSanitizer. The value is now a limit.
 
 `make` had also started the sanitizer builds before pytest, so the stage that waits most ran last. It now starts when the program is built.
+
+`-ftime-trace` later showed that Boost.PFR took 47 of the 66 s of `lomond_runtime` under clang. It counts the members of a struct that it cannot value-initialize by trying every number up to its size in bytes. One
+default member initializer cut the unit to 21 s, in each of the two sanitizer builds. No other struct took more than 0.5 s. gold links a sanitizer program in 1.8 s instead of 3.0 s, and gains only 0.1 s for the optimized one.
+
+## ThreadSanitizer on whole runs
+
+The unit tests of `cluster` and `adapters` start hardly any thread, so adding them alone would have proved nothing. Four small runs take 23 CPU seconds. A supervisor restarts a node that the sanitizer
+has stopped, and a run with a planted race exited with status 0. The test therefore looks for report files, and found that race.

@@ -128,7 +128,7 @@ class PythonStrategy final : public Strategy {
  private:
   struct PythonObjects {
     py::object instance;
-    py::object context;  // Holding it lets pybind11 reuse the wrapper.
+    py::object context;  // The wrapper of context_.
     Callback on_start{"on_start"};
     Callback on_stop{"on_stop"};
     Callback on_book_update{"on_book_update"};
@@ -152,12 +152,14 @@ class PythonStrategy final : public Strategy {
       const py::object method = callback.find_override(objects_->instance, call_count_);
       if (method.is_none()) return;
       ++call_count_;
-      objects_->context = py::cast(&context, py::return_value_policy::reference);
+      if (std::exchange(context_, &context) != &context)
+        objects_->context = py::cast(&context, py::return_value_policy::reference);
       method(objects_->context, Arguments(arguments)...);
     });
   }
 
   std::unique_ptr<PythonObjects> objects_;
+  const StrategyContext* context_ = nullptr;
   mutable std::uint64_t call_count_ = 0;
 };
 

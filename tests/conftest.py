@@ -22,14 +22,10 @@ def skip_without_namespaces(kind):
     pytest.skip(reason)
 
 
-def require_namespaces(kind, *unshare_options):
-    if subprocess.run(["unshare", *unshare_options, "true"]).returncode != 0:
-        skip_without_namespaces(kind)
-
-
 @pytest.fixture(scope="session")
 def user_namespaces():
-    require_namespaces("user", "--map-root-user", "--mount")
+    if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
+        skip_without_namespaces("user")
 
 
 @pytest.fixture(scope="session")

@@ -77,7 +77,10 @@ class ParityJob {
       release_run_();
       exit_with_partial_results(error.what());
     }
-    const RunOutcome outcome = evaluator_.write_results({.counters = status.counters});
+    const RunOutcome outcome =
+        evaluator_.write_results({.result = tape_errors_.empty() ? RunResult::kPassed : RunResult::kIncomplete,
+                                  .counters = status.counters,
+                                  .stop_reason = tape_errors_});
     status.state = "finished";
     write_run_status(archive_.get_directory(), status);
     publish_table(archive_.get_directory(), format_verdict_table(outcome));
@@ -99,7 +102,7 @@ class ParityJob {
   void evaluate_run() {
     archive_.confirm_tape();
     const RunArchive finished_run = open_run(archive_.get_directory());
-    check_against_journalled_tape(archive_.get_spec(), *finished_run.open_store());
+    tape_errors_ = check_against_journalled_tape(archive_.get_spec(), *finished_run.open_store());
     evaluator_.evaluate_remaining_strategies(finished_run);
   }
 
@@ -131,6 +134,7 @@ class ParityJob {
   RunEvaluator evaluator_;
   std::function<void()> release_run_ = [] {};
   bool is_evaluating_ = false;
+  std::string tape_errors_;
 };
 
 ExitStatus run_parity_job(const Arguments& arguments) {
@@ -162,8 +166,8 @@ ExitStatus run_backtest_job(const Arguments& arguments) {
   if (const auto result = print_final_result(archive.get_directory())) return get_exit_status(*result);
   if (!is_finished) run_backtest(archive);
   archive.confirm_tape();
-  check_against_journalled_tape(archive.get_spec(), *archive.open_store());
-  const BacktestOutcome outcome = write_backtest_summary(archive);
+  const std::string tape_errors = check_against_journalled_tape(archive.get_spec(), *archive.open_store());
+  const BacktestOutcome outcome = write_backtest_summary(archive, tape_errors);
   write_run_status(archive.get_directory(), {.state = "finished", .progress = 1});
   publish_table(archive.get_directory(), outcome.table);
   return get_exit_status(outcome.result);

@@ -165,11 +165,16 @@ StrategyErrors find_tape_errors(const RunSpec& spec) {
   return find_unmet_requirements(spec, std::bind_front(scan_tape_extent, spec.tape_path));
 }
 
-void check_against_journalled_tape(const RunSpec& spec, JournalStore& store) {
+std::string check_against_journalled_tape(const RunSpec& spec, JournalStore& store) {
   const auto scan_extent = [&](const auto&, Timestamp latest_time) { return scan_journal_extent(store, latest_time); };
-  for (const std::string& error : find_unmet_requirements(spec, scan_extent)) {
-    if (!error.empty()) throw InputError("{}", error);
+  StrategyErrors errors = find_unmet_requirements(spec, scan_extent);
+  std::erase(errors, "");
+  if (!errors.empty() && std::ssize(errors) == std::ranges::count(spec.strategies, "", &StrategySpec::rejection)) {
+    throw InputError("{}", errors.front());
   }
+  std::string text;
+  for (const std::string& error : errors) text += (text.empty() ? "" : "; ") + error;
+  return text;
 }
 
 }  // namespace lomond

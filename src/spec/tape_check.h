@@ -13,7 +13,8 @@ StrategyErrors find_tape_errors(const RunSpec& spec);
 
 inline void check_against_tape(RunSpec& spec) { reject_strategies(spec, find_tape_errors(spec)); }
 
-// Completes the check of times after the run, when the end of the tape is known.
-void check_against_journalled_tape(const RunSpec& spec, JournalStore& store);
+// Completes the check of times after the run, when the end of the tape is known. Returns the errors as one text, which
+// makes the run incomplete. Instead, throws InputError if no strategy is valid.
+[[nodiscard]] std::string check_against_journalled_tape(const RunSpec& spec, JournalStore& store);
 
 }  // namespace lomond

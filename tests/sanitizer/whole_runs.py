@@ -16,7 +16,8 @@ SMALL_SLICES = "cluster = { slice_messages = 200, window_slices = 2, checkpoint_
 FAULTS = """
 [faults]
 packet_loss = 0.02
-event = [{ action = "kill_worker", node = "host", progress = 0.2 }, { action = "kill", node = "engine", progress = 0.4 }]
+event = [{ action = "kill_worker", node = "host", progress = 0.2 },
+         { action = "kill", node = "engine", progress = 0.4 }]
 """
 RECONCILED_SPEC = SMALL_SLICES + NOISY_ENVIRONMENT + '[environment.sim]\norder_delay = "250us"\n' + STRATEGIES
 

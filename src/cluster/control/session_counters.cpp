@@ -8,6 +8,8 @@ namespace lomond {
 namespace {
 // A host can send a status every 10 ms, which is too often to read hundreds of tables.
 constexpr Duration kSessionCounterInterval = 250 * kMillisecond;
+// More sessions also make a run longer, so a fixed interval would cost the square of their number.
+constexpr Duration kMinCounterIntervalPerSession = 2 * kMillisecond;
 
 std::size_t get_counter_table_offset(std::size_t session_index, CounterWriter writer = CounterWriter::kWorker) {
   static_assert(sizeof(CounterTable) <= 4096);
@@ -39,7 +41,7 @@ SessionCounters::SessionCounters(const RunSpec& spec, const NodeSpec& host)
 
 void SessionCounters::complete_status(NodeStatus& status) {
   if (const Timestamp time = get_monotonic_time(); status.is_done || time >= next_report_time_) {
-    next_report_time_ = time + kSessionCounterInterval;
+    next_report_time_ = time + std::max(kSessionCounterInterval, kMinCounterIntervalPerSession * std::ssize(reported_));
     status.session_timings = take_increments();
     for (const SessionTiming& timing : status.session_timings) add_counters(totals_, timing.counters);
   }

@@ -89,6 +89,8 @@ void serve_replay_request() {
   const auto request = decode_value<ReplayRequest>(to_bytes(read_all(STDIN_FILENO)));
   import_shared_inputs(request.shared_inputs);
   configure_strategy_process();
+  // The parent deletes this directory, with any bundle or build that is unpacked there.
+  setenv("TMPDIR", Path(request.result_path).parent_path().c_str(), 1);
   const SharedMapping monitor(kFirstInheritedDescriptor, true);
   const HeapFill heap_fill(*monitor.get_data<CallMonitor>(), request.process_path);
   const auto run = std::filesystem::is_directory(request.run_path)

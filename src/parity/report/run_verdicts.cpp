@@ -327,7 +327,7 @@ std::string format_verdict_table(const RunOutcome& outcome) {
   return text + '\n';
 }
 
-BacktestOutcome write_backtest_summary(const RunArchive& archive) {
+BacktestOutcome write_backtest_summary(const RunArchive& archive, const std::string& stop_reason) {
   const RunReader run(archive);
   const std::vector<StrategySpec>& strategies = archive.get_spec().strategies;
   RunCounters counters({});
@@ -358,7 +358,8 @@ BacktestOutcome write_backtest_summary(const RunArchive& archive) {
     for (const std::string& warning : limits.warnings) lines[index] += "\n    Warning: " + warning;
   });
   RunOutcome outcome{.counters = counters.get_values(), .tape_end = read_tape_end(archive)};
-  if (has_incomplete) outcome.result = RunResult::kIncomplete;
+  outcome.stop_reason = stop_reason;
+  if (has_incomplete || !stop_reason.empty()) outcome.result = RunResult::kIncomplete;
   if (is_limit_exceeded) outcome.result = RunResult::kFailed;
   write_summary(archive, summaries, outcome);
   if (const std::string warning = outcome.tape_end.format_warning(); !warning.empty())

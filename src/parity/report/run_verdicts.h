@@ -34,7 +34,7 @@ struct BacktestOutcome {
   std::string table;  // Each strategy's totals, for the terminal.
 };
 
-// Writes summary.json for the `sim` path alone.
-BacktestOutcome write_backtest_summary(const RunArchive& archive);
+// Writes summary.json for the `sim` path alone. A stop_reason makes the result incomplete.
+BacktestOutcome write_backtest_summary(const RunArchive& archive, const std::string& stop_reason);
 
 }  // namespace lomond

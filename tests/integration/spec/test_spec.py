@@ -160,6 +160,11 @@ def test_start_time_after_a_large_tape_is_refused_after_the_run(tmp_path, tape):
     result = run_program("backtest", spec, "--output", output_directory, expected_status=2)
     assert "'start_time' is 23:00:00.000000000, but the tape ends at" in result.stderr
     assert output_directory.exists() and not (output_directory / "summary.json").exists()
+    for name, command in (("night", "run"), ("backtest", "backtest")):
+        text = f'{TWAP}start_time = "23:00"\n{TWAP}name = "valid"\nsymbols = ["S0001"]'
+        summary = read_summary(run_spec(tmp_path, large_tape, text, name=name, command=command, expected_status=3))
+        assert "strategy 'twap': 'start_time' is 23:00" in summary["run"]["stop_reason"]
+        assert [row["name"] for row in summary["strategies"] if row["sim"]["fills"] > 0] == ["valid"]
 
 
 def test_decimal_comma_does_not_shift_an_order_into_optional_columns(tmp_path, tape):
