@@ -68,7 +68,7 @@ night, with columns below a threshold left uncompressed. *Sent* is the bytes per
 | | 384 | 8.01 | 269 | 74 | 50 |
 | | 1,024 | 9.09 | 293 | 61 | 42 |
 
-384 saves a short night a third of the codec's time, and was committed first. The next cluster run showed that a byte costs a small machine 25 ns
+384 saves a short night a third of the codec's time, and was committed first (94fa2d8, removed in 166336a). The next cluster run showed that a byte costs a small machine 25 ns
 in its network tunnel. The 1.4 further bytes then cost as much as the time saved, so the threshold stays at 96.
 
 ## What to know

@@ -1,3 +1,5 @@
+Superseded by [feed-distribution.md](feed-distribution.md) for the unicast feed and the sequencer's pauses.
+
 # Many machines
 
 **The question for separate machines:** does the night's time fall with their number, until the busiest session's floor of

@@ -1,3 +1,5 @@
+Superseded by [feed-distribution.md](feed-distribution.md) for the unicast feed of a trailing window, and by [shared-books.md](shared-books.md) for the memory limits.
+
 # Trailing windows
 
 ## Problem

@@ -26,5 +26,24 @@ TEST(FlowWindow, StaysWhenAConsumerRestartsOrAllHaveFinished) {
   EXPECT_EQ(advance_window(window, {kNoSlice}, 8), window);
 }
 
+TEST(FlowWindow, ReportIsUrgentOnlyIfTheWindowMayDependOnIt) {
+  const WindowReport sent_report{.demand = {12, 13}};
+  EXPECT_FALSE(is_report_urgent(sent_report, {.demand = {14, 17}, .is_waiting = true}, {10, 16}));
+  EXPECT_TRUE(is_report_urgent(sent_report, {.demand = {14, 17}}, {12, 18}));
+  EXPECT_TRUE(is_report_urgent(sent_report, {.demand = {11, 13}}, {10, 16}));
+  EXPECT_TRUE(is_report_urgent(sent_report, {.demand = {kNoSlice}}, {10, 16}));
+  EXPECT_TRUE(is_report_urgent(sent_report, {.demand = {14, 15}, .trailing_low = 12}, {10, 16}));
+}
+
+TEST(FlowWindow, MoveReachesOnlyEnginesAndTheSlowestHostsAtOnce) {
+  const NodeSpec host{.role = Role::kHost, .holds_window = true};
+  const NodeSpec gateway{.role = Role::kGateway};
+  EXPECT_EQ(get_window_delay({.role = Role::kEngine}, {}, {10, 16}, {11, 17}), 0);
+  EXPECT_EQ(get_window_delay(host, {.demand = {11, 12}}, {10, 16}, {11, 17}), 0);
+  EXPECT_EQ(get_window_delay(host, {.demand = {12, 13}}, {10, 16}, {11, 17}), kWindowCoalescingDelay);
+  EXPECT_EQ(get_window_delay(gateway, {}, {10, 16}, {11, 17}), kNever);
+  EXPECT_EQ(get_window_delay(gateway, {}, {10, 16}, {10, 16, {.epoch = 1}}), 0);
+}
+
 }  // namespace
 }  // namespace lomond
