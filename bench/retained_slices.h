@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "adapters/ring/ring_writer.h"
+#include "runtime/rank_merger.h"
 #include "tape/generator/tape_generator.h"
 #include "tests/support/memory_slice_source.h"
 
@@ -37,6 +38,7 @@ class RetainedSlices final : public SliceSource {
         std::uint8_t* copy = blocks_.emplace_back(ring_.allocate_block(image.size())).get();
         image = {copy, std::ranges::copy(image, copy).out};
       }
+      rank_events(view);
     }
   }
 

@@ -42,7 +42,9 @@ std::span<const MarketEvent> get_instrument_events(ByteSpan partition_image, Loc
 EventStream get_event_stream(ByteSpan partition_image, Locate locate) {
   const InstrumentSections* sections = find_instrument_sections(partition_image, locate);
   if (sections == nullptr) return {};
-  return {sections->keys.get_elements(partition_image), sections->events.get_elements(partition_image).data()};
+  return {sections->keys.get_elements(partition_image), sections->events.get_elements(partition_image).data(),
+          get_image_header(partition_image).has_ranks != 0 ? sections->ranks.get_elements(partition_image).data()
+                                                           : nullptr};
 }
 
 }  // namespace lomond

@@ -56,10 +56,11 @@ struct Priority {
 
 using SideThresholds = std::array<Priority, 2>;  // Indexed by Side.
 
-// In an image without a book index, only `events` and `keys` have elements.
+// In an image without a book index, only `events`, `keys` and `ranks` have elements.
 struct InstrumentSections {
   Section<MarketEvent> events;
-  Section<TapeKey> keys;  // Of the events.
+  Section<TapeKey> keys;         // Of the events.
+  Section<std::uint32_t> ranks;  // Of the events if has_ranks, and then UINT32_MAX. Empty without events.
   // In key order. Locate 0: every S. Others: the first R, the last H and h before the slice, and every H and h in it.
   Section<StatusMessage> statuses;
   Section<BookOrder> orders;                 // By OrderIndex, as of the start of the slice or as added.
@@ -78,7 +79,8 @@ struct InstrumentSections {
 
 struct ImageHeader {
   std::uint32_t version = kImageVersion;
-  std::uint32_t has_book_index = 0;
+  std::uint16_t has_book_index = 0;
+  std::uint16_t has_ranks = 0;
   Section<Locate> locates;                  // Ascending.
   Section<InstrumentSections> instruments;  // Parallel to `locates`.
 };

@@ -105,6 +105,7 @@ class PartitionNormalizer::Implementation {
         instrument.book.apply_messages(messages, events.data());
       }
       std::ranges::transform(events, instrument.sections.keys.get_elements(image).begin(), &MarketEvent::key);
+      std::ranges::fill(instrument.sections.ranks.get_elements(image), UINT32_MAX);
     });
   }
 
@@ -260,6 +261,7 @@ class PartitionNormalizer::Implementation {
     InstrumentSections& sections = instrument.sections;
     sections.events = layout.add_section<MarketEvent>(event_count);
     sections.keys = layout.add_section<TapeKey>(event_count);
+    sections.ranks = layout.add_section<std::uint32_t>(event_count == 0 ? 0 : event_count + 1);
     if (!build_book_index_) return;
     sections.statuses = layout.add_section<StatusMessage>(instrument.statuses.size());
     sections.orders = layout.add_section<BookOrder>(instrument.book.get_orders().size() + instrument.growth.add_count);

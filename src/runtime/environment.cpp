@@ -1,6 +1,7 @@
 #include "runtime/environment.h"
 
 #include <cmath>
+#include <utility>
 
 #include "runtime/shared_inputs.h"
 
@@ -88,11 +89,12 @@ InputDelays::InputDelays(const SessionConfig& config)
       timer_(config.environment.timer_delay, derive_source_key(config, "timer")),
       recovery_(config.environment.recovery_delay, derive_source_key(config, "recovery")) {}
 
-void InputDelays::draw_feed_delays(std::uint64_t first_sequence, FeedDelayBlock& delays) const {
-  feed_.draw_delays(first_sequence, delays);
+void InputDelays::draw_feed_delays(std::uint64_t first_sequence) {
+  if (!std::exchange(is_block_constant_, feed_.is_constant())) feed_.draw_delays(first_sequence, feed_delays_);
   const auto is_loss = [this](std::uint64_t draw) { return draw >> 1 < loss_threshold_; };
   if (loss_threshold_ == 0 || !is_loss(dispatch_min_draw(loss_key_, first_sequence))) return;
-  for (std::uint64_t sequence = first_sequence; Duration & delay : delays) {
+  is_block_constant_ = false;
+  for (std::uint64_t sequence = first_sequence; Duration & delay : feed_delays_) {
     if (is_loss(draw_random(loss_key_, sequence))) delay += recovery_.draw_delay(sequence);
     ++sequence;
   }

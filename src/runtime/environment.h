@@ -13,6 +13,7 @@ class DelaySampler {
   Duration draw_delay(std::uint64_t sequence) const {
     return kind_ == DelayDistribution::Kind::kConstant ? constant_delay_ : draw_variable_delay(sequence);
   }
+  bool is_constant() const { return kind_ == DelayDistribution::Kind::kConstant; }
   void draw_delays(std::uint64_t first_sequence, std::span<Duration> delays) const;
 
  private:
@@ -49,20 +50,25 @@ class MessageDelays {
 };
 
 inline constexpr std::size_t kFeedDelayBlockSize = 64;
-using FeedDelayBlock = std::array<Duration, kFeedDelayBlockSize>;
 
 // The delays of feed events and timers.
 class InputDelays {
  public:
   explicit InputDelays(const SessionConfig& config);
 
-  // Draws the delays of the feed events from first_sequence on. That of a lost event includes the recovery delay.
-  void draw_feed_delays(std::uint64_t first_sequence, FeedDelayBlock& delays) const;
+  // Draws the block of feed delays that starts at first_sequence. That of a lost event includes the recovery delay.
+  void draw_feed_delays(std::uint64_t first_sequence);
+  // Returns the rest of that block.
+  std::span<const Duration> get_feed_delays(std::uint64_t sequence) const {
+    return std::span(feed_delays_).subspan(sequence % kFeedDelayBlockSize);
+  }
   Duration draw_timer_delay(TimerId timer_id, std::uint64_t tick) const {
     return timer_.draw_delay(mix_bits(timer_id) + tick);
   }
 
  private:
+  std::array<Duration, kFeedDelayBlockSize> feed_delays_{};
+  bool is_block_constant_ = false;  // It then serves the next block too, unless that has a loss.
   DelaySampler feed_;
   std::uint64_t loss_key_;
   std::uint64_t loss_threshold_;  // feed_loss x 2^63.

@@ -1,27 +1,14 @@
-// Merges per-instrument event arrays by key. It sorts a batch of keys at a time and reads no event, so each event is
-// loaded only when it is delivered. See journal/event-delivery.md.
+// Merges per-instrument event arrays into tape order. It reads no event, so each is loaded only when it is delivered.
+// See journal/event-delivery.md.
 #pragma once
 
-#include <vector>
-
-#include "book/slice.h"
+#include "runtime/key_merger.h"
+#include "runtime/rank_merger.h"
 
 namespace lomond {
 
-// Merged events in key order.
-struct EventBatch {
-  // This many valid or null pointers follow the last event, so that a consumer can prefetch without a bounds check.
-  static constexpr std::size_t kPrefetchDistance = 24;
-
-  const TapeKey* keys = nullptr;
-  const MarketEvent* const* events = nullptr;
-  std::size_t size = 0;
-
-  [[gnu::always_inline]] void prefetch_first_events() const {
-    __builtin_prefetch(keys);
-    for (std::size_t index = 0; index < std::min(size, kPrefetchDistance); ++index) __builtin_prefetch(events[index]);
-  }
-};
+// This many valid or null pointers follow a batch, so that its consumer can prefetch without a bounds check.
+inline constexpr std::size_t kEventPrefetchDistance = 16;
 
 class EventMerger {
  public:
@@ -29,42 +16,35 @@ class EventMerger {
   EventMerger(const EventMerger&) = delete;
   EventMerger& operator=(const EventMerger&) = delete;
 
-  // Each stream keeps its own order. If its keys decrease, the batch repeats its greatest key.
+  // Each stream keeps its own order, even if its keys decrease.
   void reset_streams(std::span<const EventStream> streams);
 
   // The next events; empty only if none remains. It is valid until skip_events.
-  const EventBatch& get_batch() const { return batch_; }
-
-  // Requires count <= get_batch().size.
+  std::span<const MarketEvent* const> get_batch() const { return batch_; }
+  // Requires count <= get_batch().size().
   void skip_events(std::size_t count) {
-    batch_ = {batch_.keys + count, batch_.events + count, batch_.size - count};
-    if (batch_.size == 0) [[unlikely]] {
+    batch_ = batch_.subspan(count);
+    if (batch_.empty()) [[unlikely]] {
       merge_batch();
     }
   }
 
+  [[gnu::always_inline]] void prefetch_first_events() const {
+    for (const MarketEvent* event : batch_.first(std::min(batch_.size(), kEventPrefetchDistance))) {
+      __builtin_prefetch(event);
+    }
+  }
+
  private:
-  struct Stream {
-    TapeKey next_key;
-    const TapeKey* keys;
-    const TapeKey* keys_end;
-    const MarketEvent* events;
-
-    std::size_t get_size() const { return keys_end - keys; }
-  };
-
   void merge_batch();
-  std::pair<TapeKey, TapeKey> select_key_range() const;
-  std::span<std::uint64_t> gather_entries(TapeKey first_key, TapeKey end_key, std::uint64_t scale);
-  void sort_entries(std::span<std::uint64_t> entries);
+  const MarketEvent** allocate_batch(std::size_t size);
 
-  std::vector<Stream> streams_;  // Those that have events left.
-  // While a batch is sorted, each entry is a key's offset from the least one, followed by the index of its stream.
-  // Afterwards it is the key.
-  std::vector<std::uint64_t> entries_;
-  std::vector<std::uint64_t> scratch_;
-  std::vector<const MarketEvent*> events_;
-  EventBatch batch_;
+  std::span<const MarketEvent* const> batch_;
+  std::vector<const MarketEvent*> buffer_;
+  bool uses_ranks_ = false;
+  RankMerger rank_merger_;
+  KeyMerger key_merger_;
+  std::vector<const MarketEvent*> next_events_;  // Of each stream of key_merger_.
 };
 
 }  // namespace lomond

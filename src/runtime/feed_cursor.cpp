@@ -78,13 +78,15 @@ void FeedCursor::select_listings(std::span<const Listing> listings) {
 
 void FeedCursor::merge_streams(std::vector<EventStream> streams) {
   std::erase_if(streams, [](const EventStream& stream) { return stream.keys.empty(); });
-  for (auto& [keys, events] : streams) {
+  for (auto& [keys, events, ranks] : streams) {
     if (keys.front() >= next_key_) continue;
     const std::size_t skipped_count = std::ranges::lower_bound(keys, next_key_) - keys.begin();
     keys = keys.subspan(skipped_count);
     events += skipped_count;
+    if (ranks != nullptr) ranks += skipped_count;
   }
-  if (is_bug_planted("repeat_feed_event") && streams.size() == 1) streams.push_back(streams.front());
+  if (is_bug_planted("repeat_feed_event") && streams.size() == 1)
+    streams.push_back({streams[0].keys, streams[0].events});
   merger_.reset_streams(streams);
 }
 

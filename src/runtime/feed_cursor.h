@@ -12,15 +12,14 @@ class FeedCursor {
   // Starts at the first event with a key >= next_key.
   FeedCursor(const StrategyConfig& strategy, SliceSource& source, TapeKey next_key);
 
-  bool has_event() const { return merger_.get_batch().size > 0; }
+  bool has_event() const { return !merger_.get_batch().empty(); }
   // The timestamp of the next event if the loaded slice has one; otherwise a lower bound, or kNever at the end.
-  Timestamp get_next_time() const { return has_event() ? get_key_time(*merger_.get_batch().keys) : next_slice_time_; }
+  Timestamp get_next_time() const { return has_event() ? get_key_time(get_batch().front()->key) : next_slice_time_; }
 
   // Requires has_event. The event is valid until load_next_slice. Throws HaltError unless keys strictly increase.
   const MarketEvent* take_event() {
-    const EventBatch& batch = merger_.get_batch();
-    __builtin_prefetch(batch.events[EventBatch::kPrefetchDistance]);
-    const MarketEvent* event = *batch.events;
+    __builtin_prefetch(*(get_batch().data() + kEventPrefetchDistance));
+    const MarketEvent* event = get_batch().front();
     if (event->key < next_key_) [[unlikely]] {
       throw_key_order_error(event->key);
     }
@@ -29,12 +28,13 @@ class FeedCursor {
   }
 
   // A faster take_event. The caller checks that the keys of the `count` > 0 events increase from get_next_key() on.
-  const EventBatch& get_batch() const { return merger_.get_batch(); }
+  std::span<const MarketEvent* const> get_batch() const { return merger_.get_batch(); }
   void skip_events(std::size_t count) {
-    next_key_ = merger_.get_batch().keys[count - 1] + 1;
+    next_key_ = get_batch()[count - 1]->key + 1;
     merger_.skip_events(count);
   }
 
+  [[gnu::always_inline]] void prefetch_events() const { merger_.prefetch_first_events(); }
   // Whether the loaded events are a late joiner's snapshot.
   bool is_in_snapshot() const { return !snapshot_events_.empty(); }
 

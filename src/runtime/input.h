@@ -19,16 +19,6 @@ struct Input {
   bool ends_snapshot = false;  // `event` is the last of a late joiner's snapshot.
 };
 
-// Consecutive inputs that are all feed events, and no part of a snapshot. Valid until the next input is taken.
-struct FeedRun {
-  const MarketEvent* const* events = nullptr;  // Of an EventBatch.
-  const Timestamp* delivery_times = nullptr;
-  std::size_t size = 0;
-
-  Input get_input(std::size_t index) const { return {.delivery_time = delivery_times[index], .event = events[index]}; }
-  FeedRun get_prefix(std::size_t count) const { return {events, delivery_times, count}; }
-};
-
 constexpr bool is_end_of_day(const Report& report) { return report.type == ReportType::kSystem && report.code == 'E'; }
 
 // Returns one line for error messages.
@@ -44,9 +34,5 @@ std::uint64_t extend_digest(std::uint64_t digest, const Report& report);
 std::uint64_t extend_digest(std::uint64_t digest, const TimedOrder& order);
 // Each step is a bijection of `digest`, so a difference is never lost in later inputs.
 std::uint64_t extend_digest(std::uint64_t digest, const Input& input);
-// Equal to the digest of each of its inputs in turn.
-std::uint64_t extend_digest(std::uint64_t digest, const FeedRun& run);
-// The same for a processor without carry-less multiplication.
-std::uint64_t extend_digest_portably(std::uint64_t digest, const FeedRun& run);
 
 }  // namespace lomond

@@ -13,7 +13,7 @@ InputQueue::InputQueue(const SessionHeader& header, SliceSource& slices, QueuePo
       feed_(header.config.strategy, slices, position_.next_key) {
   position_.time = std::max(position_.time, header.config.strategy.start_time);
   position_.last_feed_time = std::max(position_.last_feed_time, header.config.strategy.start_time);
-  delays_.draw_feed_delays(position_.feed_count - position_.feed_count % kFeedDelayBlockSize, feed_delays_);
+  delays_.draw_feed_delays(position_.feed_count - position_.feed_count % kFeedDelayBlockSize);
   for (const auto& timer : std::exchange(position_.timers, {})) {
     timers_by_id_[timer.timer_id] = timers_.insert(timer).first;
   }
@@ -59,54 +59,49 @@ const Input* InputQueue::take_input(Timestamp barrier) {
   return timer_time < barrier ? &(input_ = take_timer(timer_time)) : nullptr;
 }
 
-FeedRun InputQueue::peek_feed_run(Timestamp barrier, std::uint64_t max_count) {
-  const EventBatch batch = feed_.get_batch();
-  if (batch.size == 0 || feed_.is_in_snapshot()) return {};
+FeedRun InputQueue::peek_feed_run(Timestamp barrier, std::uint64_t max_count, std::uint64_t digest) {
+  if (!feed_.has_event() || feed_.is_in_snapshot() || !has_fast_event_hash()) return {};
   apply_timer_commands();
+  const Timestamp first_time = get_feed_time();
+  const Timestamp end_time = std::min({barrier, get_report_time(), get_timer_time(), kNever - 1});
+  std::span events = feed_.get_batch();
+  if (first_time > end_time || events.front()->key < feed_.get_next_key()) return {};
+
   if (!timer_commands_.empty()) {
     max_count = std::min(max_count, timer_commands_.front().input_count - position_.input_count);
   }
-  const std::span delays = std::span(feed_delays_).subspan(position_.feed_count % kFeedDelayBlockSize);
-  max_count = std::min({max_count, batch.size, delays.size()});
-  const Timestamp end_time = std::min({barrier, get_report_time(), get_timer_time(), kNever - 1});
-  const auto select_events = [&](auto get_delivery_time) {
-    std::size_t count = 0;
-    for (TapeKey min_key = feed_.get_next_key(); count < max_count; ++count) {
-      const TapeKey key = batch.keys[count];
-      const Timestamp time = get_delivery_time(count, get_key_time(key));
-      if (time > end_time || key < min_key) break;
-      run_delivery_times_[count] = time;
-      min_key = key + 1;
-    }
-    return FeedRun{batch.events, run_delivery_times_.data(), count};
-  };
-  if (is_stamped_) {
-    return select_events([stamp = find_feed_stamp(feed_.get_next_time())](std::size_t, Timestamp exchange_time) {
-      return exchange_time < stamp.feed_end_time ? stamp.time : kNever;
-    });
-  }
-  return select_events([delays, time = position_.last_feed_time](std::size_t index, Timestamp exchange_time) mutable {
-    return time = std::max(time, exchange_time + delays[index]);
-  });
+  const std::span delays = delays_.get_feed_delays(position_.feed_count);
+  events = events.first(std::min({max_count, events.size(), delays.size()}));
+  if (!is_stamped_) return {events, delays.data(), end_time, first_time, feed_.get_next_key(), digest};
+
+  // The events of one stamp are all delivered at its time.
+  static constexpr auto kIgnoredDelays = [] {
+    std::array<Duration, kFeedDelayBlockSize> block{};
+    block.fill(-kNever);
+    return block;
+  }();
+  const Timestamp feed_end_time = find_feed_stamp(feed_.get_next_time()).feed_end_time;
+  const auto end = std::ranges::find_if(events, [&](auto* event) { return get_key_time(event->key) >= feed_end_time; });
+  return {{events.begin(), end}, kIgnoredDelays.data(), end_time, first_time, feed_.get_next_key(), digest};
 }
 
 void InputQueue::take_feed_run(const FeedRun& run) {
-  if (run.size == 0) return;
-  count_feed_events(run.size, run.delivery_times[run.size - 1]);
-  feed_.skip_events(run.size);
+  if (run.count == 0) return;
+  count_feed_events(run.count, run.time);
+  feed_.skip_events(run.count);
 }
 
 Timestamp InputQueue::get_feed_time() const {
   const Timestamp time = feed_.get_next_time();
   if (is_stamped_) return find_feed_stamp(time).time;
-  return std::max(position_.last_feed_time, time + feed_delays_[position_.feed_count % kFeedDelayBlockSize]);
+  return std::max(position_.last_feed_time, time + delays_.get_feed_delays(position_.feed_count).front());
 }
 
 // Requires that the events belong to one block of delays.
 void InputQueue::count_feed_events(std::size_t count, Timestamp last_time) {
   count_inputs(count, position_.last_feed_time = last_time);
   if ((position_.feed_count += count) % kFeedDelayBlockSize == 0) {
-    delays_.draw_feed_delays(position_.feed_count, feed_delays_);
+    delays_.draw_feed_delays(position_.feed_count);
   }
 }
 

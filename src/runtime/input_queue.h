@@ -8,6 +8,7 @@
 
 #include "runtime/environment.h"
 #include "runtime/feed_cursor.h"
+#include "runtime/feed_run.h"
 #include "runtime/input.h"
 
 namespace lomond {
@@ -25,14 +26,14 @@ class InputQueue {
   // Returns the next input, or nullptr if a new report with the delivery time `barrier` would precede it.
   const Input* take_input(Timestamp barrier);
 
-  // Returns up to max_count of the inputs that take_input would return next. It may be empty even if a feed event is
-  // next.
-  FeedRun peek_feed_run(Timestamp barrier, std::uint64_t max_count);
-  // Takes a prefix of the last peek_feed_run.
+  // Returns up to max_count of the inputs that take_input would return next, with `digest` as that of the earlier ones.
+  // It may have no events even if a feed event is next. Otherwise at least one can be consumed.
+  FeedRun peek_feed_run(Timestamp barrier, std::uint64_t max_count, std::uint64_t digest);
+  // Takes the consumed events of the last peek_feed_run.
   void take_feed_run(const FeedRun& run);
 
   // Starts loading the next feed events, which a wait has evicted from the caches.
-  void prefetch_inputs() const { feed_.get_batch().prefetch_first_events(); }
+  [[gnu::always_inline]] void prefetch_inputs() const { feed_.prefetch_events(); }
 
   std::uint64_t get_input_count() const { return position_.input_count; }
   Timestamp get_time() const { return position_.time; }
@@ -78,8 +79,6 @@ class InputQueue {
   std::deque<Output> timer_commands_;
   std::set<PendingTimer> timers_;
   boost::unordered_flat_map<TimerId, std::set<PendingTimer>::iterator> timers_by_id_;
-  FeedDelayBlock feed_delays_;  // Of the block that has the next feed event.
-  std::array<Timestamp, kFeedDelayBlockSize> run_delivery_times_;
 };
 
 }  // namespace lomond

@@ -4,15 +4,13 @@ namespace lomond {
 namespace {
 
 // Version 1 of the digest rules differs only for feed events.
-std::uint64_t extend_digest_v1(std::uint64_t digest, const FeedRun& run) {
-  for (std::size_t index = 0; index < run.size; ++index) {
-    const auto words = std::bit_cast<std::array<std::uint64_t, 8>>(*run.events[index]);
-    std::uint64_t hash = fold_words(0, 0, run.delivery_times[index]);
-    hash = fold_words(fold_words(hash, words[0], words[1]), words[2], words[3]);
-    hash += fold_words(fold_words(1, words[4], words[5]), words[6], words[7]);
-    digest = mix_bits(digest ^ hash);
-  }
-  return digest;
+std::uint64_t extend_digest_v1(std::uint64_t digest, const Input& input) {
+  if (input.source != InputSource::kFeed) return extend_digest(digest, input);
+  const auto words = std::bit_cast<std::array<std::uint64_t, 8>>(*input.event);
+  std::uint64_t hash = fold_words(0, 0, input.delivery_time);
+  hash = fold_words(fold_words(hash, words[0], words[1]), words[2], words[3]);
+  hash += fold_words(fold_words(1, words[4], words[5]), words[6], words[7]);
+  return mix_bits(digest ^ hash);
 }
 
 }  // namespace
@@ -37,11 +35,7 @@ RecordedSession::Event RecordedSession::read_event() {
     if (get_input_count() < frontier_) {
       const Input* input = queue_.take_input(kNever);
       if (input == nullptr) throw DigestMismatchError(verified_count_, frontier_);
-      if (input->source == InputSource::kFeed) {
-        digest_feed_run({&input->event, &input->delivery_time, 1});
-      } else {
-        input_digest_ = extend_digest(input_digest_, *input);
-      }
+      input_digest_ = has_digest_v1_ ? extend_digest_v1(input_digest_, *input) : extend_digest(input_digest_, *input);
       return input;
     }
     if (!read_to_frontier()) return {};
@@ -51,17 +45,13 @@ RecordedSession::Event RecordedSession::read_event() {
 FeedRun RecordedSession::peek_feed_run(std::uint64_t max_count) {
   const std::uint64_t end_count = std::min({frontier_, outputs_.empty() ? frontier_ : outputs_.front().input_count,
                                             marks_.empty() ? frontier_ : marks_.front().position.input_count});
-  if (get_input_count() >= end_count) return {};
-  return queue_.peek_feed_run(kNever, std::min(max_count, end_count - get_input_count()));
+  if (get_input_count() >= end_count || has_digest_v1_) return {};
+  return queue_.peek_feed_run(kNever, std::min(max_count, end_count - get_input_count()), input_digest_);
 }
 
 void RecordedSession::take_feed_run(const FeedRun& run) {
-  digest_feed_run(run);
+  if (run.count > 0) input_digest_ = run.digest;
   queue_.take_feed_run(run);
-}
-
-void RecordedSession::digest_feed_run(const FeedRun& run) {
-  input_digest_ = has_digest_v1_ ? extend_digest_v1(input_digest_, run) : extend_digest(input_digest_, run);
 }
 
 bool RecordedSession::read_to_frontier() {

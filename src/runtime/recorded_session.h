@@ -30,7 +30,7 @@ class RecordedSession {
   Event read_event();
   // A faster read_event: returns up to max_count of the next events, or none unless they are known to be feed events.
   FeedRun peek_feed_run(std::uint64_t max_count = UINT64_MAX);
-  // Takes a prefix of the last peek_feed_run.
+  // Takes the consumed events of the last peek_feed_run.
   void take_feed_run(const FeedRun& run);
   // After the last event: whether the session ended with on_stop.
   bool is_finished() const { return is_finished_; }
@@ -46,7 +46,6 @@ class RecordedSession {
  private:
   bool read_to_frontier();
   bool is_before_start(const SessionEntry& entry);
-  void digest_feed_run(const FeedRun& run);
   void check_digests();
 
   SessionReader reader_;

@@ -182,12 +182,12 @@ bool Session::deliver_feed_run(Timestamp barrier, std::uint64_t input_limit) {
   const std::uint64_t end_index =
       std::min({input_limit, (first_index / kMarkInterval + 1) * kMarkInterval,
                 expected_outputs_.empty() ? UINT64_MAX : std::max(first_index, expected_outputs_.front().input_count)});
-  const FeedRun run = queue_->peek_feed_run(barrier, end_index - first_index);
-  if (run.size == 0) return false;
-  runner_->deliver_feed_run(run, first_index, [this](const FeedRun& delivered) {
-    input_digest_ = extend_digest(input_digest_, delivered);
-    input_count_ += delivered.size;
-    queue_->take_feed_run(delivered);
+  FeedRun run = queue_->peek_feed_run(barrier, end_index - first_index, input_digest_);
+  if (run.events.empty()) return false;
+  runner_->deliver_feed_run(run, first_index, [&] {
+    input_digest_ = run.digest;
+    input_count_ += run.count;
+    queue_->take_feed_run(run);
   });
   return true;
 }

@@ -2,7 +2,6 @@
 
 #include "base/codec.h"
 #include "book/event_rules.h"
-#include "runtime/event_merger.h"
 #include "runtime/halt_error.h"
 
 namespace lomond {
@@ -160,18 +159,17 @@ void StrategyRunner::deliver_input(const Input& input, std::uint64_t event_index
   monitor_.end_call();
 }
 
-void StrategyRunner::deliver_feed_run(const FeedRun& run, std::uint64_t first_index,
-                                      const std::function<void(const FeedRun&)>& on_delivered) {
-  if (first_index == fatal_event_index_) throw_earlier_failure(run.get_input(0));
-  const auto [events, delivery_times, size] = run.get_prefix(std::min(run.size, fatal_event_index_ - first_index));
+void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
+  const auto get_next_input = [&] {
+    return Input{.delivery_time = run.get_next_time(), .event = run.events[run.count]};
+  };
+  if (first_index == fatal_event_index_) throw_earlier_failure(get_next_input());
+  run.events = run.events.first(std::min(run.events.size(), fatal_event_index_ - first_index));
   std::atomic<CallId>& current_call = monitor_.current_call;
-  std::size_t index = 0;
   try {
-    for (; index < size && context_.get_outputs().empty(); ++index) {
-      __builtin_prefetch(events[index + EventBatch::kPrefetchDistance]);
-      current_call.store(first_index + index, std::memory_order_relaxed);
-      context_.begin_input(delivery_times[index]);
-      const MarketEvent& feed_event = *events[index];
+    run.consume_events([&](const MarketEvent& feed_event, Timestamp time) __attribute__((always_inline)) {
+      current_call.store(first_index + run.count, std::memory_order_relaxed);
+      context_.begin_input(time);
       if (const InstrumentId id = context_.apply_quantity_change(feed_event); id != kNoInstrument) [[likely]] {
         MarketEvent event;
         copy_event(feed_event, event);
@@ -180,13 +178,12 @@ void StrategyRunner::deliver_feed_run(const FeedRun& run, std::uint64_t first_in
       } else {
         dispatch_market_event(feed_event);
       }
-    }
+      return context_.get_outputs().empty();
+    });
   } catch (...) {
-    on_delivered(run.get_prefix(index));
-    throw_callback_failure(run.get_input(index));
+    throw_callback_failure(get_next_input());
   }
   monitor_.end_call();
-  on_delivered(run.get_prefix(index));
 }
 
 void StrategyRunner::dispatch_timer(TimerId timer_id) {

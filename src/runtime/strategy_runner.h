@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "runtime/call_monitor.h"
+#include "runtime/feed_run.h"
 #include "runtime/input.h"
 #include "runtime/timer_chain_limit.h"
 #include "runtime/trading_context.h"
@@ -25,10 +26,16 @@ class StrategyRunner {
   // These throw HaltError if the strategy throws or floods. Outputs accumulate in the context.
   void start_strategy();
   void deliver_input(const Input& input, std::uint64_t event_index);
-  // Delivers a run that is not empty, up to its first input with outputs. Passes the inputs whose callbacks have
-  // returned to on_delivered, also before it throws.
-  void deliver_feed_run(const FeedRun& run, std::uint64_t first_index,
-                        const std::function<void(const FeedRun&)>& on_delivered);
+  // Consumes a run that has events, up to the first one with outputs. Then calls on_end, also before it throws.
+  void deliver_feed_run(FeedRun& run, std::uint64_t first_index, const auto& on_end) {
+    try {
+      consume_feed_run(run, first_index);
+    } catch (...) {
+      on_end();
+      throw;
+    }
+    on_end();
+  }
   void stop_strategy();
   // Returns nullopt if the strategy has no on_save, if a chain of timers is open, or if the session is about to halt.
   std::optional<Bytes> save_state();
@@ -55,6 +62,7 @@ class StrategyRunner {
   std::unique_ptr<Strategy> strategy_;
 
  private:
+  void consume_feed_run(FeedRun& run, std::uint64_t first_index);
   void dispatch_market_event(const MarketEvent& feed_event);
   void call_strategy(CallKind kind, const std::function<void()>& call);
   // Converts the current exception.

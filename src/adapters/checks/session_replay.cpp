@@ -58,11 +58,11 @@ std::optional<OutputMismatch> SessionReplay::replay_inputs(std::uint64_t input_l
   while (next_input_ != nullptr && input_count_ < input_limit) {
     runner_.deliver_input(*next_input_, input_count_);
     for (++input_count_; outputs.empty();) {
-      const FeedRun run = session_.peek_feed_run(input_limit - input_count_);
-      if (run.size == 0) break;
-      runner_.deliver_feed_run(run, input_count_, [this](const FeedRun& delivered) {
-        session_.take_feed_run(delivered);
-        input_count_ += delivered.size;
+      FeedRun run = session_.peek_feed_run(input_limit - input_count_);
+      if (run.events.empty()) break;
+      runner_.deliver_feed_run(run, input_count_, [&] {
+        session_.take_feed_run(run);
+        input_count_ += run.count;
       });
     }
     if (auto mismatch = compare_outputs()) return mismatch;

@@ -3,12 +3,15 @@
 #include "base/planted_bug.h"
 #include "book/selection_union.h"
 #include "cluster/host/slice_sharing.h"
+#include "runtime/rank_merger.h"
 
 namespace lomond {
 namespace {
 
 // Allocating a page of the ring stalls every shard for milliseconds, so this much per shard precedes the first tick.
 constexpr std::size_t kReservedTickMemorySize = 16 << 20;
+// With fewer sessions, few events have enough readers to repay a sort of the whole slice.
+constexpr std::size_t kMinRankingSessionCount = 32;
 // How long a `replay` host waits for the `sim` host to build a slice.
 constexpr Duration kSliceImportTimeout = 2 * kSecond;
 
@@ -81,6 +84,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       } else {
         if (!books) open_books(books.emplace(), store, shard_index, has_ticks_ ? first_slice : index);
         part = books->builder->build_slice(allocate_image);
+        if (part && !has_ticks_ && window_.get_sessions().size() >= kMinRankingSessionCount) rank_events(part->view);
       }
       if (!part) return window_.wait_for_space(kNoSlice - 1);
       LOMOND_CHECK(part->view.info.index == index, "built slice {}; expected {}", part->view.info.index, index);

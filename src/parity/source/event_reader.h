@@ -27,15 +27,15 @@ class EventReader {
       if (input == nullptr || (*input)->source != InputSource::kFeed || !skip_feed_input(**input))
         return convert_event(event);
       event_.time = (*input)->delivery_time;
-      const FeedRun run = session_.peek_feed_run();
-      for (std::size_t index = 0; index < run.size; ++index) {
-        const Input next_input = run.get_input(index);
-        event_.time = next_input.delivery_time;
-        if (skip_feed_input(next_input)) continue;
-        session_.take_feed_run(run.get_prefix(index + 1));
-        return convert_event(&next_input);
-      }
+      FeedRun run = session_.peek_feed_run();
+      Input last_input;
+      bool is_skipped = true;
+      run.consume_events([&](const MarketEvent& feed_event, Timestamp time) {
+        last_input = {.delivery_time = event_.time = time, .event = &feed_event};
+        return is_skipped = skip_feed_input(last_input);
+      });
       session_.take_feed_run(run);
+      if (!is_skipped) return convert_event(&last_input);
     }
   }
   // After the last event: returns the input that was next, or nullptr.

@@ -17,17 +17,14 @@ std::vector<TapeKey> merge_keys(EventMerger& merger, const EventStreams& streams
     views.push_back({stream_keys[index], streams[index].data()});
   }
   std::vector<TapeKey> keys;
-  TapeKey max_key = 0;
-  for (merger.reset_streams(views); merger.get_batch().size > 0; merger.skip_events(1)) {
-    max_key = std::max(max_key, keys.emplace_back(merger.get_batch().events[0]->key));
-    EXPECT_EQ(merger.get_batch().keys[0], max_key);
-  }
+  for (merger.reset_streams(views); !merger.get_batch().empty(); merger.skip_events(1))
+    keys.push_back(merger.get_batch().front()->key);
   return keys;
 }
 
 TEST(EventMerger, HasNoEventsWithEmptyStreams) {
   EventMerger merger;
-  EXPECT_EQ(merger.get_batch().size, 0U);
+  EXPECT_TRUE(merger.get_batch().empty());
   EXPECT_TRUE(merge_keys(merger, EventStreams(3)).empty());
 }
 

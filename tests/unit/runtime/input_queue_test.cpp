@@ -43,8 +43,11 @@ class InputQueueTest : public testing::TestWithParam<std::uint64_t> {
       text += kSourceNames[static_cast<std::size_t>(input->source)];
       if (input->source == InputSource::kTimer) text += std::to_string(input->timer_id);
       text += fmt::format("@{}", input->delivery_time);
-      const FeedRun run = queue_->peek_feed_run(barrier, GetParam());
-      for (const Timestamp time : std::span(run.delivery_times, run.size)) text += fmt::format(" feed@{}", time);
+      FeedRun run = queue_->peek_feed_run(barrier, GetParam(), 0);
+      run.consume_events([&](const MarketEvent&, Timestamp time) {
+        text += fmt::format(" feed@{}", time);
+        return true;
+      });
       queue_->take_feed_run(run);
     }
     return text;
