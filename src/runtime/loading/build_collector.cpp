@@ -121,8 +121,10 @@ class BuildCollector {
       const Path named_path = normalize_path(path.parent_path() / text);
       if (is_pickle(read_file_signature(named_path).value_or("")) && has_space_for(named_path)) {
         modules_.find_pickle_imports(read_file(named_path));
-      } else if (changes_import_roots && named_path.has_filename() && has_path(named_path / "")) {
-        add_import_root(named_path);
+      } else if (changes_import_roots) {
+        for (const Path& root : {named_path, normalize_path(path.parent_path() / ".." / text)}) {
+          if (root.has_filename() && has_path(root / "")) add_import_root(root);
+        }
       }
     }
     if (is_source) modules_.find_source_imports(code, path.parent_path());

@@ -67,8 +67,9 @@ IMPORT_FORMS = {
                  {"statistics.py": "X = 3", "keyword.py": "X = 4"}),
     "added": ("import pathlib, sys\nsys.path.append(str(pathlib.Path(__file__).resolve().parent / ('l' + 'ib')))",
               "__import__('a').X", {"lib/a.py": "X = 7"}),
-    "added_late": ("import os, sys\ndef get_size():\n sys.path.append(os.path.join(os.path.dirname(__file__), 'lib'))\n"
-                   " import a\n return a.X", "get_size()", {"lib/a.py": "X = 7"}),
+    "added_late": ("import pathlib, sys\nROOT = pathlib.Path(__file__).parents[1]\n"
+                   "def get_size(): sys.path.append(str(ROOT / 'desk')); import b; return b.X",
+                   "get_size()", {"../desk/b.py": "X = 7"}),
     "pickled": ("import pickle\nMODEL = pickle.loads(b'cmodel\\nModel\\n.')", "MODEL.X",
                 {"model.py": "class Model: X = 7"}),
     "by_path": ("import runpy\nX = runpy.run_path(__file__.replace('subject.py', 'a.py'))['X']", "X",
