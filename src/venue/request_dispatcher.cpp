@@ -6,6 +6,7 @@ namespace lomond {
 namespace {
 
 constexpr std::size_t kMaxCommandsPerRequest = 128;
+constexpr std::size_t kMaxCommandsPerRound = 512;  // Bounds how long a burst keeps a gateway from other sessions.
 constexpr std::size_t kMaxOverlayOrderCount = 32;  // An instrument with more orders gets an OrderStore.
 constexpr std::size_t kMaxStaleDueCount = 16;
 constexpr std::size_t kInitialFrontSize = 4;
@@ -59,6 +60,7 @@ void RequestDispatcher::begin_round(const SliceInfo& slice, const VenueLimits& l
   limits_ = limits;
   marks_short_sales_ = marks_short_sales;
   is_round_full_ = false;
+  command_count_ = 0;
   front_size_ = kInitialFrontSize;
   replacement_tokens_.clear();
   rejects_.clear();
@@ -219,7 +221,7 @@ MatchRequest& RequestDispatcher::find_or_add_request(InstrumentIndex index) {
 void RequestDispatcher::add_command(InstrumentIndex index, const MatchCommand& command) {
   std::vector<MatchCommand>& commands = find_or_add_request(index).commands;
   commands.push_back(command);
-  is_round_full_ = commands.size() == kMaxCommandsPerRequest;
+  is_round_full_ = ++command_count_ == kMaxCommandsPerRound || commands.size() == kMaxCommandsPerRequest;
 }
 
 // Sets everything but the commands.

@@ -52,7 +52,7 @@ class RequestDispatcher {
   void set_starting_position(Locate locate, Quantity position);
 
   void begin_round(const SliceInfo& slice, const VenueLimits& limits, bool marks_short_sales);
-  // Matching a command is linear in the orders of its request, so a burst in one instrument takes several rounds.
+  // Matching a command is linear in the orders of its request, so a burst takes several rounds.
   bool is_round_full() const { return is_round_full_; }
   void add_enter(const MatchCommand& command, Locate locate);
   // Adds a Replace or a Cancel, unless its order is known not to be live.
@@ -117,6 +117,7 @@ class RequestDispatcher {
   Timestamp target_time_ = 0;
   Timestamp forecast_time_ = 0;
   bool is_round_full_ = false;
+  std::size_t command_count_ = 0;
   std::size_t front_size_ = 0;     // For OrderStore::select_orders.
   std::size_t checked_count_ = 0;  // The requests before this index have their final results.
   std::vector<InstrumentIndex> requested_instruments_;

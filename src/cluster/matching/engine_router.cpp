@@ -30,7 +30,9 @@ EngineRouter::EngineRouter(EventLoop& loop, const ClusterDirectory& directory, s
       resolve_gateway_(directory.get_resolver(Role::kGateway, gateway_index)),
       policy_(directory.get_shape().engines, gateway_index, *this),
       tick_timer_(loop, [this] { advance_tick(); }),
-      engines_(directory.get_shape().engines) {}
+      engines_(directory.get_shape().engines) {
+  advance_tick();
+}
 
 void EngineRouter::add_manifest(const SliceManifest& manifest) {
   catalog_.add_manifest(manifest);
@@ -55,6 +57,8 @@ void EngineRouter::cancel_exchange(ExchangeId exchange_id) {
 
 void EngineRouter::send_request(EngineIndex engine, MatchRequestId id, RequestOrigin origin, bool is_failover) {
   const Job& job = jobs_.at(origin.exchange_id);
+  ++request_count_;
+  if (!policy_.is_engine_local(engine)) ++remote_request_count_;
   if (is_failover) ++failover_count_;
   const MatchHeader header{is_failover ? MatchFrameType::kFailoverRequest : MatchFrameType::kRequest, job.is_bulk, id};
   get_channel(engine).send_message(header, job.requests[origin.request_index]);

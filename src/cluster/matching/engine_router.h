@@ -60,6 +60,8 @@ class EngineRouter final : private RoutingOutput {
   std::vector<std::unique_ptr<EngineLink>> engines_;
   boost::unordered_flat_map<ExchangeId, Job> jobs_;
   ExchangeId last_id_ = 0;
+  Counter& request_count_ = get_counter("match_requests");
+  Counter& remote_request_count_ = get_counter("remote_match_requests");
   Counter& failover_count_ = get_counter("failover_match_requests");
 };
 

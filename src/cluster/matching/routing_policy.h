@@ -37,6 +37,7 @@ class RoutingPolicy {
 
   // Says whether the engine is on the gateway's machine. It takes effect at the next tick.
   void set_engine_local(EngineIndex index, bool is_local) { engines_[index].is_local = is_local; }
+  bool is_engine_local(EngineIndex index) const { return engines_[index].is_local; }
   void start_request(RequestOrigin origin, PartitionId partition, Timestamp now);
   void cancel_requests(std::uint64_t exchange_id);
 
