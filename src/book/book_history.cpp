@@ -9,7 +9,8 @@ namespace lomond {
 namespace {
 
 constexpr std::uint32_t kEventsPerBlock = 16;
-constexpr Priority kUnreachablePriority{.price_rank = std::numeric_limits<std::uint64_t>::max()};
+constexpr std::size_t kKeysPerCacheLine = 8;
+constexpr Priority kUnreachablePriority{.price_rank = std::numeric_limits<std::uint64_t>::max() - 1};
 
 const InstrumentSections& get_indexed_sections(ByteSpan image, Locate locate) {
   const InstrumentSections* sections = find_instrument_sections(image, locate);
@@ -25,6 +26,16 @@ bool can_fill_either_side(const MarketEvent& event) {
 
 Side get_filled_side(const MarketEvent& event) {
   return static_cast<Side>(get_side_index(event.side) ^ static_cast<std::uint32_t>(is_order_added(event)));
+}
+
+// Returns the least price rank of an order on `side` that the event can fill, or more than any rank.
+[[gnu::always_inline]] inline std::uint64_t get_min_fill_rank(Side side, const MarketEvent& event) {
+  const bool is_execution = event.type == MarketEventType::kExecution;
+  const bool is_one_sided = is_order_added(event) | is_execution | (event.type == MarketEventType::kPricedExecution);
+  const bool can_fill =
+      (is_one_sided & (get_filled_side(event) == side)) | static_cast<int>(can_fill_either_side(event));
+  // Without branches: each condition is unpredictable.
+  return (get_price_rank(side, event.price) & (std::uint64_t{is_execution} - 1)) | (std::uint64_t{can_fill} - 1);
 }
 
 }  // namespace
@@ -103,10 +114,9 @@ std::uint32_t BookHistory::get_remaining_shares(std::uint32_t event_index) const
 
 void BookHistory::prefetch_version(BookVersion version) const {
   if (events_.empty()) return;
-  // The event before the version has its best prices, and the others are the first probes of find_version.
-  for (const std::uint32_t index : {version - 1, version, version + 1, version + 2}) {
-    __builtin_prefetch(&events_[std::min(index, get_last_version() - 1)]);
-  }
+  const std::uint32_t index = std::min(version, get_last_version() - 1);
+  __builtin_prefetch(&events_[index]);
+  __builtin_prefetch(&sections_.keys.get_elements(image_)[index]);
   const std::span<const SideThresholds> tree = sections_.threshold_tree.get_elements(image_);
   __builtin_prefetch(&tree[1]);
   __builtin_prefetch(&tree[std::min(tree.size() / 2 + version / kEventsPerBlock, tree.size() - 1)]);
@@ -129,12 +139,19 @@ const BookOrder& BookHistory::get_first_order(Side side, BookVersion version) co
 }
 
 BookVersion BookHistory::find_version(TapeKey last_key, BookVersion min_version) const {
-  std::span<const MarketEvent> range = events_.subspan(min_version);
-  std::size_t step = 1;
-  for (; step < range.size() && range[step - 1].key <= last_key; step *= 2) range = range.subspan(step);
-  range = range.first(std::min(step, range.size()));
-  const auto position = std::ranges::upper_bound(range, last_key, {}, &MarketEvent::key);
-  return static_cast<BookVersion>(std::to_address(position) - events_.data());
+  const std::span<const TapeKey> keys = sections_.keys.get_elements(image_);
+  std::size_t version = min_version;
+  std::size_t size = kKeysPerCacheLine;
+  for (; version + size < keys.size() && keys[version + size - 1] <= last_key; size *= 4) version += size;
+  size = std::min(size, keys.size() - version);
+  if (size == 0) return min_version;
+  // Without branches, because each comparison is unpredictable. Both candidates of the next one load meanwhile.
+  for (; size > 1; size -= size / 2) {
+    __builtin_prefetch(&keys[version + size / 4]);
+    __builtin_prefetch(&keys[version + size / 2 + size / 4]);
+    version += size / 2 * static_cast<std::size_t>(keys[version + size / 2] <= last_key);
+  }
+  return static_cast<BookVersion>(version + (keys[version] <= last_key));
 }
 
 // Returns the lesser of the threshold and `limit`. Most events reach the limit before any costly lookup.
@@ -144,13 +161,13 @@ inline Priority BookHistory::get_fill_threshold(Side side, std::uint32_t event_i
     const std::uint32_t price = get_best_price(get_opposite_side(side), event_index + 1);
     return price == 0 ? limit : std::min(limit, get_priority(side, price, kNever));
   }
-  const bool is_execution = event.type == MarketEventType::kExecution;
-  const bool is_one_sided = is_order_added(event) | is_execution | (event.type == MarketEventType::kPricedExecution);
-  const bool can_fill =
-      (is_one_sided & (get_filled_side(event) == side)) | static_cast<int>(can_fill_either_side(event));
-  const Priority price_threshold{is_execution ? 0 : get_price_rank(side, event.price), -kNever};
-  // One branch for all conditions: each alone is unpredictable.
-  if (!(can_fill & (price_threshold.price_rank <= limit.price_rank))) return limit;
+  const Priority price_threshold{get_min_fill_rank(side, event), -kNever};
+  if (price_threshold.price_rank > limit.price_rank) return limit;
+  // The front of the queue is at or ahead of an executed order, and finding it costs several cache misses.
+  if (event.type == MarketEventType::kExecution &&
+      get_priority(side, event.order_price, get_key_time(event.order_key)) >= limit) {
+    return limit;
+  }
   if (!is_order_added(event) && !has_traded_shares(event)) return limit;
   if (event.type == MarketEventType::kAuctionTrade) return price_threshold;
   if (is_locked_or_crossed(event_index) || is_halted(event.key)) return limit;
@@ -221,6 +238,20 @@ bool BookHistory::is_fill_event(Side side, Priority priority, std::uint32_t even
   return get_fill_threshold(side, event_index, priority) < priority;
 }
 
+// The loop has no branch on an event, so its cache misses overlap.
+inline std::uint32_t BookHistory::find_candidates(Side side, Priority priority, std::uint32_t first_index,
+                                                  std::uint32_t end_index) const {
+  std::uint32_t mask = is_locked_or_crossed(first_index);
+  for (std::uint32_t offset = 0; offset < end_index - first_index; ++offset) {
+    const MarketEvent& event = events_[first_index + offset];
+    const bool is_candidate =
+        (get_min_fill_rank(side, event) <= priority.price_rank) | (event.type == MarketEventType::kTradingAction);
+    const std::uint32_t is_next_candidate = are_locked_or_crossed(event.bid_price, event.ask_price);
+    mask |= (is_next_candidate << 1 | is_candidate) << offset;
+  }
+  return mask & ((1U << (end_index - first_index)) - 1);
+}
+
 std::uint32_t BookHistory::find_fill_event(Side side, Priority priority, std::uint32_t first_index) const {
   const std::span<const SideThresholds> tree = sections_.threshold_tree.get_elements(image_);
   const std::size_t first_leaf = tree.size() / 2;
@@ -236,9 +267,11 @@ std::uint32_t BookHistory::find_fill_event(Side side, Priority priority, std::ui
 
     const auto block_begin = static_cast<std::uint32_t>(node - first_leaf) * kEventsPerBlock;
     const std::uint32_t block_end = std::min(block_begin + kEventsPerBlock, get_last_version());
-    for (index = std::max(index, block_begin); index < block_end; ++index) {
-      if (is_fill_event(side, priority, index)) return index;
+    index = std::max(index, block_begin);
+    for (std::uint32_t mask = find_candidates(side, priority, index, block_end); mask != 0; mask &= mask - 1) {
+      if (is_fill_event(side, priority, index + std::countr_zero(mask))) return index + std::countr_zero(mask);
     }
+    index = block_end;
   }
   return get_last_version();
 }

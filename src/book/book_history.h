@@ -112,6 +112,8 @@ class BookHistory {
   // Only key, reference and price are as of `version`. They are 0 if the side is empty.
   const BookOrder& get_first_order(Side side, BookVersion version) const;
   Priority get_fill_threshold(Side side, std::uint32_t event_index, Priority limit) const;
+  // Bit n of the result is set if event first_index + n may be a fill event.
+  std::uint32_t find_candidates(Side side, Priority priority, std::uint32_t first_index, std::uint32_t end_index) const;
   SideThresholds compute_block_thresholds(std::uint32_t first_index) const;
 
   ByteSpan image_;
