@@ -15,6 +15,8 @@ constexpr Duration kWaitTimePerCpuTime = 4;
 constexpr Duration kLatencyTolerance = 2;
 // An older latency is measured again, and its next sample has a greater weight.
 constexpr Duration kMaxSampleAge = 2 * kSecond;
+// A home engine whose books lag answers each request in the end, so it is avoided this long after an overdue one.
+constexpr std::uint32_t kHoldDownTickCount = 100;
 // Each further engine would restore the same books on a cluster that is probably just overloaded.
 constexpr int kMaxStandbyCount = 2;
 
@@ -90,10 +92,10 @@ bool RoutingPolicy::advance_tick(Timestamp now) {
   if (!is_bug_planted("wait_for_failed_engine")) detect_failures(now);
   select_preferred_engine();
   for (auto& [id, request] : requests_) {
-    if (engines_[request.engine].can_serve(request.partition)) continue;
+    if (can_serve(request.engine, request.partition)) continue;
     const Route route = find_route(request.partition);
     const bool is_better = engines_[request.engine].is_silent() ? !engines_[route.engine].is_silent()
-                                                                : engines_[route.engine].can_serve(request.partition);
+                                                                : can_serve(route.engine, request.partition);
     if (is_better) send_request(id, request, route, now);
   }
   if (std::exchange(last_id_at_tick_, last_id_) == last_id_) return !requests_.empty();
@@ -102,14 +104,20 @@ bool RoutingPolicy::advance_tick(Timestamp now) {
   return true;
 }
 
+bool RoutingPolicy::can_serve(EngineIndex index, PartitionId partition) const {
+  return !engines_[index].is_silent() && !engines_[index].overdue_requests.contains(partition) &&
+         (index != home_engines_[partition] || tick_count_ >= hold_down_ticks_[partition]);
+}
+
 RoutingPolicy::Route RoutingPolicy::find_route(PartitionId partition) const {
-  const Engine& home = engines_[home_engines_[partition]];
+  const EngineIndex home_index = home_engines_[partition];
+  const bool can_use_home = can_serve(home_index, partition);
   const Engine& preferred = engines_[preferred_engine_];
-  if (preferred.copied_partitions[partition] && preferred.can_serve(partition) &&
-      (preferred.is_local || preferred.latency <= kLatencyTolerance * home.latency || !home.can_serve(partition))) {
+  if (preferred.copied_partitions[partition] && can_serve(preferred_engine_, partition) &&
+      (preferred.is_local || preferred.latency <= kLatencyTolerance * engines_[home_index].latency || !can_use_home)) {
     return {preferred_engine_};
   }
-  return home.can_serve(partition) ? Route{home_engines_[partition]} : find_failover_route(partition);
+  return can_use_home ? Route{home_index} : find_failover_route(partition);
 }
 
 // All gateways try the same standbys, which differ between the partitions of one home engine.
@@ -121,7 +129,7 @@ RoutingPolicy::Route RoutingPolicy::find_failover_route(PartitionId partition) c
   for (EngineIndex offset = 1; offset <= engine_count && standby_count < kMaxStandbyCount; ++offset) {
     const EngineIndex index = (home_index + partition / engine_count + offset) % engine_count;
     if (index == home_index || engines_[index].is_silent()) continue;
-    if (engines_[index].can_serve(partition)) return {index, true};
+    if (can_serve(index, partition)) return {index, true};
     if (engines_[route.engine].is_silent()) route = {index, true};
     ++standby_count;
   }
@@ -146,7 +154,10 @@ void RoutingPolicy::detect_failures(Timestamp now) {
   for (const auto& [id, request] : requests_) {
     Engine& engine = engines_[request.engine];
     engine.is_awaited |= tick_count_ - request.send_tick > 1;
-    if (tick_count_ - request.send_tick > kOverdueTickCount) engine.overdue_requests.emplace(request.partition, id);
+    if (tick_count_ - request.send_tick <= kOverdueTickCount) continue;
+    engine.overdue_requests.emplace(request.partition, id);
+    if (request.engine == home_engines_[request.partition])
+      hold_down_ticks_[request.partition] = tick_count_ + kHoldDownTickCount;
   }
   for (EngineIndex index = 0; index < engines_.size(); ++index) {
     Engine& engine = engines_[index];

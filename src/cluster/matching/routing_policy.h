@@ -73,7 +73,6 @@ class RoutingPolicy {
     std::map<PartitionId, MatchRequestId> overdue_requests;  // One of each partition, until this engine answers it.
 
     bool is_silent() const { return silent_tick_count >= kSilenceTickCount; }
-    bool can_serve(PartitionId partition) const { return !is_silent() && !overdue_requests.contains(partition); }
     void record_reply(MatchRequestId id);
     void add_latency_sample(Timestamp send_time, Timestamp now);
   };
@@ -83,6 +82,7 @@ class RoutingPolicy {
     bool is_failover = false;
   };
 
+  bool can_serve(EngineIndex index, PartitionId partition) const;
   Route find_route(PartitionId partition) const;
   Route find_failover_route(PartitionId partition) const;
   void send_request(MatchRequestId id, Request& request, Route route, Timestamp now);
@@ -97,7 +97,8 @@ class RoutingPolicy {
   RoutingOutput& output_;
   std::vector<Engine> engines_;
   std::array<std::uint16_t, kPartitionCount> home_engines_{};
-  std::array<std::uint32_t, kPartitionCount> request_counts_{};  // Since the last report of the demand.
+  std::array<std::uint32_t, kPartitionCount> request_counts_{};   // Since the last report of the demand.
+  std::array<std::uint32_t, kPartitionCount> hold_down_ticks_{};  // The home engine is avoided until then.
   EngineIndex preferred_engine_ = 0;
   boost::unordered_flat_map<MatchRequestId, Request> requests_;
   MatchRequestId last_id_ = 0;

@@ -17,7 +17,7 @@ Duration measure_stall_under_faults(Random& random) {
     cluster.busy_partition = static_cast<PartitionId>(random.draw_below(40));
     if (fault_index == 0) cluster.pause_engine(index, duration);
     if (fault_index == 1) cluster.restart_engine(index, duration);
-    if (fault_index == 2) cluster.engines[index].has_stuck_books = true;
+    if (fault_index == 2) cluster.engines[index].book_delay = 3600 * kSecond;
     longest_stall = std::max(longest_stall, cluster.run_for(duration + kSecond).longest_stall);
   }
   return longest_stall;
@@ -62,14 +62,17 @@ TEST(RoutingSimulationTest, EnginesShareABusyPartitionThatChanges) {
 }
 
 TEST(RoutingSimulationTest, SlowEngineDoesNotSetThePace) {
-  Random random(0);
-  SimulatedEngines cluster(random, 8, 16);
-  cluster.run_for(3 * kSecond);
-  const std::uint64_t normal_count = cluster.run_for(kSecond).step_count;
-  cluster.engines[1].service_time *= 50;
-  cluster.run_for(5 * kSecond);
-  // The sessions on the slow machine itself are one in 16.
-  EXPECT_GT(cluster.run_for(kSecond).step_count, normal_count * 85 / 100);
+  for (const Duration book_delay : {Duration{0}, 200 * kMillisecond, 1500 * kMillisecond}) {
+    Random random(0);
+    SimulatedEngines cluster(random, 8, 16);
+    cluster.run_for(3 * kSecond);
+    const std::uint64_t normal_count = cluster.run_for(kSecond).step_count;
+    cluster.engines[1].service_time *= 50;
+    cluster.engines[1].book_delay = book_delay;
+    cluster.run_for(8 * kSecond);
+    // The sessions on the slow machine itself are one in 16.
+    EXPECT_GT(cluster.run_for(kSecond).step_count, normal_count * 85 / 100) << book_delay;
+  }
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ class SimulatedEngines {
     // Faults.
     Duration service_time = 150 * kMicrosecond;
     Timestamp pause_end_time = 0;
-    bool has_stuck_books = false;  // It answers only probes.
+    Duration book_delay = 0;  // Delays its results, but not its answers to probes.
 
     std::uint64_t incarnation = 0;
     Timestamp idle_time = 0;
@@ -127,8 +127,9 @@ class SimulatedEngines {
         const bool is_home = engine.home_partitions[partition];
         if (!is_home && !engine.copy_times.contains(partition)) {
           send_reply(engine_index, 0, [=, this] { policy.handle_not_held(engine_index, id, cluster.now_); });
-        } else if (!engine.has_stuck_books) {
-          send_reply(engine_index, is_home ? 0 : engine.copy_times[partition],
+        } else {
+          send_reply(engine_index,
+                     std::max(cluster.now_ + engine.book_delay, is_home ? 0 : engine.copy_times[partition]),
                      [=, this] { handle_answer(engine_index, id); });
         }
       });
