@@ -72,6 +72,7 @@ void NodeLedger::record_status(Entry& entry, const NodeStatus& status) {
   NodeProgress& node = entry.progress;
   // A restarted host repeats work, but what it has saved stays saved.
   if (status.progress >= node.progress && !node.health.is_done) {
+    node.health.is_nearly_done = status.progress >= kNearlyDoneProgress;
     node.health.is_done = status.is_done;
     node.progress = status.progress;
     node.tape_time = status.tape_time;

@@ -37,7 +37,7 @@ inline std::size_t count_replicas(const LaunchSetup& setup) {
 enum class Exclusion : std::uint8_t {
   kNone,
   kFaulty,  // A node kept failing there. The others stay.
-  kSlow,    // Its replicas and replays stay.
+  kSlow,    // Its replicas stay, and so do replays that are nearly done.
   kCutOff,  // It cannot reach a machine that stays. Its replicas stay.
   kSilent,  // Its replicas stay.
   kLost,

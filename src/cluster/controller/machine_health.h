@@ -12,11 +12,15 @@ enum class NodeState : std::uint8_t {
   kRetrying,  // A replica has a process again after kFailed, and is not ready yet.
 };
 
+// From this progress on, a machine that is five times slower finishes a replay sooner than another can repeat it.
+inline constexpr double kNearlyDoneProgress = 0.8;
+
 struct NodeHealth {
   NodeIndex index = 0;
   AssignmentNumber assignment = 0;
   NodePorts ports{};
   NodeState state = NodeState::kStarting;
+  bool is_nearly_done = false;
   bool is_done = false;
   std::string failure;  // With kFailed and kRetrying.
   bool is_input_error = false;

@@ -163,9 +163,9 @@ void evacuate_machines(ConfigurationDraft& draft) {
   std::vector<NodeIndex> indices;
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
     if (draft.nodes[index].machine == kNoMachine || draft.is_replica(index)) continue;
-    // A replay would start again, so it stays and gets the whole slow machine.
-    const bool stays_if_slow =
-        draft.nodes[index].has_left_slow_machine || draft.get_spec(index).path == SessionPath::kReplay;
+    const bool is_late_replay =
+        draft.get_spec(index).path == SessionPath::kReplay && draft.get_health(index).is_nearly_done;
+    const bool stays_if_slow = draft.nodes[index].has_left_slow_machine || is_late_replay;
     if (get_exclusion(index) >= (stays_if_slow ? Exclusion::kCutOff : Exclusion::kSlow)) indices.push_back(index);
   }
   // Nodes that follow a live host come last. The others keep their order, so engines and live hosts get the spares.

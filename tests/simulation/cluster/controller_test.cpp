@@ -114,17 +114,19 @@ TEST(ControllerTest, StartsANewGroupDespiteACutBetweenItsMachines) {
   EXPECT_TRUE(launch.run_until([&] { return launch.are_all_nodes_ready(); }, 10 * kSecond));
 }
 
-TEST(ControllerTest, MovesAllButReplaysOffASlowMachine) {
+TEST(ControllerTest, MovesAllButLateReplaysOffASlowMachine) {
   const std::vector<std::function<void(SimulatedMachine&)>> faults{
       [](SimulatedMachine& machine) { machine.load = {.idle_share = 0, .available_share = 0.2}; },
       [](SimulatedMachine& machine) { machine.load.probe_time = 5; },
       [](SimulatedMachine& machine) { machine.link_delay = 200 * kMillisecond; }};
   for (const auto& slow_down : faults) {
     RunningLaunch launch(6);
+    const bool is_late = &slow_down == &faults.back();
+    for (auto& [index, node] : launch.machines[kWorker].nodes) node.is_nearly_done = is_late;
     slow_down(launch.machines[kWorker]);
     launch.run_for(10 * kSecond);
     EXPECT_FALSE(launch.list_session_machines(SessionPath::kLive).contains(kWorker));
-    EXPECT_EQ(launch.list_session_machines(SessionPath::kReplay), std::set{kWorker});
+    EXPECT_EQ(launch.list_session_machines(SessionPath::kReplay).contains(kWorker), is_late);
   }
 }
 
