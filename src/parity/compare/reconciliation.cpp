@@ -125,9 +125,9 @@ class SessionChecker {
       }
       return is_valid;
     }
-    if (session_.path == "sim") return check_repetition(kRecheckPath);
-    return session_.path == "live" &&
-           ((kind == CheckKind::kReplay && check_repetition("replay")) || check_repetition(kReconcilePath));
+    if (kind == CheckKind::kReplay && session_.path == "live" && check_repetition("replay")) return true;
+    const std::string path = get_second_simulation_path(session_.path);
+    return !path.empty() && check_repetition(path);
   }
 
   // Compares the session with another of its run that must equal it. Returns false if the run has none on `path`.

@@ -139,14 +139,6 @@ class InteractiveReplay {
 
 }  // namespace
 
-StrategyConfig apply_defaults_of_rules(StrategyConfig strategy, const RuleVersions& rules) {
-  if (strategy.kind == StrategyKind::kBundled && strategy.build != "scripted" && rules.matching == 1) {
-    // The default of those runs, in which day orders traded before the open.
-    strategy.parameters.push_back({"time_in_force", std::string("day")});
-  }
-  return strategy;
-}
-
 ReplayResult replay_session(const SessionScan& session, const ReplayOptions& options) {
   if (!session.header) return {kIncomplete, session.explain_incompleteness()};
   if (!session.coverage.is_replayable) {

@@ -20,9 +20,6 @@ struct ReplayResult {
   std::string message;
 };
 
-// Adds the parameters that a bundled strategy had by default in the runs with these rules.
-StrategyConfig apply_defaults_of_rules(StrategyConfig strategy, const RuleVersions& rules);
-
 // Throws InputError if the strategy cannot be loaded or the session has no event stop_index.
 ReplayResult replay_session(const SessionScan& session, const ReplayOptions& options);
 

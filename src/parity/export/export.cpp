@@ -41,8 +41,7 @@ std::vector<Column> select_columns(const RunReader& run, const ExportRequest& re
   add_columns(kTimerIdColumn, kTimerIdColumn, {kInputs, kOutputs});
   add_columns(kDeadlineColumn, kValueColumn, {kOutputs});
   if (run.has_text_tokens()) add_columns(kClientTokenColumn, kClientTokenColumn, {kReports, kInputs, kOutputs});
-  // The export of an earlier release's run stays byte for byte what that release wrote.
-  if (run.get_contents().rules.normalization == 1) return columns;
+  if (!has_fee_and_auction_columns(run.get_contents().rules)) return columns;
   add_columns(kFeeColumn, kFeeColumn, {kReports, kInputs});
   add_columns(kDirectionColumn, kLevel3PriceColumn, {kFeed, kInputs});
   return columns;

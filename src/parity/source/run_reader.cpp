@@ -4,7 +4,6 @@
 #include "base/parallel.h"
 #include "feed/journal_slice_source.h"
 #include "io/process.h"
-#include "parity/source/converted_slices.h"
 #include "runtime/listing_filter.h"
 
 namespace lomond {

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "feed/manifest.h"
+#include "parity/source/earlier_rules.h"
 #include "parity/source/record_cache.h"
 #include "spec/run_archive.h"
 #include "spec/strategy_selection.h"
@@ -16,9 +17,6 @@ namespace lomond {
 inline constexpr std::array kPathNames{"sim", "live", "replay"};
 // The checks that a run stores if its environments differ. The `replay` path is the replay of `live`.
 inline constexpr std::array kCheckPathNames{"replay-sim", "audit-sim", "audit-live"};
-// Runs with session format 1 or 2 store two simulations instead: of `live`, and of `sim`.
-inline constexpr const char* kReconcilePath = "reconcile";
-inline constexpr const char* kRecheckPath = "recheck";
 
 struct RunLocation {
   Path path;  // Of the output directory or the bundle.

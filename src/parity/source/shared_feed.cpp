@@ -7,7 +7,7 @@
 #include "base/parallel.h"
 #include "book/selection_union.h"
 #include "feed/journal_slice_source.h"
-#include "parity/source/converted_slices.h"
+#include "parity/source/earlier_rules.h"
 #include "parity/source/store_pool.h"
 
 namespace lomond {

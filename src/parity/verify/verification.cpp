@@ -90,13 +90,13 @@ void run_check(std::string_view subject, Verification& result, const std::functi
 // Runs the checks that need no feed events.
 std::vector<SessionCheck> verify_strategy(const RunReader& run, const std::string& name, Verification& result) {
   std::vector<std::string> paths = run.get_contents().paths;
-  paths.insert(paths.end(), {kReconcilePath, kRecheckPath});
+  paths.insert(paths.end(), {get_second_simulation_path("live"), get_second_simulation_path("sim")});
   std::vector<SessionCheck> checks;
   for (const std::string& path : paths) {
     run_check(get_session_stream(path, name), result, [&] {
       SessionScan session = scan_session(run, path, name);
       if (!session.damage.empty()) throw Error("{}", session.damage);
-      if (!session.header && (path == kReconcilePath || path == kRecheckPath)) return;
+      if (!session.header && std::ranges::count(run.get_contents().paths, path) == 0) return;
       if (!session.is_complete()) {
         result.messages.push_back(
             {session.is_sealed ? kNote : kUnfinished, fmt::format("{}: {}", name, session.explain_incompleteness())});

@@ -77,8 +77,8 @@ TEST_F(ComparisonTest, LeavesTheCauseUnprovenIfReconciliationCannotRun) {
 }
 
 TEST_F(ComparisonTest, UsesTheStoredSimulationsOfOlderFormatsInBothDirections) {
-  for (const char* path : {"sim", kRecheckPath}) run_.run_path(path, kConfig);
-  for (const char* path : {"live", kReconcilePath}) run_.run_path(path, make_noisy_config());
+  for (const char* path : {"sim", "recheck"}) run_.run_path(path, kConfig);
+  for (const char* path : {"live", "reconcile"}) run_.run_path(path, make_noisy_config());
   EXPECT_EQ(compare_paths("sim", "live", kFailingReplayer).verdict, Verdict::kEnvironment);
   EXPECT_EQ(compare_paths("live", "sim", kFailingReplayer).verdict, Verdict::kEnvironment);
 }

@@ -1,4 +1,4 @@
-#include "parity/source/converted_slices.h"
+#include "parity/source/earlier_rules.h"
 
 #include <map>
 
@@ -93,6 +93,21 @@ class NormalizationV1Slices final : public SliceSource {
 std::unique_ptr<SliceSource> convert_slices(std::unique_ptr<SliceSource> slices, const RuleVersions& rules) {
   if (rules.normalization == 1) return std::make_unique<NormalizationV1Slices>(std::move(slices));
   return slices;
+}
+
+StrategyConfig apply_defaults_of_rules(StrategyConfig strategy, const RuleVersions& rules) {
+  if (strategy.kind == StrategyKind::kBundled && strategy.build != "scripted" && rules.matching == 1) {
+    // The default of those runs, in which day orders traded before the open.
+    strategy.parameters.push_back({"time_in_force", std::string("day")});
+  }
+  return strategy;
+}
+
+bool has_fee_and_auction_columns(const RuleVersions& rules) { return rules.normalization > 1; }
+
+std::string get_second_simulation_path(std::string_view path) {
+  if (path == "sim") return "recheck";
+  return path == "live" ? "reconcile" : "";
 }
 
 }  // namespace lomond
