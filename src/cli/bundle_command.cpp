@@ -15,7 +15,7 @@ ExitStatus run_bundle(const Arguments& arguments) {
     throw InputError("--output {} must name a regular file in an existing directory", output_path.string());
   }
   std::vector<std::string> paths = run->get_contents().paths;
-  paths.insert(paths.end(), {kReconcilePath, kRecheckPath});
+  paths.insert(paths.end(), {get_second_simulation_path("live"), get_second_simulation_path("sim")});
   write_bundle(*run, read_config(*run, paths[0], name).strategy, paths, output_path);
   fmt::print("Wrote {} ({} bytes).\n", output_path.string(), std::filesystem::file_size(output_path));
   return ExitStatus::kSuccess;

@@ -1,5 +1,8 @@
 #include "cli/remote_evaluator.h"
 
+#include <future>
+
+#include "base/log.h"
 #include "cluster/control/remote_task.h"
 #include "io/scheduling.h"
 
@@ -12,6 +15,7 @@ constexpr Duration kThirdReplicaTimeout = 500 * kMillisecond;
 
 struct VerdictRequest {
   RunContents contents;
+  bool is_feed_checked = false;
   StrategySpec strategy;
   std::optional<StoredOutcome> previous;
   SecretKey key{};
@@ -22,11 +26,34 @@ struct VerdictRequest {
 
 }  // namespace
 
+// The feed is checked once, while the first tasks run. Each would otherwise read all manifests, and ask the replicas
+// about each of its partitions.
 StrategyResult RemoteEvaluator::evaluate_on_machine(const std::string& machine_name, std::size_t strategy_index,
-                                                    const RunContents& contents) {
+                                                    const RunReader& run) {
+  std::future<bool> is_intact = std::async(std::launch::async, [&] { return is_feed_intact(run); });
+  StrategyResult result = run_task(machine_name, strategy_index, run.get_contents(), true);
+  // Damage affects only the strategies that read it.
+  if (!is_intact.get()) result = run_task(machine_name, strategy_index, run.get_contents(), false);
+  return result;
+}
+
+bool RemoteEvaluator::is_feed_intact(const RunReader& run) {
+  std::call_once(feed_flag_, [&] {
+    try {
+      is_feed_intact_ = run.is_feed_sealed({.is_all = true});
+    } catch (const Error& error) {
+      log_error("the feed cannot be verified: {}", error.what());
+    }
+  });
+  return is_feed_intact_;
+}
+
+StrategyResult RemoteEvaluator::run_task(const std::string& machine_name, std::size_t strategy_index,
+                                         const RunContents& contents, bool is_feed_checked) {
   std::call_once(journal_flag_, [this] { journal_.emplace(archive_); });
   const RunRecord& record = archive_.get_record();
   VerdictRequest request{.contents = contents,
+                         .is_feed_checked = is_feed_checked,
                          .strategy = record.spec.strategies[strategy_index],
                          .key = derive_run_key(cluster_.secret, record.run_id),
                          .timeouts = {record.spec.cluster.failure_timeout, kThirdReplicaTimeout},
@@ -50,9 +77,10 @@ void run_verdict_task() {
     const auto request = decode_value<VerdictRequest>(input);
     add_shared_inputs_of_run(run_directory);
     const auto get_status = [&](std::size_t replica_number) { return request.servers[replica_number]; };
-    const RunReader run(request.contents, {run_directory, run_directory / "builds", true}, [&] {
-      return std::make_unique<RemoteDirectoryStore>(request.groups, request.key, get_status, request.timeouts);
-    });
+    const RunReader run(
+        request.contents, {run_directory, run_directory / "builds", true, request.is_feed_checked}, [&] {
+          return std::make_unique<RemoteDirectoryStore>(request.groups, request.key, get_status, request.timeouts);
+        });
     return encode_value(evaluate_strategy(run, request.strategy, request.previous ? &*request.previous : nullptr));
   });
 }

@@ -16,15 +16,20 @@ class RemoteEvaluator {
 
   // The machine must have run a node of the run, so that it has the builds. Throws Error if it fails or does not
   // answer. Any thread may call it.
-  StrategyResult evaluate_on_machine(const std::string& machine_name, std::size_t strategy_index,
-                                     const RunContents& contents);
+  StrategyResult evaluate_on_machine(const std::string& machine_name, std::size_t strategy_index, const RunReader& run);
 
  private:
+  bool is_feed_intact(const RunReader& run);
+  StrategyResult run_task(const std::string& machine_name, std::size_t strategy_index, const RunContents& contents,
+                          bool is_feed_checked);
+
   const RunArchive& archive_;
   const ClusterFile& cluster_;
   const StoredOutcome* previous_;
   std::once_flag journal_flag_;
   std::optional<RemoteJournal> journal_;
+  std::once_flag feed_flag_;
+  bool is_feed_intact_ = false;
 };
 
 // The process of kVerdictTaskCommand.

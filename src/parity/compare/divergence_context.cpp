@@ -15,12 +15,12 @@ constexpr Duration kMaxAnnotationDistance = 60 * kSecond;
 std::optional<BookSnapshot> read_book(const RunReader& run, Symbol symbol, Timestamp time) {
   if (symbol == Symbol()) return std::nullopt;
   const SymbolSelection selection{.symbols = {symbol}};
-  const Catalog& catalog = run.get_catalog();
-  const std::span listings = catalog.get_listings();
+  const auto catalog = run.read_catalog_until(time);
+  const std::span listings = catalog->get_listings();
   const auto listing = std::ranges::find(listings, symbol, &Listing::symbol);
   if (listing == listings.end()) return std::nullopt;
   const Locate locate = listing->locate;
-  const Bytes snapshot = restore_snapshot(run.get_store(), catalog, selection, get_partition(locate), time);
+  const Bytes snapshot = restore_snapshot(run.get_store(), *catalog, selection, get_partition(locate), time);
   ImageBuffer image;
   PartitionNormalizer(selection, false).normalize_chunk(snapshot, image);
   DepthBook book;

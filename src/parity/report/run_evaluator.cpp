@@ -57,7 +57,7 @@ class RunEvaluator::Queue {
     while (const std::optional<std::size_t> index = take_index()) {
       try {
         const Delegate& delegate = delegates_[*index];
-        StrategyResult result = delegate ? delegate(run.get_contents()) : compute_result(run, *index);
+        StrategyResult result = delegate ? delegate(run) : compute_result(run, *index);
         if (!result.has_read_error) publish_result(*index, std::move(result));
       } catch (const std::exception& error) {
         log_error("the verdicts of {} are postponed: {}", strategies_[*index].sim.strategy.name, error.what());

@@ -8,7 +8,7 @@ namespace lomond {
 class RunEvaluator {
  public:
   // Evaluates one strategy on another machine.
-  using Delegate = std::function<StrategyResult(const RunContents&)>;
+  using Delegate = std::function<StrategyResult(const RunReader&)>;
 
   // open_archive returns the running run with a readable journal. `previous` may be null.
   RunEvaluator(const RunArchive& archive, const StoredOutcome* previous, std::function<RunArchive()> open_archive);

@@ -10,6 +10,7 @@ namespace lomond {
 namespace {
 
 constexpr std::size_t kFeedCheckThreadCount = 4;
+constexpr std::size_t kRemoteFeedCheckThreadCount = 16;  // They only wait for the replicas.
 
 RunContents describe_archive(const RunArchive& archive) {
   RunContents contents{.paths = {kPathNames.begin(), kPathNames.end()},
@@ -74,6 +75,7 @@ std::unique_ptr<SliceSource> RunReader::open_slices(const SymbolSelection& selec
 }
 
 bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {
+  if (location_.is_feed_checked_by_caller) return true;
   if (!check_feed_stream(manifest_check_, kManifestStream)) return false;
   PartitionSet selected_partitions;
   selected_partitions.set(get_partition(Listing().locate));
@@ -88,7 +90,8 @@ bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {
     if (!partition_checks_[partition].is_started) unread_partitions.push_back(partition);
   }
   // Callers that need the same partitions divide them, instead of waiting for each other at every one.
-  run_in_parallel(unread_partitions.size(), kFeedCheckThreadCount, [&](std::size_t index) {
+  const std::size_t thread_count = location_.is_journal_remote ? kRemoteFeedCheckThreadCount : kFeedCheckThreadCount;
+  run_in_parallel(unread_partitions.size(), thread_count, [&](std::size_t index) {
     FeedCheck& check = partition_checks_[unread_partitions[index]];
     if (!check.is_started) read_feed_stream(check, get_chunk_stream(unread_partitions[index]));
   });
@@ -100,6 +103,14 @@ bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {
 const Catalog& RunReader::get_catalog() const {
   check_feed_stream(manifest_check_, kManifestStream);
   return catalog_;
+}
+
+std::shared_ptr<const Catalog> RunReader::read_catalog_until(Timestamp time) const {
+  if (manifest_check_.is_started) return {std::shared_ptr<void>(), &get_catalog()};
+  auto catalog = std::make_shared<Catalog>();
+  for (JournalChunkSource source(get_store(), ReadMode::kCommitted); !catalog->find_slice(time);)
+    catalog->add_manifest(source.require_manifest());
+  return catalog;
 }
 
 std::uint64_t RunReader::get_feed_digest() const {

@@ -22,6 +22,7 @@ struct RunLocation {
   Path path;  // Of the output directory or the bundle.
   Path builds_directory;
   bool is_journal_remote = false;
+  bool is_feed_checked_by_caller = false;  // is_feed_sealed then reads nothing.
 };
 
 // A bundle stores it; see bundle_schema.h.
@@ -64,6 +65,8 @@ class RunReader {
   bool is_feed_sealed(const SymbolSelection& selection) const;
   // Both read the manifests only once, and throw Error if they are damaged.
   const Catalog& get_catalog() const;
+  // Returns a catalog that reaches `time`. Throws Error if the manifests are damaged or end before it.
+  std::shared_ptr<const Catalog> read_catalog_until(Timestamp time) const;
   // Covers the content and the boundaries of all slices.
   std::uint64_t get_feed_digest() const;
 
