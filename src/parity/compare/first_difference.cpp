@@ -1,6 +1,7 @@
 #include "parity/compare/first_difference.h"
 
 #include "parity/source/event_reader.h"
+#include "parity/source/paired_slices.h"
 
 namespace lomond {
 namespace {
@@ -50,9 +51,11 @@ class SessionAligner {
 
   Alignment align_sessions() {
     try {
-      for (side_ = 0; side_ < 2; ++side_) {
-        readers_[side_].emplace(*sessions_[side_], select_start_mark(*sessions_[side_], *sessions_[1 - side_]));
-      }
+      const Sides<Mark> starts{select_start_mark(*sessions_[0], *sessions_[1]),
+                               select_start_mark(*sessions_[1], *sessions_[0])};
+      Sides<std::unique_ptr<SliceSource>> slices = open_shared_slices(starts[0]);
+      for (side_ = 0; side_ < 2; ++side_)
+        readers_[side_].emplace(*sessions_[side_], starts[side_], std::move(slices[side_]));
       find_difference();
       for (side_ = 0; side_ < 2; ++side_) verify_delivery(*readers_[side_]);
     } catch (const DigestMismatchError& error) {
@@ -67,6 +70,14 @@ class SessionAligner {
   }
 
  private:
+  // Returns null pointers unless both readers start at the first slice of one feed.
+  Sides<std::unique_ptr<SliceSource>> open_shared_slices(const Mark& start) const {
+    const StrategyConfig& strategy = sessions_[0]->get_config().strategy;
+    const bool is_same_feed = sessions_[0]->run == sessions_[1]->run && strategy == sessions_[1]->get_config().strategy;
+    if (!is_same_feed || start.position.input_count > 0 || strategy.start_time > 0) return {};
+    return share_slices(sessions_[0]->run->open_slices(strategy.symbols));
+  }
+
   void find_difference() {
     for (Sides<const SessionEvent*> events;;) {
       for (side_ = 0; side_ < 2; ++side_) events[side_] = readers_[side_]->read_event();

@@ -51,7 +51,7 @@ RunReader::RunReader(const RunArchive& archive)
 JournalStore& RunReader::get_store() const {
   const std::scoped_lock lock(store_mutex_);
   std::unique_ptr<JournalStore>& store = stores_[std::this_thread::get_id()];
-  if (!store) store = cache_.wrap_store(lease_store());
+  if (!store) store = lease_cached_store();
   return *store;
 }
 

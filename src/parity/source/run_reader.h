@@ -58,6 +58,8 @@ class RunReader {
   // Returns a store without that cache, for one pass over whole streams. It can move between threads, and is reused
   // after its release. The reader outlives it.
   std::shared_ptr<JournalStore> lease_store() const;
+  // As lease_store, but through the cache, which keeps the start of each stream for later readers.
+  std::unique_ptr<JournalStore> lease_cached_store() const { return cache_.wrap_store(lease_store()); }
   std::unique_ptr<JournalStore> open_store() const { return open_store_(); }
   // The result belongs to the calling thread.
   std::unique_ptr<SliceSource> open_slices(const SymbolSelection& selection, bool has_book_index = false) const;

@@ -81,7 +81,7 @@ class SessionScanner {
   }
 
   bool read_header() {
-    store_ = scan_.run->lease_store();
+    store_ = scan_.run->lease_cached_store();
     source_ = store_->open_source(scan_.get_stream(), 0, ReadMode::kCommitted);
     const auto record = source_->read_record();
     if (!record) return false;
@@ -189,7 +189,7 @@ class SessionScanner {
 
   SessionScan& scan_;
   const DivergenceLimits* const limits_;
-  std::shared_ptr<JournalStore> store_;
+  std::unique_ptr<JournalStore> store_;
   std::unique_ptr<RecordSource> source_;
   bool is_at_end_ = false;
   std::optional<FillSeriesBuilder> fills_;
