@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include "base/planted_bug.h"
 #include "io/injected_faults.h"
 #include "io/local_socket.h"
 #include "journal/batch_source.h"
@@ -184,6 +185,10 @@ class LocalFollower final : public RecordSource {
       : store_(store), relay_name_(std::move(relay_name)), stream_(std::move(stream)), next_index_(first_index) {}
 
   std::optional<ByteSpan> read_record() override {
+    if (is_bug_planted("skip_followed_record")) {
+      static int record_count = 0;
+      if (++record_count == 40) read_record();
+    }
     if (decoder_.is_at_end() && !is_sealed_) read_tail();
     if (!decoder_.is_at_end()) return decoder_.read<ByteSpan>();
     if (is_sealed_) return std::nullopt;

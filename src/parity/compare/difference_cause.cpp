@@ -41,8 +41,6 @@ std::optional<Finding> explain_difference(const SessionPair& sessions, const Ali
   if (first.get_report() != nullptr) {
     std::optional<Finding> finding = explain_reports(sessions, *alignment.report_count, true);
     if (finding) finding->difference = difference;
-    // No venue takes part in a replay: it has read other records than the journal holds.
-    if (finding && is_replay_of_other_session(sessions)) finding->verdict = Verdict::kAdapter;
     return finding;
   }
   const bool is_same_feed = sessions[0]->run == sessions[1]->run && have_same_subscription(sessions);
@@ -68,6 +66,10 @@ std::optional<Finding> explain_alignment(const SessionPair& sessions, const Alig
     // The report on which a session halts is saved, but it is not one of the delivered events.
     finding = explain_reports(sessions, *alignment.report_count, false);
     if (finding) finding->difference.event_index = alignment.agreed_event_count;
+  }
+  if (finding && finding->verdict == Verdict::kVenue && is_replay_of_other_session(sessions)) {
+    finding->verdict = Verdict::kAdapter;
+    finding->explanation = "The replay read other reports than the journal of live holds.";
   }
   return finding;
 }

@@ -88,6 +88,16 @@ def test_planted_bug_is_found_after_noise(tmp_path, tape, noisy_run, bug, expect
     assert comparison["first_divergence"]["event_index"] == compare_exports((noisy_run, "live"), (run, "live"))
 
 
+def test_followers_that_skip_a_record_accuse_neither_the_strategy_nor_the_venue(tmp_path, tape):
+    text = NOISY_ENVIRONMENT + QUIET_SIM + QUOTER
+    [strategy] = read_summary(run_spec(tmp_path, tape, text, planted_bug="skip_followed_record",
+                                       expected_status=1))["strategies"]
+    assert strategy["sim_vs_live"]["verdict"] == strategy["live_vs_replay"]["verdict"] == "adapter"
+    repeated_checks = [re.search("run, (.*) read other", text)[1] for text in strategy["sim_vs_live"]["warnings"]]
+    assert repeated_checks == ["a replay of sim", "an audit of sim", "an audit of live"]
+    assert strategy["sim_vs_live"]["first_divergence"]["labels"] == ["a replay of live", "live"]
+
+
 def test_checks_survive_kills_of_their_host_and_workers(tmp_path, tape, noisy_run):
     """Each kill of a worker selects the next of the four on the replay host."""
     faults = [("kill_worker", progress) for progress in (0.3, 0.35, 0.4, 0.45)] + [("kill", 0.8)]
@@ -134,6 +144,22 @@ def test_backtest_is_compared_with_another_run(tmp_path, tape, noisy_run, text, 
     comparison = diff_runs(f"{backtest}:sim", f"{noisy_run}:live", int(expected_verdict != "identical"))
     assert comparison["verdict"] == expected_verdict
     assert expected_words in comparison["explanation"]
+
+
+def test_file_that_changed_between_two_runs_is_not_timing(tmp_path, tape):
+    (tmp_path / "reader.py").write_text(f"""import lomond
+class Reader(lomond.Strategy):
+    def on_stop(self, context):
+        context.record_signal("value", int(open("{tmp_path}/state/value").read()))
+""")
+    (tmp_path / "state").mkdir()
+    sessions = []
+    for value in (1, 2):
+        (tmp_path / "state" / "value").write_text(str(value))
+        text = f'environment.feed_delay = "{value}us"\n[[strategy]]\nname = "reader"\npython = "reader.py"\n'
+        sessions.append(f"{run_spec(tmp_path, tape, text, name=f'run{value}')}:live")
+    comparison = diff_runs(*sessions, strategy="reader")
+    assert comparison["verdict"] == "strategy" and "a file that has changed" in comparison["explanation"]
 
 
 def test_other_tape_is_venue(tmp_path, noisy_run):
