@@ -26,8 +26,7 @@ if(LOMOND_SANITIZERS)
   add_compile_options(-fsanitize=${LOMOND_SANITIZERS} -fno-sanitize-recover=all -g1 -D_GLIBCXX_ASSERTIONS)
   # Only tests use such a build, so one copy of each source suffices.
   add_compile_definitions(LOMOND_HAS_SANITIZER LOMOND_PLANTED_BUGS)
-  # gold links these large programs in 60% of the default linker's time.
-  add_link_options(-fsanitize=${LOMOND_SANITIZERS} -fuse-ld=gold)
+  add_link_options(-fsanitize=${LOMOND_SANITIZERS})
 else()
   # Sanitizers intercept only the shared libstdc++.
   add_link_options(-static-libstdc++)

@@ -43,7 +43,7 @@ they took 121 of the 739 s under AddressSanitizer. The value is now a limit.
 `make` had also started the sanitizer builds before pytest, so the stage that waits most ran last. It now starts when the program is built.
 
 `-ftime-trace` later showed that Boost.PFR took 47 of the 66 s of `lomond_runtime` under clang. It counts the members of a struct that it cannot value-initialize by trying every number up to its size in bytes. One
-default member initializer cut the unit to 21 s, in each of the two sanitizer builds. No other struct took more than 0.5 s. gold links a sanitizer program in 1.8 s instead of 3.0 s, and gains only 0.1 s for the optimized one.
+default member initializer cut the unit to 21 s, in each of the two sanitizer builds. No other struct took more than 0.5 s. gold links a sanitizer program in 1.8 s instead of 3.0 s, but prints about 140 warnings for each one with AddressSanitizer. It was in b48eff0, and was removed.
 
 ## ThreadSanitizer on whole runs
 

@@ -14,7 +14,6 @@ namespace lomond {
 namespace {
 
 constexpr std::size_t kMaxLocalMessageSize = 4096;
-constexpr std::size_t kMaxPassedDescriptorCount = 16;
 
 struct alignas(cmsghdr) ControlBuffer : std::array<char, CMSG_SPACE(kMaxPassedDescriptorCount * sizeof(int))> {};
 

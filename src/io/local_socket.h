@@ -9,6 +9,8 @@
 
 namespace lomond {
 
+inline constexpr std::size_t kMaxPassedDescriptorCount = 128;  // Of one message; the kernel allows 253.
+
 struct LocalMessage {
   Bytes bytes;
   std::vector<FileDescriptor> descriptors;

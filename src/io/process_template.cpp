@@ -6,58 +6,19 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cstring>
 
 #include "base/error.h"
+#include "io/local_socket.h"
 
 namespace lomond {
 namespace {
 
 constexpr int kTemplateSocketDescriptor = kFirstInheritedDescriptor;
-constexpr std::size_t kMaxPassedDescriptorCount = 128;  // Of one message; the kernel allows 253.
-constexpr std::size_t kMaxCommandLineSize = 128;        // Of a child, without the program's name.
+constexpr std::size_t kMaxCommandLineSize = 128;  // Of a child, without the program's name.
 constexpr int kMaxTemplateAttemptCount = 3;
 // One request takes about 20 ms of CPU time, but the template may share a core with a thousand processes.
 constexpr Duration kTemplateTimeout = 60 * kSecond;
-
-struct DescriptorMessage {
-  std::string text;  // Empty if the peer has closed the socket.
-  std::vector<int> descriptors;
-};
-
-struct alignas(cmsghdr) DescriptorBuffer {
-  std::array<char, CMSG_SPACE(kMaxPassedDescriptorCount * sizeof(int))> bytes{};
-};
-
-// Returns false if the peer has closed the socket.
-bool send_descriptors(int socket, std::string text, std::span<const int> descriptors) {
-  iovec payload{text.data(), text.size()};
-  DescriptorBuffer buffer;
-  const msghdr message{.msg_iov = &payload,
-                       .msg_iovlen = 1,
-                       .msg_control = &buffer,
-                       .msg_controllen = CMSG_SPACE(descriptors.size_bytes())};
-  cmsghdr* header = CMSG_FIRSTHDR(&message);
-  *header = {CMSG_LEN(descriptors.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
-  std::memcpy(CMSG_DATA(header), descriptors.data(), descriptors.size_bytes());
-  if (TEMP_FAILURE_RETRY(sendmsg(socket, &message, MSG_NOSIGNAL)) >= 0) return true;
-  if (errno != EPIPE && errno != ECONNRESET) throw_system_error("cannot pass descriptors to a child process");
-  return false;
-}
-
-DescriptorMessage receive_descriptors(int socket) {
-  DescriptorMessage result{std::string(kMaxCommandLineSize, '\0')};
-  iovec payload{result.text.data(), result.text.size()};
-  DescriptorBuffer buffer;
-  msghdr message{.msg_iov = &payload, .msg_iovlen = 1, .msg_control = &buffer, .msg_controllen = sizeof(buffer)};
-  result.text.resize(std::max<ssize_t>(TEMP_FAILURE_RETRY(recvmsg(socket, &message, 0)), 0));
-  if (const cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr && !result.text.empty()) {
-    result.descriptors.resize((header->cmsg_len - CMSG_LEN(0)) / sizeof(int));
-    std::memcpy(result.descriptors.data(), CMSG_DATA(header), result.descriptors.size() * sizeof(int));
-  }
-  return result;
-}
 
 // Overwrites the arguments after the program's name, which end at command_line_size. For `ps` and `pgrep`.
 void replace_arguments(std::string_view text, std::size_t command_line_size) {
@@ -68,21 +29,44 @@ void replace_arguments(std::string_view text, std::size_t command_line_size) {
   prctl(PR_SET_MM, PR_SET_MM_ARG_END, space.data() + size, 0, 0);  // Without the privilege, empty arguments follow.
 }
 
-// Returns the child's socket in each child, and nullopt in the template. The children are forked by an intermediate
-// process, whose exit makes them children of the template's parent.
-std::optional<int> fork_orphans(const std::vector<int>& sockets) {
+// Returns true in each child, whose socket has then replaced that of the template. The children are forked by an
+// intermediate process, whose exit makes them children of the template's parent.
+bool fork_orphans(std::vector<FileDescriptor> sockets) {
   const pid_t intermediate = check_system_call(fork(), "fork");
   if (intermediate != 0) {
     TEMP_FAILURE_RETRY(waitpid(intermediate, nullptr, 0));
-    return std::nullopt;
+    return false;
   }
-  for (const int socket : sockets) {
+  for (FileDescriptor& socket : sockets) {
     const pid_t pid = check_system_call(fork(), "fork");
-    if (pid == 0) return socket;
-    send(socket, &pid, sizeof(pid), MSG_NOSIGNAL);
-    close(socket);
+    if (pid == 0) {
+      dup2(socket.get(), kTemplateSocketDescriptor);
+      return true;
+    }
+    send(socket.get(), &pid, sizeof(pid), MSG_NOSIGNAL);
+    socket = {};
   }
   _exit(0);
+}
+
+struct ChildStart {
+  std::string arguments;
+  std::vector<int> descriptors;
+};
+
+// Returns only in a child. The template and its idle children exit when their sockets close.
+ChildStart serve_fork_requests() {
+  const FileDescriptor socket(kTemplateSocketDescriptor);
+  const auto receive_request = [&] {
+    std::optional<LocalMessage> request = receive_local_message(socket);
+    if (!request) _exit(0);
+    return std::move(*request);
+  };
+  while (!fork_orphans(receive_request().descriptors)) send_local_message(socket, Bytes(1));
+  const LocalMessage request = receive_request();
+  ChildStart start{std::string(to_text(request.bytes))};
+  for (const FileDescriptor& descriptor : request.descriptors) start.descriptors.push_back(dup(descriptor.get()));
+  return start;
 }
 
 }  // namespace
@@ -111,7 +95,7 @@ pid_t ProcessTemplate::start_child(const std::vector<std::string>& arguments, st
   idle_children_.pop_front();
   std::string text;
   for (const std::string& argument : arguments) text += argument + '\0';
-  send_descriptors(child.socket.get(), text, descriptors);  // If it has been killed, ChildProcess reports that.
+  send_local_message(child.socket, to_bytes(text), descriptors);  // If it has been killed, ChildProcess reports that.
   return child.pid;
 }
 
@@ -131,7 +115,7 @@ bool ProcessTemplate::fork_children(std::size_t count) {
     std::tie(children[index].socket, child_ends[index]) = create_socket_pair(SOCK_SEQPACKET);
     descriptors.push_back(child_ends[index].get());
   }
-  if (template_->is_stopped() || !send_descriptors(socket_.get(), "fork", descriptors)) return false;
+  if (template_->is_stopped() || !send_local_message(socket_, Bytes(1), descriptors)) return false;
   pollfd request{socket_.get(), POLLIN};
   TEMP_FAILURE_RETRY(poll(&request, 1, kTemplateTimeout / kMillisecond));
   if (char reply = 0; recv(socket_.get(), &reply, 1, MSG_DONTWAIT) != 1) return false;
@@ -145,22 +129,11 @@ bool ProcessTemplate::fork_children(std::size_t count) {
 void serve_process_template() {
   const pid_t parent = getppid();
   const std::size_t command_line_size = read_file("/proc/self/cmdline").size();
-  std::optional<int> child_socket;
-  while (true) {
-    const DescriptorMessage request = receive_descriptors(kTemplateSocketDescriptor);
-    if (request.text.empty()) _exit(0);
-    child_socket = fork_orphans(request.descriptors);
-    if (child_socket) break;
-    std::ranges::for_each(request.descriptors, close);
-    send(kTemplateSocketDescriptor, "", 1, MSG_NOSIGNAL);
-  }
-  dup2(*child_socket, kTemplateSocketDescriptor);
-  closefrom(kTemplateSocketDescriptor + 1);
-  DescriptorMessage start = receive_descriptors(kTemplateSocketDescriptor);
+  ChildStart start = serve_fork_requests();
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (start.text.empty() || getppid() != parent) _exit(0);
+  if (getppid() != parent) _exit(0);
   renumber_descriptors(start.descriptors);
-  replace_arguments(start.text, command_line_size);
+  replace_arguments(start.arguments, command_line_size);
 }
 
 }  // namespace lomond

@@ -96,7 +96,9 @@ void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
   return lomond::fill_block(LOMOND_NEXT_DEFINITION(aligned_alloc)(alignment, size), 0, size);
 }
 
-int posix_memalign(void** block, std::size_t alignment, std::size_t size) noexcept {
+// Its own name would conflict with the declaration in the intrinsics headers of clang.
+int allocate_aligned_block(void** block, std::size_t alignment, std::size_t size) noexcept asm("posix_memalign");
+int allocate_aligned_block(void** block, std::size_t alignment, std::size_t size) noexcept {
   const int error = LOMOND_NEXT_DEFINITION(posix_memalign)(block, alignment, size);
   if (error == 0) lomond::fill_block(*block, 0, size);
   return error;
