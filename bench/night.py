@@ -18,7 +18,8 @@ from night_spec import (ENVIRONMENT, FULL_MESSAGE_COUNT, Strategy, draw_news, dr
 
 TOTALS = ["feed_events", "order_messages", "fills", "cancel_fill_races",
           "peak_orders_in_flight", "timer_events", "one_shot_timer_events", "packets_sent", "packets_dropped",
-          "gap_requests", "snapshots_served", "node_restarts", "dependent_commits", "venue_exchanges", "startup_ms"]
+          "gap_requests", "snapshots_served", "node_restarts", "dependent_commits", "venue_exchanges", "startup_ms",
+          "machines_excluded", "sessions_moved", "controller_changes"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -86,6 +87,8 @@ def print_measurements(program: Path, output_directory: Path, counters: dict[str
                  (("dependent_commits", "commit_wait_ns"), ("venue_exchanges", "exchange_wait_ns")) if count in session]
         print(f"slowest {stream}: {', '.join(steps)},",
               f"{session.get('feed_wait_ns', 0) / 1e9:.1f} s waiting for feed")
+    for path, stalls in status.get("stalls", {}).items():
+        print(f"longest stall of each {path} session:", format_counters(stalls, "", 1))
     size = sum(path.stat().st_size for path in (output_directory / "journal").rglob("*"))
     print(f"journal: {size / 3e9:.2f} GB per copy, sealed after {status['elapsed_seconds']:.1f} s")
 

@@ -51,6 +51,9 @@ inline RunSpec load_checked_spec(const Arguments& arguments, RunKind kind) {
 
 // Completes spec.cluster. A finished run starts no nodes, so its machines need not exist any more.
 inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind, RunSpec& spec) {
+  if (kind == RunKind::kParity && arguments.has_option("--previous")) {
+    read_previous_step_counts(arguments.get_text("--previous"), spec.strategies);
+  }
   const Path directory = arguments.get_text("--output");
   if (is_run_finished(directory)) {
     apply_default_shape(spec);

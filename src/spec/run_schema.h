@@ -96,7 +96,7 @@ template <> struct Schema<StrategySpec> : StructSchema<Positional{5},
     Field<6, &StrategySpec::host_index>,
     Field<7, &StrategySpec::base_name>,
     Field<8, &StrategySpec::loaded_paths>,
-    Field<9, &StrategySpec::rejection>> {};
+    Field<9, &StrategySpec::rejection>, Field<10, &StrategySpec::previous_step_count>> {};
 
 template <> struct Schema<RunSpec> : StructSchema<Positional{11},
     Field<1, &RunSpec::text>,

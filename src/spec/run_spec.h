@@ -126,6 +126,8 @@ struct StrategySpec {
   // The results of the checks before the run.
   std::vector<std::string> loaded_paths;  // The LoadTrace of its constructor.
   std::string rejection;                  // If not empty, its sessions halt at their start with this reason.
+
+  std::optional<std::uint64_t> previous_step_count;  // Of `live` in the run that --previous names.
 };
 
 struct RunSpec {

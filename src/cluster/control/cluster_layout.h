@@ -17,10 +17,8 @@ struct ClusterLayout {
   std::shared_ptr<const TapeFile> tape;  // No machine needs to have its file.
 };
 
-// Replaces each 0 in spec.cluster and sets each strategy's host_index. replica_machines is empty unless the replicas
-// have disks already. Throws Error if a node has no machine.
-ClusterLayout plan_layout(RunSpec& spec, RunKind kind, const ClusterFile& cluster, const TapeProfile& profile,
-                          const std::vector<MachineIndex>& replica_machines = {});
+// Sets previous_step_count of the strategies that the run in previous_directory has. A damaged run sets none.
+void read_previous_step_counts(const Path& previous_directory, std::span<StrategySpec> strategies);
 
 // Reads the inputs of plan_layout from the machines, the tape and run_directory, which need not exist. An empty
 // cluster_file selects this machine. Throws InputError if the fault schedule or the cluster file does not suit the run.

@@ -65,7 +65,7 @@ class Worker {
     set_log_name(setup.stream);
     const HeapFill heap_fill(get_page().monitor, get_name(path_));
     prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());
-    if (!setup.wait_for_commits) set_thread_class(ThreadClass::kBulk);
+    set_thread_class(setup.wait_for_commits ? ThreadClass::kStep : ThreadClass::kBulk);
     if (path_ == SessionPath::kLive) {
       run_live_session(setup);
     } else if (path_ == SessionPath::kReplay) {

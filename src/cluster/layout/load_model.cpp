@@ -14,16 +14,37 @@ constexpr std::uint64_t kProfileMessageCount = 2'000'000;
 constexpr int kLoadBisectionCount = 20;
 constexpr int kHostPathCount = 3;
 
-// Per strategy. Its step count is unknown before the run, so these are means.
+// For a strategy with the mean step count.
 constexpr double kWorkerStepLoad = 500;
-constexpr double kEngineStepLoad = 100;
+constexpr double kEngineStepLoad = 50;
 constexpr double kReplicaStepLoad = 80;
-// Per message that the node handles. A host's are the sums for its three paths.
-constexpr double kDeliveryLoad = 240;
-constexpr double kHostFeedLoad = 1000;
-constexpr double kPublicationLoad = 600;
-constexpr double kBookLoad = 100;
-constexpr double kSequencerLoad = 150;
+// The processes and commits that a strategy without orders needs, as a share of that.
+constexpr double kMinStepFactor = 0.05;
+// Per message that the node handles. A host's are the sums for its three paths and its publisher.
+constexpr double kDeliveryLoad = 120;
+constexpr double kHostFeedLoad = 700;
+constexpr double kSequencerLoad = 500;
+
+std::uint64_t hash_family(const StrategySpec& strategy) {
+  return hash_bytes(encode_value(strategy.sim.strategy.build, strategy.sim.strategy.parameters));
+}
+
+// A strategy that the previous run lacks counts as the mean of the others.
+std::vector<double> estimate_step_factors(std::span<const StrategySpec> strategies) {
+  double step_count = 0;
+  double known_count = 0;
+  for (const StrategySpec& strategy : strategies) {
+    step_count += static_cast<double>(strategy.previous_step_count.value_or(0));
+    known_count += strategy.previous_step_count ? 1 : 0;
+  }
+  std::vector<double> factors(strategies.size(), 1);
+  for (std::size_t index = 0; index < strategies.size() && step_count > 0; ++index) {
+    if (const auto count = strategies[index].previous_step_count) {
+      factors[index] = std::max(static_cast<double>(*count) * known_count / step_count, kMinStepFactor);
+    }
+  }
+  return factors;
+}
 
 }  // namespace
 
@@ -50,6 +71,7 @@ TapeProfile read_tape_profile(const Path& tape_path) {
 
 LoadModel::LoadModel(std::span<const StrategySpec> strategies, const TapeProfile& profile) {
   for (const auto& [symbol, activity] : profile) partition_shares_[activity.partition] += activity.message_share;
+  const std::vector<double> step_factors = estimate_step_factors(strategies);
   for (const StrategySpec& strategy : strategies) {
     const SymbolSelection& selection = strategy.sim.strategy.symbols;
     std::array<double, kPartitionCount> shares{};
@@ -60,15 +82,18 @@ LoadModel::LoadModel(std::span<const StrategySpec> strategies, const TapeProfile
     if (selection.is_all) shares = partition_shares_;
     packing_order_.push_back(demands_.size());
     StrategyDemand& demand = demands_.emplace_back();
-    demand.family_hash = hash_bytes(encode_value(strategy.sim.strategy.build, strategy.sim.strategy.parameters));
+    demand.step_factor = step_factors[packing_order_.back()];
+    // A known step count spreads the busy strategies by itself.
+    demand.family_hash = strategy.previous_step_count ? packing_order_.back() : hash_family(strategy);
     ++family_sizes_[demand.family_hash];
     for (std::size_t partition = 0; partition < shares.size(); ++partition) {
       if (shares[partition] > 0) demand.partitions.push_back({static_cast<PartitionId>(partition), shares[partition]});
       demand.message_share += shares[partition];
     }
   }
-  std::ranges::stable_sort(packing_order_, std::greater(),
-                           [this](std::uint32_t index) { return get_added_share(index, {}); });
+  std::ranges::stable_sort(packing_order_, std::greater(), [this](std::uint32_t index) {
+    return get_session_load(index) + kHostFeedLoad * get_added_share(index, {});
+  });
 }
 
 std::vector<std::uint32_t> LoadModel::assign_strategies(std::span<const HostCapacity> hosts,
@@ -86,35 +111,22 @@ std::vector<std::uint32_t> LoadModel::assign_strategies(std::span<const HostCapa
 }
 
 void LoadModel::estimate_loads(const ClusterShape& shape, std::span<NodeSpec> topology) const {
-  const auto get_engine_load = [&](std::size_t partition) -> double& {
-    return topology[get_node_index(shape, Role::kEngine, partition % shape.engines)].load;
-  };
-  std::array<int, kPartitionCount> receiver_counts{};
+  const auto strategy_count = static_cast<double>(demands_.size());
   for (NodeSpec& node : topology) {
     if (node.role == Role::kSequencer) node.load += kSequencerLoad;
-    if (node.role == Role::kJournal)
-      node.load += kReplicaStepLoad * static_cast<double>(demands_.size()) / shape.journal_groups;
+    if (node.role == Role::kJournal) node.load += kReplicaStepLoad * strategy_count / shape.journal_groups;
+    if (node.role == Role::kEngine) node.load += kEngineStepLoad * strategy_count / shape.engines;
     PartitionSet received;
     for (const auto& [path, index] : node.sessions) {
       if (path != node.path) continue;
       node.load += (get_session_load(index) + kHostFeedLoad * get_added_share(index, received)) / kHostPathCount;
-      for (const auto& [partition, share] : demands_[index].partitions) {
-        if (path == SessionPath::kLive) {
-          get_engine_load(partition) += kEngineStepLoad * share / demands_[index].message_share;
-          if (!received[partition]) ++receiver_counts[partition];
-        }
-        received.set(partition);
-      }
+      for (const InstrumentActivity& activity : demands_[index].partitions) received.set(activity.partition);
     }
-  }
-  for (std::size_t partition = 0; partition < kPartitionCount; ++partition) {
-    const int copy_count = shape.is_unicast ? receiver_counts[partition] : 1;
-    get_engine_load(partition) += partition_shares_[partition] * (kBookLoad + kPublicationLoad * copy_count);
   }
 }
 
 double LoadModel::get_session_load(std::uint32_t strategy_index) const {
-  return kWorkerStepLoad + kDeliveryLoad * demands_[strategy_index].message_share;
+  return kWorkerStepLoad * get_step_factor(strategy_index) + kDeliveryLoad * demands_[strategy_index].message_share;
 }
 
 double LoadModel::get_added_share(std::uint32_t strategy_index, const PartitionSet& received) const {

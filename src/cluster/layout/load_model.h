@@ -1,5 +1,5 @@
 // Estimates the CPU load of a run's nodes before it starts, and divides the strategies among hosts. A load is in
-// nanoseconds of CPU per tape message. journal/many-machines.md derives the constants.
+// nanoseconds of CPU per tape message. journal/small-machines.md derives the constants.
 #pragma once
 
 #include <map>
@@ -33,11 +33,14 @@ class LoadModel {
   std::vector<std::uint32_t> assign_strategies(std::span<const HostCapacity> hosts, bool uses_all_hosts) const;
   // Sets each node's `load`.
   void estimate_loads(const ClusterShape& shape, std::span<NodeSpec> topology) const;
+  // Returns the strategy's expected step count, divided by the mean.
+  double get_step_factor(std::uint32_t strategy_index) const { return demands_[strategy_index].step_factor; }
 
  private:
   struct StrategyDemand {
     std::vector<InstrumentActivity> partitions;  // The strategy's instruments, summed by partition.
     double message_share = 0;
+    double step_factor = 1;
     // Of its build and parameters. If one strategy of a family takes many steps, the others probably do too.
     std::uint64_t family_hash = 0;
   };
@@ -52,7 +55,7 @@ class LoadModel {
   std::array<double, kPartitionCount> partition_shares_{};
   std::vector<StrategyDemand> demands_;
   std::map<std::uint64_t, int> family_sizes_;
-  std::vector<std::uint32_t> packing_order_;  // By descending share of the tape in the strategy's partitions.
+  std::vector<std::uint32_t> packing_order_;  // By descending load.
 };
 
 }  // namespace lomond

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "base/parallel.h"
-#include "cluster/layout/lane_layout.h"
 
 namespace lomond {
 namespace {
@@ -69,11 +68,12 @@ void set_default(std::uint32_t& field, std::uint64_t value, std::uint64_t minimu
 void apply_default_shape(RunSpec& spec) {
   constexpr std::uint64_t kBytesPerMessage = 32;
   constexpr std::uint64_t kTargetSliceCount = 64;
+  constexpr std::size_t kCoresPerLocalGateway = 8;
   std::error_code error;
   const std::uint64_t tape_size = std::filesystem::file_size(spec.tape_path, error);
   ClusterShape& shape = spec.cluster;
   set_default(shape.engines, get_core_count() / 4, 2, 8);
-  set_default(shape.gateways, count_gateways(get_core_count(), spec.strategies.size()));
+  set_default(shape.gateways, std::min(get_core_count(), spec.strategies.size()) / kCoresPerLocalGateway);
   set_default(shape.hosts, spec.strategies.size() / 400 + 1, 1, 16);
   set_default(shape.journal_groups, 1);
   set_default(shape.slice_messages, std::bit_floor(tape_size / kBytesPerMessage / kTargetSliceCount), 1 << 14, 1 << 19);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "cluster/control/supervised_node.h"
-#include "cluster/layout/lane_layout.h"
 #include "cluster/nodes/clock_policy.h"
 #include "io/scheduling.h"
 
@@ -21,7 +20,6 @@ class NodeContext {
   const NodeLaunch& get_launch() const { return launch_; }
   const RunRecord& get_record() const { return launch_.plan.record; }
   TaskTable& get_tasks() const { return node_table_.get_data<NodeTable>()->tasks; }
-  const LaneLayout& get_lane_layout() const { return lane_layout_; }
   const RunSpec& get_spec() const { return get_record().spec; }
   const ClockPolicy& get_clock_policy() const { return *clock_policy_; }
   const std::vector<NodeSpec>& get_topology() const { return topology_; }
@@ -44,7 +42,6 @@ class NodeContext {
   NodeLaunch launch_;
   std::vector<NodeSpec> topology_;
   SharedMapping node_table_{kNodeTableDescriptor, true};
-  LaneLayout lane_layout_;
   std::unique_ptr<const ClockPolicy> clock_policy_ = make_clock_policy(get_spec());
   ClusterDirectory directory_;
   EventLoop loop_;

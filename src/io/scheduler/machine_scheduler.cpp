@@ -182,7 +182,8 @@ class MachineScheduler {
 }  // namespace
 
 std::jthread start_scheduler(TaskTable& table, CoreList cores) {
-  if (cores.size() < 2) return {};
+  // Unless each stage can have a core, polling on some costs more than it saves.
+  if (cores.size() <= kStepStages.size()) return {};
   return std::jthread([&table, cores = std::move(cores)](const std::stop_token& stop_token) {
     sigset_t all_signals;
     sigfillset(&all_signals);

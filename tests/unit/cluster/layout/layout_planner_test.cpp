@@ -1,4 +1,4 @@
-#include "cluster/control/cluster_layout.h"
+#include "cluster/layout/layout_planner.h"
 
 #include <gtest/gtest.h>
 
@@ -7,11 +7,11 @@
 namespace lomond {
 namespace {
 
-class ClusterLayoutTest : public testing::Test {
+class LayoutPlannerTest : public testing::Test {
  protected:
   static constexpr MachineIndex kFirstWorker = 4;
 
-  ClusterLayoutTest() {
+  LayoutPlannerTest() {
     add_machines(1, {Role::kSequencer, Role::kCoordinator});
     add_machines(3, {Role::kJournal});
   }
@@ -61,10 +61,10 @@ class ClusterLayoutTest : public testing::Test {
   ClusterFile cluster{.is_unicast = true};
   TapeProfile profile;
   RunSpec spec;
-  ClusterLayout layout;
+  NodePlan layout;
 };
 
-TEST_F(ClusterLayoutTest, GivesEachHostTheStrategiesOfOneInstrument) {
+TEST_F(LayoutPlannerTest, GivesEachHostTheStrategiesOfOneInstrument) {
   add_workers(4);
   for (int index = 0; index < 4; ++index) add_instrument(0.25, 6);
   plan_nodes();
@@ -74,7 +74,7 @@ TEST_F(ClusterLayoutTest, GivesEachHostTheStrategiesOfOneInstrument) {
   check_local_gateways();
 }
 
-TEST_F(ClusterLayoutTest, GivesEachHostOneJournalGroupUnlessThereAreMoreGroups) {
+TEST_F(LayoutPlannerTest, GivesEachHostOneJournalGroupUnlessThereAreMoreGroups) {
   add_instrument(1, 12);
   for (std::size_t index = 0; index < spec.strategies.size(); ++index)
     spec.strategies[index].live.strategy.name = fmt::format("{:02}", index);
@@ -91,33 +91,55 @@ TEST_F(ClusterLayoutTest, GivesEachHostOneJournalGroupUnlessThereAreMoreGroups) 
   EXPECT_EQ(list_groups(1, 4), "012301230123");
 }
 
-TEST_F(ClusterLayoutTest, DividesSessionsInProportionToCores) {
+TEST_F(LayoutPlannerTest, DividesSessionsInProportionToCores) {
   add_workers(1, 4);
   add_workers(1, 12);
   add_instrument(0.001, 80);
   plan_nodes();
-  // The larger machine also has the instrument's engine, whose load equals that of 16 sessions.
-  EXPECT_EQ(count_live_sessions(kFirstWorker), (80U + 16) / 4);
+  EXPECT_EQ(count_live_sessions(kFirstWorker), 80U / 4);
   EXPECT_EQ(spec.cluster.gateways, 4U);
   check_local_gateways();
 }
 
-TEST_F(ClusterLayoutTest, GivesTheEngineOfADominantInstrumentItsOwnMachine) {
-  add_workers(16);
-  add_instrument(1, 60);
+TEST_F(LayoutPlannerTest, GivesThePreviousNightsBusiestStrategiesAMachineAndAnEngineEach) {
+  add_workers(4);
+  add_instrument(0.01, 22);
+  for (StrategySpec& strategy : spec.strategies) strategy.previous_step_count = 100;
+  for (const int index : {7, 15}) spec.strategies[index].previous_step_count = 5'000;
+  spec.cluster.engines = 2;
   plan_nodes();
-  EXPECT_EQ(count_live_sessions(layout.placement[get_node_index(spec.cluster, Role::kEngine, 1)]), 0U);
-  EXPECT_EQ(spec.cluster.hosts, 15U);
+  std::set<MachineIndex> engine_machines;
+  for (const int index : {0, 1})
+    engine_machines.insert(layout.placement[get_node_index(spec.cluster, Role::kEngine, index)]);
+  for (const int index : {7, 15}) {
+    const MachineIndex machine =
+        layout.placement[get_node_index(spec.cluster, Role::kHost, spec.strategies[index].host_index.value_or(0))];
+    EXPECT_EQ(count_live_sessions(machine), 1U);
+    EXPECT_EQ(engine_machines.erase(machine), 1U);
+  }
 }
 
-TEST_F(ClusterLayoutTest, SpreadsEachFamilyOverTheHosts) {
+TEST_F(LayoutPlannerTest, ReservesMachinesForTheJournalAndTheSequencerIfNoRolesAreGiven) {
+  add_instrument(0.01, 260);
+  for (const auto& [machine_count, host_count] : {std::pair(4, 4U), {36, 36U - 9 - 1}}) {
+    cluster.machines.clear();
+    spec.cluster = {};
+    add_machines(machine_count,
+                 {Role::kJournal, Role::kCoordinator, Role::kSequencer, Role::kEngine, Role::kGateway, Role::kHost});
+    plan_nodes();
+    EXPECT_EQ(spec.cluster.hosts, host_count);
+    check_local_gateways();
+  }
+}
+
+TEST_F(LayoutPlannerTest, SpreadsEachFamilyOverTheHosts) {
   for (int index = 0; index < 2; ++index) add_instrument(0.01, 4);
   for (StrategySpec& strategy : std::span(spec.strategies).first(4)) strategy.sim.strategy.build = "quoter";
   const auto hosts = LoadModel(spec.strategies, profile).assign_strategies(std::vector<HostCapacity>(2), false);
   EXPECT_EQ(std::ranges::count(std::span(hosts).first(4), 0U), 2);
 }
 
-TEST_F(ClusterLayoutTest, KeepsExplicitCounts) {
+TEST_F(LayoutPlannerTest, KeepsExplicitCounts) {
   add_workers(2);
   add_instrument(1, 6);
   spec.cluster = {.engines = 7, .gateways = 6, .hosts = 5, .journal_groups = 2};
@@ -126,7 +148,7 @@ TEST_F(ClusterLayoutTest, KeepsExplicitCounts) {
   check_local_gateways();
 }
 
-TEST_F(ClusterLayoutTest, MovesAGatewayWithItsHost) {
+TEST_F(LayoutPlannerTest, MovesAGatewayWithItsHost) {
   add_workers(5);
   for (int index = 0; index < 5; ++index) add_instrument(0.2, 3);
   plan_nodes();
@@ -136,13 +158,13 @@ TEST_F(ClusterLayoutTest, MovesAGatewayWithItsHost) {
   check_local_gateways();
 }
 
-TEST_F(ClusterLayoutTest, BoundsEnginesAndGroupsOnAThousandMachines) {
+TEST_F(LayoutPlannerTest, BoundsEnginesAndGroupsOnAThousandMachines) {
   add_workers(900);
   add_machines(96, {Role::kJournal});
   for (int index = 0; index < 20; ++index) add_instrument(0.05, 1);
   plan_nodes();
   EXPECT_EQ(std::tuple(spec.cluster.engines, spec.cluster.journal_groups, spec.cluster.hosts),
-            std::tuple(64U, 8U, 20U));
+            std::tuple(64U, 5U, 20U));
   check_local_gateways();
 }
 
