@@ -160,6 +160,7 @@ ExitStatus run_parity_job(const Arguments& arguments) {
 
 ExitStatus run_backtest_job(const Arguments& arguments) {
   RunSpec spec = load_checked_spec(arguments, RunKind::kBacktest);
+  if (spec.cluster.slice_messages == 0) spec.cluster.slice_messages = kBacktestSliceMessages;
   apply_default_shape(spec);
   auto archive = create_or_resume_run(arguments, RunKind::kBacktest, spec);
   const bool is_finished = report_earlier_run(archive).has_value();

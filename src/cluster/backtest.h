@@ -5,6 +5,9 @@
 
 namespace lomond {
 
+// The default. Each slice costs time for every instrument that has orders, and a backtest has no window to keep short.
+inline constexpr std::uint32_t kBacktestSliceMessages = 1 << 18;
+
 // Discards any journal in the archive, and runs each strategy in a process of its own.
 void run_backtest(const RunArchive& archive);
 
