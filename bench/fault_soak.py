@@ -86,7 +86,7 @@ def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, to
         with start_machine_run(directory / "faults", tape, scenario) as machine_run:
             inject_machine_faults(machine_run, seed)
             machine_run.finish_run()
-        return check_run(machine_run, references, totals)
+            return check_run(machine_run, references, totals)
     generator = random.Random(seed)
     with RecordedRun(directory / "faults", tape, scenario) as run:
         for step in range(7):

@@ -65,8 +65,7 @@ void LoadMeter::take_sample() {
   sample_timer_.schedule_once(interval);
 }
 
-// An idle core is available only while this process gets to run, which it does not under a quota or a hypervisor's
-// limit.
+// A core looks idle while a quota holds the run back. This process is then late too, which measures that time.
 void LoadMeter::finish_period(Timestamp now) {
   const auto elapsed = static_cast<double>(now - std::exchange(period_start_time_, now));
   const double previous_packet_count = std::exchange(packet_count_, read_packet_count());
@@ -75,7 +74,7 @@ void LoadMeter::finish_period(Timestamp now) {
   const double own_share = static_cast<double>(own_cpu_time_ - previous_cpu_time) / (core_count_ * elapsed);
   const double punctual_share =
       static_cast<double>(std::exchange(punctual_sample_count_, 0)) / std::exchange(sample_count_, 0);
-  load_.idle_share = idle_meter_.measure_idle_share(std::ifstream("/proc/stat")) * punctual_share;
+  load_.idle_share = std::max(0.0, idle_meter_.measure_idle_share(std::ifstream("/proc/stat")) - (1 - punctual_share));
   if (!std::exchange(has_uncounted_work_, false)) load_.available_share = std::min(1.0, own_share + load_.idle_share);
   load_.probe_time = measure_probe_time();
 }

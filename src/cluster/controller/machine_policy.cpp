@@ -56,13 +56,14 @@ double get_round_trip(const MachineView& machine) {
   return machine.round_trips.empty() ? 0 : static_cast<double>(std::ranges::min(machine.round_trips));
 }
 
-double compute_median(const ClusterView& view, const std::function<double(const MachineView&)>& get_value) {
+double compute_quantile(const ClusterView& view, double fraction,
+                        const std::function<double(const MachineView&)>& get_value) {
   std::vector<double> values;
   for (MachineIndex machine = 0; machine < view.machines.size(); ++machine) {
     if (view.is_responsive(machine)) values.push_back(get_value(view.machines[machine]));
   }
   std::ranges::sort(values);
-  return values.empty() ? 0 : values[values.size() / 2];
+  return values.empty() ? 0 : values[static_cast<std::size_t>(fraction * static_cast<double>(values.size()))];
 }
 
 }  // namespace
@@ -95,16 +96,17 @@ void MachinePolicy::admit_when_due(ConfigurationDraft& draft, MachineIndex machi
 }
 
 void MachinePolicy::exclude_slow_machines(ConfigurationDraft& draft) {
-  const double packet_cost = std::min(kMaxPacketCost, compute_median(draft.view, get_packet_cost));
+  // Any other loss raises a machine's estimate, so the low ones are the accurate ones.
+  const double packet_cost = std::min(kMaxPacketCost, compute_quantile(draft.view, 0.25, get_packet_cost));
   const auto get_available_share = [&](const MachineView& machine) {
     return std::min(1.0, machine.health.load.available_share + packet_cost * machine.health.load.packet_rate);
   };
   const auto get_speed = [&](const MachineView& machine) {
     return get_available_share(machine) / static_cast<double>(machine.health.load.probe_time);
   };
-  const double median_speed = compute_median(draft.view, get_speed);
-  const double median_round_trip = compute_median(draft.view, get_round_trip);
-  const bool has_capacity = compute_median(draft.view, get_available_share) >= kMinMedianAvailableShare;
+  const double median_speed = compute_quantile(draft.view, 0.5, get_speed);
+  const double median_round_trip = compute_quantile(draft.view, 0.5, get_round_trip);
+  const bool has_capacity = compute_quantile(draft.view, 0.5, get_available_share) >= kMinMedianAvailableShare;
   for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
     const MachineView& view = draft.view.machines[machine];
     const bool has_slow_cores = has_capacity && get_speed(view) * kMinSlowdown < median_speed;
