@@ -27,3 +27,5 @@ The second was built. A restarted coordinator takes the place of a standby: it f
   its verdicts.
 - **A static unwinder aborted when a plugin threw.** Linking `libgcc_s` fixed it but added a dependency. Starting one
   backtrace in each copy of the unwinder when the plugin loads fixes it too.
+
+An elected controller has since replaced the launcher's part and the machines' leases; see [controller.md](controller.md).

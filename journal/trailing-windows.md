@@ -70,7 +70,7 @@ Without that, each adopted session would stay on TCP and keep a second copy of i
 - Restarting both hosts with new session lists was simpler, and was rejected because it restarts every strategy on them.
 - A session moves once. One that fills a core would otherwise saturate each target and move on.
 
-This ran only in network namespaces, with a substitute for `/proc/stat`. **Its gain and its thresholds are not measured.**
+This ran only in network namespaces, with a substitute for `/proc/stat`. **Its gain and its thresholds are not measured.** Commit bd4b478 removed it; see [gray-failures.md](gray-failures.md).
 
 ## Faults found
 

@@ -7,8 +7,6 @@
 namespace lomond {
 namespace {
 
-// Several times the delay with which nodes report their CPU time.
-constexpr Duration kLoadPeriod = 3 * kSecond / 2;
 // Intervals are random, so that samples fall evenly in the 100 ms period of a CPU quota.
 constexpr Duration kMinLoadSampleInterval = 20 * kMillisecond;
 constexpr Duration kLoadSampleIntervalRange = 100 * kMillisecond;

@@ -11,6 +11,8 @@ namespace lomond {
 inline constexpr Duration kControlHeartbeatInterval = 500 * kMillisecond;
 // Between two evaluations of the timeouts.
 inline constexpr Duration kControlTickInterval = 100 * kMillisecond;
+// Of one measurement of a machine's load. It is several times the delay with which nodes report their CPU time.
+inline constexpr Duration kLoadPeriod = 3 * kSecond / 2;
 // A machine must be slow for this long. It exceeds a burst of the feed and the start of a host's workers.
 inline constexpr Duration kMinSlowDuration = 5 * kSecond;
 

@@ -16,7 +16,8 @@ class MachinePolicy {
   void admit_when_due(ConfigurationDraft& draft, MachineIndex machine);
 
   ConditionTimer<MachineIndex> excluded_machines_;
-  ConditionTimer<MachineIndex> slow_machines_;
+  ConditionTimer<MachineIndex> slow_machines_{kLoadPeriod +
+                                              kControlHeartbeatInterval};  // One period may be an outlier.
 };
 
 }  // namespace lomond
