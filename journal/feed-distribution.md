@@ -48,7 +48,7 @@ the replicas' share does not grow with the machine count. The window stays at 6 
 |---|---|---|
 | The coordinator coalesces windows and reports that no node waits for, and sends gateways only the clock | 26,094 windows; 6,743 reports | 6,866; 1,991 |
 | Groups of 8 instead of 12: the busiest of 100 simulated senders against the mean, in each eighth of 96 slices | 2.1 to 2.4 | At most 2 |
-| A late starter outside `live` takes its snapshot from its host's books, not from the journal: MB received by its machine | 1,018 | 148 |
+| A late starter outside `live` takes its snapshot from its host's books, not from the journal: MB received by its machine (two builds, with other changes) | 1,018 | 148 |
 
 Three changes were not measured alone. The root reads one record of each partition with one request per group. The sequencer sends a slice's records together, instead of
 a packet for each. It also encodes the next slice while a commit is in flight, even on one core.

@@ -28,7 +28,7 @@ One binary on eight shared cores, with the change switched off and on.
 
 | Change | Workload | Without | With |
 |---|---|---|---|
-| Copied slices | 28 workers in namespaces, 1% of the news night without orders: CPU seconds of the `replay` hosts; of all nodes | 23; 149 | 6; 136 |
+| Copied slices | 28 workers in namespaces, 1% of the news night without orders: CPU seconds of the `replay` hosts; of all nodes | 23; 149 | 6; 137 |
 | The same | One strategy of 500 instruments, 8 M messages: the `replay` host's CPU seconds; the `sim` host's peak MiB (two builds) | 1.32; 64 | 0.19; 214 |
 | Predictors in the ring | `bench/night.py --scale 0.003 --setting cluster.predictor=true`, two alternating runs: seconds | 16.1, 16.5 | 9.8, 10.7 |
 | The same | CPU seconds of the `live` and `sim` workers; of the replicas | 62; 17 | 25; 9 |
