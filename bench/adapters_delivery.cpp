@@ -33,5 +33,5 @@ void measure_delivery(SliceSource& slices, int symbol_count) {
 int main() {
   using namespace lomond;
   RetainedSlices slices;
-  for (const int symbol_count : {1, 4, 20, 160, 2'000}) measure_delivery(slices, symbol_count);
+  for (const int symbol_count : {4, 20, 160, 2'000}) measure_delivery(slices, symbol_count);
 }

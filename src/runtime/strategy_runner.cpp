@@ -44,21 +44,6 @@ HaltError make_fatal_call_error(const CallMonitor& monitor, const std::string& c
   return HaltError(monitor.fatal_cause, "{}, in {}", monitor.fatal_reason.data(), call);
 }
 
-// Compilers load adjacent fields of the quote together. Such a load stalls unless one store wrote all of them, and a
-// plain copy would split the quote between two stores.
-[[gnu::always_inline]] inline void copy_event(const MarketEvent& source, MarketEvent& target) {
-  const auto copy_bytes = [&]<typename Part>(std::size_t offset, Part part) {
-    std::memcpy(&part, reinterpret_cast<const std::byte*>(&source) + offset, sizeof(part));
-    std::memcpy(reinterpret_cast<std::byte*>(&target) + offset, &part, sizeof(part));
-  };
-  using Block [[gnu::vector_size(16)]] = std::uint32_t;
-  copy_bytes(0, Block{});
-  copy_bytes(sizeof(Block), Block{});
-  copy_bytes(2 * sizeof(Block), Block{});
-  copy_bytes(offsetof(MarketEvent, bid_price), Block{});
-  copy_bytes(offsetof(MarketEvent, instrument_id), std::uint32_t{});
-}
-
 }  // namespace
 
 std::unique_ptr<Strategy> construct_strategy(const std::function<std::unique_ptr<Strategy>()>& create_strategy,
@@ -123,8 +108,7 @@ void StrategyRunner::throw_earlier_failure(const Input& input) const {
 }
 
 void StrategyRunner::dispatch_market_event(const MarketEvent& feed_event) {
-  MarketEvent event;
-  copy_event(feed_event, event);
+  MarketEvent event = feed_event;
   const auto& instrument = context_.apply_market_event(event);
   if (event.type >= MarketEventType::kListing) {
     if (event.type != MarketEventType::kOther) strategy_->on_market_status(context_, event);
@@ -171,8 +155,7 @@ void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
       current_call.store(first_index + run.count, std::memory_order_relaxed);
       context_.begin_input(time);
       if (const InstrumentId id = context_.apply_quantity_change(feed_event); id != kNoInstrument) [[likely]] {
-        MarketEvent event;
-        copy_event(feed_event, event);
+        MarketEvent event = feed_event;
         event.instrument_id = id;
         strategy_->on_book_update(context_, event);
       } else {

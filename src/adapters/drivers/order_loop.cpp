@@ -5,16 +5,12 @@
 namespace lomond {
 namespace {
 
-// A recorded environment can put the next report or order hours ahead. Less lookahead is always safe, and it bounds
-// the slices between the strategy and the venue.
+// A delay can last a minute. Less lookahead is always safe, and it bounds the slices between strategy and venue.
 constexpr Duration kMaxLookahead = kSecond;
 
 }  // namespace
 
 void OrderLoop::drive_session() {
-  if (recorded_ != nullptr) {
-    for (const DeliveryStamp& stamp : recorded_->stamps) session_->add_entry(stamp);
-  }
   // Repeats only the last watermark, which restores next_report_time after a recovery.
   begin_exchange(0);
   do {

@@ -8,9 +8,7 @@ namespace lomond {
 
 class OrderLoop : public VenueClient {
  public:
-  // With `recorded`, reproduces a wall-clock session in virtual time.
-  OrderLoop(const SessionConfig& config, VenueLink& link, const RecordedEnvironment* recorded = nullptr)
-      : VenueClient(config, link), timing_(config, recorded), recorded_(recorded) {}
+  OrderLoop(const SessionConfig& config, VenueLink& link) : VenueClient(config, link), timing_(config) {}
 
   void drive_session() override;
 
@@ -27,7 +25,6 @@ class OrderLoop : public VenueClient {
   Timestamp get_barrier() const;
 
   OrderTiming timing_;
-  const RecordedEnvironment* recorded_;
 };
 
 }  // namespace lomond

@@ -5,10 +5,9 @@
 
 namespace lomond {
 
-SessionEnd run_simulation(const SessionSetup& setup, JournalStore& store, SliceSource& slices, CallMonitor& monitor,
-                          const RecordedEnvironment* recorded) {
+SessionEnd run_simulation(const SessionSetup& setup, JournalStore& store, SliceSource& slices, CallMonitor& monitor) {
   LocalVenue venue(setup.header.config, slices);
-  OrderLoop loop(setup.header.config, venue, recorded);
+  OrderLoop loop(setup.header.config, venue);
   return run_session(setup, store, slices, loop, monitor);
 }
 

@@ -300,12 +300,4 @@ bool are_identical(const SessionScan& left, const SessionScan& right) {
   return left.is_complete() && right.is_complete() && left.marks.back() == right.marks.back();
 }
 
-std::optional<RecordedEnvironment> read_stamps(const SessionScan& session) {
-  if (!session.get_config().has_stamps()) return std::nullopt;
-  // A replay sends no orders, so only the session that it follows has arrival stamps.
-  const std::string stream =
-      get_session_stream(session.header->is_replay ? "live" : session.path, session.strategy_name);
-  return read_recorded_environment(*session.run->get_store().open_source(stream, 1, ReadMode::kCommitted));
-}
-
 }  // namespace lomond

@@ -7,6 +7,7 @@
 #include "parity/source/run_reader.h"
 #include "parity/source/session_coverage.h"
 #include "runtime/order_timing.h"
+#include "runtime/session_entries.h"
 #include "runtime/session_reader.h"
 
 namespace lomond {
@@ -80,8 +81,6 @@ SessionScan scan_session(const RunReader& run, const std::string& path, const st
 // Throws Error if the session has not started.
 SessionConfig read_config(const RunReader& run, const std::string& path, const std::string& strategy_name);
 bool are_identical(const SessionScan& left, const SessionScan& right);
-// Returns nullopt for a session in virtual time. Throws Error for a damaged stream.
-std::optional<RecordedEnvironment> read_stamps(const SessionScan& session);
 std::string_view get_halt_cause_name(HaltCause cause);
 
 // Two values that belong to the left and the right session of a comparison.

@@ -3,10 +3,9 @@
 namespace lomond {
 
 TradingReader::TradingReader(const SessionScan& session)
-    : stamps_(read_stamps(session)),
-      timing_(session.get_config(), stamps_ ? &*stamps_ : nullptr),
-      source_(session.open_records()),
-      reader_(*source_) {}
+    : timing_(session.get_config()), source_(session.open_records()), reader_(*source_) {
+  if (session.get_config().has_stamps()) stamps_.emplace(session);
+}
 
 const SessionEvent* TradingReader::read_event() {
   while (!is_at_end_ && !is_next_event_known()) read_entry();
@@ -49,8 +48,9 @@ const SessionEvent* TradingReader::take_output() {
   event_ = {output, output.time, get_event_index(output)};
   if (const OrderOutput* order = event_.get_order()) {
     event_.terms = ledger_.apply_order(*order);
-    event_.arrival_time = last_arrival_time_ =
-        timing_.get_arrival_time(order_count_++, output.time, last_arrival_time_);
+    Timestamp time = timing_.get_arrival_time(order_count_++, output.time, last_arrival_time_);
+    if (stamps_) time = std::max(last_arrival_time_, stamps_->read_arrival_time(output.time, time));
+    event_.arrival_time = last_arrival_time_ = time;
   }
   outputs_.pop_front();
   return &event_;

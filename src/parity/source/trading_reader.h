@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "parity/source/arrival_stamp_reader.h"
 #include "parity/source/order_ledger.h"
 #include "parity/source/session_scan.h"
 #include "runtime/session_reader.h"
@@ -42,7 +43,7 @@ class TradingReader {
   const SessionEvent* take_report();
   const SessionEvent* take_output();
 
-  std::optional<RecordedEnvironment> stamps_;
+  std::optional<ArrivalStampReader> stamps_;
   OrderTiming timing_;
   std::unique_ptr<RecordSource> source_;
   SessionReader reader_;

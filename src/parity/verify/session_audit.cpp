@@ -1,6 +1,7 @@
 #include "parity/verify/session_audit.h"
 
 #include "base/units.h"
+#include "parity/source/arrival_stamp_reader.h"
 #include "parity/source/event_reader.h"
 
 namespace lomond {
@@ -9,12 +10,12 @@ namespace {
 class TimingChecker {
  public:
   TimingChecker(const SessionScan& session, RecordedDelays& delays)
-      : stamps_(read_stamps(session)),
+      : has_stamps_(session.get_config().has_stamps()),
         timing_(session.get_config()),
         start_time_(session.get_config().strategy.start_time),
         delays_(delays) {
     // The orders of a replay never reach the venue.
-    if (stamps_ && session.header->is_replay) stamps_->arrival_times.clear();
+    if (has_stamps_ && !session.header->is_replay) arrivals_.emplace(session);
   }
 
   // Both return the rule that the event's time violates, or nullptr.
@@ -47,19 +48,21 @@ class TimingChecker {
     const Timestamp venue_time = event.get_report()->report.timestamp;
     const Timestamp expected_time =
         timing_.get_delivery_time(event.report_sequence - 1, venue_time, std::exchange(last_report_time_, event.time));
-    if (!stamps_ && event.time != expected_time) return "was not delivered at the time that the environment gives";
+    if (!has_stamps_ && event.time != expected_time) return "was not delivered at the time that the environment gives";
     if (venue_time < std::exchange(last_venue_time_, venue_time)) return "was overtaken by a later report";
     return count_delay(delays_.report, event.time - venue_time, 1) ? nullptr : "was delivered before the venue sent it";
   }
 
   const char* check_order(Timestamp send_time) {
-    if (!stamps_ || order_count_ == stamps_->arrival_times.size()) return nullptr;
-    const Timestamp time = stamps_->arrival_times[order_count_++];
+    const std::optional<Timestamp> stamp = arrivals_ ? arrivals_->read_stamp() : std::nullopt;
+    if (!stamp) return nullptr;
+    const Timestamp time = *stamp;
     if (time < std::exchange(last_arrival_time_, time)) return "arrived before the preceding order";
     return count_delay(delays_.order, time - send_time, 1) ? nullptr : "arrived before it was sent";
   }
 
-  std::optional<RecordedEnvironment> stamps_;
+  bool has_stamps_;
+  std::optional<ArrivalStampReader> arrivals_;
   OrderTiming timing_;
   Timestamp start_time_;
   RecordedDelays& delays_;
@@ -67,7 +70,6 @@ class TimingChecker {
   Timestamp last_report_time_ = 0;
   Timestamp last_venue_time_ = 0;
   Timestamp last_arrival_time_ = 0;
-  std::size_t order_count_ = 0;
 };
 
 }  // namespace

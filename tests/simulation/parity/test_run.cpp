@@ -192,9 +192,9 @@ class StampingDriver final : public SessionDriver {
 };
 
 // Models a host that wakes up to 2 ms after a message, and then has all messages up to that time.
-RecordedEnvironment draw_delivery_stamps(const TestTape& tape, const SessionConfig& config, Plant plant) {
+std::vector<DeliveryStamp> draw_delivery_stamps(const TestTape& tape, const SessionConfig& config, Plant plant) {
   Random random(config.environment_seed);
-  RecordedEnvironment recorded;
+  std::vector<DeliveryStamp> stamps;
   Timestamp feed_end_time = 0;
   for (std::size_t index = 0; index < tape.events.size(); ++index) {
     const Timestamp exchange_time = std::max(tape.events[index].get_exchange_timestamp(), config.strategy.start_time);
@@ -202,10 +202,10 @@ RecordedEnvironment draw_delivery_stamps(const TestTape& tape, const SessionConf
     const Timestamp time = exchange_time + 1 + static_cast<Duration>(random.draw_below(2 * kMillisecond));
     const bool is_defective = plant.defect == kEarlyFeedStamp && index >= plant.ordinal;
     if (is_defective) plant.defect = kNone;
-    recorded.stamps.push_back({is_defective ? exchange_time - 1 : time, feed_end_time = time});
+    stamps.push_back({is_defective ? exchange_time - 1 : time, feed_end_time = time});
   }
-  recorded.stamps.back().feed_end_time = kNever;
-  return recorded;
+  stamps.back().feed_end_time = kNever;
+  return stamps;
 }
 
 SessionSetup make_setup(const std::string& path, const SessionHeader& header, Plant plant,
@@ -218,6 +218,13 @@ SessionSetup make_setup(const std::string& path, const SessionHeader& header, Pl
 // Delivers one report later than the environment allows.
 struct DefectiveOrderLoop final : OrderLoop {
   using OrderLoop::OrderLoop;
+
+  std::vector<DeliveryStamp> stamps;  // They make it a wall-clock session.
+
+  void drive_session() override {
+    for (const DeliveryStamp& stamp : stamps) session_->add_entry(stamp);
+    OrderLoop::drive_session();
+  }
 
   Timestamp get_delivery_time(std::uint64_t sequence, Timestamp venue_time,
                               Timestamp previous_delivery_time) const override {
@@ -277,9 +284,8 @@ SessionResult TestRun::run_path(const std::string& path, const SessionConfig& co
   const bool is_wall_clock = config.clock == ClockMode::kWall;
   SessionConfig timing_config = config;
   if (is_wall_clock) timing_config.environment_seed = mix_bits(config.environment_seed + 1);
-  const RecordedEnvironment stamps =
-      is_wall_clock ? draw_delivery_stamps(tape_, timing_config, plant) : RecordedEnvironment();
-  DefectiveOrderLoop loop(timing_config, venue, is_wall_clock ? &stamps : nullptr);
+  DefectiveOrderLoop loop(timing_config, venue);
+  if (is_wall_clock) loop.stamps = draw_delivery_stamps(tape_, timing_config, plant);
   if (plant.defect == kLateReport) loop.late_report_sequence = plant.ordinal;
   StampingDriver stamping_loop(loop, timing_config, plant,
                                [&](std::uint64_t index) { result.logged_event_index = index; });
