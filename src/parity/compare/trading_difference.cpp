@@ -47,7 +47,7 @@ std::optional<std::size_t> find_extra_side(const UnequalPair& pair, Sides<Tradin
     }
   }
   if (has_other_event_later[0] != has_other_event_later[1]) return has_other_event_later[0] ? 0 : 1;
-  const bool are_counterparts = (is_same_kind || has_other_event_later[0]) && are_close_in_time(*left, *right);
+  const bool are_counterparts = is_same_kind && are_close_in_time(*left, *right);
   return are_counterparts ? std::nullopt : std::optional(pair.get_earlier_side());
 }
 

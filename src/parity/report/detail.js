@@ -261,6 +261,7 @@ function createDetail(name, key, comparisonKeys) {
   const marker = breachEvent ? { time: getEventTime(breachEvent), label: "failure" } : { time: timelines[key].split_time, label: "split" };
   const deviation = comparison.verdict === "environment" && summary.deviation;
   const isUnusual = deviation?.score >= run.unusual_deviation;
+  const leadsWithPlots = breachEvent || isUnusual;
   const createTab = (tabKey) =>
     createHtml("button", { "aria-pressed": tabKey === key, onclick: () => selectTab(name, tabKey) },
       `${tabKey.replaceAll("_", " ")} `, createBadge(summary[tabKey].verdict));
@@ -270,11 +271,12 @@ function createDetail(name, key, comparisonKeys) {
     isReal && [createExplanation(comparison, labels), createRealDivergence(summary, comparison, labels)],
     createBreaches(summary, data.breach_contexts),
     isUnusual && createDeviation(deviation),
+    leadsWithPlots && createPlots(data, marker),
     !isReal && createExplanation(comparison, labels),
     createHalts(summary),
     comparison.first_trading_difference && createTradingLead(summary, comparison, labels),
     createFigures(summary, comparison, labels),
-    createPlots(data, marker),
+    !leadsWithPlots && createPlots(data, marker),
     deviation && !isUnusual && createDeviation(deviation),
     (isReal || comparison.first_trading_difference) && createTimelines(timelines[key], labels),
     createLaterPairs(comparison, labels),

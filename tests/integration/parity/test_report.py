@@ -2,11 +2,12 @@
 
 import re
 import shlex
+import signal
 import subprocess
 
 import pytest
 from harness import (NOISY_ENVIRONMENT, TIMEOUT_SECONDS, finish_program, generate_tape, get_plugin_path, read_summary,
-                     run_program, run_spec, start_program)
+                     run_program, run_spec, start_program, wait_until, write_spec)
 from nasdaq_client import encode_enter
 from report_page import evaluate_script
 from served_venue import ASK, ServedVenue
@@ -275,3 +276,19 @@ def test_served_run_has_a_view_of_each_client(tmp_path, private_network):
     assert "take 19" in run_offered_command(trader["commands"]["Orders, with their tokens"])
     replay = run_program("replay", f"{venue.output_directory}:live", "--strategy", "TRADER", expected_status=2)
     assert "does not have its code" in replay.stderr
+
+
+def test_stopped_run_and_injected_pause_are_stated(tmp_path):
+    (tmp_path / "sleeper.py").write_text("import time, lomond\nclass Sleeper(lomond.Strategy):\n"
+                                         "    def on_stop(self, context):\n        time.sleep(60)\n")
+    text = '[[faults.event]]\naction = "pause"\nnode = "gateway-0"\nprogress = 0\nduration = "10ms"\n'
+    spec, run = write_spec(tmp_path, generate_tape(tmp_path / "day.itch", 2000, 3),
+                           text + '[[strategy]]\npython = "sleeper.py"\n')
+    process = start_program("run", spec, "--output", run)
+    wait_until(lambda: any(b"injected" in path.read_bytes() for path in run.glob("annotations*")))
+    process.send_signal(signal.SIGINT)
+    finish_program(process, expected_status=None)
+    header, view = evaluate_script(run, tmp_path,
+                                   'return [document.querySelector("header").innerText, detail.innerText];')
+    assert "The run stopped early" in header and "node failures: injected pause" in header
+    assert "stopped before this strategy" in view and not re.search("NaN|undefined|lomond replay", view)
