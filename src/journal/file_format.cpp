@@ -44,19 +44,26 @@ RecordBatch read_block(const Disk& disk, const std::string& stream, const Block&
 
 }  // namespace
 
-std::uint64_t append_frame(Bytes& output, ByteSpan metadata, ByteSpan payload) {
-  LOMOND_CHECK(std::max(metadata.size(), payload.size()) <= kMaxPartSize,
-               "metadata size={} or payload size={} exceeds {}", metadata.size(), payload.size(), kMaxPartSize);
+std::uint64_t write_frame_header(std::span<std::uint8_t> header_and_metadata, ByteSpan payload) {
+  const std::size_t metadata_size = header_and_metadata.size() - sizeof(FrameHeader);
+  LOMOND_CHECK(std::max(metadata_size, payload.size()) <= kMaxPartSize,
+               "metadata size={} or payload size={} exceeds {}", metadata_size, payload.size(), kMaxPartSize);
   const FrameHeader header{.magic = kMagic,
                            .version = kFormatVersion,
-                           .metadata_size = static_cast<std::uint32_t>(metadata.size()),
+                           .metadata_size = static_cast<std::uint32_t>(metadata_size),
                            .payload_size = static_cast<std::uint32_t>(payload.size()),
                            .payload_checksum = hash_bytes(payload)};
+  std::memcpy(header_and_metadata.data(), &header, sizeof(header));
+  const std::uint64_t checksum = compute_checksum(header_and_metadata);
+  std::memcpy(header_and_metadata.data(), &checksum, sizeof(checksum));
+  return checksum;
+}
+
+std::uint64_t append_frame(Bytes& output, ByteSpan metadata, ByteSpan payload) {
   const std::size_t offset = output.size();
-  append_bytes(output, std::bit_cast<std::array<std::uint8_t, sizeof(header)>>(header));
+  output.resize(offset + sizeof(FrameHeader));
   append_bytes(output, metadata);
-  const std::uint64_t checksum = compute_checksum(ByteSpan(output).subspan(offset));
-  std::memcpy(&output[offset], &checksum, sizeof(checksum));
+  const std::uint64_t checksum = write_frame_header(std::span(output).subspan(offset), payload);
   append_bytes(output, payload);
   return checksum;
 }

@@ -32,7 +32,8 @@ struct Frame {
   std::uint64_t get_end_offset() const { return payload_offset + header.payload_size; }
 };
 
-// Returns the frame's checksum.
+// Both return the frame's checksum. The first overwrites the start of its argument.
+std::uint64_t write_frame_header(std::span<std::uint8_t> header_and_metadata, ByteSpan payload);
 std::uint64_t append_frame(Bytes& output, ByteSpan metadata, ByteSpan payload);
 // Returns nullopt if the header or metadata is damaged or missing. Throws InputError for another format version.
 std::optional<Frame> read_frame(const Disk& disk, FileId file, std::uint64_t offset);

@@ -258,7 +258,7 @@ void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBa
   Storage::write_batch(stream.stored, batch);
   state.is_sealed = source.is_sealed && batch.end_index == source.record_count;
   state.history = source.history;
-  std::erase_if(state.history, [&](const EpochStart& start) { return start.length > state.get_length(); });
+  while (!state.history.empty() && state.history.back().length > state.get_length()) state.history.pop_back();
   merge_commit_length(state, source);
   stream.needs_full_report = true;
   save_stream(stream);

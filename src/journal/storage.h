@@ -14,9 +14,9 @@ struct StorageLimits {
   std::size_t segment_write_size = 2 << 20;  // Segments that no commit waits for are collected up to this size.
   std::size_t max_backlog_size = 256 << 20;  // Of records that wait for the segment file, or for the log.
   std::size_t writeback_size = 128 << 10;  // Segments that no commit waits for reach the device in parts of this size.
-  // Larger writes to the log run in the background. Without a reserved core, that adds
-  // 10% to a commit in bursts that fill every core (journal/journal-latency.md).
-  std::size_t max_blocking_write_size = 1 << 20;
+  // Larger writes to the log run in the background, while the replica handles the next rounds. For a few records, that
+  // saves less than two wake-ups cost (journal/rounds.md).
+  std::size_t max_blocking_write_size = 8 << 10;
 };
 
 struct StoredStream {

@@ -1,6 +1,7 @@
 // What a replica knows about a stream, apart from the records.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <compare>
 #include <cstdint>
 #include <span>
@@ -36,7 +37,7 @@ struct LogPosition {
 struct StreamState {
   bool is_bulk = false;
   Epoch fence_epoch;  // Lower epochs are fenced.
-  std::vector<EpochStart> history;
+  boost::container::small_vector<EpochStart, 1> history;
   std::uint64_t record_count = 0;
   std::uint64_t digest = 0;
   bool is_sealed = false;

@@ -34,7 +34,15 @@ void WriteAheadLog::submit_updates() {
 // Requires queue_mutex_.
 void WriteAheadLog::queue_updates() {
   backlog_size_ += added_.updates.size();
-  queued_.generation = added_.generation;
+  // The frame is built in place. A generation that has begun meanwhile may need a longer prefix.
+  if (std::exchange(queued_.generation, added_.generation) != added_.generation || queued_.states.empty()) {
+    const Bytes updates(queued_.updates.end() - static_cast<std::ptrdiff_t>(queued_.update_size),
+                        queued_.updates.end());
+    queued_.updates.assign(sizeof(FrameHeader), 0);
+    Encoder(queued_.updates).write(queued_.generation);
+    append_bytes(queued_.updates, updates);
+  }
+  queued_.update_size += added_.updates.size();
   append_bytes(queued_.updates, added_.updates);
   queued_.states.insert(queued_.states.end(), added_.states.begin(), added_.states.end());
   added_.updates.clear();
@@ -50,32 +58,28 @@ TaskRunner::Completion WriteAheadLog::write_queued_updates() {
   std::unique_lock lock(queue_mutex_);
   if (queued_.generation != writing_.generation) offset_ = 0;
   std::swap(queued_, writing_);
-  queued_.updates.clear();
+  queued_.update_size = 0;
   queued_.states.clear();
   lock.unlock();
 
-  metadata_.clear();
-  Encoder(metadata_).write(writing_.generation);
-  append_bytes(metadata_, writing_.updates);
-  frame_.clear();
-  append_frame(frame_, metadata_, {});
-  frame_.resize(align_log_size(frame_.size()));
+  Bytes& frame = writing_.updates;
+  write_frame_header(frame, {});
+  frame.resize(align_log_size(frame.size()));
   const FileId file = kLogFiles[writing_.generation % kLogFiles.size()];
-  const std::uint64_t end_offset = offset_ + frame_.size();
+  const std::uint64_t end_offset = offset_ + frame.size();
   if (end_offset > file_sizes_[file]) {
     // Extending a file also flushes file system metadata. Writing zeros ahead spares the next writes that cost.
     file_sizes_[file] = end_offset + std::min(end_offset, kMaxLogGrowth);
-    frame_.resize(file_sizes_[file] - offset_);
+    frame.resize(file_sizes_[file] - offset_);
   }
-  disk_.write_bytes(file, std::exchange(offset_, end_offset), frame_);
+  disk_.write_bytes(file, std::exchange(offset_, end_offset), frame);
   ++write_count_;
-  return
-      [this, end_offset, generation = writing_.generation, size = writing_.updates.size(), states = writing_.states] {
-        LOMOND_CHECK(size <= backlog_size_, "log write size={} exceeds backlog_size={}", size, backlog_size_);
-        backlog_size_ -= size;
-        if (generation == added_.generation) written_size_ = end_offset;
-        on_flush_(states);
-      };
+  return [this, end_offset, generation = writing_.generation, size = writing_.update_size, states = writing_.states] {
+    LOMOND_CHECK(size <= backlog_size_, "log write size={} exceeds backlog_size={}", size, backlog_size_);
+    backlog_size_ -= size;
+    if (generation == added_.generation) written_size_ = end_offset;
+    on_flush_(states);
+  };
 }
 
 }  // namespace lomond::journal

@@ -40,7 +40,8 @@ class WriteAheadLog {
  private:
   struct UpdateBatch {
     std::uint64_t generation = 0;
-    Bytes updates;
+    Bytes updates;  // Once queued, they follow the header and the generation of their frame.
+    std::size_t update_size = 0;
     std::vector<FlushedState> states;
   };
 
@@ -61,8 +62,6 @@ class WriteAheadLog {
 
   // These belong to write_queued_updates.
   UpdateBatch writing_;
-  Bytes metadata_;
-  Bytes frame_;
   std::uint64_t offset_ = 0;
   std::array<std::uint64_t, kLogFiles.size()> file_sizes_{};
   Counter& write_count_ = get_counter("journal_log_writes");
