@@ -52,7 +52,8 @@ bool are_others_waiting(std::span<const SessionActivity> sessions, std::size_t s
 
 }  // namespace
 
-StrategySet LagPolicy::select_strategies(std::span<const SessionActivity> sessions, bool is_peer_waiting) {
+StrategySet LagPolicy::select_strategies(std::span<const SessionActivity> sessions, bool is_peer_waiting,
+                                         std::size_t host_count) {
   std::map<std::uint32_t, int> previous_counts = std::exchange(period_counts_, {});
   const std::size_t strategy_count = find_strategies(sessions, [](const SessionActivity&) { return true; }).size();
   if (const StrategySet slow = find_strategies(sessions, is_slow); !slow.empty())
@@ -62,8 +63,11 @@ StrategySet LagPolicy::select_strategies(std::span<const SessionActivity> sessio
   if (!are_others_waiting(sessions, strategy_count, busiest)) return {};
   const bool is_stalled = std::ranges::all_of(
       sessions, [](const SessionActivity& session) { return session.is_stalled_replay || !holds_window(session); });
-  if (busiest.size() < kMinGroupSize || (is_stalled && busiest.size() <= strategy_count * 3 / 4)) return busiest;
-  if (busiest.size() > strategy_count / kStrategiesPerOutlier) return {};
+  // Each other host probably has as many busy strategies. On many hosts, a slice can also outlast a period.
+  const bool has_few_hosts = host_count < kMinGroupSize;
+  const bool may_be_hung = is_stalled && (busiest.size() < kMinGroupSize || busiest.size() <= strategy_count * 3 / 4);
+  if (has_few_hosts && (busiest.size() < kMinGroupSize || may_be_hung)) return busiest;
+  if (!may_be_hung && busiest.size() > strategy_count / kStrategiesPerOutlier) return {};
 
   int max_period_count = 0;
   for (const std::uint32_t index : busiest) {

@@ -25,8 +25,9 @@ class LagPolicy {
   static constexpr int kMinGroupPeriodCount = 5;
 
   // Returns strategy indices. Call it for every period, without sessions if the window was not full. With
-  // is_peer_waiting, sessions on other hosts also wait for this window.
-  std::set<std::uint32_t> select_strategies(std::span<const SessionActivity> sessions, bool is_peer_waiting);
+  // is_peer_waiting, sessions on other hosts also wait for this window. host_count is per path.
+  std::set<std::uint32_t> select_strategies(std::span<const SessionActivity> sessions, bool is_peer_waiting,
+                                            std::size_t host_count = 1);
 
  private:
   std::map<std::uint32_t, int> period_counts_;  // By strategy: consecutive periods in a lagging group.

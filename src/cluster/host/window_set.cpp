@@ -95,7 +95,8 @@ void WindowSet::merge_windows() {
 
 void WindowSet::split_window(WindowIndex index, std::span<const SessionActivity> activity) {
   const bool is_peer_waiting = index == kMainWindow && 2 * peer_wait_count_ >= kSamplesPerPeriod;
-  const std::set<std::uint32_t> strategies = slots_[index].lag_policy.select_strategies(activity, is_peer_waiting);
+  const std::set<std::uint32_t> strategies =
+      slots_[index].lag_policy.select_strategies(activity, is_peer_waiting, context_.get_spec().cluster.hosts);
   if (strategies.empty() || !find_free_index() || ring_.get_used_size() > ring_.get_memory_budget()) return;
 
   std::vector<SessionAssignment> sessions = pool_.list_sessions();
