@@ -1,4 +1,4 @@
-"""Three ways to trade, each correct or with one defect that only a slow venue triggers. ranking.py runs them."""
+"""Three ways to trade, each correct or with one mishandled race. ranking.py runs them."""
 
 from lomond import IMMEDIATE_OR_CANCEL, MarketEvent, OrderEvent, Parameters, Side, Strategy, StrategyContext
 

@@ -34,3 +34,40 @@ Scanning the streams while they grow would leave almost nothing after the last s
 each look at an unsealed stream reads the write-ahead logs and flushes the segment files on the disk that dependent commits wait for.
 
 A single `diff` gained little. Its profile is flat, and led by page faults, copies and checksums.
+
+## Followers and remote reads
+
+The aim was to halve the CPU time of the two replays, the two audits and the verdicts. These are three alternating runs of
+`bench/night.py --scale 0.005 --seed 7 --no-kills` on three cores of a loaded machine, in CPU seconds.
+
+| Work | 25c739a | df6b1fe |
+|---|---|---|
+| `replay` | 7.5, 7.1, 7.8 | 4.2, 4.5, 4.4 |
+| `replay-sim` | 6.3, 6.1, 7.0 | 3.6, 3.7, 3.6 |
+| Both audits | 5.6, 5.5, 6.1 | 4.6, 4.6, 4.7 |
+| Those workers with their start, and their host | 30, 30, 32 | 15, 15, 15 |
+| The launcher, which computes the verdicts | 6.5, 6.2, 7.2 | 5.0, 5.8, 4.9 |
+
+The total fell by 46%, which misses the aim. Most of the gain comes from changes that other entries measure: the delivery of feed runs, the
+decoder, local followers, forked workers and shared books. The host's figure also lost its relay, which another host now runs. The audits gained least. Their profile is flat: no
+function has over 7%, and a quarter is the kernel.
+
+Three changes concern the verdicts alone. The remote figures are single runs of `bench/namespace_night.py` with 100 strategies, counted at the verdict tasks' socket calls.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The launcher checks the feed once while the first tasks run, and a task reads manifests only up to the time of its book | Bytes received; messages sent; most by one task | 197 MB; 16,279; 975 | 144 MB; 9,888; 589 |
+| Both sides of an alignment share their slices | User seconds of a local `diff` of 300 strategies | 3.55, 3.54, 3.58 | 3.39, 3.26, 3.15 |
+| The scan fills the cache from which the context reads | The same; its peak memory | 3.39, 3.26, 3.15; 84 MB | 3.07, 3.22, 3.12; 159 MB |
+| The last two together | Bytes received; messages sent | 144 MB; 9,888 | 121 MB; 8,544 |
+
+The first saving grows with the length of the day, since each task read every manifest.
+
+**Rejected without building:** reading only the last record of `replay`, which would save one of three scans. That scan is what compares the reports that the replay
+took from a relay's memory with those that the journal holds.
+
+**Rejected without building:** checkpoints for replays, so that a moved one need not start at `on_start`. A lost machine restarts a session together with its replay. If `on_save`
+omits a member that was set early and is read at the close, both lose it and agree, whichever checkpoints they use and however often those were tested before the loss. Only a process that
+never loaded one can show that. A moved replay can therefore only get faster by cheaper events and more machines.
+
+A task still makes two round trips for each partition of its first slice, one partition after another.

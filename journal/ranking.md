@@ -1,0 +1,37 @@
+# Ranking `environment` verdicts
+
+## Problem
+
+With realistic delays on `live`, 298 of 300 strategies got `environment`. They were ranked by the peak position difference, which mostly measures
+size: four race defects came 4th, 10th, 14th and 53rd.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The position difference divided by `sim`'s peak | Not built. Two correct sessions with one cap wander independently, so they already differ by up to twice the cap |
+| Normalize against the night's other strategies | Not built. A strategy's score would depend on which others run |
+| Ratios of `live` to `sim` in the quantities that race defects change | Chosen; `docs/verdicts.md` lists them |
+| Subtract all of the previous night's score | Not built. A defect would vanish on its second night, so a third remains |
+
+## Measurements
+
+`bench/ranking.py` runs six defective strategies among 54 correct ones, with order sizes from 3 to 2,000 shares. These are the ranks of the six.
+One author wrote both the strategies and the ranking. The weights were adjusted once on seed 1, and not after seeds 2 and 3.
+
+| Seed | Peak position difference | Deviation | Deviation, after a night without the defects |
+|---|---|---|---|
+| 1, first weights | 3, 15, 32, 39, 43, 47 | 1, 3, 4, 16, 23, 25 | 1, 2, 13, 16, 23, 24 |
+| 1 | The same | 1, 2, 8, 9, 15, 25 | Not run |
+| 2 | 1, 4, 8, 10, 28, 46 | 1, 4, 13, 29, 39, 44 | 1, 3, 9, 25, 28, 41 |
+| 3 | 1, 5, 7, 17, 20, 43 | 1, 2, 3, 4, 12, 39 | 1, 2, 3, 4, 10, 22 |
+
+On the two new seeds, six of twelve defects are among the first four, against three. On seed 2 alone the old order is better.
+
+## Wrong guesses
+
+| Guess | What happened | Now |
+|---|---|---|
+| With delays of 1 ns, `sim` has no races | It had a third to a half as many fills that crossed a cancel as `live`. A defect then distorts both sessions: one strategy stalled within the first second of trading in both | No comparison can rank that. `check_position` finds an ignored fill on either path |
+| A confined position has a cap, so a small excess is a defect | Correct hedgers are confined too, and peak about 1.5 times higher under delay. They took five of the first ten ranks | The excess counts triple only if `sim`'s typical position is near its peak |
+| A strategy that ends flat in `sim` closes its positions | Two quoters did so by chance | The final position is measured against the typical one |
