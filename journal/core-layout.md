@@ -1,5 +1,7 @@
 # Which thread runs on which core
 
+Superseded by [scheduler.md](scheduler.md).
+
 ## Problem
 
 With the shared-memory relay ([commit-relay.md](commit-relay.md)), the busiest quoter's live step still took 1.9 ms on a half-idle

@@ -1,5 +1,7 @@
 # Lanes, polling and the limit of a dependent step
 
+Superseded by [scheduler.md](scheduler.md).
+
 This replaces the layout of [core-layout.md](core-layout.md). [shared-disk.md](shared-disk.md) continues it.
 
 ## Problem

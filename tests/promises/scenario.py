@@ -115,7 +115,7 @@ def draw_scenario_without_replica_restarts(seed: int, clock: str) -> Scenario:
 
 
 def draw_large_scenario(seed: int, clock: str) -> Scenario:
-    """Has several sessions per lane and, on 16 cores or more, dedicated cores for each stage."""
+    """Has several sessions per core, so that the scheduler reserves cores on a large machine."""
     generator = random.Random(seed)
     scenario = draw_scenario(seed, clock)
     scenario.cluster |= {"engines": generator.randint(1, 12), "gateways": generator.randint(2, 12), "hosts": 1,

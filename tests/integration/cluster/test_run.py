@@ -91,8 +91,8 @@ def test_delays_longer_than_the_window_do_not_deadlock(tmp_path, tape):
     assert set(read_verdicts(run_spec(tmp_path, tape, text)).values()) == {IDENTICAL}
 
 
-def test_pacing_and_lanes_change_no_byte(tmp_path):
-    """A live host has 32 sessions on two lanes, and the smallest lead between them."""
+def test_rounds_and_restarts_change_no_byte(tmp_path):
+    """A live host has 32 sessions, and the smallest lead between them."""
     tape = generate_tape(tmp_path / "short.itch", 10_000, 40, duration="4s")
     text = SPEC + "".join(f'[[strategy]]\nname = "joiner-{index}"\ntype = "market_maker"\nsymbols = ["S0001"]\n'
                           f'start_time = "09:30:{index / 16:07.4f}"\n' for index in range(62))

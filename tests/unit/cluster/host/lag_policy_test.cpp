@@ -51,6 +51,14 @@ TEST_F(LagPolicyTest, SelectsASlowStrategyWithoutTheBusiestOne) {
   EXPECT_EQ(select_strategies(), Strategies{0});
 }
 
+TEST_F(LagPolicyTest, KeepsTheBusiestStrategyOfOneHostAmongMany) {
+  add_sessions(1, 0, 1, 500);
+  add_sessions(2, 90, 1, 10);
+  EXPECT_EQ(select_strategies(), Strategies{0});
+  for (int period = 0; period < 2 * LagPolicy::kMinGroupPeriodCount; ++period)
+    EXPECT_EQ(policy_.select_strategies(sessions_, true, 100), Strategies());
+}
+
 TEST_F(LagPolicyTest, RequiresThatOthersWait) {
   add_sessions(1, 0, 100, 0);
   add_sessions(1, 30, 70, 0);

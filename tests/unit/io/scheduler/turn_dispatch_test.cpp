@@ -4,7 +4,7 @@
 
 #include "io/process.h"
 #include "io/scheduler/core_poller.h"
-#include "io/scheduling.h"
+#include "io/scheduler/machine_scheduler.h"
 
 namespace lomond {
 namespace {
@@ -65,6 +65,29 @@ TEST_F(TurnDispatchTest, RunsEachTurnOnThePollersCore) {
     }
     EXPECT_EQ(get_thread_cores(), CoreList{core});
   }).join();
+}
+
+// These cores need not exist, and then have no foreign load that would keep the scheduler from reserving them.
+TEST_F(TurnDispatchTest, LosesNoTurnWhenTheSchedulerStartsToDispatchASession) {
+  const std::jthread scheduler = start_scheduler(dispatch_.table, {1000, 1001, 1002, 1003, 1004});
+  ScheduledTask session(dispatch_.table, Stage::kSession, getpid());
+  const TaskSlot& slot = dispatch_.table.slots[session.get_index()];
+  std::atomic<std::uint32_t> turn_count = 0;
+  std::jthread worker([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      slot.turn_signal.wait_until([&] { return slot.turn_signal.get_change_count() > turn_count; });
+      ++turn_count;
+      turn_count.notify_one();
+    }
+  });
+  std::uint32_t granted_count = 0;
+  for (int dispatched_count = 0; dispatched_count < 100; dispatched_count += slot.is_dispatched ? 1 : 0) {
+    session.grant_turn(0);
+    turn_count.wait(granted_count++);
+  }
+  EXPECT_EQ(turn_count, granted_count);
+  worker.request_stop();
+  session.grant_turn(0);
 }
 
 }  // namespace
