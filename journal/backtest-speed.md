@@ -151,3 +151,24 @@ messages, alternately on one core of the 32-core VM. Our time after conversion i
 Twice its speed with conversion would leave 13 ns per message when quoting one. Reading and journalling the whole tape costs the kernel alone 10 ns at best.
 When quoting all, books take about a quarter of our strategy's process, so even free books and a free journal would not double the speed. It runs one symbol
 at a time from its cache, which a strategy that sees 2,000 instruments in tape order cannot do.
+
+## After the second design of delivery
+
+CPU seconds from command to exit, with `market_maker` on all 2,000 instruments. The programs ran alternately on one core of a shared machine.
+
+| Tape and delays | 25c739a | With the changes below | Ratio of the medians |
+|---|---|---|---|
+| 2 M messages, noisy | 3.10, 3.06, 3.29 | 1.59, 1.77, 1.64 | 1.9 |
+| 8 M, noisy | 7.61, 7.46, 8.02 | 5.43, 5.78, 5.89 | 1.3 |
+| 20 M, constant | 16.3, 17.3, 16.7 | 13.9, 15.0, 15.2 | 1.1 |
+
+| Change | Gain alone, in single runs |
+|---|---|
+| Slices of 262,144 messages, whatever the tape's size | 2.30 to 1.17 s for 2 M messages, measured with twice that size. None at 20 M, and larger slices gain nothing |
+| Huge pages for the strategy's heap | 4.44 to 4.10 s, and 6.28 to 5.78 s, for 8 M |
+| Only entropy coding for the session stream | Its share of the samples fell from 8% to 3%, and the run grew by 7% |
+| A decoder that keeps its cursor in a register; delays drawn in blocks | 2% together |
+| Consecutive tokens in one group of their hash table | Not measured alone |
+
+**The target of twice hftbacktest's speed is still missed** on 20 M messages. Delivery is only a tenth of this case, and a single reader gains nothing from ranks. Books
+and matching take about a quarter each, and the parent process a fifth. Many of the order path's samples are first loads of one instrument's state.

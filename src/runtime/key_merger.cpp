@@ -61,8 +61,10 @@ std::span<std::uint64_t> KeyMerger::gather_entries(TapeKey first_key, TapeKey en
     const TapeKey* later_keys = streams_[std::min(index + kStreamLookahead, streams_.size() - 1)].keys;
     __builtin_prefetch(later_keys);
     __builtin_prefetch(later_keys + kKeysPerCacheLine);
-    auto [key, keys, keys_end, stream_index] = streams_[index];
-    for (const std::uint64_t base = stream_index - first_key * scale; key < end_key;) {
+    TapeKey key = streams_[index].next_key;
+    const TapeKey* keys = streams_[index].keys;
+    const TapeKey* keys_end = streams_[index].keys_end;
+    for (const std::uint64_t base = streams_[index].index - first_key * scale; key < end_key;) {
       if (entry == entries_end) [[unlikely]] {
         const std::size_t count = entries_.size();
         entries_.resize(count + std::max(count / 2, kMinRadixSortSize));
