@@ -10,14 +10,16 @@ namespace {
 // Any two may fail at once.
 constexpr std::size_t kMaxVoterCount = 5;
 
-// The controller's heartbeats should delay no step, so machines with little load come first.
+// The controller's heartbeats should delay no step, so machines without a replica and with little load come first.
 void choose_voters(ConfigurationDraft& draft) {
   const std::vector<double> loads = sum_loads(draft.list_specs(), draft.list_node_machines(), draft.machines.size());
   for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
     if (draft.view.is_responsive(machine)) draft.voters.push_back(machine);
   }
+  const std::vector<MachineIndex> replica_machines = draft.get_placement(draft.setup).machines;
   std::ranges::stable_sort(draft.voters, {}, [&](MachineIndex machine) {
-    return loads[machine] / draft.setup.machines[machine].core_count;
+    return std::pair(std::ranges::count(replica_machines, machine),
+                     loads[machine] / draft.setup.machines[machine].core_count);
   });
   draft.voters.resize(std::min(kMaxVoterCount, (draft.voters.size() - 1) | 1));
 }

@@ -30,6 +30,8 @@ machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]", roles = ["journal
            { name = "machine4", address = "192.0.2.4", roles = ["sequencer", "coordinator"] },
            { name = "machine[5-7]", address = "192.0.2.[5-7]", roles = ["engine", "gateway", "host"] }]
 """
+# The spare has no load, so it is the controller.
+MACHINES_WITH_SPARE = MACHINES.replace("}]\n", '}, { name = "machine8", address = "192.0.2.8", spare = true }]')
 
 
 @pytest.fixture(scope="module")
@@ -63,14 +65,15 @@ def repeat_command(network, launcher):
 @pytest.mark.parametrize("ends_unattended", [False, True])
 def test_command_on_another_machine_attaches_after_the_head_is_destroyed(network, tape, expected_digests,
                                                                          ends_unattended):
-    """The head has the launcher, its output directory, the controller, the coordinator and the only tape."""
-    network.start_machines(7, MACHINES)
+    """The head has the launcher, its output directory, the coordinator and the only tape. The controller dies too."""
+    network.start_machines(8, MACHINES_WITH_SPARE)
     own_tape = Path(shutil.copy(tape, network.directory))
     with start_held_run(network, own_tape, SPEC, prefix=network.get_prefix(4)) as (launcher, output_directory):
         wait_for_bottleneck(output_directory, "strategy held, in one call")
         status = read_status(output_directory)
-        assert status["controller"] == "machine4"
-        network.power_off_machine(4)
+        assert status["controller"] == "machine8"
+        for number in (4, 8):
+            network.power_off_machine(number)
         launcher.kill()
         finish_program(launcher, -signal.SIGKILL)
         shutil.rmtree(output_directory)
@@ -146,8 +149,7 @@ def test_broken_link_excludes_one_of_its_machines(network, tape, expected_digest
 
 
 def test_broken_link_of_the_controller_excludes_no_machine_that_others_reach(network, tape, expected_digests):
-    spare = '{ name = "machine8", address = "192.0.2.8", spare = true }'
-    network.start_machines(8, MACHINES.replace("}]\n", f"}}, {spare}]"))
+    network.start_machines(8, MACHINES_WITH_SPARE)
     with start_held_run(network, tape, SPEC) as (launcher, output_directory):
         assert read_status(output_directory)["controller"] == "machine8"
         network.break_link(8, 5)
@@ -172,7 +174,7 @@ def test_restart_of_most_voters_at_once_costs_a_new_launch(network, tape, expect
     network.start_machines(7, MACHINES)
     with start_held_run(network, tape, SPEC) as (launcher, output_directory):
         for change_power in (network.power_off_machine, network.start_machine):
-            for number in (1, 2, 3):
+            for number in (1, 2, 3, 5, 6):
                 change_power(number)
     assert "cannot elect a controller" in finish_program(launcher).stderr
     assert digest_exports(output_directory) == expected_digests
