@@ -14,6 +14,11 @@ bool is_on_silent_machine(const RunSnapshot& run, NodeIndex index) {
   return machine != kNoMachine && run.configuration.machines[machine].exclusion >= Exclusion::kSilent;
 }
 
+bool has_stateless_node(const RunSnapshot& run, MachineIndex machine) {
+  const auto nodes = std::span(run.configuration.nodes).subspan(count_replicas(run.plan.setup));
+  return std::ranges::count(nodes, machine, &NodeAssignment::machine) > 0;
+}
+
 // Nobody waits for a replica while both its peers serve.
 bool is_dispensable(const RunSnapshot& run, NodeIndex index) {
   return index < count_replicas(run.plan.setup) &&
@@ -43,8 +48,7 @@ std::optional<Bottleneck> find_broken_link(const RunSnapshot& run) {
   for (const BrokenLink& link : run.broken_links) {
     const bool is_current =
         link.server < run.nodes.size() && run.configuration.nodes[link.server].number == link.server_assignment;
-    if (is_current && run.configuration.machines[link.client].exclusion < Exclusion::kCutOff &&
-        !is_dispensable(run, link.server))
+    if (is_current && has_stateless_node(run, link.client) && !is_dispensable(run, link.server))
       return Bottleneck{"link", describe_link(run.plan.setup, run.configuration, link)};
   }
   return std::nullopt;

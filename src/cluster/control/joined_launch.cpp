@@ -22,7 +22,7 @@ JoinedLaunch::JoinedLaunch(const AgentContext& agent, LaunchPlan plan, MachineIn
 
 void JoinedLaunch::close_launch() {
   is_closed_ = true;
-  member_.handle_command(StopLaunch{});
+  member_.handle_command(StopLaunch{plan_.number});
 }
 
 bool JoinedLaunch::is_running() const {

@@ -52,7 +52,8 @@ void LaunchMember::handle_command(const LaunchCommand& command) {
                         [&](const InjectFault& fault) {
                           if (!is_stopping_) supervisor_.inject_fault(fault);
                         },
-                        [&](const StopLaunch&) {
+                        [&](const StopLaunch& stop) {
+                          if (stop.number != plan_.number) return;
                           stop_nodes();
                           peer_.report_health();
                         }},

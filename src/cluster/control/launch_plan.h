@@ -20,7 +20,9 @@ struct LaunchPlan {
   std::optional<NodeIndex> find_node(const Configuration& configuration, Endpoint endpoint) const;
 };
 
-struct StopLaunch {};
+struct StopLaunch {
+  LaunchNumber number = 0;  // A request that an outage has delayed must not stop the next launch.
+};
 
 // From the launcher. A Configuration is the launch's first.
 using LaunchCommand = std::variant<Configuration, InjectFault, StopLaunch>;

@@ -81,7 +81,7 @@ class Launcher {
       const std::set<MachineIndex> running_machines = list_running_machines();
       for (const MachineIndex machine : running_machines) {
         if (deployment_->is_reachable(machine) && requested_machines.insert(machine).second)
-          deployment_->send_command(machine, StopLaunch{});
+          deployment_->send_command(machine, StopLaunch{deployment_->get_launch_plan().number});
       }
       const Duration elapsed = get_monotonic_time() - start_time;
       if (!has_journal_quorum(running_machines))
