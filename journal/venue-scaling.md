@@ -85,3 +85,31 @@ backtest of four bundled strategies, and building books is over 30%.
 
 8,000 seeds then passed. The deep-queue test caught three of four planted faults. The fourth, a wrong count after a partial cancel in a consumed level, has
 its own scenario.
+
+## The path of a live step
+
+These are CPU seconds from `perf record` of 0.5% of the reference night on 3 cores of a loaded machine, with 294,000 exchanges. Each column is one run.
+The changes landed together, so each row has the symbols that its change affects.
+
+| Change | Symbols | Before | After |
+|---|---|---|---|
+| Requests share messages to one engine ([engine-routing.md](engine-routing.md)) | The gateway's kernel time | 5.2 | 3.3 |
+| The same | The engines' `epoll`, `send` and `recv` | 2.9 | 0.8 |
+| Its price, at the first constants | The engines' user time | 5.8 | 6.4 |
+| The worker blocks in `recv`, without an event loop | Its `epoll`, `recv`, `run_once` and their wrappers | 2.8 | 2.1 |
+| A send schedules its flush in an intrusive list; OUCH is encoded in place, with hexadecimal tables | The gateway's user time | 3.6 | 3.0 |
+
+What remains is mostly the worker's and the gateway's `send`, at about 7 us each on loopback, and their `recv`. That is the floor for one TCP session per strategy.
+One connection per host would remove it, but the sessions would no longer be standard SoupBinTCP.
+
+**The library was not halved.** It takes about 5.5 us per step in a `sim` worker, against 0.6 to 0.9 us per exchange in `venue_exchange`, and no function has
+much more than a sixth of it. Its time is first touches of cache lines after a context switch.
+
+| Attempt | Result |
+|---|---|
+| Search the dense keys instead of the events, scan a block without branches, and skip the queue's front if the executed order is ahead | Book searches in `sim` fell by about 5% against unchanged code. In `venue_exchange`, `find_version` fell by 30% and the misses moved to the next reader of the event. Kept |
+| The program's code on huge pages, with `MADV_COLLAPSE` | Workers' CPU time fell by 2 to 5%, and the gateway's by 3 to 12%, in three alternating pairs. Not adopted: it needs an address aligned to 2 MiB, which takes 9 bits from the randomization |
+| Heaps on huge pages, with `glibc.malloc.hugetlb=1` | 1 to 10% slower in two pairs |
+
+A burst no longer needs its own gateway. A gateway reads 16 KiB, routes 512 commands or encodes 256 reports at a time, and an engine polls after each 8 KiB of a burst's requests.
+The effect on other sessions' latency was not measured alone.
