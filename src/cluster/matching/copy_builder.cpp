@@ -15,7 +15,7 @@ void CopyBuilder::set_target(const Target& target) {
 }
 
 void CopyBuilder::restore_partitions() {
-  set_thread_class(ThreadClass::kNormal);
+  set_thread_class(ThreadClass::kBulk);
   std::unique_ptr<JournalStore> store;
   Catalog catalog;
   for (std::unique_lock lock(mutex_);;) {
@@ -41,7 +41,7 @@ void CopyBuilder::restore_partitions() {
 }
 
 void CopyBuilder::build_slices() {
-  set_thread_class(ThreadClass::kNormal);
+  set_thread_class(ThreadClass::kBulk);
   for (;;) {
     std::unique_lock lock(mutex_);
     Group* group = nullptr;

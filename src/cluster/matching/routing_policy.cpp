@@ -13,6 +13,8 @@ constexpr Duration kSharedMessageBenefit = 12 * kMicrosecond;
 constexpr Duration kWaitTimePerCpuTime = 4;
 // Latencies within this factor of each other count as equal, because a loaded machine's are noisy.
 constexpr Duration kLatencyTolerance = 2;
+// A remote copy also costs network traffic, so only a home engine that is this many times slower justifies one.
+constexpr Duration kRemoteCopyLatencyRatio = 4;
 // An older latency is measured again, and its next sample has a greater weight.
 constexpr Duration kMaxSampleAge = 2 * kSecond;
 // A home engine whose books lag answers each request in the end, so it is avoided this long after an overdue one.
@@ -192,7 +194,8 @@ void RoutingPolicy::select_preferred_engine() {
 Duration RoutingPolicy::estimate_benefit(PartitionId partition) const {
   const Engine& home = engines_[home_engines_[partition]];
   const Engine& preferred = engines_[preferred_engine_];
-  const Duration remaining_latency = preferred.is_local && !home.is_local ? 0 : kLatencyTolerance * preferred.latency;
+  if (preferred.is_local && home.is_local) return kSharedMessageBenefit;  // They wait for the same cores.
+  const Duration remaining_latency = preferred.is_local ? 0 : kRemoteCopyLatencyRatio * preferred.latency;
   return kSharedMessageBenefit + std::max<Duration>(home.latency - remaining_latency, 0) / kWaitTimePerCpuTime;
 }
 
