@@ -133,6 +133,7 @@ CounterTotals RunTracker::sum_counters() const {
       sum = combine_counter(name, sum, value);
     }
   }
+  if (configuration_.is_tape_journalled) sums["tapes_journalled"] = 1;
   const ControlCounters& control = configuration_.counters;
   for (const CounterValue& counter : {CounterValue{"machines_lost", control.machines_lost},
                                       {"machines_excluded", control.machines_excluded},

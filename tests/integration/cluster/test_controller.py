@@ -71,6 +71,7 @@ def test_command_on_another_machine_attaches_after_the_head_is_destroyed(network
     spec = SPEC.replace("[cluster]", "[cluster]\nwindow_slices = 40")  # The sequencer then reaches the tape's end.
     with start_held_run(network, own_tape, spec, prefix=network.get_prefix(4)) as (launcher, output_directory):
         wait_for_bottleneck(output_directory, "strategy held, in one call")
+        wait_until(lambda: "tapes_journalled" in read_status(output_directory)["counters"])
         status = read_status(output_directory)
         assert status["controller"] == "machine8"
         for number in (4, 8):
