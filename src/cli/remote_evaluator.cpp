@@ -16,6 +16,7 @@ constexpr Duration kThirdReplicaTimeout = 500 * kMillisecond;
 struct VerdictRequest {
   RunContents contents;
   bool is_feed_checked = false;
+  std::uint64_t program_hash = 0;  // A machine accepts only a launcher of its own build.
   StrategySpec strategy;
   std::optional<StoredOutcome> previous;
   SecretKey key{};
@@ -54,6 +55,7 @@ StrategyResult RemoteEvaluator::run_task(const std::string& machine_name, std::s
   const RunRecord& record = archive_.get_record();
   VerdictRequest request{.contents = contents,
                          .is_feed_checked = is_feed_checked,
+                         .program_hash = get_program_hash(),
                          .strategy = record.spec.strategies[strategy_index],
                          .key = derive_run_key(cluster_.secret, record.run_id),
                          .timeouts = {record.spec.cluster.failure_timeout, kThirdReplicaTimeout},
@@ -62,7 +64,7 @@ StrategyResult RemoteEvaluator::run_task(const std::string& machine_name, std::s
   const MachineSpec& machine = *std::ranges::find(cluster_.machines, machine_name, &MachineSpec::name);
   journal_->wait_for_groups();
   for (;;) {
-    // The task could wait forever for a server that has started or failed since, so each such change restarts it.
+    // The task does not learn that a server has started or failed since, so each such change restarts it.
     request.servers = journal_->get_statuses();
     const std::optional<Bytes> output = run_remote_task(
         machine, cluster_.secret, {kVerdictTaskCommand, record.run_id, encode_value(request)},
@@ -75,6 +77,7 @@ void run_verdict_task() {
   set_thread_class(ThreadClass::kBulk);
   serve_task([](ByteSpan input, const Path& run_directory) {
     const auto request = decode_value<VerdictRequest>(input);
+    inherit_program_hash(request.program_hash);
     add_shared_inputs_of_run(run_directory);
     const auto get_status = [&](std::size_t replica_number) { return request.servers[replica_number]; };
     const RunReader run(

@@ -24,7 +24,9 @@ void DirectoryServer::handle_frame(ChannelServer::ChannelId channel_id, ByteSpan
 
 DirectoryReply DirectoryServer::answer_request(const DirectoryRequest& request) {
   if (const auto* query = std::get_if<CopyStateRequest>(&request)) {
-    return CopyStateReply{reload_log(query->stream).state, replica_.scanner.is_shut_down()};
+    const StreamLog& log = logs_[query->stream];
+    return CopyStateReply{(log.state.is_seal_committed() ? log : reload_log(query->stream)).state,
+                          replica_.scanner.is_shut_down()};
   }
   if (const auto* listing = std::get_if<StreamNamesRequest>(&request)) {
     scan_replica();

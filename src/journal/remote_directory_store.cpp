@@ -64,7 +64,10 @@ class RemoteDirectoryStore::Source final : public BatchSource {
       };
       return shut_down_count >= kReadQuorumSize && std::ranges::all_of(states, is_decided);
     };
-    const auto failures = store_.query_group(group_index_, CopyStateRequest{request_.stream}, {}, add_state);
+    // One replica is enough for a sealed stream, which saves the connections to the others.
+    int& preferred_index = store_.preferred_replica_indices_[group_index_];
+    const auto failures = store_.query_group(group_index_, CopyStateRequest{request_.stream},
+                                             {preferred_index, kReadHedgingDelay}, add_state);
     // A single replica that was not shut down may have failed long before the others.
     if (failures && !prefix_.is_sealed && reply_count < kReadQuorumSize && shut_down_count == 0) {
       throw Error("stream {} has neither a sealed copy nor two readable replicas{}", request_.stream, *failures);
@@ -72,6 +75,7 @@ class RemoteDirectoryStore::Source final : public BatchSource {
     const auto longest = std::ranges::max_element(states, {}, &StreamState::commit_length);
     request_.proven_state = *longest;
     replica_index_ = static_cast<int>(longest - states.begin());
+    if (prefix_.is_sealed) preferred_index = replica_index_;
   }
 
   std::optional<RecordBuffer> read_batch() override {
@@ -113,7 +117,9 @@ RemoteDirectoryStore::RemoteDirectoryStore(StreamGroups groups, const SecretKey&
       key_(key),
       get_status_(std::move(get_status)),
       timeouts_(timeouts),
-      links_(groups_.group_count * kReplicaCount) {}
+      links_(groups_.group_count * kReplicaCount),
+      // The readers of a run spread over the replicas.
+      preferred_replica_indices_(links_.size() / kReplicaCount, generate_key()[0] % kReplicaCount) {}
 
 std::unique_ptr<RecordSource> RemoteDirectoryStore::open_source(const std::string& stream, std::uint64_t first_index,
                                                                 ReadMode mode) {

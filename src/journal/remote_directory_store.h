@@ -79,6 +79,7 @@ class RemoteDirectoryStore final : public JournalStore {
   DirectoryTimeouts timeouts_;
   EventLoop loop_;
   std::vector<ServerLink> links_;
+  std::vector<int> preferred_replica_indices_;  // By group: the replica that last showed a seal.
   std::uint64_t request_id_ = 0;
   std::size_t source_count_ = 0;
 };

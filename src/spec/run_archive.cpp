@@ -22,6 +22,8 @@ constexpr std::string_view kAnnotationFile = "annotations.txt";
 constexpr std::uint64_t kMaxForegroundHashSize = 256 << 20;
 constexpr std::size_t kBackgroundHashThreadCount = 2;
 
+std::optional<std::uint64_t> inherited_program_hash;
+
 void write_run_record(const Path& directory, const RunRecord& record) {
   replace_file_durably(directory / kRunRecordFile, to_text(encode_run_record(record)));
 }
@@ -82,8 +84,11 @@ void archive_builds(const Path& directory, const RunSpec& spec) {
 
 }  // namespace
 
+void inherit_program_hash(std::uint64_t hash) { inherited_program_hash = hash; }
+
 std::uint64_t get_program_hash() {
-  static const std::uint64_t hash = hash_bytes(to_bytes(read_file("/proc/self/exe")));
+  static const std::uint64_t hash =
+      inherited_program_hash ? *inherited_program_hash : hash_bytes(to_bytes(read_file("/proc/self/exe")));
   return hash;
 }
 

@@ -12,6 +12,8 @@ class TapeFile;
 
 // Identifies this build of lomond, which contains the venue and the bundled strategies.
 std::uint64_t get_program_hash();
+// Spares a short-lived child the reading of the executable. Call it with the parent's hash, before starting threads.
+void inherit_program_hash(std::uint64_t hash);
 
 // Returns what makes the results of two runs differ, apart from the tape, or an empty string.
 std::string find_run_difference(const RunRecord& stored, const RunRecord& requested);
