@@ -7,6 +7,7 @@ import signal
 import time
 
 import pytest
+from harness import read_summary
 
 from promises.checker import Checker
 from promises.cluster import pause_processes, send_signal
@@ -191,7 +192,9 @@ def test_full_disk_is_never_acknowledged(tmp_path, tape, finish_and_check):
         assert run.finish_run() == 3
         message = run.log_path.read_text().splitlines()[-1]
         assert "No space left on device" in message and str(run.journal_directory) in message
-        assert not (run.output_directory / "summary.json").exists()
+        summary = read_summary(run.output_directory)
+        assert (summary["result"], summary["run"]["is_final"]) == ("incomplete", False)
+        assert not any(strategy["is_evaluated"] for strategy in summary["strategies"])
         assert Checker(run).check_interrupted_run() == []
 
         # One full disk does not stop the run.
