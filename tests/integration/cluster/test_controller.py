@@ -68,8 +68,7 @@ def test_command_on_another_machine_attaches_after_the_head_is_destroyed(network
     """The head has the launcher, its output directory, the coordinator and the only tape. The controller dies too."""
     network.start_machines(8, MACHINES_WITH_SPARE)
     own_tape = Path(shutil.copy(tape, network.directory))
-    spec = SPEC.replace("[cluster]", "[cluster]\nwindow_slices = 40")  # The sequencer then reaches the tape's end.
-    with start_held_run(network, own_tape, spec, prefix=network.get_prefix(4)) as (launcher, output_directory):
+    with start_held_run(network, own_tape, SPEC, prefix=network.get_prefix(4)) as (launcher, output_directory):
         wait_for_bottleneck(output_directory, "strategy held, in one call")
         wait_until(lambda: "tapes_journalled" in read_status(output_directory)["counters"])
         status = read_status(output_directory)
