@@ -148,13 +148,6 @@ void GroupClient::send_appends(int replica_index, Timestamp now) {
   queues.batch_deadline = kNever;
 }
 
-std::optional<int> GroupClient::select_forwarder(SessionId session_id) const {
-  const bool is_complete = is_available(0) && is_available(1) && is_available(2);
-  if (!options_.forwards_bulk_records || !is_complete || environment.get_time() < forwarding_retry_time_)
-    return std::nullopt;
-  return (standby_index_ + 1 + session_id % 2) % kReplicaCount;
-}
-
 void GroupClient::select_read_replica() {
   read_replica_index = read_selector.draw_replica({is_available(0), is_available(1), is_available(2)}, random);
 }

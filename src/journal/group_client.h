@@ -29,8 +29,6 @@ struct ClientOptions {
   std::optional<int> standby_index;
   // The replicas compete for one disk. All clients then prefer the same standby, and read from it.
   bool has_shared_disk = false;
-  // Each bulk record goes to one replica, which forwards it to the others. That saves two thirds of the writer's bytes.
-  bool forwards_bulk_records = false;
 };
 
 class GroupClient;
@@ -133,8 +131,6 @@ class GroupClient {
   void change_view(int replica_index, std::optional<Incarnations> view);
   void handle_flushes(int replica_index, const FlushReply& reply);
   void advance_sessions();
-  // Returns the replica that should forward a writer's next bulk records, if any.
-  std::optional<int> select_forwarder(SessionId session_id) const;
   bool defer_batch(const StandbySelector::Waits& waits, Timestamp now);
   void send_appends(int replica_index, Timestamp now);
 
@@ -146,7 +142,6 @@ class GroupClient {
   int standby_index_ = 0;
   Request round_ = RoundRequest{};
   Timestamp round_time_ = kNever;  // When send_round has work without any further event.
-  Timestamp forwarding_retry_time_ = 0;
   Counter& message_count_ = get_counter("journal_append_messages");
   std::map<SessionId, ClientSession*> sessions_;
   boost::unordered_flat_map<SessionId, StreamWriter*> writers_;

@@ -13,8 +13,7 @@ bool is_on_one_machine(const ReplicaResolvers& replicas) {
 
 GroupConnection::GroupConnection(EventLoop& loop, const ReplicaResolvers& replicas, const SecretKey& key,
                                  std::optional<int> standby_index)
-    : client(*this, hash_bytes(generate_key()),
-             {standby_index, is_on_one_machine(replicas), !is_on_one_machine(replicas)}) {
+    : client(*this, hash_bytes(generate_key()), {standby_index, is_on_one_machine(replicas)}) {
   for (int index = 0; index < kReplicaCount; ++index) {
     wait_monitors_[index].emplace(replicas[index]);
     channels_[index].emplace(

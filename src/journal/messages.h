@@ -38,8 +38,7 @@ struct AdoptRequest {
 struct Append {
   SessionId session_id;
   std::uint64_t commit_length;
-  RecordBatch batch;              // Empty for the seal.
-  bool needs_forwarding = false;  // The writer sends it to no other replica.
+  RecordBatch batch;  // Empty for the seal.
 };
 
 // The records of any number of a client's writers.
@@ -154,7 +153,6 @@ struct TransferReply {
   std::string stream;
   StreamState log;
   RecordBatch batch;
-  bool is_forwarded = false;  // It answers no request, and may be dropped.
 };
 
 using Reply = std::variant<ViewReply, StateReply, FlushReply, ResendReply, RecordsReply, AvailabilityReply, GossipReply,

@@ -157,7 +157,6 @@ void Replica::append_batch(Stream& stream, const Append& append) {
   state.is_sealed = batch.records.empty();
   state.commit_length = std::max(state.commit_length, std::min(append.commit_length, batch.end_index));
   save_stream(stream);
-  if (append.needs_forwarding) forward_batch(stream, batch);
 }
 
 void Replica::drop_append(Stream& stream, std::uint64_t index) {

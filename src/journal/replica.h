@@ -142,7 +142,6 @@ class Replica {
   void handle_gossip(int peer_index, const GossipReply& gossip);
   void compare_with_peer(Stream& stream, int peer_index);
   void handle_transfer(int peer_index, const TransferReply& transfer);
-  void forward_batch(const Stream& stream, const RecordBatch& batch);
   void learn_incarnation(int peer_index, std::uint64_t incarnation);
   void raise_incarnation(std::uint64_t known_incarnation);
   void send_view();

@@ -226,29 +226,19 @@ void Replica::handle_message(ConnectionId connection_id, const TransferRequest& 
                         });
 }
 
-void Replica::forward_batch(const Stream& stream, const RecordBatch& batch) {
-  const Reply reply = TransferReply{stream.stored.log.name, stream.state, batch, true};
-  for (const auto& [connection_id, incarnation] : subscriber_incarnations_) network_.send_reply(connection_id, reply);
-}
-
 void Replica::handle_transfer(int peer_index, const TransferReply& transfer) {
-  // See request_transfers.
-  if (transfer.is_forwarded && (!is_serving_ || storage_.is_backlog_full())) return;
   verify_batch(transfer.batch);
   Stream& stream = get_stream(transfer.stream);
-  if (!transfer.is_forwarded) {
-    LOMOND_CHECK(peers_[peer_index].transfer_count > 0, "stream {}: replica {} sent a transfer, but transfer_count=0",
-                 transfer.stream, peer_index);
-    stream.peers[peer_index].transfer_tick.reset();
-    --peers_[peer_index].transfer_count;
-  }
+  LOMOND_CHECK(peers_[peer_index].transfer_count > 0, "stream {}: replica {} sent a transfer, but transfer_count=0",
+               transfer.stream, peer_index);
+  stream.peers[peer_index].transfer_tick.reset();
+  --peers_[peer_index].transfer_count;
   raise_fence(stream, transfer.log.fence_epoch, transfer.log.is_bulk);
   // Either log may have changed since the request.
   const std::uint64_t first_index = std::min(get_common_length(stream.state, transfer.log), transfer.log.record_count);
   const RecordBatch& batch = transfer.batch;
   if (!can_copy_log(stream, transfer.log) || first_index < batch.first_index || first_index > batch.end_index) return;
-  get_counter(transfer.is_forwarded ? "journal_forwarded_records" : "journal_transferred_records") +=
-      batch.end_index - first_index;
+  get_counter("journal_transferred_records") += batch.end_index - first_index;
   copy_log(stream, transfer.log, slice_batch(batch, first_index, batch.end_index));
   lagging_streams_.insert(stream.stored.index);
 }

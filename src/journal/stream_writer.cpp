@@ -11,10 +11,6 @@
 namespace lomond::journal {
 namespace {
 
-// Without a commit for this long, the client sends its bulk records to all replicas, until the retry.
-constexpr Duration kForwardingTimeout = kSecond;
-constexpr Duration kForwardingRetryDelay = 30 * kSecond;
-
 bool is_writer_epoch(Epoch epoch) { return epoch.owner_id % 2 == 1; }
 
 }  // namespace
@@ -29,8 +25,8 @@ StreamWriter::StreamWriter(GroupClient& group, std::string stream, bool is_bulk,
                            Owner owner)
     : ClientSession(group),
       epoch_{epoch_number, group.random.draw_bits() << 1 | (owner == Owner::kWriter ? 1 : 0)},
-      is_bulk_(is_bulk),
-      stream_(std::move(stream)) {
+      stream_(std::move(stream)),
+      is_bulk_(is_bulk) {
   for (ReplicaProgress& replica : replicas_) replica.unsent_link.writer = replica.unflushed_link.writer = this;
   group_.writers_[session_id_] = this;
   advance_state();
@@ -44,31 +40,10 @@ StreamWriter::~StreamWriter() {
 void StreamWriter::append_records(std::span<const ByteSpan> records) {
   check_writable();
   records_.append_records(records);
-  const bool was_committed = is_committed();
   log_.record_count += records.size();
-  if (is_bulk_ && !records.empty()) delegate_records(was_committed);
   const std::size_t size = records_.get_memory_size();
   for (int index = 0; index < kReplicaCount; ++index) queue_appends(index, size - uncommitted_size_);
   set_uncommitted_size(size);
-}
-
-void StreamWriter::delegate_records(bool was_committed) {
-  if (was_committed) {
-    forwarder_index_ = group_.select_forwarder(session_id_);
-    forwarding_deadline_ = group_.environment.get_time() + kForwardingTimeout;
-  }
-  if (!forwarder_index_) return;
-  group_.request_wakeup(forwarding_deadline_);
-  for (int index = 0; index < kReplicaCount; ++index) {
-    if (index != forwarder_index_) replicas_[index].sent_length = log_.get_length();
-  }
-}
-
-void StreamWriter::end_forwarding() {
-  for (int index = 0; index < kReplicaCount && forwarder_index_; ++index) {
-    if (index != forwarder_index_) replicas_[index].sent_length = replicas_[index].flushed_length.value_or(0);
-  }
-  forwarder_index_.reset();
 }
 
 void StreamWriter::append_seal() {
@@ -107,7 +82,6 @@ Timestamp StreamWriter::handle_flush(int replica_index, const FlushedLength& flu
 }
 
 void StreamWriter::reset_replica(int replica_index) {
-  end_forwarding();
   ReplicaProgress& replica = replicas_[replica_index];
   replica.is_fence_sent = replica.is_adoption_sent = false;
   replica.sent_length = 0;
@@ -168,11 +142,6 @@ void StreamWriter::advance_state() {
     if (phase_ == Phase::kFencing) adopt_log(first_index, second_index);
   });
   commit_flushed_prefix();
-  if (forwarder_index_ && group_.poll_deadline(forwarding_deadline_)) {
-    ++get_counter("journal_forwarding_timeouts");
-    group_.forwarding_retry_time_ = group_.environment.get_time() + kForwardingRetryDelay;
-    end_forwarding();
-  }
   if (phase_ == Phase::kAdopting && group_.poll_deadline(adoption_deadline_)) {
     ++get_counter("journal_adoption_timeouts");
     adoption_timeout_ *= 2;
@@ -211,8 +180,6 @@ void StreamWriter::commit_prefix(std::uint64_t length) {
   const std::uint64_t first_index = log_.get_committed_record_count();
   log_.commit_length = std::max(log_.commit_length, length);
   ++group_.progress_count;
-  if (is_committed()) forwarder_index_.reset();
-  if (forwarder_index_) forwarding_deadline_ = group_.environment.get_time() + kForwardingTimeout;
   if (on_commit_) on_commit_(records_.get_records(first_index, log_.get_committed_record_count()));
   release_records();
 }

@@ -83,16 +83,12 @@ class StreamWriter final : public ClientSession {
   void commit_prefix(std::uint64_t length);
   void commit_flushed_prefix();
   void release_records();
-  void delegate_records(bool was_committed);
-  void end_forwarding();
   void check_writable() const;
   void set_uncommitted_size(std::size_t size);
   void send_requests(int replica_index);
   void queue_appends(int replica_index, std::size_t added_size = 0);
 
   Epoch epoch_;
-  bool is_bulk_;
-  std::optional<int> forwarder_index_;  // The only replica that is sent the uncommitted records.
   Phase phase_ = Phase::kFencing;
   std::array<ReplicaProgress, kReplicaCount> replicas_;
   // The records from retained_length_ on: those that are uncommitted, or wait for the standby's next batch.
@@ -103,10 +99,10 @@ class StreamWriter final : public ClientSession {
   StreamState log_;
 
   std::string stream_;
+  bool is_bulk_;
   bool is_superseded_ = false;
   std::array<std::optional<StreamState>, kReplicaCount> fenced_logs_;
   StreamState adopted_log_;
-  Timestamp forwarding_deadline_ = kNever;
   Duration adoption_timeout_ = 100 * kMillisecond;
   Timestamp adoption_deadline_ = kNever;
 };

@@ -65,29 +65,6 @@ TEST(RoundsTest, SessionsShareRoundsToTwoReplicasAndTheThirdNeedsNoTransfer) {
     EXPECT_EQ(CheckedDiskReader(scenario).check_copies(oracle), kReplicaCount);
 }
 
-TEST(RoundsTest, BulkRecordsLeaveTheWriterOnceUnlessTheReplicasCannotForwardThem) {
-  RelayScenario scenario;
-  StreamOracle oracle{"bulk", true};
-  CheckedWriter writer(scenario.clients[1], oracle, 1);
-  const auto commit_records = [&] {
-    Duration duration = 0;
-    for (int count = 0; count < 20; ++count) {
-      writer.append_random_record();
-      duration += scenario.measure_wait([&] { return writer.check_progress(); });
-      scenario.simulator.run_for(20 * kMillisecond);
-    }
-    return duration;
-  };
-  scenario.simulator.run_for(kSecond);
-  commit_records();
-  const auto& counts = scenario.clients[1].round_counts;
-  EXPECT_EQ(counts[0] + counts[1] + counts[2], 20);
-  EXPECT_EQ(CheckedDiskReader(scenario).check_copies(oracle), kReplicaCount);
-  for (int index = 0; index < kReplicaCount; ++index)
-    std::fill_n(scenario.simulator.is_blocked[index].begin(), kReplicaCount, true);
-  EXPECT_LT(commit_records(), 2 * kSecond);
-}
-
 TEST(RoundsTest, UnhealthyReplicaSetsThePaceOfNeitherStepsNorReads) {
   RelayScenario healthy;
   const Duration step_duration = healthy.run_sessions(2);

@@ -165,7 +165,7 @@ class ClientNode final : public Node, ClientEnvironment {
 };
 
 struct SimulatedCluster {
-  // With has_standbys, each client sends its rounds to two replicas, and most have bulk records forwarded.
+  // With has_standbys, each client sends its rounds to two replicas.
   explicit SimulatedCluster(std::uint64_t seed, bool has_standbys = false);
 
   Simulator simulator;
