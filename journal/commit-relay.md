@@ -1,3 +1,5 @@
+Superseded by [rounds.md](rounds.md).
+
 # Journal connections per worker, or per host
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded by [rounds.md](rounds.md).
+
 # Timing the replicas' flushes by the slowest session
 
 ## Problem

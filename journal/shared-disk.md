@@ -1,3 +1,5 @@
+Superseded by [rounds.md](rounds.md).
+
 # Three replicas on one disk
 
 This continues [lanes.md](lanes.md), where a step of the busiest session took 0.9 ms and spanned 2.7 log writes.
