@@ -79,6 +79,7 @@ def test_command_on_another_machine_attaches_after_the_head_is_destroyed(network
         finish_program(launcher, -signal.SIGKILL)
         shutil.rmtree(output_directory)
         own_tape.unlink()
+        wait_until(lambda: len(list(network.directory.glob("data*/run-*/logs/coordinator-0.log"))) == 2)
         if not ends_unattended:
             launcher = start_program(*launcher.args[launcher.args.index("run"):])
             hosts = [[node for node in nodes if node["role"] == "host"]
