@@ -2,12 +2,12 @@
 
 import io
 import json
-import re
 import struct
 
 import pandas
 import pytest
-from harness import NOISY_ENVIRONMENT, ROOT, export_rows, export_stream, generate_tape, get_plugin_path, run_spec
+from documented_export import read_export_as_documented
+from harness import NOISY_ENVIRONMENT, export_rows, export_stream, generate_tape, get_plugin_path, run_spec
 
 FORMULA = '=SUM("a",1)'
 SPEC = NOISY_ENVIRONMENT + f"""
@@ -106,9 +106,6 @@ class Extremes(lomond.Strategy):
 
 
 def test_pandas_calls_of_the_manual_keep_every_value(tmp_path, tape):
-    manual = {}
-    page = (ROOT / "docs/verdicts.md").read_text()
-    exec(re.search(r"```python\n(import json\nimport pandas\n.*?)```", page, re.S)[1], manual)
     (tmp_path / "extremes.py").write_text(EXTREME_VALUE_STRATEGY)
     run = run_spec(tmp_path, tape, '[[strategy]]\nname = "0012"\npython = "extremes.py"\nsymbols = ["S0003"]\n',
                    command="backtest")
@@ -118,7 +115,7 @@ def test_pandas_calls_of_the_manual_keep_every_value(tmp_path, tape):
         for file_format in ("csv", "jsonl"):
             path = tmp_path / f"{stream}.{file_format}"
             path.write_bytes(export_stream(run, "sim", stream, None, file_format))
-            for column, values in manual["read_export"](path).items():
+            for column, values in read_export_as_documented(path).items():
                 format_value = (lambda value: float(value).hex()) if values.dtype == float else str
                 expected = [None if row.get(column) is None or (column, row[column]) == ("value", "nan")
                             else format_value(row[column]) for row in expected_rows]

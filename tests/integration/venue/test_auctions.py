@@ -1,14 +1,13 @@
 """Imbalance, Reg SHO, collar and circuit breaker messages, on-open and on-close orders, and fees in exports."""
 
-import io
 import re
 import struct
 
-import pandas
 import pytest
 from handmade_tape import (SYMBOL_FIELD, encode_cross, encode_frame, encode_hidden_trade, encode_listing, encode_quote,
                            encode_system_event)
-from harness import ROOT, export_rows, export_stream, read_summary, read_verdicts, run_program, run_spec
+from documented_export import read_export_as_documented
+from harness import export_rows, export_stream, read_summary, read_verdicts, run_program, run_spec
 
 TAPE = b"".join([
     encode_system_event("03:00:00", "O"), encode_listing("03:10:00"), encode_system_event("04:00:00", "S"),
@@ -106,9 +105,9 @@ def test_cross_orders_trade_only_in_their_cross_and_pay_the_taker_fee(run):
     assert (first_order[32:36], first_order[47:48]) == (bytes(4), b"O")
 
 
-@pytest.mark.parametrize("file_format, function", [("csv", "read_csv"), ("jsonl", "read_json")])
-def test_documented_pandas_calls_keep_the_ticker_na(run, file_format, function):
-    [call] = re.findall(rf"^pandas\.{function}\(.*", (ROOT / "docs/verdicts.md").read_text(), re.MULTILINE)
-    file = io.BytesIO(export_stream(run, "live", "reports", "auction", file_format))
-    table = eval(call, {"pandas": pandas, "file": file})
+@pytest.mark.parametrize("file_format", ["csv", "jsonl"])
+def test_documented_pandas_calls_keep_the_ticker_na(tmp_path, run, file_format):
+    path = tmp_path / f"reports.{file_format}"
+    path.write_bytes(export_stream(run, "live", "reports", "auction", file_format))
+    table = read_export_as_documented(path)
     assert list(table["symbol"].dropna()) == ["NA"] * 7 and table["fee"].sum() == 0.10236
