@@ -56,7 +56,7 @@ target_link_options(lomond PRIVATE ${huge_page_alignment})
 # The program's hash covers the Python plugin through a digest of its sources.
 file(GLOB python_plugin_sources CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} python/*.cpp python/*.h python/*.py
      include/lomond/*.h)
-lomond_embed_files(src/runtime/strategy_loader.cpp ${python_plugin_sources})
+lomond_embed_files(src/runtime/loading/strategy_loader.cpp ${python_plugin_sources})
 add_subdirectory(python)
 include(cmake/Install.cmake)
 

@@ -3,8 +3,8 @@
 
 #include "adapters/drivers/simulation.h"
 #include "bench/retained_slices.h"
-#include "journal/memory_store.h"
-#include "runtime/strategy_loader.h"
+#include "runtime/loading/strategy_loader.h"
+#include "tests/support/memory_store.h"
 
 namespace lomond {
 namespace {

@@ -10,7 +10,7 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "io/event_loop.h"
-#include "journal/file_disk.h"
+#include "journal/storage/file_disk.h"
 
 namespace lomond {
 

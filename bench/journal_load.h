@@ -4,8 +4,8 @@
 #include <deque>
 #include <thread>
 
-#include "journal/journal_connections.h"
-#include "journal/stream_writer.h"
+#include "journal/client/journal_connections.h"
+#include "journal/client/stream_writer.h"
 #include "journal/writer_epoch.h"
 #include "tests/unit/journal/replica_processes.h"
 

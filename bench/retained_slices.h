@@ -3,7 +3,7 @@
 #include <malloc.h>
 
 #include "adapters/ring/ring_writer.h"
-#include "runtime/rank_merger.h"
+#include "runtime/delivery/rank_merger.h"
 #include "tape/generator/tape_generator.h"
 #include "tests/support/memory_slice_source.h"
 

@@ -4,6 +4,9 @@ target_link_libraries(lomond_base_with_bugs INTERFACE planted_bugs)
 if(LOMOND_SANITIZERS)
   target_link_libraries(lomond_base INTERFACE planted_bugs)
 endif()
+add_library(memory_store STATIC support/memory_store.cpp)
+target_link_libraries(memory_store PRIVATE lomond_journal)
+target_link_libraries(lomond_journal_with_bugs INTERFACE memory_store)
 add_executable(lomond_with_bugs)
 target_link_libraries(lomond_with_bugs PRIVATE lomond_cli lomond_cluster_with_bugs lomond_parity_with_bugs)
 add_custom_target(cpp_tests)
@@ -37,7 +40,7 @@ foreach(suite unit simulation)
   endforeach()
 endforeach()
 
-# For unit/journal/file_disk_test.cpp.
+# For unit/journal/storage/file_disk_test.cpp.
 foreach(function read write pread pwrite fsync fdatasync statx)
   target_link_options(journal_unit_test PRIVATE LINKER:--wrap=${function})
 endforeach()

@@ -56,7 +56,7 @@ struct SliceView {
 struct EventStream {
   std::span<const TapeKey> keys;
   const MarketEvent* events = nullptr;
-  const std::uint32_t* ranks = nullptr;  // Null unless the slice is ranked; see runtime/rank_merger.h.
+  const std::uint32_t* ranks = nullptr;  // Null unless the slice is ranked; see runtime/delivery/rank_merger.h.
 };
 
 // Both return the events of `locate` in a partition image, in key order; none if the image is empty or lacks it.

@@ -3,9 +3,9 @@
 #include "cluster/control/remote_journal.h"
 #include "cluster/control/run_deletion.h"
 #include "cluster/control/run_status.h"
-#include "journal/directory_store.h"
+#include "journal/directory/directory_store.h"
 #include "parity/source/run_reader.h"
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 #include "spec/run_lock.h"
 
 namespace lomond {

@@ -1,7 +1,7 @@
 #include "base/allocator.h"
 #include "cli/run_argument.h"
 #include "cluster/control/remote_journal.h"
-#include "journal/directory_store.h"
+#include "journal/directory/directory_store.h"
 #include "parity/report/comparison_output.h"
 #include "parity/verify/verification.h"
 

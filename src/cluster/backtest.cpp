@@ -15,9 +15,9 @@
 #include "feed/journal_slice_source.h"
 #include "feed/sequencer.h"
 #include "io/process.h"
-#include "journal/directory_store.h"
-#include "runtime/heap_fill.h"
-#include "runtime/strategy_loader.h"
+#include "journal/directory/directory_store.h"
+#include "runtime/loading/strategy_loader.h"
+#include "runtime/strategy/heap_fill.h"
 
 namespace lomond {
 namespace {

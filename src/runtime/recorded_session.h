@@ -1,8 +1,8 @@
 // Expands a session stream, with the feed that it references, into its canonical inputs and outputs.
 #pragma once
 
-#include "runtime/input_queue.h"
-#include "runtime/session_reader.h"
+#include "runtime/delivery/input_queue.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 

@@ -3,7 +3,7 @@
 #include "base/counters.h"
 #include "io/event_loop.h"
 #include "journal/last_record.h"
-#include "runtime/halt_error.h"
+#include "runtime/stream/halt_error.h"
 
 namespace lomond {
 namespace {

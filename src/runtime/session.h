@@ -4,10 +4,10 @@
 
 #include <functional>
 
-#include "runtime/input_queue.h"
-#include "runtime/session_writer.h"
-#include "runtime/state_store.h"
-#include "runtime/strategy_runner.h"
+#include "runtime/delivery/input_queue.h"
+#include "runtime/strategy/strategy_runner.h"
+#include "runtime/stream/session_writer.h"
+#include "runtime/stream/state_store.h"
 
 namespace lomond {
 

@@ -6,7 +6,7 @@
 #include "base/csv.h"
 #include "base/text.h"
 #include "base/units.h"
-#include "runtime/shared_inputs.h"
+#include "runtime/stream/shared_inputs.h"
 
 namespace lomond {
 namespace {

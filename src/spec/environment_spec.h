@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "runtime/session_config.h"
+#include "runtime/stream/session_config.h"
 #include "spec/toml_value.h"
 
 namespace lomond {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "format/rule_versions.h"
-#include "journal/journal_identity.h"
+#include "journal/directory/journal_identity.h"
 #include "spec/run_spec.h"
 
 namespace lomond {

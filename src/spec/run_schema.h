@@ -1,7 +1,7 @@
 // The stored form of run.bin.
 #pragma once
 
-#include "runtime/config_schema.h"
+#include "runtime/stream/config_schema.h"
 #include "spec/run_record.h"
 
 namespace lomond {

@@ -3,7 +3,7 @@
 
 #include "io/file.h"
 #include "journal/stream_groups.h"
-#include "runtime/shared_inputs.h"
+#include "runtime/stream/shared_inputs.h"
 
 namespace lomond {
 

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "journal/disk.h"
+#include "journal/storage/disk.h"
 
 namespace lomond::journal {
 

@@ -1,7 +1,7 @@
 // The result of a check of one saved session: a replay or an audit. docs/verdicts.md defines the two.
 #pragma once
 
-#include "runtime/session_entries.h"
+#include "runtime/stream/session_entries.h"
 
 namespace lomond {
 

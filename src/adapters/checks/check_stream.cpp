@@ -1,7 +1,7 @@
 #include "adapters/checks/check_stream.h"
 
 #include "journal/last_record.h"
-#include "runtime/entry_schema.h"
+#include "runtime/stream/entry_schema.h"
 
 namespace lomond {
 

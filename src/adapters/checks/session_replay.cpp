@@ -1,7 +1,7 @@
 #include "adapters/checks/session_replay.h"
 
 #include "adapters/checks/stored_session_runner.h"
-#include "runtime/halt_error.h"
+#include "runtime/stream/halt_error.h"
 
 namespace lomond {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "adapters/checks/check_result.h"
 #include "runtime/recorded_session.h"
-#include "runtime/strategy_runner.h"
+#include "runtime/strategy/strategy_runner.h"
 
 namespace lomond {
 

@@ -1,7 +1,7 @@
 // Calls a strategy as the release that stored its session did.
 #pragma once
 
-#include "runtime/strategy_runner.h"
+#include "runtime/strategy/strategy_runner.h"
 
 namespace lomond {
 

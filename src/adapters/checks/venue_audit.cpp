@@ -2,9 +2,9 @@
 
 #include "adapters/session/local_venue.h"
 #include "base/counters.h"
-#include "runtime/halt_error.h"
-#include "runtime/order_timing.h"
-#include "runtime/session_reader.h"
+#include "runtime/delivery/order_timing.h"
+#include "runtime/stream/halt_error.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {

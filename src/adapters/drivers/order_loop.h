@@ -2,7 +2,7 @@
 #pragma once
 
 #include "adapters/session/venue_client.h"
-#include "runtime/order_timing.h"
+#include "runtime/delivery/order_timing.h"
 
 namespace lomond {
 

@@ -1,6 +1,6 @@
 #include "adapters/drivers/replay_driver.h"
 
-#include "runtime/halt_error.h"
+#include "runtime/stream/halt_error.h"
 
 namespace lomond {
 

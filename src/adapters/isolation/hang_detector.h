@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "adapters/isolation/thread_activity.h"
-#include "runtime/call_monitor.h"
+#include "runtime/strategy/call_monitor.h"
 
 namespace lomond {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "book/slice.h"
-#include "runtime/call_monitor.h"
+#include "runtime/strategy/call_monitor.h"
 
 namespace lomond {
 

@@ -1,7 +1,7 @@
 #include "adapters/prediction/prediction_blocks.h"
 
 #include "base/compression.h"
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {

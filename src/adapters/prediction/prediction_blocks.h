@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "journal/store.h"
-#include "runtime/session_entries.h"
+#include "runtime/stream/session_entries.h"
 
 namespace lomond {
 

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "adapters/prediction/prediction_blocks.h"
-#include "runtime/order_timing.h"
+#include "runtime/delivery/order_timing.h"
 
 namespace lomond {
 

@@ -1,7 +1,7 @@
 // Compares a session's orders and watermarks with its current SavedPrediction.
 #pragma once
 
-#include "runtime/order_tracker.h"
+#include "runtime/strategy/order_tracker.h"
 
 namespace lomond {
 

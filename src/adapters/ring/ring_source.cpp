@@ -8,7 +8,7 @@
 #include "book/partition_normalizer.h"
 #include "feed/chunk_source.h"
 #include "io/event_loop.h"
-#include "runtime/halt_error.h"
+#include "runtime/stream/halt_error.h"
 
 namespace lomond {
 

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "adapters/ring/slice_ring.h"
-#include "runtime/listing_filter.h"
+#include "runtime/delivery/listing_filter.h"
 
 namespace lomond {
 

@@ -3,7 +3,7 @@
 
 #include "feed/tape_clock.h"
 #include "io/futex.h"
-#include "runtime/strategy_runner.h"
+#include "runtime/strategy/strategy_runner.h"
 
 namespace lomond {
 

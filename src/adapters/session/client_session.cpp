@@ -2,8 +2,8 @@
 
 #include "base/counters.h"
 #include "protocol/soupbintcp.h"
-#include "runtime/input.h"
-#include "runtime/session_reader.h"
+#include "runtime/delivery/input.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "io/spill_log.h"
 #include "protocol/ouch.h"
-#include "runtime/session_entries.h"
+#include "runtime/stream/session_entries.h"
 
 namespace lomond {
 

@@ -1,7 +1,7 @@
 #include "adapters/session/remote_venue.h"
 
 #include "base/log.h"
-#include "runtime/halt_error.h"
+#include "runtime/stream/halt_error.h"
 
 namespace lomond {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/counters.h"
 #include "base/planted_bug.h"
-#include "runtime/halt_error.h"
+#include "runtime/stream/halt_error.h"
 
 namespace lomond {
 

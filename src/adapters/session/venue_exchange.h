@@ -4,7 +4,7 @@
 
 #include "adapters/session/client_tokens.h"
 #include "adapters/session/predicted_exchange.h"
-#include "runtime/listing_filter.h"
+#include "runtime/delivery/listing_filter.h"
 #include "venue/session_venue.h"
 
 namespace lomond {

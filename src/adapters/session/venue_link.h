@@ -1,7 +1,7 @@
 // The order loop's view of the venue: a function call on `sim`, a SoupBinTCP session on `live`.
 #pragma once
 
-#include "runtime/session_entries.h"
+#include "runtime/stream/session_entries.h"
 #include "venue/session_venue.h"
 
 namespace lomond {

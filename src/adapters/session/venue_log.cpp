@@ -1,7 +1,7 @@
 #include "adapters/session/venue_log.h"
 
 #include "adapters/session/watermark_protocol.h"
-#include "runtime/input.h"
+#include "runtime/delivery/input.h"
 
 namespace lomond {
 

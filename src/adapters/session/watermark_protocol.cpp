@@ -3,7 +3,7 @@
 #include <charconv>
 
 #include "protocol/ouch.h"
-#include "runtime/input.h"
+#include "runtime/delivery/input.h"
 
 namespace lomond {
 namespace {

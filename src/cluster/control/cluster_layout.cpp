@@ -6,7 +6,7 @@
 #include "cluster/control/remote_tape.h"
 #include "cluster/control/run_status.h"
 #include "cluster/layout/layout_planner.h"
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {

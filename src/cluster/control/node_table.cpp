@@ -1,7 +1,7 @@
 #include "cluster/control/node_table.h"
 
 #include "feed/distribution/cached_chunk_source.h"
-#include "journal/replicated_store.h"
+#include "journal/client/replicated_store.h"
 
 namespace lomond {
 

@@ -8,10 +8,10 @@
 #include "base/codec.h"
 #include "base/parallel.h"
 #include "cluster/control/strategy_limits.h"
-#include "runtime/halt_error.h"
 #include "runtime/loading/build_collector.h"
-#include "runtime/strategy_loader.h"
-#include "runtime/strategy_runner.h"
+#include "runtime/loading/strategy_loader.h"
+#include "runtime/strategy/strategy_runner.h"
+#include "runtime/stream/halt_error.h"
 #include "spec/strategy_rejection.h"
 #include "spec/strategy_spec.h"
 

@@ -2,7 +2,7 @@
 
 #include "base/parallel.h"
 #include "cluster/layout/placement.h"
-#include "journal/directory_store.h"
+#include "journal/directory/directory_store.h"
 
 namespace lomond {
 namespace {

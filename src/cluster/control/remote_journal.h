@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "cluster/control/remote_machine.h"
-#include "journal/remote_directory_store.h"
+#include "journal/directory/remote_directory_store.h"
 
 namespace lomond {
 

@@ -1,7 +1,7 @@
 #include "cluster/control/run_tracker.h"
 
 #include "cluster/control/bottleneck.h"
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 

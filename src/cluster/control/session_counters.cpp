@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {

@@ -4,7 +4,7 @@
 #include <sys/eventfd.h>
 
 #include "cluster/control/strategy_limits.h"
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {

@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/parallel.h"
-#include "journal/commit_relay.h"
+#include "journal/relay/commit_relay.h"
 #include "journal/stream_state.h"
 
 namespace lomond {

@@ -18,8 +18,8 @@
 #include "cluster/nodes/node_context.h"
 #include "feed/journal_slice_source.h"
 #include "io/scheduling.h"
-#include "runtime/heap_fill.h"
-#include "runtime/strategy_loader.h"
+#include "runtime/loading/strategy_loader.h"
+#include "runtime/strategy/heap_fill.h"
 
 namespace lomond {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/planted_bug.h"
 #include "book/selection_union.h"
 #include "cluster/host/slice_sharing.h"
-#include "runtime/rank_merger.h"
+#include "runtime/delivery/rank_merger.h"
 
 namespace lomond {
 namespace {

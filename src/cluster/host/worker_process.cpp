@@ -25,9 +25,9 @@
 #include "feed/journal_slice_source.h"
 #include "io/process_template.h"
 #include "io/scheduling.h"
-#include "journal/relayed_store.h"
-#include "runtime/heap_fill.h"
-#include "runtime/strategy_loader.h"
+#include "journal/relay/relayed_store.h"
+#include "runtime/loading/strategy_loader.h"
+#include "runtime/strategy/heap_fill.h"
 
 namespace lomond {
 namespace {

@@ -1,7 +1,7 @@
 // A journal replica, or the server of its files for a reader.
 #include "cluster/nodes/node_context.h"
-#include "journal/directory_server.h"
-#include "journal/replica_server.h"
+#include "journal/directory/directory_server.h"
+#include "journal/replica/replica_server.h"
 
 namespace lomond {
 namespace {

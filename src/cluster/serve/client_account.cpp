@@ -1,7 +1,7 @@
 #include "cluster/serve/client_account.h"
 
 #include "base/planted_bug.h"
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {

@@ -11,9 +11,9 @@
 #include "io/temporary_directory.h"
 #include "parity/compare/replay.h"
 #include "parity/source/bundle.h"
-#include "runtime/heap_fill.h"
-#include "runtime/shared_inputs.h"
-#include "runtime/strategy_loader.h"
+#include "runtime/loading/strategy_loader.h"
+#include "runtime/strategy/heap_fill.h"
+#include "runtime/stream/shared_inputs.h"
 
 namespace lomond {
 namespace {

@@ -3,7 +3,7 @@
 #include "book/partition_normalizer.h"
 #include "feed/book_restore.h"
 #include "parity/compare/race.h"
-#include "runtime/depth_book.h"
+#include "runtime/strategy/depth_book.h"
 
 namespace lomond {
 namespace {

@@ -1,6 +1,6 @@
 #include "parity/compare/halt_cause.h"
 
-#include "runtime/call_monitor.h"
+#include "runtime/strategy/call_monitor.h"
 
 namespace lomond {
 namespace {

@@ -6,10 +6,10 @@
 #include "adapters/checks/stored_session_runner.h"
 #include "base/units.h"
 #include "parity/source/event_reader.h"
-#include "runtime/halt_error.h"
-#include "runtime/heap_fill.h"
 #include "runtime/loading/build_archive.h"
-#include "runtime/strategy_loader.h"
+#include "runtime/loading/strategy_loader.h"
+#include "runtime/strategy/heap_fill.h"
+#include "runtime/stream/halt_error.h"
 
 namespace lomond {
 namespace {

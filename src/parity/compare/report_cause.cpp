@@ -3,7 +3,7 @@
 #include "base/units.h"
 #include "parity/compare/changed_settings.h"
 #include "parity/source/trading_reader.h"
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 #include "venue/report_codes.h"
 
 namespace lomond {

@@ -5,7 +5,7 @@
 
 #include "parity/report/run_outcome.h"
 #include "parity/source/run_reader.h"
-#include "runtime/session_entries.h"
+#include "runtime/stream/session_entries.h"
 
 namespace lomond {
 

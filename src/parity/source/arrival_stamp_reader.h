@@ -2,7 +2,7 @@
 #pragma once
 
 #include "parity/source/session_scan.h"
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 

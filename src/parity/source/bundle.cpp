@@ -13,7 +13,7 @@
 #include "parity/source/bundle_schema.h"
 #include "parity/source/selected_feed.h"
 #include "protocol/wire.h"
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "book/slice.h"
 #include "format/rule_versions.h"
-#include "runtime/session_config.h"
+#include "runtime/stream/session_config.h"
 
 namespace lomond {
 

@@ -3,7 +3,7 @@
 
 #include <unordered_map>
 
-#include "runtime/session_entries.h"
+#include "runtime/stream/session_entries.h"
 
 namespace lomond {
 

@@ -4,7 +4,7 @@
 #include "base/parallel.h"
 #include "feed/journal_slice_source.h"
 #include "io/process.h"
-#include "runtime/listing_filter.h"
+#include "runtime/delivery/listing_filter.h"
 
 namespace lomond {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "feed/journal_chunk_source.h"
 #include "parity/source/run_reader.h"
-#include "runtime/listing_filter.h"
+#include "runtime/delivery/listing_filter.h"
 
 namespace lomond {
 

@@ -2,7 +2,7 @@
 // whether a strategy or an outside client traded.
 #pragma once
 
-#include "runtime/session_entries.h"
+#include "runtime/stream/session_entries.h"
 
 namespace lomond {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "parity/source/cell.h"
-#include "runtime/session_entries.h"
+#include "runtime/stream/session_entries.h"
 
 namespace lomond {
 

@@ -6,9 +6,9 @@
 #include "parity/source/fill_series.h"
 #include "parity/source/run_reader.h"
 #include "parity/source/session_coverage.h"
-#include "runtime/order_timing.h"
-#include "runtime/session_entries.h"
-#include "runtime/session_reader.h"
+#include "runtime/delivery/order_timing.h"
+#include "runtime/stream/session_entries.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 

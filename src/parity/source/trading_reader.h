@@ -6,7 +6,7 @@
 #include "parity/source/arrival_stamp_reader.h"
 #include "parity/source/order_ledger.h"
 #include "parity/source/session_scan.h"
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 

@@ -3,7 +3,7 @@
 
 #include "adapters/prediction/prediction_blocks.h"
 #include "base/hash.h"
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 

@@ -6,7 +6,7 @@
 
 #include "base/counters.h"
 #include "base/hash.h"
-#include "runtime/session_reader.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 

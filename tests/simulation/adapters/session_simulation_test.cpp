@@ -6,12 +6,12 @@
 #include "feed/journal_slice_source.h"
 #include "feed/sequencer.h"
 #include "io/process.h"
-#include "journal/memory_store.h"
 #include "tape/generator/tape_generator.h"
 #include "tests/simulation/adapters/altered_predictions.h"
 #include "tests/simulation/adapters/chaotic_strategy.h"
 #include "tests/simulation/adapters/faulty_venues.h"
 #include "tests/simulation/adapters/stamp_driver.h"
+#include "tests/support/memory_store.h"
 #include "tests/support/seeds.h"
 
 namespace lomond {

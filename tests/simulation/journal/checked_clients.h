@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/codec.h"
-#include "journal/journal_directory.h"
-#include "journal/stream_reader.h"
+#include "journal/client/stream_reader.h"
+#include "journal/directory/journal_directory.h"
 #include "tests/simulation/journal/simulated_cluster.h"
 
 namespace lomond::journal {

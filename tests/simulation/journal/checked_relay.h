@@ -2,7 +2,7 @@
 // one would wake, so a lost wake-up stalls a session.
 #pragma once
 
-#include "journal/mailbox_relay.h"
+#include "journal/relay/mailbox_relay.h"
 #include "tests/simulation/journal/checked_clients.h"
 
 namespace lomond::journal {

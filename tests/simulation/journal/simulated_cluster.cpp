@@ -1,6 +1,6 @@
 #include "tests/simulation/journal/simulated_cluster.h"
 
-#include "journal/message_codec.h"
+#include "journal/protocol/message_codec.h"
 
 namespace lomond::journal {
 namespace {

@@ -1,8 +1,8 @@
 // One group of production replicas and its clients, on a simulated clock, network and disks.
 #pragma once
 
-#include "journal/group_client.h"
-#include "journal/replica.h"
+#include "journal/client/group_client.h"
+#include "journal/replica/replica.h"
 #include "tests/support/simulated_disk.h"
 
 namespace lomond::journal {

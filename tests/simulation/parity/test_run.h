@@ -1,9 +1,9 @@
 // Runs in memory, with planted defects.
 #pragma once
 
-#include "journal/memory_store.h"
 #include "parity/compare/comparison.h"
 #include "parity/export/export.h"
+#include "tests/support/memory_store.h"
 
 namespace lomond::test {
 

@@ -13,9 +13,9 @@
 #include "feed/sequenced_tape_reader.h"
 #include "feed/sequencer.h"
 #include "feed/slice_builder.h"
-#include "journal/memory_store.h"
 #include "protocol/itch.h"
 #include "test_tape.h"
+#include "tests/support/memory_store.h"
 
 namespace lomond {
 namespace {

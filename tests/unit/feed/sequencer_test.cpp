@@ -7,9 +7,9 @@
 #include "base/hash.h"
 #include "feed/journal_slice_source.h"
 #include "feed/sequenced_tape_reader.h"
-#include "journal/memory_store.h"
 #include "protocol/itch.h"
 #include "test_tape.h"
+#include "tests/support/memory_store.h"
 
 namespace lomond {
 namespace {

@@ -1,7 +1,7 @@
 // Each test breaks one invariant of a replica, and expects the process to stop with the values in its message.
 #include <gtest/gtest.h>
 
-#include "journal/replica.h"
+#include "journal/replica/replica.h"
 #include "tests/support/simulated_disk.h"
 
 namespace lomond::journal {

@@ -11,9 +11,9 @@
 #include <csignal>
 
 #include "io/temporary_directory.h"
-#include "journal/journal_connections.h"
-#include "journal/replica_server.h"
-#include "journal/replicated_store.h"
+#include "journal/client/journal_connections.h"
+#include "journal/client/replicated_store.h"
+#include "journal/replica/replica_server.h"
 
 namespace lomond {
 

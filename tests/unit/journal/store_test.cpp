@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "base/hash.h"
-#include "journal/directory_store.h"
-#include "journal/memory_store.h"
+#include "journal/directory/directory_store.h"
+#include "tests/support/memory_store.h"
 #include "tests/unit/journal/replica_processes.h"
 
 namespace lomond {

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
-#include "runtime/trading_context.h"
+#include "runtime/strategy/trading_context.h"
 
 namespace lomond {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "journal/memory_store.h"
+#include "tests/support/memory_store.h"
 
 namespace lomond {
 namespace {

@@ -1,0 +1,171 @@
+#include "journal/client/group_client.h"
+
+#include "base/error.h"
+#include "journal/client/stream_writer.h"
+
+namespace lomond::journal {
+namespace {
+
+// The standby's batch is sent at this age or size. A larger one would delay the next round, here and on a shared disk.
+constexpr Duration kMaxBatchDelay = 50 * kMillisecond;
+constexpr std::size_t kMaxRoundSize = 256 << 10;
+constexpr Duration kCongestionRetryDelay = 5 * kMillisecond;
+// Bounds the wake-ups while two replicas are equally late.
+constexpr Duration kMinSwitchCheckDelay = 500 * kMicrosecond;
+
+// A replica becomes the standby when it is this many times slower than the preferred one. On a shared disk, a third
+// writer slows the other two.
+constexpr double kStandbyPreference = 1.5;
+constexpr double kSharedDiskStandbyPreference = 4;
+constexpr int kSharedDiskStandbyIndex = 2;
+
+}  // namespace
+
+ClientSession::ClientSession(GroupClient& group) : group_(group), session_id_(group.next_session_id_++) {
+  group_.sessions_[session_id_] = this;
+}
+
+ClientSession::~ClientSession() {
+  group_.sessions_.erase(session_id_);
+  for (int index = 0; index < kReplicaCount; ++index) {
+    if (group_.is_available(index)) group_.environment.send_request(index, CloseRequest{session_id_});
+  }
+}
+
+GroupClient::GroupClient(ClientEnvironment& environment, std::uint64_t seed, ClientOptions options)
+    : environment(environment),
+      random(seed),
+      read_replica_index(options.has_shared_disk ? kSharedDiskStandbyIndex
+                                                 : static_cast<int>(random.draw_below(kReplicaCount))),
+      read_selector(options.has_shared_disk ? std::optional(kSharedDiskStandbyIndex) : std::nullopt),
+      options_(options),
+      standby_selector_(options.has_shared_disk
+                            ? StandbySelector(kSharedDiskStandbyIndex, kSharedDiskStandbyPreference)
+                            : StandbySelector(options.standby_index.value_or(0), kStandbyPreference)) {}
+
+void GroupClient::handle_connect(int replica_index) { environment.send_request(replica_index, HelloRequest{}); }
+
+void GroupClient::handle_disconnect(int replica_index) { change_view(replica_index, std::nullopt); }
+
+void GroupClient::handle_reply(int replica_index, const Reply& reply) {
+  if (const auto* view = std::get_if<ViewReply>(&reply)) return change_view(replica_index, view->incarnations);
+  if (const auto* flushes = std::get_if<FlushReply>(&reply)) return handle_flushes(replica_index, *flushes);
+  if (std::holds_alternative<RecordsReply>(reply)) {
+    ++progress_count;
+    last_records_times_[replica_index] = environment.get_time();
+    // A reader that has failed over returns when the late reply arrives.
+    if (options_.has_shared_disk && replica_index == kSharedDiskStandbyIndex) {
+      if (std::exchange(read_replica_index, replica_index) != replica_index) read_selector.reset_replica(replica_index);
+    }
+  }
+  const auto get_session_id = [&](const auto& message) -> SessionId {
+    if constexpr (requires { message.session_id; }) return message.session_id;
+    throw Error("replica {} sent the unexpected reply type {}", replica_index, reply.index());
+  };
+  const auto position = sessions_.find(std::visit(get_session_id, reply));
+  if (position == sessions_.end()) return;
+  position->second->handle_reply(replica_index, reply);
+  position->second->advance_state();
+  send_round();
+}
+
+void GroupClient::handle_flushes(int replica_index, const FlushReply& reply) {
+  const Timestamp now = environment.get_time();
+  Timestamp first_send_time = kNever;
+  for (const FlushedLength& flush : reply.lengths) {
+    const auto position = writers_.find(flush.session_id);
+    if (position == writers_.end()) continue;
+    first_send_time = std::min(first_send_time, position->second->handle_flush(replica_index, flush, now));
+  }
+  if (first_send_time != kNever) standby_selector_.add_sample(replica_index, now - first_send_time);
+  send_round();
+}
+
+void GroupClient::change_view(int replica_index, std::optional<Incarnations> view) {
+  const bool is_reset = is_available(replica_index) != view.has_value();
+  views_[replica_index] = view;
+  if (is_reset) {
+    queues_[replica_index] = {};
+    read_selector.reset_replica(replica_index);
+    for (const auto& [id, session] : sessions_) session->reset_replica(replica_index);
+  }
+  advance_sessions();
+  send_round();
+}
+
+void GroupClient::send_round() {
+  round_time_ = kNever;
+  if (std::ranges::all_of(queues_, [](const ReplicaQueues& queues) { return queues.unsent.empty(); })) return;
+  const Timestamp now = environment.get_time();
+  const auto get_waits = [&] {
+    StandbySelector::Waits waits{};
+    for (int index = 0; index < kReplicaCount; ++index) {
+      if (is_awaited(index))
+        waits[index] = is_available(index) ? now + 1 - queues_[index].unflushed.front().entry_time : kNever;
+    }
+    return waits;
+  };
+  standby_index_ = standby_selector_.select_standby(get_waits());
+  for (int offset = 1; offset < kReplicaCount; ++offset) send_appends((standby_index_ + offset) % kReplicaCount, now);
+  if (!options_.standby_index || !defer_batch(get_waits(), now)) send_appends(standby_index_, now);
+}
+
+// Returns true, and sets the time of the next check, if the standby's records can wait.
+bool GroupClient::defer_batch(const StandbySelector::Waits& waits, Timestamp now) {
+  ReplicaQueues& queues = queues_[standby_index_];
+  if (queues.unsent.empty()) return false;
+  queues.batch_deadline = std::min(queues.batch_deadline, now + kMaxBatchDelay);
+  if (queues.batch_deadline <= now || queues.unsent_size >= kMaxRoundSize) return false;
+  const Duration switch_delay =
+      std::max(standby_selector_.get_time_to_switch(waits, standby_index_), kMinSwitchCheckDelay);
+  round_time_ = std::min(round_time_, now + std::min(switch_delay, queues.batch_deadline - now));
+  return true;
+}
+
+void GroupClient::send_appends(int replica_index, Timestamp now) {
+  ReplicaQueues& queues = queues_[replica_index];
+  std::vector<Append>& appends = std::get<RoundRequest>(round_).appends;
+  while (!queues.unsent.empty()) {
+    queues.is_congested = environment.is_congested(replica_index);
+    if (queues.is_congested) {
+      round_time_ = std::min(round_time_, now + kCongestionRetryDelay);
+      return;
+    }
+    appends.clear();
+    for (std::size_t size = 0; size < kMaxRoundSize && !queues.unsent.empty();) {
+      if (const auto append = queues.unsent.front().writer->take_append(replica_index, kMaxRoundSize, now)) {
+        size += appends.emplace_back(*append).batch.records.size();
+      }
+    }
+    if (appends.empty()) break;
+    ++message_count_;
+    environment.send_request(replica_index, round_);
+    for (const Append& append : appends) {
+      if (append.batch.first_index < append.commit_length) writers_.at(append.session_id)->release_records();
+    }
+  }
+  queues.unsent_size = 0;
+  queues.batch_deadline = kNever;
+}
+
+void GroupClient::select_read_replica() {
+  read_replica_index = read_selector.draw_replica({is_available(0), is_available(1), is_available(2)}, random);
+}
+
+void GroupClient::handle_wakeup() {
+  if (wakeup_time_ <= environment.get_time()) advance_sessions();
+  send_round();
+}
+
+void GroupClient::advance_sessions() {
+  wakeup_time_ = kNever;
+  for (const auto& [id, session] : sessions_) session->advance_state();
+}
+
+bool GroupClient::poll_deadline(Timestamp deadline) {
+  if (deadline <= environment.get_time()) return true;
+  request_wakeup(deadline);
+  return false;
+}
+
+}  // namespace lomond::journal

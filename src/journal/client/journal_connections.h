@@ -1,0 +1,79 @@
+// A thread's connections to the journal groups.
+#pragma once
+
+#include "io/wait_monitor.h"
+#include "journal/client/group_client.h"
+#include "journal/journal_address.h"
+#include "journal/protocol/message_codec.h"
+
+namespace lomond::journal {
+
+class GroupConnection final : public ClientEnvironment {
+ public:
+  // See ClientOptions for standby_index.
+  GroupConnection(EventLoop& loop, const ReplicaResolvers& replicas, const SecretKey& key,
+                  std::optional<int> standby_index = std::nullopt);
+
+  void send_request(int replica_index, const Request& request) override {
+    send_message(channels_[replica_index]->get_channel(), request);
+  }
+  bool is_congested(int replica_index) const override { return get_backlog_size(replica_index) > kMaxBacklogSize; }
+  Timestamp get_time() const override { return get_monotonic_time(); }
+
+  bool has_quorum() const { return client.is_available(0) + client.is_available(1) + client.is_available(2) >= 2; }
+
+  // Whether the sockets of a quorum have accepted all output but max_backlog_size bytes.
+  bool is_output_sent(std::size_t max_backlog_size = 0) const {
+    int sent_count = 0;
+    for (int index = 0; index < kReplicaCount; ++index) {
+      sent_count += client.is_available(index) && get_backlog_size(index) <= max_backlog_size;
+    }
+    return sent_count >= 2;
+  }
+
+  // Reports the replicas that prevent a quorum, for as long as the client is blocked without progress.
+  void update_waits(bool is_blocked);
+
+  GroupClient client;
+
+ private:
+  static constexpr std::size_t kMaxBacklogSize = 4 << 20;
+
+  std::size_t get_backlog_size(int replica_index) const {
+    const Channel* channel = channels_[replica_index]->get_channel();
+    return channel == nullptr ? 0 : channel->get_backlog_size();
+  }
+
+  std::array<std::optional<ChannelClient>, kReplicaCount> channels_;
+  std::array<std::optional<WaitMonitor>, kReplicaCount> wait_monitors_;
+  std::uint64_t reported_progress_count_ = 0;
+};
+
+class JournalConnections {
+ public:
+  explicit JournalConnections(JournalAddress address, std::optional<int> standby_index = std::nullopt)
+      : address_(std::move(address)),
+        standby_index_(standby_index),
+        stream_groups_{address_.replicas.size(), address_.assignments},
+        groups_(address_.replicas.size()) {}
+
+  EventLoop& get_loop() { return loop_; }
+  // Starts connecting on first use.
+  GroupConnection& get_group(const std::string& stream);
+  // Handles replies and deadlines, and waits for them until `deadline` at most.
+  void run_loop(Timestamp deadline);
+  // Must follow the last run_loop before the thread does other work.
+  void end_waits();
+  // Sends queued requests without waiting.
+  void send_output();
+
+ private:
+  EventLoop loop_;
+  JournalAddress address_;
+  std::optional<int> standby_index_;
+  StreamGroups stream_groups_;
+  std::vector<std::unique_ptr<GroupConnection>> groups_;
+  Timestamp poll_time_ = 0;
+};
+
+}  // namespace lomond::journal

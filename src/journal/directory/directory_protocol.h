@@ -1,0 +1,59 @@
+// Messages between a RemoteDirectoryStore and a DirectoryServer. Each follows a request ID, which the reply repeats.
+#pragma once
+
+#include <variant>
+
+#include "journal/directory/journal_directory.h"
+
+namespace lomond::journal {
+
+struct CopyStateRequest {
+  std::string stream;
+};
+
+struct CopyStateReply {
+  StreamState state;
+  bool is_shut_down = false;  // The replica stopped in an orderly way, so its files no longer change.
+};
+
+// Answered by a RecordBatch with at least one record.
+struct CopyRecordsRequest {
+  std::string stream;
+  StreamState proven_state;  // The replica serves the prefix that it shares with the committed part of this log.
+  std::uint64_t first_index = 0;
+  std::uint64_t max_size = 0;  // The reply ends with the segment that reaches this size.
+};
+
+// Answered by a CopyCheckReply if the replica has an intact copy of every committed record of proven_state.
+struct CopyCheckRequest {
+  std::string stream;
+  StreamState proven_state;
+};
+
+// The verified prefix of the copy. It can be longer than the requested one.
+struct CopyCheckReply {
+  std::uint64_t record_count = 0;
+  std::uint64_t digest = 0;
+};
+
+// Answered by a FileCheck, also if the directory is unreadable.
+struct FileCheckRequest {};
+
+struct StreamNamesRequest {
+  std::optional<std::string> excluded_prefix;
+};
+
+struct StreamNamesReply {
+  std::vector<std::string> names;
+};
+
+struct FailureReply {
+  std::string reason;
+};
+
+using DirectoryRequest =
+    std::variant<CopyStateRequest, CopyRecordsRequest, CopyCheckRequest, StreamNamesRequest, FileCheckRequest>;
+using DirectoryReply =
+    std::variant<FailureReply, CopyStateReply, RecordBatch, CopyCheckReply, StreamNamesReply, FileCheck>;
+
+}  // namespace lomond::journal

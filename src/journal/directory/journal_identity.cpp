@@ -1,0 +1,47 @@
+#include "journal/directory/journal_identity.h"
+
+#include "journal/storage/disk.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::string_view kIdentityPrefix = "identity-v1-";
+
+// The identity is in the name of a file, where no damage to file contents can change it.
+std::string format_identity(const ReplicaIdentity& identity) {
+  return fmt::format("run-{:016x}-group-{}", identity.journal.run_id.value_or(0), identity.group_index);
+}
+
+}  // namespace
+
+void ReplicaIdentity::check_directory(const Path& directory) const {
+  if (!journal.run_id) return;
+  // A replica that starts meanwhile writes its identity first, so the size must be read first.
+  std::error_code error;
+  const bool has_segments = file_size(directory / journal::kFileNames[journal::kSegmentFile], error) > 0 && !error;
+  const std::filesystem::directory_iterator entries(directory, error);
+  if (error) throw Error("cannot list {}: {}", directory.string(), error.message());
+  const std::string expected = format_identity(*this);
+  bool has_identity = false;
+  for (const auto& entry : entries) {
+    const std::string name = entry.path().stem();
+    if (!name.starts_with(kIdentityPrefix)) continue;
+    if (const std::string stored = name.substr(kIdentityPrefix.size()); stored != expected)
+      throw ForeignReplicaError("{} belongs to {}; expected {}", directory.string(), stored, expected);
+    has_identity = true;
+  }
+  if (journal.is_stored && has_segments && !has_identity) {
+    throw ForeignReplicaError("{} belongs to another run: it lacks the file {}{}", directory.string(), kIdentityPrefix,
+                              expected);
+  }
+}
+
+void ReplicaIdentity::claim_directory(const Path& directory) const {
+  std::filesystem::create_directories(directory);
+  check_directory(directory);
+  const Path path = directory / fmt::format("{}{}", kIdentityPrefix, format_identity(*this));
+  if (!std::filesystem::exists(path)) replace_file(path, "The name of this file identifies the directory.\n");
+  flush_directory(directory);
+}
+
+}  // namespace lomond

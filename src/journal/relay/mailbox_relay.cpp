@@ -1,0 +1,161 @@
+#include "journal/relay/mailbox_relay.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "journal/store.h"
+
+namespace lomond::journal {
+namespace {
+
+// Each reply wakes a process, so a long series of them would delay the next record of the first.
+constexpr std::size_t kMaxRepliesPerPass = 16;
+
+}  // namespace
+
+MailboxIndex MailboxRelay::add_mailbox(RelayMailbox& mailbox, const std::string& stream, std::uint64_t epoch_number) {
+  GroupClient& group_client = environment_.get_group(stream);
+  const auto index = static_cast<MailboxIndex>(std::ranges::find_if(clients_, std::logical_not()) - clients_.begin());
+  if (index == kMaxMailboxCount) throw Error("the relay already has {} writers", index);
+  if (index == clients_.size()) clients_.emplace_back();
+  auto group = std::ranges::find(groups_, &group_client, [](const auto& known) { return &known->client; });
+  if (group == groups_.end()) {
+    group = groups_.insert(group,
+                           std::make_unique<Group>(Group{group_client, RoundPolicy(!group_client.has_shared_disk())}));
+  }
+  ++(*group)->mailbox_count;
+  clients_[index] = std::make_unique<Client>(index, mailbox, **group);
+  Client& client = *clients_[index];
+  mailbox.request = RelayRequest::kOpen;
+  client.writer.emplace(group_client, stream, false, epoch_number, StreamWriter::Owner::kWriter);
+  client.writer->set_commit_handler([this, &client](const RecordBatch& records) { handle_commit(client, records); });
+  return index;
+}
+
+void MailboxRelay::remove_mailbox(MailboxIndex index) {
+  const std::unique_ptr<Client> client = std::move(clients_[index]);
+  client->group.policy.remove_writer(*client);
+  --client->group.mailbox_count;
+  std::erase_if(groups_, [](const auto& group) { return group->mailbox_count == 0; });
+  std::erase(committed_clients_, client.get());
+  std::erase(replies_, client.get());
+}
+
+std::span<std::atomic<std::uint64_t>> MailboxRelay::get_request_bits() const {
+  return std::span(doorbell_.request_bits).first((clients_.size() + 63) / 64);
+}
+
+void MailboxRelay::run_pass(Timestamp now) {
+  doorbell_.quiet_progress.store(RelayDoorbell::kAwake, std::memory_order_relaxed);
+  for (std::size_t first_index = 0; std::atomic<std::uint64_t> & word : get_request_bits()) {
+    for (std::uint64_t bits = word == 0 ? 0 : word.exchange(0); bits != 0; bits &= bits - 1) {
+      const std::size_t index = first_index + std::countr_zero(bits);
+      if (index < clients_.size() && clients_[index]) read_request(*clients_[index], now);
+    }
+    first_index += 64;
+  }
+  if (!committed_clients_.empty()) {
+    for (Client* client : committed_clients_) {
+      client->group.policy.handle_commit(*client, now, client->group.client.get_commit_latency());
+      replies_.push_back(client);
+    }
+    committed_clients_.clear();
+    std::ranges::sort(replies_, std::greater(),
+                      [](const Client* client) { return std::pair(client->progress, client->commit_time); });
+  }
+  for (const auto& group : groups_) {
+    if (group->policy.get_send_time() <= now) send_round(*group, now);
+  }
+  for (std::size_t count = 0; count < kMaxRepliesPerPass && !replies_.empty(); ++count) {
+    send_reply(*replies_.back());
+    replies_.pop_back();
+  }
+}
+
+Timestamp MailboxRelay::prepare_sleep(Timestamp now) {
+  if (!replies_.empty() || !committed_clients_.empty()) return now;
+  Timestamp due_time = kNever;
+  double quiet_progress = kRealTimeProgress;
+  for (const auto& group : groups_) {
+    const RoundPolicy::QuietPeriod period = group->policy.get_quiet_period(now);
+    quiet_progress = std::max(quiet_progress, period.min_progress);
+    due_time = std::min({due_time, period.end_time, group->policy.get_send_time()});
+  }
+  // A writer sets its bit before it reads this, so either it wakes the relay or the relay sees the bit.
+  doorbell_.quiet_progress = quiet_progress;
+  return std::ranges::any_of(get_request_bits(), [](std::uint64_t bits) { return bits != 0; }) ? now : due_time;
+}
+
+void MailboxRelay::read_request(Client& client, Timestamp now) {
+  const RelayRequest request = client.mailbox.request;
+  if (client.state != State::kIdle || request == RelayRequest::kNone) return;
+  if (request == RelayRequest::kRecordEnd) {
+    client.state = State::kWaitingForRound;
+    client.group.policy.add_record(client, client.mailbox.progress, now);
+    if (++period_request_count_ > 2 * clients_.size()) {
+      min_progress_ = {kBackgroundProgress, min_progress_[0]};
+      period_request_count_ = 0;
+    }
+    if (client.has_steps()) min_progress_[0] = std::min(min_progress_[0], client.progress);
+    return;
+  }
+  if (request != RelayRequest::kRecordPart && request != RelayRequest::kSeal) client.writer.reset();
+  const ByteSpan payload = client.mailbox.get_payload();
+  if (!accept_request(client, payload.size())) return;
+  if (request == RelayRequest::kRecordPart) {
+    append_bytes(client.record_parts, payload);
+    return queue_reply(client);
+  }
+  client.writer->append_seal();
+  client.group.client.send_round();
+}
+
+// Returns false, and queues the reply, if the stream cannot take the request.
+bool MailboxRelay::accept_request(Client& client, std::size_t payload_size) {
+  if (client.record_parts.size() + payload_size > kMaxRecordSize) client.writer.reset();
+  client.state = State::kCommitting;
+  if (client.writer && client.writer->get_phase() == StreamWriter::Phase::kWriting && !client.writer->is_sealed())
+    return true;
+  queue_reply(client);
+  return false;
+}
+
+void MailboxRelay::send_round(Group& group, Timestamp now) {
+  group.policy.start_round(round_, now, group.client.get_commit_latency());
+  for (RoundPolicy::Writer* writer : round_) {
+    auto& client = static_cast<Client&>(*writer);
+    const ByteSpan payload = client.mailbox.get_payload();
+    if (!accept_request(client, payload.size())) continue;
+    if (client.record_parts.empty()) {
+      client.writer->append_record(payload);
+    } else {
+      append_bytes(client.record_parts, payload);
+      client.writer->append_record(std::exchange(client.record_parts, {}));
+    }
+  }
+  ++round_count_;
+  group.client.send_round();
+  environment_.flush_output();
+}
+
+void MailboxRelay::handle_commit(Client& client, const RecordBatch& records) {
+  const StreamWriter& writer = *client.writer;
+  environment_.publish_commit(client.index, records, writer);
+  const bool is_finished = writer.is_committed() || writer.get_phase() != StreamWriter::Phase::kWriting;
+  if (client.state == State::kCommitting && is_finished) queue_reply(client);
+}
+
+void MailboxRelay::queue_reply(Client& client) {
+  client.state = State::kWaitingForReply;
+  committed_clients_.push_back(&client);
+}
+
+void MailboxRelay::send_reply(Client& client) {
+  client.state = State::kIdle;
+  client.mailbox.status = client.writer ? client.writer->get_status() : StreamWriter::Status();
+  client.mailbox.request.store(RelayRequest::kNone, std::memory_order_release);
+  const double slack = client.has_steps() ? client.progress - std::ranges::min(min_progress_) : client.progress;
+  environment_.wake_writer(client.index, std::max(slack, 0.0));
+}
+
+}  // namespace lomond::journal

@@ -1,0 +1,79 @@
+// The state machine of a relay: it takes records from mailboxes, sends them in rounds, and answers their commits.
+#pragma once
+
+#include <memory>
+
+#include "journal/relay/relay_mailbox.h"
+#include "journal/relay/round_policy.h"
+
+namespace lomond::journal {
+
+// No member calls back into the relay.
+class RelayEnvironment {
+ public:
+  virtual ~RelayEnvironment() = default;
+  virtual GroupClient& get_group(const std::string& stream) = 0;
+  // Sends the messages of a round before any writer is woken.
+  virtual void flush_output() = 0;
+  // Called for each commit, with its records, and when the stream's writer stops.
+  virtual void publish_commit(MailboxIndex index, const RecordBatch& records, const StreamWriter& writer) = 0;
+  // The mailbox has its reply. `slack` is how far its writer is ahead of the slowest one, in units of progress.
+  virtual void wake_writer(MailboxIndex index, double slack) = 0;
+};
+
+class MailboxRelay {
+ public:
+  MailboxRelay(RelayEnvironment& environment, RelayDoorbell& doorbell)
+      : environment_(environment), doorbell_(doorbell) {}
+
+  // Starts the takeover of `stream`. `mailbox` must outlive remove_mailbox.
+  MailboxIndex add_mailbox(RelayMailbox& mailbox, const std::string& stream, std::uint64_t epoch_number);
+  void remove_mailbox(MailboxIndex index);
+
+  // Must follow each wake-up, and each batch of events of the groups' clients.
+  void run_pass(Timestamp now);
+  // Tells the writers which requests need a wake-up. Returns when the next pass is due without one.
+  Timestamp prepare_sleep(Timestamp now);
+
+ private:
+  struct Group {
+    GroupClient& client;
+    RoundPolicy policy;
+    std::size_t mailbox_count = 0;
+  };
+
+  enum class State : std::uint8_t { kIdle, kWaitingForRound, kCommitting, kWaitingForReply };
+
+  struct Client : RoundPolicy::Writer {
+    Client(MailboxIndex index, RelayMailbox& mailbox, Group& group) : index(index), mailbox(mailbox), group(group) {}
+
+    MailboxIndex index;
+    RelayMailbox& mailbox;
+    Group& group;
+    State state = State::kCommitting;
+    Bytes record_parts;
+    std::optional<StreamWriter> writer;  // An invalid request ends it.
+  };
+
+  std::span<std::atomic<std::uint64_t>> get_request_bits() const;
+  void read_request(Client& client, Timestamp now);
+  bool accept_request(Client& client, std::size_t payload_size);
+  void send_round(Group& group, Timestamp now);
+  void handle_commit(Client& client, const RecordBatch& records);
+  void queue_reply(Client& client);
+  void send_reply(Client& client);
+
+  RelayEnvironment& environment_;
+  RelayDoorbell& doorbell_;
+  std::vector<std::unique_ptr<Group>> groups_;
+  std::vector<std::unique_ptr<Client>> clients_;  // By index; null if it is free.
+  std::vector<RoundPolicy::Writer*> round_;
+  std::vector<Client*> committed_clients_;  // Since the last pass.
+  std::vector<Client*> replies_;            // Sorted, with the least progress last.
+  // The least progress among the requests of the current period, and of the previous one.
+  std::array<double, 2> min_progress_{kBackgroundProgress, kBackgroundProgress};
+  std::size_t period_request_count_ = 0;
+  Counter& round_count_ = get_counter("journal_rounds");
+};
+
+}  // namespace lomond::journal

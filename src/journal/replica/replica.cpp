@@ -1,0 +1,301 @@
+#include "journal/replica/replica.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/planted_bug.h"
+
+namespace lomond::journal {
+
+Replica::Replica(int replica_index, std::uint64_t incarnation, Storage& storage, ReplicaNetwork& network)
+    : replica_index_(replica_index),
+      peer_indices_{(replica_index + 1) % kReplicaCount, (replica_index + 2) % kReplicaCount},
+      storage_(storage),
+      network_(network) {
+  if (is_bug_planted("vote_before_recovery")) is_serving_ = true;
+  incarnations_.at(replica_index) = incarnation;
+  for (StoredStream& stored : storage.get_streams()) register_stream(stored);
+  storage.set_flush_handler([this](StoredStream& stored) { acknowledge_flush(streams_[stored.index]); });
+}
+
+Replica::Stream& Replica::register_stream(StoredStream& stored) {
+  streams_.push_back({stored, stored.log.state});
+  return *(streams_by_name_[stored.log.name] = &streams_.back());
+}
+
+Replica::Stream& Replica::get_stream(const std::string& name) {
+  const auto position = streams_by_name_.find(name);
+  return position != streams_by_name_.end() ? *position->second : register_stream(storage_.add_stream(StreamLog(name)));
+}
+
+// Returns nullptr if the session has been fenced.
+Replica::Stream* Replica::find_written_stream(const Client& client, SessionId session_id) {
+  const auto position = client.sessions.find(session_id);
+  if (position == client.sessions.end()) return nullptr;
+  const std::optional<WriterSession>& writer = position->second->writer;
+  return writer && writer->client == &client && writer->key.second == session_id ? position->second : nullptr;
+}
+
+void Replica::handle_request(ConnectionId connection_id, const Request& request) {
+  if (!is_serving_ && !std::holds_alternative<HelloRequest>(request) &&
+      !subscriber_incarnations_.contains(connection_id) && !std::holds_alternative<SubscribeRequest>(request)) {
+    throw Error("request type {} arrived before the end of recovery", request.index());
+  }
+  std::visit([&](const auto& message) { handle_message(connection_id, message); }, request);
+}
+
+void Replica::handle_disconnect(ConnectionId connection_id) {
+  subscriber_incarnations_.erase(connection_id);
+  for (const auto& [session_id, stream] : clients_[connection_id].sessions)
+    close_session(*stream, {connection_id, session_id});
+  clients_.erase(connection_id);
+  std::erase(flushed_client_ids_, connection_id);
+}
+
+void Replica::finish_batch() {
+  if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes();
+  send_flush_replies();
+  if (!is_serving_) finish_recovery();
+  if (std::exchange(are_transfers_due_, false)) request_transfers();
+  request_resends();
+  publish_changes(urgent_streams_);
+}
+
+void Replica::send_flush_replies() {
+  for (const ConnectionId connection_id : flushed_client_ids_) {
+    Reply& reply = clients_.at(connection_id).flushes;
+    network_.send_reply(connection_id, reply);
+    std::get<FlushReply>(reply).lengths.clear();
+  }
+  flushed_client_ids_.clear();
+}
+
+void Replica::handle_tick() {
+  ++tick_;
+  for (const std::size_t index : changed_streams_) streams_[index].is_changed = false;
+  publish_changes(changed_streams_);
+  are_transfers_due_ = true;
+  finish_batch();
+}
+
+bool Replica::is_tick_needed() const { return !changed_streams_.empty() || !lagging_streams_.empty(); }
+
+void Replica::mark_changed(Stream& stream, bool is_urgent) {
+  if (is_urgent || stream.state.is_bulk || stream.state.is_sealed) {
+    urgent_streams_.push_back(stream.stored.index);
+  } else if (!std::exchange(stream.is_changed, true)) {
+    changed_streams_.push_back(stream.stored.index);
+  }
+}
+
+// Informs the peers and the waiting readers of these streams, and clears the list.
+void Replica::publish_changes(std::vector<std::size_t>& stream_indices) {
+  if (stream_indices.empty()) return;
+  std::ranges::sort(stream_indices);
+  stream_indices.erase(std::ranges::unique(stream_indices).begin(), stream_indices.end());
+  send_gossip(stream_indices);
+  for (const std::size_t index : stream_indices) {
+    Stream& stream = streams_[index];
+    std::erase_if(stream.waiting_reads, [&](const WaitingRead& read) { return answer_read(stream, read); });
+  }
+  stream_indices.clear();
+}
+
+void Replica::handle_message(ConnectionId connection_id, const HelloRequest& request) {
+  if (request.version != kProtocolVersion) {
+    throw Error("the client has protocol version {}; expected {}", request.version, kProtocolVersion);
+  }
+  clients_.try_emplace(connection_id);
+  if (is_serving_) network_.send_reply(connection_id, ViewReply{incarnations_});
+}
+
+void Replica::handle_message(ConnectionId connection_id, const FenceRequest& request) {
+  const SessionKey key{connection_id, request.session_id};
+  Stream& stream = get_stream(request.stream);
+  if (request.epoch < stream.state.fence_epoch) return send_state(stream, key, request.epoch);
+  // A late request on the writer's previous connection must not take the stream from its present one.
+  if (stream.writer && stream.writer->epoch == request.epoch && connection_id < stream.writer->key.first) return;
+  raise_fence(stream, request.epoch, request.is_bulk);
+  Client& client = clients_[connection_id];
+  client.sessions[request.session_id] = &stream;
+  stream.writer = WriterSession{key, request.epoch, &client};
+  acknowledge_flush(stream);
+}
+
+void Replica::handle_message(ConnectionId connection_id, const AdoptRequest& request) {
+  Stream* stream = find_written_stream(clients_[connection_id], request.session_id);
+  if (stream == nullptr || stream->state.get_position().epoch == stream->writer->epoch) return;
+  const StreamState& log = request.log;
+  // A replica that lacks some of the records copies the log, with the new epoch, from a peer that has them.
+  if (get_common_length(stream->state, log) < log.get_length()) return drop_append(*stream, log.get_length());
+  copy_log(*stream, log, {log.record_count, log.record_count, log.digest, log.digest});
+  mark_changed(*stream, true);
+}
+
+void Replica::handle_message(ConnectionId connection_id, const RoundRequest& request) {
+  const Client& client = clients_[connection_id];
+  for (const Append& append : request.appends) {
+    if (Stream* stream = find_written_stream(client, append.session_id)) append_batch(*stream, append);
+  }
+}
+
+void Replica::append_batch(Stream& stream, const Append& append) {
+  StreamState& state = stream.state;
+  const RecordBatch& batch = append.batch;
+  const LogPosition position = state.get_position();
+  const Epoch epoch = stream.writer->epoch;
+  LOMOND_CHECK(epoch == state.fence_epoch, "stream {}: the writer's epoch={} differs from fence_epoch={}",
+               stream.stored.log.name, epoch.number, state.fence_epoch.number);
+  stream.transfer_due_tick = tick_ + kTransferDelayTicks;
+  if (LogPosition{epoch, batch.end_index + (batch.records.empty() ? 1 : 0)} <= position) return;
+  if (LogPosition{epoch, batch.first_index} > position || storage_.is_backlog_full()) {
+    return drop_append(stream, batch.first_index);
+  }
+  verify_batch(batch);
+  // A peer may have supplied the start of the batch.
+  Storage::write_batch(stream.stored, slice_batch(batch, position.length, batch.end_index));
+  state.is_sealed = batch.records.empty();
+  state.commit_length = std::max(state.commit_length, std::min(append.commit_length, batch.end_index));
+  save_stream(stream);
+}
+
+void Replica::drop_append(Stream& stream, std::uint64_t index) {
+  stream.writer->first_dropped_index = std::min(index, stream.writer->first_dropped_index.value_or(index));
+  are_transfers_due_ |= interrupted_streams_.insert(stream.stored.index).second;
+}
+
+void Replica::request_resends() {
+  if (storage_.is_backlog_full()) return;
+  std::erase_if(interrupted_streams_, [this](std::size_t index) {
+    std::optional<WriterSession>& writer = streams_[index].writer;
+    if (!writer || !writer->first_dropped_index) return true;
+    const LogPosition position = streams_[index].state.get_position();
+    if (position < LogPosition{writer->epoch, *writer->first_dropped_index}) return false;
+    ++get_counter("journal_resend_requests");
+    network_.send_reply(writer->key.first, ResendReply{writer->key.second, position.length});
+    writer->first_dropped_index.reset();
+    return true;
+  });
+}
+
+void Replica::handle_message(ConnectionId connection_id, const QueryRequest& request) {
+  Stream& stream = get_stream(request.stream);
+  send_state(stream, {connection_id, request.session_id}, {});
+  if (stream.state.commit_length < stream.state.get_length()) mark_changed(stream, true);
+}
+
+void Replica::handle_message(ConnectionId connection_id, const ReadRequest& request) {
+  const WaitingRead read{{connection_id, request.session_id},
+                         request.first_index,
+                         request.max_size,
+                         request.is_batched,
+                         request.end_index.value_or(UINT64_MAX)};
+  Stream& stream = get_stream(request.stream);
+  clients_[connection_id].sessions[request.session_id] = &stream;
+  close_session(stream, read.key);
+  const bool is_deferred = request.is_batched && stream.is_changed && !stream.state.is_sealed;
+  if (is_deferred || !answer_read(stream, read)) stream.waiting_reads.push_back(read);
+}
+
+// Returns false if the read has to wait.
+bool Replica::answer_read(const Stream& stream, const WaitingRead& read) {
+  using enum RecordsReply::Successor;
+  const StreamState& state = stream.state;
+  const std::uint64_t end_index = state.get_committed_record_count();
+  const auto successor = state.is_seal_committed() ? kSeal : is_lost(stream) ? kLost : kUncommitted;
+  if (read.first_index >= end_index && successor == kUncommitted) return false;
+  const auto send_records = [this, key = read.key, end_index, successor](const RecordBatch& batch) {
+    network_.send_reply(key.first,
+                        RecordsReply{key.second, batch, batch.end_index < end_index ? kCommitted : successor});
+  };
+  if (read.max_size == 0) {
+    network_.send_reply(read.key.first, AvailabilityReply{read.key.second, read.first_index});
+  } else if (read.first_index >= end_index) {
+    send_records({end_index, end_index});
+  } else {
+    storage_.read_records(stream.stored, read.first_index, std::clamp(read.end_index, read.first_index + 1, end_index),
+                          read.max_size, send_records);
+  }
+  return true;
+}
+
+void Replica::handle_message(ConnectionId connection_id, const CloseRequest& request) {
+  auto& sessions = clients_[connection_id].sessions;
+  const auto position = sessions.find(request.session_id);
+  if (position == sessions.end()) return;
+  close_session(*position->second, {connection_id, request.session_id});
+  sessions.erase(position);
+}
+
+void Replica::close_session(Stream& stream, SessionKey key) {
+  if (stream.writer && stream.writer->key == key) stream.writer.reset();
+  std::erase_if(stream.waiting_reads, [&](const WaitingRead& read) { return read.key == key; });
+}
+
+void Replica::send_state(const Stream& stream, SessionKey key, Epoch requested_epoch, bool is_preempted) {
+  network_.send_reply(key.first, StateReply{key.second, requested_epoch, stream.state, is_lost(stream), is_preempted});
+}
+
+// Recovery has copied everything that the peers had, so what is still missing has no copy.
+bool Replica::is_lost(const Stream& stream) { return stream.state.expected_length > stream.state.get_length(); }
+
+void Replica::raise_fence(Stream& stream, Epoch epoch, bool is_bulk) {
+  if (epoch <= stream.state.fence_epoch) return;
+  if (!stream.state.is_created()) stream.state.is_bulk = is_bulk;
+  stream.state.fence_epoch = epoch;
+  stream.needs_full_report = true;
+  if (const auto writer = std::exchange(stream.writer, {})) send_state(stream, writer->key, writer->epoch, true);
+  save_stream(stream);
+}
+
+// Makes the log the prefix of `source` that ends with `batch`. The two logs are equal below batch.first_index.
+void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBatch& batch) {
+  StreamState& state = stream.state;
+  const std::uint64_t common_length = get_common_length(state, source);
+  LOMOND_CHECK(common_length >= state.commit_length, "stream {}: truncation to length={} is below commit_length={}",
+               stream.stored.log.name, common_length, state.commit_length);
+  if (common_length < state.get_length()) ++get_counter("journal_tail_truncations");
+  Storage::write_batch(stream.stored, batch);
+  state.is_sealed = source.is_sealed && batch.end_index == source.record_count;
+  state.history = source.history;
+  while (!state.history.empty() && state.history.back().length > state.get_length()) state.history.pop_back();
+  merge_commit_length(state, source);
+  stream.needs_full_report = true;
+  save_stream(stream);
+}
+
+void Replica::save_stream(Stream& stream) {
+  storage_.save_stream(stream.stored);
+  if (is_bug_planted("acknowledge_before_flush")) {
+    stream.stored.flushed_fence = stream.state.fence_epoch;
+    stream.stored.flushed_position = stream.state.get_position();
+    changed_streams_.push_back(stream.stored.index);
+    acknowledge_flush(stream);
+  }
+}
+
+void Replica::acknowledge_flush(Stream& stream) {
+  const StoredStream& stored = stream.stored;
+  // Records that were copied after a higher fence get no vote: the new writer may have chosen a log without them.
+  if (is_serving_ && stored.flushed_position.epoch == stored.flushed_fence) {
+    // The planted bug acknowledges ahead of the flushes, and must reach the tests' checkers.
+    const bool is_early = is_bug_planted("acknowledge_before_flush");
+    LOMOND_CHECK(stored.flushed_position >= stream.vote || is_early,
+                 "stream {}: the vote (epoch={}, length={}) would decrease to (epoch={}, length={})", stored.log.name,
+                 stream.vote.epoch.number, stream.vote.length, stored.flushed_position.epoch.number,
+                 stored.flushed_position.length);
+    stream.vote = stored.flushed_position;
+  }
+  if (auto& writer = stream.writer; writer && writer->epoch == stored.flushed_fence) {
+    if (!std::exchange(writer->is_fence_sent, true)) send_state(stream, writer->key, writer->epoch);
+    if (stream.vote.epoch == writer->epoch) {
+      std::vector<FlushedLength>& lengths = std::get<FlushReply>(writer->client->flushes).lengths;
+      if (lengths.empty()) flushed_client_ids_.push_back(writer->key.first);
+      lengths.push_back({writer->key.second, writer->epoch.number, stream.vote.length});
+    }
+  }
+  if (stream.max_peer_length > stream.state.commit_length) update_commit_length(stream);
+  mark_changed(stream, false);
+}
+
+}  // namespace lomond::journal

@@ -1,0 +1,138 @@
+#include "journal/replica/replica_server.h"
+
+#include "base/log.h"
+#include "journal/protocol/message_codec.h"
+#include "journal/replica/replica.h"
+#include "journal/storage/file_disk.h"
+#include "journal/storage/thread_task_runner.h"
+#include "journal/writer_epoch.h"
+
+namespace lomond {
+
+using namespace journal;
+
+class ReplicaServer::Implementation final : ReplicaNetwork {
+ public:
+  Implementation(EventLoop& loop, FileDescriptor listening_socket, ReplicaConfig config)
+      : loop_(loop),
+        listening_socket_(std::move(listening_socket)),
+        config_(std::move(config)),
+        disk_(config_.directory),
+        batch_timer_(loop, [this] { run_step(&Replica::finish_batch); }),
+        tick_timer_(loop, [this] { run_step(&Replica::handle_tick); }),
+        tasks_(loop, [this] { schedule_batch(); }) {
+    // Verifying a large disk takes seconds, during which the loop's other users must keep running.
+    tasks_.start_task(kWriteQueue, [this] {
+      disk_.open_for_writing(config_.drop_unflushed_writes);
+      storage_.emplace(disk_, tasks_, StorageLimits());
+      return [this] { start_replica(); };
+    });
+  }
+
+  bool is_serving() const { return replica_ && replica_->is_serving() && !is_shut_down_; }
+
+  bool is_synchronized() const { return is_serving() && replica_->is_synchronized(); }
+
+  void shut_down() {
+    if (std::exchange(is_shut_down_, true)) return;
+    tasks_.finish_tasks();
+    storage_.value().shut_down();
+  }
+
+ private:
+  static constexpr std::size_t kMaxStalledGossipSize = 32 << 20;
+
+  struct GossipBacklog {
+    std::size_t channel_size = 0;
+    std::size_t stalled_size = 0;  // Queued since the channel's backlog last shrank.
+  };
+
+  void start_replica() {
+    if (const auto& damage = storage_->get_damage()) log_error("{}; recovering from the peers", *damage);
+    replica_.emplace(config_.replica_index, choose_epoch_number(), *storage_, static_cast<ReplicaNetwork&>(*this));
+    server_.emplace(
+        loop_, std::move(listening_socket_), config_.key,
+        [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },
+        [this](ConnectionId id) {
+          gossip_backlogs_.erase(id);
+          deliver_event(&Replica::handle_disconnect, id);
+        });
+    for (int index = 0; index < kReplicaCount; ++index) {
+      if (index == config_.replica_index) continue;
+      peers_[index].emplace(
+          loop_, config_.replicas[index], config_.key,
+          [this, index] { deliver_event(&Replica::handle_peer_connect, index); },
+          [this, index](ByteSpan frame) { deliver_event(&Replica::handle_peer_reply, index, decode_reply(frame)); },
+          [this, index] { deliver_event(&Replica::handle_peer_disconnect, index); });
+    }
+  }
+
+  template <typename Handler, typename... Arguments>
+  void deliver_event(Handler handler, const Arguments&... arguments) {
+    if (is_shut_down_) return;
+    schedule_batch();
+    (*replica_.*handler)(arguments...);
+  }
+
+  void schedule_batch() {
+    if (!batch_timer_.is_scheduled()) batch_timer_.schedule_once(0);
+  }
+
+  // Only timers call this, so no channel can swallow the Error of a failed write.
+  void run_step(void (Replica::*step)()) {
+    if (is_shut_down_) return;
+    (*replica_.*step)();
+    if (replica_->is_tick_needed() && !tick_timer_.is_scheduled()) tick_timer_.schedule_once(Replica::kTickPeriod);
+  }
+
+  void send_reply(ConnectionId connection_id, const Reply& reply) override {
+    Channel* channel = server_->find_channel(connection_id);
+    if (channel == nullptr) return;
+    if (std::holds_alternative<GossipReply>(reply)) return send_gossip(connection_id, *channel, reply);
+    send_message(channel, reply);
+    // Acknowledgements go first. Each reply to a reader may be large, and wakes a process.
+    if (std::holds_alternative<FlushReply>(reply)) channel->flush_output();
+  }
+
+  // Gossip is the only output that no request bounds. A peer that reconnects gets a complete report instead.
+  void send_gossip(ConnectionId connection_id, Channel& channel, const Reply& gossip) {
+    GossipBacklog& backlog = gossip_backlogs_[connection_id];
+    const std::size_t previous_size = channel.get_backlog_size();
+    if (previous_size < backlog.channel_size) backlog.stalled_size = 0;
+    send_message(&channel, gossip);
+    backlog.channel_size = channel.get_backlog_size();
+    backlog.stalled_size += backlog.channel_size - previous_size;
+    if (backlog.stalled_size > kMaxStalledGossipSize) channel.close("the peer does not read");
+  }
+
+  void send_to_peer(int peer_index, const Request& request) override {
+    send_message(peers_[peer_index]->get_channel(), request);
+  }
+
+  EventLoop& loop_;
+  FileDescriptor listening_socket_;
+  ReplicaConfig config_;
+  FileDisk disk_;
+  std::optional<Storage> storage_;
+  std::optional<Replica> replica_;
+  std::optional<ChannelServer> server_;
+  std::array<std::optional<ChannelClient>, kReplicaCount> peers_;
+  std::map<ConnectionId, GossipBacklog> gossip_backlogs_;
+  Timer batch_timer_;
+  Timer tick_timer_;
+  bool is_shut_down_ = false;
+  ThreadTaskRunner tasks_;  // Last, because its threads use the other members.
+};
+
+ReplicaServer::ReplicaServer(EventLoop& loop, FileDescriptor listening_socket, ReplicaConfig config)
+    : implementation_(std::make_unique<Implementation>(loop, std::move(listening_socket), std::move(config))) {}
+
+ReplicaServer::~ReplicaServer() = default;
+
+bool ReplicaServer::is_serving() const { return implementation_->is_serving(); }
+
+bool ReplicaServer::is_synchronized() const { return implementation_->is_synchronized(); }
+
+void ReplicaServer::shut_down() { implementation_->shut_down(); }
+
+}  // namespace lomond

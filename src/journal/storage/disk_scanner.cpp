@@ -1,0 +1,141 @@
+#include "journal/storage/disk_scanner.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace lomond::journal {
+
+namespace {
+
+std::optional<std::uint64_t> read_generation(const Disk& disk, FileId log_file) {
+  const std::optional<Frame> frame = read_frame(disk, log_file, 0);
+  return frame ? std::optional(decode_value<std::uint64_t>(frame->metadata)) : std::nullopt;
+}
+
+}  // namespace
+
+bool DiskScanner::Cursor::is_valid(const Disk& disk, FileId file) const {
+  if (offset == 0) return true;
+  if (file != kSegmentFile && read_generation(disk, file) != generation) return false;
+  const std::optional<Frame> frame = read_frame(disk, file, last_frame_offset);
+  return frame && frame->header.checksum == last_frame_checksum;
+}
+
+void DiskScanner::scan_files(const Disk& disk) {
+  const std::optional<Frame> frame = read_frame(disk, kManifestFile, 0);
+  const bool is_manifest_unchanged = frame && frame->header.checksum == manifest_checksum_;
+  if (index_offset_ ? !is_manifest_unchanged : !segment_cursor_.is_valid(disk, kSegmentFile)) {
+    reset_scan();
+  }
+  if (frame && frame->header.checksum != manifest_checksum_) {
+    const auto manifest = decode_value<Manifest>(frame->metadata);
+    for (const ManifestEntry& entry : manifest.entries) streams_[entry.stream].manifest_entry = entry;
+    manifest_checksum_ = frame->header.checksum;
+    manifest_segment_file_size_ = manifest.segment_file_size;
+    if (manifest.has_index && payload_check_ == PayloadCheck::kAfterManifest) index_offset_ = frame->get_end_offset();
+  }
+  if (index_offset_) return;
+  // A replica that restarts from an older disk uses sequence numbers again, so nothing of the former log may remain.
+  if (!std::ranges::all_of(kLogFiles, [&](FileId file) { return log_cursors_[file].is_valid(disk, file); })) {
+    log_cursors_ = {};
+    for (auto& [name, stream] : streams_) stream.logged_updates.clear();
+  }
+  scan_segments(disk);
+  for (const FileId file : kLogFiles) scan_log(disk, file);
+  scan_segments(disk);  // A log file that was recycled during the scan has moved here.
+}
+
+void DiskScanner::scan_segments(const Disk& disk) {
+  // A manifest follows a successful flush of what it covers. The local copy's writers promise nothing before a seal.
+  const std::uint64_t file_size =
+      payload_check_ == PayloadCheck::kNone
+          ? disk.get_size(kSegmentFile)
+          : disk.find_durable_end(std::max(segment_cursor_.offset, manifest_segment_file_size_));
+  while (segment_cursor_.offset < file_size) {
+    const std::uint64_t offset = segment_cursor_.offset;
+    const std::optional<Frame> frame = read_frame(disk, kSegmentFile, offset);
+    if (!frame || frame->get_end_offset() > file_size) return;
+    const bool is_checked = payload_check_ == PayloadCheck::kAll ||
+                            (payload_check_ == PayloadCheck::kAfterManifest && offset >= manifest_segment_file_size_);
+    if (is_checked && !read_segment_payload(disk, *frame)) return;
+    Decoder decoder(frame->metadata);
+    const auto update = decoder.read<StreamUpdate>();
+    ScannedStream& stream = streams_[update.stream];
+    stream.log.load_segment(update, offset, decoder.read<std::uint64_t>());
+    stream.logged_updates.erase(stream.logged_updates.begin(), stream.logged_updates.upper_bound(update.sequence));
+    segment_cursor_ = {frame->get_end_offset(), offset, frame->header.checksum};
+  }
+}
+
+void DiskScanner::scan_log(const Disk& disk, FileId file) {
+  const std::optional<std::uint64_t> generation = read_generation(disk, file);
+  Cursor& cursor = log_cursors_[file];
+  while (const std::optional<Frame> frame = read_frame(disk, file, cursor.offset)) {
+    Decoder decoder(frame->metadata);
+    if (decoder.read<std::uint64_t>() != generation) return;
+    while (!decoder.is_at_end()) {
+      auto logged = decoder.read<LoggedUpdate>();
+      ScannedStream& stream = streams_[logged.update.stream];
+      const std::uint64_t sequence = logged.update.sequence;
+      if (sequence > stream.log.sequence) stream.logged_updates[sequence] = std::move(logged);
+    }
+    cursor = {align_log_size(frame->get_end_offset()), cursor.offset, frame->header.checksum, *generation};
+  }
+}
+
+std::vector<std::string> DiskScanner::list_streams() const {
+  std::vector<std::string> names;
+  for (const auto& [name, stream] : streams_) names.push_back(name);
+  return names;
+}
+
+StreamLog DiskScanner::load_stream(const Disk& disk, const std::string& stream) const {
+  const auto position = streams_.find(stream);
+  if (position == streams_.end()) return StreamLog(stream);
+  const auto& [stored_log, logged_updates, manifest_entry] = position->second;
+  StreamLog log = stored_log;
+  log.name = stream;
+  if (index_offset_ && manifest_entry) {
+    if (const auto frame = read_frame(disk, kManifestFile, *index_offset_ + manifest_entry->index_offset)) {
+      log.load_index(*manifest_entry, decode_value<std::vector<Block>>(frame->metadata));
+    }
+  }
+  for (const auto& [sequence, logged] : logged_updates) {
+    const StreamUpdate& update = logged.update;
+    const bool is_contiguous = update.first_index < log.state.record_count || update.first_digest == log.state.digest;
+    if (sequence != log.sequence + 1 || !is_contiguous) break;
+    log.write_batch(update.make_batch(logged.records));
+    log.state = update.state;
+    log.sequence = sequence;
+  }
+  if (manifest_entry) {
+    const StreamState& saved = manifest_entry->state;
+    merge_commit_length(log.state, saved);
+    log.state.is_bulk = saved.is_bulk;
+    log.state.fence_epoch = std::max(log.state.fence_epoch, saved.fence_epoch);
+    log.state.expected_length = std::max({log.state.expected_length, saved.expected_length, saved.commit_length});
+  }
+  return log;
+}
+
+StreamState DiskScanner::get_segment_state(const std::string& stream) const {
+  const auto position = streams_.find(stream);
+  return position == streams_.end() ? StreamState{} : position->second.log.state;
+}
+
+std::optional<std::string> DiskScanner::find_damage(const Disk& disk) const {
+  if (payload_check_ == PayloadCheck::kNone && !is_frame_truncated(disk, segment_cursor_.offset) &&
+      !read_frame(disk, kSegmentFile, segment_cursor_.offset)) {
+    return fmt::format("{} is damaged at offset {}", disk.get_path(kSegmentFile), segment_cursor_.offset);
+  }
+  if (!manifest_checksum_ && disk.get_size(kManifestFile) > 0) {
+    return fmt::format("{} is damaged or truncated", disk.get_path(kManifestFile));
+  }
+  const std::uint64_t intact_size = index_offset_ ? disk.get_size(kSegmentFile) : segment_cursor_.offset;
+  if (intact_size >= manifest_segment_file_size_) return std::nullopt;
+  return fmt::format("{} is damaged or truncated at offset {} of {}", disk.get_path(kSegmentFile), intact_size,
+                     manifest_segment_file_size_);
+}
+
+}  // namespace lomond::journal

@@ -1,0 +1,73 @@
+// Reconstructs the streams of one replica from its files, which another process may be writing.
+#pragma once
+
+#include <map>
+
+#include "journal/storage/stream_log.h"
+
+namespace lomond::journal {
+
+// Selects the payloads whose checksums a scan verifies. It ends at the first frame that it finds damaged.
+enum class PayloadCheck : std::uint8_t {
+  kNone,           // For the single local copy, which has no manifest.
+  kAfterManifest,  // Those that a power loss can have torn. If the manifest has an index, it replaces the scan.
+  kAll,
+};
+
+class DiskScanner {
+ public:
+  explicit DiskScanner(PayloadCheck payload_check) : payload_check_(payload_check) {}
+
+  // Reads what has been written since the last call.
+  void scan_files(const Disk& disk);
+  // Forgets everything that has been read.
+  void reset_scan() { *this = DiskScanner(payload_check_); }
+
+  std::vector<std::string> list_streams() const;
+  // Returns the longest intact prefix of the stream's changes.
+  StreamLog load_stream(const Disk& disk, const std::string& stream) const;
+  // Returns the state in the stream's last segment.
+  StreamState get_segment_state(const std::string& stream) const;
+  // Returns the offset at which the scan of the segment file ended.
+  std::uint64_t get_segment_file_size() const { return segment_cursor_.offset; }
+  std::uint64_t get_last_segment_checksum() const { return segment_cursor_.last_frame_checksum; }
+  // Only an orderly shutdown writes the index.
+  bool is_shut_down() const { return index_offset_.has_value(); }
+  // Describes damage that an interrupted write cannot explain, or returns nullopt.
+  std::optional<std::string> find_damage(const Disk& disk) const;
+
+ private:
+  struct LoggedUpdate {
+    StreamUpdate update;
+    Bytes records;
+  };
+
+  struct ScannedStream {
+    StreamLog log;
+    std::map<std::uint64_t, LoggedUpdate> logged_updates;  // By sequence; only those that follow the segments.
+    std::optional<ManifestEntry> manifest_entry;
+  };
+
+  // If the last frame that was read has changed, then the file has been recycled, repaired or replaced.
+  struct Cursor {
+    std::uint64_t offset = 0;
+    std::uint64_t last_frame_offset = 0;
+    std::uint64_t last_frame_checksum = 0;
+    std::uint64_t generation = 0;  // Of a log file.
+
+    bool is_valid(const Disk& disk, FileId file) const;
+  };
+
+  void scan_segments(const Disk& disk);
+  void scan_log(const Disk& disk, FileId file);
+
+  PayloadCheck payload_check_;
+  std::map<std::string, ScannedStream> streams_;
+  Cursor segment_cursor_;
+  std::array<Cursor, kLogFiles.size()> log_cursors_;
+  std::optional<std::uint64_t> manifest_checksum_;
+  std::uint64_t manifest_segment_file_size_ = 0;
+  std::optional<std::uint64_t> index_offset_;  // Set if the index replaces the scan.
+};
+
+}  // namespace lomond::journal

@@ -1,0 +1,54 @@
+// A replica's directory on a real file system.
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+#include <optional>
+
+#include "io/file.h"
+#include "io/wait_monitor.h"
+#include "journal/storage/disk.h"
+
+namespace lomond::journal {
+
+// Flushes each directory above `path` that this user can change, because any process may have just created it.
+void flush_ancestors(const Path& path);
+// Writes all of `bytes`, or throws an Error that names `path`.
+void write_at_offset(const FileDescriptor& file, const Path& path, std::uint64_t offset, ByteSpan bytes);
+
+class FileDisk final : public Disk {
+ public:
+  // Opens the files that exist, for reading.
+  explicit FileDisk(const Path& directory);
+
+  // Creates the directory and the files. See ReplicaConfig for drop_unflushed_writes.
+  void open_for_writing(bool drop_unflushed_writes);
+  // Flushes what any process has written to the segment file.
+  void flush_segments() const;
+
+  std::string get_path(FileId file) const override { return paths_[file]; }
+  std::uint64_t get_size(FileId file) const override;
+  Bytes read_bytes(FileId file, std::uint64_t offset, std::size_t size) const override;
+  std::uint64_t find_durable_end(std::uint64_t offset) const override;
+  void write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) override;
+  void start_writeback(std::uint64_t offset, ByteSpan bytes) override;
+  void truncate_file(FileId file, std::uint64_t size) override;
+  void replace_manifest(ByteSpan content) override;
+  void remove_file(FileId file) override;
+
+ private:
+  void open_for_reading(FileId file);
+  ScopedWait report_wait(FileId file);
+  ByteSpan copy_to_direct_buffer(ByteSpan bytes);
+
+  Path directory_;
+  std::array<Path, kFileNames.size()> paths_;
+  std::array<FileDescriptor, kFileNames.size()> read_descriptors_;
+  std::array<FileDescriptor, kFileNames.size()> write_descriptors_;
+  std::array<std::optional<WaitMonitor>, kFileNames.size()> wait_monitors_;
+  std::unique_ptr<std::uint8_t, void (*)(void*)> direct_buffer_{nullptr, std::free};
+  std::size_t direct_buffer_size_ = 0;
+  bool drop_unflushed_writes_ = false;
+};
+
+}  // namespace lomond::journal

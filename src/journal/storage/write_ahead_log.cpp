@@ -1,0 +1,85 @@
+#include "journal/storage/write_ahead_log.h"
+
+#include <utility>
+
+#include "base/codec.h"
+
+namespace lomond::journal {
+namespace {
+constexpr std::size_t kMaxLogGrowth = 1 << 20;
+}  // namespace
+
+void WriteAheadLog::add_update(std::size_t stream_index, const StreamLog& log, std::uint64_t first_index) {
+  const RecordBatch batch = log.read_tail(first_index, log.state.record_count);
+  // A StreamUpdate and its records, without copying the fields.
+  Encoder(added_.updates)
+      .write(log.name, log.sequence, batch.first_index, batch.first_digest, log.state, batch.records);
+  added_.states.push_back({stream_index, log.state.fence_epoch, log.state.get_position()});
+}
+
+void WriteAheadLog::submit_updates() {
+  if (added_.states.empty()) return;
+  const bool is_blocking = backlog_size_ == 0 && added_.updates.size() <= max_blocking_write_size_;
+  std::unique_lock lock(queue_mutex_);
+  const bool has_waiting_task = !queued_.states.empty();
+  queue_updates();
+  lock.unlock();
+  if (is_blocking) {
+    write_queued_updates()();
+  } else if (!has_waiting_task) {
+    tasks_.start_task(kLogQueue, [this] { return write_queued_updates(); });
+  }
+}
+
+// Requires queue_mutex_.
+void WriteAheadLog::queue_updates() {
+  backlog_size_ += added_.updates.size();
+  // The frame is built in place. A generation that has begun meanwhile may need a longer prefix.
+  if (std::exchange(queued_.generation, added_.generation) != added_.generation || queued_.states.empty()) {
+    const Bytes updates(queued_.updates.end() - static_cast<std::ptrdiff_t>(queued_.update_size),
+                        queued_.updates.end());
+    queued_.updates.assign(sizeof(FrameHeader), 0);
+    Encoder(queued_.updates).write(queued_.generation);
+    append_bytes(queued_.updates, updates);
+  }
+  queued_.update_size += added_.updates.size();
+  append_bytes(queued_.updates, added_.updates);
+  queued_.states.insert(queued_.states.end(), added_.states.begin(), added_.states.end());
+  added_.updates.clear();
+  added_.states.clear();
+}
+
+void WriteAheadLog::switch_file() {
+  ++added_.generation;
+  written_size_ = 0;
+}
+
+TaskRunner::Completion WriteAheadLog::write_queued_updates() {
+  std::unique_lock lock(queue_mutex_);
+  if (queued_.generation != writing_.generation) offset_ = 0;
+  std::swap(queued_, writing_);
+  queued_.update_size = 0;
+  queued_.states.clear();
+  lock.unlock();
+
+  Bytes& frame = writing_.updates;
+  write_frame_header(frame, {});
+  frame.resize(align_log_size(frame.size()));
+  const FileId file = kLogFiles[writing_.generation % kLogFiles.size()];
+  const std::uint64_t end_offset = offset_ + frame.size();
+  if (end_offset > file_sizes_[file]) {
+    // Extending a file also flushes file system metadata. Writing zeros ahead spares the next writes that cost.
+    file_sizes_[file] = end_offset + std::min(end_offset, kMaxLogGrowth);
+    frame.resize(file_sizes_[file] - offset_);
+  }
+  disk_.write_bytes(file, std::exchange(offset_, end_offset), frame);
+  ++write_count_;
+  return [this, end_offset, generation = writing_.generation, size = writing_.update_size, states = writing_.states] {
+    LOMOND_CHECK(size <= backlog_size_, "log write size={} exceeds backlog_size={}", size, backlog_size_);
+    backlog_size_ -= size;
+    if (generation == added_.generation) written_size_ = end_offset;
+    on_flush_(states);
+  };
+}
+
+}  // namespace lomond::journal

@@ -1,0 +1,210 @@
+#include "runtime/loading/strategy_loader.h"
+
+#include <dlfcn.h>
+#include <unwind.h>
+
+#include "base/error.h"
+#include "base/suggestion.h"
+#include "base/units.h"
+#include "python/python_script.h"
+#include "runtime/loading/archive_file.h"
+#include "runtime/loading/build_collector.h"
+#include "runtime/loading/build_overlay.h"
+#include "runtime/stream/shared_inputs.h"
+#include "strategies/bundled.h"
+
+namespace lomond {
+namespace {
+
+// Remembers which names the strategy asks for, so that the others can be reported as unknown.
+class SpecParameters final : public Parameters {
+ public:
+  explicit SpecParameters(const std::vector<Parameter>& parameters) : parameters_(parameters) {}
+
+  std::int64_t get_integer(std::string_view name, std::int64_t default_value) const override {
+    return get_value(name, default_value, "an integer");
+  }
+
+  double get_number(std::string_view name, double default_value) const override {
+    const Parameter* parameter = find_parameter(name);
+    const auto* integer = parameter != nullptr ? std::get_if<std::int64_t>(&parameter->value) : nullptr;
+    return integer != nullptr ? static_cast<double>(*integer) : get_value(name, default_value, "a number");
+  }
+
+  bool get_boolean(std::string_view name, bool default_value) const override {
+    return get_value(name, default_value, "true or false");
+  }
+
+  std::string get_string(std::string_view name, std::string_view default_value) const override {
+    return get_value(name, std::string(default_value), "a string");
+  }
+
+  Duration get_duration(std::string_view name, Duration default_value) const override {
+    if (find_parameter(name) == nullptr) return default_value;
+    const std::string text = get_value(name, std::string(), "a duration such as \"5ms\"");
+    try {
+      return parse_duration(text);
+    } catch (const InputError& error) {
+      throw InputError("parameter '{}': {}", name, error.what());
+    }
+  }
+
+  std::string get_file_content(std::string_view name) const override {
+    const Parameter* parameter = find_parameter(name);
+    const auto content = parameter != nullptr ? read_parameter_file(*parameter) : std::nullopt;
+    if (!content) throw InputError("parameter '{}' must be given, with a file name", name);
+    return std::string(*content);
+  }
+
+  void check_all_used() const {
+    for (const Parameter& parameter : parameters_) {
+      if (std::ranges::find(requested_names_, parameter.name) == requested_names_.end()) {
+        throw InputError("unknown parameter '{}'{}", parameter.name, suggest_name(parameter.name, requested_names_));
+      }
+    }
+  }
+
+ private:
+  const Parameter* find_parameter(std::string_view name) const {
+    requested_names_.emplace_back(name);
+    const auto parameter = std::ranges::find(parameters_, name, &Parameter::name);
+    return parameter == parameters_.end() ? nullptr : &*parameter;
+  }
+
+  template <typename Type>
+  Type get_value(std::string_view name, Type default_value, std::string_view type_name) const {
+    const Parameter* parameter = find_parameter(name);
+    if (parameter == nullptr) return default_value;
+    if (!std::holds_alternative<Type>(parameter->value)) throw InputError("parameter '{}' must be {}", name, type_name);
+    return std::get<Type>(parameter->value);
+  }
+
+  const std::vector<Parameter>& parameters_;
+  mutable std::vector<std::string> requested_names_;
+};
+
+template <typename Function>
+Function* find_function(void* library, const Path& path, const char* name) {
+  void* function = dlsym(library, name);
+  if (function == nullptr) {
+    throw InputError("{} does not export {}; add LOMOND_EXPORT_STRATEGY(YourClass)", path.string(), name);
+  }
+  return reinterpret_cast<Function*>(function);
+}
+
+// The program and a plugin each have a copy of the unwinder. A copy builds its register table in its first own
+// unwind, and aborts if an exception from the other side reaches it before that.
+void initialize_unwinders(void* library) {
+  const auto plugin_backtrace = reinterpret_cast<decltype(&_Unwind_Backtrace)>(dlsym(library, "_Unwind_Backtrace"));
+  for (const auto backtrace : {&_Unwind_Backtrace, plugin_backtrace}) {
+    if (backtrace != nullptr) backtrace([](_Unwind_Context*, void*) { return _URC_END_OF_STACK; }, nullptr);
+  }
+}
+
+// The library stays loaded until the process ends.
+void* load_library(const Path& path, int flags) {
+  void* library = dlopen(path.c_str(), RTLD_NOW | flags);
+  if (library == nullptr) throw InputError("cannot load a library: {}", dlerror());
+  initialize_unwinders(library);
+  const std::uint32_t version = find_function<std::uint32_t()>(library, path, "lomond_get_api_version")();
+  if (version == 0 || version > kStrategyApiVersion) {
+    throw InputError("{} was built for strategy API version {}; rebuild it with the headers of version {}",
+                     path.string(), version, kStrategyApiVersion);
+  }
+  return library;
+}
+
+using PythonFactory = Strategy*(PythonScript&, const Parameters&);
+
+PythonFactory* load_python_plugin() {
+  // The program's run path finds the plugin. Python extension modules need its symbols to be global.
+  const Path path = "liblomond_python.so";
+  void* plugin = load_library(path, RTLD_GLOBAL);
+  const auto get_digest = reinterpret_cast<const char* (*)()>(dlsym(plugin, "lomond_get_source_digest"));
+  if (get_digest == nullptr || std::string_view(get_digest()) != LOMOND_EMBEDDED_DIGEST) {
+    throw InputError("{} belongs to a different build of lomond; install both files together", path.string());
+  }
+  return find_function<PythonFactory>(plugin, path, "lomond_create_python_strategy");
+}
+
+// The library or script of this process. A run's build is overlaid on the file system until the process exits.
+class ProcessBuild {
+ public:
+  ProcessBuild(const StrategyConfig& config, const Path& builds_directory) {
+    const Path path = std::filesystem::absolute(builds_directory / config.build);
+    if (config.kind == StrategyKind::kPython) create_python_strategy_ = load_python_plugin();
+    const UnpackedBuild* build = is_build_archive(path) ? &archive_file_.emplace(path).get_build() : nullptr;
+    entry_path_ =
+        build != nullptr ? build->get_archive().entry_path : get_entry_path(path, config.kind == StrategyKind::kPython);
+    if (build != nullptr || Path(config.build).is_relative()) set_path_hook(&overlay_.emplace(entry_path_, build));
+  }
+  ProcessBuild(const ProcessBuild&) = delete;
+  ProcessBuild& operator=(const ProcessBuild&) = delete;
+  ~ProcessBuild() { set_path_hook(nullptr); }
+
+  Strategy* create_strategy(const Parameters& parameters, std::optional<int> trace_descriptor) {
+    std::optional<LoadRecorder> recorder;
+    if (trace_descriptor && !overlay_) recorder.emplace(entry_path_, *trace_descriptor);
+    Strategy* strategy = nullptr;
+    if (create_python_strategy_ != nullptr) {
+      PythonScript script = describe_script();
+      strategy = create_python_strategy_(script, parameters);
+      if (recorder) recorder->record_import_roots(script.final_import_roots);
+    } else {
+      void* library = load_library(entry_path_, RTLD_LOCAL);
+      if (recorder) recorder->record_libraries();
+      strategy =
+          find_function<Strategy*(const Parameters&)>(library, entry_path_, "lomond_create_strategy")(parameters);
+    }
+    if (overlay_) overlay_->finish_construction();
+    return strategy;
+  }
+
+ private:
+  PythonScript describe_script() const {
+    if (!archive_file_) return {entry_path_};
+    const BuildArchive& archive = archive_file_->get_build().get_archive();
+    PythonScript script{entry_path_, {archive.import_roots.begin(), archive.import_roots.end()}};
+    for (const auto& [path, content] : archive.files) script.archived_paths.push_back(path);
+    script.prefers_standard_library = archive_file_->is_version_1();
+    return script;
+  }
+
+  PythonFactory* create_python_strategy_ = nullptr;
+  std::optional<ArchiveFile> archive_file_;
+  Path entry_path_;
+  std::optional<BuildOverlay> overlay_;
+};
+
+std::unique_ptr<Strategy> create_strategy(const StrategyConfig& config, const Path& builds_directory,
+                                          std::optional<int> trace_descriptor) {
+  const SpecParameters parameters(config.parameters);
+  try {
+    std::unique_ptr<Strategy> strategy;
+    if (config.kind == StrategyKind::kBundled) {
+      strategy = create_bundled_strategy(config.build, parameters);
+    } else {
+      static std::optional<ProcessBuild> build;
+      LOMOND_CHECK(!build, "build={} is the second of this process", config.build);
+      strategy.reset(build.emplace(config, builds_directory).create_strategy(parameters, trace_descriptor));
+    }
+    parameters.check_all_used();
+    return strategy;
+  } catch (const std::exception& error) {
+    throw InputError("strategy '{}': {}", config.name, error.what());
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path& builds_directory,
+                                        std::string_view rejection) {
+  if (!rejection.empty()) throw InputError("{}", rejection);
+  return create_strategy(config, builds_directory, std::nullopt);
+}
+
+std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, int trace_descriptor) {
+  return create_strategy(config, {}, trace_descriptor);
+}
+
+}  // namespace lomond

@@ -1,0 +1,48 @@
+// Shows another process where a strategy is, so that a crash or a hang can be attributed to one call.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <string>
+
+#include "runtime/stream/session_entries.h"
+
+namespace lomond {
+
+enum class CallKind : std::uint8_t { kInput, kConstructor, kStart, kLoad, kSave, kStop, kDestructor };
+
+// A call's kind and the index of the event that it handles or precedes. An input's CallId equals its event index.
+using CallId = std::uint64_t;
+inline constexpr int kCallKindShift = 56;
+
+constexpr CallId make_call_id(CallKind kind, std::uint64_t event_index) {
+  return static_cast<CallId>(kind) << kCallKindShift | event_index;
+}
+constexpr CallKind get_call_kind(CallId call) { return static_cast<CallKind>(call >> kCallKindShift); }
+constexpr std::uint64_t get_call_event_index(CallId call) { return call & ((CallId{1} << kCallKindShift) - 1); }
+// Returns text such as "on_start" or "on_save before event 812".
+std::string describe_call(CallId call);
+
+struct CallMonitor {
+  static constexpr CallId kNoCall = UINT64_MAX;
+  static constexpr CallId kFirstCall = UINT64_MAX - 1;  // As the fatal call: no code of the strategy may run.
+
+  // For a call without an input.
+  void begin_call(CallId call) {
+    ++other_call_count;
+    current_call = call;
+  }
+  void end_call() { current_call.store(kNoCall, std::memory_order_relaxed); }
+  // Makes the next process halt its session when it reaches `call`.
+  void set_fatal_call(CallId call, HaltCause cause, std::string_view reason);
+
+  std::atomic<CallId> current_call = kNoCall;
+  std::atomic<std::uint64_t> other_call_count = 0;  // Distinguishes successive calls that have the same CallId.
+  std::atomic<Timestamp> commit_time = 0;           // The delivery time at the last dependent commit.
+  std::atomic<std::size_t> feed_memory_size = 0;    // The private memory that holds books and slices.
+  CallId fatal_call = kNoCall;                      // A call in which earlier processes failed.
+  HaltCause fatal_cause = HaltCause::kStrategyFailure;
+  std::array<char, 1024> fatal_reason{};
+};
+
+}  // namespace lomond

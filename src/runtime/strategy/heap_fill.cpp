@@ -1,0 +1,134 @@
+#include "runtime/strategy/heap_fill.h"
+
+#include <malloc.h>
+#include <sys/time.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstdlib>
+#include <cstring>
+#include <ctime>
+
+#include "base/next_definition.h"
+
+namespace lomond {
+namespace {
+
+// Filling commits memory, so the bytes of a block beyond this size are filled only until the budget is spent.
+constexpr std::size_t kAlwaysFilledSize = 64 << 10;
+constexpr std::size_t kLargeBlockFillBudget = 16 << 20;
+
+// It changes every field of a date. Clocks are only set back: the kernel would wait that long for a later deadline.
+constexpr std::time_t kClockShiftSeconds = ((400 * 24 + 7) * 60 + 23) * 60 + 17;
+
+struct FillState {
+  const CallMonitor* monitor = nullptr;
+  std::uint8_t fill_byte = 0;
+  std::size_t remaining_budget = 0;
+  std::time_t clock_offset_seconds = 0;
+};
+
+constinit thread_local FillState fill_state;
+
+// As an integer or a double, the three values are zero, large and positive, and large and negative.
+std::uint8_t get_fill_byte(std::string_view path) {
+  if (path == "sim") return 0x00;
+  return path == "live" ? 0x5B : 0xC5;
+}
+
+std::time_t get_clock_offset_seconds(std::string_view path) {
+  if (path == "sim") return 0;
+  return path == "live" ? -kClockShiftSeconds : -2 * kClockShiftSeconds;
+}
+
+[[maybe_unused]] bool is_fill_active() {
+  const CallMonitor* monitor = fill_state.monitor;
+  return monitor != nullptr && monitor->current_call.load(std::memory_order_relaxed) != CallMonitor::kNoCall;
+}
+
+// Fills the bytes from `offset` to `size`, and returns `block`.
+[[maybe_unused]] void* fill_block(void* block, std::size_t offset, std::size_t size) {
+  if (!is_fill_active() || block == nullptr || size <= offset) return block;
+  const std::size_t fill_size = std::min(size - offset, kAlwaysFilledSize + fill_state.remaining_budget);
+  if (fill_size > kAlwaysFilledSize) fill_state.remaining_budget -= fill_size - kAlwaysFilledSize;
+  std::memset(static_cast<char*>(block) + offset, fill_state.fill_byte, fill_size);
+  return block;
+}
+
+[[maybe_unused]] void shift_system_time(std::time_t& seconds) {
+  if (is_fill_active()) seconds += fill_state.clock_offset_seconds;
+}
+
+constinit std::atomic<void* (*)(std::size_t) noexcept> next_malloc = nullptr;
+
+[[maybe_unused, gnu::noinline]] void* allocate_and_fill(std::size_t size) noexcept {
+  if (next_malloc == nullptr) next_malloc = LOMOND_NEXT_DEFINITION(malloc);
+  return fill_block(next_malloc.load()(size), 0, size);
+}
+
+}  // namespace
+
+HeapFill::HeapFill(const CallMonitor& monitor, std::string_view path) {
+  fill_state = {&monitor, get_fill_byte(path), kLargeBlockFillBudget, get_clock_offset_seconds(path)};
+}
+
+HeapFill::~HeapFill() { fill_state = {}; }
+
+}  // namespace lomond
+
+// These wrap the C library's functions for the whole process. Its own M_PERTURB skips blocks from the thread cache, and
+// would also fill the harness's slices; see journal/strategy-isolation.md.
+#ifndef LOMOND_HAS_SANITIZER
+extern "C" {
+
+void* malloc(std::size_t size) noexcept {
+  // The harness's own allocations pay for two tests and a jump.
+  const auto allocate = lomond::next_malloc.load(std::memory_order_relaxed);
+  return allocate != nullptr && !lomond::is_fill_active() ? allocate(size) : lomond::allocate_and_fill(size);
+}
+
+void* realloc(void* block, std::size_t size) noexcept {
+  const std::size_t old_size = lomond::is_fill_active() ? malloc_usable_size(block) : size;
+  return lomond::fill_block(LOMOND_NEXT_DEFINITION(realloc)(block, size), old_size, size);
+}
+
+void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
+  return lomond::fill_block(LOMOND_NEXT_DEFINITION(aligned_alloc)(alignment, size), 0, size);
+}
+
+// Its own name would conflict with the declaration in the intrinsics headers of clang.
+int allocate_aligned_block(void** block, std::size_t alignment, std::size_t size) noexcept asm("posix_memalign");
+int allocate_aligned_block(void** block, std::size_t alignment, std::size_t size) noexcept {
+  const int error = LOMOND_NEXT_DEFINITION(posix_memalign)(block, alignment, size);
+  if (error == 0) lomond::fill_block(*block, 0, size);
+  return error;
+}
+
+int clock_gettime(clockid_t clock, timespec* result) noexcept {
+  const int status = LOMOND_NEXT_DEFINITION(clock_gettime)(clock, result);
+  const bool is_system_clock = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_TAI;
+  if (status == 0 && is_system_clock) lomond::shift_system_time(result->tv_sec);
+  return status;
+}
+
+int gettimeofday(timeval* result, void* time_zone) noexcept {
+  const int status = LOMOND_NEXT_DEFINITION(gettimeofday)(result, time_zone);
+  if (status == 0) lomond::shift_system_time(result->tv_sec);
+  return status;
+}
+
+int timespec_get(timespec* result, int base) noexcept {
+  const int status = LOMOND_NEXT_DEFINITION(timespec_get)(result, base);
+  if (status == TIME_UTC) lomond::shift_system_time(result->tv_sec);
+  return status;
+}
+
+std::time_t time(std::time_t* result) noexcept {
+  std::time_t seconds = LOMOND_NEXT_DEFINITION(time)(nullptr);
+  lomond::shift_system_time(seconds);
+  if (result != nullptr) *result = seconds;
+  return seconds;
+}
+
+}  // extern "C"
+#endif

@@ -1,0 +1,232 @@
+#include "runtime/strategy/strategy_runner.h"
+
+#include "base/codec.h"
+#include "book/event_rules.h"
+#include "runtime/stream/halt_error.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::size_t kMaxExceptionTextSize = 16 << 10;
+
+// Keeps both ends of a long text, because a Python traceback has its message last.
+std::string truncate_exception_text(std::string_view text) {
+  if (text.size() <= kMaxExceptionTextSize) return std::string(text);
+  const auto align_to_character = [text](std::size_t offset) {
+    const auto is_continuation_byte = [](char byte) { return (byte & 0xC0) == 0x80; };
+    for (int count = 0; count < 3 && is_continuation_byte(text[offset]); ++count) --offset;
+    return offset;
+  };
+  const std::size_t head_size = align_to_character(kMaxExceptionTextSize / 2);
+  const std::size_t tail_offset = align_to_character(text.size() - kMaxExceptionTextSize / 2);
+  return fmt::format("{} [{} bytes omitted] {}", text.substr(0, head_size), tail_offset - head_size,
+                     text.substr(tail_offset));
+}
+
+// Converts the current exception, which ended the monitor's current call.
+HaltError convert_call_failure(CallMonitor& monitor, const std::string& call) {
+  try {
+    throw;
+  } catch (const HaltError& error) {
+    monitor.end_call();
+    return HaltError(error.get_cause(), "{}, in {}", error.what(), call);
+  } catch (const std::exception& error) {
+    const std::string text = truncate_exception_text(error.what());  // what() can be the strategy's code too.
+    monitor.end_call();
+    return HaltError(HaltCause::kStrategyFailure, "exception in {}: {}", call, text);
+  } catch (...) {
+    monitor.end_call();
+    return HaltError(HaltCause::kStrategyFailure, "exception of unknown type in {}", call);
+  }
+}
+
+HaltError make_fatal_call_error(const CallMonitor& monitor, const std::string& call) {
+  return HaltError(monitor.fatal_cause, "{}, in {}", monitor.fatal_reason.data(), call);
+}
+
+}  // namespace
+
+std::unique_ptr<Strategy> construct_strategy(const std::function<std::unique_ptr<Strategy>()>& create_strategy,
+                                             CallMonitor& monitor) {
+  constexpr CallId kCall = make_call_id(CallKind::kConstructor, 0);
+  if (monitor.fatal_call == CallMonitor::kFirstCall) {
+    throw HaltError(monitor.fatal_cause, "{}", monitor.fatal_reason.data());
+  }
+  if (monitor.fatal_call == kCall) throw make_fatal_call_error(monitor, describe_call(kCall));
+  monitor.begin_call(kCall);
+  try {
+    std::unique_ptr<Strategy> strategy = create_strategy();
+    monitor.end_call();
+    return strategy;
+  } catch (const InputError& error) {
+    monitor.end_call();
+    throw HaltError(HaltCause::kStrategyFailure, "{}", truncate_exception_text(error.what()));
+  } catch (...) {
+    throw convert_call_failure(monitor, describe_call(kCall));
+  }
+}
+
+void destroy_strategy(std::unique_ptr<Strategy> strategy, std::uint64_t input_count, CallMonitor& monitor) {
+  monitor.begin_call(make_call_id(CallKind::kDestructor, input_count));
+  strategy.reset();
+  monitor.end_call();
+}
+
+StrategyRunner::StrategyRunner(const SessionHeader& header, std::unique_ptr<Strategy> strategy, CallMonitor& monitor)
+    : context_(header.config, header.rules),
+      strategy_(std::move(strategy)),
+      monitor_(monitor),
+      fatal_event_index_(get_call_event_index(monitor.fatal_call)),
+      first_live_key_(header.config.strategy.start_time > 0 ? get_last_key_at(header.config.strategy.start_time) + 1
+                                                            : 0) {}
+
+StrategyRunner::~StrategyRunner() { destroy_strategy(std::move(strategy_), context_.get_input_count(), monitor_); }
+
+void StrategyRunner::call_strategy(CallKind kind, const std::function<void()>& call) {
+  const std::uint64_t event_index = context_.get_input_count();
+  const CallId call_id = make_call_id(kind, event_index);
+  if (call_id == monitor_.fatal_call || (kind == CallKind::kStop && event_index >= fatal_event_index_)) {
+    throw make_fatal_call_error(monitor_, describe_call(monitor_.fatal_call));
+  }
+  monitor_.begin_call(call_id);
+  try {
+    call();
+  } catch (...) {
+    throw convert_call_failure(monitor_, describe_call(call_id));
+  }
+  monitor_.end_call();
+}
+
+void StrategyRunner::throw_callback_failure(const Input& input) {
+  throw InputHaltError(convert_call_failure(monitor_, "the callback for " + describe_input(input)));
+}
+
+void StrategyRunner::throw_earlier_failure(const Input& input) const {
+  const CallId call = monitor_.fatal_call;
+  if (get_call_kind(call) != CallKind::kInput) throw make_fatal_call_error(monitor_, describe_call(call));
+  throw InputHaltError(make_fatal_call_error(monitor_, "the callback for " + describe_input(input)));
+}
+
+void StrategyRunner::dispatch_market_event(const MarketEvent& feed_event) {
+  MarketEvent event = feed_event;
+  const auto& instrument = context_.apply_market_event(event);
+  if (event.type >= MarketEventType::kListing) {
+    if (event.type != MarketEventType::kOther) strategy_->on_market_status(context_, event);
+  } else if (has_traded_shares(event)) {
+    call_market_callbacks(event, instrument.is_book_subscribed, instrument.is_trade_subscribed);
+  } else {
+    dispatch_empty_event(event, instrument);
+  }
+}
+
+void StrategyRunner::dispatch_empty_event(const MarketEvent& event, const TradingContext::Instrument& instrument) {
+  if (event.quantity != 0) call_market_callbacks(event, instrument.is_book_subscribed, false);
+}
+
+void StrategyRunner::deliver_input(const Input& input, std::uint64_t event_index) {
+  if (event_index == fatal_event_index_) throw_earlier_failure(input);
+  monitor_.current_call.store(event_index, std::memory_order_relaxed);
+  try {
+    context_.begin_input(input.delivery_time);
+    if (input.source == InputSource::kReport) {
+      dispatch_report(*input.report);
+    } else if (input.source == InputSource::kTimer) {
+      dispatch_timer(input.timer_id);
+    } else if (input.event->key < first_live_key_) {
+      dispatch_snapshot_event(*input.event, input.ends_snapshot);
+    } else {
+      dispatch_market_event(*input.event);
+    }
+  } catch (...) {
+    throw_callback_failure(input);
+  }
+  monitor_.end_call();
+}
+
+void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
+  const auto get_next_input = [&] {
+    return Input{.delivery_time = run.get_next_time(), .event = run.events[run.count]};
+  };
+  if (first_index == fatal_event_index_) throw_earlier_failure(get_next_input());
+  run.events = run.events.first(std::min(run.events.size(), fatal_event_index_ - first_index));
+  std::atomic<CallId>& current_call = monitor_.current_call;
+  try {
+    run.consume_events([&](const MarketEvent& feed_event, Timestamp time) __attribute__((always_inline)) {
+      current_call.store(first_index + run.count, std::memory_order_relaxed);
+      context_.begin_input(time);
+      if (const InstrumentId id = context_.apply_quantity_change(feed_event); id != kNoInstrument) [[likely]] {
+        MarketEvent event = feed_event;
+        event.instrument_id = id;
+        strategy_->on_book_update(context_, event);
+      } else {
+        dispatch_market_event(feed_event);
+      }
+      return context_.get_outputs().empty();
+    });
+  } catch (...) {
+    throw_callback_failure(get_next_input());
+  }
+  monitor_.end_call();
+}
+
+void StrategyRunner::dispatch_timer(TimerId timer_id) {
+  context_.apply_timer_event();
+  strategy_->on_timer(context_, timer_id);
+  timer_chains_.check_timer_outputs(timer_id, context_.get_time(), context_.get_outputs());
+}
+
+void StrategyRunner::start_strategy() {
+  call_strategy(CallKind::kStart, [&] { strategy_->on_start(context_); });
+}
+
+void StrategyRunner::stop_strategy() {
+  call_strategy(CallKind::kStop, [&] { strategy_->on_stop(context_); });
+}
+
+std::optional<Bytes> StrategyRunner::save_state() {
+  if (monitor_.fatal_call != CallMonitor::kNoCall || timer_chains_.has_open_chain(context_.get_time()))
+    return std::nullopt;
+  std::optional<std::string> state;
+  call_strategy(CallKind::kSave, [&] { state = strategy_->on_save(); });
+  return state ? std::optional(encode_value(context_.save_state(), *state)) : std::nullopt;
+}
+
+void StrategyRunner::restore_state(ByteSpan state) {
+  Decoder decoder(state);
+  context_.restore_state(decoder.read<ByteSpan>());
+  const std::string_view strategy_state = to_text(decoder.read<ByteSpan>());
+  call_strategy(CallKind::kLoad, [&] { strategy_->on_load(strategy_state); });
+}
+
+void StrategyRunner::dispatch_snapshot_event(MarketEvent event, bool ends_snapshot) {
+  context_.apply_snapshot_event(event);
+  if (!ends_snapshot) return;
+  for (const MarketEvent& status : context_.complete_snapshot()) strategy_->on_market_status(context_, status);
+}
+
+void StrategyRunner::dispatch_report(const ReportInput& input) {
+  const OrderEvent event = context_.apply_report(input);
+  switch (event.type) {
+    case ReportType::kAccepted:
+      strategy_->on_order_accepted(context_, event);
+      break;
+    case ReportType::kRejected:
+      strategy_->on_order_rejected(context_, event);
+      break;
+    case ReportType::kReplaced:
+      strategy_->on_order_updated(context_, event);
+      break;
+    case ReportType::kFilled:
+      strategy_->on_order_filled(context_, event);
+      break;
+    case ReportType::kCanceled:
+      strategy_->on_order_canceled(context_, event);
+      if (event.code == 'T') strategy_->on_order_expired(context_, event);
+      break;
+    case ReportType::kSystem:
+      break;
+  }
+  strategy_->on_order_event(context_, event);
+}
+
+}  // namespace lomond

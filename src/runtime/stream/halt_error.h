@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/error.h"
+#include "runtime/stream/session_entries.h"
+
+namespace lomond {
+
+// Ends one session for good. Any other exception leaves its stream open for a restarted worker.
+class HaltError : public Error {
+ public:
+  template <typename... Arguments>
+  HaltError(HaltCause cause, fmt::format_string<Arguments...> format, Arguments&&... arguments)
+      : Error(format, std::forward<Arguments>(arguments)...), cause_(cause) {}
+
+  HaltCause get_cause() const { return cause_; }
+
+ private:
+  HaltCause cause_;
+};
+
+// A halt during the handling of an input.
+class InputHaltError : public HaltError {
+ public:
+  explicit InputHaltError(const HaltError& error) : HaltError(error) {}
+};
+
+}  // namespace lomond

@@ -1,0 +1,38 @@
+// Decodes the entries of a session stream, without the feed.
+#pragma once
+
+#include "base/codec.h"
+#include "journal/store.h"
+#include "runtime/stream/session_entries.h"
+
+namespace lomond {
+
+// `path` is sim, live or replay, or that of a check, such as audit-live.
+std::string get_session_stream(std::string_view path, std::string_view strategy_name);
+
+Bytes encode_session_header(const SessionHeader& header);
+// Throws Error for an unknown format version or a malformed record.
+SessionHeader decode_session_header(ByteSpan record);
+// Reads record 0. Returns nullopt if the stream is empty.
+std::optional<SessionHeader> read_session_header(RecordSource& source);
+// Appends the encoding of `entry` to a record.
+void encode_session_entry(const SessionEntry& entry, Bytes& record);
+void decode_session_entry(Decoder& record, SessionEntry& entry);
+// Returns the bytes that the output digest covers: the entry's encoding without its index.
+Bytes encode_output(const Output& output);
+
+class SessionReader {
+ public:
+  // `source` is positioned after the header.
+  explicit SessionReader(RecordSource& source) : source_(source) {}
+
+  // Returns the next entry, valid until the next call, or nullptr at the end. Throws Error for a damaged stream.
+  const SessionEntry* read_entry();
+
+ private:
+  RecordSource& source_;
+  Decoder record_;
+  SessionEntry entry_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,47 @@
+// Collects a session's entries into records.
+#pragma once
+
+#include "journal/store.h"
+#include "runtime/stream/session_reader.h"
+
+namespace lomond {
+
+class SessionWriter {
+ public:
+  explicit SessionWriter(RecordSink& sink) : sink_(sink) {}
+
+  // Returns the entry's encoding without its type index; valid until the next write.
+  ByteSpan write_entry(const SessionEntry& entry) {
+    const std::size_t offset = record_.size();
+    encode_session_entry(entry, record_);
+    return ByteSpan(record_).subspan(offset + 1);
+  }
+
+  bool is_record_full() const { return record_.size() >= kTargetRecordSize; }
+
+  void write_frontier(std::uint64_t input_count, std::uint64_t input_digest) {
+    write_entry(FrontierDigest{static_cast<std::uint32_t>(input_digest)});
+    write_entry(Frontier{input_count});
+  }
+
+  // Ends the record with a frontier and starts replicating it.
+  void append_record(std::uint64_t input_count, std::uint64_t input_digest) {
+    write_frontier(input_count, input_digest);
+    sink_.append_record(record_);
+    record_.clear();
+  }
+
+  void seal_session(const SessionEnd& end) {
+    write_entry(end);
+    sink_.append_record(record_);
+    sink_.seal_stream();
+  }
+
+ private:
+  static constexpr std::size_t kTargetRecordSize = 32 << 10;
+
+  RecordSink& sink_;
+  Bytes record_;
+};
+
+}  // namespace lomond
