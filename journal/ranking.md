@@ -35,3 +35,22 @@ On the two new seeds, six of twelve defects are among the first four, against th
 | With delays of 1 ns, `sim` has no races | It had a third to a half as many fills that crossed a cancel as `live`. A defect then distorts both sessions: one strategy stalled within the first second of trading in both | No comparison can rank that. `check_position` finds an ignored fill on either path |
 | A confined position has a cap, so a small excess is a defect | Correct hedgers are confined too, and peak about 1.5 times higher under delay. They took five of the first ten ranks | The excess counts triple only if `sim`'s typical position is near its peak |
 | A strategy that ends flat in `sim` closes its positions | Two quoters did so by chance | The final position is measured against the typical one |
+
+## Blind test
+
+A model that had not seen the ranking's code, benchmark, documentation or this entry wrote five Python strategies, each with an optional race defect.
+Two nights ran at bde5c00, on different tapes of 400,000 messages and 20 instruments. Each had 40 such strategies and 260 bundled ones, of 1 to 3,000 shares.
+`live` delayed orders by up to 3 ms and reports by up to 29 ms. Cells are ranks among 300 without checks, with the order size in parentheses.
+
+| Defect | Night 1 | Night 2 with `--previous`, same strategy | New in night 2 |
+|---|---|---|---|
+| Forgets an order when it sends the cancel | 5 (2) | 1 | 5 (100) |
+| Ignores a fill while a replace is pending | 1 (100) | 10 | 22 (3,000) |
+| Omits orders with a pending cancel from its exposure | 41 (3,000) | 56 | 7 (2) |
+| Crosses the spread before its cancel is confirmed | 3 (2) | 13 | 3 (100) |
+| Resends an IOC order after 5 ms | 2 (100) | 6 | 2 (3,000) |
+
+Eleven of 15 are among the first ten. The ranking missed the exposure defect at 3,000 shares on both nights, so it does not replace checks.
+
+In a first attempt, the replacing quoter that was meant to be correct exceeded its cap, because a replace restored the full order size. That was fixed and the nights
+were repeated before any rank was read. The second row had been 2, 10 and 41.
