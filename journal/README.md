@@ -70,6 +70,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 |---|---|---|---|
 | [night-speed](night-speed.md) | What limits a night? | Dependent commits | 541-621 s at 56cc7ec |
 | [backtest-speed](backtest-speed.md) | What limits a backtest? | Books and copying | 2.9 to 5.4 M messages/s at 6254d13 |
+| [wall-clock](wall-clock.md) | How does `live` sustain 4 M messages/s? | Feed shards and several relays | Feed p50 5.8 ms, p99 17 ms |
 | [many-machines](many-machines.md) | How are nodes placed? | All paths on each worker. **Partly superseded** by [feed-distribution](feed-distribution.md) | |
 | [small-machines](small-machines.md) | Is a night faster on 132 machines than on 36? | See the entry | |
 

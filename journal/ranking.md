@@ -53,4 +53,7 @@ Two nights ran at bde5c00, on different tapes of 400,000 messages and 20 instrum
 Eleven of 15 are among the first ten. The ranking missed the exposure defect at 3,000 shares on both nights, so it does not replace checks.
 
 In a first attempt, the replacing quoter that was meant to be correct exceeded its cap, because a replace restored the full order size. That was fixed and the nights
-were repeated before any rank was read. The second row had been 2, 10 and 41.
+were repeated before any defect's rank was read. The second row had been 2, 10 and 41.
+
+With `check_position` and a `check_invariant` on the cap, both nights exited with status 1. All 15 defective instances failed, each at the nanosecond at which
+it had logged its first ignored fill or excess position. None of the 65 correct instances with checks failed.
