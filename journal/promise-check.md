@@ -231,3 +231,41 @@ A review of every test that changed from 7943856 to e0096e0 found no weakened as
 | `ring_writer_test.cpp` | The same assertions. The caller now counts retained slices, so this test no longer covers the counting |
 | `remote_directory_store_test.cpp` damages a chosen record | Correct: the middle of the file could belong to the other stream |
 | The P2 checker accepts predicted timers | It also accepted those of a replaced prediction. It now drops them, as the simulation does, and this repeat used that form |
+
+## The repeat after the controller, the publishers and the shared books
+
+On 2027-01-09, a model that wrote none of the code ran the check on e4fc0df, and again with other seeds on 0a8e765, on 12 cores of one machine.
+Every run ended, no promise was violated, and none was repeated. The recorded runs used tmpfs.
+
+| | e4fc0df | 0a8e765 |
+|---|---|---|
+| First seed | 1090100000 | 1090200000 |
+| Recorded runs; those in network namespaces | 85; 38 | 91; 44 |
+| Rows checked against P1 to P5 | 15.6 M | 16.5 M |
+| Scheduled faults; node restarts | 1,239; 879 | 1,248; 861 |
+| Controller changes; publishers killed or paused | 29; 24 | 31; 20 |
+| Power losses at which the disks were decoded | 24 | 24 |
+| Verdicts of `diff` on a running run, each `incomplete` or the final one | 288 | 288 |
+| Orders of outside clients in six runs of `serve`, with 132 faults | 36,739 | 37,222 |
+| Kills and pauses of a night with 300 strategies on 12 cores, whose export hashes equalled those on 2 cores without faults | 113, 112 | 101, 124 |
+| Reproductions of earlier defects that passed, including failed flushes on a loop device | 44 of 44 | 44 of 44 |
+
+Each round had 73 runs of `bench/fault_soak.py`, of which 3 used `--large` and 12 used `--predict`. In 12 more, a one-off script paused and
+disconnected the controller's machine, paused a random machine, and killed and paused publishers. Six runs on 0a8e765 resumed after a kill of the launcher
+and after a power loss of all machines. The nights used `--scale 0.002 --shape news`. The test of the unrecoverable gap passed in both rounds, with its
+fixed input, and on 0a8e765 so did `test_checker.py` and `test_durability.py`, with their planted bugs.
+
+Not covered: separate physical machines, multicast between machines, a forwarding tree of more than one group of publishers, a full-size night,
+the flood of `tests/conformance`, and `serve` on several machines. Shared books and local followers had no faults or counters of their own, only the kills and pauses of their hosts and workers.
+
+### The fault tests that changed since 25c739a
+
+This covers `test_durability.py`, `test_failover.py`, `test_machines.py` and `test_resume.py`, which is unchanged.
+
+| Change | Judgement |
+|---|---|
+| A full disk leaves a summary | As strict: it must be `incomplete`, not final, and evaluate no strategy |
+| Nodes of a partitioned machine need not be suspended | Two assertions fewer, since epochs replaced suspension; one was the exact failover count. A new test runs old hosts beside their successors and requires equal exports |
+| A run ends while its launcher is paused | Stricter |
+| Two tests of resumption end the launcher with SIGTERM instead of SIGKILL | Needed, since a run now survives its launcher, but a milder fault. The six runs above covered the abrupt case once |
+| The unknown symbol belongs to the spec's only strategy | Needed, since one strategy no longer cancels a run; the same assertions |
