@@ -4,3 +4,53 @@ This continues [many-machines.md](many-machines.md).
 
 **The question for separate machines:** with a publisher and a commit round per machine, does the news night's time fall from 36 to 132 one-core
 machines, and which resource limits it then? Network namespaces show bytes and packets, but not a round trip of over 1 ms or a packet's cost in a tunnel.
+
+All runs are `bench/night.py --shape news --no-kills` on one-core VMs with idle round trips of 1.7 to 1.8 ms. Each is a single run, and only rows of one cluster compare.
+The final figures are in `docs/performance.md`.
+
+## Steps
+
+| Cluster; scale | Build | Machines; of the journal | Last verdict, s | Without orders, s |
+|---|---|---|---|---|
+| A; 0.02 | 25c739a | 132; 24 | 170 | 103 |
+| | Publishers on a tree (b4afa9d) | | | 34 |
+| | Several publishers that read the journal (7fd632d) | | | 28 |
+| | The tree and shared books (faa9d35) | | 103 | 28, 27 |
+| | That with a window of 24 slices | | | 28 |
+| | faa9d35 | 36; 3 | 191 | |
+| B; 0.02 | Also rounds, engines' copies and the planner (4d780f4) | 132; 36, or 24 without orders | 129 | 27 |
+| | That with slices of 524,288 messages | 132; 36 | Stopped at 39% after 91 | 21 |
+| | 4d780f4 | 36; 6, or 3 without orders | 126 | 26 |
+| B; 0.01 | No trailing windows for busy strategies, and bulk forwarding (5912677) | 132; 36 | 76 | |
+| | That, with workers that preempt and bulk work at niceness 12 | | Stopped at 80 | |
+| | That, without the hold for returning sessions | | 73 | |
+| | That, with 12 slices of 262,144 messages | | 94 | |
+| | 25c739a | | Stopped at 24% after 100 | |
+| C; 0.02 | With bulk forwarding (9f4c291) | 132; 33 | 76 | 63 |
+| | Without (0a8e765) | | 78 | 24 |
+
+Cluster B had machines with 30 to 45% steal time, and the controller excluded three to five of them in each run at scale 0.01. Its differences of a few seconds mean nothing.
+**The gains of rounds, of engines' copies and of the planner were not measured one by one on separate machines.**
+
+## Wrong guesses
+
+- **That the trailing windows' rule held for any host.** With three strategies on a host, every quoter was one of "at most two very active strategies". A run opened 190
+  trailing windows and reloaded 28,906 chunks. Runs with three or more hosts now move a busy strategy only if it is at most 1 in 16 on its host.
+- **That larger slices would help.** They save a fifth of the time without orders, but with orders the start of the run is much slower. The cause was not isolated.
+- **That all interfaces count.** The tunnel's interfaces made the first byte counts about three times too high. Only the one with the machine's address is counted.
+
+## The planner
+
+Three journal machines were saturated by 32 workers, and 24 were 75% busy with 107. With no roles in the cluster file, one machine in four now holds a replica.
+That took 76 s on 132 machines and 77 s on 36, against 78 and 87 s with the same counts written by hand.
+
+The loads in `load_model.cpp` are nanoseconds per tape message, rounded from cluster A's CPU times. A strategy's steps have the weight 500, which is about twice their CPU
+time, because other work on the machine delays them. Step counts from `--previous` have a unit test but no timed run.
+
+## The limit
+
+The session with the most steps commits in 2.1 to 3.2 ms, and then waits a quarter to a third of the run for the window. Sessions on slower machines, or on those without
+an engine, hold it. There are 40 engines for 98 workers, and 63% of the match requests left their machine on cluster B. So 132 machines are no faster than 36.
+A program with only the steps took 7.5 s for 2,000 of the busiest session's on 131 machines, and 10.6 s on 35. Scaled to the night's steps, that is 70 to 73 s and 98 to 103 s.
+
+Without orders, the sequencer's machine is the limit: it sends three copies of the compressed tape.
