@@ -72,7 +72,8 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [backtest-speed](backtest-speed.md) | What limits a backtest? | Books and copying | 2.9 to 5.4 M messages/s at 6254d13 |
 | [wall-clock](wall-clock.md) | How does `live` sustain 4 M messages/s? | Feed shards and several relays | Feed p50 5.8 ms, p99 17 ms |
 | [many-machines](many-machines.md) | How are nodes placed? | All paths on each worker. **Partly superseded** by [feed-distribution](feed-distribution.md) | |
-| [small-machines](small-machines.md) | Is a night faster on 132 machines than on 36? | See the entry | |
+| [small-machines](small-machines.md) | Is a night faster on 132 machines than on 36? | No; round trips and the slowest machines set the pace | 78 to 94 s against 81 to 87 s |
+| [performance-25c739a](performance-25c739a.md) | How fast was release 25c739a? | Superseded for nights; the last figures of the parts | A full night in 427 to 521 s |
 
 ## Strategies
 
