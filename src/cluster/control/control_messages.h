@@ -50,6 +50,10 @@ struct SessionTiming {
 // It limits the resolution of the stalls in a run's status.
 inline constexpr Duration kSessionPositionInterval = 250 * kMillisecond;
 
+// In slices. It has no value until the session's feed has started, and is infinite once the session is sealed. A host
+// reports both changes at once, so that even a run shorter than kSessionPositionInterval has both ends of each stall.
+using ReportedPosition = std::optional<double>;
+
 // Sent by a node to its supervisor, at least once a second.
 struct NodeStatus {
   bool is_ready = false;
@@ -59,11 +63,11 @@ struct NodeStatus {
   std::uint64_t message_count = 0;
   std::string slowest_strategy;
   std::vector<Wait> waits;
-  std::vector<double> session_positions;       // In slices, in the order of NodeSpec::sessions.
-  std::vector<CounterValue> counters;          // Since the process started.
-  std::vector<Annotation> annotations;         // Since the previous status.
-  std::vector<SessionTiming> session_timings;  // Likewise.
-  std::vector<std::string> warnings;           // Likewise. The launcher prints them.
+  std::vector<ReportedPosition> session_positions;  // In the order of NodeSpec::sessions.
+  std::vector<CounterValue> counters;               // Since the process started.
+  std::vector<Annotation> annotations;              // Since the previous status.
+  std::vector<SessionTiming> session_timings;       // Likewise.
+  std::vector<std::string> warnings;                // Likewise. The launcher prints them.
 
   std::vector<SessionAssignment> sealed_sessions;  // Since the previous status.
 

@@ -15,7 +15,7 @@ struct NodeProgress {
   std::uint64_t message_count = 0;
   std::string slowest_strategy;
   std::vector<Wait> waits;
-  std::vector<double> session_positions;
+  std::vector<ReportedPosition> session_positions;
 };
 
 struct Warning {

@@ -28,8 +28,7 @@ void RunTracker::measure_stalls(const NodeProgress& node, Timestamp now) {
   for (std::size_t index = 0; index < std::min(sessions.size(), node.session_positions.size()); ++index) {
     SessionPace& pace = paces_[{sessions[index].path, sessions[index].strategy_index}];
     if (node.session_positions[index] <= pace.position) continue;
-    // A session that starts late skips to its first slice at once, and then waits for the others.
-    if (++pace.advance_count > 2) pace.longest_stall = std::max(pace.longest_stall, now - pace.advance_time);
+    if (pace.position) pace.longest_stall = std::max(pace.longest_stall, now - pace.advance_time);
     pace.position = node.session_positions[index];
     pace.advance_time = now;
   }

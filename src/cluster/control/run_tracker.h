@@ -46,9 +46,8 @@ class RunTracker {
   };
 
   struct SessionPace {
-    double position = 0;  // The furthest so far. Work that a restart repeats is part of a stall.
+    ReportedPosition position;  // The furthest so far. Work that a restart repeats is part of a stall.
     Timestamp advance_time = 0;
-    int advance_count = 0;
     Duration longest_stall = 0;
   };
 

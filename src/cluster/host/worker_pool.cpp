@@ -14,6 +14,14 @@ FileDescriptor reopen_read_only(int descriptor) {
   return open_file(fmt::format("/proc/self/fd/{}", descriptor), O_RDONLY);
 }
 
+// A session with a late start_time skips to its first slice at once, and waits there until the window reaches it.
+bool has_feed_started(const RingHeader& ring, const HostedSession& session) {
+  const SliceIndex published_end = ring.windows[session.get_window_index()].published_end;
+  if (session.get_launch().has_ticks()) return published_end > 0;
+  const SliceIndex end = std::min<SliceIndex>(published_end, ring.catalog_size);
+  return end > 0 && ring.end_times[end - 1] > session.get_launch().config.strategy.start_time;
+}
+
 }  // namespace
 
 WorkerPool::Worker::Worker(WorkerPool& pool, SessionAssignment session)
@@ -80,8 +88,11 @@ std::vector<SessionAssignment> WorkerPool::list_sessions() const {
 std::array<PoolDemand, kMaxWindowCount> WorkerPool::update_demand() {
   demands_ = {};
   SliceIndex lowest_slice = kNoSlice;
+  bool has_new_feed = false;
   for (Worker& worker : workers_) {
     if (worker.is_sealed) continue;
+    if (!worker.has_feed && has_feed_started(*ring_.get_data<RingHeader>(), worker))
+      worker.has_feed = has_new_feed = true;
     worker.read_demand();
     const auto& [slices, venue_slice, recovery_slice, is_ready] = worker.get_demand();
     lowest_slice = std::min(lowest_slice, slices.low);
@@ -96,6 +107,7 @@ std::array<PoolDemand, kMaxWindowCount> WorkerPool::update_demand() {
     demand.recovery_slice = std::min(demand.recovery_slice, recovery_slice);
   }
   for (PoolDemand& demand : demands_) demand.is_slowest_window = demand.slices.low == lowest_slice;
+  if (has_new_feed) report_positions();
   return demands_;
 }
 
@@ -170,6 +182,7 @@ void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
       return start_worker(worker);
     }
     worker.is_sealed = true;
+    report_positions();
     context_.update_status(
         [&](NodeStatus& status) { status.sealed_sessions.push_back(worker.get_launch().assignment); });
     handle_wakeup(worker);
@@ -177,10 +190,15 @@ void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
 }
 
 void WorkerPool::report_positions() {
-  std::vector<double> positions(workers_.size());
-  for (const Worker& worker : workers_)
-    positions.at(worker.get_launch().session_index) =
-        read_session_position(*ring_.get_data<RingHeader>(), worker.get_untrusted_page());
+  std::vector<ReportedPosition> positions(workers_.size());
+  for (const Worker& worker : workers_) {
+    ReportedPosition& position = positions.at(worker.get_launch().session_index);
+    if (worker.is_sealed) {
+      position = std::numeric_limits<double>::infinity();
+    } else if (worker.has_feed) {
+      position = read_session_position(*ring_.get_data<RingHeader>(), worker.get_untrusted_page());
+    }
+  }
   context_.update_status([&](NodeStatus& status) { status.session_positions = std::move(positions); });
 }
 

@@ -46,6 +46,7 @@ class WorkerPool {
   struct Worker : HostedSession {
     Worker(WorkerPool& pool, SessionAssignment session);
 
+    bool has_feed = false;
     bool is_sealed = false;
     SessionActivity activity;
     std::uint64_t taken_step_count = read_step_count();  // This and the next are as of the last take_activity.

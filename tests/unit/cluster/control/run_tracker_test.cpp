@@ -1,0 +1,38 @@
+#include "cluster/control/run_tracker.h"
+
+#include <gtest/gtest.h>
+
+namespace lomond {
+namespace {
+
+// Each sample is a time in seconds and the position of the only session.
+std::uint64_t measure_longest_stall_ms(const std::vector<std::pair<int, ReportedPosition>>& samples) {
+  LaunchPlan plan;
+  plan.cluster.record.spec.strategies.emplace_back().sim.strategy.name = "quoter";
+  plan.setup.topology.push_back({"host-0", Role::kHost});
+  plan.setup.topology[0].sessions.emplace_back();
+  Configuration configuration;
+  configuration.nodes.emplace_back();
+  RunTracker tracker(plan, configuration);
+  for (const auto& [seconds, position] : samples) {
+    MachineProgress progress;
+    progress.nodes.emplace_back().session_positions.push_back(position);
+    tracker.add_progress(0, progress, seconds * kSecond);
+  }
+  return tracker.list_session_timings().at(0).counters.at(0).value;
+}
+
+TEST(RunTrackerTest, MeasuresAStallAfterTheFirstPosition) {
+  EXPECT_EQ(measure_longest_stall_ms({{1, 0}, {5, 30}}), 4000U);
+}
+
+TEST(RunTrackerTest, IgnoresTheWaitForALateStartTime) {
+  EXPECT_EQ(measure_longest_stall_ms({{1, std::nullopt}, {2, std::nullopt}, {9, 20}, {10, 21}}), 1000U);
+}
+
+TEST(RunTrackerTest, CountsWorkThatARestartRepeatsAsPartOfTheStall) {
+  EXPECT_EQ(measure_longest_stall_ms({{1, 8}, {3, std::nullopt}, {4, 6}, {5, 8}, {6, 9}}), 5000U);
+}
+
+}  // namespace
+}  // namespace lomond
