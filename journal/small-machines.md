@@ -54,3 +54,8 @@ an engine, hold it. There are 40 engines for 98 workers, and 63% of the match re
 A program with only the steps took 7.5 s for 2,000 of the busiest session's on 131 machines, and 10.6 s on 35. Scaled to the night's steps, that is 70 to 73 s and 98 to 103 s.
 
 Without orders, the sequencer's machine is the limit: it sends three copies of the compressed tape.
+
+## What sets the pace
+
+**The questions for separate machines:** which sessions, machines and waits make the news night longer than its busiest session's commits? Does a full night finish
+there with the export hashes of one machine, and what does each kind of fault cost during a burst?
