@@ -54,6 +54,11 @@ std::optional<Bottleneck> find_broken_link(const RunSnapshot& run) {
   return std::nullopt;
 }
 
+Bottleneck describe_awaited_node(const RunSnapshot& run, NodeIndex index) {
+  return {"machine", fmt::format("{} on machine {}", run.configuration.get_spec(run.plan.setup, index).name,
+                                 get_machine_of_node(run, index))};
+}
+
 std::optional<Bottleneck> describe_wait(const RunSnapshot& run, NodeIndex index, const Wait& wait) {
   if (wait.kind == WaitKind::kStrategy)
     return Bottleneck{"strategy", fmt::format("strategy {}, in one call for {} s", wait.name,
@@ -64,16 +69,16 @@ std::optional<Bottleneck> describe_wait(const RunSnapshot& run, NodeIndex index,
                       fmt::format("the disk of {} on {}", run.configuration.get_spec(run.plan.setup, index).name,
                                   get_machine_of_node(run, index))};
   }
+  if (wait.peer == Endpoint{}) return std::nullopt;
   const std::optional<NodeIndex> peer = run.plan.find_node(run.configuration, wait.peer);
   if (!peer) return std::nullopt;
   const auto is_in_same_group = [&](const Wait& other) {
-    return other.peer != wait.peer &&
+    return other.peer != wait.peer && other.peer != Endpoint{} &&
            run.plan.find_node(run.configuration, other.peer).value_or(kMaxNodeCount) / kGroupSize == *peer / kGroupSize;
   };
   if (is_dispensable(run, *peer) && std::ranges::none_of(run.nodes[index]->waits, is_in_same_group))
     return std::nullopt;
-  return Bottleneck{"machine", fmt::format("{} on machine {}", run.configuration.get_spec(run.plan.setup, *peer).name,
-                                           get_machine_of_node(run, *peer))};
+  return describe_awaited_node(run, *peer);
 }
 
 // A wait for a peer can follow from that peer's wait for a disk or a strategy, so those rank higher.
@@ -93,11 +98,33 @@ std::optional<Bottleneck> find_longest_wait(const RunSnapshot& run) {
   return bottleneck;
 }
 
+// A wait for the window or for a manifest names a role instead of an endpoint. A fast host has such waits in a healthy
+// run, so that role is the cause only if every unfinished holder of the window waits for it.
+std::optional<Bottleneck> find_awaited_role(const RunSnapshot& run) {
+  std::vector<const NodeProgress*> holders;
+  std::map<Role, NodeIndex> node_indices;
+  for (NodeIndex index = 0; index < run.nodes.size(); ++index) {
+    if (run.configuration.nodes[index].machine == kNoMachine) continue;
+    const NodeSpec& spec = run.configuration.get_spec(run.plan.setup, index);
+    node_indices[spec.role] = index;
+    if (spec.holds_window && !run.nodes[index]->health.is_done) holders.push_back(run.nodes[index]);
+  }
+  for (const Role role : {Role::kSequencer, Role::kCoordinator}) {
+    const auto is_waiting = [&](const NodeProgress* node) {
+      return std::ranges::any_of(
+          node->waits, [&](const Wait& wait) { return wait.kind == WaitKind::kPeer && wait.name == get_name(role); });
+    };
+    if (node_indices.contains(role) && !holders.empty() && std::ranges::all_of(holders, is_waiting))
+      return describe_awaited_node(run, node_indices.at(role));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Bottleneck find_bottleneck(const RunSnapshot& run) {
   if (run.configuration.phase != RunPhase::kRunning) return {};
-  for (const auto find_cause : {find_silent_machine, find_broken_link, find_longest_wait}) {
+  for (const auto find_cause : {find_silent_machine, find_broken_link, find_longest_wait, find_awaited_role}) {
     if (std::optional<Bottleneck> bottleneck = find_cause(run)) return *bottleneck;
   }
   return run.slowest_strategy.empty() ? Bottleneck() : Bottleneck{"strategy", "strategy " + run.slowest_strategy};

@@ -150,7 +150,7 @@ void SupervisedNode::add_silence(Duration interval) {
   const bool is_paused = process_ && silence_ > interval && process_->is_stopped();
   pause_duration_ = is_paused ? pause_duration_ + interval : 0;
   if (pause_duration_ == 2 * interval && injected_pause_count_ == 0) machine_.on_event(NodePaused{index_});
-  // Nobody waits for one replica, or for the host of another path.
+  // Nobody waits for one replica. The host of another path is awaited only if it has taken over a relay.
   const bool is_awaited = spec_.role != Role::kJournal && spec_.path == SessionPath::kLive;
   if (silence_ > get_failure_timeout() || (is_awaited && pause_duration_ >= kMaxPauseDuration)) send_signal(SIGKILL);
 }

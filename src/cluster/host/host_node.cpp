@@ -54,6 +54,7 @@ class Host {
     // The workers of the other paths do not wait for the clock, so it only waits until their processes exist.
     if (!is_live_) report.is_ready = true;
     if (window_client_) window_client_->send_report(report);
+    is_waiting_for_manifest(report.demand) ? manifest_wait_.begin_wait() : manifest_wait_.end_wait();
     if (std::min(report.demand.low, report.trailing_low) != kNoSlice) return;
     context_.update_status([](NodeStatus& status) {
       status.is_done = true;
@@ -61,10 +62,17 @@ class Host {
     });
   }
 
+  // The wall clock starts after the last manifest.
+  bool is_waiting_for_manifest(SliceDemand demand) {
+    if (has_all_manifests_ || demand.low == kNoSlice) return false;
+    return has_ticks_ || std::max(demand.low + 1, demand.end) > ring_.get_header().catalog_size;
+  }
+
   void follow_catalog() {
     const auto store = context_.get_directory().open_journal();
     const auto source = context_.get_directory().open_feed(*store, ReadMode::kFollowInBatches);
     while (const SliceManifest* manifest = source->read_manifest()) ring_.add_catalog_entry(manifest->info);
+    has_all_manifests_ = true;
   }
 
   NodeContext& context_;
@@ -72,6 +80,8 @@ class Host {
   const bool has_ticks_;
   RingWriter ring_;
   HostFeed feed_{context_, has_ticks_};
+  std::atomic<bool> has_all_manifests_ = false;
+  WaitMonitor manifest_wait_{WaitKind::kPeer, std::string(get_name(Role::kSequencer))};
 
   EventLoop loop_;
   std::optional<WindowClient> window_client_;

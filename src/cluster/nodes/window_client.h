@@ -18,14 +18,19 @@ class WindowClient {
             },
             [this, on_window](ByteSpan frame) {
               window_ = decode_value<FlowWindow>(frame);
+              if (wait_monitor_) wait_monitor_->end_wait();
               on_window(window_);
               send_report(report_);
             }),
-        report_timer_(loop, [this] { flush_report(); }) {}
+        report_timer_(loop, [this] { flush_report(); }) {
+    if (context.get_node().holds_window)
+      wait_monitor_.emplace(WaitKind::kPeer, std::string(get_name(Role::kCoordinator))).begin_wait();
+  }
 
   void send_report(const WindowReport& report) {
     report_ = report;
     report_.is_waiting = report_.demand.end > window_.end;
+    if (wait_monitor_) report_.is_waiting ? wait_monitor_->begin_wait() : wait_monitor_->end_wait();
     if (is_report_urgent(sent_report_, report_, window_)) flush_report();
     if (report_ != sent_report_ && !report_timer_.is_scheduled()) report_timer_.schedule_once(kWindowCoalescingDelay);
   }
@@ -38,6 +43,7 @@ class WindowClient {
   FlowWindow window_;
   WindowReport report_;
   WindowReport sent_report_;
+  std::optional<WaitMonitor> wait_monitor_;
   ChannelClient channel_;
   Timer report_timer_;
 };

@@ -217,3 +217,18 @@ def test_local_run_survives_an_unwritable_status_and_replaces_a_paused_engine(tm
     assert "may be out of date" in finish_program(launcher).stderr
     assert "engine-0 failed: it was paused" in list_failures(output_directory)
     assert digest_exports(output_directory) == expected_digests
+
+
+def test_paused_live_host_and_its_relay_are_replaced_before_the_failure_timeout(tmp_path, tape, expected_digests):
+    hold_file = tmp_path / "hold"
+    hold_file.touch()
+    text = SPEC.replace('"4s"', '"1h"') + f'parameters.hold_file = "{hold_file}"'
+    spec, output_directory = write_spec(tmp_path, tape, text)
+    launcher = start_program("run", spec, "--output", output_directory)
+    host = next(node for node in wait_for_progress(output_directory, 0.2)["nodes"] if node["name"] == "host-0")
+    os.kill(host["pid"], signal.SIGSTOP)
+    hold_file.unlink()
+    finish_program(launcher)
+    assert "host-0 failed: it was paused" in list_failures(output_directory)
+    assert read_summary(output_directory)["counters"]["node_restarts"] == 1
+    assert digest_exports(output_directory) == expected_digests

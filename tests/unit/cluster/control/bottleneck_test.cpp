@@ -37,5 +37,27 @@ TEST(BottleneckTest, PrefersCausesAndIgnoresOneReplicaOfAGroup) {
   EXPECT_EQ(find_bottleneck(run).text, "machine m3, which has coordinator-3 and does not answer");
 }
 
+TEST(BottleneckTest, NamesARoleOnlyIfAllUnfinishedHostsWaitForIt) {
+  LaunchPlan plan;
+  plan.setup.machines.push_back({"m0"});
+  Configuration configuration;
+  configuration.machines.emplace_back();
+  std::array<NodeProgress, 4> nodes;
+  RunSnapshot run{.plan = plan, .configuration = configuration, .slowest_strategy = "quoter"};
+  for (const Role role : {Role::kCoordinator, Role::kSequencer, Role::kHost, Role::kHost}) {
+    plan.setup.topology.push_back({fmt::format("{}-{}", get_name(role), run.nodes.size()), role});
+    plan.setup.topology.back().holds_window = role == Role::kHost;
+    configuration.nodes.push_back({0, 1});
+    run.nodes.push_back(&nodes[run.nodes.size()]);
+  }
+  nodes[2].waits = {{.name = "coordinator", .duration = kSecond}};
+  EXPECT_EQ(find_bottleneck(run).text, "strategy quoter");
+  nodes[3].waits = nodes[2].waits;
+  nodes[3].waits.push_back({.name = "sequencer", .duration = kSecond});
+  EXPECT_EQ(find_bottleneck(run).text, "coordinator-0 on machine m0");
+  nodes[2].health.is_done = true;
+  EXPECT_EQ(find_bottleneck(run).text, "sequencer-1 on machine m0");
+}
+
 }  // namespace
 }  // namespace lomond
