@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import export_stream, finish_program, run_program, wait_until
-from nasdaq_client import split_frames
-from served_venue import ServedVenue
+from nasdaq_client import encode_enter, split_frames
+from served_venue import ASK, ServedVenue
 
 from promises.client_history import RecordingClient, check_history
 from promises.scenario import format_table
@@ -102,3 +102,30 @@ def test_outage_of_all_journal_machines_abandons_no_disk(network):
     result = run_program(*venue.process.args[1:], expected_status=3)
     assert "journal-0 on machine1 has not recovered" in result.stderr
     assert placement.read_bytes() == expected_placement
+
+
+@pytest.mark.usefixtures("private_network")
+def test_invalid_match_request_halts_only_its_session(tmp_path):
+    text = "".join(format_table("[[session]]", {"username": username}) for username in ("FIRST", "SECOND"))
+
+    def read_until_debug_packet(client):
+        messages = []
+        while (packet := client.read_packet())[:1] != b"+":
+            if packet[:1] == b"S":
+                messages.append(packet[1:])
+            if packet[:2] in (b"SS", b"SE"):
+                client.send_messages(encode_enter(f"order{len(messages)}", ASK))
+        assert b"applied_event_count=4294967295" in packet and client.read_packet() == b"Z"
+        return messages
+
+    with ServedVenue(tmp_path, text, planted_bug="invalid_match_request") as venue:
+        messages = read_until_debug_packet(venue.log_in("FIRST"))
+        other_client = venue.start_session("SECOND")
+        other_client.send_messages(encode_enter("order", ASK))
+        assert [other_client.read_message()[:1] for _ in range(2)] == [b"A", b"E"]
+        assert venue.read_counter("node_restarts") == 0
+        venue.kill_nodes("gateway")
+        assert read_until_debug_packet(venue.log_in("FIRST")) == messages
+        venue.interrupt_venue()
+    assert split_frames(export_stream(venue.output_directory, "live", "reports", "FIRST")) == messages
+    run_program("verify", venue.output_directory, expected_status=3)

@@ -1,5 +1,6 @@
 #include "cluster/serve/client_account.h"
 
+#include "base/log.h"
 #include "base/planted_bug.h"
 #include "runtime/stream/session_reader.h"
 
@@ -37,24 +38,27 @@ ClientAccount::ClientAccount(const ClientServices& services, JournalStore& store
   const auto source = store.open_source(stream_, 0, ReadMode::kCommitted);
   read_session_header(*source);
   SessionReader reader(*source);
-  while (const SessionEntry* entry = reader.read_entry()) session_.recover_entry(*entry);
-  if (session_.is_ended()) sink_->seal_stream();
+  while (const SessionEntry* entry = reader.read_entry()) {
+    session_.recover_entry(*entry);
+    if (const auto* end = std::get_if<SessionEnd>(entry); end != nullptr && end->halt) halt_reason_ = end->halt->reason;
+  }
+  if (is_ended()) sink_->seal_stream();
   commit_point_ = describe_session();
   ++get_counter("sessions_recovered");
 }
 
 void ClientAccount::start_session(SliceIndex first_slice) {
-  if (!session_.is_ended()) run_exchange(session_.begin_first_exchange(first_slice));
+  if (!is_ended()) run_exchange(session_.begin_first_exchange(first_slice));
 }
 
 void ClientAccount::receive_message(ByteSpan message) {
-  if (session_.is_ended()) return;
+  if (is_ended()) return;
   session_.receive_message(message);
   if (session_.get_queued_count() == 1) schedule_exchange();
 }
 
 void ClientAccount::schedule_exchange() {
-  if (!is_idle_ || uncommitted_size_ > kMaxUncommittedSize || session_.is_ended()) return;
+  if (!is_idle_ || uncommitted_size_ > kMaxUncommittedSize || is_ended()) return;
   const TapeClock& clock = services_.clock;
   const Timestamp idle_deadline = session_.get_time() + clock.to_tape_duration(kMaxIdleTime);
   const Duration wait = clock.get_wait(std::min(session_.get_next_report_time(), idle_deadline));
@@ -74,21 +78,32 @@ void ClientAccount::begin_exchange() {
 void ClientAccount::run_exchange(VenueExchange& exchange) {
   is_idle_ = false;
   services_.router.run_exchange(exchange, [this](const ExchangeReply* reply, std::string_view error) {
-    LOMOND_CHECK(reply != nullptr, "an engine refused a request of {}: {}", stream_, error);
+    if (reply == nullptr) return halt_session(fmt::format("an engine refused a match request: {}", error));
     handle_reply(*reply);
   });
 }
 
 void ClientAccount::handle_reply(const ExchangeReply& reply) {
   is_idle_ = true;
-  if (Bytes record = session_.finish_exchange(reply); !record.empty()) {
-    const auto on_commit = [this, point = describe_session(), size = record.size()] { handle_commit(point, size); };
-    uncommitted_size_ += record.size();
-    services_.journal.submit_commit({sink_.get(), std::move(record), session_.is_ended(),
-                                     is_bug_planted("reply_before_commit") ? EventLoop::Callback([] {}) : on_commit});
-    if (is_bug_planted("reply_before_commit")) on_commit();
-  }
+  if (Bytes record = session_.finish_exchange(reply); !record.empty()) submit_record(std::move(record));
   schedule_exchange();
+}
+
+// The orders of the unfinished exchange are not stored, so they have no effect.
+void ClientAccount::halt_session(std::string reason) {
+  log_error("{} halts: {}", stream_, reason);
+  halt_reason_ = std::move(reason);
+  Bytes record;
+  encode_session_entry(SessionEnd{Halt{HaltCause::kVenue, session_.get_message_count(), halt_reason_, false}}, record);
+  submit_record(std::move(record));
+}
+
+void ClientAccount::submit_record(Bytes record) {
+  const auto on_commit = [this, point = describe_session(), size = record.size()] { handle_commit(point, size); };
+  uncommitted_size_ += record.size();
+  services_.journal.submit_commit({sink_.get(), std::move(record), is_ended(),
+                                   is_bug_planted("reply_before_commit") ? EventLoop::Callback([] {}) : on_commit});
+  if (is_bug_planted("reply_before_commit")) on_commit();
 }
 
 void ClientAccount::handle_commit(const CommitPoint& point, std::size_t record_size) {
@@ -99,7 +114,7 @@ void ClientAccount::handle_commit(const CommitPoint& point, std::size_t record_s
 }
 
 ClientAccount::CommitPoint ClientAccount::describe_session() const {
-  return {session_.get_message_count(), session_.get_checkpoint_slice(), session_.is_ended()};
+  return {session_.get_message_count(), session_.get_checkpoint_slice(), is_ended()};
 }
 
 }  // namespace lomond

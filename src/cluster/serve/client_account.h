@@ -33,19 +33,22 @@ class ClientAccount {
   void start_session(SliceIndex first_slice);
   // Requires can_receive. Throws Error for a malformed message.
   void receive_message(ByteSpan message);
-  bool can_receive() const {
-    return session_.is_ended() || session_.get_queued_count() < ClientSession::kMaxQueuedCount;
-  }
+  bool can_receive() const { return is_ended() || session_.get_queued_count() < ClientSession::kMaxQueuedCount; }
   const ClientSession& get_session() const { return session_; }
   const CommitPoint& get_commit_point() const { return commit_point_; }
+  // Empty unless the session has halted.
+  const std::string& get_halt_reason() const { return halt_reason_; }
   // The observer is called when can_receive or the commit point may have changed.
   void set_observer(EventLoop::Callback observer) { observer_ = std::move(observer); }
 
  private:
+  bool is_ended() const { return session_.is_ended() || !halt_reason_.empty(); }
   void schedule_exchange();
   void begin_exchange();
   void run_exchange(VenueExchange& exchange);
   void handle_reply(const ExchangeReply& reply);
+  void halt_session(std::string reason);
+  void submit_record(Bytes record);
   void handle_commit(const CommitPoint& point, std::size_t record_size);
   CommitPoint describe_session() const;
 
@@ -56,6 +59,7 @@ class ClientAccount {
   Timer exchange_timer_;
   EventLoop::Callback observer_;
   CommitPoint commit_point_;
+  std::string halt_reason_;
   std::size_t uncommitted_size_ = 0;
   bool is_idle_ = false;  // It has started, and no exchange is running.
 };

@@ -117,8 +117,11 @@ void ClientConnection::send_messages() {
     }
     account_->get_session().append_message(get_output(), next_sequence_++);
   }
+  if (!committed.is_ended || std::exchange(has_sent_end_, true)) return;
+  if (const std::string& reason = account_->get_halt_reason(); !reason.empty())
+    append_packet(get_output(), PacketType::kDebug, to_bytes(reason));
   // The client closes the connection. Closing it here with unread input would discard unsent messages.
-  if (committed.is_ended && !std::exchange(has_sent_end_, true)) append_packet(get_output(), PacketType::kEndOfSession);
+  append_packet(get_output(), PacketType::kEndOfSession);
 }
 
 void ClientConnection::check_liveness() {
