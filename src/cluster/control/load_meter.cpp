@@ -48,7 +48,7 @@ LoadMeter::LoadMeter(EventLoop& loop, std::function<Duration()> read_own_cpu_tim
       load_{.probe_time = measure_probe_time()},
       packet_count_(read_packet_count()),
       sample_timer_(loop, [this] { take_sample(); }) {
-  idle_meter_.measure_idle_share(std::ifstream("/proc/stat"));
+  idle_meter_.measure_idle_share(read_core_times(cores_));
   take_sample();
 }
 
@@ -72,7 +72,7 @@ void LoadMeter::finish_period(Timestamp now) {
   const double own_share = static_cast<double>(own_cpu_time_ - previous_cpu_time) / (core_count_ * elapsed);
   const double punctual_share =
       static_cast<double>(std::exchange(punctual_sample_count_, 0)) / std::exchange(sample_count_, 0);
-  load_.idle_share = std::max(0.0, idle_meter_.measure_idle_share(std::ifstream("/proc/stat")) - (1 - punctual_share));
+  load_.idle_share = std::max(0.0, idle_meter_.measure_idle_share(read_core_times(cores_)) - (1 - punctual_share));
   if (!std::exchange(has_uncounted_work_, false)) load_.available_share = std::min(1.0, own_share + load_.idle_share);
   load_.probe_time = measure_probe_time();
 }

@@ -23,7 +23,8 @@ class LoadMeter {
 
   std::function<Duration()> read_own_cpu_time_;
   const double core_count_;
-  IdleMeter idle_meter_{get_thread_cores()};
+  const CoreList cores_ = get_thread_cores();
+  IdleMeter idle_meter_;
   Random random_{0};
   MachineLoad load_;
   Timestamp period_start_time_ = get_monotonic_time();
