@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "base/log.h"
+#include "cluster/control/control_intervals.h"
 #include "cluster/control/deployment.h"
 #include "cluster/control/remote_machine.h"
 #include "cluster/controller/first_configuration.h"
@@ -10,7 +11,6 @@
 namespace lomond {
 namespace {
 
-constexpr Duration kTapeHashPollInterval = kSecond;
 // Of launches whose controller never commits a configuration.
 constexpr int kMaxFailedLaunchCount = 2;
 

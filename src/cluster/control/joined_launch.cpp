@@ -1,10 +1,8 @@
 #include "cluster/control/joined_launch.h"
 
+#include "cluster/control/control_intervals.h"
+
 namespace lomond {
-namespace {
-// A launch that ended without a launcher waits this long for the repeated command. It covers a long weekend.
-constexpr Duration kUnattendedRetention = 7 * 24 * 3600 * kSecond;
-}  // namespace
 
 JoinedLaunch::JoinedLaunch(const AgentContext& agent, LaunchPlan plan, MachineIndex machine, Path directory)
     : agent_(agent),

@@ -3,17 +3,11 @@
 #include <unistd.h>
 
 #include "base/log.h"
+#include "cluster/control/control_intervals.h"
 #include "cluster/control/launch_files.h"
 
 namespace lomond {
 namespace {
-
-// A longer time between two passes of the loop is a stall of this process, which must not look like a peer's silence.
-constexpr Duration kMaxClockStep = 2 * kControlTickInterval;
-// Collects the changes of nodes that start together.
-constexpr Duration kHealthReportDelay = 5 * kMillisecond;
-// A check can take milliseconds. This does not divide the heartbeat interval, so that it delays few round trips.
-constexpr Duration kDependencyCheckInterval = 310 * kMillisecond;
 
 Duration sum_cpu_time(const CounterTotals& counters) {
   Duration cpu_time = 0;

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "cluster/control/control_intervals.h"
 #include "cluster/control/fault_schedule.h"
 #include "cluster/control/run_tracker.h"
 #include "cluster/control/seal_tracker.h"
@@ -12,10 +13,6 @@
 
 namespace lomond {
 namespace {
-
-constexpr Duration kLauncherPollInterval = 10 * kMillisecond;
-constexpr Duration kMinStatusInterval = 100 * kMillisecond;
-constexpr Duration kLoggedProgressInterval = 10 * kSecond;
 
 class Launcher {
  public:

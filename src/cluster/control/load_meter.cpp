@@ -3,14 +3,10 @@
 #include <fstream>
 
 #include "base/parallel.h"
+#include "cluster/control/control_intervals.h"
 
 namespace lomond {
 namespace {
-
-// Intervals are random, so that samples fall evenly in the 100 ms period of a CPU quota.
-constexpr Duration kMinLoadSampleInterval = 20 * kMillisecond;
-constexpr Duration kLoadSampleIntervalRange = 100 * kMillisecond;
-constexpr Duration kMaxPunctualDelay = 5 * kMillisecond;
 
 // The least of a few attempts omits interrupts and a core's wake-up.
 Duration measure_probe_time() {

@@ -4,12 +4,12 @@
 #include <set>
 
 #include "base/log.h"
+#include "cluster/control/control_intervals.h"
 #include "io/process.h"
 
 namespace lomond {
 namespace {
 constexpr int kMinHeartbeatsPerTimeout = 16;
-constexpr Duration kMaxMachineHeartbeatInterval = 500 * kMillisecond;
 // A run starts at once without one machine, or without one in this many.
 constexpr std::size_t kMachinesPerAbsentMachine = 10;
 

@@ -4,13 +4,10 @@
 
 #include <csignal>
 
+#include "cluster/control/control_intervals.h"
 #include "cluster/control/remote_machine.h"
 
 namespace lomond {
-namespace {
-// A task that is stopped at two successive checks is not merely paused by a profiler or a throttle.
-constexpr Duration kStoppedTaskCheckPeriod = 2 * kSecond;
-}  // namespace
 
 std::optional<Bytes> run_remote_task(const MachineSpec& machine, const SecretKey& secret, StartTask task,
                                      Duration loss_timeout, const std::function<bool()>& is_canceled) {

@@ -2,14 +2,11 @@
 
 #include <unistd.h>
 
+#include "cluster/control/control_intervals.h"
 #include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {
-// A host can send a status every 10 ms, which is too often to read hundreds of tables.
-constexpr Duration kSessionCounterInterval = 250 * kMillisecond;
-// More sessions also make a run longer, so a fixed interval would cost the square of their number.
-constexpr Duration kMinCounterIntervalPerSession = 2 * kMillisecond;
 
 std::size_t get_counter_table_offset(std::size_t session_index, CounterWriter writer = CounterWriter::kWorker) {
   static_assert(sizeof(CounterTable) <= 4096);

@@ -7,14 +7,12 @@
 #include <fstream>
 
 #include "base/log.h"
+#include "cluster/control/control_intervals.h"
 
 namespace lomond {
 namespace {
 
 constexpr int kMaxConsecutiveFailures = 5;
-constexpr Duration kStableUptime = 60 * kSecond;
-// A stopped process is certainly not just short of CPU time, and a restart costs about this long.
-constexpr Duration kMaxPauseDuration = 1250 * kMillisecond;
 constexpr int kInputErrorStatus = 2;
 
 // A run does not depend on its logs.

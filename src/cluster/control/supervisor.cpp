@@ -1,8 +1,9 @@
 #include "cluster/control/supervisor.h"
 
+#include "cluster/control/control_intervals.h"
+
 namespace lomond {
 namespace {
-constexpr Duration kSilenceCheckInterval = 250 * kMillisecond;
 constexpr int kMaxBindAttempts = 1000;
 
 std::size_t count_services(Role role) {

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/planted_bug.h"
+#include "cluster/serve/serve_intervals.h"
 #include "runtime/stream/session_reader.h"
 
 namespace lomond {
@@ -9,10 +10,6 @@ namespace {
 
 // Exchanges overlap commits up to this many bytes. Beyond it, a slow journal fills the session's queue.
 constexpr std::size_t kMaxUncommittedSize = 1 << 20;
-// An idle session still advances, so that its checkpoint follows the clock and releases slices.
-constexpr Duration kMaxIdleTime = 500 * kMillisecond;
-// After an outage, a session catches up in steps of this much real time, so that engines hold few slices for it.
-constexpr Duration kMaxStep = 2 * kSecond;
 
 SessionConfig make_session_config(const RunSpec& spec, const std::string& username) {
   return {.strategy = {.name = username,

@@ -1,21 +1,15 @@
 #include "cluster/serve/client_connection.h"
 
 #include "base/log.h"
+#include "cluster/serve/serve_intervals.h"
 
 namespace lomond {
 namespace {
 
 using soupbintcp::PacketType;
 
-constexpr Duration kClientLoginTimeout = 30 * kSecond;
-constexpr Duration kDefaultInputTimeout = 15 * kSecond;
-constexpr Duration kHeartbeatInterval = kSecond;
-constexpr Duration kLivenessCheckInterval = 100 * kMillisecond;
 // Further messages stay in the session's log until the client reads.
 constexpr std::size_t kMaxBacklogSize = 64 << 10;
-constexpr Duration kBlockedRetryDelay = 2 * kMillisecond;
-// Lets the loop serve other sockets during a long retransmission.
-constexpr Duration kYieldDelay = 10 * kMicrosecond;
 
 }  // namespace
 

@@ -2,17 +2,13 @@
 
 #include "cluster/control/credentials.h"
 #include "cluster/nodes/feed_network.h"
+#include "cluster/serve/serve_intervals.h"
 
 namespace lomond {
 namespace {
 
-constexpr Duration kPollInterval = 20 * kMillisecond;
 constexpr std::ptrdiff_t kMaxAwaitedLoginCount = 1024;
-// Engines answer re-requests for this much real time, within a bound on their memory.
-constexpr Duration kFeedHistory = 5 * kSecond;
 constexpr std::uint64_t kMaxFeedHistoryMessages = 8 << 20;
-// After the last session has ended, clients get this long to read their reports and repair the feed.
-constexpr Duration kLingerTime = 2 * kSecond;
 
 }  // namespace
 

@@ -1,0 +1,31 @@
+// The intervals and timeouts of order entry for outside clients, in real time.
+#pragma once
+
+#include "lomond/types.h"
+
+namespace lomond {
+
+// An idle session still advances, so that its checkpoint follows the clock and releases slices.
+constexpr Duration kMaxIdleTime = 500 * kMillisecond;
+// After an outage, a session catches up in steps of this much real time, so that engines hold few slices for it.
+constexpr Duration kMaxStep = 2 * kSecond;
+
+// SoupBinTCP specifies this and the next two.
+constexpr Duration kClientLoginTimeout = 30 * kSecond;
+constexpr Duration kDefaultInputTimeout = 15 * kSecond;
+constexpr Duration kHeartbeatInterval = kSecond;
+// The resolution of those three.
+constexpr Duration kLivenessCheckInterval = 100 * kMillisecond;
+// A connection does not signal that its backlog has drained.
+constexpr Duration kBlockedRetryDelay = 2 * kMillisecond;
+// Lets the loop serve other sockets during a long retransmission.
+constexpr Duration kYieldDelay = 10 * kMicrosecond;
+
+// A gateway's demand follows the clock, so no event announces its changes.
+constexpr Duration kPollInterval = 20 * kMillisecond;
+// Engines answer re-requests for this much real time, within a bound on their memory.
+constexpr Duration kFeedHistory = 5 * kSecond;
+// After the last session has ended, clients get this long to read their reports and repair the feed.
+constexpr Duration kLingerTime = 2 * kSecond;
+
+}  // namespace lomond
