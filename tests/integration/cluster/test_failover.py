@@ -75,10 +75,19 @@ def test_partitioned_machine_kills_its_moved_nodes_when_it_returns(network, tape
         for number in (4, 5):
             network.disconnect_machine(number)
         wait_until(lambda: not {"machine4", "machine5"} & set(run.read_nodes("machine").values()))
-        assert run.read_counter("machines_lost") == 0
+        # A `sim` or `replay` host that has finished needs no successor.
+        finished_hosts = machines.keys() - run.read_nodes("machine").keys()
+        assert finished_hosts <= {f"host-{index}" for index in range(3, 9)}
+        failover_count = len(pids) - len(finished_hosts)
+        assert (run.read_counter("node_failovers"), run.read_counter("machines_lost")) == (failover_count, 0)
+        wait_until(lambda: set(run.read_nodes("state").values()) == {"running"})
+        successor_pids = run.read_nodes("pid")
         for number in (4, 5):
             network.connect_machine(number)
         wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for pid in pids))
+    # A returning node that fenced or disturbed its successor would have caused a restart or another failover.
+    assert run.read_nodes("pid") == successor_pids
+    assert (run.read_counter("node_failovers"), run.read_counter("worker_restarts")) == (failover_count, 0)
 
 
 def test_run_ends_while_its_launcher_is_paused(network, tape, expected_digests):
@@ -133,8 +142,12 @@ def hide_directory(directory):
 def test_launcher_without_the_tape_checks_it_and_resumes(network, tape, expected_digests, local_run):
     prefix = hide_directory(tape.parent)
     with hold_run(network, tape, expected_digests, prefix=prefix) as run:
-        run.launcher.terminate()
-        finish_program(run.launcher, 3)
+        run.launcher.kill()
+        finish_program(run.launcher, -signal.SIGKILL)
+        # The run outlives its launcher, so only the crash of its machines forces a resume.
+        for change_power in (network.power_off_machine, network.start_machine):
+            for number in range(1, 7):
+                change_power(number)
         run.launcher = start_program(*run.launcher.args[len(prefix) + 1:], prefix=prefix)
         wait_until(lambda: read_status(run.directory)["state"] == "running")
     assert read_summary(run.directory)["run"]["tape_hash"] == read_summary(local_run)["run"]["tape_hash"]

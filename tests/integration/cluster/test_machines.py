@@ -211,9 +211,13 @@ def test_abandoned_machine_resumes_on_two_machines_until_a_spare_appears(network
     network.start_machines(3, """machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]" },
                                             { name = "machine4", address = "192.0.2.4", spare = true }]""")
     with start_held_run(network, tape, SPEC) as (launcher, output_directory):
-        launcher.terminate()
-        finish_program(launcher, 3)
-        network.power_off_machine(1)
+        launcher.kill()
+        finish_program(launcher, -signal.SIGKILL)
+        # The run outlives its launcher, so only the crash of its machines forces a resume.
+        for number in (1, 2, 3):
+            network.power_off_machine(number)
+        for number in (2, 3):
+            network.start_machine(number)
         assert "has not finished" in run_program("collect", output_directory, expected_status=2).stderr
         command = launcher.args[1:]
         assert run_program(*command, expected_status=3).stderr.endswith("with --abandon-disk machine1\n")

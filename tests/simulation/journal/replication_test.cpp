@@ -62,10 +62,6 @@ TEST(RandomRunTest, FinishesWithAStalledDiskOrCutLinks) {
   simulate_seeds(get_test_seeds(kDefaultSeedCount / 4, 0), simulate_gray_failure);
 }
 
-TEST(RandomRunTest, IgnoresAFenceRequestFromAReplacedConnection) {
-  EXPECT_NO_THROW(simulate_permanent_replica_loss(1'010'810'373, AppendMode::kBatches));
-}
-
 TEST(RandomRunTest, IsDeterministic) {
   EXPECT_EQ(simulate_random_run(1), simulate_random_run(1));
   EXPECT_NE(simulate_random_run(1), simulate_random_run(2));

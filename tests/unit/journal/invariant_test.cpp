@@ -64,6 +64,14 @@ TEST_F(ReplicaDeathTest, ValidAppendPassesAllChecks) {
   EXPECT_EQ(get_state().commit_length, 2U);
 }
 
+TEST_F(ReplicaDeathTest, IgnoresAFenceRequestFromAReplacedConnection) {
+  replica_.handle_request(kConnectionId - 1, FenceRequest{kSessionId, "a", false, kEpoch});
+  replica_.finish_batch();
+  append_fourth_record();
+  finish_tasks();
+  EXPECT_EQ(get_stream().flushed_position, (LogPosition{kEpoch, 4}));
+}
+
 TEST_F(ReplicaDeathTest, AdoptedLogLacksACommit) {
   const Epoch epoch{6, 1};
   send_request(FenceRequest{kSessionId, "a", false, epoch});
