@@ -1,6 +1,5 @@
 #include "cluster/layout/load_model.h"
 
-#include <cmath>
 #include <set>
 
 #include "base/codec.h"
@@ -30,30 +29,16 @@ std::uint64_t hash_family(const StrategySpec& strategy) {
   return hash_bytes(encode_value(strategy.sim.strategy.build, strategy.sim.strategy.parameters));
 }
 
-// Each instrument gives a strategy more to react to, but a wide strategy shares a step among many.
-std::vector<double> guess_step_factors(std::span<const StrategySpec> strategies, std::size_t listed_count) {
-  std::vector<double> factors;
-  double sum = 0;
-  for (const StrategySpec& strategy : strategies) {
-    const SymbolSelection& selection = strategy.sim.strategy.symbols;
-    const std::size_t count = std::max<std::size_t>(selection.is_all ? listed_count : selection.symbols.size(), 1);
-    sum += factors.emplace_back(std::log2(static_cast<double>(count + 1)));
-  }
-  for (double& factor : factors) factor *= static_cast<double>(factors.size()) / sum;
-  return factors;
-}
-
 // A strategy that the previous run lacks counts as the mean of the others.
-std::vector<double> estimate_step_factors(std::span<const StrategySpec> strategies, std::size_t listed_count) {
+std::vector<double> estimate_step_factors(std::span<const StrategySpec> strategies) {
   double step_count = 0;
   double known_count = 0;
   for (const StrategySpec& strategy : strategies) {
     step_count += static_cast<double>(strategy.previous_step_count.value_or(0));
     known_count += strategy.previous_step_count ? 1 : 0;
   }
-  if (step_count == 0) return guess_step_factors(strategies, listed_count);
   std::vector<double> factors(strategies.size(), 1);
-  for (std::size_t index = 0; index < strategies.size(); ++index) {
+  for (std::size_t index = 0; index < strategies.size() && step_count > 0; ++index) {
     if (const auto count = strategies[index].previous_step_count) {
       factors[index] = std::max(static_cast<double>(*count) * known_count / step_count, kMinStepFactor);
     }
@@ -86,7 +71,7 @@ TapeProfile read_tape_profile(const Path& tape_path) {
 
 LoadModel::LoadModel(std::span<const StrategySpec> strategies, const TapeProfile& profile) {
   for (const auto& [symbol, activity] : profile) partition_shares_[activity.partition] += activity.message_share;
-  const std::vector<double> step_factors = estimate_step_factors(strategies, profile.size());
+  const std::vector<double> step_factors = estimate_step_factors(strategies);
   for (const StrategySpec& strategy : strategies) {
     const SymbolSelection& selection = strategy.sim.strategy.symbols;
     std::array<double, kPartitionCount> shares{};

@@ -139,18 +139,6 @@ TEST_F(LayoutPlannerTest, SpreadsEachFamilyOverTheHosts) {
   EXPECT_EQ(std::ranges::count(std::span(hosts).first(4), 0U), 2);
 }
 
-TEST_F(LayoutPlannerTest, ExpectsMoreStepsOfAWideStrategyUnlessThePreviousNightIsKnown) {
-  for (int index = 0; index < 7; ++index) add_instrument(0.01, 1);
-  spec.strategies[0].sim.strategy.symbols = {.is_all = true};
-  const auto get_step_ratio = [this] {
-    const LoadModel model(spec.strategies, profile);
-    return model.get_step_factor(0) / model.get_step_factor(1);
-  };
-  EXPECT_DOUBLE_EQ(get_step_ratio(), 3);
-  for (StrategySpec& strategy : spec.strategies) strategy.previous_step_count = 100;
-  EXPECT_DOUBLE_EQ(get_step_ratio(), 1);
-}
-
 TEST_F(LayoutPlannerTest, KeepsExplicitCounts) {
   add_workers(2);
   add_instrument(1, 6);
