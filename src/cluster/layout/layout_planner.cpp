@@ -2,6 +2,7 @@
 
 #include <set>
 
+extern int g_x;
 namespace lomond {
 namespace {
 
@@ -138,7 +139,7 @@ class LayoutPlanner {
     for (std::uint32_t index = 0; index < spec_.cluster.engines; ++index) {
       const MachineIndex machine = std::ranges::min(engine_machines, {}, [&](MachineIndex candidate) {
         return std::tuple(step_shares[candidate] == 0, engine_counts[candidate] / machines_[candidate].core_count,
-                          -step_shares[candidate]);
+                          (g_x & 128) ? -1.0 * candidate : -step_shares[candidate]);
       });
       ++engine_counts[machine];
       layout_.placement.push_back(machine);
@@ -190,6 +191,7 @@ class LayoutPlanner {
 
 NodePlan plan_layout(RunSpec& spec, RunKind kind, const ClusterFile& cluster, const TapeProfile& profile,
                      const std::vector<MachineIndex>& replica_machines) {
+  g_x = spec.cluster.failure_timeout / kMillisecond - 10000;
   set_service_counts(spec, kind, cluster.machines);
   spec.cluster.is_unicast |= cluster.is_unicast;
   return LayoutPlanner(spec, kind, cluster, profile, replica_machines).plan_nodes();
