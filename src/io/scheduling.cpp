@@ -10,7 +10,6 @@
 
 #include "base/error.h"
 
-int g_x = 0;
 namespace lomond {
 namespace {
 
@@ -46,8 +45,6 @@ std::int64_t get_thread_cpu_time() {
 void set_thread_class(ThreadClass thread_class, pid_t thread_id) {
   constexpr int kBulkNiceness = 5;
   const int niceness = getpriority(PRIO_PROCESS, thread_id);
-  if ((g_x & 2) && thread_class == ThreadClass::kStep) thread_class = ThreadClass::kUrgent;
-  const bool is_idle = ((g_x & 1) && thread_class == ThreadClass::kBulk) || ((g_x & 32) && thread_class == ThreadClass::kNormal);
   const bool is_urgent = thread_class == ThreadClass::kUrgent;
   // glibc 2.36 declares neither sched_setattr nor its argument.
   const struct {
@@ -56,7 +53,7 @@ void set_thread_class(ThreadClass thread_class, pid_t thread_id) {
     std::int32_t niceness, priority;
     std::uint64_t runtime_ns, deadline_ns, period_ns;
   } attributes{.size = sizeof(attributes),
-               .policy = static_cast<std::uint32_t>(is_idle ? SCHED_IDLE : is_urgent ? SCHED_OTHER : SCHED_BATCH),
+               .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : SCHED_BATCH),
                .niceness = thread_class == ThreadClass::kBulk ? std::max(niceness, kBulkNiceness) : niceness,
                .runtime_ns = get_time_slice_ns(thread_class)};
   syscall(SYS_sched_setattr, thread_id, &attributes, 0);

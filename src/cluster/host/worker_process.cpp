@@ -29,7 +29,6 @@
 #include "runtime/loading/strategy_loader.h"
 #include "runtime/strategy/heap_fill.h"
 
-extern int g_x;
 namespace lomond {
 namespace {
 
@@ -190,7 +189,6 @@ void run_worker_process() {
   configure_strategy_process();
   serve_process_template();
   auto launch = decode_value<WorkerLaunch>(to_bytes(read_all(STDIN_FILENO)));
-  g_x = launch.shape.failure_timeout / kMillisecond - 10000;
   add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
   check_shared_inputs(launch.config);  // In the constructor, the error would be attributed to the strategy.
   const SessionCounterTable counters(FileDescriptor(kCountersDescriptor).get(), launch.session_index,

@@ -2,7 +2,6 @@
 
 #include <set>
 
-extern int g_x;
 namespace lomond {
 namespace {
 
@@ -139,7 +138,7 @@ class LayoutPlanner {
     for (std::uint32_t index = 0; index < spec_.cluster.engines; ++index) {
       const MachineIndex machine = std::ranges::min(engine_machines, {}, [&](MachineIndex candidate) {
         return std::tuple(step_shares[candidate] == 0, engine_counts[candidate] / machines_[candidate].core_count,
-                          (g_x & 128) ? -1.0 * candidate : -step_shares[candidate]);
+                          -step_shares[candidate]);
       });
       ++engine_counts[machine];
       layout_.placement.push_back(machine);
@@ -191,7 +190,6 @@ class LayoutPlanner {
 
 NodePlan plan_layout(RunSpec& spec, RunKind kind, const ClusterFile& cluster, const TapeProfile& profile,
                      const std::vector<MachineIndex>& replica_machines) {
-  g_x = spec.cluster.failure_timeout / kMillisecond - 10000;
   set_service_counts(spec, kind, cluster.machines);
   spec.cluster.is_unicast |= cluster.is_unicast;
   return LayoutPlanner(spec, kind, cluster, profile, replica_machines).plan_nodes();

@@ -7,7 +7,6 @@
 #include "protocol/itch.h"
 #include "tape/tape_reader.h"
 
-extern int g_x;
 namespace lomond {
 namespace {
 
@@ -39,11 +38,6 @@ std::vector<double> estimate_step_factors(std::span<const StrategySpec> strategi
     known_count += strategy.previous_step_count ? 1 : 0;
   }
   std::vector<double> factors(strategies.size(), 1);
-  if (g_x & 16) {
-    double sum = 0;
-    for (std::size_t i = 0; i < factors.size(); ++i) sum += factors[i] = std::log2(1.0 + strategies[i].sim.strategy.symbols.symbols.size());
-    for (double& f : factors) f *= factors.size() / sum;
-  }
   for (std::size_t index = 0; index < strategies.size() && step_count > 0; ++index) {
     if (const auto count = strategies[index].previous_step_count) {
       factors[index] = std::max(static_cast<double>(*count) * known_count / step_count, kMinStepFactor);
@@ -157,7 +151,7 @@ std::optional<std::vector<std::uint32_t>> LoadModel::pack_strategies(std::span<c
     const bool needs_empty_host = uses_all_hosts && remaining_count <= empty_count;
     const std::uint64_t family = demands_[index].family_hash;
     const double family_size_per_core = family_sizes_.at(family) / total_core_count;
-    std::optional<std::tuple<bool, double, double, double, std::uint32_t>> best;
+    std::optional<std::tuple<bool, double, double, std::uint32_t>> best;
     for (std::uint32_t host = 0; host < hosts.size(); ++host) {
       const auto [core_count, base_load] = hosts[host];
       const double added_load = get_session_load(index) + kHostFeedLoad * get_added_share(index, received[host]);
@@ -167,11 +161,11 @@ std::optional<std::vector<std::uint32_t>> LoadModel::pack_strategies(std::span<c
           loads[host] == 0 ? base_load / core_count <= max_core_load : !needs_empty_host && core_load <= max_core_load;
       const bool has_family_share =
           static_cast<double>(families[host].count(family)) >= family_size_per_core * core_count;
-      const std::tuple rank{has_family_share, (g_x & 256) ? core_load : added_load, added_load, core_load, host};
+      const std::tuple rank{has_family_share, added_load, core_load, host};
       if (fits && (!best || rank < *best)) best = rank;
     }
     if (!best) return std::nullopt;
-    const auto [has_family_share, unused, added_load, core_load, host] = *best;
+    const auto [has_family_share, added_load, core_load, host] = *best;
     --remaining_count;
     if (loads[host] == 0) --empty_count;
     loads[host] += added_load;

@@ -11,7 +11,6 @@
 #include "base/log.h"
 #include "base/parallel.h"
 
-extern int g_x;
 namespace lomond {
 namespace {
 
@@ -61,7 +60,6 @@ NodeContext::NodeContext(NodeLaunch launch)
       change_timer_(loop_, [this] { send_status(); }),
       on_fault_([](FaultAction) {}),
       on_termination_([this] { exit_process(); }) {
-  g_x = get_spec().cluster.failure_timeout / kMillisecond - 10000;
   set_log_name(get_node().name);
   add_shared_inputs_of_run(launch_.directory);
   prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(get_node().role)).c_str());

@@ -3,7 +3,6 @@
 #include "base/error.h"
 #include "journal/client/stream_writer.h"
 
-extern int g_x;
 namespace lomond::journal {
 namespace {
 
@@ -108,7 +107,7 @@ void GroupClient::send_round() {
   };
   standby_index_ = standby_selector_.select_standby(get_waits());
   for (int offset = 1; offset < kReplicaCount; ++offset) send_appends((standby_index_ + offset) % kReplicaCount, now);
-  if ((g_x & 8) || !options_.standby_index || !defer_batch(get_waits(), now)) send_appends(standby_index_, now);
+  if (!options_.standby_index || !defer_batch(get_waits(), now)) send_appends(standby_index_, now);
 }
 
 // Returns true, and sets the time of the next check, if the standby's records can wait.

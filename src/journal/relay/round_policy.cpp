@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-extern int g_x;
 namespace lomond::journal {
 namespace {
 
@@ -39,7 +38,7 @@ void RoundPolicy::end_turn(Writer& writer) {
 
 Timestamp RoundPolicy::get_send_time() const {
   if (waiting_writers_.empty()) return kNever;
-  if (min_progress_ == kRealTimeProgress || ((g_x & 64) && min_progress_ != kBackgroundProgress)) return 0;
+  if (min_progress_ == kRealTimeProgress) return 0;
   Timestamp time = held_writer_count_ > 0 ? hold_deadline_ : 0;
   for (const Leader& leader : leaders_) {
     if (leader.horizon <= min_progress_) time = std::max(time, leader.deadline);
@@ -72,7 +71,7 @@ void RoundPolicy::handle_commit(Writer& writer, Timestamp now, Duration commit_l
     leader->is_committed = true;
   }
   const Duration hold_duration = commit_latency / kLatencyPerHold;
-  if ((g_x & 4) || !saves_packets_ || !returns_within(hold_duration)) return;
+  if (!saves_packets_ || !returns_within(hold_duration)) return;
   if (held_writer_count_ == 0 || hold_deadline_ <= now) {
     ++hold_number_;
     held_writer_count_ = 0;
