@@ -4,7 +4,7 @@
 
 #include "base/hash.h"
 #include "cluster/controller/machine_health.h"
-#include "io/idle_meter.h"
+#include "io/scheduler/idle_meter.h"
 
 namespace lomond {
 

@@ -1,4 +1,4 @@
-#include "io/idle_meter.h"
+#include "io/scheduler/idle_meter.h"
 
 #include <gtest/gtest.h>
 
