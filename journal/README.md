@@ -58,6 +58,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [assignment-epochs](assignment-epochs.md) | How is an old writer fenced? | The epoch includes the assignment | |
 | [gray-failures](gray-failures.md) | What shows a broken link? | Retransmission timeouts | Exclusion after 2.5 s |
 | [recovery-time](recovery-time.md) | How long does a kill stall a night? | Longest for a host | 2.4-3.4 s |
+| [event-loop](event-loop.md) | Why not Boost.Asio? | A replacement would gain nothing | 6 system calls per round trip against 8 |
 | [scheduler](scheduler.md) | Which thread runs where? | One scheduler per machine | |
 | [lanes](lanes.md) | How are wake-ups kept local? | Polling lanes. **Superseded** by [scheduler](scheduler.md) | 9 us per remote wake-up |
 | [core-layout](core-layout.md) | Should threads be pinned? | Yes. **Superseded** by [scheduler](scheduler.md) | 15.1 to 11.3 s |
@@ -73,6 +74,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [wall-clock](wall-clock.md) | How does `live` sustain 4 M messages/s? | Feed shards and several relays | Feed p50 5.8 ms, p99 17 ms |
 | [many-machines](many-machines.md) | How are nodes placed? | All paths on each worker. **Partly superseded** by [feed-distribution](feed-distribution.md) | |
 | [small-machines](small-machines.md) | Is a night faster on 132 machines than on 36? | No; round trips and the slowest machines set the pace | 78 to 94 s against 81 to 87 s |
+| [night-profile](night-profile.md) | Where does a small night's CPU time go? | Half is in the kernel; the rest is flat | Switches and wake-ups 15%, delivery 4.8% |
 | [performance-25c739a](performance-25c739a.md) | How fast was release 25c739a? | Superseded for nights; the last figures of the parts | A full night in 427 to 521 s |
 
 ## Strategies

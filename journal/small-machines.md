@@ -59,3 +59,34 @@ Without orders, the sequencer's machine is the limit: it sends three copies of t
 
 **The questions for separate machines:** which sessions, machines and waits make the news night longer than its busiest session's commits? Does a full night finish
 there with the export hashes of one machine, and what does each kind of fault cost during a burst?
+
+All runs are on one cluster of 132 one-core machines. At scale 0.02 and seed 3211 the night took 96 s, and the machines were busy for 31% of it.
+Most sessions commit in 2.3 to 2.8 ms. The slowest ones take 4.4 to 4.7 ms for about 16,000 commits, which is 74 s. A window of 32 slices let the others run ahead, but those sessions
+then took 5.7 to 6.0 ms, and the night 103 s. **So the window is not the limit.** In one sample of a worker and one of a replica, the tunnel took 20 and 27% of the core.
+
+Commit aeada08 has these variants behind temporary switches, and ea68274 the step estimate by itself. The runs are at scale 0.01 with seed 3212.
+*Placement* expects steps in proportion to the logarithm of a strategy's instrument count, and prefers the least loaded host to one with the same partitions.
+
+| Variant | Last verdict, s |
+|---|---|
+| None | 55.5 as the first run, and later 50.4 |
+| Bulk threads in the idle class | 50.0 |
+| That and placement | 49.1 |
+| Both, and the publishers in the idle class | 49.8 |
+| Both, and every round to three replicas | 49.4, with 25% more packets |
+| Both, and every record sent at once | 54.1, with 21% more packets |
+| Both, and workers that preempt | 47.3 |
+| That, without the hold for returning sessions | 46.6, and 52.0 with one machine excluded |
+| Placement and workers that preempt | 48.4 |
+| That, without the hold | 58.0 with one machine excluded |
+| That, without the hold and with 16 journal groups instead of 11 | 52.2 |
+| That, without the hold and with 4 slices of 262,144 messages | 47.3 |
+| Only the step estimate, and workers that preempt | 52.0; 55.3 with the idle class |
+
+**All are rejected.** None differs from the second run without changes by more than the two such runs differ from each other. The idle class would also let any other
+program starve the feed.
+
+**Wrong guess:** that the first five runs, which fell from 55.5 to 46.6 s, showed four gains. Repeating the first and the last removed the difference.
+
+Why the slowest commits take twice the usual time is still unknown. The full night shows it too: its busiest session waited 1,828 of 1,992 s for commits of 3.4 ms, while
+the cluster was 75% idle. Timestamps for each hop of a commit are the next measurement. With predictors, the verdicts after the last seal took 52 of 494 s.
