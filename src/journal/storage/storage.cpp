@@ -31,7 +31,8 @@ Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits)
     ++get_counter("journal_segment_file_truncations");
     disk.truncate_file(kSegmentFile, segment_file_size_);
   }
-  if (!streams_.empty()) write_checkpoint(false);
+  // A reader takes a manifest with an index for the whole journal, even if it lists no stream.
+  if (!streams_.empty() || disk.get_size(kManifestFile) > 0) write_checkpoint(false);
   // Updates that follow a damaged frame must not reappear when their sequence numbers are used again.
   for (const FileId file : kLogFiles) {
     if (disk.get_size(file) > 0) disk.truncate_file(file, 0);

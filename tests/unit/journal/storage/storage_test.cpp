@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "io/temporary_directory.h"
+#include "journal/storage/disk_scanner.h"
 #include "journal/storage/file_disk.h"
 #include "journal/storage/thread_task_runner.h"
 
@@ -35,6 +36,24 @@ TEST(StorageTest, CompressesLessWhenSegmentWritesLag) {
     records.append_record(to_bytes(std::to_string(mix_bits(random.draw_below(500)))));
   EXPECT_LT(measure_stored_size(records.get_batch(), {}),
             measure_stored_size(records.get_batch(), {.segment_write_size = 1000}));
+}
+
+TEST(StorageTest, ReadersFindStreamsAfterAShutdownWithoutAny) {
+  const TemporaryDirectory directory;
+  EventLoop loop;
+  ThreadTaskRunner tasks(loop, [] {});
+  FileDisk first_disk(directory.get_path());
+  first_disk.open_for_writing(false);
+  Storage(first_disk, tasks, {}).shut_down();
+
+  FileDisk disk(directory.get_path());
+  disk.open_for_writing(false);
+  Storage storage(disk, tasks, {});
+  storage.save_stream(storage.add_stream(StreamLog("a")));
+  storage.flush_changes();
+  DiskScanner scanner(PayloadCheck::kAfterManifest);
+  scanner.scan_files(disk);
+  EXPECT_EQ(scanner.list_streams(), std::vector<std::string>{"a"});
 }
 
 }  // namespace
