@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 namespace lomond {
 namespace {
@@ -10,8 +11,6 @@ namespace {
 // A move leaves warm caches behind, so noise in the measurements must cause none.
 constexpr double kCoreCountHysteresis = 0.2;
 constexpr double kMinCoreImbalance = 0.08;
-// At this factor about 3% of a stage's work waits for a core, so further cores would only poll.
-constexpr double kMaxStaffingFactor = 2;
 // Covers the kernel's own threads, and tasks that end between two measurements.
 constexpr double kMaxForeignShare = 0.15;
 
@@ -39,15 +38,21 @@ void CorePolicy::update_loads(const MachineLoads& loads) {
 // Square-root staffing: with spare capacity in proportion to the root of its load, work is equally likely to wait in
 // each stage.
 StageArray<double> CorePolicy::compute_shares() const {
-  auto spare_count = static_cast<double>(core_count_);
-  double root_sum = 0;
-  for (const double load : mean_loads_) {
-    spare_count -= load;
-    root_sum += std::sqrt(load);
-  }
-  const double factor = std::clamp(spare_count / (root_sum + 1e-9), 0.0, kMaxStaffingFactor);
-  StageArray<double> shares{};
-  std::ranges::transform(mean_loads_, shares.begin(), [&](double load) { return load + factor * std::sqrt(load); });
+  StageArray<double> shares = mean_loads_;
+  const auto add_spare_cores = [&](std::initializer_list<Stage> stages, double max_factor) {
+    const double spare_count = static_cast<double>(core_count_) - std::reduce(shares.begin(), shares.end());
+    double root_sum = 0;
+    for (const Stage stage : stages) root_sum += std::sqrt(mean_loads_[stage]);
+    const double factor = std::clamp(spare_count / (root_sum + 1e-9), 0.0, max_factor);
+    for (const Stage stage : stages) shares[stage] += factor * std::sqrt(mean_loads_[stage]);
+  };
+  using enum Stage;
+  add_spare_cores({kCommit, kGateway, kEngine, kSession, kBulk}, 1);
+  // A commit waits for this stage's cores six times, and hides the waits of gateways and engines. See
+  // journal/commit-hops.md.
+  add_spare_cores({kCommit}, 2);
+  // At a total factor of 2, about 3% of a stage's work waits for a core, so further cores would only poll.
+  add_spare_cores({kGateway, kEngine, kSession, kBulk}, 1);
   return shares;
 }
 

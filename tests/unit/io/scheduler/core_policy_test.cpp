@@ -85,6 +85,14 @@ TEST(CorePolicyTest, ReleasesAllCoresWhenIdleOrWhenOtherProgramsNeedThem) {
   }
 }
 
+TEST(CorePolicyTest, GivesCommitsMoreCoresThanAnotherStageOfEqualLoad) {
+  SimulatedMachine machine(32);
+  machine.demands.fill(3);
+  machine.run_intervals(20);
+  EXPECT_GT(machine.count_cores(Stage::kCommit), machine.count_cores(Stage::kGateway) + 1);
+  EXPECT_GT(machine.count_cores(Stage::kBulk), machine.demands[Stage::kBulk]);
+}
+
 TEST(CorePolicyTest, BalancesUnevenThreadsOnce) {
   std::vector<ThreadLoad> threads;
   for (int rank = 1; rank <= 100; ++rank) threads.push_back({.core = 9, .load = 1.0 / (rank + 10)});
