@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "io/scheduling.h"
 
 #include <sched.h>
@@ -45,7 +46,7 @@ std::int64_t get_thread_cpu_time() {
 void set_thread_class(ThreadClass thread_class, pid_t thread_id) {
   constexpr int kBulkNiceness = 5;
   const int niceness = getpriority(PRIO_PROCESS, thread_id);
-  const bool is_urgent = thread_class == ThreadClass::kUrgent;
+  const bool is_urgent = thread_class == ThreadClass::kUrgent || (knob(20) && thread_class == ThreadClass::kStep);
   // glibc 2.36 declares neither sched_setattr nor its argument.
   const struct {
     std::uint32_t size, policy;
@@ -53,7 +54,7 @@ void set_thread_class(ThreadClass thread_class, pid_t thread_id) {
     std::int32_t niceness, priority;
     std::uint64_t runtime_ns, deadline_ns, period_ns;
   } attributes{.size = sizeof(attributes),
-               .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : SCHED_BATCH),
+               .policy = static_cast<std::uint32_t>(knob(22) && (thread_class == ThreadClass::kUrgent || thread_class == ThreadClass::kStep) && knob(22) == 1 ? SCHED_OTHER : knob(21) && thread_class == ThreadClass::kBulk ? SCHED_IDLE : is_urgent ? SCHED_OTHER : SCHED_BATCH),
                .niceness = thread_class == ThreadClass::kBulk ? std::max(niceness, kBulkNiceness) : niceness,
                .runtime_ns = get_time_slice_ns(thread_class)};
   syscall(SYS_sched_setattr, thread_id, &attributes, 0);

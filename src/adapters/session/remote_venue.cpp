@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "adapters/session/remote_venue.h"
 
 #include "base/log.h"
@@ -25,6 +26,7 @@ const ExchangeReply* RemoteVenue::exchange_orders(const ExchangeRequest& request
     throw HaltError(HaltCause::kAdapter, "the host and the gateway disagree on the orders or reports of one exchange");
   }
   const std::uint64_t duration = get_monotonic_time() - start_time;
+  trace(10, 0, duration / 1000);
   ++exchange_count_;
   exchange_time_ += duration;
   if (duration > longest_time_) longest_time_ = duration;

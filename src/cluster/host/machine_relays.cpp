@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "cluster/host/machine_relays.h"
 
 #include <sys/stat.h>
@@ -19,7 +20,7 @@ constexpr std::size_t kMinTailSize = 128 << 10;
 constexpr std::size_t kMaxTailSize = 16 << 20;
 
 std::size_t get_relay_count() {
-  static const std::size_t count = std::max<std::size_t>(get_core_count() / kCoresPerRelay, 1);
+  static const std::size_t count = knob(18, std::max<std::size_t>(get_core_count() / kCoresPerRelay, 1));
   return count;
 }
 

@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "cluster/matching/copy_policy.h"
 
 namespace lomond {
@@ -14,6 +15,7 @@ constexpr Duration kMaxTotalSliceCost = 256'000 * kCopyCostPerMessage;
 }  // namespace
 
 void CopyPolicy::add_demand(const PartitionDemand& demand) {
+  if (knob(25)) return;
   Account& account = accounts_.at(demand.partition);
   const Duration restore_cost = kRestoreSliceCount * account.slice_cost;
   account.credit = std::min(account.credit + demand.benefit, 2 * restore_cost);

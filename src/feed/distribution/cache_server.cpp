@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "feed/distribution/cache_server.h"
 
 #include <sys/socket.h>
@@ -17,7 +18,7 @@ constexpr std::size_t kMaxManifestsPerReply = 64;
 constexpr int kCacheSendBufferSize = 128 << 10;
 
 FileDescriptor limit_send_buffer(FileDescriptor listening_socket) {
-  set_socket_option(listening_socket.get(), SOL_SOCKET, SO_SNDBUF, kCacheSendBufferSize);
+  set_socket_option(listening_socket.get(), SOL_SOCKET, SO_SNDBUF, knob(23, 128) << 10);
   return listening_socket;
 }
 
@@ -47,6 +48,7 @@ ChunkCache& CacheServer::modify_cache() {
 void CacheServer::handle_frame(RequesterId requester_id, ByteSpan frame) {
   const auto request = decode_value<CacheRequest>(frame);
   if (const auto* chunk_request = std::get_if<ChunkRequest>(&request)) {
+    if (chunk_request->is_from_publisher && knob(24)) { int r = knob(24) << 10; setsockopt(requesters_.find_channel(requester_id)->connection_.socket_.get(), SOL_SOCKET, SO_MAX_PACING_RATE, &r, 4); }
     return modify_cache().handle_request(requester_id, *chunk_request);
   }
   manifest_requests_[requester_id] = std::get<ManifestRequest>(request);

@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "io/scheduler/core_policy.h"
 
 #include <algorithm>
@@ -29,9 +30,15 @@ void CorePolicy::update_loads(const MachineLoads& loads) {
   const bool is_contended = mean_excess_load_ > kMaxForeignShare * static_cast<double>(core_count_);
   const StageArray<double> shares = compute_shares();
   for (const Stage stage : kStepStages) {
-    const double share = is_contended ? 0 : std::min(shares[stage], static_cast<double>(loads.task_counts[stage]));
+    double share = is_contended ? 0 : std::min(shares[stage], static_cast<double>(loads.task_counts[stage]));
+    if (const auto k = knob(11 + int(stage)); k && share > 0.5) share = std::max<std::int64_t>(k, 0);
     if (std::abs(share - static_cast<double>(cores_[stage].size())) > 0.5 + kCoreCountHysteresis) {
       resize_stage(stage, std::lround(share));
+    }
+  }
+  if (knob(10) && !cores_[Stage::kCommit].empty()) {
+    for (CoreList& cores : cores_) {
+      if (const auto core = std::ranges::find(cores, loads.disk_core); core != cores.end()) std::swap(*core, cores_[Stage::kCommit].front());
     }
   }
 }
@@ -45,7 +52,7 @@ StageArray<double> CorePolicy::compute_shares() const {
     spare_count -= load;
     root_sum += std::sqrt(load);
   }
-  const double factor = std::clamp(spare_count / (root_sum + 1e-9), 0.0, kMaxStaffingFactor);
+  const double factor = std::clamp(spare_count / (root_sum + 1e-9), 0.0, knob(6, 20) / 10.0);
   StageArray<double> shares{};
   std::ranges::transform(mean_loads_, shares.begin(), [&](double load) { return load + factor * std::sqrt(load); });
   return shares;

@@ -14,6 +14,7 @@ struct MachineLoads {
   StageArray<std::size_t> task_counts{};
   double foreign = 0;  // Of processes that the scheduler does not know.
   double idle = 0;
+  int disk_core = -1;
 };
 
 // Each measurement counts twice as much as the one before it.

@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "io/scheduler/core_poller.h"
 
 #include <sched.h>
@@ -39,7 +40,8 @@ std::jthread start_core_poller(int core, Stage stage, DispatchState& dispatch) {
     set_thread_class(ThreadClass::kStep);
     TurnSelector selector(dispatch, core);
     for (; !stop_token.stop_requested(); sched_yield()) {
-      if (stage != Stage::kSession) continue;
+      if (knob(16) >> int(stage) & 1) { usleep(20000); continue; }
+      if (stage != Stage::kSession) { for (auto i = knob(17); i > 0; --i) __builtin_ia32_pause(); continue; }
       if (const auto index = poll_sessions(selector, dispatch.cores[core].is_polling)) {
         start_turn(dispatch.table.slots[*index], core);
       }

@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "io/scheduler/machine_scheduler.h"
 
 #include <fmt/core.h>
@@ -49,6 +50,7 @@ class MachineScheduler {
     std::uint32_t turn_count = 0;
     double mean_load = 0;
     double mean_turn_rate = 0;
+    bool is_log = false;
     bool is_confined = false;  // To bulk_cores_.
   };
 
@@ -60,6 +62,7 @@ class MachineScheduler {
     const Duration other_time = core_times_.busy - start_times.busy - (own_cpu_time_ - own_start_time);
     MachineLoads loads{.foreign = static_cast<double>(other_time) / interval,
                        .idle = static_cast<double>(core_times_.idle - start_times.idle) / interval};
+    loads.disk_core = 31;
     while (tasks_.size() < dispatch_.table.slot_count) tasks_.push_back({&dispatch_.table.slots[tasks_.size()]});
     for (Task& task : tasks_) {
       const double load = measure_task(task, interval);
@@ -78,6 +81,8 @@ class MachineScheduler {
     const std::uint32_t turn_count = slot.turn_signal.get_change_count();
     if (const pid_t id = slot.task_id; id != task.id) task = {.slot = &slot, .id = id, .turn_count = turn_count};
     task.stage = slot.stage;
+    task.is_log = int(task.stage) == 9;
+    if (task.is_log) task.stage = Stage::kCommit;
     std::optional<Duration> cpu_time;
     if (task.id != 0) cpu_time = (is_service(task.stage) ? read_thread_cpu_time : read_process_cpu_time)(task.id);
     if (!cpu_time) {
@@ -117,19 +122,24 @@ class MachineScheduler {
   }
 
   void pin_services(Stage stage) {
+    for (const Stage s : kStepStages) for (int c : policy_.get_cores(s)) tf().counters[(32 + c % 32) * 8] = int(s) + 1;
+    for (int c : policy_.get_cores(Stage::kBulk)) tf().counters[(32 + c % 32) * 8] = 0;
     if (policy_.get_cores(stage).empty()) return;
     std::vector<ThreadLoad> threads;
+    CoreList cores = policy_.get_cores(stage);
+    const int log_core = cores.front();
+    const bool has_log_core = stage == Stage::kCommit && knob(10);
+    if (has_log_core && cores.size() > 1 && knob(10) == 1) cores.erase(cores.begin());
     for (const Task& task : tasks_) {
-      if (task.stage == stage) threads.push_back({task.slot->core, task.mean_load});
+      if (task.stage == stage && !(has_log_core && task.is_log)) threads.push_back({task.slot->core, task.mean_load});
     }
-    balance_threads(threads, policy_.get_cores(stage));
+    balance_threads(threads, cores);
     auto thread = threads.begin();
     for (const Task& task : tasks_) {
       if (task.stage != stage) continue;
-      if (const int core = thread++->core; task.slot->core.exchange(core) != core) {
-        set_thread_cores({core}, task.id);
-        set_thread_class(ThreadClass::kStep, task.id);
-      }
+      const int core = has_log_core && task.is_log ? log_core : thread++->core;
+      if (task.slot->core.exchange(core) != core) set_thread_cores({core}, task.id);
+      set_thread_class(knob(15) == 2 && stage == Stage::kCommit || (knob(15) == 1 && task.is_log) ? ThreadClass::kUrgent : ThreadClass::kStep, task.id);
     }
   }
 
@@ -203,7 +213,7 @@ CoreList get_reservable_cores(std::uint64_t run_id) {
   CoreList cores = get_thread_cores();
   // Under a lower CPU quota the cores are shared with other jobs, and polling would consume the quota.
   if (get_core_count() < cores.size()) return {};
-  std::ranges::rotate(cores, cores.begin() + static_cast<std::ptrdiff_t>(run_id % cores.size()));
+  std::ranges::rotate(cores, cores.begin() + static_cast<std::ptrdiff_t>(knob(7, run_id) % cores.size()));
   return cores;
 }
 

@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "journal/client/group_client.h"
 
 #include "base/error.h"
@@ -114,7 +115,7 @@ void GroupClient::send_round() {
 bool GroupClient::defer_batch(const StandbySelector::Waits& waits, Timestamp now) {
   ReplicaQueues& queues = queues_[standby_index_];
   if (queues.unsent.empty()) return false;
-  queues.batch_deadline = std::min(queues.batch_deadline, now + kMaxBatchDelay);
+  queues.batch_deadline = std::min(queues.batch_deadline, now + knob(2, 50) * kMillisecond);
   if (queues.batch_deadline <= now || queues.unsent_size >= kMaxRoundSize) return false;
   const Duration switch_delay =
       std::max(standby_selector_.get_time_to_switch(waits, standby_index_), kMinSwitchCheckDelay);

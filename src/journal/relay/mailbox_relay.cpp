@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "journal/relay/mailbox_relay.h"
 
 #include <algorithm>
@@ -26,6 +27,7 @@ MailboxIndex MailboxRelay::add_mailbox(RelayMailbox& mailbox, const std::string&
   ++(*group)->mailbox_count;
   clients_[index] = std::make_unique<Client>(index, mailbox, **group);
   Client& client = *clients_[index];
+  client.name = stream; if (ton()) if (FILE* f = fopen("/dev/shm/lomond-names", "a")) { fprintf(f, "%u %s\n", tname(stream), stream.c_str()); fclose(f); }
   mailbox.request = RelayRequest::kOpen;
   client.writer.emplace(group_client, stream, false, epoch_number, StreamWriter::Owner::kWriter);
   client.writer->set_commit_handler([this, &client](const RecordBatch& records) { handle_commit(client, records); });
@@ -90,6 +92,7 @@ void MailboxRelay::read_request(Client& client, Timestamp now) {
   const RelayRequest request = client.mailbox.request;
   if (client.state != State::kIdle || request == RelayRequest::kNone) return;
   if (request == RelayRequest::kRecordEnd) {
+    trace(2, tname(client.name));
     client.state = State::kWaitingForRound;
     client.group.policy.add_record(client, client.mailbox.progress, now);
     if (++period_request_count_ > 2 * clients_.size()) {
@@ -126,6 +129,7 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
     auto& client = static_cast<Client&>(*writer);
     const ByteSpan payload = client.mailbox.get_payload();
     if (!accept_request(client, payload.size())) continue;
+    trace(3, tname(client.name));
     if (client.record_parts.empty()) {
       client.writer->append_record(payload);
     } else {
@@ -136,6 +140,7 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
   ++round_count_;
   group.client.send_round();
   environment_.flush_output();
+  trace(20, 0, round_.size()); tcount(2);
 }
 
 void MailboxRelay::handle_commit(Client& client, const RecordBatch& records) {
@@ -146,11 +151,13 @@ void MailboxRelay::handle_commit(Client& client, const RecordBatch& records) {
 }
 
 void MailboxRelay::queue_reply(Client& client) {
+  trace(7, tname(client.name));
   client.state = State::kWaitingForReply;
   committed_clients_.push_back(&client);
 }
 
 void MailboxRelay::send_reply(Client& client) {
+  trace(8, tname(client.name));
   client.state = State::kIdle;
   client.mailbox.status = client.writer ? client.writer->get_status() : StreamWriter::Status();
   client.mailbox.request.store(RelayRequest::kNone, std::memory_order_release);

@@ -52,6 +52,7 @@ class MailboxRelay {
     Group& group;
     State state = State::kCommitting;
     Bytes record_parts;
+    std::string name;
     std::optional<StreamWriter> writer;  // An invalid request ends it.
   };
 

@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "journal/relay/relayed_store.h"
 
 #include <sys/eventfd.h>
@@ -91,6 +92,7 @@ class RelayedWriter {
   const StreamWriter::Status& finish_request() {
     while (request_ != RelayRequest::kNone) {
       if (const auto status = mailbox_ ? mailbox_->wait_for_reply() : std::nullopt; status && !status->is_superseded) {
+        trace(9, tname(relayed_.stream));
         end_request(*status);
       } else {
         recover_request();
@@ -119,6 +121,9 @@ class RelayedWriter {
 
   void start_request(RelayRequest request, ByteSpan record) {
     request_ = request;
+    trace(1, tname(relayed_.stream), record.size());
+    if (relayed_.has_steps) { static int n = 0; if (++n % 16 == 0) tcount(0, 16); }
+    if (relayed_.stream == "live/busiest") tcount(1);
     if (record.size() > kPartSize) long_record_.assign(record.begin(), record.end());
     for (; record.size() > kPartSize; record = record.subspan(kPartSize)) {
       mailbox_->send_request(RelayRequest::kRecordPart, record.first(kPartSize), kRealTimeProgress);

@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "journal/relay/round_policy.h"
 
 #include <algorithm>
@@ -59,7 +60,7 @@ void RoundPolicy::start_round(std::vector<Writer*>& writers, Timestamp now, Dura
   const Writer* leader = std::ranges::min(writers, {}, &Writer::progress);
   if (leader->progress == kRealTimeProgress) return;
   leaders_.push_back(
-      {leader, leader->progress + kMinSlackStepCount * leader->step_size, now + kMaxCommitWait * commit_latency});
+      {leader, leader->progress + (knob(1, 80) / 10.0) * leader->step_size, now + kMaxCommitWait * commit_latency});
 }
 
 // A writer's next turn is expected to be as long as its last one.
@@ -71,7 +72,7 @@ void RoundPolicy::handle_commit(Writer& writer, Timestamp now, Duration commit_l
     leader->is_committed = true;
   }
   const Duration hold_duration = commit_latency / kLatencyPerHold;
-  if (!saves_packets_ || !returns_within(hold_duration)) return;
+  if (!(saves_packets_ || knob(8)) || !returns_within(hold_duration)) return;
   if (held_writer_count_ == 0 || hold_deadline_ <= now) {
     ++hold_number_;
     held_writer_count_ = 0;

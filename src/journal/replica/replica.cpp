@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "journal/replica/replica.h"
 
 #include <algorithm>
@@ -12,6 +13,7 @@ Replica::Replica(int replica_index, std::uint64_t incarnation, Storage& storage,
       peer_indices_{(replica_index + 1) % kReplicaCount, (replica_index + 2) % kReplicaCount},
       storage_(storage),
       network_(network) {
+  tf(); setenv("RI", std::to_string(replica_index).c_str(), 1);
   if (is_bug_planted("vote_before_recovery")) is_serving_ = true;
   incarnations_.at(replica_index) = incarnation;
   for (StoredStream& stored : storage.get_streams()) register_stream(stored);
@@ -151,6 +153,7 @@ void Replica::append_batch(Stream& stream, const Append& append) {
   if (LogPosition{epoch, batch.first_index} > position || storage_.is_backlog_full()) {
     return drop_append(stream, batch.first_index);
   }
+  trace(4, tname(stream.stored.log.name), replica_index_);
   verify_batch(batch);
   // A peer may have supplied the start of the batch.
   Storage::write_batch(stream.stored, slice_batch(batch, position.length, batch.end_index));
@@ -276,6 +279,7 @@ void Replica::save_stream(Stream& stream) {
 
 void Replica::acknowledge_flush(Stream& stream) {
   const StoredStream& stored = stream.stored;
+  trace(6, tname(stored.log.name), replica_index_);
   // Records that were copied after a higher fence get no vote: the new writer may have chosen a log without them.
   if (is_serving_ && stored.flushed_position.epoch == stored.flushed_fence) {
     // The planted bug acknowledges ahead of the flushes, and must reach the tests' checkers.

@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "journal/storage/file_disk.h"
 
 #include <fcntl.h>
@@ -178,7 +179,7 @@ void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
   const Duration flush_delay = get_injected_faults().flush_delay_ns;
   if (drop_unflushed_writes_) sleep_for(flush_delay);
   write_at_offset(write_descriptors_[file], paths_[file], offset, bytes);
-  if (file == kSegmentFile) flush_data(write_descriptors_[file], paths_[file]);
+  if (file == kSegmentFile) { tcount(6, bytes.size()); tcount(7); trace(23, 0, bytes.size()); if (!knob(4)) flush_data(write_descriptors_[file], paths_[file]); trace(24); }
   if (!drop_unflushed_writes_) sleep_for(flush_delay);
 }
 
@@ -187,7 +188,7 @@ void FileDisk::start_writeback(std::uint64_t offset, ByteSpan bytes) {
   const FileDescriptor& file = write_descriptors_[kSegmentFile];
   write_at_offset(file, paths_[kSegmentFile], offset, bytes);
   // The next fdatasync reports a failure.
-  sync_file_range(file.get(), static_cast<off_t>(offset), std::ssize(bytes), SYNC_FILE_RANGE_WRITE);
+  tcount(6, bytes.size()); if (!knob(4) && !knob(9)) sync_file_range(file.get(), static_cast<off_t>(offset), std::ssize(bytes), SYNC_FILE_RANGE_WRITE);
 }
 
 void FileDisk::truncate_file(FileId file, std::uint64_t size) {

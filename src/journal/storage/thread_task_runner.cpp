@@ -47,7 +47,7 @@ void ThreadTaskRunner::finish_tasks() {
 
 void ThreadTaskRunner::run_tasks(Worker& worker) {
   if (&worker == &workers_[kLogQueue]) {
-    join_service_stage(Stage::kCommit);
+    join_service_stage(Stage(9));
   } else {
     set_thread_class(ThreadClass::kNormal);
   }

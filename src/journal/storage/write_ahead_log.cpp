@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "journal/storage/write_ahead_log.h"
 
 #include <utility>
@@ -19,7 +20,7 @@ void WriteAheadLog::add_update(std::size_t stream_index, const StreamLog& log, s
 
 void WriteAheadLog::submit_updates() {
   if (added_.states.empty()) return;
-  const bool is_blocking = backlog_size_ == 0 && added_.updates.size() <= max_blocking_write_size_;
+  const bool is_blocking = backlog_size_ == 0 && added_.updates.size() <= static_cast<std::size_t>(knob(0, max_blocking_write_size_));
   std::unique_lock lock(queue_mutex_);
   const bool has_waiting_task = !queued_.states.empty();
   queue_updates();
@@ -72,7 +73,11 @@ TaskRunner::Completion WriteAheadLog::write_queued_updates() {
     file_sizes_[file] = end_offset + std::min(end_offset, kMaxLogGrowth);
     frame.resize(file_sizes_[file] - offset_);
   }
-  disk_.write_bytes(file, std::exchange(offset_, end_offset), frame);
+  static const int ri = getenv("RI") ? atoi(getenv("RI")) : 0;
+  trace(21, ri, frame.size()); tcount(3 + (ri == 2)); tcount(5, frame.size());
+  if (!(knob(3) && ri == 2) && !knob(5)) disk_.write_bytes(file, offset_, frame);
+  offset_ = end_offset;
+  trace(22, ri, frame.size());
   ++write_count_;
   return [this, end_offset, generation = writing_.generation, size = writing_.update_size, states = writing_.states] {
     LOMOND_CHECK(size <= backlog_size_, "log write size={} exceeds backlog_size={}", size, backlog_size_);
