@@ -29,6 +29,6 @@ Seeds are 3211 to 3213. The runs on 8, 4 and 2 cores ran at the same time under 
 
 ## Not measured
 
-- How a commit's 0.8 ms divides among the relay, the replicas, the device and the wait for a core. No change to that path was tried.
+- How a commit's 0.8 ms divides among the relay, the replicas, the device and the wait for a core. [commit-hops.md](commit-hops.md) has that.
 - Whether recovery explains the difference between runs with and without kills in [scheduler.md](scheduler.md).
 - 1,000 strategies, and a full news night.

@@ -63,5 +63,5 @@ touching its memory, so b stays at 2.
 The gains above are for runs without kills. With the benchmark's three kills, on another VM and at bde5c00, 3% of a night took 19.5 to 24.1 s against 20.4 to 21.9 s for
 the lanes, and a full night 435 to 461 s. That build forwarded bulk records, which slowed the feed on clusters. Whether that, the recovery or the disk cancels the gain is not known.
 
-On 32 cores the stages use 9 to 11 of their 20 cores, and the pollers the rest: a third of the machine's CPU time. Pollers that sleep, or a lower b for
-gateways and engines, whose wait the commit hides, would save part of it. Neither was tried.
+On 32 cores the stages use 9 to 11 of their 20 cores, and the pollers the rest: a third of the machine's CPU time. [commit-hops.md](commit-hops.md) tries
+fewer cores for gateways and engines, and gives the commit stage more.

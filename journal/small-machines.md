@@ -88,5 +88,38 @@ program starve the feed.
 
 **Wrong guess:** that the first five runs, which fell from 55.5 to 46.6 s, showed four gains. Repeating the first and the last removed the difference.
 
-Why the slowest commits take twice the usual time is still unknown. The full night shows it too: its busiest session waited 1,828 of 1,992 s for commits of 3.4 ms, while
-the cluster was 75% idle. Timestamps for each hop of a commit are the next measurement. With predictors, the verdicts after the last seal took 52 of 494 s.
+The full night shows the slow commits too: its busiest session waited 1,828 of 1,992 s for commits of 3.4 ms, while
+the cluster was 75% idle. With predictors, the verdicts after the last seal took 52 of 494 s.
+
+## Where the slowest commits wait
+
+**The question for separate machines:** in which hop do the slowest sessions lose their 2 ms: on their own core, on the network, or in a replica?
+
+Commit 9f60d1d traces each hop. The runs are at scale 0.02 with seed 3211, in the order of the tables, on another cluster of 132 machines. Its idle round trips to three machines had medians
+of 1.9, 2.3 and 2.8 ms, and a p99 of 5.6 ms. The first run had these times in us, averaged over the 80 sessions with over 10,000 commits:
+
+| Hop | Mean | Median | p99 |
+|---|---|---|---|
+| The relay reads the request | 137 | 36 | 1,541 |
+| The round starts | 169 | 11 | 2,173 |
+| **Two replicas have answered** | **2,621** | **2,154** | **11,103** |
+| The worker runs | 189 | 78 | |
+| The gateway's reply, after the commit | 372 | 8 | 8,089 |
+
+A replica has 0.25 to 1.1 ms of the third row, with its flush. The rest is the network, and it depends on the pair of machines: the slowest sessions' medians were 2.2 to 2.8 ms in this run,
+and up to 4.4 ms in the next. **So the slowest link of a busy session sets the time.** The machine with the most steps adds 0.9 ms of its own, and one without an engine 0.4 to 0.9 ms for the exchange.
+
+| Variant | Last verdict, s | p99 of the third row, us | Decision |
+|---|---|---|---|
+| None | 88.6 | 11,103 | |
+| Bulk threads in the idle class, and workers that preempt | 104.3 | 10,394 | Rejected again |
+| That, and a publisher forwards at most 2 MB/s to each child | 96.4 | 12,111 | Rejected. The runs also sent 16% more bytes |
+| Only that limit | 100.6 | | Rejected |
+| None | 95.2, 100.0 | | |
+| Placement by the step counts of `--previous`, alternately with those | **87.3, 92.0** | | Gains 8% |
+| Engines start no copies | 123.2 | | Copies gain 21%, and keep 46% of the match requests local instead of 1% |
+
+**Wrong guess:** that the tail is a leader's burst of about 4 MB, queued ahead of the steps. Pacing it changed nothing.
+
+The busiest session's 18,819 round trips and flushes alone take 45 s on this cluster. Starting takes 3 s, and the verdicts 4 to 8 s after the last seal. Moving a busy session away from a slow link
+is what remains. It needs a stream that can change its group.
