@@ -9,7 +9,7 @@ The busiest session's commits are over 90% of a night, and each took 0.8 to 0.9 
 ## Hops
 
 Each thread wrote timestamps to shared memory for 1.5 s of `bench/night.py --scale 0.05 --seed 78 --no-kills`, on 32-core VMs. The cells are the mean and the median in us,
-for the session with the fifth most commits. The columns are from two VMs, both with about 1% steal time. Tracing makes each hop somewhat slower.
+for the session with the fifth most commits. The columns are from two VMs, with 1 to 2% steal time. Tracing makes each hop somewhat slower.
 
 | From; to | 4 cores for the commit stage | 6 cores, one of them for the log threads |
 |---|---|---|
@@ -59,7 +59,7 @@ A profile at 177,000 commits a second shows why:
 | 1.7 | Relays, replicas and log threads |
 | 1.5 | Compressing and writing three copies of the segments |
 | 1.4 | The workers' sleeps and wake-ups |
-| 6.9 | Matching, books, order tracking and the rest. No function has over 0.3 |
+| 6.9 | Matching, books, order tracking and the rest. No function has over 0.4 |
 
 Without pollers, that is 108 us per commit, or 8,400 CPU seconds for the 78 M of a night. Even 32 fully used cores would thus need 260 s.
 
