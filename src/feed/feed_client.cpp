@@ -5,6 +5,7 @@
 #include <condition_variable>
 
 #include "feed/datagram_socket.h"
+#include "feed/feed_intervals.h"
 #include "feed/feed_receiver.h"
 #include "feed/packet_fault_injector.h"
 #include "io/wait_monitor.h"
@@ -66,9 +67,6 @@ class FeedClient::EngineLink final : ReceiverOutput {
   }
 
  private:
-  // No progress report follows heartbeats, which would otherwise fill the multicast socket's buffer.
-  static constexpr Duration kMaxReadInterval = 500 * kMillisecond;
-
   // Returns the unicast socket, and then the multicast socket if there is one.
   static std::vector<DatagramSocket> open_sockets(const FeedNetwork& network, std::uint32_t engine_index) {
     std::vector<DatagramSocket> sockets;
@@ -105,7 +103,7 @@ class FeedClient::EngineLink final : ReceiverOutput {
     if (handle_event) handle_event();
 
     const Timestamp now = get_monotonic_time();
-    retry_timer_.schedule_once(std::min(receiver_.send_requests(now) - now, kMaxReadInterval));
+    retry_timer_.schedule_once(std::min(receiver_.send_requests(now) - now, kMaxFeedReadInterval));
     sockets_.front().flush_packets();
     if (awaited_chunk_ != nullptr && receiver_.is_chunk_ready(*awaited_chunk_)) chunk_condition_.notify_one();
   }

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/planted_bug.h"
+#include "feed/feed_intervals.h"
 
 namespace lomond {
 
@@ -68,7 +69,7 @@ void FeedPublisher::handle_rerequest(Endpoint source, ByteSpan datagram, Timesta
 
   if (now >= rate_period_end_) {
     rerequest_counts_.clear();
-    rate_period_end_ = now + kRateLimitPeriod;
+    rate_period_end_ = now + kRerequestLimitPeriod;
   }
   if (++rerequest_counts_[source] > kMaxRerequestsPerPeriod) return;
 
@@ -89,7 +90,7 @@ Timestamp FeedPublisher::send_packets(Timestamp now) {
   if (group_ && !(has_more_unicast && config_.credit_timeout > 0)) deadline = std::min(deadline, send_multicast(now));
 
   const bool is_heartbeat_due = now >= heartbeat_time_;
-  if (is_heartbeat_due) heartbeat_time_ = now + kHeartbeatPeriod;
+  if (is_heartbeat_due) heartbeat_time_ = now + kFeedHeartbeatPeriod;
   if (group_) send_heartbeats(*group_, is_heartbeat_due);
   for (auto& [subscriber_id, subscriber] : subscribers_) {
     if (!group_ && subscriber.has_credit()) send_heartbeats(subscriber, is_heartbeat_due);

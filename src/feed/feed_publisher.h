@@ -28,11 +28,7 @@ class FeedPublisher {
  public:
   // Packets per destination and call. Re-requests wait for the end of a burst.
   static constexpr std::uint64_t kMaxBurstSize = 128;
-  // The least delay between two calls, which lets the caller poll its sockets.
-  static constexpr Duration kMinSendDelay = 1;
-  static constexpr Duration kHeartbeatPeriod = kSecond;
-  static constexpr Duration kRateLimitPeriod = 10 * kMillisecond;
-  static constexpr std::uint32_t kMaxRerequestsPerPeriod = 500;  // Per source.
+  static constexpr std::uint32_t kMaxRerequestsPerPeriod = 500;  // Per source and kRerequestLimitPeriod.
   static constexpr std::size_t kMaxReplaySize = 256 << 10;
 
   FeedPublisher(const PacketLog& log, PublisherConfig config, PublisherOutput& output);

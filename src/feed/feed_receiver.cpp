@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/planted_bug.h"
+#include "feed/feed_intervals.h"
 #include "protocol/itch.h"
 
 namespace lomond {

@@ -33,8 +33,6 @@ class FeedReceiver {
   static constexpr int kMaxRerequestAttempts = 3;
   // A re-request yields one packet per round trip, so longer gaps use TCP replay at once.
   static constexpr std::uint64_t kMaxRerequestedMessages = 256;
-  // After an engine answered that it has not published a range yet.
-  static constexpr Duration kReplayRetryDelay = 50 * kMillisecond;
 
   // monostate: the chunk has not arrived.
   using ChunkResult = std::variant<std::monostate, Bytes, PartitionFailure>;

@@ -4,6 +4,7 @@
 
 #include "base/counters.h"
 #include "feed/datagram_socket.h"
+#include "feed/feed_intervals.h"
 #include "feed/feed_publisher.h"
 
 namespace lomond {
@@ -92,8 +93,7 @@ class FeedServer::Implementation final : PublisherOutput {
     socket_.flush_packets();
     const Duration tick_delay =
         config_.network.pacing ? config_.network.pacing->get_delay(log_.get_next_due_time()) : kNever;
-    send_timer_.schedule_once(
-        std::max(FeedPublisher::kMinSendDelay, std::min(deadline - get_monotonic_time(), tick_delay)));
+    send_timer_.schedule_once(std::max(kMinSendDelay, std::min(deadline - get_monotonic_time(), tick_delay)));
   }
 
   // A source address can be forged, so replies go only to addresses that have proved themselves over TCP.

@@ -1,5 +1,6 @@
 #include "feed/glimpse_client.h"
 
+#include "feed/feed_intervals.h"
 #include "protocol/glimpse.h"
 #include "protocol/itch.h"
 #include "protocol/soupbintcp.h"
@@ -8,8 +9,6 @@ namespace lomond {
 namespace {
 
 using soupbintcp::PacketType;
-
-constexpr Duration kReconnectDelay = 50 * kMillisecond;
 
 // What one connection has received.
 struct Download {
@@ -68,7 +67,7 @@ Download download_snapshot(const EndpointResolver& resolve_endpoint, const Glimp
 
 GlimpseSnapshot fetch_glimpse_snapshot(const EndpointResolver& resolve_endpoint, const GlimpseRequest& request) {
   LOMOND_CHECK(request.time.value_or(0) >= 0, "time={}", *request.time);
-  for (;; sleep_for(kReconnectDelay)) {
+  for (;; sleep_for(kGlimpseReconnectDelay)) {
     Download download = download_snapshot(resolve_endpoint, request);
     if (download.refusal) {
       throw Error("no GLIMPSE snapshot of session {}: {}", get_session_name(request.run_tag, request.partition),

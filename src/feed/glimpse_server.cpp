@@ -1,6 +1,7 @@
 #include "feed/glimpse_server.h"
 
 #include "base/counters.h"
+#include "feed/feed_intervals.h"
 #include "protocol/glimpse.h"
 #include "protocol/itch.h"
 #include "protocol/soupbintcp.h"
@@ -11,10 +12,6 @@ namespace {
 using soupbintcp::PacketType;
 
 constexpr std::size_t kMaxSessionCount = 512;
-constexpr Duration kHeartbeatPeriod = kSecond;
-constexpr Duration kIdleTimeout = 30 * kSecond;
-constexpr Duration kSnapshotRetryDelay = 10 * kMillisecond;
-constexpr Duration kMaxSnapshotAge = kSecond;
 
 bool is_running(const std::shared_future<GlimpseSnapshot>& task) {
   return task.valid() && task.wait_for(std::chrono::seconds(0)) == std::future_status::timeout;
@@ -41,7 +38,7 @@ class GlimpseServer::Session {
         idle_timer_(server.loop_, [this] { connection_.close("idle timeout"); }),
         heartbeat_timer_(server.loop_, [this] { send_packet(PacketType::kServerHeartbeat); }),
         snapshot_timer_(server.loop_, [this] { serve_snapshot(); }) {
-    idle_timer_.schedule_once(kIdleTimeout);
+    idle_timer_.schedule_once(kGlimpseIdleTimeout);
   }
 
   bool is_logged_in_from(std::uint32_t address) const { return is_accepted_ && address == login_.get_peer_address(); }
@@ -65,7 +62,7 @@ class GlimpseServer::Session {
         connection_.close("logout or unexpected packet");
       }
     }
-    if (is_accepted_) idle_timer_.schedule_once(kIdleTimeout);
+    if (is_accepted_) idle_timer_.schedule_once(kGlimpseIdleTimeout);
     return size - input.size();
   }
 
@@ -77,7 +74,7 @@ class GlimpseServer::Session {
     partition_ = *partition;
     soupbintcp::append_login_accepted(connection_.get_output(), {get_session_name(server_.run_tag_, partition_), 1});
     is_accepted_ = true;
-    heartbeat_timer_.schedule_periodic(kHeartbeatPeriod);
+    heartbeat_timer_.schedule_periodic(kGlimpseHeartbeatPeriod);
     serve_snapshot();
   }
 

@@ -6,12 +6,12 @@
 
 #include "base/error.h"
 #include "io/event_loop.h"
+#include "io/io_intervals.h"
 
 namespace lomond {
 namespace {
 constexpr std::size_t kInitialReceiveSize = 4096;
 constexpr std::size_t kMaxReceiveSize = 256 << 10;
-constexpr Duration kInjectedFaultPollInterval = 10 * kMillisecond;
 }  // namespace
 
 BlockingConnection::BlockingConnection(Endpoint endpoint, Duration timeout)

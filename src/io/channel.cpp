@@ -4,10 +4,10 @@
 
 #include <cstring>
 
+#include "io/io_intervals.h"
+
 namespace lomond {
 namespace {
-constexpr Duration kHandshakeTimeout = 60 * kSecond;
-constexpr Duration kMaxBackoff = 200 * kMillisecond;
 constexpr std::size_t kKeySize = sizeof(SecretKey);
 }  // namespace
 
@@ -35,7 +35,7 @@ Channel::Channel(EventLoop& loop, FileDescriptor socket, const SecretKey& key, b
           loop, std::move(socket), [this](ByteSpan input) { return handle_input(input); }, std::move(on_close)),
       handshake_timeout_(loop, [this] { close("handshake timeout"); }) {
   connection_.send_bytes(nonce_);
-  handshake_timeout_.schedule_once(kHandshakeTimeout);
+  handshake_timeout_.schedule_once(kChannelHandshakeTimeout);
 }
 
 void Channel::write_frame_size(Bytes& output, std::size_t offset) {
@@ -113,7 +113,7 @@ void ChannelClient::connect() {
     channel_.reset();
     if (!is_connected_ && !failure_monitor_)
       failure_monitor_.emplace(WaitKind::kConnection, "", [endpoint = endpoint_] { return endpoint; }).begin_wait();
-    backoff_ = std::min(2 * backoff_ + 5 * kMillisecond, kMaxBackoff);
+    backoff_ = std::min(2 * backoff_ + 5 * kMillisecond, kMaxReconnectBackoff);
     reconnect_timer_.schedule_once(backoff_);
     if (std::exchange(is_connected_, false) && on_disconnect_) on_disconnect_();
   });

@@ -6,13 +6,13 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "io/io_intervals.h"
 
 namespace lomond {
 namespace {
 constexpr std::size_t kInitialInputSize = 4096;
 // Above this size, the input buffer grows only for a frame that does not fit.
 constexpr std::size_t kBulkInputSize = 256 << 10;
-constexpr Duration kRetryDelay = 10 * kMillisecond;
 // Network faults do not affect a node's links to its own supervisor and workers.
 const InjectedFaults& find_faults(int socket) {
   static const InjectedFaults kNone{};
@@ -54,7 +54,7 @@ Bytes& Connection::get_output() {
 void Connection::flush_output() {
   if (!is_open()) return;
   if (get_backlog_size() > 0 && faults_.is_send_blocked) {
-    if (!fault_retry_.is_scheduled()) fault_retry_.schedule_once(kRetryDelay);
+    if (!fault_retry_.is_scheduled()) fault_retry_.schedule_once(kSocketRetryDelay);
   } else if (get_backlog_size() > 0) {
     const ssize_t size = send(socket_.get(), &output_[sent_size_], get_backlog_size(), MSG_NOSIGNAL | MSG_DONTWAIT);
     if (size < 0 && errno != EAGAIN && errno != EINTR) return close(std::generic_category().message(errno));
@@ -93,7 +93,7 @@ void Connection::handle_readiness(std::uint32_t events) {
   const bool can_read = !is_input_paused_ && !faults_.is_receive_blocked;
   // epoll reports these two conditions even when no event is requested.
   if ((events & (EPOLLERR | EPOLLHUP)) != 0 && !can_read) return close("connection lost");
-  if (faults_.is_receive_blocked) fault_retry_.schedule_once(kRetryDelay);
+  if (faults_.is_receive_blocked) fault_retry_.schedule_once(kSocketRetryDelay);
   if ((events & ~EPOLLOUT) != 0 && can_read) read_input();
   if ((events & EPOLLOUT) != 0) flush_output();
   update_events();
@@ -148,7 +148,7 @@ Listener::Listener(EventLoop& loop, FileDescriptor socket, std::function<void(Fi
     } else if (errno == EMFILE || errno == ENFILE) {
       // The socket stays readable, so the loop would spin until a descriptor is free.
       loop_.change_events(socket_.get(), 0);
-      resume_timer_.schedule_once(kRetryDelay);
+      resume_timer_.schedule_once(kSocketRetryDelay);
     }
   });
 }

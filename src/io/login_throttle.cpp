@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "base/counters.h"
+#include "io/io_intervals.h"
 
 namespace lomond {
 namespace {
@@ -19,12 +20,12 @@ std::uint32_t read_peer_address(int socket) {
 Duration LoginThrottle::get_delay(std::uint32_t address, Timestamp now) const {
   const auto entry = full_times_.find(address);
   if (entry == full_times_.end()) return 0;
-  return std::max<Duration>(0, entry->second - now - (kBurstCount - 1) * kRefillInterval);
+  return std::max<Duration>(0, entry->second - now - (kBurstCount - 1) * kLoginRefillInterval);
 }
 
 void LoginThrottle::record_failure(std::uint32_t address, Timestamp now) {
   std::erase_if(full_times_, [now](const auto& entry) { return entry.second <= now; });
-  full_times_.try_emplace(address, now).first->second += kRefillInterval;
+  full_times_.try_emplace(address, now).first->second += kLoginRefillInterval;
 }
 
 ThrottledLogin::ThrottledLogin(EventLoop& loop, LoginThrottle& throttle, int socket, Connection& connection)

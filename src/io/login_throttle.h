@@ -9,7 +9,6 @@ namespace lomond {
 class LoginThrottle {
  public:
   static constexpr int kBurstCount = 10;
-  static constexpr Duration kRefillInterval = kSecond;
 
   // Returns the time until credentials from `address` may be checked, or 0.
   Duration get_delay(std::uint32_t address, Timestamp now) const;

@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "io/io_intervals.h"
 #include "io/local_socket.h"
 
 namespace lomond {
@@ -17,8 +18,6 @@ namespace {
 constexpr int kTemplateSocketDescriptor = kFirstInheritedDescriptor;
 constexpr std::size_t kMaxCommandLineSize = 128;  // Of a child, without the program's name.
 constexpr int kMaxTemplateAttemptCount = 3;
-// One request takes about 20 ms of CPU time, but the template may share a core with a thousand processes.
-constexpr Duration kTemplateTimeout = 60 * kSecond;
 
 // Overwrites the arguments after the program's name, which end at command_line_size. For `ps` and `pgrep`.
 void replace_arguments(std::string_view text, std::size_t command_line_size) {

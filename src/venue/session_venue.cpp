@@ -14,6 +14,7 @@ namespace {
 constexpr std::uint8_t kStateVersion = 3;
 constexpr std::uint32_t kMaxPrice = 1'999'999'900;
 constexpr Timestamp kScheduledOpenTime = 34'200 * kSecond;  // 09:30.
+// In tape time. It bounds the reading ahead that one request can cause.
 constexpr Duration kMaxForecastDuration = 60 * kSecond;
 constexpr std::uint64_t kPlantedBugMatchNumber = 3;
 

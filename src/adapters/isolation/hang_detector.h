@@ -11,6 +11,7 @@ namespace lomond {
 // Neither a pause of the whole host nor a wait for a core counts toward the timeout, so load cannot halt a strategy.
 class HangDetector {
  public:
+  // It is the resolution of callback_timeout. Each check reads the state of every worker.
   static constexpr Duration kCheckInterval = 100 * kMillisecond;
 
   HangDetector(const CallMonitor& monitor, Duration callback_timeout,

@@ -5,6 +5,7 @@
 
 namespace lomond {
 namespace {
+// Short against the restart of a gateway.
 constexpr Duration kReconnectDelay = 20 * kMillisecond;
 }  // namespace
 

@@ -5,6 +5,7 @@
 
 namespace lomond {
 namespace {
+// The worker may share a core with a thousand processes.
 constexpr Duration kLoginTimeout = 30 * kSecond;
 // A burst takes turns with the other sessions, in parts of about 50 us.
 constexpr std::size_t kMaxRequestPartSize = 16 << 10;

@@ -1,13 +1,11 @@
 // A host: normalizes the feed once, into the ring that its workers read.
+#include "cluster/host/host_intervals.h"
 #include "cluster/host/machine_relays.h"
 #include "cluster/host/window_set.h"
 #include "cluster/nodes/window_client.h"
 
 namespace lomond {
 namespace {
-
-// Workers do not wake the host for each tick that they release.
-constexpr Duration kTickDemandInterval = 5 * kMillisecond;
 
 class Host {
  public:

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/parallel.h"
+#include "cluster/host/host_intervals.h"
 #include "journal/relay/commit_relay.h"
 #include "journal/stream_state.h"
 
@@ -11,8 +12,6 @@ namespace {
 
 // One thread would delay the records of more cores.
 constexpr std::size_t kCoresPerRelay = 16;
-// The other hosts leave a relay to the `live` host for this long, so that their faults do not delay that path.
-constexpr Duration kRelayTakeoverDelay = 250 * kMillisecond;
 // Of all `live` and `sim` streams of a host's strategies together.
 constexpr std::size_t kTotalTailSize = 256 << 20;
 constexpr std::size_t kMinTailSize = 128 << 10;

@@ -7,11 +7,10 @@
 
 #include "base/counters.h"
 #include "base/hash.h"
+#include "cluster/host/host_intervals.h"
 
 namespace lomond {
 namespace {
-
-constexpr Duration kExporterRetryInterval = 20 * kMillisecond;
 
 struct SliceLocation {
   std::string ring_path;

@@ -2,6 +2,7 @@
 
 #include "base/planted_bug.h"
 #include "book/selection_union.h"
+#include "cluster/host/host_intervals.h"
 #include "cluster/host/slice_sharing.h"
 #include "runtime/delivery/rank_merger.h"
 
@@ -12,8 +13,6 @@ namespace {
 constexpr std::size_t kReservedTickMemorySize = 16 << 20;
 // With fewer sessions, few events have enough readers to repay a sort of the whole slice.
 constexpr std::size_t kMinRankingSessionCount = 32;
-// How long a `replay` host waits for the `sim` host to build a slice.
-constexpr Duration kSliceImportTimeout = 2 * kSecond;
 
 // A tick is too short to be divided among threads that start for it. So each shard has threads of its own, which
 // receive and normalize the partitions of some engines.

@@ -1,9 +1,10 @@
 #include "cluster/host/window_set.h"
 
+#include "cluster/host/host_intervals.h"
+
 namespace lomond {
 namespace {
 
-constexpr Duration kActivitySampleInterval = 25 * kMillisecond;
 constexpr std::uint32_t kSamplesPerPeriod = 80;
 // A window that is full less often is limited by building its slices, and a second one would repeat that work.
 constexpr std::uint32_t kMinFullSampleCount = kSamplesPerPeriod * 3 / 4;

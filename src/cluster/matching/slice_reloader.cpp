@@ -7,6 +7,7 @@ namespace lomond {
 namespace {
 
 constexpr std::size_t kMaxReloadedSize = std::size_t{1} << 30;
+// Frees the books of a trailing window that has ended, but not those of one that is only slow.
 constexpr Duration kCursorIdleTimeout = 20 * kSecond;
 
 }  // namespace

@@ -1,12 +1,10 @@
 #include "cluster/nodes/clock_policy.h"
 
+#include "cluster/nodes/node_intervals.h"
 #include "io/scheduling.h"
 
 namespace lomond {
 namespace {
-
-// Real time. At rates that make ticks busy, shorter ones increase the feed delay; see journal/wall-clock.md.
-constexpr Duration kBusyTickDuration = 4 * kMillisecond;
 
 class VirtualClockPolicy final : public ClockPolicy {
  public:

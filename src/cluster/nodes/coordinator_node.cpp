@@ -1,6 +1,7 @@
 // The coordinator: moves the live path's window and starts the wall clock. It is on no data path.
 #include "cluster/nodes/flow_window.h"
 #include "cluster/nodes/node_context.h"
+#include "cluster/nodes/node_intervals.h"
 #include "journal/last_record.h"
 
 namespace lomond {
@@ -8,8 +9,6 @@ namespace {
 
 constexpr std::uint32_t kWindowFormatVersion = 2;
 const std::string kWindowStream = "coordinator";
-// Lets every node learn the clock before it runs.
-constexpr Duration kClockStartDelay = 100 * kMillisecond;
 
 FlowWindow decode_stored_window(ByteSpan record) {
   Decoder decoder(record);

@@ -2,14 +2,12 @@
 #pragma once
 
 #include "cluster/layout/topology.h"
+#include "cluster/nodes/node_intervals.h"
 #include "feed/tape_clock.h"
 
 namespace lomond {
 
 inline constexpr SliceIndex kNoSlice = UINT64_MAX;
-// Windows and reports that no other node waits for are coalesced for this long, so that the coordinator's packets per
-// slice do not grow with the number of hosts.
-inline constexpr Duration kWindowCoalescingDelay = 250 * kMillisecond;
 
 // A consumer needs no slice below `low`, and cannot advance until the slices below `end` exist.
 struct SliceDemand {

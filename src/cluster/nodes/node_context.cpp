@@ -10,12 +10,10 @@
 #include "base/allocator.h"
 #include "base/log.h"
 #include "base/parallel.h"
+#include "cluster/nodes/node_intervals.h"
 
 namespace lomond {
 namespace {
-
-constexpr Duration kNodeHeartbeatInterval = 500 * kMillisecond;
-constexpr Duration kChangeReportDelay = 10 * kMillisecond;
 
 // Other threads use objects on this thread's stack, so the process ends before any unwinding.
 [[noreturn]] void exit_on_uncaught_exception() {

@@ -1,6 +1,7 @@
 // The sequencer: journals the tape, a little ahead of the live path.
 #include <condition_variable>
 
+#include "cluster/nodes/node_intervals.h"
 #include "cluster/nodes/prediction_import.h"
 #include "cluster/nodes/window_client.h"
 #include "feed/sequencer.h"
@@ -13,8 +14,6 @@ namespace {
 // stays within the slices that publishers hold for `live`. It never stops, because a long order delay can make a
 // gateway wait for any later slice.
 constexpr SliceIndex kLeadSlices = 20;
-constexpr Duration kMinSlowSliceInterval = 200 * kMillisecond;
-constexpr Duration kSlowTimePerMessage = 10 * kMicrosecond;
 
 }  // namespace
 

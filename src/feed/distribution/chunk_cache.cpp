@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/planted_bug.h"
+#include "feed/feed_intervals.h"
 
 namespace lomond {
 namespace {
@@ -128,7 +129,8 @@ Timestamp ChunkCache::request_records(SliceIndex index, CachedSlice& slice, Time
     }
     const bool is_consumer_waiting =
         std::ranges::any_of(slice.waiting_requests, [](const auto& entry) { return !entry.second.is_from_publisher; });
-    const Timestamp deadline = slice.request_time + (is_consumer_waiting ? kDemandTimeout : kPrefetchTimeout);
+    const Timestamp deadline =
+        slice.request_time + (is_consumer_waiting ? kParentDemandTimeout : kParentPrefetchTimeout);
     if (now < deadline) return deadline;
     unresponsive_parents_.insert(*slice.parent);
   }

@@ -37,9 +37,6 @@ class ChunkCache {
   static constexpr SliceIndex kPrefetchedSlices = 16;
   // Prefetching pauses at this many incomplete slices, which bounds the bursts that share a link with steps.
   static constexpr std::size_t kMaxIncompleteSlices = 4;
-  // A parent's time to answer before the journal is read: while a consumer waits for the slice, and otherwise.
-  static constexpr Duration kDemandTimeout = kSecond;
-  static constexpr Duration kPrefetchTimeout = 3 * kSecond;
 
   ChunkCache(const ChunkCacheConfig& config, CacheOutput& output) : config_(config), output_(output) {}
 

@@ -1,5 +1,7 @@
 #include "feed/distribution/host_feed_server.h"
 
+#include "feed/feed_intervals.h"
+
 namespace lomond {
 
 // A frame handler's Error would only close its channel, so the reply is decoded later, where an Error stops the node.
@@ -37,7 +39,7 @@ void HostFeedServer::update_subscriber(Subscriber& subscriber) {
   if (request && !subscriber.cache.has_request()) subscriber.cache.send_request(*request);
   const Timestamp deadline = subscriber.publisher.send_packets(get_monotonic_time());
   socket_.flush_packets();
-  subscriber.send_timer.schedule_once(std::max(FeedPublisher::kMinSendDelay, deadline - get_monotonic_time()));
+  subscriber.send_timer.schedule_once(std::max(kMinSendDelay, deadline - get_monotonic_time()));
 }
 
 void HostFeedServer::answer_rerequests() {

@@ -11,17 +11,13 @@
 
 #include "base/parallel.h"
 #include "io/event_loop.h"
+#include "io/io_intervals.h"
 #include "io/scheduler/core_policy.h"
 #include "io/scheduler/core_poller.h"
 #include "io/scheduler/cpu_times.h"
 
 namespace lomond {
 namespace {
-
-// Long enough for the kernel's 10 ms idle counts, and short against a burst.
-constexpr std::chrono::milliseconds kSchedulingInterval(200);
-// A session whose turns are longer than a commit is limited by CPU time, and the kernel shares that well.
-constexpr Duration kMaxMeanTurnDuration = 500 * kMicrosecond;
 
 bool is_service(Stage stage) { return std::ranges::count(kServiceStages, stage) > 0; }
 
@@ -193,7 +189,8 @@ std::jthread start_scheduler(TaskTable& table, CoreList cores) {
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any condition;
-    while (!condition.wait_for(lock, stop_token, kSchedulingInterval, [&] { return stop_token.stop_requested(); })) {
+    const std::chrono::nanoseconds interval(kSchedulingInterval);
+    while (!condition.wait_for(lock, stop_token, interval, [&] { return stop_token.stop_requested(); })) {
       scheduler.update_schedule();
     }
   });

@@ -2,16 +2,13 @@
 
 #include "base/error.h"
 #include "journal/client/stream_writer.h"
+#include "journal/journal_intervals.h"
 
 namespace lomond::journal {
 namespace {
 
-// The standby's batch is sent at this age or size. A larger one would delay the next round, here and on a shared disk.
-constexpr Duration kMaxBatchDelay = 50 * kMillisecond;
+// The standby's batch is also sent at this size.
 constexpr std::size_t kMaxRoundSize = 256 << 10;
-constexpr Duration kCongestionRetryDelay = 5 * kMillisecond;
-// Bounds the wake-ups while two replicas are equally late.
-constexpr Duration kMinSwitchCheckDelay = 500 * kMicrosecond;
 
 // A replica becomes the standby when it is this many times slower than the preferred one. On a shared disk, a third
 // writer slows the other two.

@@ -1,9 +1,9 @@
 #include "journal/client/journal_connections.h"
 
+#include "journal/journal_intervals.h"
+
 namespace lomond::journal {
 namespace {
-// A caller that never has to wait still handles replies and reconnects this often.
-constexpr Duration kPollPeriod = kMillisecond;
 
 bool is_on_one_machine(const ReplicaResolvers& replicas) {
   return replicas[0]().address == replicas[1]().address && replicas[0]().address == replicas[2]().address;
@@ -43,7 +43,7 @@ GroupConnection& JournalConnections::get_group(const std::string& stream) {
 
 void JournalConnections::send_output() {
   loop_.run_due_timers();
-  if (get_monotonic_time() - poll_time_ >= kPollPeriod) run_loop(0);
+  if (get_monotonic_time() - poll_time_ >= kConnectionPollPeriod) run_loop(0);
 }
 
 void JournalConnections::end_waits() {

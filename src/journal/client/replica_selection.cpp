@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
+#include "journal/journal_intervals.h"
+
 namespace lomond::journal {
 namespace {
 
 constexpr int kSmoothedSampleCount = 8;
-// After a long stall, a replica is thus used again within a few dozen samples.
-constexpr Duration kMaxLatencySample = 250 * kMillisecond;
-// A replica with this latency gets practically no reads.
-constexpr Duration kMaxReadLatency = 10 * kSecond;
 // Single answers often take this many times the mean, so an unanswered append counts with this fraction of its age.
 constexpr double kWaitPerLatency = 2;
 constexpr double kPreferredReadWeight = 1000;

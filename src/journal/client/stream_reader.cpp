@@ -4,21 +4,16 @@
 #include <utility>
 
 #include "base/counters.h"
+#include "journal/journal_intervals.h"
 
 namespace lomond::journal {
 namespace {
 constexpr std::size_t kGroupPrefetchSize = 16 << 20;
 constexpr std::size_t kMinPrefetchSize = 16 << 10;
 constexpr std::size_t kMaxPrefetchSize = 512 << 10;
-constexpr Duration kProbeDelay = 40 * kMillisecond;
 // A follower that has caught up expects silence, and each probe costs two requests and two replies.
 constexpr int kPausesPerIdleProbe = 2;
-constexpr Duration kMaxFollowerPause = kSecond;
 constexpr int kReaderAgePerPause = 20;
-constexpr Duration kMaxQueueingDelay = 500 * kMillisecond;
-constexpr Duration kFailoverDelay = 10 * kMillisecond;
-constexpr Duration kQueryPeriod = 20 * kMillisecond;
-constexpr Duration kTakeoverDelay = 2 * kSecond;
 
 }  // namespace
 
@@ -133,7 +128,7 @@ void StreamReader::settle_takeover() {
   }
   if (std::exchange(observed_fence_, fence_epoch) != fence_epoch || fence_epoch == log_epoch) {
     stalled_query_count_ = 0;
-  } else if (++stalled_query_count_ == kTakeoverDelay / kQueryPeriod) {
+  } else if (++stalled_query_count_ == kReaderTakeoverDelay / kQueryPeriod) {
     ++get_counter("journal_reader_takeovers");
     takeover_ =
         std::make_unique<StreamWriter>(group_, stream_, is_bulk, fence_epoch.number + 1, StreamWriter::Owner::kReader);

@@ -6,13 +6,12 @@
 #include "io/event_loop.h"
 #include "journal/batch_source.h"
 #include "journal/directory/journal_directory.h"
+#include "journal/journal_intervals.h"
 
 namespace lomond {
 namespace {
 
 using namespace journal;
-
-constexpr Duration kFollowPeriod = 25 * kMillisecond;
 
 // Any thread may call any member.
 class DirectoryIndex {
@@ -77,7 +76,7 @@ class DirectorySource final : public BatchSource {
     while (!copies_ || next_index_ >= copies_->get_record_count()) {
       if (mode_ == ReadMode::kCommitted || is_sealed()) return std::nullopt;
       sleep_for(next_scan_time_ - get_monotonic_time());
-      next_scan_time_ = get_monotonic_time() + kFollowPeriod;
+      next_scan_time_ = get_monotonic_time() + kDirectoryFollowPeriod;
       copies_ = index_.find_copies(stream_, false);
     }
     if (auto records = read_any_copy()) return records;

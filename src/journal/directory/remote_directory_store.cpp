@@ -3,14 +3,13 @@
 #include <bitset>
 
 #include "journal/batch_source.h"
+#include "journal/journal_intervals.h"
 
 namespace lomond {
 namespace {
 
 using namespace journal;
 
-constexpr Duration kServerStatusPollPeriod = 5 * kMillisecond;
-constexpr Duration kReadHedgingDelay = 200 * kMillisecond;
 // A connected server may have to read all its files for one reply, so it gets this many connection timeouts.
 constexpr int kBusyServerTimeoutFactor = 60;
 // The open sources of a store divide this among them.

@@ -7,6 +7,7 @@
 #include "io/local_socket.h"
 #include "journal/batch_source.h"
 #include "journal/client/stream_reader.h"
+#include "journal/journal_intervals.h"
 #include "journal/relay/relay_protocol.h"
 #include "journal/relay/stream_tail.h"
 #include "journal/writer_epoch.h"
@@ -15,12 +16,6 @@ namespace lomond {
 namespace {
 
 using namespace journal;
-
-// A waiting writer checks this often that its relay is alive, and repeats the announcement of its request.
-constexpr Duration kRelayCheckPeriod = 200 * kMillisecond;
-constexpr Duration kMaxRelayRetryDelay = 64 * kMillisecond;
-// After this long without a record in the tail, a follower asks the replicas whether another machine writes the stream.
-constexpr Duration kMaxTailSilence = 5 * kSecond;
 
 struct RelayConnection {
   FileDescriptor socket;

@@ -31,8 +31,6 @@ class SupersededError : public std::runtime_error {
 // The message handlers throw Error for an invalid message. Any other exception must stop the replica.
 class Replica {
  public:
-  static constexpr Duration kTickPeriod = 25 * kMillisecond;
-
   // `incarnation` differs from that of every earlier start. A higher one saves a round trip.
   Replica(int replica_index, std::uint64_t incarnation, Storage& storage, ReplicaNetwork& network);
 
@@ -47,7 +45,7 @@ class Replica {
 
   // Must follow each batch of the calls above and of task completions. All their changes share one flush.
   void finish_batch();
-  // Must be called kTickPeriod after is_tick_needed becomes true.
+  // Must be called kReplicaTickPeriod after is_tick_needed becomes true.
   void handle_tick();
   bool is_tick_needed() const;
 

@@ -1,6 +1,7 @@
 #include "journal/replica/replica_server.h"
 
 #include "base/log.h"
+#include "journal/journal_intervals.h"
 #include "journal/protocol/message_codec.h"
 #include "journal/replica/replica.h"
 #include "journal/storage/file_disk.h"
@@ -82,7 +83,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   void run_step(void (Replica::*step)()) {
     if (is_shut_down_) return;
     (*replica_.*step)();
-    if (replica_->is_tick_needed() && !tick_timer_.is_scheduled()) tick_timer_.schedule_once(Replica::kTickPeriod);
+    if (replica_->is_tick_needed() && !tick_timer_.is_scheduled()) tick_timer_.schedule_once(kReplicaTickPeriod);
   }
 
   void send_reply(ConnectionId connection_id, const Reply& reply) override {

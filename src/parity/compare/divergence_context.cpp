@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kBookLevelCount = 5;
 constexpr std::size_t kMaxAnnotationCount = 8;
+// In tape time. A fault that is further from a divergence is not shown with it.
 constexpr Duration kMaxAnnotationDistance = 60 * kSecond;
 
 std::optional<BookSnapshot> read_book(const RunReader& run, Symbol symbol, Timestamp time) {

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "feed/feed_intervals.h"
 #include "tests/support/seeds.h"
 
 namespace lomond {
@@ -80,7 +81,7 @@ TEST(DistributionSimulationTest, SilentPublisherDelaysTheOthersOnlyOnce) {
   const Timestamp expected_time = run_distribution(scenario).end_time;
   scenario.isolated_machine = 3;
   scenario.subscriptions[3].reset();
-  EXPECT_LE(run_distribution(scenario).end_time, expected_time + ChunkCache::kDemandTimeout);
+  EXPECT_LE(run_distribution(scenario).end_time, expected_time + kParentDemandTimeout);
 }
 
 TEST(DistributionSimulationTest, SurvivesFaultsAtTwoThousandGapRequestsPerSecond) {

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "journal/journal_intervals.h"
 #include "tests/simulation/journal/checked_relay.h"
 
 namespace lomond::journal {
@@ -163,7 +164,7 @@ class RandomRun {
     simulator_.run_for(simulator_.draw_delay(4 * simulator_.max_network_delay));
     check_clients();
     writers_.clear();
-    simulator_.run_for(simulator_.draw_delay(Replica::kTickPeriod));
+    simulator_.run_for(simulator_.draw_delay(kReplicaTickPeriod));
     if (random_.draw_boolean(0.3)) crash_all_replicas();
   }
 

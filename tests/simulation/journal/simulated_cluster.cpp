@@ -1,5 +1,6 @@
 #include "tests/simulation/journal/simulated_cluster.h"
 
+#include "journal/journal_intervals.h"
 #include "journal/protocol/message_codec.h"
 
 namespace lomond::journal {
@@ -147,7 +148,7 @@ void ReplicaNode::run_guarded(const std::function<void()>& step) {
     return crash();
   }
   if (!replica_->is_tick_needed() || std::exchange(is_tick_scheduled_, true)) return;
-  schedule_event(Replica::kTickPeriod, [this] {
+  schedule_event(kReplicaTickPeriod, [this] {
     is_tick_scheduled_ = false;
     run_guarded([this] { replica_->handle_tick(); });
   });

@@ -1,6 +1,7 @@
 // Scripted scenarios for the publisher and receiver state machines.
 #include <gtest/gtest.h>
 
+#include "feed/feed_intervals.h"
 #include "feed/feed_publisher.h"
 #include "feed/feed_receiver.h"
 #include "protocol/itch.h"
@@ -193,7 +194,7 @@ TEST_F(FeedPublisherTest, LimitsRerequestsPerSource) {
   for (int count = 0; count < 1000; ++count) reply_count += send_rerequest(1, 1, 1).size();
   EXPECT_EQ(reply_count, FeedPublisher::kMaxRerequestsPerPeriod);
   EXPECT_EQ(send_rerequest(2, 1, 1), Events{"1+1 to 2"});
-  EXPECT_EQ(send_rerequest(1, 1, 1, FeedPublisher::kRateLimitPeriod), Events{"1+1 to 1"});
+  EXPECT_EQ(send_rerequest(1, 1, 1, kRerequestLimitPeriod), Events{"1+1 to 1"});
 }
 
 TEST_F(FeedPublisherTest, RevealsNothingOfTheFuture) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "io/io_intervals.h"
+
 namespace lomond {
 namespace {
 
@@ -11,7 +13,7 @@ TEST(LoginThrottleTest, AllowsABurstAndThenOneFailurePerIntervalAndAddress) {
     Timestamp now = start_time;
     for (int index = 0; index < 30; ++index) {
       const Duration delay = throttle.get_delay(1, now);
-      EXPECT_EQ(delay, index < LoginThrottle::kBurstCount ? 0 : LoginThrottle::kRefillInterval) << index;
+      EXPECT_EQ(delay, index < LoginThrottle::kBurstCount ? 0 : kLoginRefillInterval) << index;
       EXPECT_EQ(throttle.get_delay(2, now), 0);
       throttle.record_failure(1, now += delay);
     }

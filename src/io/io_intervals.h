@@ -1,0 +1,26 @@
+// The fixed intervals of connections, templates and the scheduler.
+#pragma once
+
+#include "lomond/types.h"
+
+namespace lomond {
+
+// The peer may share a core with a thousand processes that are starting.
+constexpr Duration kChannelHandshakeTimeout = 60 * kSecond;
+// It is part of the stall after a node's restart.
+constexpr Duration kMaxReconnectBackoff = 200 * kMillisecond;
+// No event announces a free descriptor, or the end of an injected fault.
+constexpr Duration kSocketRetryDelay = 10 * kMillisecond;
+constexpr Duration kInjectedFaultPollInterval = 10 * kMillisecond;
+// After its burst, an address can guess one password per interval.
+constexpr Duration kLoginRefillInterval = kSecond;
+
+// One request takes about 20 ms of CPU time, but the template may share a core with a thousand processes.
+constexpr Duration kTemplateTimeout = 60 * kSecond;
+
+// Long enough for the kernel's 10 ms idle counts, and short against a burst.
+constexpr Duration kSchedulingInterval = 200 * kMillisecond;
+// A session whose turns are longer than a commit is limited by CPU time, and the kernel shares that well.
+constexpr Duration kMaxMeanTurnDuration = 500 * kMicrosecond;
+
+}  // namespace lomond

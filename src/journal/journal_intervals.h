@@ -1,0 +1,51 @@
+// The fixed intervals of replicas and their clients. Rounds follow the measured commit latency instead.
+#pragma once
+
+#include "lomond/types.h"
+
+namespace lomond::journal {
+
+// A replica collects its reports to peers and followers for this long, which no commit waits for.
+constexpr Duration kReplicaTickPeriod = 25 * kMillisecond;
+
+// The greatest age of the standby's batch. A larger batch would delay the next round, here and on a shared disk.
+constexpr Duration kMaxBatchDelay = 50 * kMillisecond;
+// No event announces that the backlog of a connection has shrunk.
+constexpr Duration kCongestionRetryDelay = 5 * kMillisecond;
+// Bounds the wake-ups while two replicas are equally late.
+constexpr Duration kMinSwitchCheckDelay = 500 * kMicrosecond;
+// A caller that never has to wait still handles replies and reconnects this often.
+constexpr Duration kConnectionPollPeriod = kMillisecond;
+// After a long stall, a replica is thus used again within a few dozen samples.
+constexpr Duration kMaxLatencySample = 250 * kMillisecond;
+// A replica with this latency gets practically no reads.
+constexpr Duration kMaxReadLatency = 10 * kSecond;
+
+// A reader then asks the other replicas for the record. It exceeds kReplicaTickPeriod, which a reply may wait for.
+constexpr Duration kProbeDelay = 40 * kMillisecond;
+// Replies to the client's other readers postpone that probe by at most this.
+constexpr Duration kMaxQueueingDelay = 500 * kMillisecond;
+// After another replica has reported the record, the source's reply may still be on its way.
+constexpr Duration kFailoverDelay = 10 * kMillisecond;
+// Longer pauses make larger batches, and delay the last verdict.
+constexpr Duration kMaxFollowerPause = kSecond;
+// No replica announces a change of its state to a reader that looks for the end of a stream.
+constexpr Duration kQueryPeriod = 20 * kMillisecond;
+// A reader completes a takeover that has stood still for this long. A running writer needs two round trips.
+constexpr Duration kReaderTakeoverDelay = 2 * kSecond;
+
+// A waiting writer checks this often that its relay is alive, and repeats the announcement of its request.
+constexpr Duration kRelayCheckPeriod = 200 * kMillisecond;
+// Bounds the time between the start of a new relay and the next commit.
+constexpr Duration kMaxRelayRetryDelay = 64 * kMillisecond;
+// After this long without a record in the tail, a follower asks the replicas whether another machine writes the stream.
+constexpr Duration kMaxTailSilence = 5 * kSecond;
+
+// Each look for new records scans the files of a whole group.
+constexpr Duration kDirectoryFollowPeriod = 25 * kMillisecond;
+// A server's start or failure causes no event in the reader's loop.
+constexpr Duration kServerStatusPollPeriod = 5 * kMillisecond;
+// Another replica is then asked as well. It is far above the time to read a block from a working disk.
+constexpr Duration kReadHedgingDelay = 200 * kMillisecond;
+
+}  // namespace lomond::journal
