@@ -38,3 +38,11 @@ A quarter of the simulation's faults are restarts, which is why so many schedule
   would have needed a map of all links. Unanswered requests now also go through two other voters. That made reordering possible, so reports got sequence numbers and the simulation reorders.
 - **A machine that answers heartbeats works.** With a wrong MTU it answers them on each new connection, and never receives a configuration. It is readmitted only with the current version.
 - **Random schedules find a voter that votes after a restart.** 5,000 did not, because it must meet a stale controller. A scenario of ten lines does.
+
+## The launcher's machine
+
+**The question for separate machines:** does a run finish when the machine with the launcher, the tape and the sequencer is destroyed, and does another machine then write the same report?
+
+It does. The run was the news night at scale 0.005 with seed 4301, at b133901, on 22 one-core machines and two with 4 cores. The launcher's machine was also the controller's, and was destroyed at 79%,
+as soon as the tape was journalled. The same command then started on a machine without the tape or the output directory. The last verdict came after about 50 s, against 47.6 s without the fault,
+and both runs have the export hash `32658da24e0e0ead`.

@@ -30,7 +30,7 @@ The final figures are in `docs/performance.md`.
 | | Without (0a8e765) | | 78 | 24 |
 
 Cluster B had machines with 30 to 45% steal time, and the controller excluded three to five of them in each run at scale 0.01. Its differences of a few seconds mean nothing.
-**The gains of rounds, of engines' copies and of the planner were not measured one by one on separate machines.**
+The sections below give the separate gains of the planner, of rounds and of engines' copies.
 
 ## Wrong guesses
 
@@ -45,7 +45,7 @@ Three journal machines were saturated by 32 workers, and 24 were 75% busy with 1
 That took 76 s on 132 machines and 77 s on 36, against 78 and 87 s with the same counts written by hand.
 
 The loads in `load_model.cpp` are nanoseconds per tape message, rounded from cluster A's CPU times. A strategy's steps have the weight 500, which is about twice their CPU
-time, because other work on the machine delays them. Step counts from `--previous` have a unit test but no timed run.
+time, because other work on the machine delays them.
 
 ## The limit
 
