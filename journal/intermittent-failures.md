@@ -46,6 +46,12 @@ long callback would have been sealed as hung in the same way, so load could chan
 The cost is that an endless loop on a busy machine is halted later. `test_callback_that_waits_for_a_core_has_not_hung` fails without the
 fix. The diff's simulations had a copy of the faulty logic, and now use the same `HangDetector`.
 
+### A replica that was stopped before its first stream
+
+`test_stopped_run_reports_what_has_finished_and_serves_as_the_previous_run` sometimes waited for an early verdict until its timeout. A replica that shuts down writes a manifest with an index,
+which readers take for the whole journal. A restart replaced that manifest only if the replica had a stream. So after `--timeout 1ms` and a resume, readers saw no session until the next checkpoint.
+A restart now replaces any manifest. **Wrong guess:** that a local follower never sealed; the evidence was that `diff` found no session in the copied directory.
+
 ## Races in tests
 
 | Test | Failures | Cause | Fix |

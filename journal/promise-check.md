@@ -269,3 +269,23 @@ This covers `test_durability.py`, `test_failover.py`, `test_machines.py` and `te
 | A run ends while its launcher is paused | Stricter |
 | Two tests of resumption end the launcher with SIGTERM instead of SIGKILL | Needed, since a run now survives its launcher, but a milder fault. The six runs above covered the abrupt case once |
 | The unknown symbol belongs to the spec's only strategy | Needed, since one strategy no longer cancels a run; the same assertions |
+
+## The repeat on separate namespaces, with all faults in one run
+
+A model that wrote none of the code ran these on b133901, on 2 loaded cores. No promise was violated, and every run ended. Later commits move constants and change no behaviour.
+
+| Scenario | Runs | Seeds |
+|---|---|---|
+| Six machines in namespaces with unicast. Each run has a controller takeover, a paused machine, a cut between two machines, kills, a failed flush or a stalled disk, and `diff` while it runs | 34 | 8262001 to 8262024, 8262100 to 8262109 |
+| `bench/fault_soak.py` on machines | 5 | 91730000 to 91730020, in steps of 5 |
+| Failed flushes and power losses on one machine | 10 | 8263001 to 8263010 |
+| `serve`, half of them on several machines | 10 | 8267000 to 8267009 |
+| An unrecoverable gap, which must halt a session after a correct prefix | 6 | 8266001 to 8266006 |
+| `--timeout 1ms` and a resume, with early verdicts and `diff` | 30 | 8264000 to 8264029 |
+| The planted bugs `fill_twice` and `skip_gap`, which were both detected | 2 | 8265001, 8265002 |
+
+Of the 34 runs, 28 had local followers and 11 shared slices. Three first ended on an error in the checking script, and passed after its correction.
+Not covered: real tapes, large clusters, predicted orders, multicast between machines, two disks that fail together, and the loss of cached pages after a failed flush.
+
+The same model compared the changed fault tests with 25c739a. The resume tests are as strict again. The partition test still lacks the assertion about suspended nodes, and had come to wait
+for the successors before it reconnected the old machines. As the review asked, it now also runs without that wait. The scripted fence test reaches the guard of the seed that it replaced, but not end to end.

@@ -66,7 +66,8 @@ def check_local_gateways(machines, host_count):
         assert machines[f"gateway-{index}"] == machines[f"host-{index}"]
 
 
-def test_partitioned_machine_kills_its_moved_nodes_when_it_returns(network, tape, expected_digests):
+@pytest.mark.parametrize("successor_state", ["starting", "running"])
+def test_partitioned_machine_kills_its_moved_nodes_when_it_returns(network, tape, expected_digests, successor_state):
     with hold_run(network, tape, expected_digests) as run:
         machines = run.read_nodes("machine")
         assert [machines[f"host-{index}"] for index in range(3)] == ["machine4", "machine5", "machine6"]
@@ -80,13 +81,15 @@ def test_partitioned_machine_kills_its_moved_nodes_when_it_returns(network, tape
         assert finished_hosts <= {f"host-{index}" for index in range(3, 9)}
         failover_count = len(pids) - len(finished_hosts)
         assert (run.read_counter("node_failovers"), run.read_counter("machines_lost")) == (failover_count, 0)
-        wait_until(lambda: set(run.read_nodes("state").values()) == {"running"})
-        successor_pids = run.read_nodes("pid")
+        successor_pids = {}
+        if successor_state == "running":
+            wait_until(lambda: set(run.read_nodes("state").values()) == {"running"})
+            successor_pids = run.read_nodes("pid")
         for number in (4, 5):
             network.connect_machine(number)
         wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for pid in pids))
     # A returning node that fenced or disturbed its successor would have caused a restart or another failover.
-    assert run.read_nodes("pid") == successor_pids
+    assert successor_state == "starting" or run.read_nodes("pid") == successor_pids
     assert (run.read_counter("node_failovers"), run.read_counter("worker_restarts")) == (failover_count, 0)
 
 
