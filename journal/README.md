@@ -74,8 +74,8 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [wall-clock](wall-clock.md) | How does `live` sustain 4 M messages/s? | Feed shards and several relays | Feed p50 5.8 ms, p99 17 ms |
 | [many-machines](many-machines.md) | How are nodes placed? | All paths on each worker. **Partly superseded** by [feed-distribution](feed-distribution.md) | |
 | [small-machines](small-machines.md) | Is a night faster on 132 machines than on 36? | No; the slowest link of a busy session sets the pace | 78 to 94 s against 81 to 87 s |
-| [one-machine-6e18345](one-machine-6e18345.md) | Is one machine faster than at 25c739a? | Only with few cores or few steps | Full nights of 465 to 513 s |
-| [commit-hops](commit-hops.md) | Where does a commit wait? | Half of its time for the cores of relays and replicas | Six cores instead of four: 12 to 18% more commits a second |
+| [one-machine-6e18345](one-machine-6e18345.md) | Is one machine faster than at 25c739a? | Only with few cores or few steps. Its figures are superseded | Full nights of 465 to 513 s |
+| [commit-hops](commit-hops.md) | Where does a commit wait? | Half of its time for the cores of relays and replicas | Six cores instead of four: 2 to 19% less time |
 | [night-profile](night-profile.md) | Where does a small night's CPU time go? | Half is in the kernel; the rest is flat | Switches and wake-ups 15%, delivery 4.8% |
 | [performance-25c739a](performance-25c739a.md) | How fast was release 25c739a? | Superseded for nights; the last figures of the parts | A full night in 427 to 521 s |
 

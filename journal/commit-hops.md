@@ -46,6 +46,19 @@ Runs with one relay, and with five cores and no standby log, had too much steal 
 
 b133901 has option 2 as a rule. Every stage first gets its load plus the root of its load, and the commit stage then gets up to two more roots. A machine without spare cores is unaffected.
 
+By itself, the rule gains less in whole runs. These are seconds at scale 0.05 with seed 4401 and no kills, alternately:
+
+| VM | Before | With the rule |
+|---|---|---|
+| At most 1 s of steal time. The first run also touched new memory | 34.3, 29.1 | 28.3, 28.5 |
+| 244 to 639 s of steal time | 120.8, 77.8 | 98.3, 69.0 |
+
+Full nights took 555, 430 and 446 s, against 513, 482 and 465 s on another VM at 6e18345, so **they show no gain beyond the noise**. The rule stays because it won each pair.
+On the wall clock, the feed's p99 was 24 ms with it and 34 ms without, in single runs; it was 17 ms at 0a8e765 on another VM. The first such run on each of two new VMs, both with the rule, fell
+2 and 7 s behind the clock. New memory is the probable cause, which was not isolated.
+
+71d1ed6 cannot run the present mix, because its `market_maker` lacks `refresh_quotes`.
+
 ## The limit
 
 **Wrong guess: that the disk sets the pace.** With no log write at all, which breaks P2, the machine reached only 207,000 and 213,000 commits a second. That would be a night of 370 s.

@@ -1,6 +1,6 @@
 # One machine at 6e18345
 
-All runs used one VM with 32 AMD EPYC cores and one disk, and had the benchmark's three kills. Every verdict was correct.
+[Performance](../docs/performance.md) supersedes these figures. All runs used one VM with 32 AMD EPYC cores and one disk, and had the benchmark's three kills. Every verdict was correct.
 
 ## Full nights
 
