@@ -65,6 +65,12 @@ A restart now replaces any manifest. **Wrong guess:** that a local follower neve
 The last took three attempts. Heartbeats only while reading failed in 3 of 3 runs, and also while waiting in 2 of 10, because encoding
 400,000 orders can take 15 s too. The final version passed 11 of 11.
 
+## An agent that was silent for 2 s
+
+`test_broken_link_excludes_one_of_its_machines[reject]` failed once on 2 cores, beside clang-tidy and the journal's unit tests. The run ended, and one machine of the link was excluded,
+but with the reason `it does not answer`. Its agent answered again about 2 s later. **The cause is unknown.** That agent writes no file then; it does read `/proc/net/tcp` in its loop.
+The test is unchanged. It did not fail in 24 attempts to reproduce this, four at a time.
+
 ## Remaining dependence on speed
 
 Neither failed in any run.
