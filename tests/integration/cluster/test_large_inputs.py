@@ -109,7 +109,8 @@ def test_damaged_input_is_named(tmp_path, run, damage):
     if damage == "delete":
         path.unlink()
     else:
-        path.write_bytes(b"\0" + path.read_bytes()[1:])
+        content = path.read_bytes()
+        path.write_bytes(bytes([content[0] ^ 0xFF]) + content[1:])
     for arguments in (("verify", copy), ("export", f"{copy}:live", "--stream", "inputs", "--format", "csv")):
         result = run_program(*arguments, expected_status=None)
         assert result.returncode != 0

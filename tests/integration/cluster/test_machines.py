@@ -184,7 +184,8 @@ def test_returning_machine_restores_the_third_copy(network, tape, expected_diges
     segment_file = output_directory / "journal/local/segments"
     content = segment_file.read_bytes()
     offset = len(content) // 2
-    for damaged_content in (content[:offset] + bytes(16) + content[offset + 16:], content[:offset], b""):
+    inverted_bytes = bytes(byte ^ 0xFF for byte in content[offset:offset + 16])
+    for damaged_content in (content[:offset] + inverted_bytes + content[offset + 16:], content[:offset], b""):
         segment_file.write_bytes(damaged_content)
         run_program("collect", output_directory, "--delete-replicas", expected_status=3)
     shutil.rmtree(output_directory / "journal")
