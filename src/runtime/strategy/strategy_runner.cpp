@@ -23,9 +23,12 @@ std::string truncate_exception_text(std::string_view text) {
                      text.substr(tail_offset));
 }
 
-// Converts the current exception, which ended the monitor's current call.
+// Converts the current exception, which ended the monitor's current call. Rethrows an InfrastructureError.
 HaltError convert_call_failure(CallMonitor& monitor, const std::string& call) {
   try {
+    throw;
+  } catch (const InfrastructureError&) {
+    monitor.end_call();
     throw;
   } catch (const HaltError& error) {
     monitor.end_call();

@@ -24,4 +24,11 @@ class InputHaltError : public HaltError {
   explicit InputHaltError(const HaltError& error) : HaltError(error) {}
 };
 
+// A failure of the machine or of Lomond, such as a full disk or a damaged file of the run. Unlike any other exception,
+// it halts no session even if it ends one of the strategy's calls. Its message must be a single line.
+class InfrastructureError : public Error {
+ public:
+  using Error::Error;
+};
+
 }  // namespace lomond
