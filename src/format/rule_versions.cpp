@@ -19,6 +19,7 @@ constexpr auto kRuleDefinitions = std::to_array<RuleDefinition>({
     {"delay", &RuleVersions::delay},
     {"digest", &RuleVersions::digest},
     {"valuation", &RuleVersions::valuation},
+    {"allocation", &RuleVersions::allocation},
 });
 static_assert(kRuleDefinitions.size() * sizeof(std::uint32_t) == sizeof(RuleVersions));
 

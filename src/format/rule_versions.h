@@ -14,6 +14,7 @@ struct RuleVersions {
   std::uint32_t delay = 1;          // The delays and losses that an environment and its seed produce.
   std::uint32_t digest = 1;         // The digests of inputs and outputs.
   std::uint32_t valuation = 1;      // The prices at which P&L values positions.
+  std::uint32_t allocation = 1;     // The order of the addresses of a strategy's heap blocks.
 
   bool operator==(const RuleVersions&) const = default;
 };
@@ -27,13 +28,14 @@ inline constexpr RuleVersions kCurrentRules{
     .delay = 1,
     .digest = 2,
     .valuation = 3,
+    .allocation = 2,
 };
 
 // Covers the state that only a resumed run reads: checkpoints of sessions, trading contexts, bundled strategies and the
 // venue. Increment it in each release that changes one of their layouts. A run with another version does not resume.
 inline constexpr std::uint32_t kRecoveryStateVersion = 4;
 
-enum class Rule : std::uint8_t { kMatching, kNormalization, kDelay, kDigest, kValuation };
+enum class Rule : std::uint8_t { kMatching, kNormalization, kDelay, kDigest, kValuation, kAllocation };
 
 // Returns the rules whose versions differ, such as "matching (version 1 and 2), valuation (version 1 and 2)", or an
 // empty string. Pass kCurrentRules to compare a run with this program.

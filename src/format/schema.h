@@ -104,7 +104,8 @@ template <> struct Schema<RuleVersions> : StructSchema<Positional{0},
     Field<2, &RuleVersions::normalization>,
     Field<3, &RuleVersions::delay>,
     Field<4, &RuleVersions::digest>,
-    Field<5, &RuleVersions::valuation>> {};
+    Field<5, &RuleVersions::valuation>,
+    Field<6, &RuleVersions::allocation>> {};
 // clang-format on
 
 }  // namespace lomond

@@ -7,7 +7,7 @@
 namespace lomond {
 namespace {
 
-static_assert(boost::pfr::tuple_size_v<SessionConfig> == 6 && boost::pfr::tuple_size_v<StrategyConfig> == 10 &&
+static_assert(boost::pfr::tuple_size_v<SessionConfig> == 6 && boost::pfr::tuple_size_v<StrategyConfig> == 12 &&
                   boost::pfr::tuple_size_v<VenueLimits> == 5 && boost::pfr::tuple_size_v<EnvironmentConfig> == 7 &&
                   boost::pfr::tuple_size_v<StartingPosition> == 3,
               "a new setting needs its key in one of the lists below");

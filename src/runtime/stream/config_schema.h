@@ -54,6 +54,10 @@ template <> struct Schema<StrategyKind> : EnumSchema<
     StrategyKind::kLibrary,
     StrategyKind::kPython> {};
 
+template <> struct Schema<InstalledPackage> : StructSchema<Positional{0},
+    Field<1, &InstalledPackage::name>,
+    Field<2, &InstalledPackage::hash>> {};
+
 template <> struct Schema<StrategyConfig> : StructSchema<Positional{10},
     Field<1, &StrategyConfig::name>,
     Field<2, &StrategyConfig::kind>,
@@ -64,7 +68,9 @@ template <> struct Schema<StrategyConfig> : StructSchema<Positional{10},
     Field<7, &StrategyConfig::starting_positions>,
     Field<8, &StrategyConfig::maker_fee>,
     Field<9, &StrategyConfig::taker_fee>,
-    Field<10, &StrategyConfig::seed>> {};
+    Field<10, &StrategyConfig::seed>,
+    Field<11, &StrategyConfig::random_name>,
+    Field<12, &StrategyConfig::installed_packages>> {};
 
 template <> struct Schema<VenueLimits> : StructSchema<Positional{5},
     Field<1, &VenueLimits::throttle_rate>,

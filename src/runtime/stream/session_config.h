@@ -56,6 +56,14 @@ struct Parameter {
 
 enum class StrategyKind : std::uint8_t { kBundled, kLibrary, kPython };
 
+// A Python package that a constructor imports from outside its build and the standard library.
+struct InstalledPackage {
+  std::string name;
+  std::uint64_t hash = 0;  // Of its code.
+
+  bool operator==(const InstalledPackage&) const = default;
+};
+
 struct StrategyConfig {
   std::string name;  // 1 to 64 characters of [A-Za-z0-9_.-], starting with a letter or digit.
   StrategyKind kind = StrategyKind::kBundled;
@@ -67,8 +75,11 @@ struct StrategyConfig {
   std::vector<StartingPosition> starting_positions;
   std::int64_t maker_fee = 0;  // Millionths of a dollar per share; negative for a rebate.
   std::int64_t taker_fee = 0;
-  std::uint64_t seed = 0;  // Of StrategyContext::draw_random.
+  std::uint64_t seed = 0;   // Of StrategyContext::draw_random.
+  std::string random_name;  // If not empty, it selects the numbers of draw_random instead of `name`.
+  std::vector<InstalledPackage> installed_packages;
 
+  const std::string& get_random_name() const { return random_name.empty() ? name : random_name; }
   bool operator==(const StrategyConfig&) const = default;
 };
 
