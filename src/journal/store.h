@@ -34,6 +34,9 @@ class RecordSource {
   }
   // After read_record returned nullopt: whether the stream ended with a valid seal.
   virtual bool is_sealed() const = 0;
+  // Likewise. False if further records may be committed, because too many of the replicas' directories are unreadable,
+  // unrecovered or in use.
+  virtual bool is_end_proven() const { return true; }
 };
 
 // The one writer of a stream. Every member can throw FencedError.

@@ -52,6 +52,12 @@ CommittedPrefix prove_commits(std::span<StreamState* const> copies) {
   return {is_sealed ? length - 1 : length, is_sealed};
 }
 
+bool is_end_proven(const CommittedPrefix& prefix, std::span<const StreamState> final_copies, std::size_t copy_count) {
+  const std::size_t ending_count = std::ranges::count_if(
+      final_copies, [&](const StreamState& copy) { return copy.record_count <= prefix.record_count; });
+  return prefix.is_sealed || copy_count - ending_count < 2;
+}
+
 void validate_stream_name(const std::string& stream) {
   constexpr std::string_view kAlphabet = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_.-/";
   if (stream.empty() || stream.find_first_not_of(kAlphabet) != std::string::npos) {

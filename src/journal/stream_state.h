@@ -65,6 +65,10 @@ struct CommittedPrefix {
 // whether or not a copy still holds it.
 CommittedPrefix prove_commits(std::span<StreamState* const> copies);
 
+// Returns whether no record after `prefix` can be on two replicas. final_copies has the states of those of the
+// copy_count replicas that have stopped with every record that they acknowledged. Any other may have more.
+bool is_end_proven(const CommittedPrefix& prefix, std::span<const StreamState> final_copies, std::size_t copy_count);
+
 // Throws Error unless `stream` is a valid name.
 void validate_stream_name(const std::string& stream);
 

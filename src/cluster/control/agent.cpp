@@ -64,7 +64,8 @@ class Agent {
               [&](const Heartbeat&) { handle_heartbeat(id); }, [&](const OpenRun& request) { open_run(id, request); },
               [&](const MachineCommand& command) { readers_.at(id).supervisor->handle_command(command); },
               [&](const JoinLaunch& request) { join_launch(request); },
-              [&](const WatchRun& request) { watch_run(id, request); },
+              [&](const FetchPlacement& request) { send_placement(id, request); },
+              [&](const WatchRun& request) { watch_run(id, request.query); },
               [&](const LaunchCommand& command) { get_watched_launch(id).get_member().handle_command(command); },
               [&](const SetTapeHash& request) {
                 get_watched_launch(id).get_plan().cluster.record.tape_hash = request.hash;
@@ -117,29 +118,35 @@ class Agent {
 
   void join_launch(const JoinLaunch& request) {
     const std::uint64_t run_id = request.plan.cluster.record.run_id;
-    if (request.plan.number <= get_last_closed_launch(run_id))
+    const Path directory = get_run_directory(run_id);
+    if (request.plan.number <= get_last_closed_launch(run_id) || request.plan.number < read_joined_launch(directory))
       throw Error("launch {} of the run has ended", request.plan.number);
     if (JoinedLaunch* launch = find_launch(run_id);
         launch != nullptr && launch->get_plan().number == request.plan.number)
       return;
     closed_launches_[run_id] = request.plan.number - 1;
     launches_.erase(run_id);
-    const Path directory = get_run_directory(run_id);
     write_archived_files(directory / "builds", request.builds);
     write_archived_files(directory / kInputsDirectoryName, request.inputs);
+    write_joined_launch(directory, request.plan.number);
     flush_directory(data_directory_);
     log_info("joining launch {} of run {:016x}", request.plan.number, run_id);
     launches_.try_emplace(run_id, AgentContext{loop_, secret_, server_, watchers_, get_endpoint(2)}, request.plan,
                           request.machine, directory);
   }
 
-  void watch_run(ChannelId id, const WatchRun& request) {
-    watchers_[id] = {request.run_id, get_monotonic_time()};
+  void send_placement(ChannelId id, const FetchPlacement& request) {
     StoredLaunch stored = read_launch_files(get_run_directory(request.run_id), request.machines, request.replica_count);
     JoinedLaunch* launch = find_launch(request.run_id);
-    stored.last_number = launch != nullptr ? launch->get_plan().number : get_last_closed_launch(request.run_id);
+    stored.last_number = std::max(
+        stored.last_number, launch != nullptr ? launch->get_plan().number : get_last_closed_launch(request.run_id));
     send_reply(id, stored);
-    if (launch != nullptr) launch->send_progress();
+  }
+
+  void watch_run(ChannelId id, const FetchPlacement& request) {
+    watchers_[id] = {request.run_id, get_monotonic_time()};
+    send_placement(id, request);
+    if (JoinedLaunch* launch = find_launch(request.run_id)) launch->send_progress();
   }
 
   void close_launch(std::uint64_t run_id, LaunchNumber max_number) {

@@ -28,12 +28,17 @@ struct JoinLaunch {
 
 JoinLaunch make_join_request(const LaunchPlan& plan, MachineIndex machine, const Path& run_directory);
 
-// Answered by a StoredLaunch, and then by the MachineProgress of any launch of the run. LaunchCommand, SetTapeHash and
-// CloseLaunch on the same connection apply to this run.
-struct WatchRun {
+// Answered by a StoredLaunch.
+struct FetchPlacement {
   std::uint64_t run_id = 0;
   std::vector<MachineSpec> machines;
   std::size_t replica_count = 0;
+};
+
+// Answered as `query`, and then by the MachineProgress of any launch of the run. LaunchCommand, SetTapeHash and
+// CloseLaunch on the same connection apply to this run.
+struct WatchRun {
+  FetchPlacement query;
 };
 
 struct SetTapeHash {
@@ -101,8 +106,9 @@ struct Heartbeat {
   std::uint32_t core_count = 0;  // Replies only.
 };
 
-using AgentRequest = std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun, StartTask, JoinLaunch, WatchRun,
-                                  LaunchCommand, SetTapeHash, CloseLaunch, PeerRequest, ListLaunches, FetchLaunch>;
+using AgentRequest =
+    std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun, StartTask, JoinLaunch, WatchRun, LaunchCommand,
+                 SetTapeHash, CloseLaunch, PeerRequest, ListLaunches, FetchLaunch, FetchPlacement>;
 // A string is the reason for a refusal.
 using AgentReply = std::variant<std::string, Heartbeat, MachineEvent, TaskResult, StoredLaunch, MachineProgress,
                                 PeerMessage, LaunchAbsent, std::vector<LaunchSummary>, LaunchState>;

@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "base/log.h"
+#include "cluster/control/abandonment.h"
 #include "cluster/control/control_intervals.h"
 #include "cluster/control/deployment.h"
 #include "cluster/control/remote_machine.h"
@@ -18,7 +19,7 @@ class ClusterDeployment final : public Deployment {
  public:
   explicit ClusterDeployment(Arguments arguments)
       : Deployment(std::move(arguments)),
-        watch_request_(WatchRun{get_plan().record.run_id, plan_.setup.machines, count_replicas(plan_.setup)}),
+        watch_request_(WatchRun{{get_plan().record.run_id, plan_.setup.machines, count_replicas(plan_.setup)}}),
         tape_hash_timer_(arguments_.loop, [this] { share_tape_hash(); }) {
     raise_descriptor_limit();
     for (MachineIndex machine = 0; machine < plan_.setup.machines.size(); ++machine) connect_machine(machine);
@@ -53,7 +54,6 @@ class ClusterDeployment final : public Deployment {
 
   struct MachineState {
     std::optional<RemoteMachine> connection;
-    std::optional<StoredLaunch> stored;  // Its answer to WatchRun.
     std::string refusal;
     MachineIncarnation incarnation = 0;  // In this launch.
   };
@@ -80,7 +80,7 @@ class ClusterDeployment final : public Deployment {
     MachineState& state = machines_.emplace_back();
     if (plan_.agents.back().port == 0) return;
     RemoteMachine::Handlers handlers{
-        .on_connect = [&state] { state.incarnation = 0; },
+        .on_connect = [this, machine] { handle_connection(machine); },
         .on_refusal = [&state](const std::string& reason) { state.refusal = reason; },
         .on_loss = [] {},
         .on_reply = [this, machine](const AgentReply& reply) { handle_reply(machine, reply); }};
@@ -88,8 +88,14 @@ class ClusterDeployment final : public Deployment {
                              get_timeouts().get_loss_timeout(), std::move(handlers));
   }
 
+  // The machine may have restarted, or the previous connection may have lost the invitation.
+  void handle_connection(MachineIndex machine) {
+    machines_[machine].incarnation = 0;
+    if (step_ == Step::kJoin) invite_machine(machine);
+  }
+
   void handle_reply(MachineIndex machine, const AgentReply& reply) {
-    if (const auto* stored = std::get_if<StoredLaunch>(&reply)) machines_[machine].stored = *stored;
+    if (const auto* stored = std::get_if<StoredLaunch>(&reply)) survey_.answers[machine] = *stored;
     const auto* progress = std::get_if<MachineProgress>(&reply);
     if (progress == nullptr || plan_.number == 0) return;
     is_superseded_ |= progress->launch > plan_.number;
@@ -99,78 +105,124 @@ class ClusterDeployment final : public Deployment {
     handle_progress(machine, *progress);
   }
 
-  // The output directory's placement can be older than the machines', if replicas moved while no launcher ran.
-  StoredLaunch find_latest_launch() const {
-    StoredLaunch latest = own_launch_;
-    for (const MachineState& machine : machines_) {
-      if (machine.stored && machine.stored->version > latest.version) latest = *machine.stored;
-    }
-    return latest;
+  bool has_refused(MachineIndex machine) const { return !machines_[machine].refusal.empty(); }
+
+  bool has_joined(MachineIndex machine) const {
+    const std::optional<StoredLaunch>& answer = survey_.answers[machine];
+    return machines_[machine].incarnation != 0 && answer && answer->last_number == plan_.number;
+  }
+
+  std::set<NodeIndex> list_abandoned_replicas() const {
+    return find_abandoned_replicas(plan_.setup, survey_.find_latest_launch().placement, arguments_.abandoned_disks);
+  }
+
+  // A group cannot start without the machine of any of its replicas, so these machines get the long timeout.
+  bool is_required(MachineIndex machine, const std::optional<StoredPlacement>& placement) const {
+    return placement && std::ranges::count(placement->machines, machine) > 0 &&
+           std::ranges::count(arguments_.abandoned_disks, plan_.setup.machines[machine].name) == 0;
   }
 
   // The layout has waited for the machines already. Only a machine with a replica is worth a second wait.
-  bool is_survey_complete() const {
-    const StoredPlacement placement = find_latest_launch().placement.value_or(StoredPlacement());
+  bool is_survey_complete() {
+    const std::optional<StoredPlacement>& placement = survey_.find_latest_launch().placement;
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+      if (survey_.answers[machine] || has_refused(machine)) continue;
       const MachineSpec& spec = plan_.setup.machines[machine];
-      const bool has_replica = std::ranges::count(placement.machines, machine) > 0 &&
-                               std::ranges::count(arguments_.abandoned_disks, spec.name) == 0;
-      const Duration timeout = spec.is_absent ? 0 : get_timeouts().get_silence_timeout();
-      if (!machines_[machine].stored && machines_[machine].refusal.empty() &&
-          get_step_duration() < (has_replica ? get_timeouts().get_loss_timeout() : timeout))
-        return false;
+      if (get_step_duration() < (spec.is_absent ? 0 : get_timeouts().get_silence_timeout())) return false;
+      if (!is_required(machine, placement) || get_step_duration() >= get_timeouts().get_long_timeout()) continue;
+      if (!std::exchange(has_announced_wait_, true))
+        log_info("waiting up to {} s for {}, which has a replica", get_timeouts().get_long_timeout() / kSecond,
+                 spec.name);
+      return false;
     }
     return true;
   }
 
   void invite_machines() {
-    const StoredLaunch latest = find_latest_launch();
-    plan_.number = std::max(plan_.number, get_launch_number(latest.version));
-    for (const MachineState& machine : machines_)
-      plan_.number = std::max(plan_.number, machine.stored ? machine.stored->last_number : 0);
-    request_ = {++plan_.number,
+    request_ = {std::max(plan_.number, survey_.find_last_number()) + 1,
                 {},
                 plan_.planned_machines,
-                latest.placement,
-                find_abandoned_replicas(plan_.setup, latest.placement, std::exchange(arguments_.abandoned_disks, {}))};
-    request_.is_tape_journalled = get_configuration().is_tape_journalled;
-    AgentRequest invitation = make_join_request(plan_, 0, arguments_.archive.get_directory());
+                survey_.find_latest_launch().placement,
+                list_abandoned_replicas(),
+                get_configuration().is_tape_journalled};
+    // An invitation ends the launch that may be running, so these checks precede it.
+    require_replicas();
+    if (request_.stored)
+      check_remaining_disks(arguments_.archive, plan_.setup, *request_.stored, request_.abandoned_replicas);
+    plan_.number = request_.launch;
+    invitation_ = make_join_request(plan_, 0, arguments_.archive.get_directory());
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
       machines_[machine].incarnation = 0;
-      std::get<JoinLaunch>(invitation).machine = machine;
-      if (machines_[machine].stored) invited_machines_.insert(machine);
-      if (machines_[machine].stored) send_request(machine, invitation);
+      if (survey_.answers[machine]) invite_machine(machine);
     }
     start_step(Step::kJoin);
   }
 
-  // Large inputs take long on all machines, and a stalled disk on one. A machine that joins late is like a spare.
-  bool have_machines_joined() {
-    const std::size_t joined_count = std::erase_if(invited_machines_, [this](MachineIndex machine) {
-      return machines_[machine].incarnation != 0 || !machines_[machine].refusal.empty();
-    });
-    if (joined_count > 0) join_timeout_ = 2 * get_step_duration() + get_timeouts().failure;
-    return invited_machines_.empty() || get_step_duration() >= join_timeout_;
+  // An earlier launch can move replicas until their peers' machines have left it, so the survey is repeated.
+  void invite_machine(MachineIndex machine) {
+    std::get<JoinLaunch>(invitation_).machine = machine;
+    invited_machines_.insert(machine);
+    send_request(machine, invitation_);
+    send_request(machine, watch_request_);
   }
 
-  void start_launch() {
+  // Large inputs take long on all machines, and a stalled disk on one. A machine that joins late is like a spare.
+  bool have_machines_joined() {
+    const std::size_t joined_count = std::erase_if(
+        invited_machines_, [this](MachineIndex machine) { return has_joined(machine) || has_refused(machine); });
+    if (joined_count > 0) join_timeout_ = 2 * get_step_duration() + get_timeouts().failure;
+    const bool lacks_replica = std::ranges::any_of(
+        invited_machines_, [this](MachineIndex machine) { return is_required(machine, request_.stored); });
+    return invited_machines_.empty() ||
+           get_step_duration() >= std::max(join_timeout_, lacks_replica ? get_timeouts().get_long_timeout() : 0);
+  }
+
+  // Returns the last one, or an empty string.
+  std::string log_refusals() const {
     std::string refusal;
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
-      request_.incarnations.push_back(machines_[machine].incarnation);
-      if (machines_[machine].refusal.empty()) continue;
+      if (!has_refused(machine)) continue;
       refusal =
           fmt::format("machine {} refused the run: {}", plan_.setup.machines[machine].name, machines_[machine].refusal);
       log_error("{}", refusal);
     }
+    return refusal;
+  }
+
+  [[noreturn]] void fail_launch(const std::string& reason) {
+    if (step_ == Step::kJoin) close_launch();
+    const std::string refusal = log_refusals();
+    if (refusal.ends_with(kDifferentBuildRefusal)) throw InputError("{}", refusal);
+    throw Error("{}{}", refusal.empty() ? "" : refusal + ", and ", reason);
+  }
+
+  // Without them, a later placement could exist, which this launch would hide by storing its own under a higher
+  // version.
+  void require_replicas() {
+    const std::vector<NodeIndex> missing_replicas = survey_.list_missing_replicas(request_.abandoned_replicas);
+    if (!missing_replicas.empty()) fail_launch(explain_missing_replicas(plan_.setup, request_, missing_replicas));
+  }
+
+  void start_launch() {
+    invitation_ = {};
+    survey_.own = survey_.find_latest_launch();
+    if (encode_value(survey_.own.placement) != encode_value(request_.stored)) return repeat_survey();
+    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+      request_.incarnations.push_back(machines_[machine].incarnation);
+      if (!has_joined(machine)) survey_.answers[machine].reset();
+    }
+    require_replicas();
     Configuration first;
     try {
       first = plan_first_configuration(plan_.setup, request_);
-    } catch (const Error& error) {
+    } catch (const InputError&) {
       close_launch();
-      if (refusal.ends_with(kDifferentBuildRefusal)) throw InputError("{}", refusal);
-      if (!refusal.empty()) throw Error("{}, and {}", refusal, error.what());
       throw;
+    } catch (const Error& error) {
+      fail_launch(error.what());
     }
+    log_refusals();
+    arguments_.abandoned_disks = {};
     adopt_configuration(first);
     const AgentRequest request = LaunchCommand(first);
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
@@ -208,9 +260,12 @@ class ClusterDeployment final : public Deployment {
           "the machines cannot elect a controller; check that each reaches the port of the others' `lomond node`");
     }
     log_error("the machines cannot elect a controller, so the run starts again from its journal");
-    own_launch_ = read_own_launch();
+    repeat_survey();
+  }
+
+  void repeat_survey() {
+    survey_ = make_survey();
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
-      machines_[machine].stored.reset();
       machines_[machine].refusal.clear();
       send_request(machine, watch_request_);
     }
@@ -218,8 +273,9 @@ class ClusterDeployment final : public Deployment {
     start_step(Step::kSurvey);
   }
 
-  StoredLaunch read_own_launch() const {
-    return read_launch_files(arguments_.archive.get_directory(), plan_.setup.machines, count_replicas(plan_.setup));
+  PlacementSurvey make_survey() const {
+    return {read_launch_files(arguments_.archive.get_directory(), plan_.setup.machines, count_replicas(plan_.setup)),
+            std::vector<std::optional<StoredLaunch>>(plan_.setup.machines.size())};
   }
 
   // A launcher that attaches on another machine compares its tape with this hash.
@@ -233,10 +289,12 @@ class ClusterDeployment final : public Deployment {
 
   const AgentRequest watch_request_;
   std::deque<MachineState> machines_;
-  StoredLaunch own_launch_ = read_own_launch();
+  PlacementSurvey survey_ = make_survey();
+  bool has_announced_wait_ = false;
   Step step_ = Step::kSurvey;
   Timestamp step_time_ = get_monotonic_time();
   LaunchRequest request_;
+  AgentRequest invitation_;                  // During Step::kJoin.
   std::set<MachineIndex> invited_machines_;  // That have not answered.
   Duration join_timeout_ = get_timeouts().get_long_timeout();
   Timestamp check_time_ = step_time_;

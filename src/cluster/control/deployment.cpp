@@ -1,6 +1,7 @@
 #include "cluster/control/deployment.h"
 
 #include "base/log.h"
+#include "cluster/control/abandonment.h"
 #include "cluster/control/credentials.h"
 #include "cluster/control/launch_files.h"
 #include "cluster/control/launch_member.h"
@@ -22,6 +23,8 @@ class LocalDeployment final : public Deployment {
     if (std::filesystem::exists(arguments_.archive.get_journal_directory()))
       request.stored = stored.placement.value_or(StoredPlacement{std::vector<MachineIndex>(replica_count)});
     request.abandoned_replicas = find_abandoned_replicas(plan_.setup, request.stored, arguments_.abandoned_disks);
+    if (request.stored)
+      check_remaining_disks(arguments_.archive, plan_.setup, *request.stored, request.abandoned_replicas);
     member_ = std::make_unique<LaunchMember>(arguments_.loop, plan_, 0, arguments_.layout.cluster.secret, directory,
                                              Endpoint{}, LaunchMember::Handlers());
     request.incarnations = {member_->collect_progress(cursor_).incarnation};

@@ -4,19 +4,28 @@ namespace lomond {
 namespace {
 constexpr std::uint32_t kLaunchFormatVersion = 1;
 constexpr std::string_view kLaunchFile = "launch.bin";
-}  // namespace
+constexpr std::string_view kJoinedFile = "joined.bin";
 
-StoredLaunch read_launch_files(const Path& run_directory, const std::vector<MachineSpec>& machines,
-                               std::size_t replica_count) {
-  StoredLaunch stored{.placement = read_placement(run_directory, machines, replica_count)};
-  const Path path = run_directory / kLaunchFile;
-  if (!std::filesystem::exists(path)) return stored;
+// Returns 0 if the file does not exist.
+std::uint32_t read_number_file(const Path& path) {
+  if (!std::filesystem::exists(path)) return 0;
   const std::string content = read_file(path);
   Decoder decoder(to_bytes(content));
   if (const auto version = decoder.read<std::uint32_t>(); version != kLaunchFormatVersion)
     throw Error("{} has format version {}; expected {}", path.string(), version, kLaunchFormatVersion);
-  stored.version = decoder.read_last<AssignmentNumber>();
-  return stored;
+  return decoder.read_last<std::uint32_t>();
+}
+
+void write_number_file(const Path& path, std::uint32_t number) {
+  replace_file_durably(path, to_text(encode_value(kLaunchFormatVersion, number)));
+}
+
+}  // namespace
+
+StoredLaunch read_launch_files(const Path& run_directory, const std::vector<MachineSpec>& machines,
+                               std::size_t replica_count) {
+  return {read_number_file(run_directory / kLaunchFile), read_placement(run_directory, machines, replica_count),
+          read_joined_launch(run_directory)};
 }
 
 // A crash between the two files leaves a placement that is newer than its version, never an older one.
@@ -24,8 +33,13 @@ void write_launch_files(const Path& run_directory, const LaunchSetup& setup, con
   if (!setup.is_local || !configuration.unrecovered_replicas.empty() ||
       std::filesystem::exists(run_directory / kPlacementFile))
     write_placement(run_directory, setup.machines, configuration.get_placement(setup));
-  replace_file_durably(run_directory / kLaunchFile,
-                       to_text(encode_value(kLaunchFormatVersion, configuration.placement_version)));
+  write_number_file(run_directory / kLaunchFile, configuration.placement_version);
+}
+
+LaunchNumber read_joined_launch(const Path& run_directory) { return read_number_file(run_directory / kJoinedFile); }
+
+void write_joined_launch(const Path& run_directory, LaunchNumber number) {
+  write_number_file(run_directory / kJoinedFile, number);
 }
 
 }  // namespace lomond

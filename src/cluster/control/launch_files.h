@@ -1,18 +1,16 @@
-// What a later launch must know of the earlier ones: placement.bin and launch.bin.
+// What a later launch must know of the earlier ones: placement.bin, launch.bin and a machine's joined.bin.
 #pragma once
 
-#include "cluster/controller/configuration.h"
+#include "cluster/controller/placement_survey.h"
 
 namespace lomond {
-
-struct StoredLaunch {
-  AssignmentNumber version = 0;  // Of the configuration that made `placement`; 0 if there is no launch.bin.
-  std::optional<StoredPlacement> placement;
-  LaunchNumber last_number = 0;  // From an agent: the latest launch that it has joined since it started.
-};
 
 StoredLaunch read_launch_files(const Path& run_directory, const std::vector<MachineSpec>& machines,
                                std::size_t replica_count);
 void write_launch_files(const Path& run_directory, const LaunchSetup& setup, const Configuration& configuration);
+
+// The latest launch that this machine has joined, or 0.
+LaunchNumber read_joined_launch(const Path& run_directory);
+void write_joined_launch(const Path& run_directory, LaunchNumber number);
 
 }  // namespace lomond

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "cluster/control/control_intervals.h"
 #include "cluster/control/launch_files.h"
+#include "journal/directory/replica_markers.h"
 
 namespace lomond {
 namespace {
@@ -33,7 +34,8 @@ LaunchMember::LaunchMember(EventLoop& loop, const LaunchPlan& plan, MachineIndex
       peer_(plan.setup, machine, incarnation_, *this),
       peer_timer_(loop, [this] { advance_peer(); }),
       health_timer_(loop, [this] { peer_.report_health(); }),
-      dependency_timer_(loop, [this] { update_dependencies(); }) {
+      dependency_timer_(loop, [this] { update_dependencies(); }),
+      placement_retry_timer_(loop, [this] { save_placement(peer_.get_configuration()); }) {
   peer_timer_.schedule_once(0);
   if (plan.setup.is_local) return;
   load_meter_.emplace(loop, [this] { return sum_cpu_time(ledger_.sum_counters()); });
@@ -114,6 +116,7 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
     if (node.machine != machine_ || configuration.machines[machine_].incarnation != incarnation_) continue;
     if (!bound_nodes.contains(index)) {
       const NodeSpec& spec = configuration.get_spec(plan_.setup, index);
+      if (node.scope == ReplicaScope::kSeparateMachines) create_replica_directory(spec);
       NodeHealth health{index, node.number};
       std::ranges::transform(supervisor_.bind_node(index, spec, node.number), health.ports.begin(), &Endpoint::port);
       ledger_.add_node(spec, health);
@@ -124,14 +127,27 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
   for (const NodeIndex index : startable_nodes) supervisor_.start_node(index);
 }
 
-// A later launch finds the replicas through these files if no launcher saw them move. They precede the replica's start.
+// Launches and readers find the replicas through these files, so a moved replica waits for its peers' machines to flush
+// them. A first configuration that moves no replica needs no record.
 void LaunchMember::save_placement(const Configuration& configuration) {
+  if (plan_.setup.is_local || saved_placement_version_ == configuration.placement_version) return;
   const StoredPlacement placement = configuration.get_placement(plan_.setup);
-  if (plan_.setup.is_local || std::ranges::count(placement.machines, machine_) == 0) return;
-  if (std::exchange(saved_placement_version_, configuration.placement_version) == configuration.placement_version)
-    return;
+  const bool is_unchanged =
+      configuration.placement_version == get_first_assignment(plan_.number) && placement.unrecovered_replicas.empty();
+  if (is_unchanged || std::ranges::count(placement.machines, machine_) == 0) return;
   try {
     write_launch_files(directory_, plan_.setup, configuration);
+    saved_placement_version_ = configuration.placement_version;
+    health_timer_.schedule_once(0);
+  } catch (const std::exception& error) {
+    log_error("{}", error.what());
+    placement_retry_timer_.schedule_once(plan_.setup.timeouts.failure);
+  }
+}
+
+void LaunchMember::create_replica_directory(const NodeSpec& spec) const {
+  try {
+    create_empty_replica(directory_ / "journal" / spec.name);
   } catch (const std::exception& error) {
     log_error("{}", error.what());  // The replica fails on such a disk too.
   }
@@ -139,6 +155,7 @@ void LaunchMember::save_placement(const Configuration& configuration) {
 
 void LaunchMember::stop_nodes() {
   dependency_timer_.cancel();
+  placement_retry_timer_.cancel();
   if (!std::exchange(is_stopping_, true)) supervisor_.stop_nodes();
 }
 
@@ -158,6 +175,7 @@ MachineHealth LaunchMember::get_health() {
       .tape_time = ledger_.get_live_tape_time(), .has_tape = has_tape_, .is_stop_requested = is_stopping_};
   for (const NodeProgress* node : ledger_.list_nodes()) health.nodes.push_back(node->health);
   if (plan_.setup.is_local) return health;
+  health.saved_placement_version = saved_placement_version_;
   health.broken_links = broken_links_;
   health.awaited_nodes = awaited_nodes_;
   health.load = load_meter_->get_load();

@@ -47,6 +47,7 @@ class LaunchMember final : PeerEnvironment {
   void advance_peer();
   void handle_event(const MachineEvent& event);
   void save_placement(const Configuration& configuration);
+  void create_replica_directory(const NodeSpec& spec) const;
   void stop_nodes();
   void update_dependencies();
 
@@ -64,11 +65,12 @@ class LaunchMember final : PeerEnvironment {
   Timer peer_timer_;
   Timer health_timer_;
   Timer dependency_timer_;
+  Timer placement_retry_timer_;
   std::optional<LoadMeter> load_meter_;  // Absent in a local run.
   TcpMonitor tcp_monitor_;
   std::vector<BrokenLink> broken_links_;
   std::vector<NodeIndex> awaited_nodes_;
-  AssignmentNumber saved_placement_version_ = get_first_assignment(plan_.number);  // The launcher has that one.
+  AssignmentNumber saved_placement_version_ = 0;
   bool is_stopping_ = false;
   bool has_stopped_ = false;
 };

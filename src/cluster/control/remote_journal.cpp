@@ -1,6 +1,7 @@
 #include "cluster/control/remote_journal.h"
 
 #include "base/parallel.h"
+#include "cluster/control/run_status.h"
 #include "cluster/layout/placement.h"
 #include "journal/directory/directory_store.h"
 
@@ -22,23 +23,35 @@ void copy_remote_stream(RemoteDirectoryStore& store, const std::string& stream, 
   if (source->is_sealed()) sink->seal_stream();
 }
 
+// Of any two machines of a group that still have the run's files, one has flushed the next placement, if there is one.
+bool has_quorum_of_answers(const PlacementSurvey& survey) {
+  const std::optional<StoredPlacement>& placement = survey.find_latest_launch().placement;
+  const auto has_answered = [&](NodeIndex replica) {
+    const MachineIndex machine = placement->machines[replica];
+    return machine != kNoMachine && survey.answers[machine] && survey.answers[machine]->last_number != 0;
+  };
+  for (NodeIndex replica = 0; placement && replica < placement->machines.size(); ++replica) {
+    if (!has_answered(replica) && !has_answered(get_peers(replica)[0])) return false;
+  }
+  return placement.has_value();
+}
+
 }  // namespace
 
-RemoteJournal::RemoteJournal(const RunArchive& archive)
+RemoteJournal::RemoteJournal(const RunArchive& archive, const std::optional<StoredPlacement>& placement)
     : cluster_(load_cluster_file(archive.get_record().cluster_file)),
       key_(derive_run_key(cluster_.secret, archive.get_record().run_id)),
       failure_timeout_(archive.get_spec().cluster.failure_timeout),
       groups_(archive.get_spec().cluster.get_stream_groups()),
       first_request_(make_read_request(archive.get_record())),
-      statuses_(std::size_t{archive.get_spec().cluster.journal_groups} * kGroupSize,
-                {.failure = "the replica's machine is not in the cluster file"}) {
-  const std::optional<StoredPlacement> placement =
-      read_placement(archive.get_directory(), cluster_.machines, statuses_.size());
-  if (!placement)
+      placement_request_{archive.get_record().run_id, cluster_.machines, groups_.group_count * kGroupSize},
+      launch_(placement ? StoredLaunch{.placement = placement} : find_latest_launch(archive.get_directory())),
+      statuses_(placement_request_.replica_count, {.failure = "the replica's machine is not in the cluster file"}) {
+  if (!launch_.placement)
     throw Error("{} has no {}, which locates its journal", archive.get_directory().string(), kPlacementFile);
   std::map<MachineIndex, std::vector<NodeIndex>> replicas;
   for (NodeIndex replica = 0; replica < statuses_.size(); ++replica)
-    replicas[placement->machines.at(replica)].push_back(replica);
+    replicas[launch_.placement->machines.at(replica)].push_back(replica);
   replicas.erase(kNoMachine);
   for (const auto& [machine, nodes] : replicas) connect_machine(cluster_.machines[machine], nodes);
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
@@ -75,16 +88,39 @@ void RemoteJournal::copy_streams(const Path& journal_directory) const {
   });
 }
 
+StoredLaunch RemoteJournal::find_latest_launch(const Path& directory) const {
+  PlacementSurvey survey{read_launch_files(directory, cluster_.machines, placement_request_.replica_count)};
+  // The launcher that saw the run finish has stored the last placement.
+  if (const std::string state = read_run_status(directory).state; state == "finished" || state == "judging")
+    return survey.own;
+  survey.answers.resize(cluster_.machines.size());
+  survey_machines(
+      cluster_, placement_request_,
+      [&](MachineIndex machine, const AgentReply& reply) {
+        if (const auto* stored = std::get_if<StoredLaunch>(&reply)) survey.answers[machine] = *stored;
+      },
+      [&](Duration elapsed) { return elapsed >= kSurveyTimeout || has_quorum_of_answers(survey); });
+  return survey.find_latest_launch();
+}
+
 void RemoteJournal::connect_machine(const MachineSpec& machine, const std::vector<NodeIndex>& replicas) {
   std::optional<RemoteMachine>& remote = machines_.emplace_back();
   const auto set_failure = [this, &machine, replicas](const std::string& reason) {
     set_status(replicas, {.failure = fmt::format("machine {}: {}", machine.name, reason)});
   };
   RemoteMachine::Handlers handlers{
-      .on_connect = [&remote, replicas] { remote->handle_command(BindNodes{replicas}); },
+      .on_connect =
+          [this, &remote, replicas] {
+            remote->send_request(placement_request_);
+            remote->handle_command(BindNodes{replicas});
+          },
       .on_event = [this, &remote](const MachineEvent& event) { handle_event(*remote, event); },
       .on_refusal = set_failure,
-      .on_loss = [set_failure] { set_failure("it does not answer"); }};
+      .on_loss = [set_failure] { set_failure("it does not answer"); },
+      .on_reply =
+          [this, replicas](const AgentReply& reply) {
+            if (const auto* stored = std::get_if<StoredLaunch>(&reply)) compare_placement(replicas, *stored);
+          }};
   set_status(replicas, {});
   try {
     remote.emplace(loop_, machine, cluster_.secret, first_request_, failure_timeout_, std::move(handlers));
@@ -93,10 +129,26 @@ void RemoteJournal::connect_machine(const MachineSpec& machine, const std::vecto
   }
 }
 
+// The survey may have ended without this machine's answer.
+void RemoteJournal::compare_placement(const std::vector<NodeIndex>& replicas, const StoredLaunch& stored) {
+  const StoredPlacement& latest =
+      stored.version > launch_.version && stored.placement ? *stored.placement : *launch_.placement;
+  const auto has_moved = [&](NodeIndex index) { return latest.machines[index] != launch_.placement->machines[index]; };
+  for (const NodeIndex replica : replicas) {
+    current_replicas_.erase(replica);
+    // An unrecovered replica may have returned to a machine that has an old directory of it.
+    if (!has_moved(replica) && std::ranges::none_of(get_peers(replica), has_moved) &&
+        std::ranges::count(latest.unrecovered_replicas, replica) == 0)
+      current_replicas_.insert(replica);
+  }
+}
+
 void RemoteJournal::handle_event(Machine& machine, const MachineEvent& event) {
   if (const auto* bound = std::get_if<NodesBound>(&event)) {
     machine.handle_command(SetAddresses{bound->bindings});
-    for (const NodeBinding& binding : bound->bindings) set_status({&binding.node_index, 1}, {binding.address[0]});
+    for (const NodeBinding& binding : bound->bindings)
+      set_status({&binding.node_index, 1},
+                 {.endpoint = binding.address[0], .is_current = current_replicas_.contains(binding.node_index)});
   } else if (const auto* exited = std::get_if<NodeExited>(&event); exited != nullptr && exited->is_final) {
     set_status({&exited->node_index, 1}, {.failure = "a replica's file server keeps failing: " + exited->reason});
   }

@@ -13,7 +13,8 @@ namespace lomond {
 // While it lives, each reachable machine serves the files of its replicas. Any thread may call any member.
 class RemoteJournal {
  public:
-  explicit RemoteJournal(const RunArchive& archive);
+  // Without `placement`, it asks the machines for the latest one, unless the run has finished.
+  explicit RemoteJournal(const RunArchive& archive, const std::optional<StoredPlacement>& placement = std::nullopt);
 
   // Returns once each group has one reachable machine. Throws Error if a group has none.
   void wait_for_groups() const;
@@ -25,7 +26,9 @@ class RemoteJournal {
   void copy_streams(const Path& journal_directory) const;
 
  private:
+  StoredLaunch find_latest_launch(const Path& directory) const;
   void connect_machine(const MachineSpec& machine, const std::vector<NodeIndex>& replicas);
+  void compare_placement(const std::vector<NodeIndex>& replicas, const StoredLaunch& stored);
   void handle_event(Machine& machine, const MachineEvent& event);
   void set_status(std::span<const NodeIndex> replicas, const DirectoryServerStatus& status);
   DirectoryServerStatus get_status(std::size_t replica) const;
@@ -36,6 +39,9 @@ class RemoteJournal {
   Duration failure_timeout_;
   const StreamGroups groups_;
   AgentRequest first_request_;
+  const FetchPlacement placement_request_;
+  const StoredLaunch launch_;
+  std::set<NodeIndex> current_replicas_;  // See DirectoryServerStatus::is_current.
   mutable std::mutex mutex_;
   mutable std::condition_variable status_changed_;
   std::vector<DirectoryServerStatus> statuses_;

@@ -52,12 +52,15 @@ void abandon_disk(ConfigurationDraft& draft, NodeIndex replica) {
 
 std::set<NodeIndex> find_abandoned_replicas(const LaunchSetup& setup, const std::optional<StoredPlacement>& stored,
                                             std::span<const std::string> disk_names) {
-  if (disk_names.empty()) return {};
+  if (!stored && disk_names.empty()) return {};
   if (!stored) throw InputError("--abandon-disk applies only to a run that is resumed");
   std::vector<std::string> known_names;
   std::set<NodeIndex> replicas;
   for (NodeIndex replica = 0; replica < stored->machines.size(); ++replica) {
-    if (stored->machines[replica] == kNoMachine) continue;
+    if (stored->machines[replica] == kNoMachine) {
+      replicas.insert(replica);
+      continue;
+    }
     const std::string& name =
         setup.is_local ? setup.topology[replica].name : setup.machines[stored->machines[replica]].name;
     if (setup.is_local) known_names.push_back(name);
@@ -71,14 +74,40 @@ std::set<NodeIndex> find_abandoned_replicas(const LaunchSetup& setup, const std:
   }
   for (const NodeIndex replica : replicas) {
     for (const NodeIndex peer : get_peers(replica)) {
-      const bool has_disk =
-          std::ranges::count(stored->unrecovered_replicas, peer) == 0 && stored->machines[peer] != kNoMachine;
-      if (has_disk && !replicas.contains(peer)) continue;
-      throw InputError("abandoning the disk of {} could lose commits, because the disk of {} is abandoned too",
-                       setup.topology[replica].name, setup.topology[peer].name);
+      if (std::ranges::count(stored->unrecovered_replicas, peer) == 0 && !replicas.contains(peer)) continue;
+      const bool is_removed = stored->machines[replica] == kNoMachine || stored->machines[peer] == kNoMachine;
+      throw InputError("abandoning the disk of {} could lose commits, because the disk of {} is abandoned too{}",
+                       setup.topology[replica].name, setup.topology[peer].name,
+                       is_removed ? "; removing a machine from the cluster file abandons its disk" : "");
     }
   }
   return replicas;
+}
+
+std::string explain_missing_replicas(const LaunchSetup& setup, const LaunchRequest& request,
+                                     const std::vector<NodeIndex>& missing_replicas) {
+  const StoredPlacement& placement = request.stored.value();
+  const auto get_machine_name = [&](NodeIndex index) { return setup.machines[placement.machines[index]].name; };
+  const auto describe_replica = [&](NodeIndex index) {
+    return fmt::format("{} on {}", setup.topology[index].name, get_machine_name(index));
+  };
+  const NodeIndex replica = missing_replicas.front();
+  std::string obstacle;
+  for (const NodeIndex peer : get_peers(replica)) {
+    if (request.abandoned_replicas.contains(peer)) {
+      obstacle = fmt::format("the disk of {} is abandoned", setup.topology[peer].name);
+    } else if (std::ranges::count(missing_replicas, peer) > 0) {
+      obstacle = describe_replica(peer) + " is missing too";
+    } else if (std::ranges::count(placement.unrecovered_replicas, peer) > 0) {
+      obstacle = describe_replica(peer) + " has not recovered yet";
+    }
+  }
+  return fmt::format(
+      "the run cannot resume without {}, which has not joined. Check its disk, its secret and that `lomond node` runs, "
+      "and repeat the command{}",
+      describe_replica(replica),
+      obstacle.empty() ? ", or repeat the command with --abandon-disk " + get_machine_name(replica)
+                       : ". Abandoning its disk could lose commits, because " + obstacle);
 }
 
 Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchRequest& request) {
@@ -98,8 +127,7 @@ Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchReq
     draft.nodes[replica].machine = request.stored->machines[replica];
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
     if (!request.stored) place_new_replica(draft, replica);
-    if (request.abandoned_replicas.contains(replica) || draft.nodes[replica].machine == kNoMachine)
-      abandon_disk(draft, replica);
+    if (request.abandoned_replicas.contains(replica)) abandon_disk(draft, replica);
   }
   evacuate_machines(draft);
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {

@@ -16,9 +16,14 @@ struct LaunchRequest {
   bool is_tape_journalled = false;  // If so, the sequencer needs no machine.
 };
 
-// disk_names holds the values of --abandon-disk. Throws InputError if one is unknown, or if they could lose commits.
+// disk_names holds the values of --abandon-disk. The result includes the replicas whose machines have left the cluster
+// file. Throws InputError if a name is unknown, or if a group would be left with one disk.
 std::set<NodeIndex> find_abandoned_replicas(const LaunchSetup& setup, const std::optional<StoredPlacement>& stored,
                                             std::span<const std::string> disk_names);
+
+// Says why a launch cannot start without the machines of missing_replicas, which is not empty, and what helps.
+std::string explain_missing_replicas(const LaunchSetup& setup, const LaunchRequest& request,
+                                     const std::vector<NodeIndex>& missing_replicas);
 
 // Throws Error if the machines that have joined cannot run it.
 Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchRequest& request);

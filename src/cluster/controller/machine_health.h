@@ -54,6 +54,7 @@ struct MachineHealth {
   Timestamp tape_time = 0;  // Of its slowest live host, or 0.
   bool has_tape = true;
   bool is_stop_requested = false;
+  AssignmentNumber saved_placement_version = 0;  // Of the last placement that it has flushed.
 };
 
 }  // namespace lomond

@@ -20,6 +20,14 @@ const char* find_disk_problem(const ConfigurationDraft& draft, NodeIndex replica
   return draft.get_health(replica).has_failed() ? "has failed too" : nullptr;
 }
 
+// A peer that has not finished its recovery may have lost records that only `replica` still has. No process can rule
+// that out, because an old or truncated disk looks intact. The disks of a new group hold nothing.
+bool may_need_disk(const ConfigurationDraft& draft, NodeIndex peer, NodeIndex replica) {
+  if (is_bug_planted("move_two_replicas") || is_bug_planted("move_beside_recovering_peer")) return false;
+  const auto is_new = [&](NodeIndex index) { return draft.nodes[index].scope == ReplicaScope::kSeparateMachines; };
+  return draft.get_health(peer).state != NodeState::kReady && !(is_new(peer) && is_new(replica));
+}
+
 bool needs_other_machine(const ConfigurationDraft& draft, NodeIndex replica) {
   if (is_replica_lost(draft, replica)) return true;
   const NodeAssignment& node = draft.nodes[replica];
@@ -74,12 +82,24 @@ void move_replica(ConfigurationDraft& draft, NodeIndex replica, MachineIndex tar
 bool try_moving_replica(ConfigurationDraft& draft, NodeIndex replica) {
   for (const NodeIndex peer : get_peers(replica)) {
     if (find_disk_problem(draft, peer) != nullptr || !draft.view.is_responsive(draft.nodes[peer].machine)) return false;
+    if (may_need_disk(draft, peer, replica)) return false;
   }
   const std::optional<MachineIndex> target = find_replica_target(draft, replica);
   if (!target) return false;
   if (!is_replica_lost(draft, replica)) draft.nodes[replica].failed_machines.push_back(draft.nodes[replica].machine);
   move_replica(draft, replica, *target);
   return true;
+}
+
+std::optional<NodeIndex> find_peer_without_placement(const ConfigurationDraft& draft, NodeIndex index) {
+  // A local run has one placement, which its launcher has flushed.
+  if (draft.setup.is_local || has_recovered(draft, index) || is_bug_planted("start_before_placement_flush"))
+    return std::nullopt;
+  for (const NodeIndex peer : get_peers(index)) {
+    if (draft.view.machines[draft.nodes[peer].machine].health.saved_placement_version < draft.placement_version)
+      return peer;
+  }
+  return std::nullopt;
 }
 
 void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
@@ -91,6 +111,14 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
     if (needs_other_machine(draft, replica) && try_moving_replica(draft, replica)) continue;
     if (is_replica_lost(draft, replica) || draft.get_health(replica).has_failed()) check_peers(draft, replica);
+    const std::optional<NodeIndex> peer = find_peer_without_placement(draft, replica);
+    if (peer &&
+        peers_without_placement_.observe_condition(*peer, draft.view.now) > draft.setup.timeouts.get_long_timeout()) {
+      draft.end_run(
+          RunPhase::kFailed,
+          fmt::format("{} cannot start, because machine {} cannot write {}; repair its disk and repeat the command",
+                      draft.get_spec(replica).name, draft.get_machine_name(*peer), kPlacementFile));
+    }
   }
 }
 

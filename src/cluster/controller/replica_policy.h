@@ -13,8 +13,11 @@ bool is_replica_recovering(const ConfigurationDraft& draft, NodeIndex replica);
 std::optional<MachineIndex> find_replica_target(const ConfigurationDraft& draft, NodeIndex replica);
 // Abandons the replica's disk. Each of its commits is then only certain to be on one of the two peers.
 void move_replica(ConfigurationDraft& draft, NodeIndex replica, MachineIndex target);
-// Calls move_replica if there is a target and both peers have their disks. Returns whether it did.
+// Calls move_replica if there is a target and both peers are ready, or the group is new. Returns whether it did.
 bool try_moving_replica(ConfigurationDraft& draft, NodeIndex replica);
+// For a replica that has moved and not recovered, returns a peer whose machine has not flushed the placement. The
+// replica must not start until there is none, because launches and readers learn of the move from those machines.
+std::optional<NodeIndex> find_peer_without_placement(const ConfigurationDraft& draft, NodeIndex index);
 
 class ReplicaPolicy {
  public:
@@ -25,6 +28,7 @@ class ReplicaPolicy {
   void check_peers(ConfigurationDraft& draft, NodeIndex failed_replica);
 
   ConditionTimer<NodeIndex> blocked_replicas_;
+  ConditionTimer<NodeIndex> peers_without_placement_;
 };
 
 }  // namespace lomond

@@ -1,6 +1,7 @@
 // A journal replica, or the server of its files for a reader.
 #include "cluster/nodes/node_context.h"
 #include "journal/directory/directory_server.h"
+#include "journal/directory/replica_markers.h"
 #include "journal/replica/replica_server.h"
 
 namespace lomond {
@@ -31,11 +32,16 @@ ReplicaIdentity get_replica_identity(const NodeContext& context) {
 
 void run_journal_node(NodeContext& context) {
   if (context.get_launch().plan.is_read_only) serve_replica_files(context);
-  get_replica_identity(context).claim_directory(get_replica_directory(context));
+  const Path directory = get_replica_directory(context);
+  WaitMonitor disk_wait(WaitKind::kDisk, directory.string());
+  disk_wait.begin_wait();
+  get_replica_identity(context).claim_directory(directory);
+  if (is_replica_unrecovered(directory)) mark_replica_unrecovered(directory);
+  disk_wait.end_wait();
   const NodeSpec& node = context.get_node();
   EventLoop loop;
   ReplicaServer server(loop, NodeContext::take_socket(Service::kInternal),
-                       {.directory = get_replica_directory(context),
+                       {.directory = directory,
                         .replica_index = static_cast<int>(node.role_index % 3),
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,
@@ -51,6 +57,10 @@ void run_journal_node(NodeContext& context) {
   context.set_termination_handler(
       [&] { loop.post_callback([&] { shutdown_poll.schedule_periodic(5 * kMillisecond); }); });
   while (!server.is_serving()) loop.run_once();
+  const FileDescriptor running_marker = mark_replica_running(directory);
+  disk_wait.begin_wait();
+  mark_replica_recovered(directory);
+  disk_wait.end_wait();
   context.set_ready();
   loop.run_forever();
 }

@@ -14,6 +14,7 @@ struct CopyStateRequest {
 struct CopyStateReply {
   StreamState state;
   bool is_shut_down = false;  // The replica stopped in an orderly way, so its files no longer change.
+  bool is_final = false;      // See ReplicaDirectory.
 };
 
 // Answered by a RecordBatch with at least one record.

@@ -70,6 +70,7 @@ class DirectorySource final : public BatchSource {
         copies_(index.find_copies(stream, false)) {}
 
   bool is_sealed() const override { return copies_ && copies_->is_sealed(); }
+  bool is_end_proven() const override { return copies_ && copies_->is_end_proven(); }
 
  private:
   std::optional<RecordBuffer> read_batch() override {

@@ -18,6 +18,7 @@ struct FileCheck {
   bool is_readable = false;
   bool is_foreign = false;
   std::uint64_t disk_bytes = 0;
+  bool is_unrecovered = false;  // See is_replica_unrecovered.
 };
 
 struct ReplicaDirectory {
@@ -27,6 +28,7 @@ struct ReplicaDirectory {
   std::shared_ptr<const Disk> disk;  // Null before the first scan, and while `failure` is set.
   std::string failure;               // Why the last scan could not read the directory. It then counts as empty.
   bool is_foreign = false;           // The failure is a ForeignReplicaError.
+  bool is_final = false;             // At the last scan, the replica was neither running, damaged nor unrecovered.
 
   // Throws InputError for an unknown format version.
   void scan_files();
@@ -55,6 +57,7 @@ class StreamCopies {
   // Both describe what is provably committed, whether or not an intact copy remains.
   std::uint64_t get_record_count() const { return prefix_.record_count; }
   bool is_sealed() const { return prefix_.is_sealed; }
+  bool is_end_proven() const { return is_end_proven_; }
 
   // The commit_length of the result includes what the other copies prove.
   const StreamState& get_state(std::size_t copy_index) const { return logs_[copy_index].state; }
@@ -69,6 +72,7 @@ class StreamCopies {
   const ReplicaGroup* group_;
   std::vector<StreamLog> logs_;
   CommittedPrefix prefix_;
+  bool is_end_proven_ = false;
   std::optional<std::size_t> foreign_copy_index_;
 };
 

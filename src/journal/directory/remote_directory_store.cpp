@@ -17,6 +17,8 @@ constexpr std::size_t kTotalReadSize = 32 << 20;
 constexpr std::size_t kMinReadSize = 32 << 10;
 constexpr std::size_t kMaxReadSize = 1 << 20;
 constexpr int kReadQuorumSize = 2;
+// For the third replica, if the two others were shut down without the stream.
+constexpr Duration kAbsentStreamTimeout = kSecond;
 
 }  // namespace
 
@@ -32,6 +34,7 @@ class RemoteDirectoryStore::Source final : public BatchSource {
   ~Source() override { --store_.source_count_; }
 
   bool is_sealed() const override { return prefix_.is_sealed; }
+  bool is_end_proven() const override { return is_end_proven_; }
   bool is_bulk() const { return request_.proven_state.is_bulk; }
 
   void verify_remaining_records() override {
@@ -49,24 +52,28 @@ class RemoteDirectoryStore::Source final : public BatchSource {
     std::array<StreamState, kReplicaCount> states;  // With the commits that they prove together.
     int reply_count = 0;
     int shut_down_count = 0;
+    std::vector<StreamState> final_states;
+    // One replica is enough for a sealed stream, which saves the connections to the others.
+    int& preferred_index = store_.preferred_replica_indices_[group_index_];
+    RequestSchedule schedule{preferred_index, kReadHedgingDelay};
     const auto add_state = [&](int replica_index, const DirectoryReply& reply) {
       const auto& copy = std::get<CopyStateReply>(reply);
       ++reply_count;
       shut_down_count += copy.is_shut_down;
+      if (copy.is_final && store_.get_status_(group_index_ * kReplicaCount + replica_index).is_current)
+        final_states.push_back(copy.state);
       stored_states[replica_index] = copy.state;
       states = stored_states;
       prefix_ = prove_commits(std::array{&states[0], &states[1], &states[2]});
-      if (prefix_.is_sealed) return copy.state.is_seal_committed() || reply_count >= kReadQuorumSize;
-      // Two replicas that were shut down hold every commit. A third could only prove records that they hold.
-      const auto is_decided = [](const StreamState& state) {
-        return state.commit_length >= std::max(state.get_length(), state.expected_length);
-      };
-      return shut_down_count >= kReadQuorumSize && std::ranges::all_of(states, is_decided);
+      is_end_proven_ = journal::is_end_proven(prefix_, final_states, kReplicaCount);
+      // Readers of a finished run look for streams that it need not have, which must not cost a dead machine's timeout.
+      if (shut_down_count >= kReadQuorumSize && is_end_proven_ &&
+          std::ranges::none_of(states, &StreamState::is_created))
+        schedule.max_last_reply_timeout = kAbsentStreamTimeout;
+      // Otherwise the third replica counts too, because the two others may have been restored from a backup.
+      return prefix_.is_sealed && (copy.state.is_seal_committed() || reply_count >= kReadQuorumSize);
     };
-    // One replica is enough for a sealed stream, which saves the connections to the others.
-    int& preferred_index = store_.preferred_replica_indices_[group_index_];
-    const auto failures = store_.query_group(group_index_, CopyStateRequest{request_.stream},
-                                             {preferred_index, kReadHedgingDelay}, add_state);
+    const auto failures = store_.query_group(group_index_, CopyStateRequest{request_.stream}, schedule, add_state);
     // A single replica that was not shut down may have failed long before the others.
     if (failures && !prefix_.is_sealed && reply_count < kReadQuorumSize && shut_down_count == 0) {
       throw Error("stream {} has neither a sealed copy nor two readable replicas{}", request_.stream, *failures);
@@ -105,6 +112,7 @@ class RemoteDirectoryStore::Source final : public BatchSource {
   std::size_t group_index_;
   CopyRecordsRequest request_;
   CommittedPrefix prefix_;
+  bool is_end_proven_ = false;
   int replica_index_ = 0;
   std::size_t read_size_limit_ = kMinReadSize;
   std::optional<std::uint64_t> digest_;
@@ -136,7 +144,8 @@ std::set<std::string> RemoteDirectoryStore::list_streams(const std::string& excl
     int reply_count = 0;
     const auto add_names = [&](int, const DirectoryReply& reply) {
       std::ranges::copy(std::get<StreamNamesReply>(reply).names, std::inserter(names, names.end()));
-      return ++reply_count == kReadQuorumSize;
+      ++reply_count;
+      return false;
     };
     const auto failures = query_group(group_index, StreamNamesRequest{excluded_prefix}, {}, add_names);
     if (failures && reply_count == 0) throw Error("journal group {} has no readable replica{}", group_index, *failures);
@@ -161,7 +170,7 @@ void RemoteDirectoryStore::start_request() {
 }
 
 std::optional<std::string> RemoteDirectoryStore::query_group(std::size_t group_index, const DirectoryRequest& request,
-                                                             RequestSchedule schedule,
+                                                             const RequestSchedule& schedule,
                                                              const ReplyHandler& handle_reply) {
   start_request();
   const Timestamp start_time = get_monotonic_time();
@@ -174,8 +183,10 @@ std::optional<std::string> RemoteDirectoryStore::query_group(std::size_t group_i
       if (!is_due && static_cast<int>(is_settled.count()) < rank) break;
       const int replica_index = (schedule.first_replica_index + rank) % kReplicaCount;
       try {
-        const auto reply =
-            poll_server(group_index * kReplicaCount + replica_index, request, reply_count >= kReadQuorumSize);
+        std::optional<Duration> last_reply_timeout;
+        if (reply_count >= kReadQuorumSize)
+          last_reply_timeout = std::min(timeouts_.last_reply, schedule.max_last_reply_timeout);
+        const auto reply = poll_server(group_index * kReplicaCount + replica_index, request, last_reply_timeout);
         if (!reply) continue;
         if (handle_reply(replica_index, *reply)) return std::nullopt;
         ++reply_count;
@@ -190,7 +201,8 @@ std::optional<std::string> RemoteDirectoryStore::query_group(std::size_t group_i
 }
 
 std::optional<DirectoryReply> RemoteDirectoryStore::poll_server(std::size_t replica_number,
-                                                                const DirectoryRequest& request, bool is_last) {
+                                                                const DirectoryRequest& request,
+                                                                std::optional<Duration> last_reply_timeout) {
   ServerLink& link = links_[replica_number];
   if (link.reply) {
     auto reply = Decoder(*link.reply).read_last<DirectoryReply>();
@@ -209,7 +221,7 @@ std::optional<DirectoryReply> RemoteDirectoryStore::poll_server(std::size_t repl
   link.silence += std::min(now - std::exchange(link.poll_time, now), 2 * kServerStatusPollPeriod);
   const bool is_unreachable = status.endpoint && link.channel->get_channel() == nullptr;
   const Duration timeout = timeouts_.connection * (is_unreachable ? 1 : kBusyServerTimeoutFactor);
-  if (link.silence < (is_last ? timeouts_.last_reply : timeout)) return std::nullopt;
+  if (link.silence < last_reply_timeout.value_or(timeout)) return std::nullopt;
   throw Error("journal-{} has not answered for {} ms", replica_number, link.silence / kMillisecond);
 }
 

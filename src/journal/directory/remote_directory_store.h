@@ -14,6 +14,8 @@ namespace lomond {
 struct DirectoryServerStatus {
   std::optional<Endpoint> endpoint;
   std::string failure;  // Why readers must not wait for the server.
+  // False if the server may have an abandoned disk. Its records are valid, but do not show where a stream ends.
+  bool is_current = true;
 
   bool operator==(const DirectoryServerStatus&) const = default;
 };
@@ -60,17 +62,19 @@ class RemoteDirectoryStore final : public JournalStore {
   struct RequestSchedule {
     int first_replica_index = 0;
     Duration interval = 0;  // Each further replica is asked this much later, or once the earlier ones have answered.
+    Duration max_last_reply_timeout = kNever;  // The reply handler may lower it.
   };
 
   // Returns nullopt once handle_reply returns true. Otherwise returns the replicas' failures, each after "; ", when
   // every replica has answered or failed.
   std::optional<std::string> query_group(std::size_t group_index, const journal::DirectoryRequest& request,
-                                         RequestSchedule schedule, const ReplyHandler& handle_reply);
+                                         const RequestSchedule& schedule, const ReplyHandler& handle_reply);
   void start_request();
   // Sends the current request if that is due. The result is valid until the next request. Throws Error if the server
-  // or the request has failed. is_last tells that the other two replicas have answered.
+  // or the request has failed. last_reply_timeout is set once the other two replicas have answered.
   std::optional<journal::DirectoryReply> poll_server(std::size_t replica_number,
-                                                     const journal::DirectoryRequest& request, bool is_last = false);
+                                                     const journal::DirectoryRequest& request,
+                                                     std::optional<Duration> last_reply_timeout = std::nullopt);
   void connect_server(std::size_t replica_number, Endpoint first_endpoint);
 
   StreamGroups groups_;

@@ -28,6 +28,7 @@ class RecordCache::Source final : public RecordSource {
   }
 
   bool is_sealed() const override { return source_ ? source_->is_sealed() : block_ && block_->ends_at_seal; }
+  bool is_end_proven() const override { return source_ ? source_->is_end_proven() : is_sealed(); }
 
  private:
   std::shared_ptr<const Block> read_block() {

@@ -21,6 +21,11 @@ class StorePool::Source final : public RecordSource {
     return source_->is_sealed();
   }
 
+  bool is_end_proven() const override {
+    const std::scoped_lock lock(mutex_);
+    return source_->is_end_proven();
+  }
+
  private:
   std::mutex& mutex_;
   std::unique_ptr<RecordSource> source_;

@@ -1,0 +1,29 @@
+// Decides from the machines' answers which placement of the replicas is the latest. It does no I/O.
+#pragma once
+
+#include <set>
+
+#include "cluster/controller/configuration.h"
+
+namespace lomond {
+
+// What an output directory or a machine has stored of the run's launches.
+struct StoredLaunch {
+  AssignmentNumber version = 0;  // Of the configuration that made `placement`; 0 if there is no launch.bin.
+  std::optional<StoredPlacement> placement;
+  LaunchNumber last_number = 0;  // From a machine: the latest launch that it has joined.
+};
+
+struct PlacementSurvey {
+  StoredLaunch own;                                  // Of the output directory.
+  std::vector<std::optional<StoredLaunch>> answers;  // By machine.
+
+  // The output directory's is older than the machines' if replicas moved while no launcher ran.
+  const StoredLaunch& find_latest_launch() const;
+  LaunchNumber find_last_number() const;
+  // Returns the replicas of the latest placement whose machines have not answered, except abandoned ones. If there are
+  // none, and no group has two abandoned ones, then no replica has started under a later placement.
+  std::vector<NodeIndex> list_missing_replicas(const std::set<NodeIndex>& abandoned_replicas) const;
+};
+
+}  // namespace lomond
