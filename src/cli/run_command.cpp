@@ -100,8 +100,8 @@ class ParityJob {
   }
 
   void evaluate_run() {
-    archive_.confirm_tape();
     const RunArchive finished_run = open_run(archive_.get_directory());
+    archive_.confirm_tape(*finished_run.open_store());
     tape_errors_ = check_against_journalled_tape(archive_.get_spec(), *finished_run.open_store());
     evaluator_.evaluate_remaining_strategies(finished_run);
   }
@@ -166,7 +166,7 @@ ExitStatus run_backtest_job(const Arguments& arguments) {
   const bool is_finished = report_earlier_run(archive).has_value();
   if (const auto result = print_final_result(archive.get_directory())) return get_exit_status(*result);
   if (!is_finished) run_backtest(archive);
-  archive.confirm_tape();
+  archive.confirm_tape(*archive.open_store());
   const std::string tape_errors = check_against_journalled_tape(archive.get_spec(), *archive.open_store());
   const BacktestOutcome outcome = write_backtest_summary(archive, tape_errors);
   write_run_status(archive.get_directory(), {.state = "finished", .progress = 1});

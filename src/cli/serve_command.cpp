@@ -4,6 +4,7 @@
 #include "cluster/control/launcher.h"
 #include "cluster/control/open_run.h"
 #include "cluster/serve/client_endpoints.h"
+#include "feed/feed_writer.h"
 #include "parity/report/run_verdicts.h"
 #include "spec/tape_check.h"
 
@@ -38,6 +39,10 @@ ExitStatus serve_venue(const Arguments& arguments) {
   std::optional<RunResult> result = print_final_result(archive.get_directory());
   if (!result) {
     const RunStatus status = finished_status ? *finished_status : serve_until_stopped(archive, layout, arguments);
+    // A venue can be stopped before its sequencer has read the whole tape.
+    const RunArchive served_run = open_run(archive.get_directory());
+    if (const auto store = served_run.open_store(); status.state == "finished" || read_journalled_tape_hash(*store))
+      archive.confirm_journalled_tape(*store);
     const RunOutcome outcome = write_served_results(
         open_run(archive.get_directory()), {.counters = status.counters, .is_final = status.state == "finished"});
     publish_table(archive.get_directory(), format_verdict_table(outcome));

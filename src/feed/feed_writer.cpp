@@ -1,12 +1,13 @@
 #include "feed/feed_writer.h"
 
+#include "base/codec.h"
 #include "feed/chunk_codec.h"
 #include "feed/journal_chunk_source.h"
 
 namespace lomond {
 namespace {
 
-constexpr char kFingerprintStream[] = "feed/fingerprint";
+constexpr char kTapeHashStream[] = "feed/tape-hash";
 
 bool have_equal_bytes(ByteSpan left, ByteSpan right) { return std::ranges::equal(left, right); }
 
@@ -15,14 +16,27 @@ bool have_equal_chunks(ByteSpan stored_record, ByteSpan record) {
   return !stored_record.empty() && decode_chunk(stored_record) == decode_chunk(record);
 }
 
-// Ticks only pace the messages, and an earlier build may have cut them differently.
+// Ticks only pace the messages, and an earlier build may have cut them differently. Checkpoints follow from the chunks.
 bool have_equal_slices(ByteSpan stored_record, ByteSpan record) {
   SliceManifest manifest = decode_manifest(record);
-  manifest.ticks = decode_manifest(stored_record).ticks;
+  SliceManifest stored_manifest = decode_manifest(stored_record);
+  manifest.ticks = std::move(stored_manifest.ticks);
+  manifest.checkpoint = std::move(stored_manifest.checkpoint);
   return have_equal_bytes(stored_record, encode_manifest(manifest));
 }
 
 }  // namespace
+
+std::optional<std::uint64_t> read_journalled_tape_hash(JournalStore& store) {
+  const auto source = store.open_source(kTapeHashStream, 0, ReadMode::kCommitted);
+  const std::optional<ByteSpan> record = source->read_record();
+  if (!record) return std::nullopt;
+  Decoder decoder(*record);
+  if (const auto version = decoder.read<std::uint8_t>(); version != kFeedFormatVersion) {
+    throw Error("{} has format version {}; expected {}", kTapeHashStream, version, kFeedFormatVersion);
+  }
+  return decoder.read_last<std::uint64_t>();
+}
 
 FeedWriter::FeedWriter(JournalStore& store)
     : store_(store), inherited_slice_count_(get_sink(kManifestStream).get_record_count()) {}
@@ -48,9 +62,9 @@ bool FeedWriter::write_record(const std::string& stream, std::uint64_t index, By
   return true;
 }
 
-bool FeedWriter::write_fingerprint(ByteSpan fingerprint) {
-  const bool is_equal = write_record(kFingerprintStream, 0, fingerprint, have_equal_bytes);
-  get_sink(kFingerprintStream).seal_stream();
+bool FeedWriter::write_tape_hash(std::uint64_t hash) {
+  const bool is_equal = write_record(kTapeHashStream, 0, encode_value(kFeedFormatVersion, hash), have_equal_bytes);
+  get_sink(kTapeHashStream).seal_stream();
   return is_equal;
 }
 

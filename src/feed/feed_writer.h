@@ -15,6 +15,9 @@ struct EncodedSlice {
   ChunkArray snapshot_records;
 };
 
+// Returns the hash that write_tape_hash has stored, or nullopt if it has not been called for this feed.
+std::optional<std::uint64_t> read_journalled_tape_hash(JournalStore& store);
+
 // Writing is idempotent: a record that an earlier writer committed is compared instead of appended.
 class FeedWriter {
  public:
@@ -23,8 +26,8 @@ class FeedWriter {
 
   // Returns the number of slices that earlier writers committed. Any thread may call it.
   SliceIndex get_inherited_slice_count() const { return inherited_slice_count_; }
-  // Stores `fingerprint` if the feed has none. Returns whether it equals the stored one.
-  bool write_fingerprint(ByteSpan fingerprint);
+  // Stores the hash of the bytes that were read, if the feed has none. Returns whether it equals the stored one.
+  [[nodiscard]] bool write_tape_hash(std::uint64_t hash);
   // Returns false if the slice differs from what is journalled. An inherited slice needs only its manifest.
   [[nodiscard]] bool write_slice(const EncodedSlice& slice);
   // Seals every stream, the manifests last. `catalog` is complete.

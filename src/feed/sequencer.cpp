@@ -1,10 +1,7 @@
 #include "feed/sequencer.h"
 
-#include <sys/stat.h>
-
 #include <future>
 
-#include "base/codec.h"
 #include "base/hash.h"
 #include "book/partition_normalizer.h"
 #include "feed/book_restore.h"
@@ -19,33 +16,23 @@ namespace {
 // Starting a thread costs as much as processing a smaller slice.
 constexpr std::uint32_t kMinPipelinedMessages = 1024;
 
-// Equal fingerprints imply the same content and slices, because every write to a file changes its status time.
-Bytes compute_fingerprint(const SequencerConfig& config) {
-  struct stat status{};
-  if (stat(config.tape_path.c_str(), &status) != 0) {
-    throw InputError("tape {}: {}", config.tape_path.string(), std::generic_category().message(errno));
-  }
-  return encode_value(kFeedFormatVersion, status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec,
-                      status.st_ctim.tv_nsec, config.slice_messages, config.checkpoint_slices, config.end_time,
-                      config.tick_duration, config.tick_start_time, config.validate_orders);
-}
-
 // A pipeline of three stages: cutting, which is serial; validating and compressing, by partition; and writing.
+// It always cuts from the start and compares the inherited slices, so the whole feed follows from the bytes that it has
+// hashed.
 class Sequencer {
  public:
-  Sequencer(JournalStore& store, const SequencerConfig& config) : config_(config), writer_(store) {
-    // A file that may have changed is cut from its start, and every slice is compared with the journal.
-    SliceManifest previous;
-    if (writer_.write_fingerprint(compute_fingerprint(config))) previous = restore_checkpoint(store);
-    cutter_.emplace(CutterConfig{config.tape_path, config.slice_messages, config.end_time, config.tick_duration,
-                                 config.tick_start_time, config.max_chunk_size, config.busy_tick_duration},
-                    catalog_, previous);
+  Sequencer(JournalStore& store, const SequencerConfig& config)
+      : config_(config),
+        writer_(store),
+        cutter_({config.tape_path, config.slice_messages, config.end_time, config.tick_duration, config.tick_start_time,
+                 config.max_chunk_size, config.busy_tick_duration}) {
+    restore_checkpoint(store);
   }
 
   void write_feed() {
     const bool is_pipelined = config_.thread_count > 1 && config_.slice_messages >= kMinPipelinedMessages;
     const std::launch policy = is_pipelined ? std::launch::async : std::launch::deferred;
-    const auto cut_next = [this] { return cutter_->cut_slice(); };
+    const auto cut_next = [this] { return cutter_.cut_slice(); };
     std::future<CutSlice> cut_slice = std::async(policy, cut_next);
     const auto encode_next = [&] {
       const CutSlice slice = cut_slice.get();
@@ -56,8 +43,11 @@ class Sequencer {
     while (!catalog_.is_complete()) {
       const EncodedSlice slice = encoded_slice.get();
       if (!slice.manifest.info.is_last) encoded_slice = std::async(policy, encode_next);
+      // A truncated file must not end the sessions. The data after end_time, however, must not delay a served venue.
+      if (slice.manifest.info.is_last && config_.end_time == kNever) write_tape_hash();
       write_slice(slice);
     }
+    if (config_.end_time != kNever) write_tape_hash();
     writer_.seal_feed(catalog_);
   }
 
@@ -67,21 +57,21 @@ class Sequencer {
     return normalizer ? *normalizer : normalizer.emplace(SymbolSelection{.is_all = true}, false);
   }
 
-  // Returns the manifest after which cutting continues; a default one if there is no checkpoint.
-  SliceManifest restore_checkpoint(JournalStore& store) {
+  void restore_checkpoint(JournalStore& store) {
     const SliceIndex slice_count = writer_.get_inherited_slice_count();
     const auto checkpoint = read_catalog(store, ReadMode::kCommitted, slice_count).find_checkpoint(slice_count);
-    if (!checkpoint) return {};
-    catalog_ = read_catalog(store, ReadMode::kCommitted, *checkpoint + 1);
-    restore_books(store, catalog_, *checkpoint + 1, PartitionSet().set(), config_.thread_count,
+    if (!checkpoint) return;
+    restored_slice_count_ = *checkpoint + 1;
+    restore_books(store, read_catalog(store, ReadMode::kCommitted, restored_slice_count_), restored_slice_count_,
+                  PartitionSet().set(), config_.thread_count,
                   [this](PartitionId partition, ByteSpan chunk) { get_normalizer(partition).apply_chunk(chunk); });
-    SliceManifest manifest = JournalChunkSource(store, ReadMode::kCommitted, *checkpoint).require_manifest();
+    const SliceManifest manifest = JournalChunkSource(store, ReadMode::kCommitted, *checkpoint).require_manifest();
     snapshot_count_ = manifest.checkpoint.back().record_index + 1;
-    return manifest;
   }
 
   EncodedSlice encode_slice(const CutSlice& slice) {
     const SliceInfo& info = slice.manifest.info;
+    if (info.index < restored_slice_count_) return {slice.manifest};
     const bool has_checkpoint = config_.validate_orders && config_.checkpoint_slices > 0 && !info.is_last &&
                                 (info.index + 1) % config_.checkpoint_slices == 0;
     const auto encode_record = [&](ByteSpan chunk) {
@@ -130,10 +120,18 @@ class Sequencer {
     catalog_.add_manifest(slice.manifest);
   }
 
+  void write_tape_hash() {
+    const std::uint64_t hash = cutter_.finish_tape();
+    if (hash == config_.expected_tape_hash.value_or(hash) && writer_.write_tape_hash(hash)) return;
+    throw InputError("the tape {} changed during the run; restore it and choose another --output",
+                     config_.tape_path.string());
+  }
+
   const SequencerConfig& config_;
   FeedWriter writer_;
   Catalog catalog_;  // Of the written slices.
-  std::optional<SliceCutter> cutter_;
+  SliceCutter cutter_;
+  SliceIndex restored_slice_count_ = 0;  // The restored books include these slices.
   std::array<std::optional<PartitionNormalizer>, kPartitionCount> normalizers_;
   std::uint64_t snapshot_count_ = 0;
 };

@@ -26,10 +26,11 @@ struct SequencerConfig {
   bool validate_orders = true;
   std::uint32_t max_chunk_size = 64 << 20;  // See CutterConfig. Every call for one feed must pass the same value.
   Duration busy_tick_duration = 0;          // See CutterConfig.
+  std::optional<std::uint64_t> expected_tape_hash;
 };
 
 // Returns when the feed is sealed. Continues a feed that an earlier call left unfinished. Throws InputError, and leaves
-// the feed unsealed, if the tape is invalid or differs from what is already journalled.
+// the feed unsealed, if the tape is invalid, or differs from expected_tape_hash or from what is already journalled.
 void run_sequencer(JournalStore& store, const SequencerConfig& config);
 
 }  // namespace lomond

@@ -44,11 +44,11 @@ Timestamp get_tick_end(const CutterConfig& config, Timestamp time) {
 }
 
 // Returns the uncompressed size: exact for a plain file, and huge for a pipe.
-double estimate_tape_size(const Path& path) {
+double estimate_tape_size(const Path& path, bool is_compressed) {
   constexpr double kTypicalCompressionRatio = 2.35;
   std::error_code ignored_error;
   const auto file_size = static_cast<double>(std::filesystem::file_size(path, ignored_error));
-  return path.extension() == ".gz" || path.extension() == ".zst" ? file_size * kTypicalCompressionRatio : file_size;
+  return is_compressed ? file_size * kTypicalCompressionRatio : file_size;
 }
 
 }  // namespace
@@ -65,26 +65,12 @@ TapePosition CutSlice::find_position(TapeKey key) const {
   return position;
 }
 
-SliceCutter::SliceCutter(const CutterConfig& config) : SliceCutter(config, {}, {}) {}
-
-SliceCutter::SliceCutter(const CutterConfig& config, const Catalog& catalog, const SliceManifest& previous)
+SliceCutter::SliceCutter(const CutterConfig& config)
     : config_(config),
-      position_{previous.tape_offset, previous.message_count},
-      reader_(config.tape_path, position_),
-      estimated_tape_size_(estimate_tape_size(config.tape_path)),
-      info_(previous.info),
-      last_key_(previous.last_key),
-      raised_timestamp_count_(previous.raised_timestamp_count) {
+      reader_(config.tape_path, &digest_),
+      estimated_tape_size_(estimate_tape_size(config.tape_path, reader_.is_compressed())) {
   LOMOND_CHECK(config.slice_messages > 0, "slice_messages={}", config.slice_messages);
-  info_.index = catalog.get_slice_count();
-  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-    first_sequences_[partition] = catalog.get_next_sequence(partition);
-  }
-  for (const Listing& listing : catalog.get_listings()) {
-    known_locates_.insert(listing.locate);
-    listed_symbols_.insert(listing.symbol.get_bits());
-  }
-  for (const Locate locate : catalog.get_unlisted_locates()) known_locates_.insert(locate);
+  first_sequences_.fill(1);
 }
 
 CutSlice SliceCutter::cut_slice() {
@@ -132,6 +118,12 @@ CutSlice SliceCutter::cut_slice() {
   for (const ChunkInfo& chunk : manifest.chunks) first_sequences_[chunk.partition] = chunk.get_end_sequence();
   ++info_.index;
   return slice;
+}
+
+std::uint64_t SliceCutter::finish_tape() {
+  LOMOND_CHECK(info_.is_last, "slice {} has not been cut", info_.index);
+  reader_.skip_to_end();
+  return digest_.compute_hash();
 }
 
 bool SliceCutter::is_tick_busy(const Extents& tick_start) const {

@@ -33,11 +33,14 @@ struct CutSlice {
 class SliceCutter {
  public:
   explicit SliceCutter(const CutterConfig& config);
-  // Continues after the slice of `previous`, which is the last manifest in `catalog`.
-  SliceCutter(const CutterConfig& config, const Catalog& catalog, const SliceManifest& previous);
+  SliceCutter(const SliceCutter&) = delete;
+  SliceCutter& operator=(const SliceCutter&) = delete;
 
   // Requires that the last slice has not been returned. Throws InputError if the tape is invalid.
   CutSlice cut_slice();
+  // Requires that the last slice has been returned. Reads what follows end_time, and returns the hash of all bytes that
+  // were read. Throws InputError if the compression is damaged.
+  std::uint64_t finish_tape();
 
  private:
   // The part of a partition's chunk that has been cut.
@@ -56,13 +59,14 @@ class SliceCutter {
 
   CutterConfig config_;
   TapePosition position_;
+  TapeDigest digest_;
   TapeReader reader_;
   double estimated_tape_size_;
   ByteSpan block_;                       // The unread part of the reader's block.
   std::uint64_t end_message_index_ = 0;  // Of the slice being cut.
   SliceInfo info_;                       // Of the slice being cut; until it ends, end_time is the previous slice's.
-  TapeKey last_key_;
-  std::uint64_t raised_timestamp_count_;
+  TapeKey last_key_ = 0;
+  std::uint64_t raised_timestamp_count_ = 0;
   std::array<FeedSequence, kPartitionCount> first_sequences_;
   Extents extents_;
   std::unordered_set<Locate> known_locates_;

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "feed/feed_writer.h"
 #include "io/channel.h"
 #include "journal/directory/directory_store.h"
 #include "spec/remote_run_index.h"
@@ -133,7 +134,7 @@ class RunArchive::TapeHasher {
   TapeHasher& operator=(const TapeHasher&) = delete;
   ~TapeHasher() { stop_source_.request_stop(); }
 
-  // Returns nullopt if the tape changed or became unavailable while it was read.
+  // Returns nullopt if the tape changed or its machine was lost while it was read.
   std::optional<std::uint64_t> wait_for_hash() const { return hash_.get(); }
   bool is_done() const { return hash_.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }
 
@@ -142,7 +143,9 @@ class RunArchive::TapeHasher {
                                                   const std::shared_ptr<const TapeFile>& tape,
                                                   const std::stop_token& stop_token) {
     record.tape_hash = tape->compute_hash(kBackgroundHashThreadCount, stop_token);
-    if (!record.tape_hash || tape->read_fingerprint() != record.tape_fingerprint) return std::nullopt;
+    // A file that has been moved or deleted meanwhile was read through its descriptor.
+    if (!record.tape_hash || tape->read_fingerprint().value_or(record.tape_fingerprint) != record.tape_fingerprint)
+      return std::nullopt;
     write_run_record(directory, record);
     return record.tape_hash;
   }
@@ -234,7 +237,25 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   return archive;
 }
 
-void RunArchive::confirm_tape() {
+void RunArchive::confirm_journalled_tape(JournalStore& store) const {
+  const std::optional<std::uint64_t> journalled_hash = read_journalled_tape_hash(store);
+  if (!journalled_hash) throw Error("the journal lacks the hash of the tape {}", record_.spec.tape_path);
+  const std::optional<std::uint64_t> expected_hash = tape_hasher_ ? tape_hasher_->wait_for_hash() : record_.tape_hash;
+  if (!expected_hash) {
+    throw InputError(
+        "the tape {} changed or became unavailable before it was hashed; repeat the command when the untouched file is "
+        "available, or choose another --output",
+        record_.spec.tape_path);
+  }
+  if (journalled_hash == expected_hash) return;
+  throw InputError(
+      "the sequencer read a tape with hash {:016x} at {}; expected {:016x}. Its machine has another file there, or the "
+      "file changed during the run; restore it and choose another --output",
+      *journalled_hash, record_.spec.tape_path, *expected_hash);
+}
+
+void RunArchive::confirm_tape(JournalStore& store) {
+  confirm_journalled_tape(store);
   if (tape_hasher_) record_.tape_hash = tape_hasher_->wait_for_hash();
   // A tape that was deleted or lost after the sequencer had read it has changed no result.
   const TapeMatch match = tape_->compare_with_run(record_);

@@ -43,8 +43,11 @@ class RunArchive {
 
   // After create_or_resume: whether the directory held the run already.
   bool is_resumed() const { return is_resumed_; }
-  // Waits until run.bin has the tape's hash. Throws InputError if the tape has changed since create_or_resume.
-  void confirm_tape();
+  // Waits until run.bin has the tape's hash. Throws InputError unless the sequencer has journalled the same hash for
+  // the bytes that it read, and Error if it has journalled none. Any thread may call it.
+  void confirm_journalled_tape(JournalStore& store) const;
+  // As confirm_journalled_tape, and throws InputError too if the file has changed since create_or_resume.
+  void confirm_tape(JournalStore& store);
   // After create_or_resume. poll_tape_hash returns nullopt while the tape is being hashed.
   std::uint64_t get_tape_size() const;
   std::optional<std::uint64_t> poll_tape_hash() const;

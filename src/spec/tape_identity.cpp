@@ -7,11 +7,11 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "tape/tape_digest.h"
 
 namespace lomond {
 namespace {
 
-constexpr std::size_t kTapeBlockSize = 1 << 20;
 // A task reads consecutive blocks, so that the kernel reads ahead.
 constexpr std::size_t kTapeBlocksPerTask = 32;
 
@@ -48,7 +48,7 @@ std::optional<std::uint64_t> TapeFile::compute_hash(std::size_t thread_count, co
     }
   });
   if (stop_token.stop_requested()) return std::nullopt;
-  return hash_bytes({reinterpret_cast<const std::uint8_t*>(hashes.data()), hashes.size() * sizeof(std::uint64_t)});
+  return combine_block_hashes(hashes);
 }
 
 TapeMatch TapeFile::compare_with_run(const RunRecord& record) const {

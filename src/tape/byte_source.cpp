@@ -55,19 +55,21 @@ class PeekableSource : public ByteSource {
 
 class FileSource final : public PeekableSource {
  public:
-  explicit FileSource(const Path& path) : file_(open_file(path, O_RDONLY)) {}
-
-  void seek_to(std::uint64_t offset) {
-    discard_peeked_bytes();
-    check_system_call(::lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET), "lseek");
-  }
+  FileSource(const Path& path, TapeDigest* digest) : file_(open_file(path, O_RDONLY)), digest_(digest) {}
 
  private:
   std::size_t read_content(std::span<std::uint8_t> buffer) override {
-    return check_system_call(TEMP_FAILURE_RETRY(::read(file_.get(), buffer.data(), buffer.size())), "read");
+    if (has_ended_) return 0;
+    const std::size_t size =
+        check_system_call(TEMP_FAILURE_RETRY(::read(file_.get(), buffer.data(), buffer.size())), "read");
+    has_ended_ = size == 0;
+    if (digest_ != nullptr) digest_->add_bytes(buffer.first(size));
+    return size;
   }
 
   FileDescriptor file_;
+  TapeDigest* digest_;
+  bool has_ended_ = false;  // The digest must not cover what is appended after a reader has seen the end.
 };
 
 class DecompressingSource : public PeekableSource {
@@ -160,39 +162,27 @@ class ZstdSource final : public DecompressingSource {
   ZSTD_DCtx* context_ = ZSTD_createDCtx();
 };
 
-void discard_bytes(ByteSource& source, std::uint64_t byte_count) {
-  Bytes buffer(kSourceBufferSize);
-  for (std::uint64_t offset = 0; offset < byte_count;) {
-    const std::size_t size = source.read_bytes({buffer.data(), std::min(buffer.size(), byte_count - offset)});
-    if (size == 0) throw Error("the content has only {} bytes", offset);
-    offset += size;
-  }
-}
-
 }  // namespace
 
-std::unique_ptr<ByteSource> open_byte_source(const Path& path, std::uint64_t start_offset) {
+TapeSource open_tape_source(const Path& path, TapeDigest* digest) {
   constexpr std::uint16_t kGzipMagicNumber = 0x8B1F;
-  FileSource file(path);
+  FileSource file(path, digest);
   const std::uint32_t magic_number = file.peek_magic_number();
   std::unique_ptr<PeekableSource> content;
+  bool is_compressed = true;
   if (static_cast<std::uint16_t>(magic_number) == kGzipMagicNumber) {
     content = std::make_unique<GzipSource>(std::move(file));
   } else if (magic_number == ZSTD_MAGICNUMBER ||
              (magic_number & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START) {
     content = std::make_unique<ZstdSource>(std::move(file));
   } else {
-    if (!is_packet_capture(magic_number) && std::filesystem::is_regular_file(path) &&
-        start_offset <= std::filesystem::file_size(path)) {
-      file.seek_to(start_offset);
-      return std::make_unique<FileSource>(std::move(file));
-    }
+    is_compressed = false;
     content = std::make_unique<FileSource>(std::move(file));
   }
   const bool is_capture = is_packet_capture(content->peek_magic_number());
-  std::unique_ptr<ByteSource> source = std::move(content);
-  if (is_capture) source = open_capture_source(std::move(source));
-  discard_bytes(*source, start_offset);
+  TapeSource source{.content = content.get(), .is_compressed = is_compressed};
+  source.messages = std::move(content);
+  if (is_capture) source.messages = open_capture_source(std::move(source.messages));
   return source;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "io/file.h"
+#include "tape/tape_digest.h"
 
 namespace lomond {
 
@@ -16,9 +17,14 @@ class ByteSource {
   virtual std::size_t read_bytes(std::span<std::uint8_t> buffer) = 0;
 };
 
+struct TapeSource {
+  std::unique_ptr<ByteSource> messages;  // In BinaryFILE framing, to which a packet capture is converted.
+  ByteSource* content = nullptr;         // Before that conversion. `messages` owns it.
+  bool is_compressed = false;
+};
+
 // Detects gzip and zstd by content and accepts concatenated members or frames. `path` may name a pipe.
-// A packet capture is converted to BinaryFILE framing, to which start_offset then refers.
-// Reading starts at uncompressed byte start_offset; throws Error if the content is shorter.
-std::unique_ptr<ByteSource> open_byte_source(const Path& path, std::uint64_t start_offset);
+// `digest`, unless it is null, receives the file's bytes as they are read.
+TapeSource open_tape_source(const Path& path, TapeDigest* digest);
 
 }  // namespace lomond

@@ -2,7 +2,6 @@
 
 #include "base/error.h"
 #include "protocol/itch.h"
-#include "tape/byte_source.h"
 
 namespace lomond {
 namespace {
@@ -35,17 +34,14 @@ void throw_tape_error(const Path& path, TapePosition position, std::string_view 
                    position.message_index, description);
 }
 
-TapeReader::TapeReader(Path path, TapePosition start)
-    : path_(std::move(path)), position_(start), buffer_(kBufferSize), pending_(buffer_.data(), 0) {
+TapeReader::TapeReader(Path path, TapeDigest* digest)
+    : path_(std::move(path)), buffer_(kBufferSize), pending_(buffer_.data(), 0) {
   try {
-    source_ = open_byte_source(path_, start.byte_offset);
+    source_ = open_tape_source(path_, digest);
   } catch (const Error& error) {
-    if (start.byte_offset > 0) throw_tape_error(path_, start, error.what());
     throw InputError("tape {}: {}", path_.string(), error.what());
   }
 }
-
-TapeReader::~TapeReader() = default;
 
 std::optional<TapeBlock> TapeReader::read_block() {
   do {
@@ -67,13 +63,22 @@ std::optional<TapeBlock> TapeReader::read_block() {
   return std::nullopt;
 }
 
+void TapeReader::skip_to_end() {
+  try {
+    while (source_.content->read_bytes(buffer_) > 0) {
+    }
+  } catch (const Error& error) {
+    throw_tape_error(path_, position_, error.what());
+  }
+}
+
 // Extends pending_. Returns false at the end of the file, or if an invalid frame has let pending_ fill the buffer.
 bool TapeReader::fill_buffer() {
   if (pending_.size() == buffer_.size()) return false;
   std::memmove(buffer_.data(), pending_.data(), pending_.size());
   pending_ = {buffer_.data(), pending_.size()};
   try {
-    const std::size_t size = source_->read_bytes(std::span(buffer_).subspan(pending_.size()));
+    const std::size_t size = source_.messages->read_bytes(std::span(buffer_).subspan(pending_.size()));
     pending_ = {buffer_.data(), pending_.size() + size};
     return size > 0;
   } catch (const Error& error) {

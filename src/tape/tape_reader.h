@@ -4,11 +4,9 @@
 #include <memory>
 #include <optional>
 
-#include "io/file.h"
+#include "tape/byte_source.h"
 
 namespace lomond {
-
-class ByteSource;
 
 // The start of a message. Both fields count from 0, and byte_offset refers to the uncompressed data.
 struct TapePosition {
@@ -32,21 +30,24 @@ struct TapeBlock {
 // An invalid tape throws InputError after the valid messages that precede the fault have been returned.
 class TapeReader {
  public:
-  // `start` is a message boundary. A plain file seeks to it; a compressed one is decompressed up to it.
-  explicit TapeReader(Path path, TapePosition start = {});
-  ~TapeReader();
+  // `digest`, unless it is null, receives the file's bytes as they are read, and outlives the reader.
+  explicit TapeReader(Path path, TapeDigest* digest = nullptr);
 
+  bool is_compressed() const { return source_.is_compressed; }
   // Returns nullopt at the end of the tape.
   std::optional<TapeBlock> read_block();
   // Returns the position that follows the last block.
   TapePosition get_position() const { return position_; }
+  // Reads the rest of the file without parsing it, which verifies the checksums of its compression and completes the
+  // digest. No read_block() may follow.
+  void skip_to_end();
 
  private:
   bool fill_buffer();
   void check_end_of_tape();
 
   Path path_;
-  std::unique_ptr<ByteSource> source_;
+  TapeSource source_;
   TapePosition position_;
   Bytes buffer_;
   std::span<std::uint8_t> pending_;  // The part of buffer_ that starts at position_.

@@ -10,20 +10,26 @@ namespace {
 // Stands for a tape that the running launch reads, or has read.
 class RecordedTape final : public TapeFile {
  public:
-  explicit RecordedTape(const LaunchPlan& plan)
+  // `copy` may be null. It supplies the hash if the first launcher ended before it had computed one.
+  RecordedTape(const LaunchPlan& plan, std::unique_ptr<TapeFile> copy)
       : TapeFile(plan.cluster.record.spec.tape_path),
         size_(plan.tape_size),
         fingerprint_(plan.cluster.record.tape_fingerprint),
-        hash_(plan.cluster.record.tape_hash) {}
+        hash_(plan.cluster.record.tape_hash),
+        copy_(std::move(copy)) {}
 
   std::uint64_t get_size() const override { return size_; }
   std::optional<std::uint64_t> read_fingerprint() const override { return fingerprint_; }
-  std::optional<std::uint64_t> compute_hash(std::size_t, const std::stop_token&) const override { return hash_; }
+  std::optional<std::uint64_t> compute_hash(std::size_t thread_count,
+                                            const std::stop_token& stop_token) const override {
+    return copy_ ? copy_->compute_hash(thread_count, stop_token) : hash_;
+  }
 
  private:
   std::uint64_t size_;
   std::uint64_t fingerprint_;
   std::optional<std::uint64_t> hash_;
+  std::unique_ptr<TapeFile> copy_;
 };
 
 ClusterFile select_machines(const ClusterFile& cluster, const std::vector<MachineIndex>& indices) {
@@ -68,16 +74,20 @@ class LaunchFinder {
     return std::nullopt;
   }
 
+  // Returns null if no reachable machine has the tape.
+  std::unique_ptr<TapeFile> find_tape(const RunSpec& spec) const {
+    if (TapeFile(spec.tape_path).read_fingerprint()) return std::make_unique<TapeFile>(spec.tape_path);
+    try {
+      return std::make_unique<RemoteTape>(spec, select_machines(cluster_, answering_machines_));
+    } catch (const Error&) {
+      return nullptr;
+    }
+  }
+
   // A tape that no reachable machine has does not contradict the launch.
   bool has_other_tape(const RunSpec& spec, const LaunchPlan& plan) const {
-    const ClusterFile reachable = select_machines(cluster_, answering_machines_);
-    std::unique_ptr<TapeFile> tape;
-    try {
-      tape = TapeFile(spec.tape_path).read_fingerprint() ? std::make_unique<TapeFile>(spec.tape_path)
-                                                         : std::make_unique<RemoteTape>(spec, reachable);
-    } catch (const Error&) {
-      return Path(spec.tape_path).filename() != Path(plan.cluster.record.spec.tape_path).filename();
-    }
+    const std::unique_ptr<TapeFile> tape = find_tape(spec);
+    if (!tape) return Path(spec.tape_path).filename() != Path(plan.cluster.record.spec.tape_path).filename();
     return tape->get_size() != plan.tape_size || tape->compare_with_run(plan.cluster.record) == TapeMatch::kDifferent;
   }
 
@@ -135,14 +145,15 @@ std::optional<ClusterLayout> find_running_layout(RunSpec& spec, RunKind kind, co
   if (launch->configuration.phase > RunPhase::kFinished || plan.spec_text_hash != hash_bytes(to_bytes(spec.text)) ||
       !has_same_machines(cluster, plan))
     return std::nullopt;
+  const auto tape =
+      std::make_shared<RecordedTape>(plan, plan.cluster.record.tape_hash ? nullptr : finder.find_tape(spec));
   const RunSpec& running_spec = plan.cluster.record.spec;
   spec.cluster = running_spec.cluster;
   spec.tape_path = running_spec.tape_path;
   for (std::size_t index = 0; index < spec.strategies.size(); ++index)
     spec.strategies[index].host_index = running_spec.strategies[index].host_index;
   cluster.machines = plan.setup.machines;
-  return ClusterLayout{cluster, plan.setup.topology, plan.planned_machines, plan.number,
-                       std::make_shared<RecordedTape>(plan)};
+  return ClusterLayout{cluster, plan.setup.topology, plan.planned_machines, plan.number, tape};
 }
 
 }  // namespace lomond

@@ -38,7 +38,8 @@ void run_sequencer_node(NodeContext& context) {
                            .slice_messages = spec.cluster.slice_messages,
                            .checkpoint_slices = spec.cluster.checkpoint_slices,
                            // A second thread works while the first waits for a commit.
-                           .thread_count = std::max<std::size_t>(2, get_bulk_thread_count())};
+                           .thread_count = std::max<std::size_t>(2, get_bulk_thread_count()),
+                           .expected_tape_hash = context.get_record().tape_hash};
     // On a cluster, the run may have started with another machine's copy of the tape.
     if (TapeFile(config.tape_path).compare_with_run(context.get_record()) == TapeMatch::kDifferent) {
       throw InputError("the sequencer's tape {} differs from the one with which the run started",

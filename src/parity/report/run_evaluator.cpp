@@ -31,7 +31,8 @@ std::size_t estimate_verdict_cost(const StrategySpec& strategy) {
 class RunEvaluator::Queue {
  public:
   Queue(const RunArchive& archive, const StoredOutcome* previous)
-      : strategies_(archive.get_spec().strategies),
+      : archive_(archive),
+        strategies_(archive.get_spec().strategies),
         previous_(previous),
         file_(open_file(archive.get_directory() / kEarlyVerdictsFile, O_WRONLY | O_CREAT | O_TRUNC)),
         delegates_(strategies_.size()),
@@ -56,6 +57,7 @@ class RunEvaluator::Queue {
   void evaluate_waiting_strategies(const RunReader& run) {
     while (const std::optional<std::size_t> index = take_index()) {
       try {
+        confirm_tape(run);
         const Delegate& delegate = delegates_[*index];
         StrategyResult result = delegate ? delegate(run) : compute_result(run, *index);
         if (!result.has_read_error) publish_result(*index, std::move(result));
@@ -103,6 +105,12 @@ class RunEvaluator::Queue {
     return index;
   }
 
+  void confirm_tape(const RunReader& run) {
+    const std::scoped_lock lock(tape_mutex_);
+    if (!is_tape_confirmed_) archive_.confirm_journalled_tape(*run.lease_store());
+    is_tape_confirmed_ = true;
+  }
+
   StrategyResult compute_result(const RunReader& run, std::size_t index) const {
     return evaluate_strategy(run, strategies_[index], previous_);
   }
@@ -113,8 +121,11 @@ class RunEvaluator::Queue {
     results_[index] = std::move(result);
   }
 
+  const RunArchive& archive_;
   const std::vector<StrategySpec> strategies_;
   const StoredOutcome* const previous_;
+  std::mutex tape_mutex_;
+  bool is_tape_confirmed_ = false;
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable changed_;
   FileDescriptor file_;

@@ -1,5 +1,6 @@
 #include "tape/tape_reader.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include "base/error.h"
@@ -40,11 +41,12 @@ class TapeReaderTest : public testing::TestWithParam<TapeCompression> {
     std::string error;
   };
 
-  Result read_file_content(ByteSpan content, TapePosition position = {}) {
+  Result read_file_content(ByteSpan content) {
     replace_file(path_, to_text(content));
     Result result;
     try {
-      TapeReader reader(path_, position);
+      TapeReader reader(path_);
+      TapePosition position;
       while (const std::optional<TapeBlock> block = reader.read_block()) {
         EXPECT_EQ(block->position, position);
         for (const itch::MessageView message : itch::MessageRange(block->bytes)) {
@@ -60,9 +62,7 @@ class TapeReaderTest : public testing::TestWithParam<TapeCompression> {
     return result;
   }
 
-  Result read_tape(ByteSpan tape, TapePosition start = {}) {
-    return read_file_content(compress_members(GetParam(), tape, 400'000), start);
-  }
+  Result read_tape(ByteSpan tape) { return read_file_content(compress_members(GetParam(), tape, 400'000)); }
 
   std::string format_error(std::uint64_t message_index, std::string_view description) const {
     return fmt::format("{}: byte offset {}, message index {}: {}", path_.string(), message_index * kFrameSize,
@@ -73,17 +73,25 @@ class TapeReaderTest : public testing::TestWithParam<TapeCompression> {
   const Path path_ = directory_.get_path() / "tape";
 };
 
-TEST_P(TapeReaderTest, ReadsFromAnyMessageBoundary) {
+TEST_P(TapeReaderTest, ReadsAcrossBlocksAndMembers) {
   const Bytes tape = make_tape(50'000);
-  for (const std::size_t index : {0, 1, 12'483, 49'999, 50'000}) {
-    const Result result = read_tape(tape, {index * kFrameSize, index});
-    EXPECT_EQ(result.error, "");
-    EXPECT_EQ(result.messages, Bytes(tape.data() + index * kFrameSize, tape.data() + tape.size()));
-  }
+  const Result result = read_tape(tape);
+  EXPECT_EQ(result.error, "");
+  EXPECT_EQ(result.messages, tape);
 }
 
-TEST_P(TapeReaderTest, RejectsStartBeyondEnd) {
-  EXPECT_EQ(read_tape(make_tape(2), {3 * kFrameSize, 3}).error, format_error(3, "the content has only 42 bytes"));
+TEST_P(TapeReaderTest, DigestOmitsBytesAppendedAfterTheEnd) {
+  const Bytes content = compress_members(GetParam(), make_tape(3), SIZE_MAX);
+  replace_file(path_, to_text(content));
+  TapeDigest digest;
+  TapeReader reader(path_, &digest);
+  while (reader.read_block()) {
+  }
+  write_all(open_file(path_, O_WRONLY | O_APPEND).get(), content);
+  reader.skip_to_end();
+  TapeDigest expected_digest;
+  expected_digest.add_bytes(content);
+  EXPECT_EQ(digest.compute_hash(), expected_digest.compute_hash());
 }
 
 TEST_P(TapeReaderTest, PassesUnknownTypesOfMaximumLength) {
