@@ -1,5 +1,7 @@
 #include "python/bindings.h"
 
+#include <boost/pfr/core.hpp>
+
 #include "base/embedded_file.h"
 
 namespace lomond {
@@ -42,8 +44,33 @@ void define_constants(py::module_& module) {
   define_enum<ReportType>(module, "ReportType", "ACCEPTED REJECTED REPLACED FILLED CANCELED SYSTEM");
 }
 
+// A value can be printed, copied and pickled. Its pickled state is the bytes of its fields, without padding.
+template <typename Value>
+py::class_<Value> define_value_type(py::module_& module, const char* name) {
+  const auto encode_state = [](const Value& value) {
+    std::string state;
+    boost::pfr::for_each_field(
+        value, [&](const auto& field) { state.append(reinterpret_cast<const char*>(&field), sizeof(field)); });
+    return py::bytes(state);
+  };
+  const auto decode_state = [](const py::bytes& bytes) {
+    auto state = static_cast<std::string_view>(bytes);
+    Value value;
+    boost::pfr::for_each_field(value, [&](auto& field) {
+      if (state.size() < sizeof(field)) throw py::value_error("the pickled state is truncated");
+      state.remove_prefix(state.copy(reinterpret_cast<char*>(&field), sizeof(field)));
+    });
+    return value;
+  };
+  py::class_<Value> type(module, name);
+  type.def(py::pickle(+encode_state, +decode_state));
+  type.attr("__reduce__") = module.attr("_reduce_value");
+  type.attr("__repr__") = module.attr("_format_fields");
+  return type;
+}
+
 void define_value_types(py::module_& module) {
-  py::class_<Imbalance>(module, "Imbalance")
+  define_value_type<Imbalance>(module, "Imbalance")
       .def_readonly("cross_type", &Imbalance::cross_type)
       .def_readonly("direction", &Imbalance::direction)
       .def_readonly("imbalance_quantity", &Imbalance::imbalance_quantity)
@@ -52,12 +79,12 @@ void define_value_types(py::module_& module) {
       .def_readonly("near_price", &Imbalance::near_price)
       .def_readonly("far_price", &Imbalance::far_price)
       .def_readonly("price_variation", &Imbalance::price_variation);
-  py::class_<AuctionCollar>(module, "AuctionCollar")
+  define_value_type<AuctionCollar>(module, "AuctionCollar")
       .def_readonly("reference_price", &AuctionCollar::reference_price)
       .def_readonly("upper_price", &AuctionCollar::upper_price)
       .def_readonly("lower_price", &AuctionCollar::lower_price)
       .def_readonly("extension_count", &AuctionCollar::extension_count);
-  py::class_<MarketEvent>(module, "MarketEvent")
+  define_value_type<MarketEvent>(module, "MarketEvent")
       .def_readonly("type", &MarketEvent::type)
       .def_readonly("instrument_id", &MarketEvent::instrument_id)
       .def_readonly("side", &MarketEvent::side)
@@ -80,7 +107,7 @@ void define_value_types(py::module_& module) {
       .def("get_imbalance", &MarketEvent::get_imbalance)
       .def("get_auction_collar", &MarketEvent::get_auction_collar)
       .def("get_circuit_breaker_levels", &MarketEvent::get_circuit_breaker_levels);
-  py::class_<OrderEvent>(module, "OrderEvent")
+  define_value_type<OrderEvent>(module, "OrderEvent")
       .def_readonly("type", &OrderEvent::type)
       .def_readonly("client_order_id", &OrderEvent::client_order_id)
       .def_readonly("instrument_id", &OrderEvent::instrument_id)
@@ -90,7 +117,7 @@ void define_value_types(py::module_& module) {
       .def_readonly("leaves_quantity", &OrderEvent::leaves_quantity)
       .def_readonly("code", &OrderEvent::code)
       .def_readonly("exchange_timestamp", &OrderEvent::exchange_timestamp);
-  py::class_<Order>(module, "Order")
+  define_value_type<Order>(module, "Order")
       .def_readonly("client_order_id", &Order::client_order_id)
       .def_readonly("instrument_id", &Order::instrument_id)
       .def_readonly("side", &Order::side)
@@ -100,12 +127,9 @@ void define_value_types(py::module_& module) {
       .def_readonly("leaves_quantity", &Order::leaves_quantity)
       .def_readonly("is_pending", &Order::is_pending)
       .def_readonly("is_cancel_pending", &Order::is_cancel_pending);
-  py::class_<PriceLevel>(module, "PriceLevel")
+  define_value_type<PriceLevel>(module, "PriceLevel")
       .def_readonly("price", &PriceLevel::price)
       .def_readonly("quantity", &PriceLevel::quantity);
-  for (const char* name : {"Imbalance", "AuctionCollar", "MarketEvent", "OrderEvent", "Order", "PriceLevel"}) {
-    module.attr(name).attr("__repr__") = module.attr("_format_fields");
-  }
 }
 
 template <typename Result, typename... Arguments>

@@ -95,6 +95,15 @@ def _retain_modules(names: abc.Iterable[str]) -> None:
         del sys.modules[name]
 
 
+def _configure_signals() -> None:
+    """As in a script, a failed write raises an exception. SIGINT comes from outside, so it must not become one."""
+    signals = __import__("_signal")  # `signal` would hide a module of the strategy.
+    signals.signal(signals.SIGPIPE, signals.SIG_IGN)
+    signals.signal(signals.SIGXFSZ, signals.SIG_IGN)
+    if signals.getsignal(signals.SIGINT) is signals.default_int_handler:
+        signals.signal(signals.SIGINT, signals.SIG_DFL)
+
+
 def _start_pdb_on_trap() -> None:
     """For `lomond replay --pdb`. Python runs the handler of SIGTRAP on its next call, which may be to this module."""
     with _StandardImports():
@@ -133,7 +142,29 @@ def _forget_shadowed_modules(startup_modules: set[str]) -> None:
 
 
 def _list_import_roots() -> list[bytes]:
-    return [os.fsencode(path) for path in sys.path if isinstance(path, str)]
+    """Includes the zip files that the constructor has used and then removed from sys.path."""
+    zip_paths = [path for path, finder in sys.path_importer_cache.items() if type(finder).__name__ == "zipimporter"]
+    return [os.fsencode(path) for path in sys.path + zip_paths if isinstance(path, str)]
+
+
+def _locate_packages(expected_names: list[str], startup_modules: set[str]) -> dict[str, bytes]:
+    """Returns the outermost modules that have a file, because a namespace package can span several distributions."""
+    paths = {}
+    for name, module in list(sys.modules.items()):
+        is_standard = name.partition(".")[0] in sys.stdlib_module_names or name.startswith("_sysconfigdata")
+        if not is_standard and name not in startup_modules and issubclass(type(module), types.ModuleType):
+            # An ordinary attribute access would execute a lazily imported module.
+            paths[name] = object.__getattribute__(module, "__dict__").get("__file__")
+    for name in expected_names:
+        if name not in paths and "." not in name and (spec := machinery.PathFinder.find_spec(name)):
+            paths[name] = spec.origin
+    return {name: os.fsencode(os.path.dirname(path) if os.path.basename(path).startswith("__init__.") else path)
+            for name, path in paths.items() if isinstance(path, str)
+            and not any(paths.get(name.rsplit(".", count + 1)[0]) for count in range(name.count(".")))}
+
+
+def _bind_callbacks(strategy: Strategy) -> types.SimpleNamespace:
+    return types.SimpleNamespace(**{name: getattr(strategy, name) for name in vars(Strategy) if name.startswith("on_")})
 
 
 def _find_strategy_class(module: types.ModuleType) -> type[Strategy]:
@@ -174,6 +205,23 @@ def _format_exception(error: BaseException, frames: types.TracebackType | None) 
 
         text = "".join(traceback.format_exception(type(error), error, frames))
     return text.rstrip().encode(errors="backslashreplace").decode()
+
+
+def _report_exit(error: BaseException, frames: types.TracebackType | None) -> int:
+    """Prints what the interpreter would for a script that ends with `error`, and returns its exit status."""
+    if isinstance(error, SystemExit) and (error.code is None or isinstance(error.code, int)):
+        return (error.code or 0) % 256
+    print(error.code if isinstance(error, SystemExit) else _format_exception(error, frames), file=sys.stderr)
+    return 1
+
+
+def _create_value(value_type: type[object]) -> object:
+    return value_type.__new__(value_type)
+
+
+def _reduce_value(value: object) -> tuple[object, ...]:
+    """Serves every pickle protocol. The default for protocols 0 and 1 aborts the process for a pybind11 class."""
+    return _create_value, (type(value),), value.__getstate__()
 
 
 def _format_fields(value: object) -> str:

@@ -1,6 +1,7 @@
 // The argument of lomond_create_python_strategy, which the program passes to liblomond_python.so.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -11,8 +12,13 @@ struct PythonScript {
   std::vector<std::string> import_roots;    // They follow the script's directory in sys.path.
   std::vector<std::string> archived_paths;  // They can be opened, even if their directories no longer list them.
   bool prefers_standard_library = false;    // True for a build archive of version 1.
+  bool binds_callbacks_once = false;        // If so, assignments after the constructor have no effect.
+  std::vector<std::string> expected_packages;
 
   std::vector<std::string> final_import_roots;  // Receives sys.path after the constructor.
+  // Receives the file or directory of each imported or expected package outside the standard library, by name, also if
+  // the constructor throws.
+  std::map<std::string, std::string> package_paths;
 };
 
 }  // namespace lomond

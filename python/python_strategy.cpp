@@ -1,5 +1,7 @@
 // The entry points of liblomond_python.so, which runs a Python class as a Strategy.
+#include <pthread.h>
 #include <pybind11/embed.h>
+#include <unistd.h>
 
 #include "python/bindings.h"
 #include "python/python_script.h"
@@ -8,6 +10,8 @@ PYBIND11_EMBEDDED_MODULE(lomond, module) { lomond::define_python_module(module);
 
 namespace lomond {
 namespace {
+
+constinit bool is_forked_child = false;
 
 // Returns the names of the modules that precede any script's own.
 std::set<std::string> start_interpreter() {
@@ -24,23 +28,33 @@ std::set<std::string> start_interpreter() {
   PyConfig_Clear(&config);
   if (PyStatus_IsError(status)) throw std::runtime_error(std::string("cannot start Python: ") + status.err_msg);
   auto startup_modules = py::set(py::module_::import("sys").attr("modules")).cast<std::set<std::string>>();
-  py::module_::import("lomond");
+  py::module_::import("lomond").attr("_configure_signals")();
+  pthread_atfork(nullptr, nullptr, [] { is_forked_child = true; });
   PyEval_SaveThread();
   return startup_modules;
 }
 
 py::object get_loader_function(const char* name) { return py::module_::import("lomond").attr(name); }
 
-// Returns function(), which runs under the global interpreter lock. Rethrows a Python exception with its traceback.
+// Ends a child of os.fork as the end of a script would. If it returned to Lomond, it would write its parent's session.
+// Requires the global interpreter lock.
+[[noreturn]] void exit_forked_child(int status) {
+  Py_FinalizeEx();
+  _exit(status);
+}
+
+// Calls `function` under the global interpreter lock. Rethrows a Python exception with its traceback.
 template <typename Function>
-auto run_python(Function function) {
+void run_python(Function function) {
   const py::gil_scoped_acquire lock;
   try {
-    return function();
+    function();
   } catch (const py::error_already_set& error) {
     const py::object traceback = error.trace() ? error.trace() : py::none();
+    if (is_forked_child) exit_forked_child(get_loader_function("_report_exit")(error.value(), traceback).cast<int>());
     throw std::runtime_error(py::str(get_loader_function("_format_exception")(error.value(), traceback)));
   }
+  if (is_forked_child) exit_forked_child(0);
 }
 
 // A callback is looked up for each call, because Python code can assign another one to the instance or its class.
@@ -71,7 +85,8 @@ class Callback {
 class PythonStrategy final : public Strategy {
  public:
   // Requires the global interpreter lock.
-  explicit PythonStrategy(const py::object& instance) : objects_(new PythonObjects{instance}) {}
+  explicit PythonStrategy(const py::object& instance, const py::object& callbacks)
+      : objects_(new PythonObjects{instance, callbacks}) {}
   // As at the end of a script, this waits for its threads, runs its exit handlers and flushes its files.
   ~PythonStrategy() override {
     PyGILState_Ensure();
@@ -117,8 +132,10 @@ class PythonStrategy final : public Strategy {
 
   std::optional<std::string> on_save() const override {
     ++call_count_;
-    return run_python(
-        [&] { return get_loader_function("_save_state")(objects_->instance).cast<std::optional<std::string>>(); });
+    std::optional<std::string> state;
+    run_python(
+        [&] { state = get_loader_function("_save_state")(objects_->instance).cast<std::optional<std::string>>(); });
+    return state;
   }
   void on_load(std::string_view state) override {
     ++call_count_;
@@ -128,7 +145,8 @@ class PythonStrategy final : public Strategy {
  private:
   struct PythonObjects {
     py::object instance;
-    py::object context;  // The wrapper of context_.
+    py::object callbacks;  // The object in which callbacks are looked up.
+    py::object context;    // The wrapper of context_.
     Callback on_start{"on_start"};
     Callback on_stop{"on_stop"};
     Callback on_book_update{"on_book_update"};
@@ -149,7 +167,7 @@ class PythonStrategy final : public Strategy {
   void invoke_callback(Callback& callback, StrategyContext& context, const Arguments&... arguments) {
     if (callback.is_known_empty(call_count_)) return;
     run_python([&] {
-      const py::object method = callback.find_override(objects_->instance, call_count_);
+      const py::object method = callback.find_override(objects_->callbacks, call_count_);
       if (method.is_none()) return;
       ++call_count_;
       if (std::exchange(context_, &context) != &context)
@@ -180,7 +198,25 @@ Strategy* create_python_strategy(PythonScript& script, const std::set<std::strin
       decode_path(script.path), decode_paths(script.import_roots), build, startup_modules, handle);
   handle.cast<ParametersHandle&>().parameters = nullptr;
   script.final_import_roots = get_loader_function("_list_import_roots")().cast<std::vector<std::string>>();
-  return new PythonStrategy(instance);
+  return new PythonStrategy(instance,
+                            script.binds_callbacks_once ? get_loader_function("_bind_callbacks")(instance) : instance);
+}
+
+Strategy* load_script(PythonScript& script, const Parameters& parameters) {
+  const std::set<std::string> startup_modules = start_interpreter();
+  const auto locate_packages = [&] {
+    script.package_paths = get_loader_function("_locate_packages")(script.expected_packages, startup_modules)
+                               .cast<std::map<std::string, std::string>>();
+  };
+  Strategy* strategy = nullptr;
+  try {
+    run_python([&] { strategy = create_python_strategy(script, startup_modules, parameters); });
+  } catch (const std::exception&) {
+    run_python(locate_packages);
+    throw;
+  }
+  run_python(locate_packages);
+  return strategy;
 }
 
 }  // namespace
@@ -190,6 +226,5 @@ extern "C" [[gnu::visibility("default")]] std::uint32_t lomond_get_api_version()
 
 extern "C" [[gnu::visibility("default")]] lomond::Strategy* lomond_create_python_strategy(
     lomond::PythonScript& script, const lomond::Parameters& parameters) {
-  const std::set<std::string> startup_modules = lomond::start_interpreter();
-  return lomond::run_python([&] { return lomond::create_python_strategy(script, startup_modules, parameters); });
+  return lomond::load_script(script, parameters);
 }

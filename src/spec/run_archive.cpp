@@ -9,6 +9,8 @@
 #include "feed/feed_writer.h"
 #include "io/channel.h"
 #include "journal/directory/directory_store.h"
+#include "runtime/loading/build_archive.h"
+#include "runtime/loading/installed_packages.h"
 #include "spec/remote_run_index.h"
 #include "spec/run_lock.h"
 #include "spec/strategy_spec.h"
@@ -75,11 +77,12 @@ void try_add_remote_run(const Path& directory, const RunRecord& record) {
 
 void archive_builds(const Path& directory, const RunSpec& spec) {
   std::filesystem::create_directories(directory);
+  std::set<Path> targets;
   for (const StrategySpec& strategy : spec.strategies) {
     const Path target = directory / strategy.sim.strategy.build;
-    if (!strategy.build_path.empty() && !std::filesystem::exists(target)) {
+    if (strategy.build_path.empty() || !targets.insert(target).second) continue;
+    if (!std::filesystem::exists(target) || !has_named_hash(target, read_file(target)))
       replace_file_durably(target, read_strategy_build(strategy));
-    }
   }
 }
 
@@ -100,6 +103,12 @@ std::string find_run_difference(const RunRecord& stored, const RunRecord& reques
   if (stored.kind != requested.kind) return "command";
   if (stored.spec.seed != requested.spec.seed) return "seed";
   if (stored.cluster_file != requested.cluster_file) return "cluster file";
+  for (std::size_t index = 0; index < std::min(stored.spec.strategies.size(), requested.spec.strategies.size());
+       ++index) {
+    const auto names = list_changed_packages(stored.spec.strategies[index].sim.strategy,
+                                             requested.spec.strategies[index].sim.strategy);
+    if (!names.empty()) return fmt::format("installed package '{}'", names.front());
+  }
   const bool is_same_spec = std::ranges::equal(stored.spec.strategies, requested.spec.strategies, is_same_strategy) &&
                             std::ranges::equal(stored.spec.sessions, requested.spec.sessions, {},
                                                &OutsideSession::username, &OutsideSession::username) &&

@@ -277,9 +277,8 @@ class StrategyExpander {
         if (value.get_key().ends_with("_file")) compute_total_size(entry, strategy);
       }
       // The points of an environment list always share their random numbers, so only the listed value differs.
-      if (shares_delays || !base.environment_lists.empty())
-        strategy.sim.delay_name = strategy.live.delay_name =
-            shares_delays ? strategy.base_name : sanitize_name(config.name);
+      if (!base.environment_lists.empty()) config.random_name = sanitize_name(config.name);
+      strategy.sim.delay_name = strategy.live.delay_name = shares_delays ? strategy.base_name : config.random_name;
       for (const EnvironmentList& list : base.environment_lists) {
         stride /= list.alternatives.size();
         const EnvironmentList::Alternative& alternative = list.alternatives[index / stride % list.alternatives.size()];

@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "runtime/loading/installed_packages.h"
+
 namespace lomond {
 namespace {
 
@@ -45,6 +47,8 @@ std::string list_strategy_changes(const SessionPair& sessions) {
   std::string keys;
   append_key_if(left.kind != right.kind || left.build != right.build, "build", keys);
   append_key_if(!have_same_program(sessions), "build of lomond", keys);
+  for (const std::string& name : list_changed_packages(left, right))
+    append_key_if(true, "installed package '" + name + "'", keys);
   for (const Parameter& parameter : left.parameters) {
     append_key_if(std::ranges::count(right.parameters, parameter) == 0, "parameter '" + parameter.name + "'", keys);
   }
@@ -62,6 +66,7 @@ std::string list_strategy_changes(const SessionPair& sessions) {
   append_key_if(left.maker_fee != right.maker_fee, "maker_fee", keys);
   append_key_if(left.taker_fee != right.taker_fee, "taker_fee", keys);
   append_key_if(left.seed != right.seed, "seed", keys);
+  append_key_if(left.random_name != right.random_name, "the numbers of draw_random", keys);
   return keys;
 }
 

@@ -32,6 +32,7 @@ struct ReplayRequest {
   std::vector<Bytes> shared_inputs;  // Of `strategy`.
   std::string builds_directory;
   std::string result_path;
+  RuleVersions strategy_rules;
 };
 
 // Repeats a child that was killed from outside.
@@ -60,7 +61,8 @@ CheckResult replay_in_child_process(const SessionScan& session, const SessionSca
                         apply_defaults_of_rules(strategy_owner.get_config().strategy, session.header->rules),
                         export_shared_inputs(list_shared_inputs(strategy_owner.get_config().strategy)),
                         strategy_owner.run->get_location().builds_directory,
-                        directory.get_path() / "result"};
+                        directory.get_path() / "result",
+                        strategy_owner.header->rules};
   if (session.run->get_location().is_journal_remote) {
     request.run_path = directory.get_path() / "session.bundle";
     write_bundle(*session.run, session.get_config().strategy, {&session.path, 1}, request.run_path);
@@ -92,13 +94,24 @@ void serve_replay_request() {
   // The parent deletes this directory, with any bundle or build that is unpacked there.
   setenv("TMPDIR", Path(request.result_path).parent_path().c_str(), 1);
   const SharedMapping monitor(kFirstInheritedDescriptor, true);
-  const HeapFill heap_fill(*monitor.get_data<CallMonitor>(), request.process_path);
+  const HeapFill heap_fill(*monitor.get_data<CallMonitor>(), request.process_path,
+                           get_path_variations(request.strategy_rules));
   const auto run = std::filesystem::is_directory(request.run_path)
                        ? std::make_unique<RunReader>(RunArchive(request.run_path))
                        : open_bundle(request.run_path);
-  const ReplayCheck check{
-      request.strategy, [&] { return load_strategy(request.strategy, request.builds_directory); },
-      [&](const CheckResult& result) { replace_file(request.result_path, to_text(encode_value(result))); }};
+  std::string package_change;
+  const auto load_build = [&] {
+    return load_stored_strategy(request.strategy, request.builds_directory, has_legacy_loader(request.strategy_rules),
+                                package_change);
+  };
+  const auto write_result = [&](const CheckResult& result) {
+    // Other code than the run's proves nothing by a difference.
+    const bool is_void = !package_change.empty() && (std::holds_alternative<OutputMismatch>(result) ||
+                                                     std::holds_alternative<ReplayFailure>(result));
+    replace_file(request.result_path,
+                 to_text(encode_value(is_void ? CheckResult(CheckAborted{package_change}) : result)));
+  };
+  const ReplayCheck check{request.strategy, load_build, write_result};
   const auto run_slices = run->open_slices(request.session_symbols);
   MeteredSliceSource slices(*run_slices, *monitor.get_data<CallMonitor>());
   const SessionScan session{

@@ -18,14 +18,15 @@ using enum ReplayResult::Status;
 
 bool is_debugger_attached() { return read_file("/proc/self/status").find("TracerPid:\t0\n") == std::string::npos; }
 
-std::unique_ptr<Strategy> load_build(const SessionScan& session, const Path& build_path) {
+std::unique_ptr<Strategy> load_build(const SessionScan& session, const Path& build_path, std::string& package_change) {
   StrategyConfig strategy = session.get_config().strategy;
   if (!build_path.empty()) {
     strategy.kind = is_python_build(build_path) ? StrategyKind::kPython : StrategyKind::kLibrary;
     strategy.build = std::filesystem::absolute(build_path);
   }
-  return load_strategy(apply_defaults_of_rules(strategy, session.header->rules),
-                       session.run->get_location().builds_directory);
+  return load_stored_strategy(apply_defaults_of_rules(strategy, session.header->rules),
+                              session.run->get_location().builds_directory, has_legacy_loader(session.header->rules),
+                              package_change);
 }
 
 // A strategy that reads uninitialized memory may reach an event or repeat a halt only in a process of its own path.
@@ -36,15 +37,15 @@ std::string select_process_path(const SessionScan& session, const ReplayOptions&
 
 class InteractiveReplay {
  public:
-  InteractiveReplay(const SessionScan& session, const ReplayOptions& options)
+  InteractiveReplay(const SessionScan& session, const ReplayOptions& options, std::string& package_change)
       : session_(session),
         stop_index_(options.stop_index),
         uses_pdb_(options.uses_pdb),
         source_(session.open_records()),
         slices_(session.run->open_slices(session.get_config().strategy.symbols)),
         recorded_(*session.header, *source_, *slices_),
-        heap_fill_(monitor_, select_process_path(session, options)),
-        runner_(*session.header, load_build(session, options.build_path), monitor_) {}
+        heap_fill_(monitor_, select_process_path(session, options), get_path_variations(session.header->rules)),
+        runner_(*session.header, load_build(session, options.build_path, package_change), monitor_) {}
 
   ReplayResult replay_session() {
     try {
@@ -156,7 +157,10 @@ ReplayResult replay_session(const SessionScan& session, const ReplayOptions& opt
     // python/loader.py then handles SIGTRAP.
     setenv("LOMOND_PDB", "1", 1);
   }
-  ReplayResult result = InteractiveReplay(session, options).replay_session();
+  std::string package_change;
+  ReplayResult result = InteractiveReplay(session, options, package_change).replay_session();
+  if (result.status == kDiffered && !package_change.empty())
+    result.message += fmt::format("\nA possible cause: {}.", package_change);
   if (result.status == kDiffered && !session.run->is_from_this_build()) {
     result.message += "\nA different build of lomond wrote this run.";
   }

@@ -13,6 +13,7 @@
 #include "parity/source/bundle_schema.h"
 #include "parity/source/selected_feed.h"
 #include "protocol/wire.h"
+#include "runtime/loading/archive_file.h"
 #include "runtime/stream/session_reader.h"
 
 namespace lomond {
@@ -213,6 +214,7 @@ void write_bundle(const RunReader& run, const StrategyConfig& strategy, std::spa
   index.contents.strategy_names = {strategy.name};
   if (strategy.kind != StrategyKind::kBundled) {
     index.build_name = strategy.build;
+    check_run_build(run.get_location().builds_directory / strategy.build);
     index.build = read_file(run.get_location().builds_directory / strategy.build);
   }
   SharedInputSet inputs;

@@ -7,6 +7,7 @@
 #include "parity/source/shared_feed.h"
 #include "parity/source/trading_reader.h"
 #include "parity/verify/session_audit.h"
+#include "runtime/loading/archive_file.h"
 
 namespace lomond {
 namespace {
@@ -109,6 +110,11 @@ std::vector<SessionCheck> verify_strategy(const RunReader& run, const std::strin
       if (check == checks.end()) check = checks.insert(check, {session, {}, find_order_violation(session)});
       check->streams.push_back(get_session_stream(path, name));
     });
+  }
+  if (!checks.empty()) {
+    const StrategyConfig& strategy = checks.front().session.get_config().strategy;
+    if (strategy.kind != StrategyKind::kBundled)
+      run_check(name, result, [&] { check_run_build(run.get_location().builds_directory / strategy.build); });
   }
   for (const char* path : kCheckPathNames) {
     const std::string stream = get_session_stream(path, name);

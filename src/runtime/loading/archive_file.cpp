@@ -1,6 +1,5 @@
 #include "runtime/loading/archive_file.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include "base/log.h"
@@ -8,9 +7,7 @@
 namespace lomond {
 
 ArchiveFile::ArchiveFile(const Path& path)
-    : mapping_(open_file(path, O_RDONLY).get(), false),
-      content_(mapping_.get_data<char>(), std::filesystem::file_size(path)),
-      build_(decode_build_archive(content_, path), select_directory(path)) {}
+    : file_(path), build_(decode_build_archive(file_.get_content(), path), select_directory(path)) {}
 
 Path ArchiveFile::select_directory(const Path& path) {
   Path parent = path.parent_path().parent_path();
@@ -20,9 +17,16 @@ Path ArchiveFile::select_directory(const Path& path) {
   return std::filesystem::canonical(parent) / "unpacked" / path.filename();
 }
 
+void check_run_build(const Path& path) {
+  if (!has_named_hash(path, MappedFile(path).get_content()))
+    throw Error("the build {} is damaged: it does not have the hash in its name", path.string());
+}
+
 void unpack_run_build(const Path& path) {
   try {
-    if (is_build_archive(path)) const ArchiveFile file(path);
+    if (!is_build_archive(path)) return;
+    check_run_build(path);
+    const ArchiveFile file(path);
   } catch (const std::exception& error) {
     log_error("cannot unpack a build: {}", error.what());
   }

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "io/process.h"
 #include "io/temporary_directory.h"
+#include "runtime/loading/mapped_file.h"
 #include "runtime/loading/unpacked_build.h"
 
 namespace lomond {
@@ -15,16 +15,18 @@ class ArchiveFile {
   explicit ArchiveFile(const Path& path);
 
   const UnpackedBuild& get_build() const { return build_; }
-  bool is_version_1() const { return is_build_archive_version_1(content_); }
+  bool is_version_1() const { return is_build_archive_version_1(file_.get_content()); }
 
  private:
   Path select_directory(const Path& path);
 
-  SharedMapping mapping_;
-  std::string_view content_;
+  MappedFile file_;
   std::optional<TemporaryDirectory> temporary_directory_;
   UnpackedBuild build_;
 };
+
+// Throws Error unless the file `path` in a run's builds/ directory has the hash in its name.
+void check_run_build(const Path& path);
 
 // If `path` is a build archive, unpacks it, so that the processes which are about to load it do not all try to. It
 // leaves any error for them to report.

@@ -1,5 +1,8 @@
 #include "runtime/loading/build_archive.h"
 
+#define XXH_STATIC_LINKING_ONLY
+#include <xxhash.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -10,7 +13,8 @@
 namespace lomond {
 namespace {
 
-constexpr std::string_view kArchiveHeader = "lomond build, version 2\n";
+constexpr std::string_view kArchiveHeader = "lomond build, version 3\n";
+constexpr std::string_view kArchiveHeaderVersion2 = "lomond build, version 2\n";
 constexpr std::string_view kArchiveHeaderVersion1 = "lomond python build, version 1\n";
 
 using ArchiveEntries = std::vector<std::pair<std::string_view, std::string_view>>;
@@ -32,19 +36,21 @@ ArchiveEntries split_archive_entries(std::string_view content, const Path& path)
   return entries;
 }
 
-void append_archive_entry(std::string& archive, std::string_view key, std::string_view value) {
-  fmt::format_to(std::back_inserter(archive), "{} {}\n{}\n", key, value.size(), value);
+void write_archive_entry(const auto& write_text, std::string_view key, std::string_view value) {
+  write_text(fmt::format("{} {}\n", key, value.size()));
+  write_text(value);
+  write_text("\n");
 }
 
-void append_hashed_entries(std::string& content, const BuildArchive& archive) {
-  const auto append_path = [&](std::string_view key, const Path& path) {
-    append_archive_entry(content, key, path.lexically_relative(archive.entry_path.parent_path()).native());
+void write_hashed_entries(const auto& write_text, const BuildArchive& archive) {
+  const auto write_path = [&](std::string_view key, const Path& path) {
+    write_archive_entry(write_text, key, path.lexically_relative(archive.entry_path.parent_path()).native());
   };
-  append_path("entry", archive.entry_path);
-  for (const Path& root : archive.import_roots) append_path("import_root", root);
+  write_path("entry", archive.entry_path);
+  for (const Path& root : archive.import_roots) write_path("import_root", root);
   for (const auto& [path, file_content] : archive.files) {
-    append_path("file", path);
-    append_archive_entry(content, "content", file_content);
+    write_path("file", path);
+    write_archive_entry(write_text, "content", file_content);
   }
 }
 
@@ -77,6 +83,9 @@ BuildArchive decode_archive_entries(const ArchiveEntries& entries, const Path& p
       archive.is_location_dependent = key == "location";
     } else if (key == "omitted") {
       archive.omitted_paths.insert(value_path);
+    } else if (key == "omitted_directory") {
+      archive.omitted_paths.insert(value_path);
+      archive.omitted_directories.insert(value_path);
     } else if (key == "entry") {
       archive.entry_path = value_path;
     } else if (key == "import_root") {
@@ -105,18 +114,20 @@ bool is_build_archive_version_1(std::string_view content) { return content.start
 std::string encode_build_archive(const BuildArchive& archive) {
   const Path directory = archive.entry_path.parent_path();
   std::string content(kArchiveHeader);
-  append_archive_entry(content, archive.is_location_dependent ? "location" : "directory", directory.native());
+  const auto append_text = [&](std::string_view text) { content += text; };
+  write_archive_entry(append_text, archive.is_location_dependent ? "location" : "directory", directory.native());
   for (const Path& path : archive.omitted_paths) {
-    append_archive_entry(content, "omitted", path.lexically_relative(directory).native());
+    write_archive_entry(append_text, archive.omitted_directories.contains(path) ? "omitted_directory" : "omitted",
+                        path.lexically_relative(directory).native());
   }
-  append_hashed_entries(content, archive);
+  write_hashed_entries(append_text, archive);
   return content;
 }
 
 BuildArchive decode_build_archive(std::string_view content, const Path& path) {
   const bool is_version_1 = is_build_archive_version_1(content);
-  if (!is_version_1 && !content.starts_with(kArchiveHeader)) {
-    throw InputError("{} is not a build of format version 1 or 2", path.string());
+  if (!is_version_1 && !content.starts_with(kArchiveHeaderVersion2) && !content.starts_with(kArchiveHeader)) {
+    throw InputError("{} is not a build of format version 1 to 3", path.string());
   }
   const ArchiveEntries entries = split_archive_entries(content.substr(content.find('\n') + 1), path);
   BuildArchive archive =
@@ -128,9 +139,25 @@ BuildArchive decode_build_archive(std::string_view content, const Path& path) {
 }
 
 std::uint64_t hash_build_archive(const BuildArchive& archive) {
-  std::string content = archive.is_location_dependent ? archive.entry_path.string() : "";
-  append_hashed_entries(content, archive);
-  return hash_bytes(to_bytes(content));
+  XXH3_state_t state{};
+  XXH3_64bits_reset(&state);
+  const auto hash_text = [&](std::string_view text) { XXH3_64bits_update(&state, text.data(), text.size()); };
+  if (archive.is_location_dependent) hash_text(archive.entry_path.native());
+  write_hashed_entries(hash_text, archive);
+  return XXH3_64bits_digest(&state);
+}
+
+bool has_named_hash(const Path& path, std::string_view content) {
+  const auto is_named = [&](std::uint64_t hash) {
+    return path.filename().native().find(fmt::format("-{:016x}", hash)) != std::string::npos;
+  };
+  // An archive of version 1, or one that a spec names, is hashed like a single file.
+  if (is_named(hash_bytes(to_bytes(content)))) return true;
+  try {
+    return is_build_archive(path) && is_named(hash_build_archive(decode_build_archive(content, path)));
+  } catch (const InputError&) {
+    return false;
+  }
 }
 
 }  // namespace lomond

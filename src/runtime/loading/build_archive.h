@@ -19,7 +19,8 @@ struct BuildArchive {
   std::vector<Path> import_roots;          // The directories of PYTHONPATH that have some of the files.
   // Whether the code asks for its own path, and can thus reach the files beside it.
   bool is_location_dependent = false;
-  std::set<Path> omitted_paths;  // If so, the other files and directories beside it.
+  std::set<Path> omitted_paths;        // If so, the other files and directories beside it.
+  std::set<Path> omitted_directories;  // Those of omitted_paths that are directories and not symbolic links.
 };
 
 bool is_build_archive(const Path& path);
@@ -34,5 +35,7 @@ bool is_build_archive_version_1(std::string_view content);
 
 // Does not cover omitted_paths, or the build's location unless the build depends on it.
 std::uint64_t hash_build_archive(const BuildArchive& archive);
+// Returns whether the build `path` with this content has the hash in its name.
+bool has_named_hash(const Path& path, std::string_view content);
 
 }  // namespace lomond

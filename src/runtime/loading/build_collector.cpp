@@ -32,6 +32,12 @@ std::optional<std::string> read_file_signature(const Path& path) {
   return signature;
 }
 
+// Returns the zip file or wheel that an entry of sys.path names or lies in.
+std::optional<Path> find_zip_file(Path import_root) {
+  while (import_root.has_filename() && !has_path(import_root)) import_root = import_root.parent_path();
+  return read_file_signature(import_root) == "PK\3\4" ? std::optional(import_root) : std::nullopt;
+}
+
 bool asks_for_location(std::string_view code) {
   constexpr std::array kPythonNames{"__file__", "__path__",  "__spec__", "__loader__", "co_filename",
                                     "inspect",  "resources", "pkgutil",  "sys.path[",  "argv"};
@@ -102,11 +108,17 @@ class BuildCollector {
   }
 
   void add_import_root(const Path& directory) {
-    if (!installed_files_.contains(directory)) modules_.add_root(directory);
+    if (installed_files_.contains(directory)) return;
+    if (const std::optional<Path> zip_path = find_zip_file(directory)) {
+      add_code_file(*zip_path);
+    } else {
+      modules_.add_root(directory);
+    }
   }
 
   void scan_code_file(const Path& path) {
     const std::string_view code = contents_.at(path);
+    if (find_zip_file(path)) return;
     const bool is_source = is_python_ && !is_elf_image(code);
     archive_.is_location_dependent |= asks_for_location(code);
     std::vector<Path> library_directories = read_search_path("LD_LIBRARY_PATH");
@@ -123,7 +135,8 @@ class BuildCollector {
         modules_.find_pickle_imports(read_file(named_path));
       } else if (changes_import_roots) {
         for (const Path& root : {named_path, normalize_path(path.parent_path() / ".." / text)}) {
-          if (root.has_filename() && has_path(root / "")) add_import_root(root);
+          if (root.has_filename() && (has_path(root / "") || root.extension() == ".zip" || root.extension() == ".whl"))
+            add_import_root(root);
         }
       }
     }
@@ -144,7 +157,8 @@ class BuildCollector {
 
   void store_import_roots() {
     for (const Path& root : read_search_path("PYTHONPATH")) {
-      if (root != archive_.entry_path.parent_path() && has_file_within(root)) archive_.import_roots.push_back(root);
+      if (root != archive_.entry_path.parent_path() && has_file_within(find_zip_file(root).value_or(root)))
+        archive_.import_roots.push_back(root);
     }
   }
 
@@ -178,6 +192,8 @@ class BuildCollector {
           directories.insert(path);
         } else if (is_near_code(path) && has_path(path)) {
           archive_.omitted_paths.insert(path);
+          if (std::filesystem::is_directory(std::filesystem::symlink_status(path)))
+            archive_.omitted_directories.insert(path);
         }
       }
     }

@@ -10,8 +10,9 @@
 namespace lomond {
 
 // Writes, and files that are not in the build, reach the real file system. The process ends with an error message if
-// the strategy looks for a file that was beside it and is missing, or if a callback loads code that the build lacks. An
-// error code would not do: a strategy could take it for an optional file's absence, and trade without the file.
+// the strategy looks for a file that was beside it and is missing without its own doing, or if a callback loads code
+// that the build lacks. An error code would not do: a strategy could take it for an optional file's absence, and trade
+// without the file.
 class BuildOverlay final : public PathHook {
  public:
   // `build` is null for a build of one file.
@@ -25,6 +26,9 @@ class BuildOverlay final : public PathHook {
 
  private:
   std::optional<Path> find_copy(const Path& path, PathUse use) const;
+  void restore_copy(const Path& copy_path) const;
+  void record_write(const Path& path);
+  bool is_managed_by_strategy(const Path& omitted_path) const;
   void check_omitted_path(const Path& path) const;
   void check_unarchived_code(const Path& path);
 

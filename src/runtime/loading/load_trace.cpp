@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "runtime/loading/unpacked_build.h"
+
 namespace lomond {
 namespace {
 
@@ -12,6 +14,8 @@ namespace {
 constexpr char kReadRecord = 'R';
 constexpr char kWriteRecord = 'W';
 constexpr char kImportRootRecord = 'I';
+constexpr char kMissingRecord = 'M';
+constexpr char kPackageRecord = 'P';  // Its path is NAME/HASH.
 
 std::set<Path> list_loaded_libraries() {
   std::set<Path> libraries;
@@ -48,8 +52,16 @@ void LoadRecorder::record_import_roots(const std::vector<std::string>& directori
   for (const std::string& directory : directories) write_record(kImportRootRecord, normalize_path(directory));
 }
 
+void LoadRecorder::record_packages(const std::vector<InstalledPackage>& packages) const {
+  for (const auto& [name, hash] : packages) write_record(kPackageRecord, Path(name) / std::to_string(hash));
+}
+
 std::optional<Path> LoadRecorder::redirect_path(const Path& path, PathUse use) {
-  if ((use != PathUse::kRead && use != PathUse::kWrite) || installed_files_.contains(path)) return std::nullopt;
+  if (auto replacement = use != PathUse::kWrite ? hide_unpacked_build(path) : std::nullopt) return replacement;
+  if (use == PathUse::kList || use == PathUse::kLoad || use == PathUse::kLocate || installed_files_.contains(path))
+    return std::nullopt;
+  if (!has_path(path)) write_record(kMissingRecord, path);
+  if (use == PathUse::kInspect) return std::nullopt;
   std::optional<Path> replacement = hide_cached_bytecode(path);
   if (!replacement) write_record(use == PathUse::kRead ? kReadRecord : kWriteRecord, path);
   return replacement;
@@ -59,22 +71,28 @@ void LoadRecorder::write_record(char kind, const Path& path) const {
   write_all(output_descriptor_, to_bytes(kind + path.string() + '\0'));
 }
 
-LoadTrace decode_load_trace(std::string_view records, const Path& entry_path) {
+ConstructorTrace decode_constructor_trace(std::string_view records, const Path& entry_path) {
   InstalledFiles installed_files(entry_path.parent_path());
   std::set<std::string> read_paths;
   std::set<std::string> written_paths;
+  std::set<std::string> missing_paths;
   LoadTrace import_roots;
+  ConstructorTrace trace;
   for (const auto record : std::views::split(records, '\0')) {
     if (record.empty()) continue;
-    const Path path = normalize_path({record.begin() + 1, record.end()});
+    const Path value(record.begin() + 1, record.end());
+    if (record.front() == kPackageRecord)
+      trace.installed_packages.push_back({value.parent_path(), std::strtoull(value.filename().c_str(), nullptr, 10)});
+    const Path path = normalize_path(value);
     if (installed_files.contains(path)) continue;
     if (record.front() == kReadRecord) read_paths.insert(path);
     if (record.front() == kWriteRecord) written_paths.insert(path);
+    if (record.front() == kMissingRecord) missing_paths.insert(path);
     if (record.front() == kImportRootRecord) import_roots.push_back(path / "");
   }
-  LoadTrace trace;
-  std::ranges::set_difference(read_paths, written_paths, std::back_inserter(trace));
-  std::ranges::move(import_roots, std::back_inserter(trace));
+  std::ranges::set_difference(read_paths, written_paths, std::back_inserter(trace.loaded_paths));
+  std::ranges::move(import_roots, std::back_inserter(trace.loaded_paths));
+  std::ranges::copy_if(missing_paths, std::back_inserter(trace.created_paths), has_path);
   return trace;
 }
 

@@ -5,12 +5,20 @@
 
 #include "runtime/loading/path_hook.h"
 #include "runtime/loading/search_paths.h"
+#include "runtime/stream/session_config.h"
 
 namespace lomond {
 
 // Paths of the libraries and other files that were read, sorted. Then the directories of sys.path in their order, each
 // with a trailing separator. Installed files, and files that the strategy wrote, are left out.
 using LoadTrace = std::vector<std::string>;
+
+struct ConstructorTrace {
+  LoadTrace loaded_paths;
+  std::vector<std::string>
+      created_paths;  // The files that were missing when the constructor first used them, and exist now.
+  std::vector<InstalledPackage> installed_packages;
+};
 
 // Records from its construction to its destruction. It writes each path at once, so that a crash loses none.
 class LoadRecorder final : private PathHook {
@@ -23,6 +31,7 @@ class LoadRecorder final : private PathHook {
   // The dynamic linker bypasses the hook, so this reads its list of libraries.
   void record_libraries();
   void record_import_roots(const std::vector<std::string>& directories) const;
+  void record_packages(const std::vector<InstalledPackage>& packages) const;
 
  private:
   std::optional<Path> redirect_path(const Path& path, PathUse use) override;
@@ -34,6 +43,9 @@ class LoadRecorder final : private PathHook {
 };
 
 // `records` is the output of a LoadRecorder.
-LoadTrace decode_load_trace(std::string_view records, const Path& entry_path);
+ConstructorTrace decode_constructor_trace(std::string_view records, const Path& entry_path);
+inline LoadTrace decode_load_trace(std::string_view records, const Path& entry_path) {
+  return decode_constructor_trace(records, entry_path).loaded_paths;
+}
 
 }  // namespace lomond

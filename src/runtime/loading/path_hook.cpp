@@ -10,6 +10,7 @@
 #include <cstdarg>
 #include <cstring>
 #include <mutex>
+#include <set>
 
 #include "base/next_definition.h"
 #include "runtime/loading/search_paths.h"
@@ -20,17 +21,26 @@ namespace {
 constinit std::atomic<PathHook*> path_hook = nullptr;
 constinit std::mutex path_hook_mutex;
 
+// Returns the absolute form of a path that is relative to the descriptor `directory`.
+Path resolve_path(const char* path, int directory) {
+  if (*path == '/' || directory == AT_FDCWD) return normalize_path(path);
+  const Path link = "/proc/self/fd/" + std::to_string(directory);
+  std::error_code error;
+  const Path base = std::filesystem::read_symlink(link, error);
+  return normalize_path((error ? link : base) / path);
+}
+
 // The result is valid until the thread's next call.
 [[maybe_unused, gnu::noinline]] const char* apply_path_hook(const char* path, PathUse use,
                                                             int directory = AT_FDCWD) noexcept {
   constinit thread_local bool is_in_hook = false;
   if (path_hook == nullptr || is_in_hook || path == nullptr || *path == 0) return path;
-  if (*path != '/' && directory != AT_FDCWD) return path;
   const std::scoped_lock lock(path_hook_mutex);
   if (path_hook == nullptr) return path;
   is_in_hook = true;
   const bool is_searched = use == PathUse::kLoad && (*path == '$' || std::strchr(path, '/') == nullptr);
-  const auto replacement = path_hook.load()->redirect_path(is_searched ? Path(path) : normalize_path(path), use);
+  const auto replacement =
+      path_hook.load()->redirect_path(is_searched ? Path(path) : resolve_path(path, directory), use);
   is_in_hook = false;
   constinit thread_local std::array<char, PATH_MAX> buffer{};
   if (!replacement) return path;
@@ -46,6 +56,22 @@ constinit std::mutex path_hook_mutex;
 
 [[maybe_unused]] const char* apply_open_hook(const char* path, const char* mode) {
   return apply_path_hook(path, std::strpbrk(mode, "wa+") != nullptr ? PathUse::kWrite : PathUse::kRead);
+}
+
+// Returns a copy, which the hook's call for the second path does not overwrite.
+[[maybe_unused]] std::array<char, PATH_MAX + 1> apply_rename_hook(const char* path, int directory) {
+  std::array<char, PATH_MAX + 1> result{};
+  std::string_view(apply_path_hook(path, PathUse::kWrite, directory)).copy(result.data(), PATH_MAX);
+  return result;
+}
+
+// The result stays valid until the process ends.
+[[maybe_unused]] const char* apply_location_hook(const char* path) {
+  const char* location = apply_path_hook(path, PathUse::kLocate);
+  if (location == path) return path;
+  const std::scoped_lock lock(path_hook_mutex);
+  static auto& locations = *new std::set<std::string>;
+  return locations.insert(location).first->c_str();
 }
 
 }  // namespace
@@ -110,6 +136,36 @@ int access(const char* path, int mode) noexcept {
 
 DIR* opendir(const char* path) {
   return LOMOND_NEXT_DEFINITION(opendir)(lomond::apply_path_hook(path, lomond::PathUse::kList));
+}
+
+int renameat(int old_directory, const char* old_path, int new_directory, const char* new_path) noexcept {
+  const auto source_path = lomond::apply_rename_hook(old_path, old_directory);
+  new_path = lomond::apply_path_hook(new_path, lomond::PathUse::kWrite, new_directory);
+  return LOMOND_NEXT_DEFINITION(renameat)(old_directory, source_path.data(), new_directory, new_path);
+}
+
+int rename(const char* old_path, const char* new_path) noexcept {
+  const auto source_path = lomond::apply_rename_hook(old_path, AT_FDCWD);
+  return LOMOND_NEXT_DEFINITION(rename)(source_path.data(), lomond::apply_path_hook(new_path, lomond::PathUse::kWrite));
+}
+
+int unlinkat(int directory, const char* path, int flags) noexcept {
+  return LOMOND_NEXT_DEFINITION(unlinkat)(directory, lomond::apply_path_hook(path, lomond::PathUse::kWrite, directory),
+                                          flags);
+}
+
+int unlink(const char* path) noexcept {
+  return LOMOND_NEXT_DEFINITION(unlink)(lomond::apply_path_hook(path, lomond::PathUse::kWrite));
+}
+
+int remove(const char* path) noexcept {
+  return LOMOND_NEXT_DEFINITION(remove)(lomond::apply_path_hook(path, lomond::PathUse::kWrite));
+}
+
+int dladdr(const void* address, Dl_info* library) noexcept {
+  const int is_found = LOMOND_NEXT_DEFINITION(dladdr)(address, library);
+  if (is_found != 0) library->dli_fname = lomond::apply_location_hook(library->dli_fname);
+  return is_found;
 }
 
 // This must end in a tail call: dlopen takes the run path from the library that has its return address.

@@ -11,8 +11,9 @@ enum class PathUse : std::uint8_t {
   kInspect,  // stat and access.
   kList,
   kRead,
-  kWrite,
-  kLoad,  // dlopen.
+  kWrite,   // Also renaming and deleting.
+  kLoad,    // dlopen.
+  kLocate,  // The result of dladdr.
 };
 
 class PathHook {

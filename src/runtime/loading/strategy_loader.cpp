@@ -10,6 +10,8 @@
 #include "runtime/loading/archive_file.h"
 #include "runtime/loading/build_collector.h"
 #include "runtime/loading/build_overlay.h"
+#include "runtime/loading/installed_packages.h"
+#include "runtime/stream/halt_error.h"
 #include "runtime/stream/shared_inputs.h"
 #include "strategies/bundled.h"
 
@@ -127,40 +129,94 @@ PythonFactory* load_python_plugin() {
   return find_function<PythonFactory>(plugin, path, "lomond_create_python_strategy");
 }
 
+struct LoadOptions {
+  std::optional<int> trace_descriptor;
+  bool is_legacy = false;
+  std::string* package_change = nullptr;  // If it is null, a changed package is an error.
+};
+
+// The constructor has returned in the check before the run, so its exception is that of a call and not invalid input.
+class ConstructorError : public Error {
+ public:
+  using Error::Error;
+};
+
 // The library or script of this process. A run's build is overlaid on the file system until the process exits.
 class ProcessBuild {
  public:
-  ProcessBuild(const StrategyConfig& config, const Path& builds_directory) {
-    const Path path = std::filesystem::absolute(builds_directory / config.build);
-    if (config.kind == StrategyKind::kPython) create_python_strategy_ = load_python_plugin();
-    const UnpackedBuild* build = is_build_archive(path) ? &archive_file_.emplace(path).get_build() : nullptr;
-    entry_path_ =
-        build != nullptr ? build->get_archive().entry_path : get_entry_path(path, config.kind == StrategyKind::kPython);
-    if (build != nullptr || Path(config.build).is_relative()) set_path_hook(&overlay_.emplace(entry_path_, build));
+  ProcessBuild(const StrategyConfig& config, const Path& builds_directory)
+      : is_run_build_(Path(config.build).is_relative()) {
+    try {
+      open_build(std::filesystem::absolute(builds_directory / config.build), config.kind == StrategyKind::kPython);
+    } catch (const std::exception& error) {
+      if (!is_run_build_) throw;
+      throw InfrastructureError("{}", error.what());
+    }
   }
   ProcessBuild(const ProcessBuild&) = delete;
   ProcessBuild& operator=(const ProcessBuild&) = delete;
   ~ProcessBuild() { set_path_hook(nullptr); }
 
-  Strategy* create_strategy(const Parameters& parameters, std::optional<int> trace_descriptor) {
+  Strategy* create_strategy(const StrategyConfig& config, const Parameters& parameters, const LoadOptions& options) {
     std::optional<LoadRecorder> recorder;
-    if (trace_descriptor && !overlay_) recorder.emplace(entry_path_, *trace_descriptor);
+    if (options.trace_descriptor && !overlay_) recorder.emplace(entry_path_, *options.trace_descriptor);
     Strategy* strategy = nullptr;
     if (create_python_strategy_ != nullptr) {
       PythonScript script = describe_script();
-      strategy = create_python_strategy_(script, parameters);
-      if (recorder) recorder->record_import_roots(script.final_import_roots);
+      strategy = construct_script(script, config, parameters, options);
+      if (recorder) {
+        recorder->record_import_roots(script.final_import_roots);
+        recorder->record_packages(list_installed_packages(script));
+      }
     } else {
       void* library = load_library(entry_path_, RTLD_LOCAL);
       if (recorder) recorder->record_libraries();
-      strategy =
-          find_function<Strategy*(const Parameters&)>(library, entry_path_, "lomond_create_strategy")(parameters);
+      auto* factory = find_function<Strategy*(const Parameters&)>(library, entry_path_, "lomond_create_strategy");
+      strategy = call_constructor([&] { return factory(parameters); });
     }
-    if (overlay_) overlay_->finish_construction();
+    if (overlay_ && !options.is_legacy) overlay_->finish_construction();
     return strategy;
   }
 
  private:
+  void open_build(const Path& path, bool is_python) {
+    if (is_python) create_python_strategy_ = load_python_plugin();
+    if (is_run_build_) check_run_build(path);
+    const UnpackedBuild* build = is_build_archive(path) ? &archive_file_.emplace(path).get_build() : nullptr;
+    entry_path_ = build != nullptr ? build->get_archive().entry_path : get_entry_path(path, is_python);
+    if (build != nullptr || is_run_build_) set_path_hook(&overlay_.emplace(entry_path_, build));
+  }
+
+  Strategy* call_constructor(const std::function<Strategy*()>& constructor) const {
+    try {
+      return constructor();
+    } catch (const std::exception& error) {
+      if (!is_run_build_) throw;
+      throw ConstructorError("{}", error.what());
+    }
+  }
+
+  Strategy* construct_script(PythonScript& script, const StrategyConfig& config, const Parameters& parameters,
+                             const LoadOptions& options) const {
+    script.binds_callbacks_once = options.is_legacy;
+    for (const InstalledPackage& package : config.installed_packages) script.expected_packages.push_back(package.name);
+    const auto check_packages = [&](std::string_view constructor_error) {
+      const std::string change = describe_changed_package(script, config.installed_packages, constructor_error);
+      if (change.empty()) return;
+      if (options.package_change == nullptr) throw InfrastructureError("{}", change);
+      *options.package_change = change;
+    };
+    Strategy* strategy = nullptr;
+    try {
+      strategy = call_constructor([&] { return create_python_strategy_(script, parameters); });
+    } catch (const ConstructorError& error) {
+      check_packages(error.what());
+      throw;
+    }
+    check_packages("");
+    return strategy;
+  }
+
   PythonScript describe_script() const {
     if (!archive_file_) return {entry_path_};
     const BuildArchive& archive = archive_file_->get_build().get_archive();
@@ -170,6 +226,7 @@ class ProcessBuild {
     return script;
   }
 
+  bool is_run_build_;
   PythonFactory* create_python_strategy_ = nullptr;
   std::optional<ArchiveFile> archive_file_;
   Path entry_path_;
@@ -177,7 +234,7 @@ class ProcessBuild {
 };
 
 std::unique_ptr<Strategy> create_strategy(const StrategyConfig& config, const Path& builds_directory,
-                                          std::optional<int> trace_descriptor) {
+                                          const LoadOptions& options) {
   const SpecParameters parameters(config.parameters);
   try {
     std::unique_ptr<Strategy> strategy;
@@ -186,10 +243,14 @@ std::unique_ptr<Strategy> create_strategy(const StrategyConfig& config, const Pa
     } else {
       static std::optional<ProcessBuild> build;
       LOMOND_CHECK(!build, "build={} is the second of this process", config.build);
-      strategy.reset(build.emplace(config, builds_directory).create_strategy(parameters, trace_descriptor));
+      strategy.reset(build.emplace(config, builds_directory).create_strategy(config, parameters, options));
     }
     parameters.check_all_used();
     return strategy;
+  } catch (const InfrastructureError&) {
+    throw;
+  } catch (const ConstructorError&) {
+    throw;
   } catch (const std::exception& error) {
     throw InputError("strategy '{}': {}", config.name, error.what());
   }
@@ -200,11 +261,16 @@ std::unique_ptr<Strategy> create_strategy(const StrategyConfig& config, const Pa
 std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path& builds_directory,
                                         std::string_view rejection) {
   if (!rejection.empty()) throw InputError("{}", rejection);
-  return create_strategy(config, builds_directory, std::nullopt);
+  return create_strategy(config, builds_directory, {});
+}
+
+std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, const Path& builds_directory,
+                                               bool is_legacy, std::string& package_change) {
+  return create_strategy(config, builds_directory, {.is_legacy = is_legacy, .package_change = &package_change});
 }
 
 std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, int trace_descriptor) {
-  return create_strategy(config, {}, trace_descriptor);
+  return create_strategy(config, {}, {.trace_descriptor = trace_descriptor});
 }
 
 }  // namespace lomond

@@ -1,13 +1,11 @@
 #include "runtime/strategy/heap_fill.h"
 
 #include <malloc.h>
-#include <sys/time.h>
 
 #include <algorithm>
 #include <atomic>
 #include <cstdlib>
 #include <cstring>
-#include <ctime>
 
 #include "base/next_definition.h"
 
@@ -18,14 +16,11 @@ namespace {
 constexpr std::size_t kAlwaysFilledSize = 64 << 10;
 constexpr std::size_t kLargeBlockFillBudget = 16 << 20;
 
-// It changes every field of a date. Clocks are only set back: the kernel would wait that long for a later deadline.
-constexpr std::time_t kClockShiftSeconds = ((400 * 24 + 7) * 60 + 23) * 60 + 17;
-
 struct FillState {
   const CallMonitor* monitor = nullptr;
   std::uint8_t fill_byte = 0;
   std::size_t remaining_budget = 0;
-  std::time_t clock_offset_seconds = 0;
+  BlockSorter* block_sorter = nullptr;
 };
 
 constinit thread_local FillState fill_state;
@@ -34,11 +29,6 @@ constinit thread_local FillState fill_state;
 std::uint8_t get_fill_byte(std::string_view path) {
   if (path == "sim") return 0x00;
   return path == "live" ? 0x5B : 0xC5;
-}
-
-std::time_t get_clock_offset_seconds(std::string_view path) {
-  if (path == "sim") return 0;
-  return path == "live" ? -kClockShiftSeconds : -2 * kClockShiftSeconds;
 }
 
 [[maybe_unused]] bool is_fill_active() {
@@ -55,21 +45,20 @@ std::time_t get_clock_offset_seconds(std::string_view path) {
   return block;
 }
 
-[[maybe_unused]] void shift_system_time(std::time_t& seconds) {
-  if (is_fill_active()) seconds += fill_state.clock_offset_seconds;
-}
-
 constinit std::atomic<void* (*)(std::size_t) noexcept> next_malloc = nullptr;
 
 [[maybe_unused, gnu::noinline]] void* allocate_and_fill(std::size_t size) noexcept {
   if (next_malloc == nullptr) next_malloc = LOMOND_NEXT_DEFINITION(malloc);
-  return fill_block(next_malloc.load()(size), 0, size);
+  BlockSorter* sorter = is_fill_active() ? fill_state.block_sorter : nullptr;
+  return fill_block(sorter != nullptr ? sorter->take_block(size, next_malloc) : next_malloc.load()(size), 0, size);
 }
 
 }  // namespace
 
-HeapFill::HeapFill(const CallMonitor& monitor, std::string_view path) {
-  fill_state = {&monitor, get_fill_byte(path), kLargeBlockFillBudget, get_clock_offset_seconds(path)};
+HeapFill::HeapFill(const CallMonitor& monitor, std::string_view path, PathVariations variations)
+    : block_sorter_(path == "live"), clock_shift_(monitor, variations.shifts_clock ? path : "sim") {
+  fill_state = {&monitor, get_fill_byte(path), kLargeBlockFillBudget,
+                variations.sorts_blocks && path != "sim" ? &block_sorter_ : nullptr};
 }
 
 HeapFill::~HeapFill() { fill_state = {}; }
@@ -102,32 +91,6 @@ int allocate_aligned_block(void** block, std::size_t alignment, std::size_t size
   const int error = LOMOND_NEXT_DEFINITION(posix_memalign)(block, alignment, size);
   if (error == 0) lomond::fill_block(*block, 0, size);
   return error;
-}
-
-int clock_gettime(clockid_t clock, timespec* result) noexcept {
-  const int status = LOMOND_NEXT_DEFINITION(clock_gettime)(clock, result);
-  const bool is_system_clock = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_TAI;
-  if (status == 0 && is_system_clock) lomond::shift_system_time(result->tv_sec);
-  return status;
-}
-
-int gettimeofday(timeval* result, void* time_zone) noexcept {
-  const int status = LOMOND_NEXT_DEFINITION(gettimeofday)(result, time_zone);
-  if (status == 0) lomond::shift_system_time(result->tv_sec);
-  return status;
-}
-
-int timespec_get(timespec* result, int base) noexcept {
-  const int status = LOMOND_NEXT_DEFINITION(timespec_get)(result, base);
-  if (status == TIME_UTC) lomond::shift_system_time(result->tv_sec);
-  return status;
-}
-
-std::time_t time(std::time_t* result) noexcept {
-  std::time_t seconds = LOMOND_NEXT_DEFINITION(time)(nullptr);
-  lomond::shift_system_time(seconds);
-  if (result != nullptr) *result = seconds;
-  return seconds;
 }
 
 }  // extern "C"

@@ -1,0 +1,66 @@
+#include "runtime/loading/installed_packages.h"
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "runtime/loading/mapped_file.h"
+#include "runtime/loading/search_paths.h"
+
+namespace lomond {
+namespace {
+
+// Every worker hashes its packages, some of which have gigabytes of native code. A larger file counts by its size.
+constexpr std::uintmax_t kMaxHashedCodeSize = 16 << 20;
+
+std::uint64_t hash_code_file(const Path& path) {
+  const std::uintmax_t size = std::filesystem::file_size(path);
+  return size > kMaxHashedCodeSize ? size : hash_bytes(to_bytes(MappedFile(path).get_content()));
+}
+
+// The result depends neither on the package's location nor on which of its modules have been imported.
+std::uint64_t hash_package(const Path& path) {
+  if (!std::filesystem::is_directory(path)) return has_path(path) ? hash_code_file(path) : 0;
+  std::uint64_t hash = 0;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(
+           path, std::filesystem::directory_options::skip_permission_denied)) {
+    const Path& file_path = entry.path();
+    if ((file_path.extension() != ".py" && file_path.extension() != ".so") || !entry.is_regular_file()) continue;
+    hash += hash_bytes(to_bytes(file_path.lexically_relative(path).native()), hash_code_file(file_path));
+  }
+  return hash;
+}
+
+}  // namespace
+
+std::vector<std::string> list_changed_packages(const StrategyConfig& left, const StrategyConfig& right) {
+  std::vector<std::string> names;
+  for (const auto& [name, hash] : left.installed_packages) {
+    const auto other = std::ranges::find(right.installed_packages, name, &InstalledPackage::name);
+    if (other != right.installed_packages.end() && other->hash != hash) names.push_back(name);
+  }
+  return names;
+}
+
+std::vector<InstalledPackage> list_installed_packages(const PythonScript& script) {
+  InstalledFiles installed_files(Path(script.path).parent_path());
+  std::vector<InstalledPackage> packages;
+  for (const auto& [name, path] : script.package_paths) {
+    if (installed_files.contains(normalize_path(path))) packages.push_back({name, hash_package(path)});
+  }
+  return packages;
+}
+
+std::string describe_changed_package(const PythonScript& script, const std::vector<InstalledPackage>& expected_packages,
+                                     std::string_view constructor_error) {
+  for (const auto& [name, hash] : expected_packages) {
+    if (const auto package = script.package_paths.find(name); package != script.package_paths.end()) {
+      if (hash_package(package->second) == hash) continue;
+      return fmt::format("the installed package '{}' at {} differs from the one with which the run started", name,
+                         package->second);
+    }
+    if (constructor_error.find(fmt::format("No module named '{}'", name)) != constructor_error.npos)
+      return fmt::format("the package '{}', with which the run started, is not installed on this machine", name);
+  }
+  return "";
+}
+
+}  // namespace lomond
