@@ -41,6 +41,11 @@ class FeedPublisher {
   void handle_rerequest(Endpoint source, ByteSpan datagram, Timestamp now);
   // Call it after a message or a change to the log, and at the time that it returns.
   Timestamp send_packets(Timestamp now);
+  // Both refer to the multicast group. Without one, a packet counts as sent when it is due.
+  SliceIndex find_sending_slice() const {
+    return log_.find_sending_slice(group_ ? group_->cursor : log_.get_due_end_index());
+  }
+  bool has_sent_end() const { return group_ ? group_->is_end_sent : log_.has_ended(); }
 
  private:
   // A subscriber, or the multicast group.

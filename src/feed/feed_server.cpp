@@ -53,6 +53,8 @@ class FeedServer::Implementation final : PublisherOutput {
     return log_;
   }
 
+  const FeedPublisher& get_publisher() const { return publisher_; }
+
  private:
   void send_packet(Endpoint destination, const moldudp64::Header& header, ByteSpan blocks) override {
     if (config_.has_port_per_session && IN_MULTICAST(destination.address)) {
@@ -139,5 +141,9 @@ void FeedServer::publish_slice(const SliceManifest& manifest, std::shared_ptr<co
 }
 
 void FeedServer::release_slices(SliceIndex index) { implementation_->modify_log().release_slices(index); }
+
+SliceIndex FeedServer::find_sending_slice() const { return implementation_->get_publisher().find_sending_slice(); }
+
+bool FeedServer::has_sent_end() const { return implementation_->get_publisher().has_sent_end(); }
 
 }  // namespace lomond

@@ -44,6 +44,10 @@ class FeedServer {
   void publish_slice(const SliceManifest& manifest, std::shared_ptr<const ChunkArray> chunks);
   // Forgets the slices below `index`, and refuses later requests for them.
   void release_slices(SliceIndex index);
+  // Returns the first slice that is not completely sent, or else the newest one.
+  SliceIndex find_sending_slice() const;
+  // Whether the end-of-session packets have been sent.
+  bool has_sent_end() const;
 
  private:
   class Implementation;

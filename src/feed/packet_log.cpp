@@ -28,7 +28,6 @@ void PacketLog::skip_to_slice(const SliceManifest& manifest) {
 
 void PacketLog::add_slice(const SliceManifest& manifest, std::shared_ptr<const ChunkArray> chunks) {
   LOMOND_CHECK(manifest.info.index == next_slice_, "published slice {}; expected {}", manifest.info.index, next_slice_);
-  const std::size_t previous_count = packets_.size();
   std::array<std::size_t, kPartitionCount> offsets{};
   const auto add_tick = [&](const std::vector<ChunkInfo>& infos, Timestamp due_time) {
     for (const ChunkInfo& info : infos) {
@@ -43,7 +42,8 @@ void PacketLog::add_slice(const SliceManifest& manifest, std::shared_ptr<const C
   };
   if (manifest.ticks.empty()) add_tick(manifest.chunks, 0);
   for (const TickInfo& tick : manifest.ticks) add_tick(tick.chunks, tick.due_time);
-  slices_.push_back({manifest.info, manifest.start_time, packets_.size() - previous_count, std::move(chunks)});
+  slices_.push_back({manifest.info, manifest.start_time, manifest.ticks.empty() ? 0 : manifest.ticks.back().due_time,
+                     first_index_ + packets_.size(), std::move(chunks)});
   ++next_slice_;
   advance_time(tape_time_);
 }
@@ -64,7 +64,7 @@ void PacketLog::add_packets(const ChunkInfo& info, ByteSpan blocks, Timestamp du
 
 void PacketLog::release_slices(SliceIndex index) {
   for (; !slices_.empty() && slices_.front().info.index < index; slices_.pop_front()) {
-    for (std::size_t count = slices_.front().packet_count; count > 0; --count) {
+    while (first_index_ < slices_.front().end_index) {
       Session& session = sessions_.at(packets_.front().partition);
       session.first_sequence = packets_.front().get_end_sequence();
       session.packets.pop_front();
@@ -85,6 +85,14 @@ void PacketLog::advance_time(Timestamp tape_time) {
 Timestamp PacketLog::get_next_due_time() const {
   if (due_end_index_ < first_index_ + packets_.size()) return get_packet(due_end_index_).due_time;
   return has_ended() ? kNever : tape_end_time_.value_or(kNever);
+}
+
+SliceIndex PacketLog::find_sending_slice(std::uint64_t packet_index) const {
+  if (slices_.empty()) return next_slice_;
+  const auto is_sent = [&](const HeldSlice& held) {
+    return held.end_index <= packet_index && held.due_time <= tape_time_;
+  };
+  return std::partition_point(slices_.begin(), slices_.end() - 1, is_sent)->info.index;
 }
 
 bool PacketLog::is_forgotten(PartitionId partition, FeedSequence sequence) const {
@@ -120,17 +128,17 @@ std::optional<SnapshotPosition> PacketLog::find_snapshot_position(PartitionId pa
   if (slices_.empty()) return std::nullopt;
   const Session& session = sessions_.at(partition);
   const SliceInfo& newest = slices_.back().info;
+  const auto unsent = std::ranges::upper_bound(session.packets, tape_time_, {}, &LoggedPacket::due_time);
+  const Timestamp published_time =
+      std::min(tape_time_, unsent == session.packets.end() ? kNever : get_first_timestamp(*unsent) - 1);
   if (!time) {
-    time = std::min(tape_time_, newest.end_time - 1);
-    // The snapshot ends at a packet boundary if it excludes the current tick.
-    const auto unsent = std::ranges::upper_bound(session.packets, tape_time_, {}, &LoggedPacket::due_time);
-    if (unsent != session.packets.end()) time = std::min(*time, get_first_timestamp(*unsent) - 1);
+    time = std::min(published_time, newest.end_time - 1);
     if (*time < slices_.front().start_time) return std::nullopt;
   }
   if (*time < slices_.front().start_time) {
     throw Error("time {} is no longer held; the oldest slice starts at {}", *time, slices_.front().start_time);
   }
-  if (*time > tape_time_ || (*time >= newest.end_time && !newest.is_last)) return std::nullopt;
+  if (*time > published_time || (*time >= newest.end_time && !newest.is_last)) return std::nullopt;
   const auto slice = std::ranges::find_if(
       slices_, [&](const HeldSlice& held) { return *time < held.info.end_time || held.info.is_last; });
   return SnapshotPosition{slice->info.index, *time, find_sequence_after(session, *time)};

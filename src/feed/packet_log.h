@@ -47,6 +47,8 @@ class PacketLog {
   const LoggedPacket& get_packet(std::uint64_t index) const { return packets_[index - first_index_]; }
   // Returns the tape time at which advance_time next has an effect, or kNever.
   Timestamp get_next_due_time() const;
+  // Returns the first slice that has a packet from packet_index on or a tick that is not due, or else the newest slice.
+  SliceIndex find_sending_slice(std::uint64_t packet_index) const;
   // Whether the whole tape is due.
   bool has_ended() const { return tape_end_time_ && *tape_end_time_ <= tape_time_; }
 
@@ -65,7 +67,8 @@ class PacketLog {
   struct HeldSlice {
     SliceInfo info;
     Timestamp start_time = 0;
-    std::size_t packet_count = 0;
+    Timestamp due_time = 0;       // Of the last tick.
+    std::uint64_t end_index = 0;  // Follows the last packet.
     std::shared_ptr<const ChunkArray> chunks;
   };
 

@@ -37,7 +37,10 @@ class Coordinator {
             }),
         update_timer_(loop, [this] { update_window(); }),
         coalescing_timer_(loop, [this] { send_windows(kWindowCoalescingDelay); }) {
-    for (const NodeSpec& node : context.get_topology()) nodes_.push_back({node});
+    for (const NodeSpec& node : context.get_topology()) {
+      const bool serves_feed = node.role == Role::kEngine && context.get_record().kind == RunKind::kServe;
+      nodes_.push_back({.spec = node, .report = {.trailing_low = serves_feed ? 0 : kNoSlice}});
+    }
     if (sink_->get_record_count() > 0) window_ = decode_stored_window(read_last_record(*store_, kWindowStream, *sink_));
   }
 
@@ -103,8 +106,10 @@ class Coordinator {
       for (const NodeState& node : nodes_) add_subscriber(node.channel_id);
     }
     FlowWindow window = advance_window(window_, demand, spec.cluster.window_slices);
+    // A served feed starts at the base that the window has when the clock starts.
+    if (context_.get_clock_policy().is_start_pending(window.clock)) trailing_low = window.base;
     window.passed_end = std::max(window.passed_end, std::min({window.base, demand.low, trailing_low}));
-    window.is_final = demand.low == kNoSlice;
+    window.is_final = (context_.get_record().kind == RunKind::kServe ? trailing_low : demand.low) == kNoSlice;
     const auto is_waiting = [](const NodeState& node) { return node.report.is_waiting; };
     window.has_waiting_host =
         context_.get_clock_policy().has_trailing_windows() && std::ranges::any_of(nodes_, is_waiting);

@@ -10,6 +10,7 @@
 #include "cluster/matching/match_server.h"
 #include "cluster/nodes/feed_network.h"
 #include "cluster/nodes/window_client.h"
+#include "cluster/serve/feed_retention.h"
 #include "feed/feed_server.h"
 #include "feed/journal_chunk_source.h"
 #include "feed/slice_builder.h"
@@ -26,8 +27,15 @@ using SlicePointer = std::shared_ptr<const EngineSlice>;
 // Publishes the loaded slices that the window covers. It belongs to its loop's thread.
 class SlicePublisher {
  public:
-  SlicePublisher(EventLoop& loop, const NodeContext& context, SliceReloader& reloader)
-      : loop_(loop), context_(context), reloader_(reloader) {}
+  // Under `lomond serve`, on_retention receives each result of FeedRetention.
+  SlicePublisher(EventLoop& loop, const NodeContext& context, SliceReloader& reloader,
+                 std::function<void(SliceIndex)> on_retention)
+      : loop_(loop),
+        context_(context),
+        reloader_(reloader),
+        on_retention_(std::move(on_retention)),
+        retention_(get_max_history_slices(context.get_spec().cluster)),
+        retention_timer_(loop, [this] { update_retention(); }) {}
 
   // Continues after the slices of `catalog`. To receivers this is a restart of the engine.
   void restart_feed(const Catalog& catalog) {
@@ -39,6 +47,8 @@ class SlicePublisher {
     config.has_port_per_session = context_.get_record().kind == RunKind::kServe;
     if (context_.get_record().kind == RunKind::kServe) {
       config.open_journal = [this] { return context_.get_directory().open_journal(); };
+      retained_slice_ = 0;
+      retention_timer_.schedule_periodic(kFeedSampleInterval);
     }
     config.check_credentials = [this](const std::string& username, const std::string& password) {
       return can_fetch_snapshots(context_.get_launch(), username, password);
@@ -69,15 +79,26 @@ class SlicePublisher {
     for (; next_slice_ < window.end && slices_.contains(next_slice_); ++next_slice_) {
       server_->publish_slice(slices_[next_slice_]->built.manifest, slices_[next_slice_]->built.chunks);
     }
-    const SliceIndex first_kept = std::min(window.base, next_slice_);
+    const SliceIndex first_kept = std::min({window.base, next_slice_, std::max(window.passed_end, retained_slice_)});
     server_->release_slices(first_kept);
     slices_.erase(slices_.begin(), slices_.lower_bound(first_kept));
   }
 
  private:
+  void update_retention() {
+    const SliceIndex first_slice = retention_.add_sample(server_->find_sending_slice(), server_->has_sent_end());
+    if (first_slice != kNoSlice) retained_slice_ = first_slice;
+    set_window(window_);
+    on_retention_(first_slice);
+  }
+
   EventLoop& loop_;
   const NodeContext& context_;
   SliceReloader& reloader_;
+  std::function<void(SliceIndex)> on_retention_;
+  FeedRetention retention_;
+  Timer retention_timer_;
+  SliceIndex retained_slice_ = kNoSlice;
   SharedClock clock_;
   FlowWindow window_;
   std::map<SliceIndex, SlicePointer> slices_;
@@ -89,13 +110,19 @@ class Engine {
  public:
   explicit Engine(NodeContext& context)
       : context_(context),
+        is_serving_(context.get_record().kind == RunKind::kServe),
         reloader_(context.get_directory()),
-        publisher_(feed_loop_, context, reloader_),
+        publisher_(feed_loop_, context, reloader_,
+                   [this](SliceIndex first_slice) {
+                     match_loop_.post_callback([this, first_slice] { report_retention(first_slice); });
+                   }),
         matcher_(
             match_loop_, NodeContext::take_socket(Service::kInternal), context.get_directory(),
             get_engine_partitions(context.get_node().role_index, context.get_spec().cluster.engines),
             [this](SliceIndex index) { raise_demand({0, index + 1}); }, reloader_),
-        window_client_(match_loop_, context, [this](const FlowWindow& window) { handle_window(window); }) {}
+        window_client_(match_loop_, context, [this](const FlowWindow& window) { handle_window(window); }) {
+    if (is_serving_) report_retention(0);
+  }
 
   [[noreturn]] void run_threads() {
     start_thread([this] { matcher_.get_copy_builder().restore_partitions(); });
@@ -112,10 +139,17 @@ class Engine {
  private:
   void handle_window(const FlowWindow& window) {
     // One slice beyond the window is ready when the window moves.
-    raise_demand({window.base, window.end + 1});
+    raise_demand({is_serving_ ? window.passed_end : window.base, window.end + 1});
     matcher_.set_window(window.base, window.end);
     feed_loop_.post_callback([this, window] { publisher_.set_window(window); });
     if (!std::exchange(is_loading_, true)) start_thread([this] { load_slices(); });
+  }
+
+  // A successor of this process sends the feed from first_slice on.
+  void report_retention(SliceIndex first_slice) {
+    if (first_slice != kNoSlice) raise_demand({first_slice, 0});
+    report_.trailing_low = first_slice;
+    window_client_.send_report(report_);
   }
 
   void raise_demand(const SliceDemand& demand) {
@@ -124,10 +158,14 @@ class Engine {
     demand_changed_.notify_all();
   }
 
-  // Returns the window's base.
+  // Returns the first slice that is still needed.
   SliceIndex wait_for_demand(SliceIndex index) {
+    // A served feed can be any distance behind the window, which then does not bound the engine's memory.
+    const ClusterShape& shape = context_.get_spec().cluster;
+    const SliceIndex max_slice_count = 2 * get_max_history_slices(shape) + shape.window_slices;
     std::unique_lock lock(mutex_);
-    demand_changed_.wait(lock, [&] { return index < demand_.end; });
+    demand_changed_.wait(
+        lock, [&] { return index < demand_.end && (!is_serving_ || index < demand_.low + max_slice_count); });
     return demand_.low;
   }
 
@@ -174,6 +212,7 @@ class Engine {
   }
 
   NodeContext& context_;
+  const bool is_serving_;
   EventLoop feed_loop_;
   EventLoop match_loop_;
   SliceReloader reloader_;

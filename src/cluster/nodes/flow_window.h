@@ -25,12 +25,12 @@ struct SliceDemand {
 
 // From the coordinator to every subscriber. It is also a record of the coordinator's stream.
 struct FlowWindow {
-  SliceIndex base = 0;  // Never decreases. Engines drop the slices below it.
+  SliceIndex base = 0;  // Never decreases. Engines drop the slices below it, except those of a served feed.
   SliceIndex end = 0;   // Engines publish the slices below it.
   TapeClock clock;
-  SliceIndex passed_end = 0;      // Every session has passed the slices below it, also those in trailing windows.
+  SliceIndex passed_end = 0;      // No session, trailing window or served feed needs the slices below it.
   bool has_waiting_host = false;  // Even the slowest sessions of some host need a slice from `end` on.
-  bool is_final = false;          // No main window has a session left, so this one will not move again.
+  bool is_final = false;          // No main window has a session left, or the served feed has ended.
 
   bool operator==(const FlowWindow&) const = default;
 };
@@ -40,7 +40,7 @@ struct WindowReport {
   SliceDemand demand;                  // Until the wall clock starts, an engine reports the end of its loaded slices.
   bool is_ready = false;               // The wall clock may start.
   Timestamp first_tick_time = 0;       // Of the tape, from an engine.
-  SliceIndex trailing_low = kNoSlice;  // The first slice that a host's trailing windows need.
+  SliceIndex trailing_low = kNoSlice;  // The first slice that a host's trailing windows or a served feed need.
   bool is_waiting = false;             // `demand` exceeds the latest window that the subscriber has received.
 
   bool operator==(const WindowReport&) const = default;

@@ -35,6 +35,8 @@ class WindowClient {
     if (report_ != sent_report_ && !report_timer_.is_scheduled()) report_timer_.schedule_once(kWindowCoalescingDelay);
   }
 
+  const FlowWindow& get_window() const { return window_; }
+
  private:
   void flush_report() {
     if (std::exchange(sent_report_, report_) != report_) channel_.send_message(report_);

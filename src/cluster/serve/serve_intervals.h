@@ -9,6 +9,10 @@ namespace lomond {
 constexpr Duration kMaxIdleTime = 500 * kMillisecond;
 // After an outage, a session catches up in steps of this much real time, so that engines hold few slices for it.
 constexpr Duration kMaxStep = 2 * kSecond;
+// The feed waits for a session that is further behind the clock.
+constexpr Duration kMaxSessionLag = 5 * kSecond;
+// After it has sent the end of the day, a session still rejects the orders that were in flight for this long.
+constexpr Duration kSealDelay = 250 * kMillisecond;
 
 // SoupBinTCP specifies this and the next two.
 constexpr Duration kClientLoginTimeout = 30 * kSecond;
@@ -23,9 +27,14 @@ constexpr Duration kYieldDelay = 10 * kMicrosecond;
 
 // A gateway's demand follows the clock, so no event announces its changes.
 constexpr Duration kPollInterval = 20 * kMillisecond;
-// Engines answer re-requests for this much real time, within a bound on their memory.
+// A gateway that has not polled for this long has stalled.
+constexpr Duration kMinGatewayStall = 3 * kPollInterval;
+
+// Engines answer re-requests for this long after they have sent a packet, within a bound on their memory.
 constexpr Duration kFeedHistory = 5 * kSecond;
-// After the last session has ended, clients get this long to read their reports and repair the feed.
+// The resolution of kFeedHistory, and of an engine's kLingerTime.
+constexpr Duration kFeedSampleInterval = 100 * kMillisecond;
+// After the sessions and the feed have ended, clients get this long to read their reports and repair the feed.
 constexpr Duration kLingerTime = 2 * kSecond;
 
 }  // namespace lomond

@@ -1,0 +1,38 @@
+// Which slices an engine of `lomond serve` keeps for outside clients. It performs no I/O.
+#pragma once
+
+#include <deque>
+
+#include "cluster/nodes/flow_window.h"
+#include "cluster/serve/serve_intervals.h"
+
+namespace lomond {
+
+// Returns the greatest number of slices that an engine keeps for re-requests.
+inline SliceIndex get_max_history_slices(const ClusterShape& shape) {
+  constexpr std::uint64_t kMaxHistoryMessageCount = 8 << 20;
+  return kMaxHistoryMessageCount / shape.slice_messages + 1;
+}
+
+// Counts samples instead of reading a clock, so that only the time in which the engine answers re-requests counts.
+class FeedRetention {
+ public:
+  explicit FeedRetention(SliceIndex max_slice_count) : max_slice_count_(max_slice_count) {}
+
+  // Call it every kFeedSampleInterval. Returns the first slice to keep, or kNoSlice kLingerTime after the end.
+  SliceIndex add_sample(SliceIndex sending_slice, bool has_sent_end) {
+    samples_.push_back(sending_slice);
+    const SliceIndex history_start = samples_.front();
+    samples_.pop_front();
+    if (has_sent_end) time_since_end_ += kFeedSampleInterval;
+    if (time_since_end_ > kLingerTime) return kNoSlice;
+    return std::max(history_start, sending_slice - std::min(sending_slice, max_slice_count_));
+  }
+
+ private:
+  SliceIndex max_slice_count_;
+  std::deque<SliceIndex> samples_ = std::deque<SliceIndex>(kFeedHistory / kFeedSampleInterval);
+  Duration time_since_end_ = 0;
+};
+
+}  // namespace lomond
