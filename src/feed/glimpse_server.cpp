@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "feed/feed_intervals.h"
+#include "feed/login_admission.h"
 #include "protocol/glimpse.h"
 #include "protocol/itch.h"
 #include "protocol/soupbintcp.h"
@@ -49,9 +50,8 @@ class GlimpseServer::Session {
   }
 
   std::size_t handle_input(ByteSpan input) {
-    if (!is_accepted_ && !login_.admit_input()) return 0;
     const std::size_t size = input.size();
-    while (const auto packet = connection_.is_open() ? soupbintcp::take_packet(input) : std::nullopt) {
+    while (const auto packet = connection_.is_open() ? take_admitted_packet(login_, input) : std::nullopt) {
       const std::string_view text = to_text(packet->payload);
       if (packet->type == PacketType::kLoginRequest && !is_accepted_) {
         handle_login(soupbintcp::parse_login_request(packet->payload));

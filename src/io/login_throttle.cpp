@@ -3,10 +3,14 @@
 #include <sys/socket.h>
 
 #include "base/counters.h"
+#include "base/text.h"
 #include "io/io_intervals.h"
 
 namespace lomond {
 namespace {
+
+// A waiting connection is read up to this size, so that it leaves the queue when its peer closes it.
+constexpr std::size_t kMaxWaitingInputSize = 2048;
 
 std::uint32_t read_peer_address(int socket) {
   sockaddr_in address{};
@@ -28,24 +32,52 @@ void LoginThrottle::record_failure(std::uint32_t address, Timestamp now) {
   full_times_.try_emplace(address, now).first->second += kLoginRefillInterval;
 }
 
+bool LoginThrottle::is_first_of_address(QueuePosition position) const {
+  return std::ranges::find(queue_, position->address, &QueuedLogin::address) == position;
+}
+
+void LoginThrottle::demote_logins(const std::string& username) {
+  queue_.sort(
+      [&](const auto& left, const auto& right) { return left.username != username && right.username == username; });
+}
+
 ThrottledLogin::ThrottledLogin(EventLoop& loop, LoginThrottle& throttle, int socket, Connection& connection)
     : throttle_(throttle),
       peer_address_(read_peer_address(socket)),
       connection_(connection),
-      resume_timer_(loop, [this] { connection_.pause_input(false); }) {}
+      resume_timer_(loop, [this] { offer_input(); }) {}
 
-bool ThrottledLogin::admit_input() {
+bool ThrottledLogin::admit_login(const std::string& username, std::size_t input_size) {
+  const bool is_new = !queue_position_;
+  if (is_new) {
+    username_ = to_uppercase(username);
+    queue_position_ = throttle_.enqueue_login({peer_address_, username_});
+  }
   const Duration delay = throttle_.get_delay(peer_address_, get_monotonic_time());
-  if (delay == 0) return true;
-  ++get_counter("login_delays");
-  connection_.pause_input(true);
-  resume_timer_.schedule_once(delay);
+  if (delay == 0 && throttle_.is_first_of_address(*queue_position_)) {
+    leave_queue();
+    return true;
+  }
+  if (is_new) ++get_counter("login_delays");
+  connection_.pause_input(input_size > kMaxWaitingInputSize);
+  resume_timer_.schedule_once(std::max(delay, kSocketRetryDelay));
   return false;
+}
+
+void ThrottledLogin::offer_input() {
+  connection_.pause_input(true);
+  connection_.pause_input(false);
+}
+
+void ThrottledLogin::leave_queue() {
+  resume_timer_.cancel();
+  if (queue_position_) throttle_.remove_login(*std::exchange(queue_position_, std::nullopt));
 }
 
 void ThrottledLogin::record_failure() {
   ++get_counter("logins_rejected");
   throttle_.record_failure(peer_address_, get_monotonic_time());
+  throttle_.demote_logins(username_);
 }
 
 }  // namespace lomond

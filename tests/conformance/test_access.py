@@ -6,6 +6,7 @@ import socket
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
 from harness import generate_tape, run_program, start_program, wait_for_progress, write_spec
 from machine_network import run_shell
 from nasdaq_client import MoldClient, SoupClient, add_length_prefix, encode_enter
@@ -67,6 +68,22 @@ def test_repeated_failures_delay_logins_and_refuse_no_valid_one(venue, username)
         else:
             raise AssertionError(f"{entry[key]} checked 200 wrong passwords without a delay")
         SoupClient(entry[key], "127.0.0.2").log_in(username, venue.read_password(username), entry["session"]).close()
+
+
+@pytest.mark.parametrize("is_same_user", [False, True])
+def test_retried_wrong_logins_do_not_starve_a_valid_one(venue, username, is_same_user):
+    """Checking all wrong logins would outlast the login timeout. Those of the valid user's name are abandoned."""
+    endpoint, address = venue.endpoints["order_entry"][username]["endpoint"], f"127.0.0.{3 + is_same_user}"
+    connections = [SoupClient(endpoint, address) for _ in range(100)]
+    for index, connection in enumerate(connections):
+        connection.send_login(username if is_same_user else "Stale", "wrong")
+        if index < 10:
+            assert connection.read_until_closed() == [b"JA"]
+        if is_same_user:
+            connection.close()
+    SoupClient(endpoint, address).log_in(username, venue.read_password(username)).close()
+    if not is_same_user:
+        assert len(select.select([connection.socket for connection in connections], [], [], 0)[0]) < len(connections)
 
 
 def test_refuses_orders_before_the_login(venue):

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "cluster/serve/serve_intervals.h"
+#include "feed/login_admission.h"
 
 namespace lomond {
 namespace {
@@ -33,11 +34,10 @@ void ClientConnection::close_connection(const std::string& reason) {
 }
 
 std::size_t ClientConnection::handle_input(ByteSpan input) {
-  if (account_ == nullptr && !login_.admit_input()) return 0;
   const std::size_t size = input.size();
   try {
     while (connection_.is_open() && (account_ == nullptr || account_->can_receive())) {
-      const auto packet = soupbintcp::take_packet(input);
+      const auto packet = account_ == nullptr ? take_admitted_packet(login_, input) : soupbintcp::take_packet(input);
       if (!packet) break;
       handle_packet(*packet);
     }
