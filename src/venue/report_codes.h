@@ -32,6 +32,9 @@ inline constexpr char kPositionLimit = 'S';
 inline constexpr char kInvalidReplace = 'Z';
 }  // namespace cancel_reason
 
+// The reject or cancel reason of an order that is open when its session halts. The matcher never produces it.
+inline constexpr char kSessionHaltReason = 'h';
+
 // Returns the reason with which an unacceptable Replace cancels the existing order.
 constexpr char get_cancel_reason(char reason) {
   switch (reason) {

@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import export_stream, finish_program, run_program, wait_until
-from nasdaq_client import encode_enter, split_frames
-from served_venue import ASK, ServedVenue
+from nasdaq_client import decode_report, encode_enter, split_frames
+from served_venue import ASK, PASSIVE_PRICE, ServedVenue
 
 from promises.client_history import RecordingClient, check_history
 from promises.scenario import format_table
@@ -102,6 +102,24 @@ def test_outage_of_all_journal_machines_abandons_no_disk(network):
     result = run_program(*venue.process.args[1:], expected_status=3)
     assert "journal-0 on machine1 has not recovered" in result.stderr
     assert placement.read_bytes() == expected_placement
+
+
+@pytest.mark.usefixtures("private_network")
+def test_halt_sends_a_final_state_for_each_order(tmp_path):
+    with ServedVenue(tmp_path, planted_bug="invalid_match_request", duration_seconds=120) as venue:
+        client, messages = venue.log_in(), []
+        while (packet := client.read_packet()) != b"Z":
+            if packet[:1] == b"S":
+                messages.append(packet[1:])
+            if packet[:2] in (b"SS", b"SA"):
+                client.send_messages(encode_enter(str(len(messages)), PASSIVE_PRICE))
+        venue.interrupt_venue()
+    reports = list(map(decode_report, messages[1:]))
+    tokens = [report.token for report in reports if report.type == "A"]
+    assert [(report.token, report.shares, report.reason) for report in reports if report.type == "C"] == [
+        (token, 100, "h") for token in tokens]
+    assert reports[-1].reason == "h"
+    assert split_frames(export_stream(venue.output_directory, "live", "reports", "TRADER")) == messages
 
 
 @pytest.mark.usefixtures("private_network")

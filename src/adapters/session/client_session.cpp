@@ -19,6 +19,7 @@ ClientSession::ClientSession(const SessionConfig& config, const Path& spill_dire
     : exchange_(config),
       tokens_(spill_directory),
       messages_(spill_directory),
+      pacer_(config.limits),
       log_(config.strategy.start_time),
       time_(config.strategy.start_time) {}
 
@@ -27,25 +28,41 @@ void ClientSession::recover_entry(const SessionEntry& entry) {
   apply_entry(entry);
 }
 
-void ClientSession::receive_message(ByteSpan message) {
-  static Counter& ignored_count = get_counter("client_messages_ignored");
+void ClientSession::receive_message(ByteSpan message, Timestamp read_time) {
   static Counter& overload_count = get_counter("overload_rejects");
   // Trade Now executes against a locking hidden order, and the venue has none.
   if (ouch::is_trade_now(message)) return;
-  OrderMessage order = ouch::parse_order(message, tokens_);
+  const OrderMessage order = ouch::parse_order(message, tokens_);
+  const bool is_overload = get_queued_count() >= kMaxAdmittedCount || order.token > ClientTokens::kMaxIndexedToken;
+  if (is_overload && order.has_new_token() && order.token != ClientTokens::kInvalidToken) ++overload_count;
+  if (!deferred_messages_.empty() || !queue_order(order, message, read_time, is_overload))
+    deferred_messages_.push_back({{message.begin(), message.end()}, read_time, is_overload});
+}
+
+bool ClientSession::queue_order(OrderMessage order, ByteSpan message, Timestamp read_time, bool is_overload) {
+  static Counter& ignored_count = get_counter("client_messages_ignored");
+  if (order.has_new_token() && order.token == ClientTokens::kInvalidToken) {
+    const Token token = tokens_.find_earlier_use();
+    if (token > last_answered_token_ && tokens_.get_record(token).client_order_id != token) return false;
+  }
   if (order.token == ClientTokens::kInvalidToken ||
       (order.action == OrderAction::kReplace && order.existing_token == ClientTokens::kInvalidToken)) {
     ++ignored_count;
-    return;
+    return true;
   }
   if (order.has_new_token()) {
     tokens_.add_token(order, tokens_.describe_token(order, message));
-    if (queue_.size() >= kMaxAdmittedCount || order.token > ClientTokens::kMaxIndexedToken) {
-      ouch::mark_as_overload(order);
-      ++overload_count;
-    }
+    if (is_overload || order.token > ClientTokens::kMaxIndexedToken) ouch::mark_as_overload(order);
   }
-  queue_.push_back(order);
+  queue_.push_back({order, read_time, pacer_.assign_arrival_time(read_time, order.action != OrderAction::kCancel)});
+  return true;
+}
+
+void ClientSession::queue_deferred_messages() {
+  for (; !deferred_messages_.empty(); deferred_messages_.pop_front()) {
+    const auto& [message, read_time, is_overload] = deferred_messages_.front();
+    if (!queue_order(ouch::parse_order(message, tokens_), message, read_time, is_overload)) return;
+  }
 }
 
 VenueExchange& ClientSession::begin_first_exchange(SliceIndex first_slice) {
@@ -56,13 +73,18 @@ VenueExchange& ClientSession::begin_first_exchange(SliceIndex first_slice) {
   return exchange_;
 }
 
-VenueExchange& ClientSession::begin_exchange(Timestamp time, bool has_orders) {
+VenueExchange& ClientSession::begin_exchange(Timestamp now, Timestamp end_time) {
   // An order follows every earlier report, even if the real clock steps back.
-  time_ = std::max({time, time_ + 1, get_last_delivery_time() + 1});
-  if (has_orders) {
-    for (const OrderMessage& order : queue_) write_order({time_, order});
-    queue_.clear();
+  time_ = std::max(time_, get_last_delivery_time()) + 1;
+  for (; get_next_arrival_time(now) <= end_time; queue_.pop_front()) {
+    time_ = std::max(time_, get_next_arrival_time(now));
+    write_order(queue_.front().message);
+    encode_session_entry(ArrivalStamp{time_}, stamp_entries_);
+    log_.stamp_next_order(time_);
   }
+  if (queue_.empty() && !deferred_messages_.empty())
+    end_time = std::min(end_time, deferred_messages_.front().read_time - 1);
+  time_ = std::max(time_, end_time);
   exchange_.begin_exchange(log_.make_request(time_));
   return exchange_;
 }
@@ -71,14 +93,29 @@ Bytes ClientSession::finish_exchange(const ExchangeReply& reply) {
   const auto reports = log_.find_new_reports(reply);
   LOMOND_CHECK(reports, "after a restart, the same orders did not reproduce reports {} to {}",
                log_.get_checkpoint().report_count + 1, messages_.size());
+  append_bytes(record_, std::exchange(stamp_entries_, {}));
   for (const Report& report : *reports) write_report(report);
   log_.finish_exchange(reply);
   next_report_time_ = reply.next_report_time;
 
-  const bool is_last_record = std::ranges::any_of(*reports, is_end_of_day);
-  if (!reply.state.empty() && !is_last_record) write_entry(log_.make_checkpoint(reply.slice_index, reply.state));
+  if (!reply.state.empty() && !has_day_ended_) write_entry(log_.make_checkpoint(reply.slice_index, reply.state));
   if (!record_.empty()) write_entry(Frontier{messages_.size()});
-  if (is_last_record) write_entry(SessionEnd{std::nullopt, make_mark(), totals_});
+  queue_deferred_messages();
+  return std::exchange(record_, {});
+}
+
+Bytes ClientSession::end_session() {
+  write_entry(SessionEnd{std::nullopt, make_mark(), totals_});
+  return std::exchange(record_, {});
+}
+
+Bytes ClientSession::halt_session(const std::string& reason) {
+  do {
+    for (const QueuedOrder& order : std::exchange(queue_, {})) write_order(order.message);
+    write_entry(Frontier{messages_.size()});
+    queue_deferred_messages();
+  } while (!queue_.empty());
+  write_entry(SessionEnd{Halt{HaltCause::kVenue, messages_.size(), reason, false}});
   return std::exchange(record_, {});
 }
 
@@ -87,13 +124,12 @@ void ClientSession::append_message(Bytes& output, std::uint64_t sequence) const 
   append_packet(output, soupbintcp::PacketType::kSequencedData, {message.bytes.data(), message.size});
 }
 
-void ClientSession::write_order(const TimedOrder& order) {
+void ClientSession::write_order(const OrderMessage& order) {
   static Counter& order_count = get_counter("order_messages");
-  const ClientTokens::Record record = tokens_.get_record(order.message.token);
-  if (order.message.has_new_token()) write_entry(record.token);
+  const ClientTokens::Record record = tokens_.get_record(order.token);
+  if (order.has_new_token()) write_entry(record.token);
   // The stream attributes an order to the last report before it.
-  write_entry(Output{messages_.size(), get_last_delivery_time(), OrderOutput{record.client_order_id, order.message}});
-  write_entry(ArrivalStamp{order.arrival_time});
+  write_entry(Output{messages_.size(), get_last_delivery_time(), OrderOutput{record.client_order_id, order}});
   ++order_count;
 }
 
@@ -114,12 +150,8 @@ void ClientSession::apply_entry(const SessionEntry& entry) {
                         [&](const ReportInput& input) { apply_report(input); },
                         [&](const ArrivalStamp& stamp) { log_.stamp_next_order(stamp.time); },
                         [&](const VenueCheckpoint& checkpoint) { log_.set_checkpoint(checkpoint); },
-                        [&](const Frontier&) {
-                          // A replace that was ignored or only cancelled its order does not consume its token.
-                          for (const Token token : std::exchange(unanswered_replacements_, {}))
-                            tokens_.release_token(token);
-                        },
-                        [&](const SessionEnd&) { is_ended_ = true; }, [](const auto&) {}},
+                        [&](const Frontier&) { apply_frontier(); }, [&](const SessionEnd& end) { apply_end(end); },
+                        [](const auto&) {}},
              entry);
 }
 
@@ -128,8 +160,11 @@ void ClientSession::apply_order(const Output& output) {
   Encoder(scratch_).write(output);
   output_digest_ = mix_bits(output_digest_ ^ hash_bytes(scratch_));
   ++totals_.order_messages;
-  log_.add_order({kNever, get_message(output)});
-  if (get_message(output).action == OrderAction::kReplace) unanswered_replacements_.insert(get_message(output).token);
+  const OrderMessage& order = get_message(output);
+  log_.add_order({kNever, order});
+  if (order.has_new_token()) last_written_token_ = order.token;
+  if (order.action == OrderAction::kEnter) open_orders_[order.token] = {order.token};
+  if (order.action == OrderAction::kReplace) unanswered_replacements_.insert(order.token);
 }
 
 void ClientSession::apply_report(const ReportInput& input) {
@@ -137,9 +172,43 @@ void ClientSession::apply_report(const ReportInput& input) {
   input_digest_ = extend_digest(input_digest_, Input{InputSource::kReport, get_last_delivery_time(), nullptr, &input});
   totals_.fills += input.report.type == ReportType::kFilled ? 1 : 0;
   unanswered_replacements_.erase(input.report.token);
+  has_day_ended_ = has_day_ended_ || is_end_of_day(input.report);
+  if (input.report.type != ReportType::kSystem) update_open_order(input);
+  sequence_report(input.report);
+}
 
+void ClientSession::apply_frontier() {
+  // A replace that was ignored or only cancelled its order does not consume its token.
+  for (const Token token : std::exchange(unanswered_replacements_, {})) tokens_.release_token(token);
+  last_answered_token_ = last_written_token_;
+}
+
+// The final states of a halt are not stored. The `reports` export derives the same ones from the stream.
+void ClientSession::apply_end(const SessionEnd& end) {
+  is_ended_ = true;
+  if (!end.halt) return;
+  for (const auto& [client_order_id, order] : std::exchange(open_orders_, {})) {
+    sequence_report({.type = order.open_shares > 0 ? ReportType::kCanceled : ReportType::kRejected,
+                     .timestamp = get_last_delivery_time(),
+                     .token = order.token,
+                     .shares = order.open_shares,
+                     .code = kSessionHaltReason});
+  }
+}
+
+void ClientSession::update_open_order(const ReportInput& input) {
+  const Report& report = input.report;
+  const auto entry = open_orders_.find(input.client_order_id);
+  if (entry == open_orders_.end()) return;  // The audit reports such a defect of the venue.
+  OpenOrder& order = entry->second;
+  const bool removes_shares = report.type == ReportType::kFilled || report.type == ReportType::kCanceled;
+  order = {report.token, removes_shares ? order.open_shares - report.shares : report.shares};
+  if (order.open_shares == 0) open_orders_.erase(entry);
+}
+
+void ClientSession::sequence_report(const Report& report) {
   scratch_.clear();
-  ouch::append_report(scratch_, input.report, tokens_);
+  ouch::append_report(scratch_, report, tokens_);
   OutboundMessage message{static_cast<std::uint8_t>(scratch_.size())};
   LOMOND_CHECK(scratch_.size() <= message.bytes.size(), "an OUCH message has {} bytes", scratch_.size());
   std::ranges::copy(scratch_, message.bytes.begin());

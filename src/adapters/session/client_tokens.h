@@ -37,6 +37,8 @@ class ClientTokens final : public ouch::TokenMap {
 
   // Returns the journal entry for the Enter or Replace that was parsed last, from `message`.
   ClientToken describe_token(const OrderMessage& order, ByteSpan message) const;
+  // Returns the number under which that message's new token is already used, or kInvalidToken.
+  Token find_earlier_use() const { return decode_existing_token(last_new_text_); }
   // Consumes the token of an Enter or a Replace.
   void add_token(const OrderMessage& order, const ClientToken& token);
   // Adds the tokens of a stream's entries, which must come in order.

@@ -27,7 +27,8 @@ ClientAccount::ClientAccount(const ClientServices& services, JournalStore& store
       stream_(get_session_stream("live", username)),
       session_(make_session_config(services.launch.plan.record.spec, username), services.launch.directory),
       sink_(store.open_sink(stream_, StreamClass::kDependent)),
-      exchange_timer_(services.loop, [this] { begin_exchange(); }) {
+      exchange_timer_(services.loop, [this] { begin_exchange(); }),
+      seal_timer_(services.loop, [this] { close_input(); }) {
   if (sink_->get_record_count() == 0) {
     sink_->append_record(encode_session_header({make_session_config(services.launch.plan.record.spec, username)}));
     return;
@@ -49,26 +50,42 @@ void ClientAccount::start_session(SliceIndex first_slice) {
 }
 
 void ClientAccount::receive_message(ByteSpan message) {
-  if (is_ended()) return;
-  session_.receive_message(message);
+  if (is_ended() || is_input_closed_) return;
+  session_.receive_message(message, poll_clock());
   if (session_.get_queued_count() == 1) schedule_exchange();
+}
+
+Timestamp ClientAccount::poll_clock() {
+  const TapeClock& clock = services_.clock;
+  const Timestamp now = clock.get_time();
+  if (now - poll_time_ > clock.to_tape_duration(kMinGatewayStall)) session_.record_stall(poll_time_, now);
+  if (clock.is_started()) poll_time_ = now;
+  return now;
+}
+
+void ClientAccount::close_input() {
+  is_input_closed_ = true;
+  schedule_exchange();
 }
 
 void ClientAccount::schedule_exchange() {
   if (!is_idle_ || uncommitted_size_ > kMaxUncommittedSize || is_ended()) return;
+  if (is_input_closed_ && session_.get_queued_count() == 0) return submit_record(session_.end_session());
+  if (commit_point_.has_day_ended && !seal_timer_.is_scheduled()) seal_timer_.schedule_once(kSealDelay);
   const TapeClock& clock = services_.clock;
   const Timestamp idle_deadline = session_.get_time() + clock.to_tape_duration(kMaxIdleTime);
   const Duration wait = clock.get_wait(std::min(session_.get_next_report_time(), idle_deadline));
+  const Duration order_wait = clock.get_wait(session_.get_next_arrival_time(clock.get_time()));
   // A delay of 0 runs before the loop reads its sockets again.
-  exchange_timer_.schedule_once(session_.get_queued_count() > 0 && wait > 0 ? 0 : std::max(wait, 10 * kMicrosecond));
+  exchange_timer_.schedule_once(order_wait == 0 && wait > 0 ? 0
+                                                            : std::max(std::min(wait, order_wait), 10 * kMicrosecond));
 }
 
 void ClientAccount::begin_exchange() {
   const TapeClock& clock = services_.clock;
   const Timestamp now = clock.get_time();
   const Timestamp step_end = std::max(session_.get_time(), clock.origin) + clock.to_tape_duration(kMaxStep);
-  // Orders wait for the session to catch up, because a stamp in the past would let them trade on the future.
-  run_exchange(session_.begin_exchange(std::min(now, step_end), now <= step_end));
+  run_exchange(session_.begin_exchange(now, std::min(now, step_end)));
   if (observer_) observer_();
 }
 
@@ -86,13 +103,10 @@ void ClientAccount::handle_reply(const ExchangeReply& reply) {
   schedule_exchange();
 }
 
-// The orders of the unfinished exchange are not stored, so they have no effect.
 void ClientAccount::halt_session(std::string reason) {
   log_error("{} halts: {}", stream_, reason);
   halt_reason_ = std::move(reason);
-  Bytes record;
-  encode_session_entry(SessionEnd{Halt{HaltCause::kVenue, session_.get_message_count(), halt_reason_, false}}, record);
-  submit_record(std::move(record));
+  submit_record(session_.halt_session(halt_reason_));
 }
 
 void ClientAccount::submit_record(Bytes record) {
@@ -111,7 +125,7 @@ void ClientAccount::handle_commit(const CommitPoint& point, std::size_t record_s
 }
 
 ClientAccount::CommitPoint ClientAccount::describe_session() const {
-  return {session_.get_message_count(), session_.get_checkpoint_slice(), is_ended()};
+  return {session_.get_message_count(), session_.get_checkpoint_slice(), session_.has_day_ended(), is_ended()};
 }
 
 }  // namespace lomond

@@ -23,6 +23,7 @@ class ClientAccount {
   struct CommitPoint {
     std::uint64_t message_count = 0;
     SliceIndex checkpoint_slice = 0;
+    bool has_day_ended = false;
     bool is_ended = false;
   };
 
@@ -33,6 +34,8 @@ class ClientAccount {
   void start_session(SliceIndex first_slice);
   // Requires can_receive. Throws Error for a malformed message.
   void receive_message(ByteSpan message);
+  // Call it every kPollInterval, so that a longer gap shows a stall of the gateway. Returns the tape time.
+  Timestamp poll_clock();
   bool can_receive() const { return is_ended() || session_.get_queued_count() < ClientSession::kMaxQueuedCount; }
   const ClientSession& get_session() const { return session_; }
   const CommitPoint& get_commit_point() const { return commit_point_; }
@@ -42,7 +45,8 @@ class ClientAccount {
   void set_observer(EventLoop::Callback observer) { observer_ = std::move(observer); }
 
  private:
-  bool is_ended() const { return session_.is_ended() || !halt_reason_.empty(); }
+  bool is_ended() const { return session_.is_ended(); }
+  void close_input();
   void schedule_exchange();
   void begin_exchange();
   void run_exchange(VenueExchange& exchange);
@@ -57,10 +61,13 @@ class ClientAccount {
   ClientSession session_;
   std::unique_ptr<RecordSink> sink_;
   Timer exchange_timer_;
+  Timer seal_timer_;
   EventLoop::Callback observer_;
   CommitPoint commit_point_;
   std::string halt_reason_;
   std::size_t uncommitted_size_ = 0;
+  Timestamp poll_time_ = kNever;
+  bool is_input_closed_ = false;
   bool is_idle_ = false;  // It has started, and no exchange is running.
 };
 

@@ -2,13 +2,12 @@
 
 #include "cluster/control/credentials.h"
 #include "cluster/nodes/feed_network.h"
-#include "cluster/serve/serve_intervals.h"
+#include "cluster/serve/feed_retention.h"
 
 namespace lomond {
 namespace {
 
 constexpr std::ptrdiff_t kMaxAwaitedLoginCount = 1024;
-constexpr std::uint64_t kMaxFeedHistoryMessages = 8 << 20;
 
 }  // namespace
 
@@ -63,9 +62,10 @@ void ClientGateway::poll_sessions() {
 
   Timestamp time = std::max(services_.clock.get_time(), context_.get_spec().wall.start_time);
   SliceIndex checkpoint_slice = kNoSlice;
-  for (const auto& [index, account] : accounts_) {
+  for (auto& [index, account] : accounts_) {
+    account.poll_clock();
     if (account.get_commit_point().is_ended) continue;
-    time = std::min(time, account.get_session().get_time() + services_.clock.to_tape_duration(kFeedHistory));
+    time = std::min(time, account.get_session().get_time() + services_.clock.to_tape_duration(kMaxSessionLag));
     checkpoint_slice = std::min(checkpoint_slice, account.get_commit_point().checkpoint_slice);
   }
   SliceDemand demand = compute_demand(time);
@@ -74,7 +74,7 @@ void ClientGateway::poll_sessions() {
   report_status(time, checkpoint_slice == kNoSlice);
 }
 
-// Returns the slices that the feed needs at `time`.
+// Returns the slices that the feed needs at `time`. Engines keep earlier ones by FeedRetention.
 SliceDemand ClientGateway::compute_demand(Timestamp time) const {
   const Catalog& catalog = services_.router.get_catalog();
   const ClusterShape& shape = context_.get_spec().cluster;
@@ -82,9 +82,8 @@ SliceDemand ClientGateway::compute_demand(Timestamp time) const {
     return catalog.find_slice(time + services_.clock.to_tape_duration(offset)).value_or(catalog.get_slice_count() - 1);
   };
   const SliceIndex current = find_slice(0);
-  const SliceIndex max_count = kMaxFeedHistoryMessages / shape.slice_messages + 1;
-  return {current - std::min(current - find_slice(-kFeedHistory), max_count),
-          std::min(find_slice(4 * kPollInterval), current + max_count) + shape.window_slices};
+  return {current,
+          std::min(find_slice(4 * kPollInterval), current + get_max_history_slices(shape)) + shape.window_slices};
 }
 
 void ClientGateway::report_status(Timestamp time, bool has_ended) {
@@ -99,7 +98,7 @@ void ClientGateway::report_status(Timestamp time, bool has_ended) {
   context_.update_status([&](NodeStatus& status) {
     status.tape_time = std::min(time, end_time);
     status.progress = is_measurable ? std::clamp(progress, status.progress, 1.0) : 0;
-    status.is_done = time_since_end_ >= kLingerTime;
+    status.is_done = time_since_end_ >= kLingerTime && window_.get_window().is_final;
   });
 }
 
