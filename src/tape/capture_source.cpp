@@ -42,6 +42,7 @@ struct CapturedChannel {
   std::uint32_t feed_index = 0;  // Equal for channels that have carried the same message.
   ChannelProtocol protocol = ChannelProtocol::kUnknown;
   std::uint64_t end_sequence = 1;
+  std::uint64_t truncated_end_sequence = 0;  // Counts one message for a packet that is truncated within its header.
   BlocksBySequence unclassified_packets;
 };
 
@@ -63,10 +64,10 @@ class CaptureSource final : public ByteSource {
       if (!packets_.empty() && packets_.begin()->first <= next_sequence_) {
         take_first_packet();
       } else if (stored_size_ > kMaxReorderSize) {
-        throw make_gap_error(packets_.begin()->first);
+        if (!adopt_retransmission()) throw make_gap_error(packets_.begin()->first);
       } else if (const std::optional<CapturedDatagram> datagram = capture_.read_datagram()) {
         add_datagram(*datagram);
-      } else {
+      } else if (next_sequence_ >= get_end_sequence() || !adopt_retransmission()) {
         check_completeness();
         return 0;
       }
@@ -85,9 +86,15 @@ class CaptureSource final : public ByteSource {
 
   void add_datagram(const CapturedDatagram& datagram) {
     const std::optional<moldudp64::Header> header = moldudp64::parse_header(datagram.payload);
+    if (!header && datagram.original_size > moldudp64::kHeaderSize) {
+      for (CapturedChannel* channel : itch_channels_) {
+        if (channel->key.destination == datagram.destination)
+          channel->truncated_end_sequence = channel->end_sequence + 1;
+      }
+    }
     if (!header || header->sequence == 0) return;
     const std::optional<moldudp64::Packet> packet = moldudp64::parse_packet(datagram.payload);
-    if (!packet && datagram.payload.size() == moldudp64::kHeaderSize) {
+    if (!packet && datagram.original_size == moldudp64::kHeaderSize) {
       requesters_.insert({datagram.source, header->session});
       return;
     }
@@ -111,9 +118,43 @@ class CaptureSource final : public ByteSource {
     }
     if (channel.protocol == ChannelProtocol::kOther) return packets.clear();
     packets.emplace(sequence, CapturedBlocks{channel_index, {blocks.begin(), blocks.end()}});
-    if (channel.protocol == ChannelProtocol::kUnknown) return;
+    if (channel.protocol == ChannelProtocol::kItch) store_packets(packets);
+  }
+
+  void store_packets(BlocksBySequence& packets) {
     for (const auto& [first_sequence, packet] : packets) stored_size_ += packet.blocks.size();
     packets_.merge(packets);
+  }
+
+  bool is_retransmission(const CapturedChannel& channel) const {
+    const auto is_multicast = [](const CapturedChannel* other) { return other->key.destination.is_multicast(); };
+    return !is_multicast(&channel) &&
+           (std::ranges::any_of(itch_channels_, is_multicast) || requesters_.contains(channel.key));
+  }
+
+  // Retransmissions with only unknown message types may be another protocol's, so they fill only a gap that would
+  // otherwise be an error. Returns whether one has the message next_sequence_.
+  bool adopt_retransmission() {
+    const auto has_next_message = [&](const auto& entry) {
+      return entry.first <= next_sequence_ &&
+             next_sequence_ - entry.first < itch::find_valid_prefix(entry.second.blocks).message_count;
+    };
+    const auto channel = std::ranges::find_if(channels_, [&](const CapturedChannel& candidate) {
+      return candidate.key.session == itch_channels_.front()->key.session && is_retransmission(candidate) &&
+             std::ranges::any_of(candidate.unclassified_packets, has_next_message);
+    });
+    if (channel == channels_.end()) return false;
+    channel->protocol = ChannelProtocol::kItch;
+    add_itch_channel(*channel);
+    store_packets(channel->unclassified_packets);
+    return true;
+  }
+
+  std::uint64_t get_end_sequence() const {
+    std::uint64_t sequence = 0;
+    for (const CapturedChannel* channel : itch_channels_)
+      sequence = std::max({sequence, channel->end_sequence, channel->truncated_end_sequence});
+    return sequence;
   }
 
   void add_itch_channel(CapturedChannel& channel) {
@@ -167,18 +208,14 @@ class CaptureSource final : public ByteSource {
     }
     check_redundancy();
     if (!packets_.empty()) throw make_gap_error(packets_.begin()->first);
-    const std::uint64_t end_sequence =
-        std::ranges::max(itch_channels_, {}, &CapturedChannel::end_sequence)->end_sequence;
-    if (next_sequence_ < end_sequence) throw make_gap_error(end_sequence);
+    if (next_sequence_ < get_end_sequence()) throw make_gap_error(get_end_sequence());
   }
 
   // Only common messages show that two channels are copies of one feed. Retransmissions have none.
   void check_redundancy() const {
-    const auto is_multicast = [](const CapturedChannel* channel) { return channel->key.destination.is_multicast(); };
-    const bool has_multicast = std::ranges::any_of(itch_channels_, is_multicast);
     const CapturedChannel* first = nullptr;
     for (const CapturedChannel* channel : itch_channels_) {
-      if (!is_multicast(channel) && (has_multicast || requesters_.contains(channel->key))) continue;
+      if (is_retransmission(*channel)) continue;
       if (first == nullptr) first = channel;
       if (channel->feed_index != first->feed_index)
         throw make_channel_error(*first, *channel, "have no common message");

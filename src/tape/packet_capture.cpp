@@ -21,6 +21,8 @@ constexpr std::uint16_t kIpv4Link = 228;
 constexpr std::uint16_t kIpv6Link = 229;
 constexpr std::uint16_t kLinuxCooked2Link = 276;
 
+constexpr std::array kVlanTypes{ETH_P_8021Q, ETH_P_8021AD, ETH_P_QINQ1, ETH_P_QINQ2, ETH_P_QINQ3};
+
 // Both treat a short packet as if it had no more content.
 ByteSpan skip_header(ByteSpan packet, std::size_t size) { return packet.subspan(std::min(size, packet.size())); }
 
@@ -35,7 +37,7 @@ std::optional<ByteSpan> find_ip_packet(ByteSpan frame, std::uint16_t link_type) 
   const auto remove_link_header = [&](std::size_t type_offset, std::size_t header_size) {
     auto type = load_header_field<std::uint16_t>(frame, type_offset);
     ByteSpan packet = skip_header(frame, header_size);
-    for (; type == ETH_P_8021Q || type == ETH_P_8021AD; packet = skip_header(packet, kVlanTagSize)) {
+    for (; std::ranges::count(kVlanTypes, type) > 0; packet = skip_header(packet, kVlanTagSize)) {
       type = load_header_field<std::uint16_t>(packet, kVlanTagSize - sizeof(type));
     }
     return type == ETH_P_IP || type == ETH_P_IPV6 ? packet : ByteSpan();
@@ -57,7 +59,7 @@ std::optional<ByteSpan> find_ip_packet(ByteSpan frame, std::uint16_t link_type) 
   }
 }
 
-// The payload is empty for another protocol, or for a fragment other than the first.
+// original_size is 0 for another protocol, or for a fragment other than the first.
 CapturedDatagram find_udp_datagram(ByteSpan packet) {
   const auto first_byte = load_header_field<std::uint8_t>(packet, 0);
   const int version = first_byte >> 4;
@@ -80,7 +82,8 @@ CapturedDatagram find_udp_datagram(ByteSpan packet) {
   const std::size_t length = load_header_field<std::uint16_t>(datagram, offsetof(udphdr, len));
   return {load_endpoint(offsetof(iphdr, saddr), offsetof(ip6_hdr, ip6_src), offsetof(udphdr, source)),
           load_endpoint(offsetof(iphdr, daddr), offsetof(ip6_hdr, ip6_dst), offsetof(udphdr, dest)),
-          skip_header(datagram.first(std::min(length, datagram.size())), sizeof(udphdr))};
+          skip_header(datagram.first(std::min(length, datagram.size())), sizeof(udphdr)),
+          length - std::min(length, sizeof(udphdr))};
 }
 
 }  // namespace
@@ -96,7 +99,7 @@ std::optional<CapturedDatagram> PacketCapture::read_datagram() {
     const std::optional<ByteSpan> packet = find_ip_packet(frame->bytes, frame->link_type);
     if (!packet) unsupported_link_type_ = frame->link_type;
     const CapturedDatagram datagram = find_udp_datagram(packet.value_or(ByteSpan()));
-    if (datagram.payload.empty()) continue;
+    if (datagram.original_size == 0) continue;
     has_truncated_packet_ |= frame->is_truncated;
     return datagram;
   }

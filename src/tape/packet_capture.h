@@ -18,7 +18,8 @@ struct CapturedEndpoint {
 struct CapturedDatagram {
   CapturedEndpoint source;
   CapturedEndpoint destination;
-  ByteSpan payload;  // Its captured part.
+  ByteSpan payload;               // Its captured part.
+  std::size_t original_size = 0;  // Of the payload.
 };
 
 // Failures throw Error.

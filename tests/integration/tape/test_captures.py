@@ -13,7 +13,8 @@ MESSAGE_COUNT, MESSAGES_PER_PACKET = 1000, 10
 # The link type and the bytes before the IP header.
 LINK_LAYERS = {"ethernet": (1, bytes(12) + b"\x08\0"), "vlan": (1, bytes(12) + b"\x88\xa8\0\1\x81\0\0\2\x08\0"),
                "cooked": (113, bytes(14) + b"\x08\0"), "cooked2": (276, b"\x08\0" + bytes(18)), "raw": (101, b""),
-               "ipv6": (1, bytes(12) + b"\x86\xdd"), "wireless": (105, b"")}
+               "ipv6": (1, bytes(12) + b"\x86\xdd"), "wireless": (105, b""),
+               "legacy_vlan": (1, bytes(12) + b"\x91\0\0\1\x81\0\0\2\x08\0")}
 FEED_A, FEED_B, OTHER_PORT = ("233.252.0.1", 26_400), ("233.252.0.2", 26_400), ("233.252.0.1", 26_401)
 SERVER, CLIENT, CLIENT_REQUESTS = ("192.0.2.1", 26_400), ("192.0.2.2", 26_400), ("192.0.2.2", 40_000)
 
@@ -102,6 +103,22 @@ def test_duplicates_late_packets_and_other_traffic_change_no_byte(tmp_path, tape
             for path in (tape, capture)]
     for stream in ("feed", "reports"):
         assert export_stream(runs[0], "sim", stream, "twap") == export_stream(runs[1], "sim", stream, "twap") != b""
+
+
+@pytest.mark.parametrize("payload_size", [0, 12, 20, 21])
+def test_truncated_last_packet_is_a_gap(tmp_path, packets, payload_size):
+    *frames, last_frame = encode_frames(packets)
+    frames.append(last_frame[:last_frame.index(packets[-1]) + payload_size])
+    assert "sequence numbers 991 to" in get_error(write_frames(tmp_path / "day.pcap", frames))
+
+
+def test_retransmission_of_an_unknown_message_type_fills_a_gap(tmp_path, tape, packets):
+    unknown_packet = struct.pack(">10sQH", b"SESSION001", MESSAGE_COUNT + 1, 1) + add_length_prefix(b"Z" + bytes(13))
+    frames = encode_frames([*packets, encode_packet(tape, MESSAGE_COUNT + 2, 0)])
+    original, retransmitted = (
+        summarize_tape(write_frames(tmp_path / "day.pcap", [*frames, encode_frame(unknown_packet, destination)]))
+        for destination in (FEED_A, CLIENT))
+    assert retransmitted == original
 
 
 def test_incomplete_capture_is_refused_with_its_cause(tmp_path, tape, packets):
