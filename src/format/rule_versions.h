@@ -23,17 +23,17 @@ struct RuleVersions {
 // stored session's inputs with its normalization, delay and digest rules, so keep the older versions of those three and
 // select them by SessionHeader::rules.
 inline constexpr RuleVersions kCurrentRules{
-    .matching = 3,
+    .matching = 4,
     .normalization = 2,
     .delay = 1,
     .digest = 2,
-    .valuation = 3,
+    .valuation = 4,
     .allocation = 2,
 };
 
 // Covers the state that only a resumed run reads: checkpoints of sessions, trading contexts, bundled strategies and the
 // venue. Increment it in each release that changes one of their layouts. A run with another version does not resume.
-inline constexpr std::uint32_t kRecoveryStateVersion = 4;
+inline constexpr std::uint32_t kRecoveryStateVersion = 5;
 
 enum class Rule : std::uint8_t { kMatching, kNormalization, kDelay, kDigest, kValuation, kAllocation };
 

@@ -113,6 +113,8 @@ class CommandMatcher : public TapeMatcher {
     queue->erase(resting_order);
     RestingOrder order = create_order(message, old_order.side_code, old_order.filled_shares);
     if (is_cross_only(old_order.time_in_force)) order.time_in_force = old_order.time_in_force;
+    if (order.time_in_force == kDay && old_order.time_in_force != kDay && cause_.time >= get_close_time())
+      reason = reject_reason::kClosed;
     if (reason == reject_reason::kNone) reason = find_reject_reason(order);
     if (reason != reject_reason::kNone) return cancel_shares(old_order, get_cancel_reason(reason));
     accept_order(order, message);
@@ -144,9 +146,16 @@ class CommandMatcher : public TapeMatcher {
                        .previous_token = order.token,
                        .side = order.side_code,
                        .shares = order.open_shares});
-    if (order.open_shares > resting_order->open_shares) {
+    const bool is_increase = order.open_shares > resting_order->open_shares;
+    if (is_increase) {
       order.arrival_time = cause_.time;
       order.inbound_index = cause_.sequence;
+    }
+    if (!is_final(order) && (is_increase || order.side_code != resting_order->side_code)) {
+      order.was_above_bid = false;
+      const TapeKey last_key = get_last_key_at(cause_.time);
+      if (queue == &get_orders(Side::kSell) && !history_.is_halted(last_key))
+        apply_price_test(order, overlay_.applied_event_count, last_key);
     }
     queue->erase(resting_order);
     if (is_final(order)) return;
@@ -175,13 +184,17 @@ class CommandMatcher : public TapeMatcher {
         return cancel_shares(order, cancel_reason::kSelfMatch);
       }
     }
-    if (is_before_open_ && order.time_in_force == kDay) {
+    if (order.time_in_force == kDay && (is_before_open_ || cause_.time >= get_close_time())) {
       insert_order(get_held_orders(order.get_side()), order);
       min_deadline_ = find_next_deadline();
       return;
     }
     const TapeKey last_key = get_last_key_at(cause_.time);
-    if (!history_.is_halted(last_key)) take_liquidity(order, last_key, /*is_arrival=*/true);
+    if (!history_.is_halted(last_key)) {
+      if (overlay_.resume_time != kNever && reaches_tape(order)) match_resting_orders(last_key);
+      apply_price_test(order, overlay_.applied_event_count, last_key);
+      if (!is_final(order)) take_liquidity(order, last_key);
+    }
     if (order.open_shares == 0) return;
     if (order.time_in_force == kImmediateOrCancel) return cancel_shares(order, cancel_reason::kImmediateOrCancel);
     insert_order(get_orders(order.get_side()), order);

@@ -53,7 +53,9 @@ void OrderStore::select_orders(MatchRequest& request, std::size_t front_size) {
   for (const Deadlines& deadlines : deadlines_) {
     for (const auto& [time, token] : deadlines) {
       const Orders::iterator entry = orders_by_token_.at(token);
-      if (get_deadline_in_slice(request, entry->second.order) > request.target_time) break;
+      const RestingOrder& order = entry->second.order;
+      // A day order is held also if system event M has the slice's end_time.
+      if (std::min(get_deadline(request, order), get_deadline_in_slice(request, order)) > request.target_time) break;
       select_order(entry);
     }
   }

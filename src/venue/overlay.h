@@ -18,6 +18,7 @@ struct RestingOrder {
   TimeInForce time_in_force = 0;
   char side_code = ' ';
   bool is_post_only = false;
+  bool was_above_bid = false;  // A sell was displayed above the best bid, so its fills at rest need no price test.
 
   Side get_side() const { return side_code == 'B' ? Side::kBuy : Side::kSell; }
 };

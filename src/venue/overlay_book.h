@@ -61,13 +61,24 @@ class OverlayBook {
     cancel_shares(order, cancel_reason::kShortSaleRestriction, static_cast<std::uint32_t>(long_shares));
   }
 
-  void take_liquidity(RestingOrder& order, TapeKey last_key, bool is_arrival) {
+  // For an order that is displayed in `version`, while the instrument trades.
+  void apply_price_test(RestingOrder& order, BookVersion version, TapeKey last_key) {
+    if (order.get_side() == Side::kBuy || order.was_above_bid) return;
+    order.was_above_bid = order.price > history_.get_best_price(Side::kBuy, version);
+    if (!order.was_above_bid && history_.is_short_sale_restricted(last_key)) cancel_short_shares(order);
+  }
+
+  bool reaches_tape(const RestingOrder& order) const {
+    const std::uint32_t price =
+        history_.get_best_price(get_opposite_side(order.get_side()), overlay_.applied_event_count);
+    return price != 0 && is_marketable(order, price);
+  }
+
+  void take_liquidity(RestingOrder& order, TapeKey last_key) {
     const Side tape_side = get_opposite_side(order.get_side());
     const BookVersion version = overlay_.applied_event_count;
-    if (!is_marketable(order, history_.get_best_price(tape_side, version))) return;
+    if (!reaches_tape(order)) return;
     const bool has_price_test = tape_side == Side::kBuy && history_.is_short_sale_restricted(last_key);
-    // A displayed order may stay at a bid that offers it no shares, but a new one may not be displayed there.
-    if (has_price_test && is_arrival) cancel_short_shares(order);
     const auto take_order = [&](const BookOrder& tape_order, std::uint32_t available_shares) {
       if (has_price_test) cancel_short_shares(order);
       if (is_final(order)) return false;

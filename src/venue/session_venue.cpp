@@ -11,7 +11,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint8_t kStateVersion = 3;
+constexpr std::uint8_t kStateVersion = 4;
 constexpr std::uint32_t kMaxPrice = 1'999'999'900;
 constexpr Timestamp kScheduledOpenTime = 34'200 * kSecond;  // 09:30.
 // In tape time. It bounds the reading ahead that one request can cause.
@@ -187,7 +187,9 @@ class SessionVenue::Implementation {
     const OrderMessage& message = order.message;
     const bool is_admitted = state_.throttle.admit_message(state_.limits, order.arrival_time);
     if (is_outside_system_hours(*slice_, order.arrival_time)) return reject_reason::kClosed;
-    if (message.time_in_force == kDay && has_passed(slice_->market_close_key, order.arrival_time)) {
+    // The matcher decides on a Replace, which may change a held order.
+    if (message.action == OrderAction::kEnter && message.time_in_force == kDay &&
+        has_passed(slice_->market_close_key, order.arrival_time)) {
       return reject_reason::kClosed;
     }
     if (!is_admitted) return reject_reason::kThrottled;

@@ -37,11 +37,17 @@ class TapeMatcher : public OverlayBook {
   Timestamp find_next_report_time() {
     const std::uint32_t index = std::min(find_next_fill().event_index, find_awaited_event());
     const std::span<const MarketEvent> events = history_.get_events();
-    return std::min(index == events.size() ? kNever : events[index].get_exchange_timestamp(),
-                    min_deadline_ == kNever ? kNever : find_next_deadline());
+    // The hold begins in the slice of system event M, even if the deadlines at its timestamp belong to the next one.
+    const bool awaits_close =
+        get_close_time() == request_.end_time && applied_time_ < request_.end_time && overlay_.get_queued_count() != 0;
+    return std::min({index == events.size() ? kNever : events[index].get_exchange_timestamp(),
+                     min_deadline_ == kNever ? kNever : find_next_deadline(),
+                     awaits_close ? request_.end_time : kNever});
   }
 
  protected:
+  Timestamp get_close_time() const { return get_event_time(request_.market_close_key); }
+
   Timestamp find_next_deadline() const {
     Timestamp time = overlay_.resume_time;
     for (const OverlaySide& side : overlay_.sides) {
@@ -51,13 +57,28 @@ class TapeMatcher : public OverlayBook {
       time = std::min(time, get_cross_time(request_, order) + kMaxCrossDelay);
     if (overlay_.get_held_count() != 0) {
       // A cross may release the orders before the close, which holds them again.
-      const Timestamp close_time = get_event_time(request_.market_close_key);
       const std::uint32_t index = find_awaited_cross();
-      const bool is_released =
-          index < history_.get_last_version() && !is_after_close(history_.get_events()[index].get_exchange_timestamp());
-      time = std::min({time, get_hold_deadline(), is_released ? close_time : kNever});
+      const bool is_released = index < history_.get_last_version() && !is_after_close(history_.get_events()[index]);
+      time = std::min({time, get_hold_deadline(), is_released ? get_close_time() : kNever});
     }
     return time == kNever && overlay_.get_order_count() == 0 ? kNever : limit_to_slice(request_, time);
+  }
+
+  // Lets the orders that have been held, or that the tape has reached while nothing could trade, take liquidity.
+  void match_resting_orders(TapeKey last_key) {
+    overlay_.resume_time = kNever;
+    if (history_.is_halted(last_key) || history_.is_locked_or_crossed(overlay_.applied_event_count) ||
+        last_key >= request_.system_close_key) {
+      return;
+    }
+    for (OverlaySide& side : overlay_.sides) {
+      auto order = side.orders.begin();
+      for (; order != side.orders.end(); ++order) {
+        take_liquidity(*order, last_key);
+        if (!is_final(*order)) break;
+      }
+      side.orders.erase(side.orders.begin(), order);
+    }
   }
 
   Timestamp applied_time_ = -kNever;  // Of the last complete apply_tape.
@@ -111,12 +132,11 @@ class TapeMatcher : public OverlayBook {
     });
   }
 
-  bool is_after_close(Timestamp time) const { return time > get_event_time(request_.market_close_key); }
+  bool is_after_close(const MarketEvent& event) const { return event.key > request_.market_close_key; }
 
   bool ends_hold(const MarketEvent& cross) const {
-    return is_after_close(cross.get_exchange_timestamp())
-               ? cross.get_code() == itch::kClosingCross
-               : cross.get_code() == itch::kOpeningCross || cross.key > request_.market_open_key;
+    return is_after_close(cross) ? cross.get_code() == itch::kClosingCross
+                                 : cross.get_code() == itch::kOpeningCross || cross.key > request_.market_open_key;
   }
 
   // Returns the index of the next cross for which held, on-open or on-close orders wait, or the event count.
@@ -153,7 +173,29 @@ class TapeMatcher : public OverlayBook {
   // Applies the tape messages up to `time`. Returns false if it stops earlier, because the deadlines have changed.
   bool apply_tape(Timestamp time) {
     if (time == applied_time_) return true;
-    const BookVersion version = history_.find_version(get_last_key_at(time), overlay_.applied_event_count);
+    if (time == get_close_time()) [[unlikely]] {
+      if (!apply_messages(request_.market_close_key)) return false;
+      hold_day_orders();
+    }
+    if (!apply_messages(get_last_key_at(time))) return false;
+    applied_time_ = time;
+    return true;
+  }
+
+  void hold_day_orders() {
+    const auto is_day_order = [](const RestingOrder& order) { return order.time_in_force == kDay; };
+    for (OverlaySide& side : overlay_.sides) {
+      for (const RestingOrder& order : side.orders) {
+        if (is_day_order(order)) insert_order(side.held_orders, order);
+      }
+      std::erase_if(side.orders, is_day_order);
+    }
+    overlay_.is_after_close = true;
+  }
+
+  // As apply_tape, up to last_key.
+  bool apply_messages(TapeKey last_key) {
+    const BookVersion version = history_.find_version(last_key, overlay_.applied_event_count);
     for (std::uint32_t index = find_awaited_event(); index < version; index = find_awaited_event()) {
       if (!apply_events(index)) return false;
       const MarketEvent& event = history_.get_events()[index];
@@ -164,9 +206,7 @@ class TapeMatcher : public OverlayBook {
         match_resting_orders(event.key);
       }
     }
-    if (!apply_events(version)) return false;
-    applied_time_ = time;
-    return true;
+    return apply_events(version);
   }
 
   // Returns false if it stops after an event that resumes trading.
@@ -205,7 +245,7 @@ class TapeMatcher : public OverlayBook {
       if (!is_final(order) && is_order_for_cross(order, cross)) cancel_shares(order, cancel_reason::kExpired);
     }
     std::erase_if(overlay_.cross_orders, is_final);
-    if (is_hold_over && is_after_close(cause_.time)) cancel_held_orders(cancel_reason::kExpired);
+    if (is_hold_over && is_after_close(cross)) cancel_held_orders(cancel_reason::kExpired);
     sort_reports_by_token(first_report_index);
     if (is_hold_over) release_held_orders();
     match_resting_orders(cross.key);
@@ -252,6 +292,11 @@ class TapeMatcher : public OverlayBook {
     auto order = orders.begin();
     while (available_shares != 0 && order != orders.end() &&
            history_.is_fill_event(fill.side, get_order_priority(*order), fill.event_index)) {
+      apply_price_test(*order, fill.event_index, event.key);
+      if (is_final(*order)) {
+        ++order;
+        continue;
+      }
       const std::uint32_t shares = std::min(available_shares, order->open_shares);
       available_shares -= shares;
       if (is_order_added(event)) consumed_orders_.consume_shares(event.key, event.quantity, shares);
@@ -264,7 +309,7 @@ class TapeMatcher : public OverlayBook {
   // Returns when held orders stop waiting for their cross.
   Timestamp get_hold_deadline() const {
     const Timestamp open_deadline = get_event_time(request_.market_open_key) + kMaxCrossDelay;
-    const Timestamp close_time = get_event_time(request_.market_close_key);
+    const Timestamp close_time = get_close_time();
     return !overlay_.is_after_close && open_deadline < close_time ? open_deadline : close_time + kMaxCrossDelay;
   }
 
@@ -272,27 +317,23 @@ class TapeMatcher : public OverlayBook {
     cause_ = {time, ReportPhase::kExpiry};
     const auto first_report_index = std::ssize(reports_);
     const bool has_tape_ended = time == request_.end_time;
+    const auto get_end_reason = [](bool is_expired) {
+      return is_expired ? cancel_reason::kExpired : cancel_reason::kClosed;
+    };
     for (OverlaySide& side : overlay_.sides) {
       for (RestingOrder& order : side.orders) {
-        if (get_deadline(request_, order) > time) {
-          if (has_tape_ended) cancel_shares(order, cancel_reason::kClosed);
-        } else if (order.time_in_force == kDay) {
-          insert_order(side.held_orders, order);
-          order.open_shares = 0;
-        } else {
-          cancel_shares(order, cancel_reason::kExpired);
-        }
+        const bool is_expired = get_deadline(request_, order) <= time;
+        if (is_expired || has_tape_ended) cancel_shares(order, get_end_reason(is_expired));
       }
       std::erase_if(side.orders, is_final);
     }
     for (RestingOrder& order : overlay_.cross_orders) {
       const bool is_expired = time >= get_cross_time(request_, order) + kMaxCrossDelay;
-      if (is_expired || has_tape_ended)
-        cancel_shares(order, is_expired ? cancel_reason::kExpired : cancel_reason::kClosed);
+      if (is_expired || has_tape_ended) cancel_shares(order, get_end_reason(is_expired));
     }
     std::erase_if(overlay_.cross_orders, is_final);
-    overlay_.is_after_close = time >= get_event_time(request_.market_close_key);
-    const bool is_hold_over = has_tape_ended || time >= get_hold_deadline();
+    overlay_.is_after_close = time >= get_close_time();
+    const bool is_hold_over = time >= get_hold_deadline();
     if (is_hold_over && overlay_.is_after_close) cancel_held_orders(cancel_reason::kExpired);
     if (has_tape_ended) cancel_held_orders(cancel_reason::kClosed);
     sort_reports_by_token(first_report_index);
@@ -313,23 +354,6 @@ class TapeMatcher : public OverlayBook {
     for (OverlaySide& side : overlay_.sides) {
       for (const RestingOrder& order : side.held_orders) insert_order(side.orders, order);
       side.held_orders.clear();
-    }
-  }
-
-  // Lets the orders that have been held, or that the tape has reached while nothing could trade, take liquidity.
-  void match_resting_orders(TapeKey last_key) {
-    overlay_.resume_time = kNever;
-    if (history_.is_halted(last_key) || history_.is_locked_or_crossed(overlay_.applied_event_count) ||
-        last_key >= request_.system_close_key) {
-      return;
-    }
-    for (OverlaySide& side : overlay_.sides) {
-      auto order = side.orders.begin();
-      for (; order != side.orders.end(); ++order) {
-        take_liquidity(*order, last_key, /*is_arrival=*/false);
-        if (!is_final(*order)) break;
-      }
-      side.orders.erase(side.orders.begin(), order);
     }
   }
 

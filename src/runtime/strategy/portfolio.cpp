@@ -1,15 +1,15 @@
 #include "runtime/strategy/portfolio.h"
 
 #include "book/event_rules.h"
+#include "runtime/stream/halt_error.h"
 
 namespace lomond {
-namespace {
 
-Money get_value_change(const PortfolioEntry& entry) {
-  return entry.position * entry.current.price - entry.starting_position * entry.opening.price;
+void Portfolio::throw_overflow_error(std::int64_t total, Quantity quantity, std::int64_t amount) {
+  throw HaltError(HaltCause::kStrategyFailure,
+                  "the P&L overflows: total={} plus quantity={} times amount={} exceeds {}", total, quantity, amount,
+                  kMaxTotal);
 }
-
-}  // namespace
 
 void Portfolio::set_starting_position(PortfolioEntry& entry, Quantity quantity, Price price) {
   entry.position = entry.starting_position = quantity;
@@ -34,13 +34,19 @@ void Portfolio::begin_market_hours(PortfolioEntry& entry) {
   }
 }
 
+PriceSource Portfolio::get_trade_source(const PortfolioEntry& entry) const {
+  const bool has_final_price = version_ >= 4 && entry.current.source >= PriceSource::kExtendedHoursQuote;
+  return followed_source_.value_or(has_final_price ? PriceSource::kNone : PriceSource::kExtendedHoursQuote);
+}
+
 void Portfolio::apply_any_event(PortfolioEntry& entry, const MarketEvent& event) {
   const bool is_trade = event.type == MarketEventType::kExecution || event.type == MarketEventType::kPricedExecution ||
                         event.type == MarketEventType::kHiddenTrade;
   if (version_ >= 3 && is_trade && has_traded_shares(event)) {
     const PriceSource source = followed_source_.value_or(PriceSource::kExtendedHoursQuote);
     const bool is_narrow = is_narrow_quote(event.bid_price, event.ask_price);
-    offer_price(entry, is_narrow ? get_midpoint(event.bid_price, event.ask_price) : event.price, source, source);
+    offer_price(entry, is_narrow ? get_midpoint(event.bid_price, event.ask_price) : event.price, source,
+                get_trade_source(entry));
   }
   apply_quote(entry, event.bid_price, event.ask_price);
 }
@@ -74,11 +80,12 @@ bool Portfolio::suspends_valuation(const MarketEvent& action) const {
 void Portfolio::apply_cross(PortfolioEntry& entry, const MarketEvent& cross) {
   if (version_ == 1) return apply_quote(entry, cross.bid_price, cross.ask_price);
   if (!has_traded_shares(cross)) return;
-  const auto get_source = [&](char official_type) {
-    return cross.get_code() == official_type ? PriceSource::kOfficial
-                                             : followed_source_.value_or(PriceSource::kExtendedHoursQuote);
+  const auto get_source = [&](char official_type, PriceSource other_source) {
+    return cross.get_code() == official_type ? PriceSource::kOfficial : other_source;
   };
-  offer_price(entry, cross.price, get_source(itch::kOpeningCross), get_source(itch::kClosingCross));
+  offer_price(entry, cross.price,
+              get_source(itch::kOpeningCross, followed_source_.value_or(PriceSource::kExtendedHoursQuote)),
+              get_source(itch::kClosingCross, get_trade_source(entry)));
 }
 
 void Portfolio::apply_fill(PortfolioEntry& entry, Side side, Price price, Quantity quantity, std::int64_t fee) {
@@ -86,18 +93,24 @@ void Portfolio::apply_fill(PortfolioEntry& entry, Side side, Price price, Quanti
     offer_price(entry, static_cast<std::uint32_t>(price), PriceSource::kFill, PriceSource::kFill);
   }
   const Quantity change = side == Side::kBuy ? quantity : -quantity;
+  const Money proceeds = add_product(proceeds_, -change, price);
+  const std::int64_t fees = add_product(fees_, quantity, fee);
+  value_change_ = add_product(value_change_, change, entry.current.price);
+  proceeds_ = proceeds;
+  fees_ = fees;
   entry.position += change;
-  value_change_ += change * entry.current.price;
-  proceeds_ -= change * price;
-  fees_ += quantity * fee;
 }
 
 void Portfolio::offer_price(PortfolioEntry& entry, std::uint32_t price, PriceSource opening_source,
                             PriceSource current_source) {
-  value_change_ -= get_value_change(entry);
-  if (opening_source > entry.opening.source) entry.opening = {price, opening_source};
-  if (current_source >= entry.current.source) entry.current = {price, current_source};
-  value_change_ += get_value_change(entry);
+  const Valuation opening = opening_source > entry.opening.source ? Valuation{price, opening_source} : entry.opening;
+  const Valuation current = current_source >= entry.current.source ? Valuation{price, current_source} : entry.current;
+  // The spec limits a starting position, so this term cannot overflow.
+  const Money opening_change = entry.starting_position * (Price{opening.price} - entry.opening.price);
+  value_change_ =
+      add_product(value_change_ - opening_change, entry.position, Price{current.price} - entry.current.price);
+  entry.opening = opening;
+  entry.current = current;
 }
 
 }  // namespace lomond

@@ -26,6 +26,7 @@ struct PortfolioEntry {
   Valuation opening;
 };
 
+// An update throws HaltError if a total would exceed kMaxTotal.
 class Portfolio {
  public:
   explicit Portfolio(std::uint32_t valuation_version = kCurrentRules.valuation) : version_(valuation_version) {}
@@ -41,7 +42,7 @@ class Portfolio {
   [[gnu::always_inline]] bool apply_event(PortfolioEntry& entry, const MarketEvent& event) {
     if (entry.current.source == followed_source_ && is_narrow_quote(event.bid_price, event.ask_price)) [[likely]] {
       const std::uint32_t price = get_midpoint(event.bid_price, event.ask_price);
-      value_change_ += entry.position * (Price{price} - entry.current.price);
+      value_change_ = add_product(value_change_, entry.position, Price{price} - entry.current.price);
       entry.current.price = price;
       return true;
     }
@@ -63,7 +64,15 @@ class Portfolio {
 
  private:
   static constexpr Price kMinNarrowSpreadLimit = 5 * kCent;
+  // The sum of the three totals always fits into Money.
+  static constexpr std::int64_t kMaxTotal = 450'000'000'000'000 * kDollar;
 
+  [[noreturn]] static void throw_overflow_error(std::int64_t total, Quantity quantity, std::int64_t amount);
+  static std::int64_t add_product(std::int64_t total, Quantity quantity, std::int64_t amount) {
+    const __int128_t sum = total + __int128_t{quantity} * amount;
+    if (sum > kMaxTotal || sum < -kMaxTotal) throw_overflow_error(total, quantity, amount);
+    return static_cast<std::int64_t>(sum);
+  }
   static std::uint32_t get_midpoint(Price bid_price, Price ask_price) {
     return static_cast<std::uint32_t>((bid_price + ask_price) / 2);
   }
@@ -72,13 +81,15 @@ class Portfolio {
            10 * (ask_price - bid_price) <= std::max(bid_price, 10 * kMinNarrowSpreadLimit);
   }
 
+  // Returns the rank of a trade for the current valuation.
+  PriceSource get_trade_source(const PortfolioEntry& entry) const;
   void apply_any_event(PortfolioEntry& entry, const MarketEvent& event);
   void limit_price_to_quote(PortfolioEntry& entry, std::uint32_t bid_price, std::uint32_t ask_price);
   // opening_source and current_source rank `price` for the two valuations.
   void offer_price(PortfolioEntry& entry, std::uint32_t price, PriceSource opening_source, PriceSource current_source);
 
   // Version 1 of the valuation rules took the midpoint of every two-sided book, also in a halt or after a cross.
-  // Version 2 kept the last narrow quote, however old.
+  // Version 2 kept the last narrow quote, however old. Version 3 followed every trade after the close.
   std::uint32_t version_;
   // The source of a narrow quote. After market hours there is none, because quotes no longer move a valuation.
   std::optional<PriceSource> followed_source_ = PriceSource::kMarketHoursQuote;

@@ -35,6 +35,7 @@ struct Stock {
   std::map<QueuePosition, TapeOrder*> queues[2];  // Indexed by is_buy.
 
   bool is_halted() const { return trading_state != 'T' || operational_state != 'T'; }
+  std::int64_t get_best_bid() const { return queues[1].empty() ? 0 : queues[1].begin()->second->price; }
   bool is_crossed() const {
     return !queues[0].empty() && !queues[1].empty() &&
            queues[1].begin()->second->price >= queues[0].begin()->second->price;
@@ -50,6 +51,7 @@ struct SessionOrder {
   QueuePosition position;
   char awaited_cross = 0;  // O or C while the order is held.
   char only_cross = 0;     // O or C for an on-open or on-close order.
+  bool was_above_bid = false;
 
   bool accepts_price(std::int64_t price) const { return is_buy ? price <= message.price : price >= message.price; }
 };
@@ -122,8 +124,10 @@ class NaiveVenue {
     }
     std::int64_t total = 0;
     for (const auto& [position, order] : candidates) {
+      if (total >= shares) break;
+      test_displayed_order(*order, previous_best_bid_);
       const std::int64_t fill_shares = std::min(shares - total, order->open_shares);
-      if (fill_shares <= 0) break;
+      if (fill_shares == 0) continue;
       report_fill(*order, fill_shares, order->message.price, 'A');
       total += fill_shares;
     }
@@ -169,6 +173,11 @@ class NaiveVenue {
     if (order.message.side == 'S' && !marks_short_sales_)
       short_shares = std::min(order.open_shares, order.open_shares - stock.position);
     if (short_shares > 0) report_cancel(order, short_shares, 'D');
+  }
+
+  void test_displayed_order(SessionOrder& order, std::int64_t best_bid) {
+    order.was_above_bid |= order.message.price > best_bid;
+    if (!order.was_above_bid) apply_price_test(order, order.message.price, best_bid);
   }
 
   // Returns the tape's orders as they were before the executions of the cross.
@@ -252,6 +261,7 @@ class NaiveVenue {
     const Locate locate = message.get_stock_locate();
     Stock& stock = stocks_[locate];
     can_fill_ = can_trade(stock);
+    previous_best_bid_ = stock.get_best_bid();
     const bool is_hidden_execution = type == 'C' && !message.is_printable();
     const bool is_add_or_trade =
         std::string_view("AFUECP").find(type) != std::string_view::npos && !is_hidden_execution;
@@ -265,13 +275,20 @@ class NaiveVenue {
     resume_times_.emplace(stock.resume_time, locate);
   }
 
+  void close_market() {
+    market_close_time_ = std::min(market_close_time_, now_);
+    for (SessionOrder& order : orders_) {
+      if (order.message.time_in_force == 99'998) order.awaited_cross = 'C';
+    }
+  }
+
   void update_stock(itch::MessageView message, Stock& stock) {
     const char type = message.get_type();
     const Locate locate = message.get_stock_locate();
     if (type == 'S') {
       system_events_ += message.get_event_code();
       if (message.get_event_code() == 'Q') market_open_time_ = std::min(market_open_time_, now_);
-      if (message.get_event_code() == 'M') market_close_time_ = std::min(market_close_time_, now_);
+      if (message.get_event_code() == 'M') close_market();
       if (message.get_event_code() == 'E') system_close_time_ = std::min(system_close_time_, now_);
     } else if (type == 'R') {
       stock.symbol = message.get_symbol();
@@ -311,7 +328,6 @@ class NaiveVenue {
   void expire_orders(bool is_end_of_tape) {
     std::map<Locate, std::map<Token, SessionOrder*>> expired;
     for (SessionOrder& order : orders_) {
-      if (order.message.time_in_force == 99'998 && now_ == market_close_time_) order.awaited_cross = 'C';
       if (is_end_of_tape || get_expiry_time(order) == now_) expired[order.locate][order.message.token] = &order;
     }
     for (; !resume_times_.empty() && resume_times_.begin()->first == now_; resume_times_.erase(resume_times_.begin())) {
@@ -320,7 +336,7 @@ class NaiveVenue {
     for (const auto& [locate, orders] : expired) {
       bool is_release = false;
       for (const auto& [token, order] : orders) {
-        if (order->awaited_cross == 'C' || (order->awaited_cross == 0 && get_expiry_time(*order) == now_)) {
+        if (order->awaited_cross != 'O' && get_expiry_time(*order) == now_) {
           report_cancel(*order, order->open_shares, 'T');
         } else if (is_end_of_tape) {
           report_cancel(*order, order->open_shares, 'E');
@@ -341,8 +357,8 @@ class NaiveVenue {
     credit_time_ = now_;
     const bool is_throttled = credit_ < kSecond;
     if (!is_throttled) credit_ -= kSecond;
-    if (has_ended_ || now_ >= system_close_time_ || (message.time_in_force == 99'998 && now_ >= market_close_time_))
-      return 'C';
+    if (has_ended_ || now_ >= system_close_time_) return 'C';
+    if (message.action == OrderAction::kEnter && message.time_in_force == 99'998 && has_seen('M')) return 'C';
     if (has_seen('O') && !has_seen('S') && !has_seen('Q') && now_ < (9 * 3600 + 30 * 60) * kSecond) return 'C';
     if (is_throttled) return 't';
     if (message.action == OrderAction::kModify) return message.shares > limits_.max_order_quantity ? 'Z' : 0;
@@ -418,6 +434,7 @@ class NaiveVenue {
     order.message.side = old_order.message.side;
     if (order.only_cross != 0) order.message.time_in_force = old_order.message.time_in_force;
     order.open_shares = std::max<std::int64_t>(0, message.shares - order.filled_shares);
+    if (order.message.time_in_force == 99'998 && has_seen('M') && old_order.awaited_cross != 'C') reason = 'C';
     if (reason == 0) reason = check_market(order);
     if (reason == 0) return match_order(order, ReportType::kReplaced);
     const std::map<char, char> reasons{{'C', 'E'}, {'t', 't'}, {'H', 'H'}, {'q', 'H'}, {'m', 'S'}};
@@ -427,7 +444,9 @@ class NaiveVenue {
   void modify_order(SessionOrder& order, const OrderMessage& message, char reason) {
     const std::int64_t increase = std::max<std::int64_t>(0, message.shares - order.filled_shares) - order.open_shares;
     const bool keeps_side = std::string_view(order.is_buy ? "B" : "STE").find(message.side) != std::string_view::npos;
+    bool needs_price_test = false;
     if (keeps_side && (increase <= 0 || (reason == 0 && !exceeds_position_limit(order, increase)))) {
+      needs_price_test = increase > 0 || order.message.side != message.side;
       order.message.side = message.side;
       order.open_shares += increase;
       if (increase > 0) move_to_back_of_queue(order);
@@ -439,6 +458,11 @@ class NaiveVenue {
                         .side = order.message.side,
                         .shares = static_cast<std::uint32_t>(order.open_shares),
                         .reference = ++order_count_});
+    if (!needs_price_test) return;
+    order.was_above_bid = false;
+    const Stock& stock = stocks_[order.locate];
+    if (order.awaited_cross == 0 && order.only_cross == 0 && !stock.is_halted())
+      test_displayed_order(order, stock.get_best_bid());
   }
 
   void move_to_back_of_queue(SessionOrder& order) {
@@ -475,8 +499,15 @@ class NaiveVenue {
       }
     }
     order.awaited_cross = message.time_in_force == 99'998 && has_seen('S') && !has_seen('Q') ? 'O' : 0;
+    if (message.time_in_force == 99'998 && has_seen('M')) order.awaited_cross = 'C';
+    order.was_above_bid = false;
     if (order.awaited_cross == 0 && order.only_cross == 0 && !stock.is_halted()) {
-      if (!stock.queues[1].empty()) apply_price_test(order, message.price, stock.queues[1].begin()->second->price);
+      const auto& queue = stock.queues[!order.is_buy];
+      if (stock.resume_time != kNever && !queue.empty() && order.accepts_price(queue.begin()->second->price)) {
+        match_resting_orders(order.locate);
+        remove_closed_orders();
+      }
+      test_displayed_order(order, stock.get_best_bid());
       take_shares(order);
     }
     if (order.open_shares == 0) return;
@@ -494,6 +525,7 @@ class NaiveVenue {
   std::string system_events_;
   std::map<std::uint64_t, std::int64_t> starting_positions_;
   bool has_ended_ = false, can_fill_ = false;
+  std::int64_t previous_best_bid_ = 0;  // Before the current tape message.
   std::int64_t sequence_ = 0, credit_ = limits_.throttle_burst * kSecond;
   std::uint64_t highest_token_ = 0, order_count_ = 0, fill_count_ = 0;
   std::map<Locate, Stock> stocks_;

@@ -51,6 +51,9 @@ class SessionVenueTest : public testing::Test {
   void replace_order(Timestamp time, Token existing_token, Token token, std::uint32_t shares, std::uint32_t price) {
     orders_.push_back({time, {OrderAction::kReplace, token, existing_token, Symbol(), ' ', shares, price, kDay, 'Y'}});
   }
+  void modify_order(Timestamp time, Token token, char side, std::uint32_t shares) {
+    orders_.push_back({time, {.action = OrderAction::kModify, .token = token, .side = side, .shares = shares}});
+  }
   void cancel_order(Timestamp time, Token token, std::uint32_t intended_size = 0) {
     orders_.push_back({time, {.action = OrderAction::kCancel, .token = token, .shares = intended_size}});
   }
@@ -217,14 +220,14 @@ TEST_F(SessionVenueTest, ExpiresOrdersAfterTheTapeMessagesOfTheirLastTimestamp) 
   enter_order(10, 1, 'B', 5, 500);
   enter_order(10, 2, 'B', 5, 400).time_in_force = 1;
   enter_order(10, 3, 'B', 5, 400).time_in_force = kSystemHours;
-  itch::append_system_event(tape_, get_key(20), itch::kEndOfMarketHours);
   add_trade(20, 1, 500);
+  itch::append_system_event(tape_, get_key(20), itch::kEndOfMarketHours);
   enter_order(20, 4, 'B', 5, 500);
   itch::append_system_event(tape_, get_key(30), itch::kEndOfSystemHours);
   add_trade(30, 1, 400);
   expect_reports({"10 accepted #1 5@500 L", "10 accepted #2 5@400 L", "10 accepted #3 5@400 L", "20 filled #1 1@500 A",
                   "20 rejected #4 C", "30 canceled #3 5 T", "1000000010 canceled #2 5 T",
-                  "2000000000 canceled #1 4 T"});
+                  "2000000000 canceled #1 4 E"});
 }
 
 TEST_F(SessionVenueTest, RestingOrdersShareAReopeningCrossAtItsPrice) {
@@ -369,6 +372,86 @@ TEST_F(SessionVenueTest, PriceTestCancelsTheShortSharesAtOrBelowTheBid) {
   expect_reports({"10 accepted #1 10@500 L", "10 canceled #1 6 D", "10 filled #1 4@500 R", "11 accepted #2 10@500 L",
                   "11 filled #2 10@500 R", "12 accepted #3 10@501 L", "15 filled #3 10@501 A",
                   "21 accepted #4 10@500 L", "21 filled #4 10@500 R"});
+}
+
+TEST_F(SessionVenueTest, SplitSellsTradeOnlyThePositionAtOrBelowTheBid) {
+  account_.starting_positions = {{get_symbol(1), 10}};
+  add_tape_order(5, 1, Side::kBuy, 5, 500);
+  add_short_sale_restriction(6, '1');
+  for (const Token token : {1, 2, 3}) enter_order(10, token, 'S', 5, 490);
+  add_tape_order(20, 2, Side::kBuy, 100, 500);
+  expect_reports({"10 accepted #1 5@490 L", "10 filled #1 5@500 R", "10 accepted #2 5@490 L", "10 accepted #3 5@490 L",
+                  "20 filled #2 5@490 A", "20 canceled #3 5 D"});
+}
+
+TEST_F(SessionVenueTest, ShortSaleDisplayedAboveTheBidStillFillsAtTheBid) {
+  add_short_sale_restriction(6, '1');
+  enter_order(10, 1, 'T', 10, 500);
+  add_tape_order(20, 1, Side::kBuy, 5, 500);
+  add_tape_order(30, 2, Side::kBuy, 5, 500);
+  expect_reports({"10 accepted #1 10@500 L", "20 filled #1 5@500 A", "30 filled #1 5@500 A"});
+}
+
+TEST_F(SessionVenueTest, ModifyToAShortSaleRepeatsThePriceTest) {
+  account_.marks_short_sales = true;
+  add_short_sale_restriction(6, '1');
+  enter_order(10, 1, 'S', 10, 500);
+  add_tape_order(20, 1, Side::kBuy, 5, 500);
+  modify_order(25, 1, 'T', 100);
+  add_tape_order(30, 2, Side::kBuy, 5, 500);
+  expect_reports({"10 accepted #1 10@500 L", "20 filled #1 5@500 A", "25 replaced #1 95  ", "25 canceled #1 95 D"});
+}
+
+TEST_F(SessionVenueTest, NewMarketableOrderFollowsTheOrdersThatWaitAfterAResumption) {
+  add_tape_order(5, 1, Side::kSell, 15, 500);
+  add_trading_action(6, 'P');
+  enter_order(10, 1, 'B', 10, 550);
+  add_trading_action(20, 'T');
+  enter_order(25, 2, 'B', 10, 499).time_in_force = kImmediateOrCancel;
+  enter_order(30, 3, 'B', 10, 500);
+  expect_reports({"10 accepted #1 10@550 L", "25 accepted #2 10@499 L", "25 canceled #2 10 I",
+                  "30 accepted #3 10@500 L", "30 filled #1 10@500 R", "30 filled #3 5@500 R", "1000 canceled #3 5 E"});
+}
+
+TEST_F(SessionVenueTest, CloseAppliesInTapeOrderWithinItsTimestamp) {
+  enter_order(10, 1, 'S', 50, 400);
+  add_trade(20, 1, 450);
+  add_system_event(20, 'M');
+  add_trade(20, 2, 450);
+  add_cross(20, 20, 480, 'C');
+  expect_reports({"10 accepted #1 50@400 L", "20 filled #1 1@400 A", "20 filled #1 20@480 C", "20 canceled #1 29 T"});
+}
+
+// 40 orders need an OrderStore.
+TEST_F(SessionVenueTest, ClosingCrossAtTheTimestampOfTheCloseEndsAllDayOrders) {
+  Lines expected, cancellations;
+  for (Token token = 1; token <= 40; ++token) {
+    enter_order(10, token, 'S', 1, 500);
+    expected.push_back(fmt::format("10 accepted #{} 1@500 L", token));
+    cancellations.push_back(fmt::format("20 canceled #{} 1 T", token));
+  }
+  add_system_event(20, 'M');
+  add_cross(20, 20, 480, 'C');
+  expected.insert(expected.end(), cancellations.begin(), cancellations.end());
+  expect_reports(expected);
+}
+
+TEST_F(SessionVenueTest, EndOfTheTapeCancelsAHeldOrderAsClosed) {
+  enter_order(10, 1, 'S', 50, 400);
+  add_system_event(20, 'M');
+  expect_reports({"10 accepted #1 50@400 L", "1000 canceled #1 50 E"});
+}
+
+TEST_F(SessionVenueTest, OnlyAHeldOrderCanBeReplacedByADayOrderAfterTheClose) {
+  enter_order(10, 1, 'B', 10, 500);
+  enter_order(11, 2, 'B', 10, 500).time_in_force = kSystemHours;
+  add_system_event(20, 'M');
+  replace_order(21, 1, 3, 20, 500);
+  replace_order(22, 2, 4, 20, 500);
+  add_trade(25, 100, 500);
+  add_cross(30, 100, 480, 'C');
+  expect_reports({"10 accepted #1 10@500 L", "11 accepted #2 10@500 L", "21 replaced #3 20@500 L",
+                  "22 canceled #2 10 E", "30 filled #3 20@480 C"});
 }
 
 TEST_F(SessionVenueTest, PositionLimitCountsTheStartingPosition) {

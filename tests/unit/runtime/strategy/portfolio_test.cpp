@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/itch.h"
+#include "runtime/stream/halt_error.h"
 
 namespace lomond {
 namespace {
@@ -51,6 +52,32 @@ TEST_F(PortfolioTest, LaterTradesAndWideQuotesReplaceAStalePrice) {
   trade.price = 10 * kDollar;
   portfolio_.apply_event(entry_, trade);
   EXPECT_EQ(portfolio_.get_profit(), -900 * kDollar);
+}
+
+TEST_F(PortfolioTest, OnlyVersion3FollowsLaterTradesAfterTheClose) {
+  for (const std::uint32_t version : {3U, kCurrentRules.valuation}) {
+    portfolio_ = Portfolio(version);
+    entry_ = {};
+    portfolio_.set_starting_position(entry_, 1, 0);
+    portfolio_.apply_system_event(itch::kEndOfMarketHours);
+    for (const std::uint32_t price : {1000, 1500})
+      portfolio_.apply_event(entry_, {.price = price, .quantity = 1, .type = MarketEventType::kHiddenTrade});
+    EXPECT_EQ(portfolio_.get_profit(), version == 3 ? 500 : 0);
+    apply_cross('H', 1700);
+    EXPECT_EQ(portfolio_.get_profit(), version == 3 ? 700 : 0);
+  }
+  EXPECT_GT(kCurrentRules.valuation, 3);
+}
+
+TEST_F(PortfolioTest, OverflowHaltsAndKeepsTheLastProfit) {
+  constexpr Quantity kQuantity = 6'000'000'000;
+  quote_midpoint(kDollar);
+  portfolio_.apply_fill(entry_, Side::kBuy, kDollar, kQuantity, 0);
+  quote_midpoint(2 * kDollar);
+  EXPECT_THROW(quote_midpoint(190'000 * kDollar), HaltError);
+  EXPECT_THROW(apply_cross(itch::kClosingCross, 190'000 * kDollar), HaltError);
+  EXPECT_THROW(portfolio_.apply_fill(entry_, Side::kSell, 190'000 * kDollar, kQuantity, 0), HaltError);
+  EXPECT_EQ(portfolio_.get_profit(), kQuantity * kDollar);
 }
 
 TEST_F(PortfolioTest, Version2FollowsOnlyNarrowQuotes) {
