@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 
 #include "base/bytes.h"
@@ -86,6 +87,8 @@ class SliceSource {
   // Returns the snapshot chunk of `partition` after all messages with a timestamp <= `time`. Requires that
   // find_slice(time) is not released. It may hold instruments that were not selected.
   virtual Bytes fetch_snapshot(PartitionId partition, Timestamp time) = 0;
+  // Calls `change`, which allocates or frees the consumer's copy of a snapshot. A source may measure that memory.
+  virtual void change_snapshot_memory(const std::function<void()>& change) { change(); }
 };
 
 }  // namespace lomond

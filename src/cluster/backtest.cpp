@@ -18,6 +18,7 @@
 #include "journal/directory/directory_store.h"
 #include "runtime/loading/strategy_loader.h"
 #include "runtime/strategy/heap_fill.h"
+#include "runtime/stream/halt_error.h"
 
 namespace lomond {
 namespace {
@@ -153,13 +154,14 @@ void run_backtest_process() {
     JournalSliceSource journal_slices(*store, ReadMode::kCommitted, strategy.symbols, true, launch.thread_count);
     MeteredSliceSource slices(journal_slices, *monitor);
     run_simulation(setup, *store, slices, *monitor);
+  } catch (const InfrastructureError&) {
+    throw;
   } catch (const Error& error) {
     log_error("{}", error.what());
     result = BacktestResult::kFeedError;
   }
   check_system_call(pwrite(kBacktestResultDescriptor, &result, sizeof(result), 0), "pwrite");
-  std::fflush(nullptr);
-  _exit(0);
+  exit_strategy_process(*monitor);
 }
 
 }  // namespace lomond

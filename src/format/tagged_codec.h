@@ -30,6 +30,8 @@ void write_field(protozero::pbf_writer& writer, std::uint32_t tag, const Type& v
     writer.add_uint64(tag, static_cast<std::uint64_t>(value));
   } else if constexpr (std::is_unsigned_v<Type>) {
     writer.add_uint64(tag, value);
+  } else if constexpr (std::is_same_v<Type, char>) {
+    writer.add_uint64(tag, static_cast<std::uint8_t>(value));
   } else if constexpr (std::is_same_v<Type, std::int64_t>) {
     writer.add_sint64(tag, value);
   } else if constexpr (std::is_same_v<Type, double>) {
@@ -78,6 +80,8 @@ void read_field(protozero::pbf_reader& reader, Type& value) {
     Schema<Type>::check_value(value);
   } else if constexpr (std::is_unsigned_v<Type>) {
     value = static_cast<Type>(read_unsigned(reader, std::numeric_limits<Type>::max()));
+  } else if constexpr (std::is_same_v<Type, char>) {
+    value = static_cast<char>(read_unsigned(reader, UINT8_MAX));
   } else if constexpr (std::is_same_v<Type, std::int64_t>) {
     value = read_signed(reader);
   } else if constexpr (std::is_same_v<Type, double>) {

@@ -266,6 +266,7 @@ void Session::collect_outputs() {
   std::vector<Output>& outputs = runner_->get_context().get_outputs();
   for (Output& output : outputs) {
     if (const auto* order = std::get_if<OrderOutput>(&output.command)) {
+      write_delivered_reports(output.time);
       driver_.handle_order(output.time, *order);
     } else if (const auto* timer = std::get_if<TimerOutput>(&output.command); timer != nullptr && !timer->is_cancel) {
       if (saved_timer_id_ == last_timer_id_ && driver_.is_timer_saved(*timer)) saved_timer_id_ = timer->timer_id;
@@ -276,6 +277,12 @@ void Session::collect_outputs() {
     queue_->add_entry(entry);
   }
   outputs.clear();
+}
+
+void Session::write_delivered_reports(Timestamp output_time) {
+  const auto& reports = queue_->get_pending_reports();
+  if (!reports.empty() && reports.front().get_delivery_time() <= output_time)
+    writer_.write_entry(DeliveredReports{queue_->get_report_count()});
 }
 
 void Session::digest_output(ByteSpan encoding) { output_digest_ = mix_bits(output_digest_ ^ hash_bytes(encoding)); }
@@ -318,12 +325,16 @@ SessionEnd Session::halt_session(HaltCause cause, const std::string& reason, boo
   if (runner_) {
     end.totals = get_orders().get_totals();
     end.checks = runner_->get_context().get_check_totals();
+    for (const Output& output : runner_->get_context().get_outputs()) {
+      if (std::holds_alternative<FailedCheck>(output.command)) end.halt->failed_check = output;
+    }
   }
   end.restored_event_indices = restored_event_indices_;
   if (!is_recovering_) {
     // Without the digest, an input that was lost after the last mark would be attributed to the strategy.
     end.mark = {{.input_count = input_count_}, input_digest_};
-    if (queue_) end.halt->report_count = queue_->get_position().report_count;
+    if (runner_) end.mark.position.time = runner_->get_context().get_delivery_time();
+    if (queue_) end.halt->report_count = queue_->get_report_count();
     writer_.write_frontier(input_count_, input_digest_);
   }
   writer_.seal_session(end);

@@ -81,6 +81,7 @@ class Session {
   void recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest);
   bool deliver_feed_run(Timestamp barrier, std::uint64_t input_limit);
   void collect_outputs();
+  void write_delivered_reports(Timestamp output_time);
   void digest_output(ByteSpan encoding);
   void check_recovered_outputs();
   Mark make_mark();

@@ -8,7 +8,7 @@ from promises.encoding import Decoder, hash_bytes
 
 (FRONTIER, OUTPUT, REPORT_INPUT, INHERITED_TIMER, DELIVERY_STAMP, ARRIVAL_STAMP, MARK, VENUE_CHECKPOINT,
  REPLAY_POSITION, POSITIONAL_SESSION_END, CLIENT_TOKEN, FRONTIER_DIGEST, SAVED_FORECAST, SESSION_END,
- SAVED_PREDICTION) = range(15)
+ SAVED_PREDICTION, DELIVERED_REPORTS, PREDICTION_MODE) = range(17)
 ORDER_COMMAND, TIMER_COMMAND, SIGNAL_COMMAND = range(3)
 CHUNK_INFO_LAYOUT = "uuuuu"
 ORDER_LAYOUT = "u1uu81uuu1"
@@ -130,7 +130,7 @@ def decode_session(records: list[bytes]) -> SavedSession:
             elif entry == VENUE_CHECKPOINT:
                 decoder.read_fields("usssuu")
                 decoder.read_string()
-            elif entry in (FRONTIER_DIGEST, ARRIVAL_STAMP):
+            elif entry in (FRONTIER_DIGEST, ARRIVAL_STAMP, DELIVERED_REPORTS, PREDICTION_MODE):
                 decoder.read_unsigned()
             else:
                 raise ValueError(f"unexpected session entry index={entry}")

@@ -13,6 +13,7 @@ class MemoryMeasurement {
   MemoryMeasurement(const MemoryMeasurement&) = delete;
   MemoryMeasurement& operator=(const MemoryMeasurement&) = delete;
   ~MemoryMeasurement() {
+    if (previous_total_size_ == SIZE_MAX) return;  // An enclosing measurement includes this one.
     total_size_ = std::max(previous_total_size_ + read_private_memory_size(), start_size_) - start_size_;
   }
 
@@ -45,6 +46,11 @@ void MeteredSliceSource::release_slices(SliceIndex index) {
 Bytes MeteredSliceSource::fetch_snapshot(PartitionId partition, Timestamp time) {
   const MemoryMeasurement measurement(monitor_.feed_memory_size);
   return source_.fetch_snapshot(partition, time);
+}
+
+void MeteredSliceSource::change_snapshot_memory(const std::function<void()>& change) {
+  const MemoryMeasurement measurement(monitor_.feed_memory_size);
+  change();
 }
 
 }  // namespace lomond

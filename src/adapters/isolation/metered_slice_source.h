@@ -15,6 +15,7 @@ class MeteredSliceSource final : public SliceSource {
   void release_slices(SliceIndex index) override;
   SliceIndex find_slice(Timestamp time) override { return source_.find_slice(time); }
   Bytes fetch_snapshot(PartitionId partition, Timestamp time) override;
+  void change_snapshot_memory(const std::function<void()>& change) override;
 
  private:
   SliceSource& source_;

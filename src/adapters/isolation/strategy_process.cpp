@@ -20,6 +20,11 @@ bool is_termination_request(int wait_status) {
   return WIFSIGNALED(wait_status) && std::ranges::count(kSignals, WTERMSIG(wait_status)) > 0;
 }
 
+// These are the statuses of exit_with_error, and of an exception that reaches main.
+bool is_error_status(int wait_status) {
+  return WIFEXITED(wait_status) && (WEXITSTATUS(wait_status) == 2 || WEXITSTATUS(wait_status) == 3);
+}
+
 }  // namespace
 
 void configure_strategy_process() {
@@ -30,6 +35,12 @@ void configure_strategy_process() {
   std::ofstream("/proc/self/oom_score_adj") << 1000;
   // Standard output is a pipe, and a crash must not lose the lines before it.
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
+}
+
+void exit_strategy_process(CallMonitor& monitor) {
+  monitor.begin_call(make_call_id(CallKind::kDestructor, 0));  // A write to one of the strategy's files can block.
+  fcloseall();  // fflush(nullptr) would wait for the lock of a stream that another thread is reading.
+  _exit(0);
 }
 
 StrategyProcess::StrategyProcess(EventLoop& loop, CallMonitor& monitor, StrategyLimits limits,
@@ -120,10 +131,13 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   record_usage(process_->read_usage());
   process_.reset();
   std::string reason = "the worker ended with " + describe_wait_status(wait_status);
-  if (const std::string error = log_.flush_output(); !error.empty()) reason += ": " + error;
+  ProcessExit::Kind kind = is_termination_request(wait_status) ? kOutsideKill : kOwnExit;
+  if (const std::string error = log_.flush_output(); !error.empty()) {
+    reason += ": " + error;
+    if (is_error_status(wait_status)) kind = kInfrastructureError;
+  }
   if (!violation_) violation_ = find_stray_write();
-  ProcessExit result = violation_.value_or(
-      ProcessExit{is_termination_request(wait_status) ? kOutsideKill : kOwnExit, monitor_.current_call, reason});
+  ProcessExit result = violation_.value_or(ProcessExit{kind, monitor_.current_call, reason});
   // The destructor follows the seal, so no verdict reports its failure.
   if (result.kind != kOutsideKill && get_call_kind(result.call) == CallKind::kDestructor) {
     on_warning_(fmt::format("{}, in {}", result.reason, describe_call(result.call)));

@@ -19,7 +19,8 @@ struct StrategyLimits {
 
 struct ProcessExit {
   enum class Kind : std::uint8_t {
-    kOwnExit,  // It exited or crashed.
+    kOwnExit,              // It exited or crashed.
+    kInfrastructureError,  // Lomond's own code ended it with an error message, as after a failure of the machine.
     kOutsideKill,
     kCallTimeout,
     kMemoryLimit,
@@ -33,6 +34,8 @@ struct ProcessExit {
 
 // Prepares the calling process for a strategy's code.
 void configure_strategy_process();
+// Flushes the open files and exits with status 0, without waiting for a strategy's threads or running exit handlers.
+[[noreturn]] void exit_strategy_process(CallMonitor& monitor);
 
 class StrategyProcess {
  public:

@@ -12,40 +12,62 @@
 #include "io/scheduling.h"
 
 namespace lomond {
+namespace {
 
-ThreadActivity read_thread_activity(pid_t thread_id) {
+struct TaskStatistics {
+  ThreadActivity activity;
+  Duration child_cpu_time = 0;  // Of the children that the process has waited for.
+};
+
+TaskStatistics read_task_statistics(const std::string& path) {
   std::string text;
-  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread_id)), text, '\0');
+  std::getline(std::ifstream(path), text, '\0');
   char state = 0;
   long user_ticks = 0;
   long system_ticks = 0;
-  std::sscanf(text.c_str() + (text.rfind(')') + 1), " %c %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %ld %ld", &state,
-              &user_ticks, &system_ticks);
-  return {state == 'R', (user_ticks + system_ticks) * (kSecond / sysconf(_SC_CLK_TCK))};
+  long child_user_ticks = 0;
+  long child_system_ticks = 0;
+  std::sscanf(text.c_str() + (text.rfind(')') + 1), " %c %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %ld %ld %ld %ld",
+              &state, &user_ticks, &system_ticks, &child_user_ticks, &child_system_ticks);
+  const Duration tick = kSecond / sysconf(_SC_CLK_TCK);
+  return {{state == 'R', (user_ticks + system_ticks) * tick}, (child_user_ticks + child_system_ticks) * tick};
 }
 
-std::vector<pid_t> list_helper_threads(pid_t pid) {
-  std::vector<pid_t> thread_ids;
-  for (std::vector<pid_t> pids{pid}; !pids.empty();) {
+struct ProcessTree {
+  std::vector<pid_t> pids;
+  std::vector<pid_t> helper_thread_ids;
+};
+
+ProcessTree read_process_tree(pid_t pid) {
+  ProcessTree tree{{pid}};
+  for (std::size_t index = 0; index < tree.pids.size(); ++index) {
     std::error_code error;  // Any of them can end meanwhile.
-    std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pids.back()), error);
-    pids.pop_back();
+    std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", tree.pids[index]), error);
     for (; thread != std::filesystem::directory_iterator(); thread.increment(error)) {
-      thread_ids.push_back(std::stoi(thread->path().filename()));
+      tree.helper_thread_ids.push_back(std::stoi(thread->path().filename()));
       std::ifstream children(thread->path() / "children");
-      for (pid_t child = 0; children >> child;) pids.push_back(child);
+      for (pid_t child = 0; children >> child;) tree.pids.push_back(child);
     }
   }
-  std::erase(thread_ids, pid);
-  return thread_ids;
+  std::erase(tree.helper_thread_ids, pid);
+  return tree;
 }
 
+}  // namespace
+
+ThreadActivity read_thread_activity(pid_t thread_id) {
+  return read_task_statistics(fmt::format("/proc/{0}/task/{0}/stat", thread_id)).activity;
+}
+
+std::vector<pid_t> list_helper_threads(pid_t pid) { return read_process_tree(pid).helper_thread_ids; }
+
 ThreadActivity read_call_activity(pid_t pid) {
-  ThreadActivity sum = read_thread_activity(pid);
-  if (sum.is_runnable) return sum;
-  for (const pid_t thread_id : list_helper_threads(pid)) {
-    const ThreadActivity activity = read_thread_activity(thread_id);
-    sum = {sum.is_runnable || activity.is_runnable, sum.cpu_time + activity.cpu_time};
+  if (const ThreadActivity activity = read_thread_activity(pid); activity.is_runnable) return activity;
+  const ProcessTree tree = read_process_tree(pid);
+  ThreadActivity sum{std::ranges::any_of(tree.helper_thread_ids, &ThreadActivity::is_runnable, read_thread_activity)};
+  for (const pid_t member_pid : tree.pids) {
+    const TaskStatistics statistics = read_task_statistics(fmt::format("/proc/{}/stat", member_pid));
+    sum.cpu_time += statistics.activity.cpu_time + statistics.child_cpu_time;
   }
   return sum;
 }

@@ -21,7 +21,7 @@ ThreadActivity read_thread_activity(pid_t thread_id);
 std::vector<pid_t> list_helper_threads(pid_t pid);
 
 // Returns the activity of the main thread if that is runnable. Otherwise it may be waiting for its helper threads, and
-// the result is the sum of theirs.
+// the result has the CPU time of the process and all its descendants, including those that have ended.
 ThreadActivity read_call_activity(pid_t pid);
 
 // Lowers the priority of the runnable helper threads, until together they have the weight of the main thread. They

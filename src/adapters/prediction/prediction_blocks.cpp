@@ -6,7 +6,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kPredictionFormatVersion = 1;
+constexpr std::uint32_t kPredictionFormatVersion = 2;
 constexpr std::size_t kPredictionBlockSize = 128 << 10;  // Before compression.
 
 class PredictionStream final : public PredictionSource {
@@ -28,10 +28,12 @@ bool is_order_or_new_timer(const Output& output) {
 
 PredictionBlock decode_prediction_block(ByteSpan encoding) {
   Decoder header(encoding);
-  if (const auto version = header.read<std::uint32_t>(); version != kPredictionFormatVersion) {
-    throw Error("a prediction block has format version {}; expected {}", version, kPredictionFormatVersion);
+  const auto version = header.read<std::uint32_t>();
+  if (version == 0 || version > kPredictionFormatVersion) {
+    throw Error("a prediction block has format version {}; expected 1 to {}", version, kPredictionFormatVersion);
   }
   PredictionBlock block{header.read<Timestamp>()};
+  if (version > 1) block.is_reproducible = header.read<bool>();
   Bytes entries;
   decompress_bytes(header.get_remainder(), 2 * kPredictionBlockSize, entries);
   SessionEntry entry;
@@ -55,13 +57,15 @@ bool PredictionWriter::add_record(ByteSpan record) {
     } else if (const auto* checkpoint = std::get_if<VenueCheckpoint>(&entry)) {
       end_time_ = std::max(end_time_, checkpoint->watermark);
       has_checkpoint = true;
+    } else if (const auto* end = std::get_if<SessionEnd>(&entry); end != nullptr && !end->halt) {
+      end_time_ = kNever;
     }
   }
   return has_checkpoint;
 }
 
 void PredictionWriter::flush_block() {
-  Bytes block = encode_value(kPredictionFormatVersion, end_time_);
+  Bytes block = encode_value(kPredictionFormatVersion, end_time_, is_reproducible_);
   compress_bytes(entries_, 1, block);
   entries_.clear();
   write_block_(block);

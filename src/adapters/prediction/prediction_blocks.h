@@ -9,17 +9,19 @@
 namespace lomond {
 
 struct PredictionBlock {
-  Timestamp end_time = 0;  // No order of a later block arrives before it.
+  Timestamp end_time = 0;        // No order of a later block arrives before it.
+  bool is_reproducible = false;  // See PredictionMode.
   std::vector<Output> outputs;
 };
 
-// Throws Error if `encoding` is damaged or has another format version.
+// Throws Error if `encoding` is damaged or has a later format version.
 PredictionBlock decode_prediction_block(ByteSpan encoding);
 
 // Converts the records of a session stream to encoded blocks.
 class PredictionWriter {
  public:
-  explicit PredictionWriter(std::function<void(ByteSpan)> write_block) : write_block_(std::move(write_block)) {}
+  PredictionWriter(bool is_reproducible, std::function<void(ByteSpan)> write_block)
+      : is_reproducible_(is_reproducible), write_block_(std::move(write_block)) {}
 
   // Takes each record after the header. Returns whether it has a checkpoint of the session's venue.
   bool add_record(ByteSpan record);
@@ -27,6 +29,7 @@ class PredictionWriter {
   void flush_block();
 
  private:
+  bool is_reproducible_;
   std::function<void(ByteSpan)> write_block_;
   Timestamp end_time_ = 0;
   Bytes entries_;

@@ -59,6 +59,7 @@ void PredictionReader::read_block() {
   }
   get_counter("prediction_wait_ns") += get_monotonic_time() - start_time;
   known_end_time_ = block.end_time;
+  if (block.is_reproducible) reproducible_end_time_ = block.end_time;
   for (Output& output : block.outputs) {
     if (std::holds_alternative<OrderOutput>(output.command)) {
       orders_.push_back(std::move(output));

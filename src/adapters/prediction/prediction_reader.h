@@ -18,6 +18,10 @@ class PredictionReader {
   // delivery time of the last input. Requires that all orders are answered.
   std::optional<SavedPrediction> read_prediction(const VenueCheckpoint& position, SliceIndex venue_slice,
                                                  Timestamp time);
+  // Of the last result of read_prediction. A source that has ended early does not cover all of its time.
+  PredictionMode get_mode(const SavedPrediction& prediction) const {
+    return {prediction.end_time <= reproducible_end_time_};
+  }
 
  private:
   void read_block();
@@ -32,6 +36,7 @@ class PredictionReader {
   std::deque<Output> timers_;
   std::uint64_t dropped_order_count_ = 0;
   Timestamp known_end_time_;  // Every order that arrives earlier has been read.
+  Timestamp reproducible_end_time_ = 0;
   Timestamp next_attempt_time_ = 0;
   // After a restart of the worker, its predictor starts again at on_start. The session does not wait for that.
   bool has_source_caught_up_ = false;

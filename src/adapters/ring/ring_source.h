@@ -34,6 +34,9 @@ class RingSource final : public SliceSource {
   // Before the wall clock has started, it returns the first tick, because no later one can arrive.
   SliceIndex find_slice(Timestamp time) override;
   Bytes fetch_snapshot(PartitionId partition, Timestamp time) override;
+  void change_snapshot_memory(const std::function<void()>& change) override {
+    journal_slices_.change_snapshot_memory(change);
+  }
 
   // The remaining members serve the wall clock.
   const RingHeader& get_ring() const { return ring_; }

@@ -29,6 +29,7 @@ void VenueClient::recover_entry(const SessionEntry& entry) {
                           saved_reports_.assign(forecast.reports.rbegin(), forecast.reports.rend());
                           recovered_report_count_ = forecast.report_count + forecast.reports.size();
                         },
+                        [&](const PredictionMode& mode) { prediction_mode_ = mode; },
                         [&](const SavedPrediction& prediction) {
                           prediction_.set_prediction(prediction, session_->get_orders());
                           if (!prediction_.is_active()) prediction_reader_.reset();
@@ -41,6 +42,7 @@ void VenueClient::recover_entry(const SessionEntry& entry) {
                         },
                         [](const auto&) {}},
              entry);
+  is_prediction_binding_ = prediction_.is_active() && prediction_mode_.is_reproducible;
 }
 
 void VenueClient::handle_order(Timestamp send_time, const OrderOutput& order) {
@@ -83,6 +85,9 @@ void VenueClient::begin_exchange(Timestamp watermark, Duration forecast_duration
     if (prediction_.is_active()) ++step_count;
   }
   if (prediction_.has_failed()) withdraw_prediction();
+  // A restarted worker could not tell a wrong prediction from one that this worker has followed.
+  if (prediction_.is_active() && !prediction_mode_.is_reproducible && log_.get_first_unanswered_order() != nullptr)
+    request_commit();
   set_request(watermark, forecast_duration);
   save_local_reports();
 }
@@ -94,6 +99,8 @@ bool VenueClient::begin_prediction() {
   std::optional<SavedPrediction> prediction = prediction_reader_->read_prediction(
       log_.get_position(), log_.get_checkpoint().slice_index, session_->get_queue().get_time());
   if (!prediction) return false;
+  is_prediction_binding_ = false;
+  session_->add_entry(prediction_mode_ = prediction_reader_->get_mode(*prediction));
   session_->add_entry(*prediction);
   prediction_.set_prediction(std::move(*prediction), session_->get_orders());
   clear_saved_reports();
@@ -103,6 +110,10 @@ bool VenueClient::begin_prediction() {
 }
 
 void VenueClient::withdraw_prediction() {
+  if (is_prediction_binding_) {
+    throw HaltError(HaltCause::kNondeterminism,
+                    "after a restart, the same inputs produced other orders than in the run that predicted them");
+  }
   ++get_counter("failed_predictions");
   session_->add_entry(SavedPrediction{log_.get_position().order_count});
   prediction_ = {};
@@ -180,8 +191,12 @@ void VenueClient::handle_reply(const ExchangeReply& reply) {
 
 void VenueClient::handle_commit() {
   if (!uncommitted_checkpoint_) return;
-  session_->write_checkpoint_if_due(get_feed_slice(), *uncommitted_checkpoint_);
-  log_.set_checkpoint(std::get<VenueCheckpoint>(std::move(*uncommitted_checkpoint_)));
+  auto& checkpoint = std::get<VenueCheckpoint>(*uncommitted_checkpoint_);
+  // A restored session releases the slices before its feed's position. The venue can be behind that position in an
+  // exchange that only repeats the last watermark.
+  const SliceIndex feed_slice = get_feed_slice();
+  if (checkpoint.slice_index >= feed_slice) session_->write_checkpoint_if_due(feed_slice, *uncommitted_checkpoint_);
+  log_.set_checkpoint(std::move(checkpoint));
   uncommitted_checkpoint_.reset();
   // The previous checkpoint's slice may be released only when no recovery can return to it.
   retain_slices(log_.get_checkpoint().slice_index);

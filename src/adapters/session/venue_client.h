@@ -22,7 +22,9 @@ class VenueClient : public SessionDriver {
   void attach_session(Session& session) override;
   void recover_entry(const SessionEntry& entry) override;
   void handle_order(Timestamp send_time, const OrderOutput& order) override;
-  bool is_timer_saved(const TimerOutput& timer) const override { return prediction_.has_timer(timer); }
+  bool is_timer_saved(const TimerOutput& timer) const override {
+    return prediction_mode_.is_reproducible && prediction_.has_timer(timer);
+  }
 
   // Each exchange first runs on `venue`, whose reports commit while the orders travel. Only the venue's own
   // reports are delivered; those that differ from the saved ones need another commit. Requires virtual time.
@@ -80,6 +82,8 @@ class VenueClient : public SessionDriver {
   VenueLink* local_venue_ = nullptr;
   std::unique_ptr<PredictionReader> prediction_reader_;
   PredictionTracker prediction_;
+  PredictionMode prediction_mode_;
+  bool is_prediction_binding_ = false;  // An earlier worker may have followed it further than the stream shows.
   SessionStep step_;
   std::optional<SessionEntry> uncommitted_checkpoint_;
 

@@ -152,8 +152,7 @@ void run_strategy_check_process() {
   }
   // Destroying a Python strategy would run its exit handlers, although it has seen no event.
   if (request.config.kind != StrategyKind::kPython) destroy_strategy(std::move(strategy), 0, monitor);
-  std::fflush(nullptr);
-  _exit(0);  // No limit applies to a plugin's static destructors.
+  exit_strategy_process(monitor);
 }
 
 }  // namespace lomond

@@ -4,11 +4,22 @@
 #include "base/log.h"
 
 namespace lomond {
+namespace {
+
+// The destructor precedes the seal only while one of Lomond's exceptions unwinds the stack.
+bool is_infrastructure_error(const ProcessExit& process_exit) {
+  return process_exit.kind == ProcessExit::Kind::kInfrastructureError ||
+         get_call_kind(process_exit.call) == CallKind::kDestructor;
+}
+
+}  // namespace
 
 void FailureTracker::record_exit(const ProcessExit& process_exit) {
   log_error("{}: {}, in {}", name_, process_exit.reason, describe_call(process_exit.call));
   if (process_exit.kind == ProcessExit::Kind::kOutsideKill) {
     record_outside_kill(process_exit);
+  } else if (is_infrastructure_error(process_exit)) {
+    record_infrastructure_error(process_exit);
   } else if (process_exit.kind == ProcessExit::Kind::kStrayWrite) {
     fatal_call_ = CallMonitor::kFirstCall;
     fatal_cause_ = HaltCause::kStrategyFailure;
@@ -21,12 +32,21 @@ void FailureTracker::record_exit(const ProcessExit& process_exit) {
   monitor_.set_fatal_call(fatal_call_, fatal_cause_, fatal_reason_);
 }
 
+// A leak exhausts the memory at a slightly different event each time, so progress only offsets one kill.
 void FailureTracker::record_outside_kill(const ProcessExit& process_exit) {
-  kill_count_ = process_exit.call == killed_call_ && process_exit.call != CallMonitor::kNoCall ? kill_count_ + 1 : 1;
-  killed_call_ = process_exit.call;
+  const CallId call = process_exit.call;
+  if (call == CallMonitor::kNoCall) return;
+  const bool has_progress =
+      kill_count_ == 0 || get_call_event_index(call) > get_call_event_index(furthest_killed_call_);
+  if (has_progress) furthest_killed_call_ = call;
+  kill_count_ = has_progress ? std::max(kill_count_ - 1, 1) : kill_count_ + 1;
   if (kill_count_ < kMaxKillCount) return;
-  schedule_halt(HaltCause::kWorkerFailure, process_exit.call,
-                fmt::format("{} {} times in a row", process_exit.reason, kill_count_));
+  schedule_halt(HaltCause::kWorkerFailure, furthest_killed_call_,
+                fmt::format("{} {} times without progress", process_exit.reason, kill_count_));
+}
+
+void FailureTracker::record_infrastructure_error(const ProcessExit& process_exit) {
+  if (++infrastructure_error_count_ >= kMaxFailureCount) throw Error("{} cannot run: {}", name_, process_exit.reason);
 }
 
 void FailureTracker::record_worker_failure(const ProcessExit& process_exit) {

@@ -7,20 +7,21 @@ namespace lomond {
 
 class FailureTracker {
  public:
-  // Of failures in different calls, and separately of failures outside all calls.
+  // Of failures in different calls, and separately of failures outside all calls and of infrastructure errors.
   static constexpr int kMaxFailureCount = 4;
-  // Of consecutive outside kills in one call. Without it, a call that exhausts the machine's memory would repeat
+  // Of outside kills in calls, without progress. A strategy that exhausts the machine's memory would otherwise restart
   // forever.
   static constexpr int kMaxKillCount = 32;
 
   FailureTracker(std::string name, CallMonitor& monitor) : name_(std::move(name)), monitor_(monitor) {}
 
   // Prepares the monitor for the next process, which halts the session if the failure has repeated. Throws Error if
-  // even processes that run none of the strategy's code keep failing.
+  // the machine or Lomond keeps failing, which leaves the session open for another machine or a resumed run.
   void record_exit(const ProcessExit& process_exit);
 
  private:
   void record_outside_kill(const ProcessExit& process_exit);
+  void record_infrastructure_error(const ProcessExit& process_exit);
   void record_worker_failure(const ProcessExit& process_exit);
   void record_strategy_failure(const ProcessExit& process_exit);
   void schedule_halt(HaltCause cause, CallId call, const std::string& reason);
@@ -30,8 +31,9 @@ class FailureTracker {
   CallId fatal_call_ = CallMonitor::kNoCall;
   HaltCause fatal_cause_ = HaltCause::kStrategyFailure;
   std::string fatal_reason_;
-  CallId killed_call_ = CallMonitor::kNoCall;
-  int kill_count_ = 0;  // In killed_call_.
+  CallId furthest_killed_call_ = CallMonitor::kNoCall;
+  int kill_count_ = 0;
+  int infrastructure_error_count_ = 0;
   CallId failed_call_ = CallMonitor::kNoCall;
   int strategy_failure_count_ = 0;
   int worker_failure_count_ = 0;

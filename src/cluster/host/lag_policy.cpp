@@ -52,9 +52,23 @@ bool are_others_waiting(std::span<const SessionActivity> sessions, std::size_t s
 
 }  // namespace
 
+StrategySet LagPolicy::select_stalled_traders(std::span<const SessionActivity> sessions) {
+  std::map<std::uint32_t, int> previous_counts = std::exchange(stalled_period_counts_, {});
+  StrategySet strategies;
+  for (const SessionActivity& session : sessions) {
+    if (!session.is_stalled_trader || !holds_window(session)) continue;
+    const std::uint32_t index = session.strategy_index;
+    stalled_period_counts_[index] = previous_counts[index] + 1;
+    if (stalled_period_counts_[index] >= kMinStalledPeriodCount) strategies.insert(index);
+  }
+  return strategies;
+}
+
 StrategySet LagPolicy::select_strategies(std::span<const SessionActivity> sessions, bool is_peer_waiting,
                                          std::size_t host_count) {
   std::map<std::uint32_t, int> previous_counts = std::exchange(period_counts_, {});
+  // No strategy of this host need be waiting for them.
+  if (StrategySet stalled = select_stalled_traders(sessions); is_peer_waiting && !stalled.empty()) return stalled;
   const std::size_t strategy_count = find_strategies(sessions, [](const SessionActivity&) { return true; }).size();
   if (const StrategySet slow = find_strategies(sessions, is_slow); !slow.empty())
     return is_peer_waiting || are_others_waiting(sessions, strategy_count, slow) ? slow : StrategySet();

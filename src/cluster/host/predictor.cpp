@@ -61,7 +61,7 @@ class PredictorSink final : public RecordSink {
   }
 
   WorkerPage& page_;
-  PredictionWriter writer_{std::bind_front(&PredictorSink::send_block, this)};
+  PredictionWriter writer_{/*is_reproducible=*/true, std::bind_front(&PredictorSink::send_block, this)};
   std::uint64_t record_count_ = 0;
 };
 

@@ -47,7 +47,10 @@ void WindowSet::start_trailing_builder(WindowIndex index, SliceIndex first_slice
 void WindowSet::handle_main_advance() {
   if (has_ticks_) return tick_waker_->wake_workers();
   slots_[kMainWindow].window->wake_workers();
-  loop_.post_callback(on_change_);  // The engines may be keeping slices only for the builder.
+  loop_.post_callback([this] {
+    on_change_();  // The engines may be keeping slices only for the builder.
+    split_long_spans();
+  });
 }
 
 WindowReport WindowSet::update_demand() {
@@ -98,15 +101,28 @@ void WindowSet::split_window(WindowIndex index, std::span<const SessionActivity>
   const bool is_peer_waiting = index == kMainWindow && 2 * peer_wait_count_ >= kSamplesPerPeriod;
   const std::set<std::uint32_t> strategies =
       slots_[index].lag_policy.select_strategies(activity, is_peer_waiting, context_.get_spec().cluster.hosts);
-  if (strategies.empty() || !find_free_index() || ring_.get_used_size() > ring_.get_memory_budget()) return;
+  if (ring_.get_used_size() <= ring_.get_memory_budget()) move_to_new_window(index, strategies);
+}
 
+// A session with a long delay needs many slices at once. In the main window, each has the books of all strategies.
+void WindowSet::split_long_spans() {
+  if (!context_.get_clock_policy().has_trailing_windows() || ring_.get_used_size() <= ring_.get_memory_budget() / 2)
+    return;
+  const std::set<std::uint32_t> strategies = pool_.find_strategies_spanning(context_.get_spec().cluster.window_slices);
+  const auto is_selected = [&](SessionAssignment session) { return strategies.contains(session.strategy_index); };
+  if (!std::ranges::all_of(slots_[kMainWindow].window->get_sessions(), is_selected))
+    move_to_new_window(kMainWindow, strategies);
+}
+
+void WindowSet::move_to_new_window(WindowIndex source, const std::set<std::uint32_t>& strategies) {
+  if (strategies.empty() || !find_free_index()) return;
   std::vector<SessionAssignment> sessions = pool_.list_sessions();
   std::erase_if(sessions,
                 [&](const SessionAssignment& session) { return !strategies.contains(session.strategy_index); });
   const WindowIndex target = find_free_index().value();
-  const SliceIndex first_slice = open_window(target, std::move(sessions)).inherit_slices(*slots_[index].window);
+  const SliceIndex first_slice = open_window(target, std::move(sessions)).inherit_slices(*slots_[source].window);
   start_trailing_builder(target, first_slice);
-  move_sessions(index, target, [&](std::uint32_t strategy_index) { return strategies.contains(strategy_index); });
+  move_sessions(source, target, [&](std::uint32_t strategy_index) { return strategies.contains(strategy_index); });
   ++get_counter("window_splits");
 }
 

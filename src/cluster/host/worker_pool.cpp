@@ -85,6 +85,16 @@ std::vector<SessionAssignment> WorkerPool::list_sessions() const {
   return sessions;
 }
 
+std::set<std::uint32_t> WorkerPool::find_strategies_spanning(SliceIndex slice_count) const {
+  std::set<std::uint32_t> strategies;
+  for (const Worker& worker : workers_) {
+    const SliceDemand slices = worker.get_demand().slices;
+    if (!worker.is_sealed && worker.get_window_index() == kMainWindow && slices.end > slices.low + slice_count)
+      strategies.insert(worker.get_launch().assignment.strategy_index);
+  }
+  return strategies;
+}
+
 std::array<PoolDemand, kMaxWindowCount> WorkerPool::update_demand() {
   demands_ = {};
   SliceIndex lowest_slice = kNoSlice;
@@ -142,8 +152,10 @@ std::vector<SessionActivity> WorkerPool::take_activity(WindowIndex window_index)
     session.strategy_index = worker.get_launch().assignment.strategy_index;
     session.step_count = worker.read_step_count() - worker.taken_step_count;
     worker.taken_step_count += session.step_count;
-    session.is_stalled_replay =
-        !worker.get_launch().has_dependent_steps() && worker.get_demand().slices.low == worker.taken_slice;
+    const bool has_released_slice = worker.get_demand().slices.low != worker.taken_slice;
+    const bool is_trader = worker.get_launch().has_dependent_steps();
+    session.is_stalled_replay = !is_trader && !has_released_slice;
+    session.is_stalled_trader = is_trader && !has_released_slice && session.step_count == 0;
     worker.taken_slice = worker.get_demand().slices.low;
   }
   return sessions;

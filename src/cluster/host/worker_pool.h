@@ -32,6 +32,8 @@ class WorkerPool {
 
   // Returns the sessions that are not sealed yet.
   std::vector<SessionAssignment> list_sessions() const;
+  // Returns the strategies with a session in the main window that needs more than slice_count slices at once.
+  std::set<std::uint32_t> find_strategies_spanning(SliceIndex slice_count) const;
 
   // Adds one sample of what each worker is doing.
   void sample_activity();

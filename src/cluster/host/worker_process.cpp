@@ -51,7 +51,7 @@ class Worker {
         slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, private_slices_,
                 make_ring_options()) {}
 
-  void run_to_end() {
+  [[noreturn]] void run_to_end() {
     const SessionConfig& config = launch_.config;
     SessionSetup setup{
         .header = {config, path_ == SessionPath::kReplay},
@@ -79,6 +79,7 @@ class Worker {
     } else if (CheckWriter writer(store_, stream_); !writer.has_result()) {
       run_check(setup, writer);
     }
+    exit_strategy_process(get_page().monitor);
   }
 
  private:
@@ -196,8 +197,6 @@ void run_worker_process() {
   use_counter_table(*counters);
   Worker worker(std::move(launch));
   worker.run_to_end();
-  std::fflush(nullptr);
-  _exit(0);  // A strategy's threads or exit handlers must not keep a sealed session's worker alive.
 }
 
 }  // namespace lomond

@@ -25,26 +25,44 @@ class PredictionImporter {
     std::unique_ptr<JournalStore> earlier_journal;
     if (earlier_run_) run_or_warn([&] { earlier_journal = earlier_run_->open_store(); });
     for (std::size_t index = next_index_++; index < get_session_count(); index = next_index_++) {
-      const std::string& name = spec_.strategies[index / 2].sim.strategy.name;
+      const StrategySpec& strategy = spec_.strategies[index / 2];
+      const SessionConfig& config = index % 2 == 0 ? strategy.live : strategy.sim;
+      const std::string& name = config.strategy.name;
       const std::string stream = get_session_stream(index % 2 == 0 ? "live" : "sim", name);
       const auto sink = journal->open_sink(get_prediction_stream(stream), StreamClass::kBulk);
       if (earlier_journal && !sink->is_sealed()) {
         const bool is_backtest = earlier_run_->get_record().kind == RunKind::kBacktest;
-        run_or_warn(
-            [&] { copy_orders(*earlier_journal, is_backtest ? get_session_stream("sim", name) : stream, *sink); });
+        run_or_warn([&] {
+          copy_orders(*earlier_journal, is_backtest ? get_session_stream("sim", name) : stream, config, *sink);
+        });
       }
       sink->seal_stream();
     }
   }
 
  private:
-  static void copy_orders(JournalStore& earlier_journal, const std::string& stream, RecordSink& sink) {
+  bool has_same_feed_and_program() const {
+    const RunRecord& current = context_.get_launch().plan.record;
+    const RunRecord& earlier = earlier_run_->get_record();
+    // A large tape has no hash yet.
+    const bool is_same_tape = current.tape_hash && earlier.tape_hash
+                                  ? current.tape_hash == earlier.tape_hash
+                                  : current.tape_fingerprint == earlier.tape_fingerprint;
+    return is_same_tape && current.program_hash == earlier.program_hash &&
+           spec_.get_clock_config().end_time == earlier.spec.get_clock_config().end_time;
+  }
+
+  void copy_orders(JournalStore& earlier_journal, const std::string& stream, const SessionConfig& config,
+                   RecordSink& sink) const {
+    const auto source = earlier_journal.open_source(stream, 0, ReadMode::kCommitted);
+    const std::optional<SessionHeader> header = read_session_header(*source);
     const std::uint64_t saved_count = sink.get_record_count();
     std::uint64_t block_count = 0;
-    PredictionWriter writer([&](ByteSpan block) {
+    // The saved blocks may come from another directory, with which the run started.
+    const bool is_reproducible = saved_count == 0 && header && header->config == config && has_same_feed_and_program();
+    PredictionWriter writer(is_reproducible, [&](ByteSpan block) {
       if (++block_count > saved_count) sink.append_record(block);
     });
-    const auto source = earlier_journal.open_source(stream, 1, ReadMode::kCommitted);
     while (const auto record = source->read_record()) writer.add_record(*record);
     writer.flush_block();
     if (!source->is_sealed()) throw Error("stream {} is missing, unfinished or damaged", stream);

@@ -55,6 +55,7 @@ class RunCounters {
 
 std::uint64_t count_orders_ended_by_halt(const SessionScan& session) {
   TradingReader reader(session);
+  reader.omit_undelivered_reports(*session.get_halt());
   while (reader.read_event() != nullptr) {
   }
   return reader.add_halt_reports();

@@ -1,10 +1,9 @@
 // The greatest values of a session, such as its position, and where each first exceeded its limit.
 #pragma once
 
-#include <deque>
+#include <boost/unordered/unordered_flat_map.hpp>
 
-#include "parity/source/order_ledger.h"
-#include "parity/source/trading_profile.h"
+#include "parity/source/session_event.h"
 
 namespace lomond {
 
@@ -39,35 +38,6 @@ struct SymbolPeaks {
     entry->second.add_value(value, make_breach);
     magnitude = std::max(magnitude, entry->second.magnitude);
   }
-};
-
-// Counts open orders as the strategy sees them: from the submission to the delivery of the final report. It takes
-// entries in the order of the stream, in which a report can precede outputs that precede its delivery.
-class OpenOrderCounter {
- public:
-  // Also adds each entry to `profile`.
-  explicit OpenOrderCounter(TradingProfile& profile) : profile_(profile) {}
-
-  void add_report(const ReportInput& report) {
-    undelivered_reports_.push_back(report);
-    profile_.add_report(report);
-  }
-
-  // Returns the count after the order message. A report precedes the outputs that have its delivery time.
-  Quantity add_order(Timestamp send_time, const OrderOutput& order) {
-    while (!undelivered_reports_.empty() && undelivered_reports_.front().get_delivery_time() <= send_time) {
-      ledger_.apply_report(undelivered_reports_.front());
-      undelivered_reports_.pop_front();
-    }
-    const std::optional<OrderTerms> terms = ledger_.apply_order(order);
-    profile_.add_order(send_time, order.message, terms, ledger_.get_working_order_count());
-    return static_cast<Quantity>(ledger_.get_open_order_count());
-  }
-
- private:
-  TradingProfile& profile_;
-  OrderLedger ledger_;
-  std::deque<ReportInput> undelivered_reports_;
 };
 
 }  // namespace lomond

@@ -10,6 +10,7 @@ namespace lomond {
 
 std::optional<OrderTerms> OrderLedger::apply_order(const OrderOutput& order) {
   const auto& [id, message] = order;
+  ++totals_.order_messages;
   if (message.has_new_token()) {
     check_order(message.token == std::exchange(last_token_, message.token) + 1, id, "has a token out of sequence");
   }
@@ -19,6 +20,7 @@ std::optional<OrderTerms> OrderLedger::apply_order(const OrderOutput& order) {
     const auto [entry, is_new] = orders_.try_emplace(id, OpenOrder{terms, terms.quantity, message.token});
     check_order(is_new, id, "was submitted twice");
     set_working(entry->second, message.time_in_force != kImmediateOrCancel);
+    count_in_flight_message(entry->second);
     return std::nullopt;
   }
   const auto found = orders_.find(id);
@@ -28,12 +30,18 @@ std::optional<OrderTerms> OrderLedger::apply_order(const OrderOutput& order) {
   }
   OpenOrder& open_order = found->second;
   const OrderTerms previous = open_order.terms;
-  if (message.action == OrderAction::kReplace) open_order.terms.price = message.price;
+  if (message.action == OrderAction::kReplace) {
+    open_order.terms.price = message.price;
+    count_in_flight_message(open_order);
+  }
   if (message.action != OrderAction::kCancel) {
     open_order.terms.quantity = message.shares;
     open_order.max_quantity = std::max(open_order.max_quantity, open_order.terms.quantity);
   }
-  if (message.action == OrderAction::kCancel && message.shares == 0) set_working(open_order, false);
+  if (message.action == OrderAction::kCancel && message.shares == 0) {
+    open_order.is_cancel_sent = true;
+    set_working(open_order, false);
+  }
   return previous;
 }
 
@@ -54,10 +62,16 @@ std::optional<OrderTerms> OrderLedger::apply_report(const ReportInput& input) {
     check_order(report.shares > 0, id, "has a fill or cancellation of 0 shares");
     order.leaves_quantity -= report.shares;
   } else {
+    if (order.in_flight_count > 0) {
+      --order.in_flight_count;
+      --in_flight_count_;
+    }
     order.token = report.token;
     order.leaves_quantity = report.type == kRejected || report.code == order_state::kDead ? 0 : report.shares;
   }
   if (report.type == kFilled) {
+    ++totals_.fills;
+    totals_.cancel_fill_races += order.is_cancel_sent ? 1 : 0;
     order.filled_quantity += report.shares;
     check_order(report.reference > std::exchange(last_match_number_, report.reference), id,
                 "has a fill whose match number does not increase");
@@ -70,6 +84,7 @@ std::optional<OrderTerms> OrderLedger::apply_report(const ReportInput& input) {
   if (order.leaves_quantity <= 0) {
     closed_orders_.emplace_back(id, terms);
     set_working(order, false);
+    in_flight_count_ -= order.in_flight_count;
     orders_.erase(found);
   }
   return terms;
@@ -95,6 +110,11 @@ std::vector<ReportInput> OrderLedger::make_halt_reports(Timestamp time) const {
   }
   std::ranges::sort(reports, {}, &ReportInput::client_order_id);
   return reports;
+}
+
+void OrderLedger::count_in_flight_message(OpenOrder& order) {
+  ++order.in_flight_count;
+  totals_.peak_orders_in_flight = std::max(totals_.peak_orders_in_flight, ++in_flight_count_);
 }
 
 void OrderLedger::set_working(OpenOrder& order, bool is_working) {

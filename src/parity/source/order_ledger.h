@@ -15,6 +15,7 @@ class OrderLedger {
   std::size_t get_open_order_count() const { return orders_.size(); }
   // The open orders that can rest and whose cancel has not been sent.
   Quantity get_working_order_count() const { return working_order_count_; }
+  const TradingTotals& get_totals() const { return totals_; }
 
   // Returns the first violation, or an empty string. In a finished session, an open order is one.
   std::string find_violation(bool is_session_finished) const;
@@ -29,10 +30,13 @@ class OrderLedger {
     Quantity max_quantity = 0;  // The greatest that was requested.
     Token token = 0;            // Of the submission or the last acknowledged replace.
     Quantity filled_quantity = 0;
-    Quantity leaves_quantity = 0;  // 0 until the order is accepted.
+    Quantity leaves_quantity = 0;       // 0 until the order is accepted.
+    std::uint32_t in_flight_count = 0;  // Its unanswered submission and replaces.
     bool is_working = false;
+    bool is_cancel_sent = false;
   };
 
+  void count_in_flight_message(OpenOrder& order);
   void set_working(OpenOrder& order, bool is_working);
   void check_order(bool condition, ClientOrderId id, std::string_view violation);
 
@@ -41,6 +45,8 @@ class OrderLedger {
   std::vector<std::pair<ClientOrderId, OrderTerms>> closed_orders_;
   Timestamp last_delivery_time_ = 0;
   Quantity working_order_count_ = 0;
+  std::uint64_t in_flight_count_ = 0;
+  TradingTotals totals_;
   Token last_token_ = 0;
   std::uint64_t last_match_number_ = 0;
   std::string violation_;

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "parity/source/order_ledger.h"
 #include "runtime/stream/session_reader.h"
 
 namespace lomond {
@@ -77,7 +78,16 @@ class SessionScanner {
       scan_.damage = error.what();
       is_at_end_ = true;
     }
+    if (is_at_end_) finish_scan();
     return !is_at_end_;
+  }
+
+  // Without a halt's report_count, any saved report may have been delivered. Exports then have all of them too.
+  void finish_scan() {
+    const Halt* halt = scan_.get_halt();
+    deliver_reports(halt != nullptr ? halt->report_count.value_or(UINT64_MAX) : UINT64_MAX);
+    // The worker's totals include the unsent orders of the failed call, and lack whatever it had yet to recover.
+    if (halt != nullptr && limits_ != nullptr && scan_.coverage.is_replayable) scan_.end->totals = ledger_.get_totals();
   }
 
   bool read_header() {
@@ -119,18 +129,16 @@ class SessionScanner {
   void scan_entry(ByteSpan encoding) {
     std::visit(Overloaded{[&](const Output& output) {
                             output_digest_ = mix_bits(output_digest_ ^ hash_bytes(encoding));
-                            if (limits_ != nullptr) count_open_orders(output);
+                            add_order(output);
                             if (std::holds_alternative<FailedCheck>(output.command))
                               scan_.first_failed_check = {output, output.time, get_event_index(output)};
                           },
                           [&](const ReportInput& input) {
                             ++scan_.report_count;
                             report_digests_.push_back(mix_bits(report_digests_.back() ^ hash_bytes(encoding)));
-                            if (input.report.type == ReportType::kFilled) add_fill(input);
-                            if (input.report.type == ReportType::kRejected) add_reject(input);
-                            scan_.accepted_order_count += input.report.type == ReportType::kAccepted;
-                            if (limits_ != nullptr) open_orders_.add_report(input);
+                            undelivered_reports_.push_back(input);
                           },
+                          [&](const DeliveredReports& delivered) { max_report_count_ = delivered.report_count; },
                           [&](const Frontier& frontier) { scan_.input_count = frontier.input_count; },
                           [&](const Mark& mark) { add_mark(mark); },
                           [&](const SessionEnd& end) {
@@ -141,13 +149,32 @@ class SessionScanner {
                entry_);
   }
 
-  void count_open_orders(const Output& output) {
+  void add_order(const Output& output) {
     const auto* order = std::get_if<OrderOutput>(&output.command);
     if (order == nullptr) return;
-    scan_.exposure.open_orders.add_value(open_orders_.add_order(output.time, *order), [&] {
+    deliver_reports(std::exchange(max_report_count_, UINT64_MAX), output.time);
+    if (limits_ == nullptr) return;
+    const std::optional<OrderTerms> terms = ledger_.apply_order(*order);
+    scan_.profile.add_order(output.time, order->message, terms, ledger_.get_working_order_count());
+    scan_.exposure.open_orders.add_value(static_cast<Quantity>(ledger_.get_open_order_count()), [&] {
       return Peak::Breach{order->message.symbol, SessionEvent{output, output.time, get_event_index(output)},
                           scan_.path};
     });
+  }
+
+  // Reports are journalled before their delivery, and count only from then on.
+  void deliver_reports(std::uint64_t max_count, Timestamp max_time = kNever) {
+    for (; !undelivered_reports_.empty() && delivered_report_count_ < max_count; undelivered_reports_.pop_front()) {
+      const ReportInput& input = undelivered_reports_.front();
+      if (input.get_delivery_time() > max_time) return;
+      ++delivered_report_count_;
+      if (input.report.type == ReportType::kFilled) add_fill(input);
+      if (input.report.type == ReportType::kRejected) add_reject(input);
+      scan_.accepted_order_count += input.report.type == ReportType::kAccepted;
+      if (limits_ == nullptr) continue;
+      ledger_.apply_report(input);
+      scan_.profile.add_report(input);
+    }
   }
 
   void add_fill(const ReportInput& fill) {
@@ -174,7 +201,7 @@ class SessionScanner {
   }
 
   SessionEvent make_report_event(const ReportInput& input) const {
-    return {input, input.get_delivery_time(), std::nullopt, scan_.report_count};
+    return {input, input.get_delivery_time(), std::nullopt, delivered_report_count_};
   }
 
   void add_mark(const Mark& mark) {
@@ -185,6 +212,7 @@ class SessionScanner {
     }
     report_digests_.erase(report_digests_.begin(), std::next(report_digests_.begin(), new_report_count));
     scan_.marks.push_back({mark, report_digests_.front()});
+    deliver_reports(mark.position.report_count);
   }
 
   SessionScan& scan_;
@@ -194,7 +222,10 @@ class SessionScanner {
   bool is_at_end_ = false;
   std::optional<FillSeriesBuilder> fills_;
   std::deque<SessionEvent> unread_fills_;
-  OpenOrderCounter open_orders_{scan_.profile};
+  std::deque<ReportInput> undelivered_reports_;
+  std::uint64_t delivered_report_count_ = 0;
+  std::uint64_t max_report_count_ = UINT64_MAX;  // Of the reports that precede the next order.
+  OrderLedger ledger_;
   SessionEntry entry_;
   std::uint64_t output_digest_ = 0;
   // Element i covers the reports before the last mark and i more. Reports are journalled before their delivery.
@@ -269,15 +300,19 @@ PairScan scan_sim_and_live(const RunReader& run, const std::string& strategy_nam
   PairScan scans{{SessionScan{&run, "sim", strategy_name, "sim"}, SessionScan{&run, "live", strategy_name, "live"}}};
   Sides<SessionScanner> scanners{SessionScanner(scans.sessions[0], &limits),
                                  SessionScanner(scans.sessions[1], &limits)};
-  // The position of a session that stopped early is unknown from its last fill on.
-  const auto has_stopped = [&](std::size_t side) {
-    return peek_fill(scanners, side) == nullptr && !scans.sessions[side].is_finished();
+  // A session that stopped early lacks the fills that were due from then on. Unless a halt has recorded that time, it
+  // is known to have run only until its last fill.
+  const auto follows_other_session = [&](const std::pair<std::size_t, SessionEvent>& fill) {
+    const std::size_t side = 1 - fill.first;
+    const SessionScan& other = scans.sessions[side];
+    if (peek_fill(scanners, side) != nullptr || other.is_finished()) return false;
+    return !other.end || fill.second.time >= other.end->mark.position.time;
   };
   const auto get_limit = [&] { return limits.max_peak_position_difference; };
   boost::unordered_flat_map<std::uint64_t, Quantity> differences;
   for (std::vector<std::pair<std::size_t, SessionEvent>> fills;; fills.clear()) {
     apply_earliest_fills(scanners, differences, fills);
-    if (fills.empty() || has_stopped(0) || has_stopped(1)) break;
+    if (fills.empty() || std::ranges::any_of(fills, follows_other_session)) break;
     for (const auto& fill : fills) {
       const Symbol symbol = fill.second.get_symbol();
       scans.peak_position_difference.add_value(symbol, differences[symbol.get_bits()], get_limit, [&] {

@@ -6,6 +6,7 @@
 #include "parity/source/fill_series.h"
 #include "parity/source/run_reader.h"
 #include "parity/source/session_coverage.h"
+#include "parity/source/trading_profile.h"
 #include "runtime/delivery/order_timing.h"
 #include "runtime/stream/session_entries.h"
 #include "runtime/stream/session_reader.h"
@@ -38,9 +39,9 @@ struct SessionScan {
   std::vector<ScannedMark> marks;  // Includes that of the SessionEnd, unless it is a halt.
   std::uint64_t input_count = 0;   // The last frontier.
   std::uint64_t report_count = 0;  // Includes reports that were not delivered.
-  std::optional<SessionEnd> end;
-  bool is_sealed = false;  // The stream and its feed are sealed and intact.
-  std::string damage;      // Why the rest of the stream, or its feed, is unreadable.
+  std::optional<SessionEnd> end;   // A scan with limits recounts the totals of a halted strategy from its stream.
+  bool is_sealed = false;          // The stream and its feed are sealed and intact.
+  std::string damage;              // Why the rest of the stream, or its feed, is unreadable.
   FillSeries fills;
   std::uint64_t accepted_order_count = 0;
   Peak rejects;  // Only a scan with limits finds its breach.

@@ -25,10 +25,14 @@ void FeedCursor::switch_source(SliceSource& source) {
 }
 
 void FeedCursor::load_next_slice() {
-  if (std::exchange(is_snapshot_needed_, false)) return load_snapshot();
+  if (std::exchange(is_snapshot_needed_, false)) return source_->change_snapshot_memory([this] { load_snapshot(); });
   next_key_ = std::max(next_key_, static_cast<TapeKey>(next_slice_time_) << 16);
-  snapshot_events_ = std::vector<MarketEvent>();
-  snapshot_keys_ = std::vector<TapeKey>();
+  if (is_in_snapshot()) {
+    source_->change_snapshot_memory([this] {
+      snapshot_events_ = std::vector<MarketEvent>();
+      snapshot_keys_ = std::vector<TapeKey>();
+    });
+  }
   needed_slice_ = next_slice_;
   release_slices();
   const SliceView& slice = source_->get_slice(next_slice_);

@@ -16,7 +16,8 @@ struct Input {
   const MarketEvent* event = nullptr;  // Its instrument_id is the stock locate.
   const ReportInput* report = nullptr;
   TimerId timer_id = 0;
-  bool ends_snapshot = false;  // `event` is the last of a late joiner's snapshot.
+  bool ends_snapshot = false;    // `event` is the last of a late joiner's snapshot.
+  Timestamp timer_due_time = 0;  // On the wall clock, it precedes delivery_time.
 };
 
 constexpr bool is_end_of_day(const Report& report) { return report.type == ReportType::kSystem && report.code == 'E'; }

@@ -129,16 +129,17 @@ Input InputQueue::take_report() {
 Input InputQueue::take_timer(Timestamp time) {
   PendingTimer timer = *timers_.begin();
   timers_.erase(timers_.begin());
+  const Timestamp due_time = timer.due_time;
   if (timer.period > 0) {
     timer.deadline += timer.period;
     ++timer.tick_count;
-    schedule_timer(timer, timer.due_time);
+    schedule_timer(timer, due_time);
   } else {
     timers_by_id_.erase(timer.timer_id);
     ++position_.one_shot_timer_count;
   }
   count_inputs(1, time);
-  return {InputSource::kTimer, time, nullptr, nullptr, timer.timer_id};
+  return {.source = InputSource::kTimer, .delivery_time = time, .timer_id = timer.timer_id, .timer_due_time = due_time};
 }
 
 DeliveryStamp InputQueue::find_feed_stamp(Timestamp exchange_time) const {

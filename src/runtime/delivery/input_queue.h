@@ -36,6 +36,7 @@ class InputQueue {
   [[gnu::always_inline]] void prefetch_inputs() const { feed_.prefetch_events(); }
 
   std::uint64_t get_input_count() const { return position_.input_count; }
+  std::uint64_t get_report_count() const { return position_.report_count; }
   Timestamp get_time() const { return position_.time; }
   bool is_drained() const { return position_.is_closed && reports_.empty() && feed_.get_next_time() == kNever; }
   // Ignores delivery stamps.

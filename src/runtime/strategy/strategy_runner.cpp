@@ -47,6 +47,11 @@ HaltError make_fatal_call_error(const CallMonitor& monitor, const std::string& c
   return HaltError(monitor.fatal_cause, "{}, in {}", monitor.fatal_reason.data(), call);
 }
 
+Timestamp get_origin_time(const Input& input) {
+  if (input.source == InputSource::kTimer) return input.timer_due_time;
+  return input.source == InputSource::kReport ? input.report->report.timestamp : get_key_time(input.event->key);
+}
+
 }  // namespace
 
 std::unique_ptr<Strategy> construct_strategy(const std::function<std::unique_ptr<Strategy>()>& create_strategy,
@@ -94,6 +99,7 @@ void StrategyRunner::call_strategy(CallKind kind, const std::function<void()>& c
   monitor_.begin_call(call_id);
   try {
     call();
+    context_.check_output_rate();
   } catch (...) {
     throw convert_call_failure(monitor_, describe_call(call_id));
   }
@@ -104,9 +110,10 @@ void StrategyRunner::throw_callback_failure(const Input& input) {
   throw InputHaltError(convert_call_failure(monitor_, "the callback for " + describe_input(input)));
 }
 
-void StrategyRunner::throw_earlier_failure(const Input& input) const {
+void StrategyRunner::throw_earlier_failure(const Input& input) {
   const CallId call = monitor_.fatal_call;
   if (get_call_kind(call) != CallKind::kInput) throw make_fatal_call_error(monitor_, describe_call(call));
+  context_.begin_input(input.delivery_time, get_origin_time(input));  // It is the time of the halt.
   throw InputHaltError(make_fatal_call_error(monitor_, "the callback for " + describe_input(input)));
 }
 
@@ -130,7 +137,7 @@ void StrategyRunner::deliver_input(const Input& input, std::uint64_t event_index
   if (event_index == fatal_event_index_) throw_earlier_failure(input);
   monitor_.current_call.store(event_index, std::memory_order_relaxed);
   try {
-    context_.begin_input(input.delivery_time);
+    context_.begin_input(input.delivery_time, get_origin_time(input));
     if (input.source == InputSource::kReport) {
       dispatch_report(*input.report);
     } else if (input.source == InputSource::kTimer) {
@@ -140,6 +147,7 @@ void StrategyRunner::deliver_input(const Input& input, std::uint64_t event_index
     } else {
       dispatch_market_event(*input.event);
     }
+    context_.check_output_rate();
   } catch (...) {
     throw_callback_failure(input);
   }
@@ -156,7 +164,7 @@ void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
   try {
     run.consume_events([&](const MarketEvent& feed_event, Timestamp time) __attribute__((always_inline)) {
       current_call.store(first_index + run.count, std::memory_order_relaxed);
-      context_.begin_input(time);
+      context_.begin_input(time, get_key_time(feed_event.key));
       if (const InstrumentId id = context_.apply_quantity_change(feed_event); id != kNoInstrument) [[likely]] {
         MarketEvent event = feed_event;
         event.instrument_id = id;
@@ -164,7 +172,9 @@ void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
       } else {
         dispatch_market_event(feed_event);
       }
-      return context_.get_outputs().empty();
+      if (context_.get_outputs().empty()) return true;
+      context_.check_output_rate();
+      return false;
     });
   } catch (...) {
     throw_callback_failure(get_next_input());

@@ -67,7 +67,7 @@ class StrategyRunner {
   void call_strategy(CallKind kind, const std::function<void()>& call);
   // Converts the current exception.
   [[noreturn]] void throw_callback_failure(const Input& input);
-  [[noreturn]] void throw_earlier_failure(const Input& input) const;
+  [[noreturn]] void throw_earlier_failure(const Input& input);
   void dispatch_timer(TimerId timer_id);
   void dispatch_report(const ReportInput& input);
 

@@ -16,7 +16,8 @@ void TimerChainLimit::check_timer_outputs(TimerId timer_id, Timestamp time, cons
     if (parent.empty()) continue;
     const Duration step = timer->deadline - parent.mapped().deadline;
     link.zero_step_count = step <= 0 ? parent.mapped().zero_step_count + 1 : 0;
-    link.short_step_count = step < kMinStep || timer->deadline == time ? parent.mapped().short_step_count + 1 : 0;
+    const Duration min_step = timer->deadline == time ? kMinDelayStep : kMinStep;
+    link.short_step_count = step < min_step ? parent.mapped().short_step_count + 1 : 0;
     if (link.zero_step_count > kMaxZeroStepCount) {
       throw HaltError(HaltCause::kStrategyFailure,
                       "flood: on_timer rearmed a timer more than {} times in a row without advancing its deadline",

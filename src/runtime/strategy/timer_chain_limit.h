@@ -12,9 +12,10 @@ class TimerChainLimit {
  public:
   // The longest chain of timers whose deadlines do not advance.
   static constexpr std::uint32_t kMaxZeroStepCount = 2'000;
-  // The longest chain whose deadlines each advance by less than kMinStep, or only by the environment's timer_delay.
+  // The longest chain whose deadlines each advance by less than kMinStep, or by a timer_delay below kMinDelayStep.
   static constexpr std::uint32_t kMaxShortStepCount = 50'000;
   static constexpr Duration kMinStep = 2'500;
+  static constexpr Duration kMinDelayStep = 100 * kMicrosecond;
 
   // `outputs` are those of the on_timer call for timer_id, at `time` on the strategy's clock. Throws HaltError.
   void check_timer_outputs(TimerId timer_id, Timestamp time, const std::vector<Output>& outputs);

@@ -13,12 +13,19 @@ constexpr std::size_t kMaxSignalNameSize = 64;
 // A longer name is truncated, because a failed check must not halt the session.
 constexpr std::size_t kMaxInvariantNameSize = 256;
 constexpr Duration kMaxTimerValue = kNever / 4;
+
+void check_flood_limit(std::uint64_t count, std::uint64_t limit, const char* noun) {
+  if (count > limit)
+    throw HaltError(HaltCause::kStrategyFailure, "flood: more than {} {} within one second", limit, noun);
+}
+
 }  // namespace
 
 TradingContext::TradingContext(const SessionConfig& config, const RuleVersions& rules)
     : strategy_(config.strategy),
       clock_offset_(config.environment.clock_offset),
-      random_key_(hash_bytes(to_bytes(strategy_.name), strategy_.seed)),
+      has_stamps_(config.has_stamps()),
+      random_key_(hash_bytes(to_bytes(strategy_.get_random_name()), strategy_.seed)),
       state_{.time = strategy_.start_time, .portfolio = Portfolio(rules.valuation)} {
   for (const Symbol symbol : strategy_.symbols.symbols) intern_symbol(symbol);
   for (const StartingPosition& position : strategy_.starting_positions) {
@@ -102,7 +109,14 @@ OrderEvent TradingContext::apply_report(const ReportInput& input) {
   return event;
 }
 
-void TradingContext::apply_timer_event() { count_event(state_.timer_window, kMaxTimerEventsPerSecond, "timer events"); }
+void TradingContext::apply_timer_event() {
+  count_event(state_.timer_window);
+  check_flood_limit(state_.timer_window.count, kMaxTimerEventsPerSecond, "timer events");
+}
+
+void TradingContext::check_output_rate() const {
+  check_flood_limit(state_.output_window.count, kMaxOutputsPerSecond, "orders, timer commands and signals");
+}
 
 Bytes TradingContext::save_state() const { return encode_value(state_, orders_.save_state(), depth_.save_state()); }
 
@@ -268,11 +282,11 @@ const DepthBook& TradingContext::get_depth() const {
   return depth_;
 }
 
-void TradingContext::count_event(RateWindow& window, std::uint64_t limit, const char* noun) {
-  if (state_.time >= window.end_time) window = {state_.time + kSecond, 0};
-  if (++window.count > limit) {
-    throw HaltError(HaltCause::kStrategyFailure, "flood: more than {} {} within one second", limit, noun);
-  }
+// On the wall clock, all inputs of an outage have one delivery time: first its feed events, and then its timers.
+void TradingContext::count_event(RateWindow& window) const {
+  const Timestamp time = has_stamps_ ? origin_time_ : state_.time;
+  if (time >= window.end_time || time < window.end_time - 2 * kSecond) window = {time + kSecond, 0};
+  ++window.count;
 }
 
 bool TradingContext::add_order_output(const std::optional<OrderOutput>& order) {
@@ -281,8 +295,11 @@ bool TradingContext::add_order_output(const std::optional<OrderOutput>& order) {
 }
 
 void TradingContext::add_output(decltype(Output::command) command) {
-  count_event(state_.output_window, kMaxOutputsPerSecond, "orders, timer commands and signals");
-  outputs_.push_back({state_.input_count, state_.time, std::move(command)});
+  count_event(state_.output_window);
+  // The first output of a flood is kept, because the runner checks only calls that have outputs.
+  if (state_.output_window.count <= kMaxOutputsPerSecond + 1 || std::holds_alternative<FailedCheck>(command))
+    outputs_.push_back({state_.input_count, state_.time, std::move(command)});
+  check_output_rate();
 }
 
 }  // namespace lomond

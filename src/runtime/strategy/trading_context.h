@@ -30,10 +30,12 @@ class TradingContext final : public StrategyContext {
 
   TradingContext(const SessionConfig& config, const RuleVersions& rules);
 
-  // Each input starts with begin_input and one of the apply functions.
-  void begin_input(Timestamp delivery_time) {
+  // Each input starts with begin_input and one of the apply functions. origin_time is its timestamp, or the time
+  // at which its timer was due.
+  void begin_input(Timestamp delivery_time, Timestamp origin_time) {
     ++state_.input_count;
     state_.time = delivery_time;
+    origin_time_ = origin_time;
   }
   // Replaces the event's stock locate with the strategy's instrument id.
   const Instrument& apply_market_event(MarketEvent& event);
@@ -56,9 +58,12 @@ class TradingContext final : public StrategyContext {
 
   // The commands since the caller last cleared this.
   std::vector<Output>& get_outputs() { return outputs_; }
+  // Throws HaltError if the last command was part of a flood. The strategy may have caught that command's exception.
+  void check_output_rate() const;
   const OrderTracker& get_orders() const { return orders_; }
   const CheckTotals& get_check_totals() const { return state_.checks; }
   std::uint64_t get_input_count() const { return state_.input_count; }
+  Timestamp get_delivery_time() const { return state_.time; }
   Bytes save_state() const;
   void restore_state(ByteSpan state);
 
@@ -133,7 +138,7 @@ class TradingContext final : public StrategyContext {
   void apply_listing(const MarketEvent& event);
   InstrumentId check_instrument(InstrumentId instrument_id) const;
   const DepthBook& get_depth() const;
-  void count_event(RateWindow& window, std::uint64_t limit, const char* noun);
+  void count_event(RateWindow& window) const;
   [[gnu::cold, gnu::noinline]] void add_failed_check(std::string_view name, Symbol symbol = {},
                                                      Quantity believed_position = 0, Quantity actual_position = 0);
   bool add_order_output(const std::optional<OrderOutput>& order);
@@ -141,6 +146,8 @@ class TradingContext final : public StrategyContext {
 
   StrategyConfig strategy_;
   Duration clock_offset_;
+  bool has_stamps_;
+  Timestamp origin_time_ = 0;
   std::uint64_t random_key_;
   State state_;
   Instrument market_wide_{.is_book_subscribed = false, .is_trade_subscribed = false};

@@ -92,6 +92,9 @@ template <> struct Schema<Output> : StructSchema<Positional{3},
     Field<2, &Output::time>,
     Field<3, &Output::command>> {};
 
+template <> struct Schema<DeliveredReports> : StructSchema<Positional{1},
+    Field<1, &DeliveredReports::report_count>> {};
+
 template <> struct Schema<PredictedOrder> : StructSchema<Positional{2},
     Field<1, &PredictedOrder::arrival_time>,
     Field<2, &PredictedOrder::output>> {};
@@ -101,6 +104,9 @@ template <> struct Schema<SavedPrediction> : StructSchema<Positional{4},
     Field<2, &SavedPrediction::end_time>,
     Field<3, &SavedPrediction::orders>,
     Field<4, &SavedPrediction::timers>> {};
+
+template <> struct Schema<PredictionMode> : StructSchema<Positional{1},
+    Field<1, &PredictionMode::is_reproducible>> {};
 
 template <> struct Schema<InheritedTimer> : StructSchema<Positional{1},
     Field<1, &InheritedTimer::output>> {};
@@ -183,7 +189,8 @@ template <> struct Schema<Halt> : StructSchema<Positional{3},
     Field<2, &Halt::event_index>,
     Field<3, &Halt::reason>,
     Field<4, &Halt::is_at_input>,
-    Field<5, &Halt::report_count>> {};
+    Field<5, &Halt::report_count>,
+    Field<6, &Halt::failed_check>> {};
 
 template <> struct Schema<SessionEnd> : StructSchema<Positional{4},
     Field<1, &SessionEnd::halt>,

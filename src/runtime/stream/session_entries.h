@@ -79,6 +79,11 @@ struct Output {
   bool operator==(const Output&) const = default;
 };
 
+// Precedes an order if the stream already holds an undelivered report whose delivery time is the order's time.
+struct DeliveredReports {
+  std::uint64_t report_count = 0;
+};
+
 struct PredictedOrder {
   Timestamp arrival_time = 0;
   OrderOutput output;
@@ -93,6 +98,12 @@ struct SavedPrediction {
   Timestamp end_time = 0;
   std::vector<PredictedOrder> orders;
   std::vector<TimerOutput> timers;
+};
+
+// Precedes a SavedPrediction. A reproducible one comes from a run of the same session on the same tape, so only a
+// nondeterministic strategy contradicts it. Its orders need not commit before their reports are delivered.
+struct PredictionMode {
+  bool is_reproducible = false;
 };
 
 // A timer command of the session that a replay follows.
@@ -207,9 +218,12 @@ struct Halt {
   bool is_at_input = true;  // The session halted while it handled the input with that index, and not before it.
   // The reports that were delivered, that input included. Absent after a halt in recovery.
   std::optional<std::uint64_t> report_count;
+  // The session's first failed check, if the failed call made it. The stream has no output of that call.
+  std::optional<Output> failed_check;
 };
 
-// The last entry. After a halt, `mark` has only input_count and input_digest, or is zero if the halt was in recovery.
+// The last entry. After a halt, `mark` has only input_count, input_digest and the time of the halt, or is zero if the
+// halt was in recovery.
 struct SessionEnd {
   std::optional<Halt> halt;
   Mark mark;
@@ -219,8 +233,8 @@ struct SessionEnd {
   CheckTotals checks;
 };
 
-using SessionEntry =
-    std::variant<Frontier, Output, ReportInput, InheritedTimer, DeliveryStamp, ArrivalStamp, Mark, VenueCheckpoint,
-                 ReplayPosition, SessionEnd, ClientToken, FrontierDigest, SavedForecast, SavedPrediction>;
+using SessionEntry = std::variant<Frontier, Output, ReportInput, InheritedTimer, DeliveryStamp, ArrivalStamp, Mark,
+                                  VenueCheckpoint, ReplayPosition, SessionEnd, ClientToken, FrontierDigest,
+                                  SavedForecast, SavedPrediction, DeliveredReports, PredictionMode>;
 
 }  // namespace lomond

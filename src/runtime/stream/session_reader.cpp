@@ -7,7 +7,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kSessionFormatVersion = 5;
+constexpr std::uint32_t kSessionFormatVersion = 6;
 constexpr std::uint32_t kLastPositionalHeaderVersion = 2;
 
 template <std::uint8_t kEntryIndex, typename Type>
@@ -62,7 +62,9 @@ using StoredEntries = EntryTable<
     PositionalEntry<11, FrontierDigest>,
     PositionalEntry<12, SavedForecast>,
     TaggedEntry<13, SessionEnd>,
-    PositionalEntry<14, SavedPrediction>>;
+    PositionalEntry<14, SavedPrediction>,
+    PositionalEntry<15, DeliveredReports>,
+    PositionalEntry<16, PredictionMode>>;
 // clang-format on
 
 }  // namespace

@@ -2,11 +2,11 @@
 
 import os
 import signal
-import textwrap
 
 import pytest
 from harness import (export_rows, finish_program, generate_tape, get_plugin_path, read_status, read_summary,
                      read_verdicts, run_program, run_spec, start_program, wait_until, write_spec)
+from python_strategies import write_strategies
 
 from promises.cluster import is_executing
 
@@ -19,14 +19,6 @@ each_command = pytest.mark.parametrize("command", ["run", "backtest"])
 @pytest.fixture(scope="module")
 def tape(tmp_path_factory):
     return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 4000, 2)
-
-
-def write_strategies(directory, class_bodies):
-    """Writes a Python strategy for each name and class body, and returns their entries for a spec."""
-    for name, body in class_bodies.items():
-        (directory / f"{name}.py").write_text("import os, signal, time\nimport lomond\nclass Tested(lomond.Strategy):\n"
-                                              + textwrap.indent(textwrap.dedent(body), "    "))
-    return "".join(f'[[strategy]]\npython = "{name}.py"\n' for name in class_bodies)
 
 
 def run_strategies(directory, tape, command, class_bodies, cluster_keys="", expected_status=3,

@@ -26,9 +26,12 @@ enum class PredictionDefect : std::uint8_t {
 class AlteredPredictions final : public PredictionSource {
  public:
   // A defect of one order applies to that with order_index.
-  AlteredPredictions(RecordSource& session, PredictionDefect defect, std::uint64_t order_index, Random& random)
+  AlteredPredictions(RecordSource& session, PredictionDefect defect, std::uint64_t order_index, Random& random,
+                     bool is_same_session)
       : defect_(defect), random_(random) {
-    PredictionWriter writer([this](ByteSpan block) { blocks_.emplace_back(block.begin(), block.end()); });
+    const bool has_altered_order = defect >= kPrice && defect <= kRepeatedOrder;
+    PredictionWriter writer(is_same_session && !has_altered_order,
+                            [this](ByteSpan block) { blocks_.emplace_back(block.begin(), block.end()); });
     std::uint64_t order_count = 0;
     for (SessionReader reader(session); const SessionEntry* entry = reader.read_entry();) {
       std::vector<SessionEntry> entries{*entry};

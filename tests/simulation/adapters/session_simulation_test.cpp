@@ -81,10 +81,11 @@ class Simulation {
   }
 
   // Returns the orders of the reference run. The defect is in the first, the last or a random one of order_count.
-  std::unique_ptr<PredictionSource> predict_orders(PredictionDefect defect, std::uint64_t order_count = 1) {
+  std::unique_ptr<PredictionSource> predict_orders(PredictionDefect defect, std::uint64_t order_count = 1,
+                                                   bool is_same_session = true) {
     const std::array<std::uint64_t, 3> indices{0, order_count - 1, random_.draw_below(order_count)};
     return std::make_unique<AlteredPredictions>(*reference_store_.open_source("reference", 1, ReadMode::kCommitted),
-                                                defect, indices[random_.draw_below(3)], random_);
+                                                defect, indices[random_.draw_below(3)], random_, is_same_session);
   }
 
   // Each worker gets a new source.
@@ -271,7 +272,7 @@ TEST(SessionSimulation, PredictedOrdersChangeNoInputOrOutput) {
     const SessionEnd expected = simulation.run_reference();
     const std::uint64_t failure_count = get_counter("failed_predictions");
     const SessionEnd actual = simulation.run_with_predicted_orders(seed % 2 == 1, 0.05, [&] {
-      if (defect == PredictionDefect::kCount) return other_tape.predict_orders(PredictionDefect::kNone);
+      if (defect == PredictionDefect::kCount) return other_tape.predict_orders(PredictionDefect::kNone, 1, false);
       return simulation.predict_orders(defect, expected.totals.order_messages);
     });
     ASSERT_EQ(describe_result(actual), describe_result(expected));

@@ -31,6 +31,28 @@ TEST_F(FailureTrackerTest, NeverAttributesOutsideKillsToTheStrategy) {
   EXPECT_EQ(monitor_.fatal_cause, HaltCause::kWorkerFailure);
 }
 
+TEST_F(FailureTrackerTest, HaltsAStrategyThatIsKilledNearTheSameEvent) {
+  for (int count = 0; !is_halting() && count < kMaxExitCount; ++count)
+    tracker_.record_exit({kOutsideKill, static_cast<CallId>(2000 + count * 37 % 101), "reason"});
+  EXPECT_TRUE(is_halting());
+  EXPECT_EQ(monitor_.fatal_cause, HaltCause::kWorkerFailure);
+}
+
+TEST_F(FailureTrackerTest, KeepsRestartingAStrategyThatAdvancesAtEveryOtherKill) {
+  for (CallId call = 1; call < 1000; ++call) {
+    tracker_.record_exit({kOutsideKill, call, "reason"});
+    tracker_.record_exit({kOutsideKill, make_call_id(CallKind::kStart, 0), "reason"});
+  }
+  EXPECT_FALSE(is_halting());
+}
+
+TEST_F(FailureTrackerTest, FailsTheHostInsteadOfHaltingAfterInfrastructureErrors) {
+  for (int count = 1; count < FailureTracker::kMaxFailureCount; ++count)
+    tracker_.record_exit({kInfrastructureError, 7, "reason"});
+  EXPECT_THROW(tracker_.record_exit({kCallTimeout, make_call_id(CallKind::kDestructor, 7), "reason"}), Error);
+  EXPECT_FALSE(is_halting());
+}
+
 TEST_F(FailureTrackerTest, DoesNotCountAKillAsTheFirstCrash) {
   tracker_.record_exit({kOutsideKill, 7, "reason"});
   EXPECT_EQ(count_exits_until_halt(kOwnExit, 7), 2);

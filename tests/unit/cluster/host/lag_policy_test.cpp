@@ -66,6 +66,15 @@ TEST_F(LagPolicyTest, RequiresThatOthersWait) {
   EXPECT_EQ(select_strategies(true), Strategies{0});
 }
 
+TEST_F(LagPolicyTest, SelectsAStalledStrategyThatIsAloneOnItsHostIfAnotherHostWaits) {
+  add_sessions(1, 0, 0, 0);
+  sessions_[0].is_stalled_trader = true;
+  for (int period = 1; period < LagPolicy::kMinStalledPeriodCount; ++period)
+    EXPECT_EQ(select_strategies(true), Strategies());
+  EXPECT_EQ(select_strategies(false), Strategies());
+  EXPECT_EQ(select_strategies(true), Strategies{0});
+}
+
 TEST_F(LagPolicyTest, SelectsReplaysThatWaitForTheirStreamsOnlyIfFewOrStalled) {
   add_sessions(1, 0, 0, 0);
   add_sessions(100, 100, 0, 0);

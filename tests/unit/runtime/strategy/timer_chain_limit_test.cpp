@@ -27,6 +27,18 @@ TEST(TimerChainLimit, HaltsALongChainOnlyIfItsStepsAreShort) {
   EXPECT_NO_THROW(run_timer_chain(TimerChainLimit::kMaxShortStepCount + 2, TimerChainLimit::kMinStep));
 }
 
+TEST(TimerChainLimit, JudgesAChainWhoseStepEqualsTheTimerDelayByThatStep) {
+  const auto run_delayed_chain = [](Duration step) {
+    TimerChainLimit limit;
+    for (std::uint32_t timer_id = 1; timer_id <= TimerChainLimit::kMaxShortStepCount + 2; ++timer_id) {
+      const Timestamp time = timer_id * step;
+      limit.check_timer_outputs(timer_id, time, {{timer_id, time, TimerOutput{timer_id + 1, time}}});
+    }
+  };
+  EXPECT_THROW(run_delayed_chain(99 * kMicrosecond), HaltError);
+  EXPECT_NO_THROW(run_delayed_chain(100 * kMicrosecond));
+}
+
 TEST(TimerChainLimit, ChainIsOpenUntilItsLastTimerFires) {
   TimerChainLimit limit;
   limit.check_timer_outputs(1, 100, {{1, 100, TimerOutput{2, 100}}});
