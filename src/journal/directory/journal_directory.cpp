@@ -9,7 +9,12 @@
 namespace lomond::journal {
 namespace {
 
-// Tells the copies of a journal without identity files from a copy of another.
+bool is_foreign_error(const Error& error) {
+  return dynamic_cast<const ForeignReplicaError*>(&error) != nullptr ||
+         dynamic_cast<const ForeignFileError*>(&error) != nullptr;
+}
+
+// Tells the copies of a journal whose frames have no identity from a copy of another.
 std::optional<std::size_t> find_foreign_copy(std::span<StreamState* const> states, const std::string& stream) {
   std::vector<std::ptrdiff_t> conflict_counts;
   for (const StreamState* state : states) {
@@ -34,8 +39,14 @@ Error make_unrelated_copies_error(const std::string& stream) {
 
 void ReplicaDirectory::scan_files() {
   try {
-    if (std::error_code error; !std::filesystem::exists(path, error) && !error)
-      throw Error("{} is missing", path.string());
+    if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+      constexpr std::string_view kDeletionHint =
+          ", with the machine's whole journal; `runs --delete-older-than` or `collect --delete-replicas` on another "
+          "copy "
+          "of the output directory deletes that";
+      throw Error("{} is missing{}", path.string(),
+                  std::filesystem::exists(path.parent_path(), error) ? "" : kDeletionHint);
+    }
     if (!disk) identity.check_directory(path);
     const auto files = std::make_shared<FileDisk>(path);
     scanner.scan_files(*files);
@@ -48,7 +59,7 @@ void ReplicaDirectory::scan_files() {
     scanner.reset_scan();
     disk.reset();
     failure = error.what();
-    is_foreign = dynamic_cast<const ForeignReplicaError*>(&error) != nullptr;
+    is_foreign = is_foreign_error(error);
   }
 }
 
@@ -67,7 +78,7 @@ RecordBuffer ReplicaDirectory::read_records(const StreamLog& log, std::uint64_t 
   return read_blocks(*disk, log.name, range.blocks, first_index, range.end_index);
 }
 
-FileCheck ReplicaDirectory::check_files() const {
+FileCheck ReplicaDirectory::check_files() const try {
   if (!disk) return {.damage = failure, .is_foreign = is_foreign};
   const std::uint64_t size = disk->get_size(kSegmentFile);
   const std::uint64_t durable_size = disk->find_durable_end(0);
@@ -81,6 +92,10 @@ FileCheck ReplicaDirectory::check_files() const {
   }
   for (const FileId file : kAllFiles) check.disk_bytes += disk->get_size(file);
   return check;
+} catch (const InputError&) {
+  throw;
+} catch (const Error& error) {
+  return {.damage = error.what(), .is_foreign = is_foreign_error(error)};
 }
 
 std::vector<ReplicaGroup> find_replica_groups(const Path& journal_directory, const JournalIdentity& identity) {
@@ -115,7 +130,7 @@ StreamCopies::StreamCopies(const ReplicaGroup& group, const std::string& stream)
   for (const ReplicaDirectory& replica : group) logs_.push_back(replica.load_stream(stream));
   std::vector<StreamState*> states(logs_.size());
   std::ranges::transform(logs_, states.begin(), [](StreamLog& log) { return &log.state; });
-  if (!group.front().identity.journal.is_stored) foreign_copy_index_ = find_foreign_copy(states, stream);
+  foreign_copy_index_ = find_foreign_copy(states, stream);
   if (foreign_copy_index_) logs_[*foreign_copy_index_] = StreamLog(stream);
   prefix_ = prove_commits(states);
 }

@@ -1,11 +1,11 @@
 #include "journal/directory/journal_identity.h"
 
-#include "journal/storage/disk.h"
+#include "journal/storage/file_disk.h"
 
 namespace lomond {
 namespace {
 
-constexpr std::string_view kIdentityPrefix = "identity-v1-";
+using journal::kIdentityPrefix;
 
 // The identity is in the name of a file, where no damage to file contents can change it.
 std::string format_identity(const ReplicaIdentity& identity) {
@@ -19,13 +19,9 @@ void ReplicaIdentity::check_directory(const Path& directory) const {
   // A replica that starts meanwhile writes its identity first, so the size must be read first.
   std::error_code error;
   const bool has_segments = file_size(directory / journal::kFileNames[journal::kSegmentFile], error) > 0 && !error;
-  const std::filesystem::directory_iterator entries(directory, error);
-  if (error) throw Error("cannot list {}: {}", directory.string(), error.message());
   const std::string expected = format_identity(*this);
   bool has_identity = false;
-  for (const auto& entry : entries) {
-    const std::string name = entry.path().stem();
-    if (!name.starts_with(kIdentityPrefix)) continue;
+  for (const std::string& name : journal::list_identity_files(directory)) {
     if (const std::string stored = name.substr(kIdentityPrefix.size()); stored != expected)
       throw ForeignReplicaError("{} belongs to {}; expected {}", directory.string(), stored, expected);
     has_identity = true;
@@ -39,8 +35,11 @@ void ReplicaIdentity::check_directory(const Path& directory) const {
 void ReplicaIdentity::claim_directory(const Path& directory) const {
   std::filesystem::create_directories(directory);
   check_directory(directory);
-  const Path path = directory / fmt::format("{}{}", kIdentityPrefix, format_identity(*this));
-  if (!std::filesystem::exists(path)) replace_file(path, "The name of this file identifies the directory.\n");
+  // A run of a release without identity files may have frames already, which have no identity.
+  const std::string_view prefix = journal.is_stored ? kIdentityPrefix : journal::kVersion1IdentityPrefix;
+  const Path path = directory / fmt::format("{}{}", prefix, format_identity(*this));
+  if (journal::list_identity_files(directory).empty())
+    replace_file(path, "The name of this file identifies the directory.\n");
   flush_directory(directory);
 }
 

@@ -156,7 +156,7 @@ class LocalStore::Sink final : public RecordSink {
     append_segment_frame(output,
                          {{stream_, 0, batch.first_index, batch.first_digest, state_},
                           std::exchange(records_, {batch.end_index, batch.end_digest})},
-                         std::nullopt, store_.compression_);
+                         0, store_.disk_.get_identity(), store_.compression_);
   }
 
   // Requires the lock. A sink that may not write keeps its block, and throws at its own next write.

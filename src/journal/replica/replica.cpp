@@ -53,6 +53,7 @@ void Replica::handle_disconnect(ConnectionId connection_id) {
 }
 
 void Replica::finish_batch() {
+  if (!is_serving_) restore_salvaged_updates();
   if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes();
   send_flush_replies();
   if (!is_serving_) finish_recovery();

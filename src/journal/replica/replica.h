@@ -95,6 +95,7 @@ class Replica {
     StoredStream& stored;
     StreamState& state;
     LogPosition vote;
+    LogPosition salvaged_position;  // Recovery has restored the log up to here from the salvage file.
     std::optional<WriterSession> writer;
     std::vector<WaitingRead> waiting_reads;
     std::uint64_t transfer_due_tick = 0;  // Until then, the missing records may be on their way from the writer.
@@ -147,9 +148,13 @@ class Replica {
   void send_gossip(const std::vector<std::size_t>& stream_indices);
   void update_commit_length(Stream& stream);
   static bool can_copy_log(const Stream& stream, const StreamState& source);
+  static std::optional<std::uint64_t> find_copy_start(const Stream& stream, const StreamState& source,
+                                                      const RecordBatch& batch);
   bool has_both_reports() const;
   void request_transfers();
   void request_transfer(Stream& stream);
+  void restore_salvaged_updates();
+  bool is_salvage_file_needed();
   void finish_recovery();
 
   int replica_index_;

@@ -12,6 +12,11 @@ constexpr std::size_t kMaxTransfersPerPeer = 32;
 constexpr std::size_t kTransferSizeInBlocks = 8;
 // After this long without an answer, the other peer is asked too.
 constexpr std::uint64_t kTransferTimeoutTicks = 2;
+constexpr std::size_t kMaxRestoredSize = 8 << 20;  // Of salvaged records, per batch.
+
+SalvagedUpdates::const_iterator find_later_updates(const SalvagedUpdates& updates, const StreamState& state) {
+  return updates.upper_bound({state.get_position(), UINT64_MAX});
+}
 }  // namespace
 
 void Replica::handle_peer_connect(int peer_index) {
@@ -235,12 +240,60 @@ void Replica::handle_transfer(int peer_index, const TransferReply& transfer) {
   --peers_[peer_index].transfer_count;
   raise_fence(stream, transfer.log.fence_epoch, transfer.log.is_bulk);
   // Either log may have changed since the request.
-  const std::uint64_t first_index = std::min(get_common_length(stream.state, transfer.log), transfer.log.record_count);
   const RecordBatch& batch = transfer.batch;
-  if (!can_copy_log(stream, transfer.log) || first_index < batch.first_index || first_index > batch.end_index) return;
-  get_counter("journal_transferred_records") += batch.end_index - first_index;
-  copy_log(stream, transfer.log, slice_batch(batch, first_index, batch.end_index));
+  const std::optional<std::uint64_t> first_index = find_copy_start(stream, transfer.log, batch);
+  if (!first_index) return;
+  get_counter("journal_transferred_records") += batch.end_index - *first_index;
+  copy_log(stream, transfer.log, slice_batch(batch, *first_index, batch.end_index));
   lagging_streams_.insert(stream.stored.index);
+}
+
+// Returns the index from which `batch`, a part of the log `source`, continues the stream. Reads only its bounds.
+std::optional<std::uint64_t> Replica::find_copy_start(const Stream& stream, const StreamState& source,
+                                                      const RecordBatch& batch) {
+  if (!can_copy_log(stream, source)) return std::nullopt;
+  const std::uint64_t index = std::min(get_common_length(stream.state, source), source.record_count);
+  return batch.first_index <= index && index <= batch.end_index ? std::optional(index) : std::nullopt;
+}
+
+// A salvaged update is a part of a log that this replica once had, so it is as safe to copy as a delayed transfer.
+void Replica::restore_salvaged_updates() {
+  if (storage_.is_backlog_full() || !has_both_reports()) return;
+  std::size_t restored_size = 0;
+  for (const auto& [name, updates] : storage_.get_salvage_file().get_streams()) {
+    Stream& stream = get_stream(name);
+    for (auto entry = find_later_updates(updates, stream.state); entry != updates.end(); ++entry) {
+      const StreamUpdate& update = entry->second.update;
+      const std::optional<std::uint64_t> first_index = find_copy_start(stream, update.state, update.make_batch({}));
+      if (!first_index) continue;
+      const RecordBuffer records = storage_.get_salvage_file().read_records(entry->second);
+      get_counter("journal_salvaged_records") += update.state.record_count - *first_index;
+      copy_log(stream, update.state, slice_batch(records.get_batch(), *first_index, update.state.record_count));
+      stream.salvaged_position = stream.state.get_position();
+      restored_size += records.get_size();
+      if (restored_size >= kMaxRestoredSize) return;  // The end of their write causes the next call.
+    }
+  }
+}
+
+// An update that follows a gap is useless only once all three logs are equal. Until then a peer may still close the
+// gap, with records from its own salvage file.
+bool Replica::is_salvage_file_needed() {
+  return std::ranges::any_of(storage_.get_salvage_file().get_streams(), [this](const auto& entry) {
+    const Stream& stream = get_stream(entry.first);
+    if (stream.stored.flushed_position < stream.salvaged_position) return true;
+    const auto first_update = find_later_updates(entry.second, stream.state);
+    if (first_update == entry.second.end()) return false;
+    const auto has_other_log = [&](int index) {
+      return stream.peers[index].state.get_position() != stream.state.get_position();
+    };
+    const auto is_restorable = [&](const auto& salvaged) {
+      const StreamUpdate& update = salvaged.second.update;
+      return find_copy_start(stream, update.state, update.make_batch({})).has_value();
+    };
+    return std::ranges::any_of(peer_indices_, has_other_log) ||
+           std::any_of(first_update, entry.second.end(), is_restorable);
+  });
 }
 
 // Any commit or fence that this replica has forgotten is also on one of its peers, but it cannot know on which.
@@ -252,6 +305,9 @@ void Replica::finish_recovery() {
       if (stream.stored.flushed_fence < peer.recovery_fence) return;
     }
   }
+  if (is_salvage_file_needed()) return;
+  // A lost record may return with a restored disk, and makes its successors useful again.
+  storage_.get_salvage_file().discard_updates(std::ranges::any_of(streams_, is_lost));
   ++get_counter("journal_recoveries");
   is_serving_ = true;
   for (Stream& stream : streams_) acknowledge_flush(stream);

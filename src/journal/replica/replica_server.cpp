@@ -25,7 +25,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     // Verifying a large disk takes seconds, during which the loop's other users must keep running.
     tasks_.start_task(kWriteQueue, [this] {
       disk_.open_for_writing(config_.drop_unflushed_writes);
-      storage_.emplace(disk_, tasks_, StorageLimits());
+      storage_.emplace(disk_, tasks_, StorageLimits(), config_.on_damage);
       return [this] { start_replica(); };
     });
   }

@@ -14,6 +14,7 @@ struct ReplicaConfig {
   // This switch keeps them there during an injected flush delay too; otherwise that delay follows the write. It
   // matters only to fault tests (journal/journal-storage.md).
   bool drop_unflushed_writes = false;
+  std::function<void()> on_damage;  // Optional. Called on another thread, before damaged files are repaired.
 };
 
 // A full disk or a failed flush is never acknowledged. EventLoop::run_once then throws an exception that names the

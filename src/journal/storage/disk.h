@@ -8,10 +8,10 @@
 
 namespace lomond::journal {
 
-enum FileId : std::uint8_t { kEvenLogFile, kOddLogFile, kSegmentFile, kManifestFile };
+enum FileId : std::uint8_t { kEvenLogFile, kOddLogFile, kSegmentFile, kManifestFile, kSalvageFile };
 
-inline constexpr std::array kFileNames = {"wal-0", "wal-1", "segments", "manifest"};
-inline constexpr std::array kAllFiles = {kManifestFile, kSegmentFile, kEvenLogFile, kOddLogFile};
+inline constexpr std::array kFileNames = {"wal-0", "wal-1", "segments", "manifest", "salvage"};
+inline constexpr std::array kAllFiles = {kManifestFile, kSegmentFile, kEvenLogFile, kOddLogFile, kSalvageFile};
 inline constexpr std::array kLogFiles = {kEvenLogFile, kOddLogFile};
 // Offsets and sizes of writes to the log files are multiples of this.
 inline constexpr std::size_t kLogAlignment = 4096;
@@ -26,7 +26,9 @@ class Disk {
 
   virtual std::string get_path(FileId file) const = 0;
   virtual std::uint64_t get_size(FileId file) const = 0;
-  // The result is shorter than `size` at the end of the file, and at an unreadable sector.
+  // Returns the number by which frames name their run and group, or 0 if this disk's frames have none.
+  virtual std::uint64_t get_identity() const { return 0; }
+  // The result is shorter than `size` only at the end of the file. A read error may be transient, so it throws Error.
   virtual Bytes read_bytes(FileId file, std::uint64_t offset, std::size_t size) const = 0;
   // Flushes the segment file, and returns the end of the range from `offset` in which the device holds what read_bytes
   // returns. The page cache keeps the bytes of a failed flush, and only the first later flush reports the failure.

@@ -3,10 +3,20 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/log.h"
 
 namespace lomond::journal {
 
 namespace {
+
+// As read_frame, for a frame whose payload is its identity. Throws ForeignFileError.
+std::optional<Frame> read_identified_frame(const Disk& disk, FileId file, std::uint64_t offset) {
+  std::optional<Frame> frame = read_frame(disk, file, offset);
+  const std::optional<std::uint64_t> identity = frame ? read_payload_identity(disk, file, *frame) : std::nullopt;
+  if (!identity) return std::nullopt;
+  check_frame_identity(disk, file, *identity);
+  return frame;
+}
 
 std::optional<std::uint64_t> read_generation(const Disk& disk, FileId log_file) {
   const std::optional<Frame> frame = read_frame(disk, log_file, 0);
@@ -14,6 +24,13 @@ std::optional<std::uint64_t> read_generation(const Disk& disk, FileId log_file) 
 }
 
 }  // namespace
+
+void merge_saved_state(StreamState& state, const StreamState& saved) {
+  merge_commit_length(state, saved);
+  state.is_bulk = saved.is_bulk;
+  state.fence_epoch = std::max(state.fence_epoch, saved.fence_epoch);
+  state.expected_length = std::max({state.expected_length, saved.expected_length, saved.commit_length});
+}
 
 bool DiskScanner::Cursor::is_valid(const Disk& disk, FileId file) const {
   if (offset == 0) return true;
@@ -23,7 +40,7 @@ bool DiskScanner::Cursor::is_valid(const Disk& disk, FileId file) const {
 }
 
 void DiskScanner::scan_files(const Disk& disk) {
-  const std::optional<Frame> frame = read_frame(disk, kManifestFile, 0);
+  const std::optional<Frame> frame = read_identified_frame(disk, kManifestFile, 0);
   const bool is_manifest_unchanged = frame && frame->header.checksum == manifest_checksum_;
   if (index_offset_ ? !is_manifest_unchanged : !segment_cursor_.is_valid(disk, kSegmentFile)) {
     reset_scan();
@@ -58,11 +75,11 @@ void DiskScanner::scan_segments(const Disk& disk) {
     if (!frame || frame->get_end_offset() > file_size) return;
     const bool is_checked = payload_check_ == PayloadCheck::kAll ||
                             (payload_check_ == PayloadCheck::kAfterManifest && offset >= manifest_segment_file_size_);
-    if (is_checked && !read_segment_payload(disk, *frame)) return;
-    Decoder decoder(frame->metadata);
-    const auto update = decoder.read<StreamUpdate>();
+    if (is_checked && !read_payload(disk, kSegmentFile, *frame)) return;
+    const auto [update, records_size, identity] = decode_segment_metadata(*frame);
+    check_frame_identity(disk, kSegmentFile, identity);
     ScannedStream& stream = streams_[update.stream];
-    stream.log.load_segment(update, offset, decoder.read<std::uint64_t>());
+    stream.log.load_segment(update, offset, records_size);
     stream.logged_updates.erase(stream.logged_updates.begin(), stream.logged_updates.upper_bound(update.sequence));
     segment_cursor_ = {frame->get_end_offset(), offset, frame->header.checksum};
   }
@@ -71,7 +88,7 @@ void DiskScanner::scan_segments(const Disk& disk) {
 void DiskScanner::scan_log(const Disk& disk, FileId file) {
   const std::optional<std::uint64_t> generation = read_generation(disk, file);
   Cursor& cursor = log_cursors_[file];
-  while (const std::optional<Frame> frame = read_frame(disk, file, cursor.offset)) {
+  while (const std::optional<Frame> frame = read_identified_frame(disk, file, cursor.offset)) {
     Decoder decoder(frame->metadata);
     if (decoder.read<std::uint64_t>() != generation) return;
     while (!decoder.is_at_end()) {
@@ -97,8 +114,12 @@ StreamLog DiskScanner::load_stream(const Disk& disk, const std::string& stream) 
   StreamLog log = stored_log;
   log.name = stream;
   if (index_offset_ && manifest_entry) {
-    if (const auto frame = read_frame(disk, kManifestFile, *index_offset_ + manifest_entry->index_offset)) {
-      log.load_index(*manifest_entry, decode_value<std::vector<Block>>(frame->metadata));
+    try {
+      if (const auto frame = read_frame(disk, kManifestFile, *index_offset_ + manifest_entry->index_offset)) {
+        log.load_index(*manifest_entry, decode_value<std::vector<Block>>(frame->metadata));
+      }
+    } catch (const Error& error) {
+      log_error("{}", error.what());  // expected_length, below, sends the reader to the other copies.
     }
   }
   for (const auto& [sequence, logged] : logged_updates) {
@@ -109,13 +130,7 @@ StreamLog DiskScanner::load_stream(const Disk& disk, const std::string& stream) 
     log.state = update.state;
     log.sequence = sequence;
   }
-  if (manifest_entry) {
-    const StreamState& saved = manifest_entry->state;
-    merge_commit_length(log.state, saved);
-    log.state.is_bulk = saved.is_bulk;
-    log.state.fence_epoch = std::max(log.state.fence_epoch, saved.fence_epoch);
-    log.state.expected_length = std::max({log.state.expected_length, saved.expected_length, saved.commit_length});
-  }
+  if (manifest_entry) merge_saved_state(log.state, manifest_entry->state);
   return log;
 }
 

@@ -14,6 +14,9 @@ enum class PayloadCheck : std::uint8_t {
   kAll,
 };
 
+// Adds the fence and the commits of `saved`, a state that the same replica has stored, to a log that may be shorter.
+void merge_saved_state(StreamState& state, const StreamState& saved);
+
 class DiskScanner {
  public:
   explicit DiskScanner(PayloadCheck payload_check) : payload_check_(payload_check) {}

@@ -9,6 +9,7 @@
 #include <boost/align/aligned_allocator.hpp>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "io/event_loop.h"
 #include "io/injected_faults.h"
 #include "io/process.h"
@@ -68,6 +69,19 @@ dev_t get_device(const Path& path) {
 
 }  // namespace
 
+std::vector<std::string> list_identity_files(const Path& directory) {
+  std::error_code error;
+  const std::filesystem::directory_iterator entries(directory, error);
+  if (error && error != std::errc::no_such_file_or_directory)
+    throw Error("cannot list {}: {}", directory.string(), error.message());
+  std::vector<std::string> names;
+  for (const auto& entry : entries) {
+    const std::string name = entry.path().stem();
+    if (name.starts_with(kIdentityPrefix) || name.starts_with(kVersion1IdentityPrefix)) names.push_back(name);
+  }
+  return names;
+}
+
 void flush_ancestors(const Path& path) {
   const dev_t device = get_device(path);
   for (Path directory = std::filesystem::canonical(path); directory.has_relative_path();) {
@@ -90,6 +104,10 @@ FileDisk::FileDisk(const Path& directory) : directory_(directory) {
   for (const FileId file : kAllFiles) {
     paths_[file] = directory / kFileNames[file];
     open_for_reading(file);
+  }
+  // The identity file is created before the others, so it is read after them.
+  for (const std::string& name : list_identity_files(directory)) {
+    if (name.starts_with(kIdentityPrefix)) identity_ = hash_bytes(to_bytes(name));
   }
 }
 
@@ -152,8 +170,8 @@ Bytes FileDisk::read_bytes(FileId file, std::uint64_t offset, std::size_t size) 
   while (read_size < size) {
     const ssize_t result = TEMP_FAILURE_RETRY(pread(read_descriptors_[file].get(), &bytes[read_size], size - read_size,
                                                     static_cast<off_t>(offset + read_size)));
-    if (result < 0 && errno != EIO) throw_system_error("cannot read " + get_path(file));
-    if (result <= 0) break;
+    if (result < 0) throw_system_error("cannot read " + get_path(file));
+    if (result == 0) break;
     read_size += result;
   }
   bytes.resize(read_size);
@@ -174,11 +192,17 @@ ByteSpan FileDisk::copy_to_direct_buffer(ByteSpan bytes) {
 
 void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
   const ScopedWait wait = report_wait(file);
-  if (file != kSegmentFile) bytes = copy_to_direct_buffer(bytes);
+  if (file == kSalvageFile && !write_descriptors_[file].is_open()) {
+    write_descriptors_[file] = open_file(paths_[file], O_WRONLY | O_CREAT);
+    open_for_reading(file);
+    flush_directory(directory_);
+  }
+  const bool is_log_file = file == kEvenLogFile || file == kOddLogFile;
+  if (is_log_file) bytes = copy_to_direct_buffer(bytes);
   const Duration flush_delay = get_injected_faults().flush_delay_ns;
   if (drop_unflushed_writes_) sleep_for(flush_delay);
   write_at_offset(write_descriptors_[file], paths_[file], offset, bytes);
-  if (file == kSegmentFile) flush_data(write_descriptors_[file], paths_[file]);
+  if (!is_log_file) flush_data(write_descriptors_[file], paths_[file]);
   if (!drop_unflushed_writes_) sleep_for(flush_delay);
 }
 

@@ -11,6 +11,12 @@
 
 namespace lomond::journal {
 
+// The names of identity files start with these. Frames have an identity from version 2 on.
+inline constexpr std::string_view kVersion1IdentityPrefix = "identity-v1-";
+inline constexpr std::string_view kIdentityPrefix = "identity-v2-";
+
+// Returns the names of the directory's identity files. Throws Error if it exists and cannot be listed.
+std::vector<std::string> list_identity_files(const Path& directory);
 // Flushes each directory above `path` that this user can change, because any process may have just created it.
 void flush_ancestors(const Path& path);
 // Writes all of `bytes`, or throws an Error that names `path`.
@@ -28,6 +34,7 @@ class FileDisk final : public Disk {
 
   std::string get_path(FileId file) const override { return paths_[file]; }
   std::uint64_t get_size(FileId file) const override;
+  std::uint64_t get_identity() const override { return identity_; }
   Bytes read_bytes(FileId file, std::uint64_t offset, std::size_t size) const override;
   std::uint64_t find_durable_end(std::uint64_t offset) const override;
   void write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) override;
@@ -42,6 +49,7 @@ class FileDisk final : public Disk {
   ByteSpan copy_to_direct_buffer(ByteSpan bytes);
 
   Path directory_;
+  std::uint64_t identity_ = 0;
   std::array<Path, kFileNames.size()> paths_;
   std::array<FileDescriptor, kFileNames.size()> read_descriptors_;
   std::array<FileDescriptor, kFileNames.size()> write_descriptors_;

@@ -1,5 +1,7 @@
 #include "journal/storage/file_format.h"
 
+#include <algorithm>
+#include <cstddef>
 #include <cstring>
 #include <utility>
 
@@ -24,18 +26,14 @@ std::uint64_t compute_checksum(ByteSpan header_and_metadata) {
 
 // The result points into `block` or `buffer`.
 RecordBatch read_block(const Disk& disk, const std::string& stream, const Block& block, std::uint64_t end_index,
-                       Bytes& buffer) {
+                       RecordBuffer& buffer) {
   if (block.pending) return block.pending->records.get_batch();
   const std::optional<Frame> frame = read_frame(disk, kSegmentFile, block.offset);
-  if (std::optional<Bytes> payload = frame ? read_segment_payload(disk, *frame) : std::nullopt) {
-    const auto update = decode_value<StreamUpdate>(frame->metadata);
+  if (std::optional<Segment> segment = frame ? read_segment(disk, kSegmentFile, *frame) : std::nullopt) {
+    const StreamUpdate& update = segment->update;
     if (update.stream == stream && update.first_index == block.first_index && update.state.record_count >= end_index) {
-      if (update.state.is_bulk) {
-        buffer = std::move(*payload);
-      } else {
-        decompress_bytes(*payload, kMaxPartSize, buffer);
-      }
-      return update.make_batch(buffer);
+      buffer = std::move(segment->records);
+      return buffer.get_batch();
     }
   }
   throw Error("{}: the segment at offset {}, with records [{}, {}) of stream {}, is damaged or truncated",
@@ -96,17 +94,67 @@ bool is_frame_truncated(const Disk& disk, std::uint64_t offset) {
          offset + sizeof(header) + header.metadata_size > disk.get_size(kSegmentFile);
 }
 
-std::optional<Bytes> read_segment_payload(const Disk& disk, const Frame& frame) {
-  Bytes payload = disk.read_bytes(kSegmentFile, frame.payload_offset, frame.header.payload_size);
+std::uint64_t find_frame_header(const Disk& disk, FileId file, std::uint64_t offset) {
+  constexpr std::size_t kSearchSize = 64 << 10;
+  const std::string_view magic(reinterpret_cast<const char*>(&kMagic), sizeof(kMagic));
+  const std::uint64_t file_size = disk.get_size(file);
+  for (; offset < file_size; offset += kSearchSize) {
+    const Bytes bytes = disk.read_bytes(file, offset + offsetof(FrameHeader, magic), kSearchSize + magic.size());
+    if (const auto index = to_text(bytes).find(magic); index != std::string_view::npos) return offset + index;
+  }
+  return file_size;
+}
+
+std::optional<Bytes> read_payload(const Disk& disk, FileId file, const Frame& frame) {
+  Bytes payload = disk.read_bytes(file, frame.payload_offset, frame.header.payload_size);
   if (hash_bytes(payload) != frame.header.payload_checksum) return std::nullopt;
   return payload;
 }
 
-std::uint64_t append_segment_frame(Bytes& output, const Segment& segment,
-                                   std::optional<std::uint64_t> previous_checksum, Compression compression) {
+Bytes encode_payload_identity(const Disk& disk) {
+  return disk.get_identity() == 0 ? Bytes() : encode_value(disk.get_identity());
+}
+
+std::optional<std::uint64_t> read_payload_identity(const Disk& disk, FileId file, const Frame& frame) {
+  const std::optional<Bytes> payload = read_payload(disk, file, frame);
+  if (!payload) return std::nullopt;
+  return payload->empty() ? 0 : decode_value<std::uint64_t>(*payload);
+}
+
+void check_frame_identity(const Disk& disk, FileId file, std::uint64_t frame_identity) {
+  if (frame_identity == disk.get_identity()) return;
+  throw ForeignFileError("{} belongs to another run or group: a frame has identity {:016x}; expected {:016x}",
+                         disk.get_path(file), frame_identity, disk.get_identity());
+}
+
+SegmentMetadata decode_segment_metadata(const Frame& frame) {
+  Decoder decoder(frame.metadata);
+  SegmentMetadata metadata{decoder.read<StreamUpdate>(), decoder.read<std::uint64_t>()};
+  if (!decoder.is_at_end()) decoder.read<std::uint64_t>();  // The previous frame's checksum.
+  if (!decoder.is_at_end()) metadata.identity = decoder.read<std::uint64_t>();
+  return metadata;
+}
+
+std::optional<Segment> read_segment(const Disk& disk, FileId file, const Frame& frame) {
+  SegmentMetadata metadata = decode_segment_metadata(frame);
+  check_frame_identity(disk, file, metadata.identity);
+  std::optional<Bytes> payload = read_payload(disk, file, frame);
+  if (!payload) return std::nullopt;
+  Bytes records;
+  if (metadata.update.state.is_bulk || payload->empty()) {
+    records = std::move(*payload);
+  } else {
+    decompress_bytes(*payload, kMaxPartSize, records);
+  }
+  const RecordBatch batch = metadata.update.make_batch(records);
+  return Segment{std::move(metadata.update), RecordBuffer(batch, std::move(records))};
+}
+
+std::uint64_t append_segment_frame(Bytes& output, const Segment& segment, std::uint64_t previous_checksum,
+                                   std::uint64_t identity, Compression compression) {
   const ByteSpan records = segment.records.get_batch().records;
-  Bytes metadata = encode_value(segment.update, records.size());
-  if (previous_checksum) Encoder(metadata).write(*previous_checksum);
+  Bytes metadata = encode_value(segment.update, records.size(), previous_checksum);
+  if (identity != 0) Encoder(metadata).write(identity);
   if (segment.update.state.is_bulk || records.empty()) return append_frame(output, metadata, records);
   Bytes compressed_records;
   if (compression == Compression::kFast) {
@@ -120,14 +168,14 @@ std::uint64_t append_segment_frame(Bytes& output, const Segment& segment,
 RecordBuffer read_blocks(const Disk& disk, const std::string& stream, std::span<const Block> blocks,
                          std::uint64_t first_index, std::uint64_t end_index) {
   RecordBuffer records;
-  Bytes buffer;
+  RecordBuffer buffer;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     const std::uint64_t block_end = index + 1 < blocks.size() ? blocks[index + 1].first_index : end_index;
     const RecordBatch batch = read_block(disk, stream, blocks[index], block_end, buffer);
     if (index == 0) {
       const RecordBatch slice = slice_batch(batch, first_index, block_end);
-      const bool is_whole_buffer = slice.records.size() == buffer.size();
-      records = is_whole_buffer ? RecordBuffer(slice, std::exchange(buffer, {})) : RecordBuffer(slice);
+      const bool is_whole_buffer = slice.records.size() == buffer.get_size();
+      records = is_whole_buffer ? std::exchange(buffer, {}) : RecordBuffer(slice);
     } else {
       records.append_batch(slice_batch(batch, batch.first_index, block_end));
     }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <tuple>
 
+#include "base/error.h"
 #include "journal/record_batch.h"
 #include "journal/storage/disk.h"
 #include "journal/stream_state.h"
@@ -39,8 +40,23 @@ std::uint64_t append_frame(Bytes& output, ByteSpan metadata, ByteSpan payload);
 std::optional<Frame> read_frame(const Disk& disk, FileId file, std::uint64_t offset);
 // Whether the segment file ends before the metadata of the frame at `offset` does, as after an interrupted append.
 bool is_frame_truncated(const Disk& disk, std::uint64_t offset);
-// Returns nullopt if the payload of this frame of the segment file is damaged.
-std::optional<Bytes> read_segment_payload(const Disk& disk, const Frame& frame);
+// Returns the first offset from `offset` on whose bytes have the magic number of a header, or the file's size.
+std::uint64_t find_frame_header(const Disk& disk, FileId file, std::uint64_t offset);
+// Returns nullopt if the payload is damaged.
+std::optional<Bytes> read_payload(const Disk& disk, FileId file, const Frame& frame);
+
+// A file has a frame of another run or group than its directory.
+class ForeignFileError : public Error {
+ public:
+  using Error::Error;
+};
+
+// The payload of a log frame, and of the manifest's first frame, is the disk's identity.
+Bytes encode_payload_identity(const Disk& disk);
+// Returns nullopt if the payload is damaged.
+std::optional<std::uint64_t> read_payload_identity(const Disk& disk, FileId file, const Frame& frame);
+// Throws ForeignFileError unless frame_identity is the disk's.
+void check_frame_identity(const Disk& disk, FileId file, std::uint64_t frame_identity);
 
 // One change to a stream: the accompanying records replace those from first_index on, and `state` is the result.
 struct StreamUpdate {
@@ -61,14 +77,23 @@ struct Segment {
   RecordBuffer records;
 };
 
+struct SegmentMetadata {
+  StreamUpdate update;
+  std::uint64_t records_size = 0;  // Uncompressed.
+  std::uint64_t identity = 0;
+};
+
+SegmentMetadata decode_segment_metadata(const Frame& frame);
+// Returns nullopt if the payload is damaged. Throws ForeignFileError.
+std::optional<Segment> read_segment(const Disk& disk, FileId file, const Frame& frame);
+
 // Both produce a zstd frame. For order messages, kFast saves 40% of a replica's CPU time and stores 27% more bytes.
 enum class Compression : std::uint8_t { kNormal, kFast };
 
 // Returns the frame's checksum. Passing it as the next frame's previous_checksum chains the frames, so that the last
-// one identifies the whole file. The single local copy is never rewritten and has no chain.
-std::uint64_t append_segment_frame(Bytes& output, const Segment& segment,
-                                   std::optional<std::uint64_t> previous_checksum = std::nullopt,
-                                   Compression compression = Compression::kNormal);
+// one identifies the whole file. The single local copy is never rewritten, and passes 0.
+std::uint64_t append_segment_frame(Bytes& output, const Segment& segment, std::uint64_t previous_checksum,
+                                   std::uint64_t identity = 0, Compression compression = Compression::kNormal);
 
 // Locates the records of one segment. Those from the next block's first_index on have been replaced.
 struct Block {

@@ -13,7 +13,7 @@ constexpr std::size_t kCheckpointSizeFactor = 4;
 constexpr std::size_t kFastCompressionFactor = 8;
 }  // namespace
 
-Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits)
+Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits, const std::function<void()>& on_damage)
     : disk_(disk),
       tasks_(tasks),
       limits_(limits),
@@ -23,7 +23,10 @@ Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits)
   DiskScanner scanner(PayloadCheck::kAll);
   scanner.scan_files(disk);
   damage_ = scanner.find_damage(disk);
-  for (const std::string& name : scanner.list_streams()) add_stream(scanner.load_stream(disk, name));
+  load_streams(scanner);
+  if (!damage_ && !salvage_file_.get_streams().empty())
+    damage_ = fmt::format("{} holds updates that follow a damaged one", disk.get_path(kSalvageFile));
+  if (damage_ && on_damage) on_damage();
   segment_file_size_ = scanner.get_segment_file_size();
   last_segment_checksum_ = scanner.get_last_segment_checksum();
   if (damage_) ++get_counter("journal_damaged_disks");
@@ -37,6 +40,21 @@ Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits)
   for (const FileId file : kLogFiles) {
     if (disk.get_size(file) > 0) disk.truncate_file(file, 0);
   }
+}
+
+void Storage::load_streams(const DiskScanner& scanner) {
+  std::map<std::string, StreamLog> logs;
+  for (const std::string& name : scanner.list_streams()) logs.emplace(name, scanner.load_stream(disk_, name));
+  const auto get_state = [&](const std::string& name) -> StreamState& {
+    return logs.try_emplace(name, name).first->second.state;
+  };
+  salvage_file_.collect_updates(scanner.get_segment_file_size(), [&](const StreamUpdate& update) {
+    return update.state.get_position() > get_state(update.stream).get_position();
+  });
+  for (const auto& [name, updates] : salvage_file_.get_streams()) {
+    for (const auto& [key, salvaged] : updates) merge_saved_state(get_state(name), salvaged.update.state);
+  }
+  for (auto& [name, log] : logs) add_stream(std::move(log));
 }
 
 StoredStream& Storage::add_stream(StreamLog log) {
@@ -141,7 +159,8 @@ void Storage::write_segments(SegmentWrite& write) {
   Bytes frames;
   for (QueuedSegment& queued : write.segments) {
     queued.offset = segment_file_size_ + frames.size();
-    last_segment_checksum_ = append_segment_frame(frames, *queued.segment, last_segment_checksum_, compression);
+    last_segment_checksum_ =
+        append_segment_frame(frames, *queued.segment, last_segment_checksum_, disk_.get_identity(), compression);
     // A write to the log waits in the device's queue behind these, which are therefore kept short. Compression paces
     // the parts.
     if (frames.size() >= limits_.segment_write_size || &queued == &write.segments.back()) {
@@ -160,7 +179,7 @@ void Storage::write_segments(SegmentWrite& write) {
 void Storage::write_manifest(Manifest& manifest, ByteSpan index) {
   manifest.segment_file_size = segment_file_size_;
   Bytes content;
-  append_frame(content, encode_value(manifest), {});
+  append_frame(content, encode_value(manifest), encode_payload_identity(disk_));
   append_bytes(content, index);
   disk_.replace_manifest(content);
 }

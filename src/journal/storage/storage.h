@@ -4,9 +4,12 @@
 
 #include <deque>
 
+#include "journal/storage/salvage_file.h"
 #include "journal/storage/write_ahead_log.h"
 
 namespace lomond::journal {
+
+class DiskScanner;
 
 struct StorageLimits {
   std::size_t block_size = kDefaultBlockSize;
@@ -36,8 +39,9 @@ class Storage {
   using FlushHandler = std::function<void(StoredStream&)>;
   using ReadHandler = std::function<void(const RecordBatch&)>;
 
-  // Verifies every checksum, and keeps what precedes the first damage. Starts no task.
-  Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits);
+  // Verifies every checksum, loads what precedes the first damage, and moves intact later updates to the salvage file.
+  // If it finds damage, it calls on_damage before it truncates a file. Starts no task.
+  Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits, const std::function<void()>& on_damage = {});
 
   // Describes the damage that the constructor found.
   const std::optional<std::string>& get_damage() const { return damage_; }
@@ -45,6 +49,7 @@ class Storage {
   void set_flush_handler(FlushHandler handler) { on_flush_ = std::move(handler); }
   std::deque<StoredStream>& get_streams() { return streams_; }
   StoredStream& add_stream(StreamLog log);
+  SalvageFile& get_salvage_file() { return salvage_file_; }
 
   // Replaces the records from batch.first_index on. The caller completes the state, and then calls save_stream.
   static void write_batch(StoredStream& stream, const RecordBatch& batch);
@@ -77,6 +82,7 @@ class Storage {
     bool has_bulk_segment = false;
   };
 
+  void load_streams(const DiskScanner& scanner);
   void report_flush(const FlushedState& state);
   void queue_segment(StoredStream& stream);
   Manifest queue_checkpoint();
@@ -91,6 +97,7 @@ class Storage {
   StorageLimits limits_;
   FlushHandler on_flush_;
   std::optional<std::string> damage_;
+  SalvageFile salvage_file_{disk_};
   std::deque<StoredStream> streams_;
   std::vector<StoredStream*> dirty_streams_;
   WriteAheadLog log_;

@@ -63,7 +63,9 @@ TaskRunner::Completion WriteAheadLog::write_queued_updates() {
   lock.unlock();
 
   Bytes& frame = writing_.updates;
-  write_frame_header(frame, {});
+  const Bytes payload = encode_payload_identity(disk_);
+  write_frame_header(frame, payload);
+  append_bytes(frame, payload);
   frame.resize(align_log_size(frame.size()));
   const FileId file = kLogFiles[writing_.generation % kLogFiles.size()];
   const std::uint64_t end_offset = offset_ + frame.size();

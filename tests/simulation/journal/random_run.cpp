@@ -290,7 +290,7 @@ class RandomRun {
     if (damaged_replica_ != nullptr && damaged_replica_ != &replica) return;
     damaged_replica_ = &replica;
     replica.crash();
-    Bytes& file = draw_element(replica.disk->files);
+    Bytes& file = replica.disk->files[random_.draw_below(kSalvageFile)];  // That one is nearly always absent.
     switch (random_.draw_below(4)) {
       case 0:
         replica.disk->files = {};

@@ -238,6 +238,81 @@ TEST(ScenarioTest, KeepsCommitsWhenPowerFailsInEachFileOperation) {
   EXPECT_GT(get_counter("journal_log_rotations"), initial_rotation_count);
 }
 
+// Replicas that have crashed after kRecordCount commits, each of which has its own frame in `file`.
+struct CrashedScenario : Scenario {
+  static constexpr std::uint64_t kRecordCount = 5;
+
+  CrashedScenario(std::uint64_t seed, FileId file) : Scenario(seed, file == kSegmentFile), file(file) {
+    while (oracle.record_count < kRecordCount) {
+      writer.append_random_record();
+      wait_for_commit();
+      simulator.run_for(100 * kMillisecond);
+    }
+    clients[0].crash();
+    crash_replicas();
+  }
+
+  void crash_replicas() {
+    for (ReplicaNode& replica : replicas) replica.crash();
+  }
+
+  void run_replicas(Duration duration) {
+    for (ReplicaNode& replica : replicas) replica.start();
+    simulator.run_for(duration);
+  }
+
+  void damage_record(int replica_index, std::uint64_t record_index) {
+    SimulatedDisk& disk = *replicas[replica_index].disk;
+    std::vector<std::uint64_t> byte_offsets;  // A random one in each frame.
+    for (std::uint64_t offset = 0; const auto frame = read_frame(disk, file, offset);) {
+      byte_offsets.push_back(offset + simulator.random.draw_below(frame->get_end_offset() - offset));
+      offset = file == kSegmentFile ? frame->get_end_offset() : align_log_size(frame->get_end_offset());
+    }
+    disk.files[file][byte_offsets.at(byte_offsets.size() - kRecordCount + record_index)] ^= 1;
+  }
+
+  // Throws SafetyViolation if a replica reports a lost record, or if the stream is shorter.
+  void expect_all_records() {
+    CheckedWriter successor(clients[1], oracle, 2);
+    ASSERT_TRUE(simulator.run_until([&] { return successor.check_progress(); }, 10 * kSecond));
+    CheckedReader reader(clients[1], oracle, 0, ReadMode::kCommitted);
+    EXPECT_TRUE(simulator.run_until([&] { return reader.check_progress(); }, 10 * kSecond));
+  }
+
+  FileId file;
+};
+
+TEST(SalvageTest, KeepsRecordsWhenEachReplicaIsDamagedAtAnotherOffset) {
+  simulate_seeds(get_test_seeds(200, 0), [](std::uint64_t seed) {
+    CrashedScenario scenario(seed, seed % 2 == 0 ? kSegmentFile : kEvenLogFile);
+    Random& random = scenario.simulator.random;
+    for (int index = 0; index < kReplicaCount; ++index)
+      scenario.damage_record(index, (seed + index) % CrashedScenario::kRecordCount);
+    for (std::uint64_t count = random.draw_below(4); count > 0; --count) {
+      for (ReplicaNode& replica : scenario.replicas) replica.disk->changes_until_power_loss = random.draw_below(10);
+      scenario.run_replicas(scenario.simulator.draw_delay(100 * kMillisecond));
+      scenario.crash_replicas();
+    }
+    for (ReplicaNode& replica : scenario.replicas) replica.disk->changes_until_power_loss.reset();
+    scenario.run_replicas(0);
+    scenario.expect_all_records();
+    scenario.simulator.run_for(kSecond);
+    for (const ReplicaNode& replica : scenario.replicas) EXPECT_EQ(replica.disk->get_size(kSalvageFile), 0);
+  });
+}
+
+TEST(SalvageTest, ReportsARecordThatEveryReplicaHasLostAndKeepsItsSuccessors) {
+  for (const FileId file : {kSegmentFile, kEvenLogFile}) {
+    CrashedScenario scenario(0, file);
+    for (int index = 0; index < kReplicaCount; ++index) scenario.damage_record(index, 1);
+    scenario.run_replicas(kSecond);
+    const CheckedWriter successor(scenario.clients[1], scenario.oracle, 2);
+    scenario.simulator.run_for(kSecond);
+    EXPECT_EQ(successor.writer.get_phase(), StreamWriter::Phase::kLost);
+    for (const ReplicaNode& replica : scenario.replicas) EXPECT_GT(replica.disk->get_size(kSalvageFile), 0);
+  }
+}
+
 // A replica that has lost its disk copies the same records again, in any order of streams.
 TEST(DiskScannerTest, DetectsARewrittenFileThatEndsWithTheSameUpdate) {
   DiskScanner scanner(PayloadCheck::kAfterManifest);

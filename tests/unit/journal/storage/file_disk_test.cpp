@@ -25,6 +25,7 @@ struct FileSystemModel {
   int last_write_flags = 0;
   std::set<int> unflushed_descriptors;
   int next_flush_error = 0;
+  std::optional<std::size_t> reads_until_error;  // That one pread fails with EIO.
   // In every file, the device lacks this byte although the page cache has it.
   std::optional<off_t> unwritten_offset;
   bool is_unwritten_sector_unreadable = false;
@@ -65,7 +66,7 @@ class FileDiskTest : public testing::Test {
 
   // Starts a replica, appends `count` committed records with a flush each, and stops it without a shutdown. Returns the
   // number of records that it found at its start.
-  std::uint64_t restart_and_append(int count) const {
+  std::uint64_t restart_and_append(int count, bool is_bulk = true) const {
     FileDisk disk(get_replica_directory());
     disk.open_for_writing(false);
     EventLoop loop;
@@ -75,7 +76,7 @@ class FileDiskTest : public testing::Test {
         storage.get_streams().empty() ? storage.add_stream(StreamLog("a")) : storage.get_streams()[0];
     StreamState& state = stream.log.state;
     const std::uint64_t initial_count = state.record_count;
-    state.is_bulk = true;
+    state.is_bulk = is_bulk;
     state.fence_epoch = {1, 1};
     state.history = {{state.fence_epoch, 0}};
     for (; count > 0; --count) {
@@ -155,6 +156,42 @@ TEST_F(FileDiskTest, TrustsOnlyWhatTheDeviceReturns) {
   }
 }
 
+TEST_F(FileDiskTest, LosesNoRecordToATransientReadError) {
+  for (std::size_t read_index = 0; !model_.reads_until_error; ++read_index) {
+    std::filesystem::remove_all(get_replica_directory());
+    restart_and_append(2, false);
+    model_.reads_until_error = read_index;
+    try {
+      restart_and_append(0, false);
+    } catch (const Error& error) {
+      EXPECT_TRUE(std::string_view(error.what()).starts_with("cannot read")) << error.what();
+    }
+    if (!model_.reads_until_error) {
+      ASSERT_EQ(restart_and_append(0, false), 2) << "read_index=" << read_index;
+    }
+  }
+}
+
+TEST_F(FileDiskTest, RefusesEachFileOfAnotherRun) {
+  const auto write_replica = [this](std::uint64_t run_id) {
+    ReplicaIdentity{{.run_id = run_id, .is_stored = true}}.claim_directory(get_replica_directory());
+    for (int start_index = 0; start_index < 2; ++start_index) restart_and_append(1, false);
+  };
+  write_replica(1);
+  std::filesystem::rename(get_replica_directory(), root_ / "other");
+  write_replica(2);
+  for (const char* name : {"segments", "wal-0", "manifest"}) {
+    SCOPED_TRACE(name);
+    const Path path = get_replica_directory() / name;
+    const std::string content = read_file(path);
+    replace_file(path, read_file(root_ / "other" / name));
+    EXPECT_THROW(count_readable_records(), Error);
+    EXPECT_THROW(restart_and_append(0, false), ForeignFileError);
+    replace_file(path, content);
+    EXPECT_EQ(count_readable_records(), 2);
+  }
+}
+
 TEST_F(FileDiskTest, TakesNoErrorForAFlush) {
   restart_and_append(1);
   for (const int error : {EIO, ENOSPC, EROFS, EINVAL}) {
@@ -207,6 +244,11 @@ ssize_t __wrap_write(int descriptor, const void* data, std::size_t size) {
 }
 
 ssize_t __wrap_pread(int descriptor, void* data, std::size_t size, off_t offset) {
+  if (active_model != nullptr && active_model->reads_until_error && (*active_model->reads_until_error)-- == 0) {
+    active_model->reads_until_error.reset();
+    errno = EIO;
+    return -1;
+  }
   const ssize_t result = __real_pread(descriptor, data, limit_transfer_size(size), offset);
   if (active_model == nullptr || (fcntl(descriptor, F_GETFL) & O_DIRECT) == 0) return result;
   const off_t index = active_model->unwritten_offset.value_or(-1) - offset;
