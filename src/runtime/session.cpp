@@ -213,7 +213,7 @@ DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t inpu
     } else if (!outputs.empty() || input_count_ % kMarkInterval == 0) {
       collect_outputs();
       if (input_count_ % kMarkInterval == 0) writer_.write_entry(make_mark());
-      if (writer_.is_record_full()) writer_.append_record(input_count_, input_digest_);
+      if (writer_.is_record_full()) append_record();
       return DeliveryStop::kOutputs;
     }
   }
@@ -226,7 +226,7 @@ void Session::start_commit() {
   if (!setup_.wait_for_commits) return;
   commit_start_time_ = get_monotonic_time();
   monitor_.commit_time.store(queue_->get_time(), std::memory_order_relaxed);
-  writer_.append_record(input_count_, input_digest_);
+  append_record();
 }
 
 void Session::finish_commit() {
@@ -247,7 +247,7 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
   auto runner_state = runner_->save_state();
   if (!runner_state) return;
   // A checkpoint must never refer to records that a crash can lose.
-  writer_.append_record(input_count_, input_digest_);
+  append_record();
   sink_->wait_for_commit();
   const auto& reports = queue_->get_pending_reports();
   const Checkpoint checkpoint{sink_->get_record_count(),
@@ -260,6 +260,14 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
   const std::vector<DeliveryStamp> stamps(queue_->get_stamps().begin(), queue_->get_stamps().end());
   checkpoint_sink_->append_record(encode_value(kCheckpointFormatVersion, checkpoint, stamps));
   ++get_counter("checkpoints_written");
+}
+
+// A later worker that halts before it has recovered the record cannot count the delivered reports.
+void Session::append_record() {
+  const bool has_unsaved_report = unsaved_input_ != nullptr && unsaved_input_->source == InputSource::kReport;
+  if (has_unsaved_report || !queue_->get_pending_reports().empty())
+    writer_.write_entry(DeliveredReports{queue_->get_report_count() - (has_unsaved_report ? 1 : 0)});
+  writer_.append_record(input_count_, input_digest_);
 }
 
 void Session::collect_outputs() {

@@ -80,6 +80,7 @@ class Session {
   void recover_records(std::uint64_t first_record_index);
   void recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest);
   bool deliver_feed_run(Timestamp barrier, std::uint64_t input_limit);
+  void append_record();
   void collect_outputs();
   void write_delivered_reports(Timestamp output_time);
   void digest_output(ByteSpan encoding);

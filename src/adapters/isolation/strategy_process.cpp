@@ -25,6 +25,12 @@ bool is_error_status(int wait_status) {
   return WIFEXITED(wait_status) && (WEXITSTATUS(wait_status) == 2 || WEXITSTATUS(wait_status) == 3);
 }
 
+// Lomond's code in the process gets these errors only after the strategy has closed or leaked descriptors.
+bool is_descriptor_error(std::string_view message) {
+  return std::ranges::any_of(std::array{EBADF, ENOTSOCK, EMFILE},
+                             [&](int code) { return message.ends_with(std::generic_category().message(code)); });
+}
+
 }  // namespace
 
 void configure_strategy_process() {
@@ -134,7 +140,7 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   ProcessExit::Kind kind = is_termination_request(wait_status) ? kOutsideKill : kOwnExit;
   if (const std::string error = log_.flush_output(); !error.empty()) {
     reason += ": " + error;
-    if (is_error_status(wait_status)) kind = kInfrastructureError;
+    if (is_error_status(wait_status) && !is_descriptor_error(error)) kind = kInfrastructureError;
   }
   if (!violation_) violation_ = find_stray_write();
   ProcessExit result = violation_.value_or(ProcessExit{kind, monitor_.current_call, reason});

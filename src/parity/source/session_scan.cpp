@@ -82,7 +82,6 @@ class SessionScanner {
     return !is_at_end_;
   }
 
-  // Without a halt's report_count, any saved report may have been delivered. Exports then have all of them too.
   void finish_scan() {
     const Halt* halt = scan_.get_halt();
     deliver_reports(halt != nullptr ? halt->report_count.value_or(UINT64_MAX) : UINT64_MAX);
@@ -131,7 +130,7 @@ class SessionScanner {
                             output_digest_ = mix_bits(output_digest_ ^ hash_bytes(encoding));
                             add_order(output);
                             if (std::holds_alternative<FailedCheck>(output.command))
-                              scan_.first_failed_check = {output, output.time, get_event_index(output)};
+                              scan_.first_failed_check = make_output_event(output);
                           },
                           [&](const ReportInput& input) {
                             ++scan_.report_count;
@@ -139,14 +138,25 @@ class SessionScanner {
                             undelivered_reports_.push_back(input);
                           },
                           [&](const DeliveredReports& delivered) { max_report_count_ = delivered.report_count; },
-                          [&](const Frontier& frontier) { scan_.input_count = frontier.input_count; },
+                          [&](const Frontier& frontier) {
+                            scan_.input_count = frontier.input_count;
+                            frontier_report_count_ =
+                                std::min(scan_.report_count, std::exchange(max_report_count_, UINT64_MAX));
+                          },
                           [&](const Mark& mark) { add_mark(mark); },
                           [&](const SessionEnd& end) {
                             if (!end.halt) add_mark(end.mark);
                             scan_.end = end;
+                            if (end.halt) add_halt(*scan_.end->halt);
                           },
                           [](const auto&) {}},
                entry_);
+  }
+
+  void add_halt(Halt& halt) {
+    if (!halt.report_count && scan_.coverage.is_replayable) halt.report_count = frontier_report_count_;
+    if (halt.failed_check && !scan_.first_failed_check)
+      scan_.first_failed_check = make_output_event(*halt.failed_check);
   }
 
   void add_order(const Output& output) {
@@ -157,8 +167,7 @@ class SessionScanner {
     const std::optional<OrderTerms> terms = ledger_.apply_order(*order);
     scan_.profile.add_order(output.time, order->message, terms, ledger_.get_working_order_count());
     scan_.exposure.open_orders.add_value(static_cast<Quantity>(ledger_.get_open_order_count()), [&] {
-      return Peak::Breach{order->message.symbol, SessionEvent{output, output.time, get_event_index(output)},
-                          scan_.path};
+      return Peak::Breach{order->message.symbol, make_output_event(output), scan_.path};
     });
   }
 
@@ -200,6 +209,8 @@ class SessionScanner {
                             [&] { return Peak::Breach{reject.symbol, make_report_event(reject), scan_.path}; });
   }
 
+  static SessionEvent make_output_event(const Output& output) { return {output, output.time, get_event_index(output)}; }
+
   SessionEvent make_report_event(const ReportInput& input) const {
     return {input, input.get_delivery_time(), std::nullopt, delivered_report_count_};
   }
@@ -224,7 +235,8 @@ class SessionScanner {
   std::deque<SessionEvent> unread_fills_;
   std::deque<ReportInput> undelivered_reports_;
   std::uint64_t delivered_report_count_ = 0;
-  std::uint64_t max_report_count_ = UINT64_MAX;  // Of the reports that precede the next order.
+  std::uint64_t max_report_count_ = UINT64_MAX;  // Of the reports that precede the next order or frontier.
+  std::uint64_t frontier_report_count_ = 0;
   OrderLedger ledger_;
   SessionEntry entry_;
   std::uint64_t output_digest_ = 0;

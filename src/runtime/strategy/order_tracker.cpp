@@ -19,6 +19,7 @@ std::uint32_t to_wire_value(std::int64_t value, const char* name) {
 
 OrderOutput OrderTracker::submit_order(const OrderRequest& request, Symbol symbol) {
   const ClientOrderId id = request.client_order_id != 0 ? request.client_order_id : highest_id_ + 1;
+  if (id == 0) throw std::invalid_argument(fmt::format("no automatic client_order_id follows {}", highest_id_));
   if (orders_.contains(id)) throw std::invalid_argument(fmt::format("client_order_id={} is already open", id));
   OrderMessage message{.action = OrderAction::kEnter,
                        .symbol = symbol,
