@@ -3,7 +3,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kStateVersion = 1;  // Covers the state of every subclass.
+constexpr std::uint32_t kStateVersion = 2;  // Covers the state of every subclass.
 constexpr Price kMaxLimitPrice = 200'000 * kDollar - kCent;
 constexpr Duration kMinBackoff = kMillisecond;
 constexpr Duration kMaxBackoff = 30 * kSecond;
@@ -26,13 +26,20 @@ Price offset_price(Price price, Side side, std::int64_t tick_count) {
 
 MarketStrategy::MarketStrategy(const Parameters& parameters, Duration default_timer_period)
     : timer_period_(read_duration_parameter(parameters, "timer_period", default_timer_period, kMicrosecond)),
-      time_in_force_(read_time_in_force_parameter(parameters)) {}
+      time_in_force_(read_time_in_force_parameter(parameters)),
+      uses_snapshot_quotes_(parameters.get_boolean("use_snapshot_quotes", true)) {}
 
 void MarketStrategy::on_book_update(StrategyContext& context, const MarketEvent& event) {
   BestPrices& prices = prices_[event.instrument_id];
   if (event.bid_price == prices.bid && event.ask_price == prices.ask) return;
   prices = {event.bid_price, event.ask_price};
   handle_price_change(context, event.instrument_id);
+}
+
+void MarketStrategy::handle_snapshot_quotes(StrategyContext& context) {
+  const auto instrument_count = static_cast<InstrumentId>(context.get_instrument_count());
+  for (InstrumentId instrument_id = 0; instrument_id < instrument_count; ++instrument_id)
+    handle_price_change(context, instrument_id);
 }
 
 void MarketStrategy::handle_price_change(StrategyContext& context, InstrumentId instrument_id) {
@@ -47,6 +54,11 @@ void MarketStrategy::on_market_status(StrategyContext& context, const MarketEven
     is_market_closed_ = true;
     if (periodic_timer_id_) context.cancel_timer(*periodic_timer_id_);
     if (time_in_force_ != kDay) context.cancel_all_orders();
+  } else if (event.type == MarketEventType::kListing) {
+    // Only a snapshot's listing has a quote. A halt may follow it, so orders wait for the snapshot's end.
+    if (!uses_snapshot_quotes_ || (event.bid_price == 0 && event.ask_price == 0)) return;
+    prices_[event.instrument_id] = {event.bid_price, event.ask_price};
+    if (!snapshot_timer_id_) snapshot_timer_id_ = context.set_timer(context.get_time());
   } else if (event.type == MarketEventType::kTradingAction) {
     const bool is_halted = event.get_code() != 'T';
     if (is_halted == statuses_[event.instrument_id].is_halted) return;
@@ -78,6 +90,7 @@ void MarketStrategy::on_order_event(StrategyContext& context, const OrderEvent& 
 void MarketStrategy::on_timer(StrategyContext& context, TimerId timer_id) {
   if (is_market_closed_) return;
   if (timer_id == periodic_timer_id_) return on_periodic_timer(context);
+  if (timer_id == snapshot_timer_id_) return handle_snapshot_quotes(context);
   // Timers fire almost in creation order, so the search ends near the front.
   const auto timer = std::ranges::find(one_shot_timers_, timer_id, &OneShotTimer::timer_id);
   if (timer == one_shot_timers_.end()) throw Error("timer_id {} fired but is not set", timer_id);
@@ -89,7 +102,8 @@ void MarketStrategy::on_timer(StrategyContext& context, TimerId timer_id) {
 std::optional<std::string> MarketStrategy::on_save() const {
   Bytes state;
   Encoder encoder(state);
-  encoder.write(kStateVersion, prices_, statuses_, one_shot_timers_, periodic_timer_id_, is_market_closed_);
+  encoder.write(kStateVersion, prices_, statuses_, one_shot_timers_, periodic_timer_id_, snapshot_timer_id_,
+                is_market_closed_);
   save_state(encoder);
   return std::string(to_text(state));
 }
@@ -98,7 +112,7 @@ void MarketStrategy::on_load(std::string_view state) {
   Decoder decoder(to_bytes(state));
   const auto version = decoder.read<std::uint32_t>();
   if (version != kStateVersion) throw Error("the strategy state has version {}, expected {}", version, kStateVersion);
-  decoder.read_into(prices_, statuses_, one_shot_timers_, periodic_timer_id_, is_market_closed_);
+  decoder.read_into(prices_, statuses_, one_shot_timers_, periodic_timer_id_, snapshot_timer_id_, is_market_closed_);
   load_state(decoder);
 }
 

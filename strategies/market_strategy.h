@@ -88,15 +88,18 @@ class MarketStrategy : public Strategy {
     InstrumentId instrument_id = 0;
   };
 
+  void handle_snapshot_quotes(StrategyContext& context);
   void handle_price_change(StrategyContext& context, InstrumentId instrument_id);
 
   GrowingArray<BestPrices> prices_;  // Separate from the other state, because every book update reads it.
   GrowingArray<TradingStatus> statuses_;
   std::deque<OneShotTimer> one_shot_timers_;
   std::optional<TimerId> periodic_timer_id_;
+  std::optional<TimerId> snapshot_timer_id_;
   bool is_market_closed_ = false;
   const Duration timer_period_;
   const TimeInForce time_in_force_;
+  const bool uses_snapshot_quotes_;
 };
 
 }  // namespace lomond

@@ -1,3 +1,4 @@
+#include "cli/exit_guard.h"
 #include "cli/run_argument.h"
 #include "parity/compare/replay.h"
 #include "parity/report/comparison_output.h"
@@ -35,6 +36,7 @@ ExitStatus run_replay(const Arguments& arguments) {
   const ReplayOptions options{arguments.has_option("--library") ? arguments.get_text("--library") : "",
                               get_stop_index(arguments, session), arguments.has_option("--pdb"),
                               get_process_path(arguments)};
+  const ExitGuard exit_guard;
   const ReplayResult result = replay_session(session, options);
   fmt::print("{}\n", make_printable(result.message));
   if (result.status == ReplayResult::Status::kMatched) return ExitStatus::kSuccess;

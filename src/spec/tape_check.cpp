@@ -22,20 +22,24 @@ struct TapeExtent {
   Timestamp end_time = kNever;  // Unless the tape was read to its end.
 };
 
-// Reads the tape until it has listed `symbols` and reached latest_time.
-TapeExtent scan_tape_extent(const Path& path, std::set<std::string> symbols, Timestamp latest_time) {
+// Reads the tape until it has listed `symbols` and reached latest_time. As in the feed, only the first listing of a
+// locate counts, and none from end_time on.
+TapeExtent scan_tape_extent(const Path& path, Timestamp end_time, std::set<std::string> symbols,
+                            Timestamp latest_time) {
   TapeExtent extent{std::move(symbols)};
   Timestamp tape_time = 0;
+  std::set<Locate> known_locates{0};
   TapeReader reader(path);
   while (const auto block = reader.read_block()) {
     for (const itch::MessageView message : itch::MessageRange(block->bytes)) {
       if (itch::get_expected_length(message.get_type()) == 0) continue;
       tape_time = std::max(tape_time, message.get_timestamp());
-      if (message.get_type() != itch::kStockDirectory) continue;
+      if (message.get_type() != itch::kStockDirectory || tape_time >= end_time) continue;
+      if (!known_locates.insert(message.get_stock_locate()).second) continue;
       extent.missing_symbols.erase(extent.listed_symbols.emplace_back(message.get_symbol().get_text()));
     }
     const bool is_time_scan_complete = tape_time >= latest_time || block->position.byte_offset >= kMaxTimeScanSize;
-    if (extent.missing_symbols.empty() && is_time_scan_complete) return extent;
+    if ((extent.missing_symbols.empty() || tape_time >= end_time) && is_time_scan_complete) return extent;
   }
   extent.end_time = tape_time;
   return extent;
@@ -83,7 +87,8 @@ class TapeRequirements {
     for (const auto& [symbol, origin] : origins_by_symbol_) {
       if (!tape.missing_symbols.contains(symbol)) continue;
       const std::string suggestion = suggest_name(symbol, tape.listed_symbols);
-      return fmt::format("{}: the tape does not list the symbol '{}'{}", origin, symbol,
+      return fmt::format("{}: the tape does not list the symbol '{}'{}{}", origin, symbol,
+                         end_time_ == kNever ? "" : " before [wall] 'end_time'",
                          suggestion.empty() ? "; `lomond tape info` shows its symbols" : suggestion);
     }
     if (latest_time_ <= tape.end_time) return "";
@@ -162,7 +167,8 @@ StrategyErrors find_unmet_requirements(const RunSpec& spec, const auto& scan_ext
 }  // namespace
 
 StrategyErrors find_tape_errors(const RunSpec& spec) {
-  return find_unmet_requirements(spec, std::bind_front(scan_tape_extent, spec.tape_path));
+  return find_unmet_requirements(spec,
+                                 std::bind_front(scan_tape_extent, spec.tape_path, spec.get_clock_config().end_time));
 }
 
 std::string check_against_journalled_tape(const RunSpec& spec, JournalStore& store) {

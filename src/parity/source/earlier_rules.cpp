@@ -96,7 +96,9 @@ std::unique_ptr<SliceSource> convert_slices(std::unique_ptr<SliceSource> slices,
 }
 
 StrategyConfig apply_defaults_of_rules(StrategyConfig strategy, const RuleVersions& rules) {
-  if (strategy.kind == StrategyKind::kBundled && strategy.build != "scripted" && rules.matching == 1) {
+  if (strategy.kind != StrategyKind::kBundled || strategy.build == "scripted") return strategy;
+  if (rules.matching < 4) strategy.parameters.push_back({"use_snapshot_quotes", false});
+  if (rules.matching == 1) {
     // The default of those runs, in which day orders traded before the open.
     strategy.parameters.push_back({"time_in_force", std::string("day")});
   }

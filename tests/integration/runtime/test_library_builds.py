@@ -90,3 +90,20 @@ class Subject(lomond.Strategy):
     def on_start(self, context): context.record_signal("size", BASE.get_base())
 """)
     check_changed_size(tmp_path, tape, 'python = "source/subject.py"')
+
+
+def test_library_reaches_what_its_build_omits(tmp_path, tape, strategy_object):
+    """The dynamic linker and other programs bypass the overlay."""
+    source = """int get_base(); int get_size() {
+      Dl_info library; dladdr(get_size, &library);
+      char command[4096]; sprintf(command, "cat %s/size.txt", dirname(strdup(library.dli_fname)));
+      return get_base() + fgetc(popen(command, "r")) - '0';
+    }"""
+    installed_directory = tmp_path / "source/site-packages"
+    installed_directory.mkdir(parents=True)
+    (tmp_path / "source/size.txt").write_text("4")
+    compile_library(installed_directory / "libbase.so", "int get_base() { return 3; }")
+    compile_library(tmp_path / "source/libsubject.so", source, strategy_object, f"-L{installed_directory}", "-lbase",
+                    "-lstdc++", "-Wl,-rpath,$ORIGIN/site-packages")
+    run = run_spec(tmp_path, tape, '[[strategy]]\nlibrary = "source/libsubject.so"\n', command="backtest")
+    assert [row["value"] for row in export_rows(run, "sim", "outputs")] == [7]

@@ -21,8 +21,8 @@ class Holder(lomond.Strategy):
         wait_for_release("stop")
 """
 HOLDER_SPEC = """[cluster]
-slice_messages = 8
-window_slices = 2
+slice_messages = 12
+window_slices = 16
 callback_timeout = "10min"
 [[strategy]]
 python = "holder.py"
@@ -30,13 +30,14 @@ python = "holder.py"
 OBSERVER_SPEC = '[[strategy]]\ntype = "observer"\n'
 
 
-def encode_padding(size):
-    return encode_frame("Z", "10:00:00", bytes(size - 13))
+def encode_padding(size, seconds=0):
+    return encode_frame("Z", f"10:00:{seconds}", bytes(size - 13))
 
 
 TAPE_START = encode_listing("09:00:00") + encode_system_event("09:30:00", "Q")
 # Each read of the sequencer ends between two messages.
-TAPE = TAPE_START + encode_padding(4096 - len(TAPE_START)) + encode_padding(4096) * 2000
+TAPE = b"".join([TAPE_START, encode_padding(4096 - len(TAPE_START)),
+                 *(encode_padding(4096, seconds) for seconds in range(2000))])
 
 
 def start_held_run(directory, tape):
