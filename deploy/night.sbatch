@@ -18,8 +18,12 @@ srun --no-kill --kill-on-bad-exit=0 --wait=0 bash -ec '
   exec lomond node --cluster "$0" --name "$SLURMD_NODENAME" --data-directory "$1"' "$cluster_file" "$data_directory" &
 step_pid=$!
 trap 'kill $step_pid || true' EXIT
+# At the time limit, Slurm sends SIGTERM to every process, and kills the rest when this shell exits. It must therefore
+# wait until the run has written its summary.
+trap : TERM
 
-# Statuses 1 and 3 also leave a journal to examine, and the nodes end with the job.
+# A finished run with status 1 or 3 also has a journal to examine, and the nodes end with the job. A stopped run cannot
+# be collected; submit it to the same nodes again.
 status=0
 lomond run "$spec" --cluster "$cluster_file" --output "$output_directory" || status=$?
 if ((status != 2)) && ! lomond collect "$output_directory" && ((status == 0)); then status=3; fi

@@ -113,6 +113,16 @@ def test_run_of_the_slurm_job_opens_after_its_nodes_end(tmp_path, private_networ
     run_program("diff", f"{output_directory}:sim", f"{output_directory}:live", expected_status=expected_status)
 
 
+def test_slurm_job_waits_for_the_summary_of_a_stopped_run(tmp_path):
+    """The stub of `lomond run` sends the script's shell the signal that Slurm sends to both."""
+    for name, command in (("srun", "true"), ("lomond", 'test "$1" = run && kill $PPID; exit 3')):
+        (tmp_path / name).write_text(f"#!/bin/sh\n{command}\n")
+        (tmp_path / name).chmod(0o755)
+    result = subprocess.run(["bash", JOB_SCRIPT, "cluster.toml", "run.toml", "run"], timeout=TIMEOUT_SECONDS,
+                            env={"PATH": f"{tmp_path}:{os.defpath}"})
+    assert result.returncode == 3
+
+
 def test_machine_whose_name_resolves_to_loopback_is_refused(tmp_path, private_network):
     (tmp_path / "hosts").write_text("127.0.1.1 node1\n")
     prefix = ["unshare", "--mount", "sh", "-ec", 'mount --bind "$0" /etc/hosts; exec "$@"', tmp_path / "hosts"]
