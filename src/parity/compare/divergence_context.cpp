@@ -85,7 +85,7 @@ void add_divergence_context(const SessionPair& sessions, Comparison& comparison)
     comparison.book = read_book_at(*sessions[0]->run, divergence);
     TradingDifference& trading = comparison.trading;
     trading.first_order = remove_unrelated_event(find_first_differing_order(sessions));
-    trading.first_fill = remove_unrelated_event(find_first_differing_fill(sessions));
+    trading.first_fill = remove_unrelated_event(find_first_differing_fill(sessions, trading.first_order));
     trading.split_time = divergence.time;
     if (comparison.verdict == Verdict::kEnvironment) add_trading_context(sessions, comparison);
     for (const std::size_t side : {0, 1}) trading.timelines[side] = read_timeline(*sessions[side], trading.split_time);

@@ -1,6 +1,22 @@
 #include "parity/compare/order_comparison.h"
 
 namespace lomond {
+namespace {
+
+// No export has these fields, so the pair's rows would look equal.
+std::string describe_attributions(const UnequalPair& orders) {
+  const auto& [left, right] = orders.events;
+  if (!left || !right || !left->attribution || !right->attribution || left->attribution == right->attribution)
+    return "";
+  const auto describe_side = [](const OrderAttribution& attribution) {
+    return fmt::format("'{}' and '{}'", std::string_view(attribution.firm.data(), attribution.firm.size()),
+                       attribution.capacity);
+  };
+  return fmt::format(" Their firm and capacity are {} against {}.", describe_side(*left->attribution),
+                     describe_side(*right->attribution));
+}
+
+}  // namespace
 
 OrderComparison compare_orders(const SessionPair& sessions) {
   OrderComparison comparison{.labels = {sessions[0]->label, sessions[1]->label}};
@@ -22,6 +38,7 @@ OrderComparison compare_orders(const SessionPair& sessions) {
     comparison.explanation =
         trading.first_order ? fmt::format("The order messages differ after {} equal ones.", trading.first_order->index)
                             : "The order messages are equal, but their fills differ.";
+    if (trading.first_order) comparison.explanation += describe_attributions(*trading.first_order);
   } else if (are_both_whole) {
     comparison.result = OrderComparison::Result::kSame;
     comparison.explanation = "All order messages and the fills of each order are equal. Times were not compared.";

@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "parity/compare/first_difference.h"
+#include "parity/compare/one_sided_report.h"
 #include "parity/source/trading_reader.h"
 
 namespace lomond {
@@ -31,7 +32,7 @@ PriceLevelKey get_level(const SessionEvent& event) {
 }
 
 void visit_orders(const SessionScan& session, Timestamp end_time, auto visit_order) {
-  TradingReader reader(session);
+  DeliveredTradingReader reader(session);
   for (const SessionEvent* event; (event = reader.read_event()) != nullptr && event->time <= end_time;) {
     if (event->get_order() != nullptr) visit_order(*event);
   }
@@ -125,27 +126,30 @@ std::string find_order_race(const SessionPair& sessions, const UnequalPair& orde
   const Timestamp time = orders.events[side]->time;
   const std::string decision =
       fmt::format("When {} decided on \"{}\"", sessions[side]->label, describe_event(*orders.events[side]));
-  const auto is_report = [](const SessionEvent& event) { return event.get_report() != nullptr; };
-  Sides<TradingReader> readers{TradingReader(*sessions[0]), TradingReader(*sessions[1])};
-  for (;;) {
-    const Sides<const SessionEvent*> reports{readers[0].find_event(is_report), readers[1].find_event(is_report)};
-    const auto is_delivered = [&](const SessionEvent* report) { return report != nullptr && report->time <= time; };
-    if (std::ranges::all_of(reports, is_delivered)) continue;
-    if (std::ranges::none_of(reports, is_delivered)) {
-      return decision + ", both sessions had received equally many reports; the times of their inputs differed.";
-    }
-    const std::size_t early = is_delivered(reports[0]) ? 0 : 1;
-    const SessionEvent* late_report = reports[1 - early];
-    const std::string report = describe_event(*reports[early]);
-    const std::string& early_label = sessions[early]->label;
-    const std::string& late_label = sessions[1 - early]->label;
-    if (late_report != nullptr && describe_event(*late_report) == report) {
-      return fmt::format("{}, the report \"{}\" had arrived in {} but was still {} away in {}.", decision, report,
-                         early_label, format_distance(late_report->time, time), late_label);
-    }
-    return fmt::format("{}, {} had received more reports than {}, starting with \"{}\".", decision, early_label,
-                       late_label, report);
+  const std::optional<OneSidedReport> report = find_one_sided_report(sessions, orders);
+  if (!report) return decision + ", both sessions had received the same reports; the times of their inputs differed.";
+  const std::string description = describe_event(report->report);
+  const std::string& label = sessions[report->side]->label;
+  if (!report->other_delivery_time)
+    return fmt::format("{}, only {} had received the report \"{}\".", decision, label, description);
+  return fmt::format("{}, the report \"{}\" had arrived in {} but was still {} away in {}.", decision, description,
+                     label, format_distance(*report->other_delivery_time, time), sessions[1 - report->side]->label);
+}
+
+std::string describe_fills(const SessionPair& sessions, const UnequalPair& fills) {
+  if (const auto& [left, right] = fills.events; left && right) {
+    return fmt::format("The next fill is \"{}\" in {} and \"{}\" in {}.", describe_event(*left), sessions[0]->label,
+                       describe_event(*right), sessions[1]->label);
   }
+  const SessionEvent& fill = fills.get_earlier_event();
+  return fmt::format("Only {} has the report \"{}\" with the venue time {}.", sessions[fills.get_earlier_side()]->label,
+                     describe_event(fill), format_time_of_day(get_origin_time(fill)));
+}
+
+// An input precedes the outputs that have its index.
+bool is_sent_before(const SessionEvent& message, const SessionEvent& event) {
+  if (!event.event_index || message.time != event.time) return message.time < event.time;
+  return *message.event_index < *event.event_index + (event.get_output() != nullptr);
 }
 
 struct Crossing {
@@ -177,33 +181,34 @@ void describe_races(const SessionPair& sessions, TradingDifference& difference) 
   if (const std::optional<std::string> race = find_fill_race(sessions, *fills)) {
     difference.race = fills->race = *race;
   } else {
-    fills->race = fmt::format("Only {} has the report \"{}\".", sessions[fills->get_earlier_side()]->label,
-                              describe_event(fills->get_earlier_event()));
+    fills->race = describe_fills(sessions, *fills);
   }
 }
 
-std::optional<CrossedReport> find_preceding_race(const SessionScan& session, Symbol symbol, Timestamp time,
+std::optional<CrossedReport> find_preceding_race(const SessionScan& session, Symbol symbol, const SessionEvent& event,
                                                  bool includes_older_fills) {
+  const Timestamp time = event.time;
   std::deque<SessionEvent> messages;  // Those that had not reached the venue when it made the last report.
   std::optional<Crossing> crossed_fill;
   std::optional<Crossing> crossed_report;
-  TradingReader reader(session);
-  for (const SessionEvent* event; (event = reader.read_event()) != nullptr && event->time <= time + kMaxRaceDuration;) {
-    if (symbol != Symbol() && event->get_symbol() != symbol) continue;
-    if (event->get_order() != nullptr && event->time <= time) messages.push_back(*event);
-    if (event->get_report() == nullptr) continue;
-    while (!messages.empty() && messages.front().arrival_time < event->get_report()->report.timestamp)
-      messages.pop_front();
-    const bool is_recent = event->time >= time - kMaxRaceDuration;
-    if (event->is_fill() && event->time <= time && (is_recent || includes_older_fills)) {
+  DeliveredTradingReader reader(session);
+  for (const SessionEvent* next; (next = reader.read_event()) != nullptr && next->time <= time + kMaxRaceDuration;) {
+    if (symbol != Symbol() && next->get_symbol() != symbol) continue;
+    if (next->get_order() != nullptr && is_sent_before(*next, event)) messages.push_back(*next);
+    if (next->get_report() == nullptr) continue;
+    const Timestamp venue_time = next->get_report()->report.timestamp;
+    if (venue_time > time) break;
+    while (!messages.empty() && messages.front().arrival_time < venue_time) messages.pop_front();
+    const bool is_recent = next->time >= time - kMaxRaceDuration;
+    if (next->is_fill() && next->time <= time && (is_recent || includes_older_fills)) {
       const auto change =
-          std::ranges::find_if(messages, [&](const auto& message) { return changes_order_of(message, *event); });
-      if (change != messages.end()) crossed_fill = {*event, *change};
+          std::ranges::find_if(messages, [&](const auto& message) { return changes_order_of(message, *next); });
+      if (change != messages.end()) crossed_fill = {*next, *change};
     }
     // A message's own answer has its arrival time.
-    if (is_recent && !messages.empty() && messages.back().arrival_time > event->get_report()->report.timestamp)
-      crossed_report = {*event, messages.back()};
-    if (event->time > time) break;
+    if (is_recent && !messages.empty() && messages.back().arrival_time > venue_time)
+      crossed_report = {*next, messages.back()};
+    if (next->time > time) break;
   }
   if (!crossed_fill && !crossed_report) return std::nullopt;
   return describe_crossing(session, crossed_fill ? *crossed_fill : *crossed_report);

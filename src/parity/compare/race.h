@@ -14,9 +14,10 @@ struct CrossedReport {
   std::string description;
 };
 
-// Returns the race in the second before `time`, in `symbol` unless that is blank: the last fill that crossed the cancel
-// or replace of its order, or else the last report that crossed any order message. Throws Error for a damaged stream.
-std::optional<CrossedReport> find_preceding_race(const SessionScan& session, Symbol symbol, Timestamp time,
+// Returns the race in the second before `event`, in `symbol` unless that is blank: the last fill that crossed the
+// cancel or replace of its order, or else the last report that crossed any order message. Both messages were sent
+// before `event`, but the report may have been in flight. Throws Error for a damaged stream.
+std::optional<CrossedReport> find_preceding_race(const SessionScan& session, Symbol symbol, const SessionEvent& event,
                                                  bool includes_older_fills);
 
 }  // namespace lomond

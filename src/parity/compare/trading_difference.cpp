@@ -10,66 +10,79 @@ namespace {
 
 constexpr std::size_t kTimelineEventsPerDirection = 8;
 
-// How far after an event the counterpart of the other session's event is searched for.
-constexpr std::size_t kMaxExtraEventCount = 8;
-constexpr Duration kMaxCounterpartDistance = kSecond;
+// Bounds the work for each pair of fills that differ only in their times.
+constexpr std::size_t kMaxCandidateFillCount = 256;
 
-// Identifiers shift after an extra order, so these two ignore them.
-auto get_event_kind(const SessionEvent& event) {
-  const OrderOutput* order = event.get_order();
-  return order != nullptr ? std::tuple(order->message.action, event.get_symbol(), event.get_order_side())
-                          : std::tuple(OrderAction::kEnter, event.get_symbol(), event.get_report()->side);
-}
+// Lists the order messages, or the fills, of two sessions side by side.
+class EventPairer {
+ public:
+  EventPairer(const SessionPair& sessions, EventFilter is_listed, Timestamp order_split_time)
+      : sessions_(sessions),
+        is_listed_(is_listed),
+        order_split_time_(order_split_time),
+        finders_{CounterpartFinder(*sessions[1], is_listed, order_split_time),
+                 CounterpartFinder(*sessions[0], is_listed, order_split_time)} {}
 
-auto get_event_terms(const SessionEvent& event) {
-  const auto get_terms = [&](const auto& message) {
-    return std::tuple(get_event_kind(event), Price{message.price}, Quantity{message.shares});
-  };
-  return event.is_fill() ? get_terms(event.get_report()->report) : get_terms(event.get_order()->message);
-}
-
-bool are_close_in_time(const SessionEvent& first, const SessionEvent& second) {
-  return std::abs(get_origin_time(first) - get_origin_time(second)) <= kMaxCounterpartDistance;
-}
-
-// Returns the side whose event has no counterpart, if any. The readers are positioned after the two events.
-std::optional<std::size_t> find_extra_side(const UnequalPair& pair, Sides<TradingReader>& readers, auto is_listed) {
-  const auto& [left, right] = pair.events;
-  const bool is_same_kind = get_event_kind(*left) == get_event_kind(*right);
-  if (is_same_kind && get_origin_time(*left) == get_origin_time(*right)) return std::nullopt;
-  Sides<bool> has_other_event_later{};
-  for (const std::size_t side : {0, 1}) {
-    const SessionEvent& other = *pair.events[1 - side];
-    for (std::size_t count = 0; count < kMaxExtraEventCount && !has_other_event_later[side]; ++count) {
-      const SessionEvent* event = readers[side].find_event(is_listed);
-      has_other_event_later[side] =
-          event != nullptr && get_event_terms(*event) == get_event_terms(other) && are_close_in_time(*event, other);
-    }
-  }
-  if (has_other_event_later[0] != has_other_event_later[1]) return has_other_event_later[0] ? 0 : 1;
-  const bool are_counterparts = is_same_kind && are_close_in_time(*left, *right);
-  return are_counterparts ? std::nullopt : std::optional(pair.get_earlier_side());
-}
-
-std::optional<UnequalPair> find_first_unequal_pair(const SessionPair& sessions, auto is_listed, auto get_key) {
-  Sides<TradingReader> readers{TradingReader(*sessions[0]), TradingReader(*sessions[1])};
-  for (UnequalPair pair;; ++pair.index) {
-    const Sides<const SessionEvent*> events{readers[0].find_event(is_listed), readers[1].find_event(is_listed)};
-    if (events[0] != nullptr && events[1] != nullptr && get_key(*events[0]) == get_key(*events[1])) continue;
-    for (const std::size_t side : {0, 1}) {
-      if (events[side] != nullptr) {
-        pair.events[side] = *events[side];
-      } else if (events[1 - side] == nullptr || !sessions[side]->has_all_trading()) {
-        return std::nullopt;
+  std::optional<UnequalPair> find_first_unequal_pair() {
+    Sides<DeliveredTradingReader> readers{DeliveredTradingReader(*sessions_[0]), DeliveredTradingReader(*sessions_[1])};
+    for (UnequalPair pair;; ++pair.index) {
+      const Events events{readers[0].find_event(is_listed_), readers[1].find_event(is_listed_)};
+      const bool has_both = events[0] != nullptr && events[1] != nullptr;
+      if (has_both && are_equal(events, pair.index)) continue;
+      for (const std::size_t side : {0, 1}) {
+        if (events[side] != nullptr) {
+          pair.events[side] = *events[side];
+        } else if (events[1 - side] == nullptr || !sessions_[side]->has_all_trading()) {
+          return std::nullopt;
+        }
       }
+      if (has_both) pair.extra_side = find_extra_side(events, pair);
+      return pair;
     }
-    if (pair.events[0] && pair.events[1]) pair.extra_side = find_extra_side(pair, readers, is_listed);
-    return pair;
   }
-}
+
+ private:
+  using Events = Sides<const SessionEvent*>;
+
+  // Returns how well each event corresponds with one that follows the other event.
+  Sides<Correspondence> find_later_counterparts(const Events& events, std::uint64_t index, std::size_t max_count) {
+    return {finders_[0].find_correspondence(*events[0], index + 1, max_count),
+            finders_[1].find_correspondence(*events[1], index + 1, max_count)};
+  }
+
+  bool are_equal(const Events& events, std::uint64_t index) {
+    const auto [left, right] = events;
+    if (!left->is_fill()) return *left->get_order() == *right->get_order() && left->attribution == right->attribution;
+    const Correspondence mutual = measure_correspondence(*left, *right, order_split_time_);
+    if (mutual == Correspondence::kExact) return true;
+    return mutual != Correspondence::kNone && have_same_terms(*left, *right) &&
+           std::ranges::max(find_later_counterparts(events, index, kMaxCandidateFillCount)) <= mutual;
+  }
+
+  // Returns the side whose event has no counterpart, or nullopt if that is not certain of exactly one.
+  std::optional<std::size_t> find_extra_side(const Events& events, const UnequalPair& pair) {
+    const auto [left, right] = events;
+    const bool is_simultaneous = get_origin_time(*left) == get_origin_time(*right);
+    if (is_simultaneous && have_same_kind(*left, *right)) return std::nullopt;
+    const Correspondence mutual = measure_correspondence(*left, *right, order_split_time_);
+    const Sides<Correspondence> later = find_later_counterparts(events, pair.index, SIZE_MAX);
+    if (std::ranges::max(later) > mutual) {
+      const bool is_reordered = later[0] == later[1] || std::ranges::min(later) >= Correspondence::kSameOrder;
+      return is_reordered ? std::nullopt : std::optional<std::size_t>(later[0] < later[1] ? 0 : 1);
+    }
+    const bool are_related = mutual != Correspondence::kNone || is_simultaneous ||
+                             (have_same_kind(*left, *right) && are_close_in_time(*left, *right));
+    return are_related ? std::nullopt : std::optional(pair.get_earlier_side());
+  }
+
+  SessionPair sessions_;
+  EventFilter is_listed_;
+  Timestamp order_split_time_;
+  Sides<CounterpartFinder> finders_;  // Each searches the other side's session.
+};
 
 std::vector<SessionEvent> read_fills_by_order(const SessionScan& session) {
-  TradingReader reader(session);
+  DeliveredTradingReader reader(session);
   std::vector<SessionEvent> fills;
   while (const SessionEvent* fill = reader.find_event(std::mem_fn(&SessionEvent::is_fill))) fills.push_back(*fill);
   std::ranges::stable_sort(fills, {}, [](const SessionEvent& fill) { return fill.get_report()->report.token; });
@@ -82,10 +95,6 @@ auto get_fill_terms(const SessionEvent& event) {
 }
 
 }  // namespace
-
-Timestamp get_origin_time(const SessionEvent& event) {
-  return event.is_fill() ? event.get_report()->report.timestamp : event.time;
-}
 
 std::size_t UnequalPair::get_earlier_side() const {
   return !events[0] || (events[1] && get_origin_time(*events[1]) < get_origin_time(*events[0])) ? 1 : 0;
@@ -110,13 +119,15 @@ TradingDifference compare_results(const SessionPair& sessions) {
 }
 
 std::optional<UnequalPair> find_first_differing_order(const SessionPair& sessions) {
-  return find_first_unequal_pair(
-      sessions, [](const SessionEvent& event) { return event.get_order() != nullptr; },
-      [](const SessionEvent& event) { return *event.get_order(); });
+  const auto is_order = [](const SessionEvent& event) { return event.get_order() != nullptr; };
+  return EventPairer(sessions, is_order, kNever).find_first_unequal_pair();
 }
 
-std::optional<UnequalPair> find_first_differing_fill(const SessionPair& sessions) {
-  return find_first_unequal_pair(sessions, std::mem_fn(&SessionEvent::is_fill), get_fill_terms);
+std::optional<UnequalPair> find_first_differing_fill(const SessionPair& sessions,
+                                                     const std::optional<UnequalPair>& first_order) {
+  const auto is_fill = [](const SessionEvent& event) { return event.is_fill(); };
+  const Timestamp order_split_time = first_order ? first_order->get_earlier_event().time : kNever;
+  return EventPairer(sessions, is_fill, order_split_time).find_first_unequal_pair();
 }
 
 std::optional<UnequalPair> find_differing_fill_by_order(const SessionPair& sessions) {
@@ -151,7 +162,7 @@ std::vector<SessionEvent> read_timeline(const SessionScan& session, Timestamp ti
   const auto is_listed = [](const SessionEvent& event) {
     return event.get_order() != nullptr || event.get_report() != nullptr;
   };
-  TradingReader reader(session);
+  DeliveredTradingReader reader(session);
   std::deque<SessionEvent> events;
   for (std::size_t later_count = 0; later_count < kTimelineEventsPerDirection;) {
     const SessionEvent* event = reader.find_event(is_listed);

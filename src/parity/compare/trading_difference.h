@@ -1,8 +1,7 @@
 // What a difference between two sessions means for trading: orders, fills, position and P&L.
 #pragma once
 
-#include "parity/source/session_event.h"
-#include "parity/source/session_scan.h"
+#include "parity/compare/counterpart_finder.h"
 
 namespace lomond {
 
@@ -38,16 +37,14 @@ struct TradingDifference {
   const std::optional<UnequalPair>& get_leading_pair() const { return is_fill_first ? first_fill : first_order; }
 };
 
-// Returns the venue's time of a fill, and the send time of an order message.
-Timestamp get_origin_time(const SessionEvent& event);
-
 // Sets `profit` and `position`, without reading the journal.
 TradingDifference compare_results(const SessionPair& sessions);
 
 // These throw Error for a damaged stream. Orders are equal if their messages are, whenever they were sent. Fills are
-// equal if their symbols, sides, prices and quantities are.
+// equal if their symbols, sides, prices and quantities are, and neither corresponds better with a later fill.
 std::optional<UnequalPair> find_first_differing_order(const SessionPair& sessions);
-std::optional<UnequalPair> find_first_differing_fill(const SessionPair& sessions);
+std::optional<UnequalPair> find_first_differing_fill(const SessionPair& sessions,
+                                                     const std::optional<UnequalPair>& first_order);
 // Lists the fills by order instead of by time, so that the interleaving of different orders' fills is no difference.
 std::optional<UnequalPair> find_differing_fill_by_order(const SessionPair& sessions);
 // Returns the first fill that was delivered after the cancel of its whole order was sent.

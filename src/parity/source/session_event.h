@@ -20,16 +20,24 @@ struct OrderTerms {
   Quantity quantity = 0;
 };
 
+struct OrderAttribution {
+  std::array<char, 4> firm{};
+  char capacity = ' ';
+
+  bool operator==(const OrderAttribution&) const = default;
+};
+
 struct SessionEvent {
   std::variant<MarketEvent, ReportInput, TimerInput, Output> content;
   Timestamp time = 0;  // Delivery time of the input, or of the output's cause.
 
   // The other members follow from the session's earlier events. A reader sets those that it knows.
   std::optional<std::uint64_t> event_index;
-  std::uint64_t report_sequence = 0;      // Of a report; starts at 1.
-  Symbol feed_symbol;                     // Of a MarketEvent.
-  std::optional<OrderTerms> terms;        // Of the order to which a report or order message refers, before it.
-  std::optional<Timestamp> arrival_time;  // Of an order message.
+  std::uint64_t report_sequence = 0;            // Of a report; starts at 1.
+  Symbol feed_symbol;                           // Of a MarketEvent.
+  std::optional<OrderTerms> terms;              // Of the order to which a report or order message refers, before it.
+  std::optional<Timestamp> arrival_time;        // Of an order message.
+  std::optional<OrderAttribution> attribution;  // Of an outside client's submission or replace.
 
   const MarketEvent* get_market_event() const { return std::get_if<MarketEvent>(&content); }
   const ReportInput* get_report() const { return std::get_if<ReportInput>(&content); }

@@ -24,6 +24,7 @@ void TradingReader::read_entry() {
   const SessionEntry* entry = reader_.read_entry();
   is_at_end_ = entry == nullptr;
   if (const auto* output = std::get_if<Output>(entry)) outputs_.push_back(*output);
+  if (const auto* token = std::get_if<ClientToken>(entry)) attributions_.push_back({token->firm, token->capacity});
   const auto* report = std::get_if<ReportInput>(entry);
   if (report != nullptr && report_count_ + reports_.size() < max_report_count_) reports_.push_back(*report);
 }
@@ -48,6 +49,10 @@ const SessionEvent* TradingReader::take_output() {
   event_ = {output, output.time, get_event_index(output)};
   if (const OrderOutput* order = event_.get_order()) {
     event_.terms = ledger_.apply_order(*order);
+    if (order->message.has_new_token() && !attributions_.empty()) {
+      event_.attribution = attributions_.front();
+      attributions_.pop_front();
+    }
     Timestamp time = timing_.get_arrival_time(order_count_++, output.time, last_arrival_time_);
     if (stamps_) time = std::max(last_arrival_time_, stamps_->read_arrival_time(output.time, time));
     event_.arrival_time = last_arrival_time_ = time;

@@ -50,12 +50,21 @@ class TradingReader {
   OrderLedger ledger_;
   std::deque<ReportInput> reports_;
   std::deque<Output> outputs_;
+  std::deque<OrderAttribution> attributions_;
   std::uint64_t max_report_count_ = UINT64_MAX;
   bool is_at_end_ = false;
   std::uint64_t report_count_ = 0;
   std::uint64_t order_count_ = 0;
   Timestamp last_arrival_time_ = 0;
   SessionEvent event_;
+};
+
+// Reads only the reports that the exports have.
+class DeliveredTradingReader : public TradingReader {
+ public:
+  explicit DeliveredTradingReader(const SessionScan& session) : TradingReader(session) {
+    if (const Halt* halt = session.get_halt()) omit_undelivered_reports(*halt);
+  }
 };
 
 }  // namespace lomond

@@ -1,0 +1,75 @@
+#include "parity/compare/one_sided_report.h"
+
+#include <map>
+
+#include "parity/compare/first_difference.h"
+
+namespace lomond {
+namespace {
+
+// The greatest order delay plus the greatest report delay.
+constexpr Duration kMaxAnswerDelay = 120 * kSecond;
+
+// Until the orders differ, a token names the same order in both sessions.
+using ReportIdentity = std::tuple<Token, ReportType, Price, Quantity, char>;
+using OneSidedReports = std::multimap<ReportIdentity, OneSidedReport>;
+
+ReportIdentity get_report_identity(const SessionEvent& event) {
+  const Report& report = event.get_report()->report;
+  return {report.token, report.type, report.price, report.shares, report.code};
+}
+
+// Reports with one identity are all of one side, because each cancels the other side's oldest.
+void add_received_report(OneSidedReports& reports, std::size_t side, const SessionEvent& event) {
+  const ReportIdentity identity = get_report_identity(event);
+  if (const auto [first, end] = reports.equal_range(identity); first != end && first->second.side != side) {
+    reports.erase(first);
+  } else {
+    reports.emplace(identity, OneSidedReport{side, event});
+  }
+}
+
+void add_later_report(OneSidedReports& reports, std::size_t side, const SessionEvent& event) {
+  const auto [first, end] = reports.equal_range(get_report_identity(event));
+  const auto entry = std::find_if(
+      first, end, [&](const auto& other) { return other.second.side != side && !other.second.other_delivery_time; });
+  if (entry != end) entry->second.other_delivery_time = event.time;
+}
+
+std::vector<OneSidedReport> list_one_sided_reports(const SessionPair& sessions, Timestamp time) {
+  const auto is_report = [](const SessionEvent& event) { return event.get_report() != nullptr; };
+  Sides<DeliveredTradingReader> readers{DeliveredTradingReader(*sessions[0]), DeliveredTradingReader(*sessions[1])};
+  Sides<const SessionEvent*> events{readers[0].find_event(is_report), readers[1].find_event(is_report)};
+  const auto get_time = [&](std::size_t side) { return events[side] != nullptr ? events[side]->time : kNever; };
+  OneSidedReports reports;
+  for (;;) {
+    const std::size_t side = get_time(1) < get_time(0) ? 1 : 0;
+    if (get_time(side) > time + kMaxAnswerDelay) break;
+    (get_time(side) <= time ? add_received_report : add_later_report)(reports, side, *events[side]);
+    events[side] = readers[side].find_event(is_report);
+  }
+  std::vector<OneSidedReport> result;
+  for (const auto& [identity, report] : reports) result.push_back(report);
+  return result;
+}
+
+}  // namespace
+
+std::optional<OneSidedReport> find_one_sided_report(const SessionPair& sessions, const UnequalPair& orders) {
+  const SessionEvent& decision = orders.get_earlier_event();
+  std::vector<OneSidedReport> reports = list_one_sided_reports(sessions, decision.time);
+  std::ranges::sort(reports, std::greater(), [&](const OneSidedReport& entry) {
+    const SessionEvent& report = entry.report;
+    return std::tuple(entry.other_delivery_time.has_value(), report.get_symbol() == decision.get_symbol(), report.time,
+                      -static_cast<std::int64_t>(report.report_sequence), entry.side == orders.get_earlier_side());
+  });
+  for (const OneSidedReport& entry : reports) {
+    // A report can follow the decision's input although it has the same time.
+    if (entry.side != orders.get_earlier_side() || entry.report.time < decision.time) return entry;
+    const auto index = find_report_event_index(*sessions[entry.side], entry.report.report_sequence);
+    if (index && index <= decision.event_index) return entry;
+  }
+  return std::nullopt;
+}
+
+}  // namespace lomond
