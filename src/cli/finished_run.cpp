@@ -3,9 +3,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::string_view kTableFile = "table.txt";
-
-// The summary decides, because status.bin is not flushed. One that is missing or damaged is computed again.
+// The summary decides, because it is written before status.bin. One that is missing or damaged is computed again.
 std::optional<RunResult> find_final_result(const Path& directory) {
   try {
     const StoredOutcome outcome = read_stored_outcome(directory);
@@ -44,11 +42,6 @@ std::optional<RunResult> print_final_result(const Path& directory) {
   const std::string table = std::filesystem::exists(directory / kTableFile) ? read_file(directory / kTableFile) : "";
   fmt::print("{}", table.empty() ? fmt::format("Result: {}\n", get_result_name(*result)) : table);
   return result;
-}
-
-void publish_table(const Path& directory, const std::string& table) {
-  fmt::print("{}", table);
-  replace_file(directory / kTableFile, table);
 }
 
 }  // namespace lomond

@@ -15,7 +15,4 @@ std::optional<RunStatus> report_earlier_run(const RunArchive& archive);
 // If the run has a final result, prints the table that it ended with and returns that result. It reads no journal.
 std::optional<RunResult> print_final_result(const Path& directory);
 
-// Prints the table and stores it for print_final_result.
-void publish_table(const Path& directory, const std::string& table);
-
 }  // namespace lomond

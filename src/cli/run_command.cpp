@@ -83,7 +83,7 @@ class ParityJob {
                                   .stop_reason = tape_errors_});
     status.state = "finished";
     write_run_status(archive_.get_directory(), status);
-    publish_table(archive_.get_directory(), format_verdict_table(outcome));
+    fmt::print("{}", format_verdict_table(outcome));
     release_run_();
     return outcome.result;
   }
@@ -170,7 +170,7 @@ ExitStatus run_backtest_job(const Arguments& arguments) {
   const std::string tape_errors = check_against_journalled_tape(archive.get_spec(), *archive.open_store());
   const BacktestOutcome outcome = write_backtest_summary(archive, tape_errors);
   write_run_status(archive.get_directory(), {.state = "finished", .progress = 1});
-  publish_table(archive.get_directory(), outcome.table);
+  fmt::print("{}", outcome.table);
   return get_exit_status(outcome.result);
 }
 

@@ -37,6 +37,7 @@ ExitStatus serve_venue(const Arguments& arguments) {
   const auto archive = create_or_resume_run(arguments, RunKind::kServe, spec, get_cluster_file(arguments), layout.tape);
   const std::optional<RunStatus> finished_status = report_earlier_run(archive);
   std::optional<RunResult> result = print_final_result(archive.get_directory());
+  bool is_audit_pending = false;
   if (!result) {
     const RunStatus status = finished_status ? *finished_status : serve_until_stopped(archive, layout, arguments);
     // A venue can be stopped before its sequencer has read the whole tape.
@@ -45,11 +46,13 @@ ExitStatus serve_venue(const Arguments& arguments) {
       archive.confirm_journalled_tape(*store);
     const RunOutcome outcome = write_served_results(
         open_run(archive.get_directory()), {.counters = status.counters, .is_final = status.state == "finished"});
-    publish_table(archive.get_directory(), format_verdict_table(outcome));
+    fmt::print("{}", format_verdict_table(outcome));
     result = outcome.result;
+    is_audit_pending = status.state == "finished" && !outcome.is_final;
   }
   print_report_path(arguments);
-  return result == RunResult::kFailed ? ExitStatus::kDivergence : ExitStatus::kSuccess;
+  if (result == RunResult::kFailed) return ExitStatus::kDivergence;
+  return is_audit_pending ? ExitStatus::kIncomplete : ExitStatus::kSuccess;
 }
 
 const CommandRegistration kServe({

@@ -8,7 +8,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kCheckpointFormatVersion = 4;
+constexpr std::uint32_t kCheckpointFormatVersion = 5;
 
 // A record of the session's checkpoint stream, after kCheckpointFormatVersion. The queue's delivery stamps follow it.
 struct Checkpoint {

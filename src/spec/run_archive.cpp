@@ -216,7 +216,9 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
     }
     check_resumed_tape(stored, *tape, directory);
     if (is_finished(directory)) {
-      if (std::ranges::equal(stored.spec.strategies, spec.strategies, {}, &StrategySpec::limits, &StrategySpec::limits))
+      if (std::ranges::equal(stored.spec.strategies, spec.strategies, {}, &StrategySpec::limits,
+                             &StrategySpec::limits) &&
+          (kind != RunKind::kServe || stored.spec.session_limits == spec.session_limits))
         return archive;
       throw InputError("{} holds a finished run with different [limits]; choose another --output or delete it",
                        directory.string());
@@ -238,7 +240,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   write_run_record(directory, record);
   flush_directory(directory / "..");
   if (!cluster_file.empty()) try_add_remote_run(directory, record);
-  replace_file(directory / "spec.toml", spec.text);
+  replace_file_durably(directory / "spec.toml", spec.text);
   RunArchive archive = open_locked_archive();
   archive_builds(archive.get_builds_directory(), spec);
   write_shared_inputs(list_shared_inputs(spec), directory);

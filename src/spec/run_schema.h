@@ -96,7 +96,9 @@ template <> struct Schema<StrategySpec> : StructSchema<Positional{5},
     Field<6, &StrategySpec::host_index>,
     Field<7, &StrategySpec::base_name>,
     Field<8, &StrategySpec::loaded_paths>,
-    Field<9, &StrategySpec::rejection>, Field<10, &StrategySpec::previous_step_count>> {};
+    Field<9, &StrategySpec::rejection>,
+    Field<10, &StrategySpec::previous_step_count>,
+    Field<11, &StrategySpec::has_constructor_failed>> {};
 
 template <> struct Schema<RunSpec> : StructSchema<Positional{11},
     Field<1, &RunSpec::text>,
@@ -109,7 +111,8 @@ template <> struct Schema<RunSpec> : StructSchema<Positional{11},
     Field<8, &RunSpec::venue>,
     Field<9, &RunSpec::feed_loss>,
     Field<10, &RunSpec::strategies>,
-    Field<11, &RunSpec::sessions>> {};
+    Field<11, &RunSpec::sessions>,
+    Field<12, &RunSpec::session_limits>> {};
 
 template <> struct Schema<RunKind> : EnumSchema<
     RunKind::kParity,

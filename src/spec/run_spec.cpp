@@ -171,6 +171,7 @@ RunSpec load_run_spec(const Path& path, const SpecOverrides& overrides) {
 
   const StrategyTemplate defaults = parse_strategy_defaults(root, spec);
   spec.venue = defaults.strategy.live.limits;
+  spec.session_limits = defaults.strategy.limits;
   spec.feed_loss = defaults.strategy.live.environment.feed_loss;
   if (const TomlValue* entries = root.find_value("strategy")) spec.strategies = parse_strategies(*entries, defaults);
   spec.tape_path = resolve_tape_path(root, overrides);

@@ -126,6 +126,7 @@ struct StrategySpec {
   // The results of the checks before the run.
   std::vector<std::string> loaded_paths;  // The LoadTrace of its constructor.
   std::string rejection;                  // If not empty, its sessions halt at their start with this reason.
+  bool has_constructor_failed = false;    // It is the cause of the rejection.
 
   std::optional<std::uint64_t> previous_step_count;  // Of `live` in the run that --previous names.
 };
@@ -142,6 +143,7 @@ struct RunSpec {
   double feed_loss = 0;  // Of the run's live environment. The live path drops this share of packets too.
   std::vector<StrategySpec> strategies;
   std::vector<OutsideSession> sessions;
+  DivergenceLimits session_limits;  // The spec's [limits], for each of `sessions`.
 
   // Returns `wall` if it applies to the run, and otherwise the defaults, which cover the whole tape.
   WallClockConfig get_clock_config() const { return clock == ClockMode::kWall ? wall : WallClockConfig(); }

@@ -127,6 +127,7 @@ void check_strategies(RunSpec& spec) {
   bool has_valid_strategy = false;
   for (StrategySpec& strategy : spec.strategies) {
     auto& [error, has_returned] = results[errors.size()];
+    strategy.has_constructor_failed = !error.empty();
     if (error.empty() && !strategy.build_path.empty())
       error = find_input_error([&] { name_build(strategy, build_names); });
     errors.push_back(error.empty() ? "" : fmt::format("{}: {}", strategy.location, error));

@@ -37,20 +37,31 @@ std::string format_stalls(const std::vector<SessionTiming>& timings) {
   });
 }
 
+// A power loss can leave any part of an unflushed file zeroed or missing. No result depends on such a status.
+std::optional<RunStatus> decode_run_status(std::string content) {
+  if (content.empty() || content[0] == 0) return std::nullopt;
+  if (content[0] == 1) content += to_text(encode_value(std::string(), Bottleneck()));
+  Decoder decoder(to_bytes(content));
+  if (decoder.read<std::uint32_t>() > kStatusFormatVersion) throw Error("{} has an unknown version", kStatusFile);
+  try {
+    return decoder.read<RunStatus>();
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 void write_run_status(const Path& directory, const RunStatus& status) {
-  replace_file(directory / kStatusFile, to_text(encode_value(kStatusFormatVersion, status)));
+  const Bytes content = encode_value(kStatusFormatVersion, status);
+  if (status.state == "finished") return replace_file_durably(directory / kStatusFile, to_text(content));
+  replace_file(directory / kStatusFile, to_text(content));
 }
 
 RunStatus read_run_status(const Path& directory) {
-  std::string content = std::filesystem::exists(directory / kStatusFile) ? read_file(directory / kStatusFile) : "";
-  if (content.empty()) return {.state = "interrupted"};
-  if (content[0] == 1) content += to_text(encode_value(std::string(), Bottleneck()));
-  Decoder decoder(to_bytes(content));
-  if (const auto version = decoder.read<std::uint32_t>(); version == 0 || version > kStatusFormatVersion)
-    throw Error("{} has an unknown version", kStatusFile);
-  auto status = decoder.read<RunStatus>();
+  const Path path = directory / kStatusFile;
+  RunStatus status = decode_run_status(std::filesystem::exists(path) ? read_file(path) : "")
+                         .value_or(RunStatus{.state = "interrupted"});
   // A new launcher takes the lock before it replaces the status.
   const bool has_exited = find_run_lock_holder(directory) != status.launcher_pid;
   if (status.state != "finished" && has_exited) status.state = "interrupted";

@@ -56,9 +56,11 @@ void add_audit_result(const SessionScan& session, Comparison& comparison) {
 
 Comparison audit_client(const SessionScan& session) {
   Comparison comparison{.explanation = session.explain_incompleteness(), .labels = {"live", "audit"}};
+  comparison.has_read_error = !session.is_sealed;
   try {
     if (session.header) add_audit_result(session, comparison);
   } catch (const Error& error) {
+    comparison.has_read_error = true;
     if (comparison.divergence) {
       comparison.context_error = error.what();
     } else {

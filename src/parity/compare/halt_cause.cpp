@@ -1,9 +1,15 @@
 #include "parity/compare/halt_cause.h"
 
+#include <sstream>
+
 #include "runtime/strategy/call_monitor.h"
 
 namespace lomond {
 namespace {
+
+// In the traceback of a Python ExceptionGroup.
+constexpr std::string_view kGroupHeadingPrefix = "  + Exception Group ";
+constexpr std::string_view kGroupLinePrefix = "  | ";
 
 // Returns a difference at an input that both sides have.
 Difference locate_common_input(const ComparedSession& compared, std::uint64_t event_index) {
@@ -102,14 +108,23 @@ std::optional<Finding> explain_replay_failure(const ComparedSession& checked, co
   return finding;
 }
 
-std::string summarize_halt_reason(const std::string& reason) {
-  std::string summary = reason;
-  // In a traceback, the exception follows the last indented line.
-  if (const std::size_t start = summary.find("Traceback"); start != std::string::npos) {
-    const std::size_t end = summary.find('\n', summary.rfind("\n  ") + 1);
-    if (end != std::string::npos && end > start) summary.erase(start, end + 1 - start);
+std::string summarize_halt_reason(const std::string& reason, bool includes_call) {
+  const std::size_t start = reason.find("Traceback (most recent call last):\n");
+  if (start == std::string::npos) return reason.substr(0, reason.find('\n'));
+  // Of chained exceptions, the last one was raised. Its line is the first after the frames, which are indented further
+  // than their heading. Its message may have any further lines.
+  const std::size_t chain_end =
+      std::max(reason.rfind("the following exception:\n\n") + 1, reason.rfind("another exception occurred:\n\n") + 1);
+  const std::size_t heading = reason.find("Traceback", std::max(start, chain_end));
+  std::istringstream lines(reason.substr(heading == std::string::npos ? start : heading));
+  std::string line;
+  std::getline(lines, line);
+  while (std::getline(lines, line)) {
+    if (line.starts_with(kGroupLinePrefix)) line.erase(0, kGroupLinePrefix.size());
+    if (!line.starts_with(' ')) break;
   }
-  return summary.substr(0, summary.find('\n'));
+  if (!includes_call) return line;
+  return reason.substr(0, std::min({start, reason.find(kGroupHeadingPrefix), reason.find('\n')})) + line;
 }
 
 }  // namespace lomond

@@ -19,7 +19,8 @@ std::optional<Finding> explain_one_sided_failure(const SessionPair& sessions, st
 std::optional<Finding> explain_replay_failure(const ComparedSession& checked, const SessionScan& settings_owner,
                                               const ReplayFailure& failure);
 
-// Returns the first line of a halt's reason, with the exception in place of a Python traceback.
-std::string summarize_halt_reason(const std::string& reason);
+// Returns the first line of a halt's reason, with the exception in place of a Python traceback. Without includes_call,
+// it omits what precedes the traceback.
+std::string summarize_halt_reason(const std::string& reason, bool includes_call = true);
 
 }  // namespace lomond

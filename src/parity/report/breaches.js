@@ -3,12 +3,13 @@
 const CHECK_KEYS = ["check_position", "check_invariant"];
 const ABSENT_BREACH_TITLES = {
   fixed: "No longer exceeded",
-  not_triggered: "Did not recur, although the strategy is unchanged",
+  not_triggered: "Did not recur, although the build is the same",
   not_checked: "Not checked as in the previous run",
 };
 
 const getAmountFormat = (key) => (["max_pnl_difference", "max_peak_notional"].includes(key) ? formatMoney : formatNumber);
-const formatLimitName = ({ key, symbol, path }) => [key ?? "a limit", symbol && `of ${symbol}`, path && `in ${path}`].filter(Boolean).join(" ");
+const formatLimitName = ({ key, symbol, name, path }) =>
+  [key ?? "a limit", symbol && `of ${symbol}`, name && `"${name}"`, path && `in ${path}`].filter(Boolean).join(" ");
 
 function formatBreachHeading({ key, path, symbol, name, limit, value, previous_value: previousValue }) {
   const format = getAmountFormat(key);

@@ -185,7 +185,8 @@ std::string format_details(const Comparison& comparison) {
   }
   if (comparison.book) text += format_book(*comparison.book);
   if (!leads_with_trading(comparison)) text += format_unequal_pairs(comparison.labels, comparison.trading);
-  if (!comparison.annotations.empty()) text += "  Physical events nearby, which change no result:\n";
+  if (!comparison.annotations.empty())
+    text += "  Physical events nearby, which can delay a session only on the wall clock:\n";
   for (const Annotation& annotation : comparison.annotations) {
     text += fmt::format("    {}  {}\n", format_time_of_day(annotation.time), annotation.text);
   }

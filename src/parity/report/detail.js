@@ -37,21 +37,20 @@ const findHaltedSide = ({ explanation }, labels) => labels.findIndex((label) => 
 const getLeadingPair = (comparison) => comparison[`first_differing_${comparison.first_trading_difference?.kind}`];
 
 // Returns a headline and further paragraphs. A halt's own section has its whole reason.
-function formatExplanation(comparison, labels) {
+function formatExplanation(comparison, labels, haltSummaries) {
   const { verdict, explanation, halts } = comparison;
   const race = getLeadingPair(comparison)?.race;
   const side = halts ? findHaltedSide(comparison, labels) : -1;
   if (side < 0) return [race, explanation, explanation.includes("so the strategy is nondeterministic.") ? NONDETERMINISM_ADVICE : VERDICT_ADVICE[verdict]];
-  const { cause, event_index: eventIndex, reason } = [halts.left, halts.right][side];
-  // In a Python traceback, the exception follows the last indented line.
-  const message = reason.replace(/^.*\n {2}[^\n]*\n(?=\S)/s, "").split("\n")[0];
+  const { cause, event_index: eventIndex } = [halts.left, halts.right][side];
+  const message = haltSummaries[labels[side]];
   return [`${HALT_CAUSES[cause]}, at event ${formatNumber(eventIndex)} of ${labels[side]}${cause === "strategy_failure" ? `: ${message}` : "."}`,
     VERDICT_ADVICE[verdict] ?? HALT_ADVICE[cause]];
 }
 
-function createExplanation(comparison, labels) {
+function createExplanation(comparison, labels, haltSummaries) {
   return createHtml("section", { class: `wide explanation ${comparison.verdict}` },
-    formatExplanation(comparison, labels).map((text) => text && createHtml("p", {}, text)),
+    formatExplanation(comparison, labels, haltSummaries).map((text) => text && createHtml("p", {}, text)),
     comparison.change && createHtml("p", {}, createChangeTag(comparison.change, REAL_VERDICTS.includes(comparison.verdict)),
       comparison.previous_verdict ? `The previous run's verdict was ${comparison.previous_verdict}.` : "The previous run has no such verdict."),
     comparison.warnings?.map((text) => createHtml("p", {}, `Warning: ${text}`)),
@@ -102,7 +101,7 @@ function createHaltCommand(summary, path, halt) {
   return ["strategy_failure", "nondeterminism"].includes(halt.cause) && createLaterDebugCommand(summary, path, halt);
 }
 
-function createHalts(summary) {
+function createHalts({ summary, has_spec_error: hasSpecError }) {
   const pathsByHalt = new Map();
   for (const path of ["sim", "live", "replay"].filter((path) => isOwnHalt(summary, path))) {
     const key = JSON.stringify(summary[path].halt);
@@ -115,7 +114,7 @@ function createHalts(summary) {
       createHtml("pre", {}, halt.reason),
       halt.input && createInputLine(halt.input),
       halt.context_error && createHtml("p", {}, `Some context is missing: ${halt.context_error}`),
-      createHaltCommand(summary, paths[0], halt),
+      !hasSpecError && createHaltCommand(summary, paths[0], halt),
       createHtml("div", { class: "context" }, createContext(halt, "")));
   });
 }
@@ -204,7 +203,7 @@ function createContext({ preceding_events: events, book, annotations }, note) {
     events?.length > 0 && createSection("", "Events before it", note,
       createTable(null, events.map((event) => createRow([createEventTime(event), event.description])))),
     book && createBook(book),
-    annotations?.length > 0 && createSection("wide", "Physical events nearby", "they cost time and are never a cause",
+    annotations?.length > 0 && createSection("wide", "Physical events nearby", run.run.clock === "wall" ? "on the wall clock, they can delay live" : "they cost time and are never a cause",
       createTable(null, annotations.map(({ timestamp, text }) => createRow([createTime(timestamp), text])))),
   ];
 }
@@ -233,12 +232,18 @@ function createTradingLead(summary, comparison, labels) {
   ];
 }
 
+// The paths have different delays, so one path's event can be earlier than the divergence and still be its counterpart.
+function precedesDivergence(pair, divergence, labels) {
+  return [pair.left, pair.right].every((event, side) => (event.description
+    ? getEventTime(event) < divergence.timestamp && !(event.event_index >= divergence.event_index)
+    : !divergence.labels.includes(labels[side])));
+}
+
 // The first differing order and fill, except the one that leads the view.
 function createLaterPairs(comparison, labels) {
   return ["order", "fill"].filter((kind) => kind !== comparison.first_trading_difference?.kind).map((kind) => {
     const pair = comparison[`first_differing_${kind}`];
-    const isNoise = pair && REAL_VERDICTS.includes(comparison.verdict) &&
-      [pair.left, pair.right].some((event) => getEventTime(event) < comparison.first_divergence.timestamp);
+    const isNoise = pair && REAL_VERDICTS.includes(comparison.verdict) && precedesDivergence(pair, comparison.first_divergence, labels);
     return createEventPair(isNoise ? `Timing noise: first differing ${kind}` : `First differing ${kind}`,
       isNoise ? "; it precedes the divergence and is not its cause" : "", pair, labels, pair?.race && createHtml("p", {}, pair.race));
   });
@@ -268,12 +273,12 @@ function createDetail(name, key, comparisonKeys) {
   return [
     createHtml("div", { class: "wide title" }, createHtml("h2", {}, name, " ", createHtml("small", {}, summary.build)),
       createHtml("div", { class: "title" }, comparisonKeys.map(createTab))),
-    isReal && [createExplanation(comparison, labels), createRealDivergence(summary, comparison, labels)],
+    isReal && [createExplanation(comparison, labels, data.halt_summaries), createRealDivergence(summary, comparison, labels)],
     createBreaches(summary, data.breach_contexts),
     isUnusual && createDeviation(deviation),
     leadsWithPlots && createPlots(data, marker),
-    !isReal && createExplanation(comparison, labels),
-    createHalts(summary),
+    !isReal && createExplanation(comparison, labels, data.halt_summaries),
+    createHalts(data),
     comparison.first_trading_difference && createTradingLead(summary, comparison, labels),
     createFigures(summary, comparison, labels),
     !leadsWithPlots && createPlots(data, marker),

@@ -54,10 +54,16 @@ function createDebugCommand(summary, path, { event_index: eventIndex, sequence }
 const listRealDivergences = (summary) =>
   Object.values(summary).filter((member) => REAL_VERDICTS.includes(member?.verdict)).map((comparison) => comparison.first_divergence);
 
+// An event index of `sim` is one of `live` only while the two agree.
+function followsDivergence(summary, path, event, divergence) {
+  const hasSameIndices = divergence.labels.includes(path) || divergence.event_index < summary.sim_vs_live?.agreed_event_count;
+  return hasSameIndices ? event.event_index > divergence.event_index : getEventTime(event.input ?? event) > divergence.timestamp;
+}
+
 // A replay stops at a real divergence, so it cannot reach a later event.
 function createLaterDebugCommand(summary, path, event, purpose) {
   if (event.event_index === undefined) return null;
-  const isReachable = listRealDivergences(summary).every((divergence) => event.event_index <= divergence.event_index);
+  const isReachable = listRealDivergences(summary).every((divergence) => !followsDivergence(summary, path, event, divergence));
   return isReachable ? createDebugCommand(summary, path, event, purpose)
     : createHtml("p", {}, createHtml("small", {}, "This follows the first divergent event, so a replay may not reach it. Fix that first."));
 }

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "parity/compare/halt_cause.h"
 #include "parity/report/comparison_output.h"
 #include "parity/report/deviation.h"
 #include "parity/report/run_description.h"
@@ -76,9 +77,9 @@ void write_overview_row(JsonWriter& json, const StrategyOutcome& strategy) {
   for (const VerdictOutcome& verdict : strategy.verdicts)
     json.write_value(verdict.key, get_verdict_name(verdict.verdict));
   json.write_dollars("pnl_difference", strategy.pnl_difference);
-  json.write_value("peak_position", strategy.peak_position);
-  json.write_value("peak_open_orders", strategy.peak_open_orders);
-  json.write_value("peak_position_difference", strategy.peak_position_difference);
+  json.write_count("peak_position", strategy.peak_position);
+  json.write_count("peak_open_orders", strategy.peak_open_orders);
+  json.write_count("peak_position_difference", strategy.peak_position_difference);
   if (strategy.deviation) json.write_value("deviation", make_score_cell(strategy.deviation->score));
   json.write_value("is_limit_exceeded", strategy.is_limit_exceeded());
   json.write_value("has_failed_check", strategy.has_failed_check());
@@ -106,9 +107,16 @@ std::string format_report_section(const StrategyVerdicts& strategy, std::string_
   return format_data_element("strategy-" + strategy.outcome.name, [&](JsonWriter& json) {
     json.write_json("summary", summary);
     json.write_value("starting_position", strategy.sessions[0].fills.starting_position);
+    json.write_value("has_spec_error", strategy.has_spec_error);
     write_position_limits(json, strategy);
     json.write_objects("breach_contexts", strategy.limits.breaches,
                        [&](const LimitBreach& breach) { write_breach_context(json, breach); });
+    json.write_object("halt_summaries", [&] {
+      for (const SessionScan& session : strategy.sessions) {
+        if (const Halt* halt = session.get_halt())
+          json.write_value(session.path, summarize_halt_reason(halt->reason, false));
+      }
+    });
     json.write_object("series", [&] {
       for (const SessionScan& session : strategy.sessions) {
         if (session.path != "replay") write_series(json, session);
@@ -139,7 +147,7 @@ void write_html_report(const RunArchive& archive, const RunOutcome& outcome, std
                        [&](const StrategyOutcome& row) { write_overview_row(json, row); });
   });
   for (const StrategyResult& result : results) data += result.report_section;
-  replace_file(archive.get_directory() / "report.html", fill_report_template(data));
+  replace_file_durably(archive.get_directory() / "report.html", fill_report_template(data));
 }
 
 Path find_run_of_report(const Path& report_path) {

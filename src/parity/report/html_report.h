@@ -12,6 +12,7 @@ struct StrategyVerdicts {
   DivergenceLimits spec_limits;
   LimitResults limits;
   StrategyOutcome outcome;
+  bool has_spec_error = false;  // The run rejected the strategy for a reason that a replay does not check.
 };
 
 // `summary` is the strategy's object in summary.json.

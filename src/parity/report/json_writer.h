@@ -23,6 +23,10 @@ class JsonWriter {
     output_ += value;
   }
 
+  void write_count(std::string_view key, std::optional<std::int64_t> count) {
+    write_value(key, count ? Cell(*count) : Cell());
+  }
+
   void write_dollars(std::string_view key, std::optional<Money> amount) {
     write_value(key, amount ? Cell(Dollars{*amount}) : Cell());
   }

@@ -59,8 +59,11 @@ class LimitChecker {
                              [](const auto& entry) { return *entry.second->limit - entry.second->magnitude; });
     for (const auto& [id, peak] : std::span(breached).first(std::min(breached.size(), kMaxListedSymbolCount)))
       add_peak_breach(id, fmt::format("{} in {}", subject, id.symbol), *peak);
-    if (breached.size() > kMaxListedSymbolCount)
-      results_.breaches.back().description += fmt::format(" In all, {} symbols exceeded this limit.", breached.size());
+    if (breached.size() <= kMaxListedSymbolCount) return;
+    LimitBreach& last = results_.breaches.back();
+    last.description += fmt::format(" In all, {} symbols exceeded this limit.", breached.size());
+    for (const auto& [id, peak] : std::span(breached).subspan(kMaxListedSymbolCount))
+      last.outcome.unlisted_symbols->push_back(id.symbol);
   }
 
   // `value` is absent if it is unknown or has no meaning. `statement` precedes it in the description.
@@ -81,7 +84,9 @@ class LimitChecker {
     const std::int64_t failure_count = session.count_failed_checks();
     for (const auto& [key, call_count] : {std::pair(kPositionCheckKey, totals.position_checks),
                                           std::pair(kInvariantCheckKey, totals.invariant_checks)}) {
-      if (call_count > 0 || !session.is_finished()) add_measurement({std::string(key), path_}, 0, failure_count);
+      if (call_count == 0 && session.is_finished()) continue;
+      add_measurement({std::string(key), path_}, 0, failure_count);
+      results_.measurements.back().check_subjects = totals.subjects;
     }
     if (!session.first_failed_check) return;
     const SessionEvent& event = *session.first_failed_check;
@@ -95,7 +100,7 @@ class LimitChecker {
     const auto end_of_checks = std::ranges::find_if(
         results_.breaches, [](const LimitBreach& breach) { return !breach.outcome.id.is_check(); });
     results_.breaches.insert(end_of_checks,
-                             {{{key, path_}, 0, failure_count},
+                             {{{key, path_, std::string(check.symbol.get_text()), check.name}, 0, failure_count},
                               Peak::Breach{check.symbol, event, path_},
                               fmt::format("{} failed at {} (event {} of {}): {}.", key, format_time_of_day(event.time),
                                           *event.event_index, path_, finding)});
@@ -146,12 +151,12 @@ void write_limit_members(JsonWriter& json, const BreachOutcome& breach, const st
   if (!breach.id.key.empty()) json.write_value("key", breach.id.key);
   if (!path.empty()) json.write_value("path", path);
   if (!breach.id.symbol.empty()) json.write_value("symbol", breach.id.symbol);
+  if (breach.id.key == kInvariantCheckKey) json.write_value("name", breach.id.name);
   if (breach.change) json.write_value("change", get_change_name(*breach.change));
 }
 
 void write_check_members(JsonWriter& json, const FailedCheck& check) {
-  if (!check.is_position_check()) return json.write_value("name", check.name);
-  json.write_value("symbol", check.symbol.get_text());
+  if (!check.is_position_check()) return;
   json.write_value("believed_position", check.believed_position);
   json.write_value("actual_position", check.actual_position);
 }
@@ -162,6 +167,8 @@ void write_breach(JsonWriter& json, const LimitBreach& breach, const BreachOutco
   json.write_value("value", make_amount_cell(outcome.id, outcome.value));
   if (outcome.previous_value) json.write_value("previous_value", make_amount_cell(outcome.id, *outcome.previous_value));
   json.write_value("description", breach.description);
+  if (const auto& symbols = *outcome.unlisted_symbols; !symbols.empty())
+    json.write_array("unlisted_symbols", symbols, [&](const std::string& symbol) { json.write_value({}, symbol); });
   if (!breach.first_breach || !breach.first_breach->event) return;
   const SessionEvent& event = *breach.first_breach->event;
   if (const FailedCheck* check = event.get_failed_check()) write_check_members(json, *check);

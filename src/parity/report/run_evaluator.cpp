@@ -1,12 +1,14 @@
 #include "parity/report/run_evaluator.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <condition_variable>
 #include <queue>
 
 #include "base/log.h"
 #include "base/parallel.h"
+#include "parity/report/saved_results.h"
 
 namespace lomond {
 namespace {
@@ -76,11 +78,17 @@ class RunEvaluator::Queue {
     });
   }
 
-  std::vector<StrategyResult> copy_results() {
+  // Adds the results of this process to those of an earlier one, and flushes them all in verdicts.jsonl.
+  OptionalResults merge_results(OptionalResults results) {
     const std::scoped_lock lock(mutex_);
-    std::vector<StrategyResult> results;
-    for (std::size_t index = 0; index < results_.size(); ++index)
-      results.push_back(results_[index] ? *results_[index] : make_unevaluated_result(strategies_[index]));
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      if (results_[index]) {
+        results[index] = results_[index];
+      } else if (results[index]) {
+        write_all(file_.get(), to_bytes(results[index]->summary + "\n"));
+      }
+    }
+    check_system_call(::fsync(file_.get()), "cannot flush verdicts.jsonl");
     return results;
   }
 
@@ -170,7 +178,15 @@ void RunEvaluator::evaluate_remaining_strategies(const RunArchive& finished_run)
 RunOutcome RunEvaluator::write_results(RunOutcome outcome) const {
   outcome.previous = previous_;
   outcome.tape_end = queue_->get_tape_end();
-  return write_run_results(archive_, queue_->copy_results(), std::move(outcome));
+  const SavedResults saved_results(archive_, previous_);
+  const OptionalResults known_results = queue_->merge_results(saved_results.read_results());
+  if (!outcome.is_final) saved_results.write_results(known_results);
+  std::vector<StrategyResult> results;
+  for (const std::optional<StrategyResult>& result : known_results)
+    results.push_back(result ? *result : make_unevaluated_result(archive_.get_spec().strategies[results.size()]));
+  outcome = write_run_results(archive_, results, std::move(outcome));
+  if (outcome.is_final) saved_results.remove_results();
+  return outcome;
 }
 
 }  // namespace lomond

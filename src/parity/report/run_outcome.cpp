@@ -1,6 +1,7 @@
 #include "parity/report/run_outcome.h"
 
 #include "base/error.h"
+#include "runtime/stream/check_subjects.h"
 
 namespace lomond {
 namespace {
@@ -35,7 +36,7 @@ bool is_same_limit(const LimitId& left, const LimitId& right) {
     return id.key.empty() || id.key == "max_position_difference" || id.key == "max_pnl_difference";
   };
   if (left.key.empty() || right.key.empty()) return is_final_limit(left) && is_final_limit(right);
-  return left.key == right.key && left.path == right.path &&
+  return left.key == right.key && left.path == right.path && left.name == right.name &&
          (left.symbol == right.symbol || left.symbol.empty() || right.symbol.empty());
 }
 
@@ -54,13 +55,29 @@ const BreachOutcome* find_breach(const StrategyOutcome& strategy, const LimitId&
   return breach == strategy.breaches.end() ? nullptr : &*breach;
 }
 
+// Returns nullopt if the strategy's summary does not tell.
+std::optional<bool> has_breach(const StrategyOutcome& strategy, const LimitId& id) {
+  if (find_breach(strategy, id) != nullptr) return true;
+  for (const BreachOutcome& breach : strategy.breaches) {
+    if (!is_same_limit(breach.id, resolve_path(strategy, {id.key, id.path}))) continue;
+    if (!breach.unlisted_symbols) return std::nullopt;
+    if (std::ranges::count(*breach.unlisted_symbols, id.symbol) > 0) return true;
+  }
+  return false;
+}
+
 // Tells why a breach of the previous run is absent, or returns nullopt if this run does not show that.
 std::optional<Change> explain_absence(const BreachOutcome& breach, const StrategyOutcome& strategy,
                                       std::span<const LimitMeasurement> measurements, const Revision& revision) {
   const LimitId id = resolve_path(strategy, breach.id);
   bool is_checked = false;
   for (const LimitMeasurement& measurement : measurements) {
-    if (!is_same_limit(measurement.id, id)) continue;
+    if (!is_same_limit(measurement.id, {id.key, id.path, id.symbol})) continue;
+    if (id.is_check()) {
+      const std::optional<bool> is_made = has_check_subject(measurement.check_subjects, id.name, Symbol(id.symbol));
+      if (!is_made) return std::nullopt;
+      if (!*is_made) continue;
+    }
     if (!measurement.value) return std::nullopt;
     if (!id.key.empty() && id.is_breached(breach.limit, *measurement.value)) return Change::kNotChecked;
     is_checked = true;
@@ -113,8 +130,12 @@ void mark_changes(const StoredOutcome& previous, std::span<const LimitMeasuremen
   for (BreachOutcome& breach : strategy.breaches) {
     const BreachOutcome* match = find_breach(earlier, breach.id);
     if (match != nullptr && !match->id.key.empty()) breach.previous_value = match->value;
-    breach.change = match != nullptr ? Change::kUnchanged : Change::kNew;
+    if (const auto is_known = has_breach(earlier, breach.id))
+      breach.change = *is_known ? Change::kUnchanged : Change::kNew;
     strategy.change = std::max(strategy.change, breach.change);
+    for (const std::string& symbol : *breach.unlisted_symbols) {
+      if (has_breach(earlier, {breach.id.key, breach.id.path, symbol}) == false) strategy.change = Change::kNew;
+    }
   }
   for (BreachOutcome breach : earlier.breaches) {
     if (find_breach(strategy, breach.id) != nullptr) continue;

@@ -10,6 +10,7 @@ namespace lomond {
 
 inline constexpr std::string_view kSummaryFile = "summary.json";
 inline constexpr std::string_view kEarlyVerdictsFile = "verdicts.jsonl";
+inline constexpr std::string_view kTableFile = "table.txt";
 inline constexpr std::int64_t kSummaryFormatVersion = 1;
 
 // The keys of the comparisons in summary.json.
@@ -22,7 +23,7 @@ enum class RunResult : std::uint8_t { kPassed, kIncomplete, kFailed };
 enum class Change : std::uint8_t {
   kUnchanged,
   kFixed,
-  kNotTriggered,  // A failure did not recur, although nothing that could have fixed it has changed.
+  kNotTriggered,  // A failure did not recur, although the build is the same.
   kNotChecked,    // Its limit or check was removed or relaxed.
   kNew,
 };
@@ -43,7 +44,8 @@ inline constexpr std::string_view kInvariantCheckKey = "check_invariant";
 struct LimitId {
   std::string key;     // In [limits], or one of the two check keys.
   std::string path;    // Of the session; empty for a limit on a difference.
-  std::string symbol;  // Only of a limit that applies to each symbol.
+  std::string symbol;  // Of a position check, or of a limit that applies to each symbol.
+  std::string name;    // Of an invariant.
 
   bool is_check() const { return key == kPositionCheckKey || key == kInvariantCheckKey; }
   bool is_difference() const { return key.ends_with("_difference"); }
@@ -59,12 +61,15 @@ struct BreachOutcome {
   std::int64_t value = 0;  // The most extreme one. For a check, the number of failed checks.
   std::optional<std::int64_t> previous_value;
   std::optional<Change> change;
+  // The further symbols that exceeded this limit and have no breach of their own. Absent if a summary omits them.
+  std::optional<std::vector<std::string>> unlisted_symbols = std::vector<std::string>();
 };
 
 // A limit or check that applied to this run, whether or not it was breached.
 struct LimitMeasurement {
   LimitId id;
-  std::optional<std::int64_t> value;  // Absent unless the limit is known to have held all day.
+  std::optional<std::int64_t> value;          // Absent unless the limit is known to have held all day.
+  std::vector<std::uint64_t> check_subjects;  // As in CheckTotals.
 };
 
 struct DeviationMeasure {
@@ -86,10 +91,10 @@ struct StrategyOutcome {
   std::vector<VerdictOutcome> verdicts;
   std::vector<BreachOutcome> breaches;  // Failed checks come first.
   std::optional<Money> pnl_difference;  // live - sim, if both finished.
-  // The first two are the greatest of any path.
-  Quantity peak_position = 0;
-  Quantity peak_open_orders = 0;
-  Quantity peak_position_difference = 0;
+  // The first two are the greatest of any path. Each is absent if the sessions that it needs were not read.
+  std::optional<Quantity> peak_position;
+  std::optional<Quantity> peak_open_orders;
+  std::optional<Quantity> peak_position_difference;
   std::optional<Deviation> deviation;     // For `environment`.
   std::vector<std::string> explanations;  // Of each breached limit, and of the more severe verdict.
   std::vector<std::string> warnings;      // Remarks that do not fail the run.

@@ -54,22 +54,22 @@ class RunCounters {
 };
 
 std::uint64_t count_orders_ended_by_halt(const SessionScan& session) {
-  TradingReader reader(session);
-  reader.omit_undelivered_reports(*session.get_halt());
+  DeliveredTradingReader reader(session);
   while (reader.read_event() != nullptr) {
   }
   return reader.add_halt_reports();
 }
 
 void write_totals_members(JsonWriter& json, const SessionScan& session) {
-  json.write_value("event_count", session.input_count);
+  const auto get_known = [&](std::int64_t value) { return session.header ? std::optional(value) : std::nullopt; };
+  json.write_count("event_count", get_known(static_cast<std::int64_t>(session.input_count)));
   json.write_dollars("pnl", session.get_profit());
-  json.write_dollars("fees", session.fills.fees);
-  json.write_value("peak_position", session.exposure.position.magnitude);
-  json.write_dollars("peak_notional", session.exposure.notional.magnitude);
-  json.write_value("peak_open_orders", session.exposure.open_orders.magnitude);
-  json.write_value("rejects", session.rejects.magnitude);
-  json.write_value("failed_checks", session.count_failed_checks());
+  json.write_dollars("fees", get_known(session.fills.fees));
+  json.write_count("peak_position", get_known(session.exposure.position.magnitude));
+  json.write_dollars("peak_notional", get_known(session.exposure.notional.magnitude));
+  json.write_count("peak_open_orders", get_known(session.exposure.open_orders.magnitude));
+  json.write_count("rejects", get_known(session.rejects.magnitude));
+  json.write_count("failed_checks", get_known(session.count_failed_checks()));
   if (!session.end) return;
   json.write_value("order_messages", session.end->totals.order_messages);
   json.write_value("fills", session.end->totals.fills);
@@ -85,8 +85,11 @@ void write_totals_members(JsonWriter& json, const SessionScan& session) {
     json.write_value("orders_ended_by_halt", count_orders_ended_by_halt(session));
 }
 
-// `strategies` holds one JSON object each. They get one line each.
-void write_summary(const RunArchive& archive, std::span<const std::string> strategies, const RunOutcome& outcome) {
+// `strategies` holds one JSON object each. They get one line each. A final summary ends all work on the run, so it is
+// written after every other result is flushed.
+void write_summary(const RunArchive& archive, std::span<const std::string> strategies, const RunOutcome& outcome,
+                   const std::string& table) {
+  replace_file_durably(archive.get_directory() / kTableFile, table);
   std::string text;
   JsonWriter json(text);
   json.write_object({}, [&] {
@@ -109,8 +112,9 @@ void set_outcome(StrategyVerdicts& result, std::span<const std::string_view> key
   outcome.warnings = result.limits.warnings;
   outcome.pnl_difference = result.comparisons[0].trading.profit;
   for (const SessionScan& session : result.sessions) {
-    outcome.peak_position = std::max(outcome.peak_position, session.exposure.position.magnitude);
-    outcome.peak_open_orders = std::max(outcome.peak_open_orders, session.exposure.open_orders.magnitude);
+    if (!session.header) continue;
+    outcome.peak_position = std::max(outcome.peak_position.value_or(0), session.exposure.position.magnitude);
+    outcome.peak_open_orders = std::max(outcome.peak_open_orders.value_or(0), session.exposure.open_orders.magnitude);
   }
   for (const LimitBreach& breach : result.limits.breaches) {
     outcome.explanations.push_back(breach.description);
@@ -156,8 +160,10 @@ StrategyVerdicts compare_paths(const RunReader& run, const StrategySpec& strateg
   for (SessionScan* session : {&sim, &live, &replay}) result.sessions.push_back(std::move(*session));
   result.limits.add_contexts(result.sessions);
   result.spec_limits = strategy.limits;
+  result.has_spec_error = !strategy.rejection.empty() && !strategy.has_constructor_failed;
   set_outcome(result, std::array{kSimVsLive, kLiveVsReplay});
-  result.outcome.peak_position_difference = sim_and_live.peak_position_difference.magnitude;
+  if (result.sessions[0].header && result.sessions[1].header)
+    result.outcome.peak_position_difference = sim_and_live.peak_position_difference.magnitude;
   return result;
 }
 
@@ -187,7 +193,7 @@ std::string format_summary_entry(const StrategyVerdicts& result) {
         if (verdict.previous_verdict) json.write_value("previous_verdict", get_verdict_name(*verdict.previous_verdict));
       });
     }
-    json.write_value("peak_position_difference", outcome.peak_position_difference);
+    json.write_count("peak_position_difference", outcome.peak_position_difference);
     if (outcome.deviation) json.write_object("deviation", [&] { write_deviation_members(json, *outcome.deviation); });
     write_breach_members(json, result.limits.breaches, outcome);
     for (const SessionScan& session : result.sessions)
@@ -258,24 +264,27 @@ RunOutcome write_run_results(const RunArchive& archive, std::span<const Strategy
     outcome.result = std::max(outcome.result, result.outcome.get_result());
     summaries.push_back(result.summary);
   }
-  if (outcome.result == RunResult::kIncomplete && std::ranges::any_of(results, &StrategyResult::has_read_error))
+  if (outcome.result != RunResult::kPassed && std::ranges::any_of(results, &StrategyResult::has_read_error))
     outcome.is_final = false;
   std::ranges::stable_sort(outcome.strategies, std::greater(), get_importance);
   outcome.counters = counters.get_values();
   write_html_report(archive, outcome, results);
-  write_summary(archive, summaries, outcome);
+  write_summary(archive, summaries, outcome, format_verdict_table(outcome));
   return outcome;
 }
 
 RunOutcome write_served_results(const RunArchive& archive, RunOutcome outcome) {
   const RunReader run(archive);
   const std::vector<OutsideSession>& clients = archive.get_spec().sessions;
-  const DivergenceLimits no_limits;
+  const DivergenceLimits& limits = archive.get_spec().session_limits;
   std::vector<StrategyResult> results(clients.size());
   run_in_parallel(clients.size(), get_core_count(), [&](std::size_t index) {
     StrategyVerdicts verdicts;
-    verdicts.sessions.push_back(scan_session(run, "live", clients[index].username, &no_limits));
+    verdicts.sessions.push_back(scan_session(run, "live", clients[index].username, &limits));
     verdicts.comparisons.push_back(audit_client(verdicts.sessions[0]));
+    verdicts.limits.add_session(verdicts.sessions[0], limits);
+    verdicts.limits.add_contexts(verdicts.sessions);
+    verdicts.spec_limits = limits;
     set_outcome(verdicts, std::array{kLiveVsAudit});
     results[index] = format_result(verdicts);
   });
@@ -300,7 +309,7 @@ std::string format_verdict_table(const RunOutcome& outcome) {
     if (row.is_limit_exceeded()) notes += "  limit exceeded";
     if (row.change) notes += fmt::format("  ({})", get_change_name(*row.change));
     append_row(row.name, format_verdict_cells(row, false), row.pnl_difference ? format_price(*row.pnl_difference) : "-",
-               row.peak_position_difference, notes);
+               row.peak_position_difference ? std::to_string(*row.peak_position_difference) : "-", notes);
     for (const std::string& explanation : row.explanations)
       text += fmt::format("    {}\n", make_printable(explanation));
     for (const std::string& warning : row.warnings) text += fmt::format("    Warning: {}\n", make_printable(warning));
@@ -334,6 +343,7 @@ BacktestOutcome write_backtest_summary(const RunArchive& archive, const std::str
   RunCounters counters({});
   std::atomic<bool> is_limit_exceeded = false;
   std::atomic<bool> has_incomplete = false;
+  std::atomic<bool> has_read_error = false;
   std::vector<std::string> summaries(strategies.size());
   std::vector<std::string> lines(strategies.size());
   run_in_parallel(strategies.size(), get_core_count(), [&](std::size_t index) {
@@ -350,6 +360,7 @@ BacktestOutcome write_backtest_summary(const RunArchive& archive, const std::str
       json.write_object("sim", [&] { write_totals_members(json, session); });
     });
     if (!session.is_complete()) has_incomplete = true;
+    if (!session.is_sealed) has_read_error = true;
     lines[index] = session.is_complete()
                        ? fmt::format("{}: P&L {}, {} order messages, {} fills", session.strategy_name,
                                      format_price(session.end->profit), session.end->totals.order_messages,
@@ -362,12 +373,14 @@ BacktestOutcome write_backtest_summary(const RunArchive& archive, const std::str
   outcome.stop_reason = stop_reason;
   if (has_incomplete || !stop_reason.empty()) outcome.result = RunResult::kIncomplete;
   if (is_limit_exceeded) outcome.result = RunResult::kFailed;
-  write_summary(archive, summaries, outcome);
+  outcome.is_final = !has_read_error;
   if (const std::string warning = outcome.tape_end.format_warning(); !warning.empty())
     lines.push_back("Warning: " + warning);
   std::string text;
   for (const std::string& line : lines) text += fmt::format("{}\n", make_printable(line));
-  return {outcome.result, fmt::format("{}{}\n", text, kBacktestDurability)};
+  text += fmt::format("{}\n", kBacktestDurability);
+  write_summary(archive, summaries, outcome, text);
+  return {outcome.result, text};
 }
 
 }  // namespace lomond

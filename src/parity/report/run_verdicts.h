@@ -21,8 +21,8 @@ struct StrategyResult {
 StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strategy, const StoredOutcome* previous);
 // The result of a strategy that had no verdicts when the run stopped.
 StrategyResult make_unevaluated_result(const StrategySpec& strategy);
-// Writes summary.json and report.html. `results` is in the order of the spec. `outcome` has the physical counters, and
-// lacks the result and the strategies. Returns it complete.
+// Writes and flushes summary.json, table.txt and report.html. `results` is in the order of the spec. `outcome` has the
+// physical counters, and lacks the result and the strategies. Returns it complete.
 RunOutcome write_run_results(const RunArchive& archive, std::span<const StrategyResult> results, RunOutcome outcome);
 // Audits the venue for each outside client, and calls write_run_results.
 RunOutcome write_served_results(const RunArchive& archive, RunOutcome outcome);
@@ -34,7 +34,7 @@ struct BacktestOutcome {
   std::string table;  // Each strategy's totals, for the terminal.
 };
 
-// Writes summary.json for the `sim` path alone. A stop_reason makes the result incomplete.
+// Writes summary.json and table.txt for the `sim` path alone. A stop_reason makes the result incomplete.
 BacktestOutcome write_backtest_summary(const RunArchive& archive, const std::string& stop_reason);
 
 }  // namespace lomond

@@ -14,14 +14,27 @@ Verdict parse_verdict(const std::string& name) {
   return static_cast<Verdict>(entry - kVerdictNames.begin());
 }
 
+RunResult parse_result(const std::string& name) {
+  for (const RunResult result : {RunResult::kPassed, RunResult::kIncomplete, RunResult::kFailed}) {
+    if (name == get_result_name(result)) return result;
+  }
+  throw Error("'{}' is not a result", name);
+}
+
 BreachOutcome parse_breach(const nlohmann::json& entry) {
   LimitId id{entry.at("key").get<std::string>()};
   if (!id.is_difference()) id.path = entry.value("path", "");
-  if (!id.is_check()) id.symbol = entry.value("symbol", "");
+  id.symbol = entry.value("symbol", "");
+  id.name = entry.value("name", "");
   const auto parse_amount = [&](const char* key) -> std::int64_t {
     return std::llround(entry.at(key).get<double>() * static_cast<double>(id.is_in_dollars() ? kDollar : 1));
   };
-  return {id, parse_amount("limit"), parse_amount("value")};
+  BreachOutcome breach{id, parse_amount("limit"), parse_amount("value")};
+  breach.unlisted_symbols = entry.value("unlisted_symbols", std::vector<std::string>());
+  // Summaries of earlier releases only count them.
+  if (breach.unlisted_symbols->empty() && entry.value("description", "").ends_with("symbols exceeded this limit."))
+    breach.unlisted_symbols.reset();
+  return breach;
 }
 
 StrategyOutcome parse_strategy_outcome(const nlohmann::json& entry) {
@@ -64,6 +77,8 @@ StoredOutcome read_stored_outcome(const Path& directory) {
       outcome.result = std::max(outcome.result, strategy.get_result());
       outcome.strategies.push_back(strategy);
     }
+    // A run can be incomplete although none of its strategies is. The oldest summaries have only the strategies.
+    if (summary.contains("result")) outcome.result = parse_result(summary.at("result"));
     const nlohmann::json run = summary.value("run", nlohmann::json::object());
     outcome.program_build = run.value("build", "");
     if (run.contains("is_final")) outcome.is_final = run.at("is_final").get<bool>();

@@ -98,6 +98,7 @@ class SessionScanner {
     scan_.header = decode_session_header(*record);
     scan_.coverage = get_session_coverage(*scan_.header);
     fills_.emplace(scan_.get_config().strategy, scan_.fills);
+    scan_.profile.set_starting_positions(scan_.get_config().strategy.starting_positions);
     for (const StartingPosition& start : scan_.get_config().strategy.starting_positions) {
       if (limits_ != nullptr) measure_position(start.symbol, nullptr);
     }

@@ -2,6 +2,14 @@
 
 namespace lomond {
 
+void TradingProfile::set_starting_positions(std::span<const StartingPosition> positions) {
+  for (const StartingPosition& start : positions) {
+    instruments[start.symbol.get_bits()].position = start.quantity;
+    net_position += start.quantity;
+  }
+  peak_net_position = std::abs(net_position);
+}
+
 void TradingProfile::add_order(Timestamp time, const OrderMessage& message, const std::optional<OrderTerms>& terms,
                                Quantity working_order_count) {
   peak_working_orders = std::max(peak_working_orders, working_order_count);

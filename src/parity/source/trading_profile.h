@@ -16,8 +16,8 @@ struct SideActivity {
 
 struct InstrumentProfile {
   std::array<SideActivity, 2> sides;  // By Side.
-  Quantity position = 0;              // From the day's fills.
-  double squared_fill_sum = 0;        // Of the fills' shares.
+  Quantity position = 0;
+  double squared_fill_sum = 0;  // Of the fills' shares.
   // Of the positions after each fill.
   double position_count = 0;
   double position_sum = 0;
@@ -31,6 +31,8 @@ struct TradingProfile {
   Quantity peak_working_orders = 0;
   Quantity traded_shares = 0;
 
+  // Before any other call.
+  void set_starting_positions(std::span<const StartingPosition> positions);
   // `terms` are those of the order before a message other than its submission.
   void add_order(Timestamp time, const OrderMessage& message, const std::optional<OrderTerms>& terms,
                  Quantity working_order_count);

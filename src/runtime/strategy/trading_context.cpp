@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "runtime/delivery/input.h"
+#include "runtime/stream/check_subjects.h"
 #include "runtime/stream/halt_error.h"
 #include "venue/report_codes.h"
 
@@ -235,12 +236,15 @@ void TradingContext::write_log(std::string_view message) {
 void TradingContext::check_position(InstrumentId instrument_id, Quantity quantity) {
   const Instrument& instrument = state_.instruments[check_instrument(instrument_id)];
   ++state_.checks.position_checks;
+  add_check_subject(state_.checks.subjects, {}, instrument.symbol);
   if (quantity != instrument.holding.position)
     add_failed_check({}, instrument.symbol, quantity, instrument.holding.position);
 }
 
 void TradingContext::check_invariant(bool condition, std::string_view name) {
+  name = name.substr(0, kMaxInvariantNameSize);
   ++state_.checks.invariant_checks;
+  add_check_subject(state_.checks.subjects, name, {});
   if (!condition) add_failed_check(name);
 }
 
@@ -248,8 +252,7 @@ void TradingContext::check_invariant(bool condition, std::string_view name) {
 void TradingContext::add_failed_check(std::string_view name, Symbol symbol, Quantity believed_position,
                                       Quantity actual_position) {
   if (state_.checks.failed_checks++ > 0) return;
-  add_output(
-      FailedCheck{std::string(name.substr(0, kMaxInvariantNameSize)), symbol, believed_position, actual_position});
+  add_output(FailedCheck{std::string(name), symbol, believed_position, actual_position});
 }
 
 InstrumentId TradingContext::intern_symbol(Symbol symbol) {

@@ -173,7 +173,8 @@ template <> struct Schema<TradingTotals> : StructSchema<Positional{4},
 template <> struct Schema<CheckTotals> : StructSchema<Positional{0},
     Field<1, &CheckTotals::position_checks>,
     Field<2, &CheckTotals::invariant_checks>,
-    Field<3, &CheckTotals::failed_checks>> {};
+    Field<3, &CheckTotals::failed_checks>,
+    Field<4, &CheckTotals::subjects>> {};
 
 template <> struct Schema<HaltCause> : EnumSchema<
     HaltCause::kStrategyFailure,

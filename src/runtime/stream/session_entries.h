@@ -199,6 +199,7 @@ struct CheckTotals {
   std::uint64_t position_checks = 0;
   std::uint64_t invariant_checks = 0;
   std::uint64_t failed_checks = 0;
+  std::vector<std::uint64_t> subjects;  // See check_subjects.h.
 };
 
 enum class HaltCause : std::uint8_t {
