@@ -1,0 +1,31 @@
+"""[limits] apply to each outside client."""
+
+import signal
+
+from harness import finish_program, read_summary
+from nasdaq_client import encode_enter
+from report_page import evaluate_script
+from served_venue import ASK, ServedVenue
+
+SPEC = """[limits]
+max_peak_position = 100
+[[session]]
+username = "SMALL"
+[[session]]
+username = "LARGE"
+"""
+
+
+def test_position_beyond_its_limit_fails_the_run(tmp_path):
+    with ServedVenue(tmp_path, SPEC) as venue:
+        for username, shares in (("SMALL", 100), ("LARGE", 5000)):
+            client = venue.start_session(username)
+            client.send_packet(b"U" + encode_enter("1", ASK, shares))
+            client.read_reports(2)
+        venue.process.send_signal(signal.SIGINT)
+        finish_program(venue.process, 1)
+    assert {session["name"]: [(breach["symbol"], breach["value"]) for breach in session["limit_breaches"]]
+            for session in read_summary(venue.output_directory)["strategies"]} == {
+        "SMALL": [], "LARGE": [("CALM", 5000)]}
+    text = evaluate_script(venue.output_directory, tmp_path, "return detail.innerText;")
+    assert "5,000 against a limit of 100" in text and "context is missing" not in text
