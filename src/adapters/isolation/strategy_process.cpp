@@ -46,6 +46,7 @@ void configure_strategy_process() {
 void exit_strategy_process(CallMonitor& monitor) {
   monitor.begin_call(make_call_id(CallKind::kDestructor, 0));  // A write to one of the strategy's files can block.
   fcloseall();  // fflush(nullptr) would wait for the lock of a stream that another thread is reading.
+  monitor.end_call();
   _exit(0);
 }
 
