@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <system_error>
 
+#include "base/diagnostic.h"
 #include "base/log.h"
 
 namespace lomond {
@@ -14,7 +15,7 @@ void throw_system_error(std::string_view operation) {
 
 void exit_with_error(std::string_view message) {
   std::fflush(stdout);
-  fmt::print(stderr, "lomond: {}\n", message);
+  print_diagnostic("lomond: {}\n", message);
   std::_Exit(3);
 }
 

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "base/allocator.h"
+#include "base/diagnostic.h"
 #include "base/error.h"
 #include "cli/command.h"
 #include "io/huge_code_pages.h"
@@ -63,7 +64,7 @@ ExitStatus run_command_line(int argument_count, char** argument_values) {
     }
     return command.run(arguments);
   }
-  fmt::print(stderr, "{}", root.help());
+  print_diagnostic("{}", root.help());
   return ExitStatus::kInvalidInput;
 }
 
@@ -99,12 +100,14 @@ int main(int argument_count, char** argument_values) {
   lomond::map_code_with_huge_pages();
   // If the parent ignores SIGCHLD, the kernel would discard the exit status of each child.
   std::signal(SIGCHLD, SIG_DFL);
+  // A write beyond `ulimit -f` then fails like one to a full disk.
+  std::signal(SIGXFSZ, SIG_IGN);
   try {
     const lomond::ExitStatus status = lomond::run_command_line(argument_count, argument_values);
     lomond::flush_standard_output();
     return static_cast<int>(status);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "lomond: {}\n", error.what());
+    lomond::print_diagnostic("lomond: {}\n", error.what());
     const bool is_input_error = dynamic_cast<const lomond::InputError*>(&error) != nullptr;
     return static_cast<int>(is_input_error ? lomond::ExitStatus::kInvalidInput : lomond::ExitStatus::kIncomplete);
   }

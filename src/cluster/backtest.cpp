@@ -8,6 +8,7 @@
 #include "adapters/isolation/metered_slice_source.h"
 #include "adapters/isolation/shared_page.h"
 #include "base/allocator.h"
+#include "base/diagnostic.h"
 #include "base/log.h"
 #include "base/parallel.h"
 #include "cluster/control/strategy_limits.h"
@@ -52,7 +53,7 @@ class BacktestJob {
         failures_(launch.config.strategy.name, *monitor_),
         process_(loop, *monitor_, limits,
                  [name = launch.config.strategy.name](const std::string& warning) {
-                   fmt::print(stderr, "warning: {}: {}\n", get_session_stream("sim", name), warning);
+                   print_diagnostic("warning: {}: {}\n", get_session_stream("sim", name), warning);
                  }),
         limit_check_(loop, [this] { process_.enforce_limits(); }) {
     process_.set_memory_check([this] { return monitor_.is_intact(); });

@@ -1,5 +1,6 @@
 #include "spec/strategy_rejection.h"
 
+#include "base/diagnostic.h"
 #include "base/error.h"
 
 namespace lomond {
@@ -16,7 +17,7 @@ void reject_strategies(RunSpec& spec, const StrategyErrors& errors) {
   if (!messages.empty() && std::ranges::count(spec.strategies, "", &StrategySpec::rejection) == 0) {
     throw InputError("{}", spec.strategies.front().rejection);
   }
-  fmt::print(stderr, "{}", messages);
+  print_diagnostic("{}", messages);
 }
 
 }  // namespace lomond

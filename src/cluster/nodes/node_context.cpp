@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/allocator.h"
+#include "base/diagnostic.h"
 #include "base/log.h"
 #include "base/parallel.h"
 #include "cluster/nodes/node_intervals.h"
@@ -20,7 +21,7 @@ namespace {
   try {
     if (const auto exception = std::current_exception()) std::rethrow_exception(exception);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "{}\n", error.what());
+    print_diagnostic("{}\n", error.what());
     _exit(dynamic_cast<const InputError*>(&error) != nullptr ? 2 : 3);
   }
   std::abort();

@@ -4,6 +4,7 @@
 
 #include "adapters/checks/session_replay.h"
 #include "adapters/checks/stored_session_runner.h"
+#include "base/diagnostic.h"
 #include "base/units.h"
 #include "parity/source/event_reader.h"
 #include "runtime/loading/build_archive.h"
@@ -121,7 +122,7 @@ class InteractiveReplay {
   // Returns false if no debugger is attached.
   bool enter_debugger(std::string_view position) const {
     if (!uses_pdb_ && !is_debugger_attached()) return false;
-    fmt::print(stderr, "Stopped before {}. Set a breakpoint in the strategy and continue.\n", position);
+    print_diagnostic("Stopped before {}. Set a breakpoint in the strategy and continue.\n", position);
     std::raise(SIGTRAP);
     return true;
   }
