@@ -68,7 +68,7 @@ The last took three attempts. Heartbeats only while reading failed in 3 of 3 run
 ## An agent that was silent for 2 s
 
 `test_broken_link_excludes_one_of_its_machines[reject]` failed once on 2 cores, beside clang-tidy and the journal's unit tests. The run ended, and one machine of the link was excluded,
-but with the reason `it does not answer`. Its agent answered again about 2 s later. **The cause is unknown.** That agent writes no file then; it does read `/proc/net/tcp` in its loop.
+but with the reason `it does not answer`. Its agent answered again about 2 s later. **The cause is unknown.** That agent writes no file then; it did read `/proc/net/tcp` in its loop ([since moved](bug-two-tests-failed-by-chance.md)).
 The test is unchanged. It did not fail in 24 attempts to reproduce this, four at a time.
 
 ## Remaining dependence on speed

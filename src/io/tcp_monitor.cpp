@@ -13,6 +13,8 @@ namespace {
 constexpr unsigned kStalledTimeoutCount = 3;
 // The first timeout of a SYN is 1 s instead of 200 ms.
 constexpr unsigned kStalledSynTimeoutCount = 2;
+// Enough on an idle machine, and short against the timeouts of the caller's peers.
+constexpr std::chrono::milliseconds kTableReadTimeout{20};
 
 std::string read_timeout_count() {
   std::ifstream statistics("/proc/net/netstat");
@@ -46,11 +48,14 @@ std::vector<StalledConnection> parse_stalled_connections(std::istream&& table) {
 
 // Reading the table takes milliseconds, so it is skipped while no timeout occurs.
 std::vector<StalledConnection> TcpMonitor::list_stalled_connections() {
-  const std::string previous_count = std::exchange(timeout_count_, read_timeout_count());
-  if (previous_count == timeout_count_ && !has_stalled_connections_) return {};
-  std::vector<StalledConnection> connections = parse_stalled_connections(std::ifstream("/proc/net/tcp"));
-  has_stalled_connections_ = !connections.empty();
-  return connections;
+  if (!pending_read_.valid()) {
+    const std::string previous_count = std::exchange(timeout_count_, read_timeout_count());
+    if (previous_count == timeout_count_ && connections_.empty()) return {};
+    pending_read_ =
+        std::async(std::launch::async, [path = table_path_] { return parse_stalled_connections(std::ifstream(path)); });
+  }
+  if (pending_read_.wait_for(kTableReadTimeout) == std::future_status::ready) connections_ = pending_read_.get();
+  return connections_;
 }
 
 }  // namespace lomond

@@ -2,6 +2,7 @@
 // them however busy its processes are, so this tells a cut link or a wrong MTU from a slow peer.
 #pragma once
 
+#include <future>
 #include <istream>
 #include <vector>
 
@@ -21,11 +22,16 @@ std::vector<StalledConnection> parse_stalled_connections(std::istream&& table);
 
 class TcpMonitor {
  public:
+  explicit TcpMonitor(Path table_path = "/proc/net/tcp") : table_path_(std::move(table_path)) {}
+
+  // The kernel can take long to produce the table, so another thread reads it. Meanwhile this returns the last result.
   std::vector<StalledConnection> list_stalled_connections();
 
  private:
+  Path table_path_;
   std::string timeout_count_;
-  bool has_stalled_connections_ = false;
+  std::vector<StalledConnection> connections_;
+  std::future<std::vector<StalledConnection>> pending_read_;
 };
 
 }  // namespace lomond
