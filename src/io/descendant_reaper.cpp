@@ -3,9 +3,12 @@
 #include <sodium/randombytes.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <set>
+#include <thread>
 
 #include "base/codec.h"
+#include "base/log.h"
 #include "io/process.h"
 
 namespace lomond {
@@ -13,13 +16,24 @@ namespace {
 
 // Marks are from this value to twice this value.
 constexpr rlim_t kMinDescendantMark = rlim_t{1} << 62;
+// Bounds the cost of a reaper that fails at each start.
+constexpr Duration kReaperRestartDelay = 100 * kMillisecond;
 
 bool is_descendant_mark(rlim_t value) { return value / kMinDescendantMark == 1; }
+
+// Linux enforces neither of the first two, and the third only on real-time threads.
+auto choose_mark_resource() {
+  for (const auto resource : {RLIMIT_LOCKS, RLIMIT_RSS, RLIMIT_RTTIME}) {
+    if (rlimit limit{}; getrlimit(resource, &limit) == 0 && limit.rlim_max == RLIM_INFINITY) return resource;
+  }
+  throw InputError("one of `ulimit -Hx`, `ulimit -Hm` and `ulimit -HR` must be unlimited");
+}
 
 // Returns zeros for a process that has ended or belongs to another user.
 rlimit read_descendant_mark(pid_t pid) {
   rlimit limit{};
-  prlimit(pid, kDescendantMarkResource, nullptr, &limit);
+  static const auto resource = choose_mark_resource();
+  prlimit(pid, resource, nullptr, &limit);
   return limit;
 }
 
@@ -42,16 +56,18 @@ class DescendantReaper {
   DescendantReaper() {
     randombytes_buf(&mark_, sizeof(mark_));
     mark_ = kMinDescendantMark + mark_ % kMinDescendantMark;
-    auto [own_end, reaper_end] = create_socket_pair(SOCK_STREAM);
-    socket_ = std::move(own_end);
-    const FileDescriptor log = create_memory_file(0);  // It must not keep this process's output open.
-    const ChildOptions options{.arguments = {kReaperCommand},
-                               .input = encode_value(mark_),
-                               .descriptors = {reaper_end.get()},
-                               .log_descriptor = log.get(),
-                               .is_group_leader = true,
-                               .lifetime = ChildLifetime::kOutlivesParent};
-    process_.emplace(loop_, options, nullptr);
+    std::tie(socket_, reaper_socket_) = create_socket_pair(SOCK_STREAM);
+    start_process();
+    // The thread must not receive a signal that another thread blocks later, to read it from a descriptor.
+    sigset_t all_signals;
+    sigset_t previous_signals;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
+    restart_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+      const std::stop_callback wake_loop(stop_token, [this] { loop_.post_callback([] {}); });
+      while (!stop_token.stop_requested()) loop_.run_once();
+    });
+    pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   }
   DescendantReaper(const DescendantReaper&) = delete;
   DescendantReaper& operator=(const DescendantReaper&) = delete;
@@ -61,19 +77,41 @@ class DescendantReaper {
   rlim_t get_mark() const { return mark_; }
 
  private:
+  void start_process() {
+    const FileDescriptor log = create_memory_file(0);  // It must not keep this process's output open.
+    const ChildOptions options{.arguments = {kReaperCommand},
+                               .input = encode_value(mark_),
+                               .descriptors = {reaper_socket_.get()},
+                               .log_descriptor = log.get(),
+                               .is_group_leader = true,
+                               .lifetime = ChildLifetime::kOutlivesParent};
+    process_.emplace(loop_, options, [this](int) { restart_timer_.schedule_once(kReaperRestartDelay); });
+  }
+
+  void restart_process() {
+    try {
+      start_process();
+    } catch (const Error& error) {
+      log_error("cannot replace the reaper: {}", error.what());
+    }
+  }
+
   rlim_t mark_ = 0;
   FileDescriptor socket_;  // The kernel closes it when this process ends.
+  FileDescriptor reaper_socket_;
   EventLoop loop_;
+  Timer restart_timer_{loop_, [this] { restart_process(); }};
   std::optional<ChildProcess> process_;
+  std::jthread restart_thread_;
 };
 
 }  // namespace
 
-rlimit get_descendant_mark() {
+DescendantMark get_descendant_mark() {
   const rlimit own_limit = read_descendant_mark(getpid());
-  if (is_descendant_mark(own_limit.rlim_cur)) return own_limit;
+  if (is_descendant_mark(own_limit.rlim_cur)) return {choose_mark_resource(), own_limit};
   static const DescendantReaper reaper;
-  return {reaper.get_mark(), own_limit.rlim_max};
+  return {choose_mark_resource(), {reaper.get_mark(), own_limit.rlim_max}};
 }
 
 void run_reaper_process() {

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "io/directory_guard.h"
 
 namespace lomond {
 namespace {
@@ -28,6 +29,7 @@ FileDescriptor::~FileDescriptor() {
 }
 
 FileDescriptor open_file(const Path& path, int flags, mode_t mode) {
+  check_guarded_directory();
   const std::string operation = "cannot open " + path.string();
   return FileDescriptor(check_system_call(::open(path.c_str(), flags | O_CLOEXEC, mode), operation));
 }

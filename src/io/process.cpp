@@ -19,6 +19,7 @@
 
 #include "base/error.h"
 #include "io/descendant_reaper.h"
+#include "io/directory_guard.h"
 #include "io/process_template.h"
 
 namespace lomond {
@@ -40,11 +41,11 @@ void* suggest_address(std::size_t size) {
   for (const std::string& argument : options.arguments) arguments.push_back(const_cast<char*>(argument.c_str()));
   arguments.push_back(nullptr);
   const bool is_marked = options.lifetime == ChildLifetime::kEndsWithDescendants;
-  const rlimit mark = is_marked ? get_descendant_mark() : rlimit();
+  const DescendantMark mark = is_marked ? get_descendant_mark() : DescendantMark();
   const pid_t parent = getpid();
   if (const pid_t pid = vfork(); pid != 0) return pid;
   if (options.lifetime != ChildLifetime::kOutlivesParent) prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (is_marked) setrlimit(kDescendantMarkResource, &mark);
+  if (is_marked) setrlimit(mark.resource, &mark.limit);
   if (options.is_group_leader) setpgid(0, 0);
   sigset_t no_signals;
   sigemptyset(&no_signals);
@@ -108,6 +109,7 @@ std::size_t read_private_memory_size() { return read_memory_status("RssAnon:"); 
 
 ChildProcess::ChildProcess(EventLoop& loop, const ChildOptions& options, std::function<void(int)> on_exit)
     : loop_(loop), is_group_leader_(options.is_group_leader) {
+  check_guarded_directory();
   const FileDescriptor input = create_memory_file(0);
   write_all(input.get(), options.input);
   lseek(input.get(), 0, SEEK_SET);

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "io/directory_guard.h"
 #include "io/event_loop.h"
 #include "io/injected_faults.h"
 #include "io/process.h"
@@ -117,6 +118,13 @@ void FileDisk::open_for_reading(FileId file) {
   read_descriptors_[file] = FileDescriptor(descriptor);
 }
 
+// Must precede each change by path, which may lead to another run's files after a rename.
+void FileDisk::check_directory_path() const {
+  const FileDescriptor& file = write_descriptors_[kSegmentFile];
+  if (file.is_open() && !is_same_file(file, paths_[kSegmentFile]))
+    throw Error("{} was moved or deleted while its replica ran", get_path(kSegmentFile));
+}
+
 ScopedWait FileDisk::report_wait(FileId file) {
   if (!wait_monitors_[file]) wait_monitors_[file].emplace(WaitKind::kDisk, directory_.string());
   return ScopedWait(*wait_monitors_[file]);
@@ -193,6 +201,7 @@ ByteSpan FileDisk::copy_to_direct_buffer(ByteSpan bytes) {
 void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
   const ScopedWait wait = report_wait(file);
   if (file == kSalvageFile && !write_descriptors_[file].is_open()) {
+    check_directory_path();
     write_descriptors_[file] = open_file(paths_[file], O_WRONLY | O_CREAT);
     open_for_reading(file);
     flush_directory(directory_);
@@ -224,12 +233,14 @@ void FileDisk::truncate_file(FileId file, std::uint64_t size) {
 
 void FileDisk::replace_manifest(ByteSpan content) {
   const ScopedWait wait = report_wait(kManifestFile);
+  check_directory_path();
   replace_file_durably(paths_[kManifestFile], to_text(content));
   open_for_reading(kManifestFile);
 }
 
 void FileDisk::remove_file(FileId file) {
   const ScopedWait wait = report_wait(file);
+  check_directory_path();
   if (unlink(paths_[file].c_str()) < 0) throw_system_error("cannot remove " + get_path(file));
 }
 

@@ -45,6 +45,7 @@ class FileDisk final : public Disk {
 
  private:
   void open_for_reading(FileId file);
+  void check_directory_path() const;
   ScopedWait report_wait(FileId file);
   ByteSpan copy_to_direct_buffer(ByteSpan bytes);
 
