@@ -1,9 +1,15 @@
 // `lomond collect`.
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "cli/command.h"
 #include "cluster/control/remote_journal.h"
 #include "cluster/control/run_deletion.h"
 #include "cluster/control/run_status.h"
+#include "io/directory_guard.h"
+#include "journal/directory/collected_copy.h"
 #include "journal/directory/directory_store.h"
+#include "journal/storage/file_disk.h"
 #include "parity/source/run_reader.h"
 #include "runtime/stream/session_reader.h"
 #include "spec/run_lock.h"
@@ -37,6 +43,7 @@ void collect_journal(const RunArchive& archive) {
   try {
     claim_local_journal(partial_directory, archive.get_record().get_journal_identity());
     RemoteJournal(archive).copy_streams(partial_directory);
+    write_collected_manifest(partial_directory);
     if (const auto defect = find_journal_defect(archive, partial_directory)) {
       throw Error(
           "no reachable replica is complete: {}; start `lomond node` on the run's other journal machines and repeat "
@@ -51,11 +58,60 @@ void collect_journal(const RunArchive& archive) {
   flush_directory(archive.get_directory());
 }
 
+// The directory may have been copied or moved here a moment ago, by a program that flushes nothing.
+void flush_run_files(const RunArchive& archive) {
+  // The journal's directory may be a symbolic link.
+  for (const Path& directory :
+       {archive.get_directory(), archive.get_journal_directory() / journal::kLocalDirectoryName}) {
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+      if (entry.is_symlink() || (!entry.is_regular_file() && !entry.is_directory())) continue;
+      const std::string operation = "cannot flush " + entry.path().string();
+      check_system_call(fsync(open_file(entry.path(), O_RDONLY).get()), operation);
+    }
+    flush_directory(directory);
+    journal::flush_ancestors(directory);
+  }
+}
+
+// A copy without a manifest does not show whether it is truncated, but the replicas do.
+std::optional<std::string> find_uncopied_stream(const RunArchive& archive) {
+  const RemoteJournal remote_journal(archive);
+  const auto replicas = remote_journal.open_store();
+  const auto copy =
+      open_journal_directory(archive.get_journal_directory(), archive.get_record().get_journal_identity());
+  for (const std::string& stream : replicas->list_streams("checkpoint/")) {
+    const auto copied = copy->open_source(stream, 0, ReadMode::kCommitted);
+    if (copied->is_sealed()) continue;
+    std::uint64_t record_count = 0;
+    while (copied->read_record()) ++record_count;
+    const auto remainder = replicas->open_source(stream, record_count, ReadMode::kCommitted);
+    if (remainder->read_record() || remainder->is_sealed())
+      return fmt::format("stream {} is truncated at record {}", stream, record_count);
+  }
+  return std::nullopt;
+}
+
+// Throws Error unless the copy is complete and on its device.
+void check_earlier_copy(const RunArchive& archive) {
+  const Path journal_directory = archive.get_journal_directory();
+  flush_run_files(archive);
+  std::optional<std::string> defect = find_journal_defect(archive, journal_directory);
+  if (!defect && !has_collected_manifest(journal_directory)) {
+    defect = find_uncopied_stream(archive);
+    if (!defect) write_collected_manifest(journal_directory);
+  }
+  if (!defect) return;
+  throw Error(
+      "the replicas were kept, because the collected journal is damaged: {}; move {} elsewhere and repeat the command",
+      *defect, journal_directory.string());
+}
+
 ExitStatus collect_run(const Arguments& arguments) {
   const std::string& directory = arguments.get_text("DIR");
   const RunArchive archive(directory);
   const FileDescriptor lock = lock_run_directory(directory);
   if (!lock.is_open()) throw InputError("another process is writing to {}", directory);
+  guard_directory(Path(directory) / kRunLockFile);
   if (read_run_status(directory).state != "finished") {
     throw InputError("the run in {} has not finished; repeat its command to resume it", directory);
   }
@@ -64,13 +120,7 @@ ExitStatus collect_run(const Arguments& arguments) {
     collect_journal(archive);
     fmt::print("Copied the journal into {}, which now opens without the cluster.\n", directory);
   } else {
-    const Path journal_directory = archive.get_journal_directory();
-    if (const auto defect = deletes_replicas ? find_journal_defect(archive, journal_directory) : std::nullopt) {
-      throw Error(
-          "the replicas were kept, because the collected journal is damaged: {}; move {} elsewhere and repeat the "
-          "command",
-          *defect, journal_directory.string());
-    }
+    if (deletes_replicas) check_earlier_copy(archive);
     fmt::print("Nothing was copied: {} already holds its journal.\n", directory);
   }
   if (deletes_replicas) {

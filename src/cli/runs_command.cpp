@@ -1,7 +1,8 @@
 // `lomond runs`.
+#include "base/diagnostic.h"
 #include "cli/command.h"
+#include "cluster/control/detached_run.h"
 #include "cluster/control/run_deletion.h"
-#include "cluster/control/run_status.h"
 #include "parity/report/run_outcome.h"
 
 namespace lomond {
@@ -43,11 +44,24 @@ std::vector<Path> find_run_directories(const Path& parent) {
   return directories;
 }
 
+// Either of two files names a run on a cluster, so one damaged file does not hide it.
+std::optional<std::uint64_t> find_run_id(const Path& directory) {
+  try {
+    return RunArchive(directory).get_record().run_id;
+  } catch (const std::exception&) {
+    try {
+      return read_remote_run(directory / kRemoteRunFile).run_id;
+    } catch (const std::exception&) {
+      return std::nullopt;
+    }
+  }
+}
+
 // One run that cannot be read or deleted does not keep the others from being deleted.
 class RunLister {
  public:
-  RunLister(Path parent, std::optional<std::uint64_t> max_age_days)
-      : parent_(std::move(parent)), max_age_days_(max_age_days) {}
+  RunLister(Path parent, std::optional<std::uint64_t> max_age_days, bool deletes_orphans)
+      : parent_(std::move(parent)), max_age_days_(max_age_days), deletes_orphans_(deletes_orphans) {}
 
   ExitStatus process_runs() {
     fmt::print("{:<32}{:>10}{:>12}  {:<13}{}\n", "RUN", "AGE (DAYS)", "LOCAL MB", "STATE", "RESULT");
@@ -66,7 +80,7 @@ class RunLister {
     try {
       action();
     } catch (const std::exception& error) {
-      fmt::print(stderr, "lomond: {}: {}\n", path.string(), error.what());
+      print_diagnostic("lomond: {}: {}\n", path.string(), error.what());
       status_ = ExitStatus::kIncomplete;
     }
   }
@@ -78,9 +92,13 @@ class RunLister {
     report_errors(directory, [&] {
       state = has_expired(directory / kRunRecordFile) && delete_run_directory(directory)
                   ? "deleted"
-                  : read_run_status(directory).state;
-      if (max_age_days_ && state != "deleted") kept_run_ids_.insert(RunArchive(directory).get_record().run_id);
+                  : fetch_run_status(RunArchive(directory)).state;
     });
+    if (state != "deleted") {
+      kept_run_ids_.insert(find_run_id(directory));
+    } else if (std::filesystem::exists(directory)) {
+      print_diagnostic("warning: {} remains, because it has files that its run did not write\n", directory.string());
+    }
     fmt::print("{:<32}{:>10.1f}{:>12}  {:<13}{}\n", directory.filename().string(), age, size / 1'000'000, state,
                read_result_name(directory));
   }
@@ -92,10 +110,18 @@ class RunLister {
       report_errors(entry, [&] {
         const RemoteRun run = read_remote_run(entry);
         // A copy of the output directory still needs the replicas.
-        if (!has_expired(entry) || kept_run_ids_.contains(run.run_id)) return;
+        if (kept_run_ids_.contains(run.run_id)) return;
+        if (!run.launch_directory.empty() && find_run_id(run.launch_directory) == run.run_id) return;
+        if (!is_deletion_request(entry) && !has_expired(entry)) return;
+        if (!is_deletion_request(entry) && !deletes_orphans_) {
+          return print_diagnostic(
+              "warning: the replicas of run-{:016x} are kept, because its output directory may exist elsewhere; if it "
+              "does, delete {}, and otherwise add --delete-orphaned-replicas\n",
+              run.run_id, entry.string());
+        }
         if (!std::filesystem::exists(run.cluster_file)) {
-          return fmt::print(stderr, "warning: {} is missing; delete {} if that cluster is retired\n", run.cluster_file,
-                            entry.string());
+          return print_diagnostic("warning: {} is missing; delete {} if that cluster is retired\n", run.cluster_file,
+                                  entry.string());
         }
         auto failures = deleter.delete_files(run);
         if (failures.empty()) std::filesystem::remove(entry);
@@ -103,13 +129,14 @@ class RunLister {
       });
     }
     for (const auto& [name, reason] : all_failures)
-      fmt::print(stderr, "warning: machine {} keeps files of deleted runs until the next such command: {}\n", name,
-                 reason);
+      print_diagnostic("warning: machine {} keeps files of deleted runs until the next such command: {}\n", name,
+                       reason);
   }
 
   Path parent_;
   std::optional<std::uint64_t> max_age_days_;
-  std::set<std::uint64_t> kept_run_ids_;
+  bool deletes_orphans_;
+  std::set<std::optional<std::uint64_t>> kept_run_ids_;
   ExitStatus status_ = ExitStatus::kSuccess;
 };
 
@@ -117,7 +144,9 @@ ExitStatus list_runs(const Arguments& arguments) {
   const Path parent = arguments.get_text("DIR");
   const auto max_age_days = arguments.get_integer("--delete-older-than", 0, 100'000);
   if (!std::filesystem::is_directory(parent)) throw InputError("{} is not a directory", parent.string());
-  return RunLister(parent, max_age_days).process_runs();
+  const bool deletes_orphans = arguments.has_option("--delete-orphaned-replicas");
+  if (deletes_orphans && !max_age_days) throw InputError("--delete-orphaned-replicas requires --delete-older-than");
+  return RunLister(parent, max_age_days, deletes_orphans).process_runs();
 }
 
 const CommandRegistration kRuns({
@@ -126,7 +155,9 @@ const CommandRegistration kRuns({
     .example = "lomond runs runs --delete-older-than 14",
     .options = {{"DIR", OptionKind::kRequired, "DIR", "The parent of the runs' output directories"},
                 {"--delete-older-than", OptionKind::kOptional, "DAYS",
-                 "Delete such runs, on all their machines, unless they are running"}},
+                 "Delete such runs, on all their machines, unless they are running"},
+                {"--delete-orphaned-replicas", OptionKind::kFlag, "",
+                 "Also delete the replicas of such runs whose directories are gone; a moved run loses its journal"}},
     .run = list_runs,
 });
 

@@ -1,13 +1,13 @@
 // `lomond status`.
 #include "cli/command.h"
-#include "cluster/control/run_status.h"
+#include "cluster/control/detached_run.h"
 #include "spec/run_archive.h"
 
 namespace lomond {
 namespace {
 
 ExitStatus print_status(const Arguments& arguments) {
-  const RunStatus status = read_run_status(RunArchive(arguments.get_text("DIR")).get_directory());
+  const RunStatus status = fetch_run_status(RunArchive(arguments.get_text("DIR")));
   fmt::print("{}", arguments.has_option("--json") ? format_status_json(status) : format_status_text(status));
   return ExitStatus::kSuccess;
 }

@@ -1,6 +1,7 @@
 #include "base/allocator.h"
 #include "cli/run_argument.h"
 #include "cluster/control/remote_journal.h"
+#include "journal/directory/collected_copy.h"
 #include "journal/directory/directory_store.h"
 #include "parity/report/comparison_output.h"
 #include "parity/verify/verification.h"
@@ -20,6 +21,9 @@ std::vector<VerificationMessage> verify_replicas(const RunLocation& location) {
     journal = verify_remote_journal([&] { return remote_journal.open_store(); });
   } else if (std::filesystem::is_directory(directory)) {
     journal = verify_journal(directory, archive.get_record().get_journal_identity());
+    const bool is_collected = !archive.get_record().cluster_file.empty();
+    if (is_collected && needs_collected_manifest(directory) && !has_collected_manifest(directory))
+      journal.errors.push_back(fmt::format("the manifest of the collected journal {} is missing", directory.string()));
   } else {
     return {{kViolation, fmt::format("{} is missing.", directory.string())}};
   }

@@ -5,25 +5,62 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kRemoteRunFormatVersion = 1;
-constexpr std::string_view kRemoteRunFile = "remote.bin";
+constexpr std::uint32_t kRemoteRunFormatVersion = 2;
 constexpr std::string_view kIndexDirectoryName = ".lomond-remote-runs";
+constexpr std::string_view kDeletionRequestExtension = ".deleted";
+
+Path get_entry_path(const Path& parent_directory, std::uint64_t run_id, std::string_view extension = "") {
+  return parent_directory / kIndexDirectoryName / fmt::format("run-{:016x}{}", run_id, extension);
+}
+
+// Whoever may create runs in the parent directory may add entries.
+void create_index_directory(const Path& parent_directory) {
+  const Path directory = parent_directory / kIndexDirectoryName;
+  if (std::filesystem::create_directory(directory))
+    std::filesystem::permissions(directory, std::filesystem::status(parent_directory).permissions());
+}
+
+void write_remote_run(const Path& path, const RemoteRun& run, const Path& run_directory) {
+  replace_file_durably(path, to_text(encode_value(kRemoteRunFormatVersion, run)));
+  std::filesystem::last_write_time(path, std::filesystem::last_write_time(run_directory / kRunRecordFile));
+}
+
+std::string read_launch_directory(const Path& run_directory) {
+  try {
+    return read_remote_run(run_directory / kRemoteRunFile).launch_directory;
+  } catch (const Error&) {
+    return "";
+  }
+}
 
 }  // namespace
 
-Path add_remote_run(const Path& run_directory, const RemoteRun& run) {
-  const Path path = run_directory / kRemoteRunFile;
-  const Path index_directory = std::filesystem::canonical(run_directory).parent_path() / kIndexDirectoryName;
-  Path entry = index_directory / fmt::format("run-{:016x}", run.run_id);
-  // Whoever may create runs in the parent directory may add entries.
-  if (std::filesystem::create_directory(index_directory))
-    std::filesystem::permissions(index_directory, std::filesystem::status(index_directory.parent_path()).permissions());
-  // The former entry must not appear orphaned, even for a moment.
-  std::filesystem::remove(entry);
-  replace_file_durably(path, to_text(encode_value(kRemoteRunFormatVersion, run)));
-  std::filesystem::last_write_time(path, std::filesystem::last_write_time(run_directory / kRunRecordFile));
-  std::filesystem::create_hard_link(path, entry);
-  return entry;
+void add_remote_run(const Path& run_directory, RemoteRun run) {
+  const Path directory = std::filesystem::canonical(run_directory);
+  run.launch_directory = directory;
+  write_remote_run(directory / kRemoteRunFile, run, directory);
+  create_index_directory(directory.parent_path());
+  remove_remote_run(directory.parent_path(), run.run_id);
+  std::filesystem::create_hard_link(directory / kRemoteRunFile, get_entry_path(directory.parent_path(), run.run_id));
+}
+
+void record_directory_deletion(const Path& run_directory, RemoteRun run) {
+  const Path parent_directory = std::filesystem::canonical(run_directory).parent_path();
+  const Path entry = get_entry_path(parent_directory, run.run_id);
+  run.launch_directory = read_launch_directory(run_directory);
+  // An existing entry is only renamed, which also works on a full disk.
+  if (!std::filesystem::exists(entry)) {
+    create_index_directory(parent_directory);
+    write_remote_run(entry, run, run_directory);
+  }
+  if (std::filesystem::canonical(run_directory) == run.launch_directory)
+    std::filesystem::rename(entry, get_entry_path(parent_directory, run.run_id, kDeletionRequestExtension));
+  flush_directory(entry.parent_path());
+}
+
+void remove_remote_run(const Path& parent_directory, std::uint64_t run_id) {
+  std::filesystem::remove(get_entry_path(parent_directory, run_id));
+  std::filesystem::remove(get_entry_path(parent_directory, run_id, kDeletionRequestExtension));
 }
 
 std::vector<Path> list_orphaned_entries(const Path& parent_directory) {
@@ -31,16 +68,21 @@ std::vector<Path> list_orphaned_entries(const Path& parent_directory) {
   std::vector<Path> entries;
   if (!std::filesystem::exists(index_directory)) return entries;
   for (const auto& entry : std::filesystem::directory_iterator(index_directory)) {
+    if (entry.path().extension() == ".tmp") continue;
     if (std::error_code error; entry.hard_link_count(error) == 1) entries.push_back(entry.path());
   }
   return entries;
 }
 
+bool is_deletion_request(const Path& entry) { return entry.extension() == kDeletionRequestExtension; }
+
 RemoteRun read_remote_run(const Path& entry) {
   const std::string content = read_file(entry);
   Decoder decoder(to_bytes(content));
-  if (const auto version = decoder.read<std::uint32_t>(); version != kRemoteRunFormatVersion)
-    throw Error("it has format version {}; expected {}", version, kRemoteRunFormatVersion);
+  const auto version = decoder.read<std::uint32_t>();
+  if (version == 1) return {decoder.read<std::uint64_t>(), decoder.read<std::string>(), decoder.read_last<Duration>()};
+  if (version != kRemoteRunFormatVersion)
+    throw Error("it has format version {}; this program reads 1 to {}", version, kRemoteRunFormatVersion);
   return decoder.read_last<RemoteRun>();
 }
 

@@ -1,25 +1,35 @@
 // Lists the runs of one parent directory that have files on a cluster, also after their output directories are gone.
-// Each entry is a hard link to a file in the output directory, so its link count tells a deleted run from a moved one.
 #pragma once
 
 #include "spec/run_record.h"
 
 namespace lomond {
 
+inline constexpr std::string_view kRemoteRunFile = "remote.bin";
+
 struct RemoteRun {
   std::uint64_t run_id = 0;
   std::string cluster_file;
   Duration failure_timeout = 0;
+  // The canonical output directory of the latest launch, or empty if unknown. A directory elsewhere may be a copy.
+  std::string launch_directory;
 
   static RemoteRun from_record(const RunRecord& record) {
     return {record.run_id, record.cluster_file, record.spec.cluster.failure_timeout};
   }
 };
 
-// Replaces any entry of this run, and returns the entry's path. Its modification time is that of run.bin.
-Path add_remote_run(const Path& run_directory, const RemoteRun& run);
-// Returns the entries whose output directories have been deleted.
+// Records a launch from run_directory. The entry replaces any other of this run, is a hard link to the directory's
+// kRemoteRunFile, and has the modification time of run.bin.
+void add_remote_run(const Path& run_directory, RemoteRun run);
+// Makes sure that the run has an entry, before run_directory is deleted. If that is the run's launch_directory, the
+// entry becomes a request to delete the run's files on the cluster.
+void record_directory_deletion(const Path& run_directory, RemoteRun run);
+void remove_remote_run(const Path& parent_directory, std::uint64_t run_id);
+
+// Returns the entries to which no output directory links. Their runs may still exist, as copies.
 std::vector<Path> list_orphaned_entries(const Path& parent_directory);
+bool is_deletion_request(const Path& entry);
 // Throws Error if the entry is damaged.
 RemoteRun read_remote_run(const Path& entry);
 

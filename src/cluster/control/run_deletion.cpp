@@ -2,11 +2,42 @@
 
 #include <list>
 
+#include "cluster/control/credentials.h"
+#include "cluster/control/detached_run.h"
 #include "cluster/control/remote_machine.h"
 #include "spec/run_archive.h"
 #include "spec/run_lock.h"
 
 namespace lomond {
+namespace {
+
+// What a run writes in its output directory, apart from run.bin, remote.bin and the lock. See docs/formats.md.
+constexpr std::array kRunSubdirectoryNames = {"builds", "inputs",    "journal", "journal.partial",
+                                              "logs",   "old-disks", "unpacked"};
+constexpr std::array kRunContentFileNames = {"annotations.txt", "endpoints.json", "launch.bin", "placement.bin",
+                                             "report.html",     "spec.toml",      "status.bin", "summary.json",
+                                             "table.txt",       "verdicts.jsonl"};
+
+// The paths need not exist. Throws Error if one contains another run.
+std::vector<Path> list_run_content(const RunArchive& archive) {
+  std::vector<Path> paths;
+  const auto add_file = [&](const Path& path) { paths.insert(paths.end(), {path, path.string() + ".tmp"}); };
+  for (const char* name : kRunContentFileNames) add_file(archive.get_directory() / name);
+  for (const OutsideSession& session : archive.get_spec().sessions) {
+    if (session.password_file.empty()) add_file(get_password_path(archive, session));
+  }
+  for (const char* name : kRunSubdirectoryNames) {
+    const Path& directory = paths.emplace_back(archive.get_directory() / name);
+    if (!std::filesystem::is_directory(std::filesystem::symlink_status(directory))) continue;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+      if (entry.path().filename() == kRunRecordFile && !entry.is_symlink())
+        throw Error("it contains another run, {}; move or delete that first", entry.path().parent_path().string());
+    }
+  }
+  return paths;
+}
+
+}  // namespace
 
 std::map<std::string, std::string> RemoteRunDeleter::delete_files(const RemoteRun& run) {
   const ClusterFile cluster = load_cluster_file(run.cluster_file);
@@ -47,16 +78,19 @@ bool delete_run_directory(const Path& directory) {
   FileDescriptor lock = lock_run_directory(directory);
   if (!lock.is_open()) return false;
   const RunArchive archive(directory);
-  if (!archive.get_record().cluster_file.empty())
-    add_remote_run(directory, RemoteRun::from_record(archive.get_record()));
+  const RunRecord& record = archive.get_record();
+  const bool is_remote = !record.cluster_file.empty();
+  if (is_remote && read_run_status(directory).state != "finished" && is_running_on_cluster(record)) return false;
+  // The content goes first, which makes room for the entry on a full disk.
+  for (const Path& path : list_run_content(archive)) std::filesystem::remove_all(path);
+  if (is_remote) record_directory_deletion(directory, RemoteRun::from_record(record));
   // run.bin goes late, so that a deletion which fails can be repeated.
-  for (const Path& path : std::vector<Path>(std::filesystem::directory_iterator(directory), {})) {
-    if (path.filename() != kRunRecordFile && path.filename() != kRunLockFile) std::filesystem::remove_all(path);
+  for (const std::string_view name : {kRemoteRunFile, kRunRecordFile, kRunLockFile}) {
+    std::filesystem::remove(directory / name += ".tmp");
+    std::filesystem::remove(directory / name);
   }
-  std::filesystem::remove(directory / kRunRecordFile);
-  std::filesystem::remove(directory / kRunLockFile);
   lock = {};  // NFS keeps a deleted file in its directory while it is open.
-  std::filesystem::remove(directory);
+  if (std::filesystem::is_empty(directory)) std::filesystem::remove(directory);
   return true;
 }
 

@@ -19,8 +19,8 @@ class RemoteRunDeleter {
   std::set<std::pair<std::string, std::string>> silent_machines_;
 };
 
-// Deletes the output directory, and leaves an orphaned entry for any files on a cluster. Returns false if it is
-// running.
+// Deletes the run's own files in the output directory, and the directory if nothing else is in it. Leaves an orphaned
+// entry for any files on a cluster. Returns false if the run is running, and throws Error if that is unknown.
 bool delete_run_directory(const Path& directory);
 
 }  // namespace lomond

@@ -232,6 +232,7 @@ void write_bundle(const RunReader& run, const StrategyConfig& strategy, std::spa
     copy_feed(run, strategy.symbols, writer);
     writer.finish_bundle(std::move(index));
     std::filesystem::rename(partial_path, bundle_path);
+    flush_directory(std::filesystem::absolute(bundle_path).parent_path());
   } catch (...) {
     std::filesystem::remove(partial_path);
     throw;

@@ -4,6 +4,7 @@
 #include "tape/generator/tape_generator.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <future>
 
@@ -118,11 +119,14 @@ void generate_tape_file(const TapeOptions& options, const Path& path, std::size_
   try {
     generate_planned_tape(plan, select_compression(path), thread_count,
                           [&](ByteSpan bytes) { write_all(file.get(), bytes); });
+    if (is_renamed) check_system_call(fdatasync(file.get()), "fdatasync");
   } catch (const std::exception& error) {
     if (is_renamed) std::filesystem::remove(written_path);
     throw Error("{}: {}", path.string(), error.what());
   }
-  if (is_renamed) std::filesystem::rename(written_path, path);
+  if (!is_renamed) return;
+  std::filesystem::rename(written_path, path);
+  flush_directory(std::filesystem::absolute(path).parent_path());
 }
 
 }  // namespace lomond

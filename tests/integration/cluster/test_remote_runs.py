@@ -7,8 +7,9 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from harness import finish_program, generate_tape, read_verdicts, run_program, start_program, write_spec
-from machine_network import run_shell
+from harness import (finish_program, generate_tape, get_plugin_path, read_status, read_verdicts, run_program, run_spec,
+                     start_program, write_spec)
+from machine_network import run_shell, start_held_run
 
 SPEC = '[cluster]\nfailure_timeout = "4s"\n[environment.live]\nreport_delay = "1ms"\n[[strategy]]\ntype = "twap"\n'
 MACHINES = """feed = "unicast"
@@ -74,24 +75,78 @@ def test_run_ends_although_its_verdict_task_is_stopped_or_cannot_reach_a_replica
         "twap": ("environment", "identical")}
 
 
-def test_retention_outlasts_errors_and_finds_the_replicas_of_deleted_directories(tmp_path, network, start_run):
+def test_retention_deletes_only_the_replicas_of_launch_directories_unless_asked(tmp_path, network, start_run):
     runs = tmp_path / "runs"
     for name in ("expired", "removed", "moved"):
         finish_program(start_run(runs / name))
+    run_shell(f"cp -a {runs} {tmp_path}/scratch")
+    shutil.copytree(runs / "removed", tmp_path / "restored")
     shutil.rmtree(runs / "removed")
     (runs / "moved").rename(tmp_path / "kept")
 
-    def delete_runs(days, **options):
-        run_program("runs", runs, "--delete-older-than", days, **options)
+    def delete_runs(days, *arguments, parent=runs, **options):
+        """No file can grow meanwhile, as on a full disk."""
+        run_program("runs", parent, "--delete-older-than", days, *arguments, prefix=["prlimit", "--fsize=0"], **options)
         return [len(list(tmp_path.glob(f"data{number}/run-*"))) for number in range(1, 5)]
 
-    assert delete_runs(1) == [3, 3, 3, 3]
+    assert delete_runs(0, parent=tmp_path / "scratch") == [3, 3, 3, 3]
+    assert delete_runs(1, "--delete-orphaned-replicas") == [3, 3, 3, 3]
     (runs / "damaged").mkdir()
     (runs / "damaged/run.bin").touch()
     os.utime(runs / "damaged/run.bin", (0, 0))
     network.power_off_machine(1)
-    assert delete_runs(0, expected_status=3) == [3, 1, 1, 1]
+    assert delete_runs(0, expected_status=3) == [3, 2, 2, 2]
     shutil.rmtree(runs / "damaged")
     network.start_machine(1)
-    assert delete_runs(0) == [1, 1, 1, 1]
+    assert delete_runs(0) == [2, 2, 2, 2]
+    run_program("verify", tmp_path / "restored")
+    assert delete_runs(0, "--delete-orphaned-replicas") == [1, 1, 1, 1]
     run_program("verify", tmp_path / "kept")
+    result = run_program("export", f"{tmp_path}/restored:live", "--stream", "reports", "--format", "csv",
+                         expected_status=3)
+    assert "another copy of the output directory" in result.stderr
+
+
+def test_retention_keeps_a_run_that_continues_without_its_launcher(tmp_path, network, tape):
+    network.start_machines(4, MACHINES)
+    spec_text = ('[cluster]\nslice_messages = 500\ncallback_timeout = "10min"\n'
+                 f'[[strategy]]\nlibrary = "{get_plugin_path("failing_strategy")}"\n')
+    with start_held_run(network, tape, spec_text) as (launcher, run):
+        launcher.kill()
+        finish_program(launcher, -signal.SIGKILL)
+        run_program("runs", tmp_path, "--delete-older-than", 0)
+        assert read_status(run)["state"] == "detached"
+        for number in range(1, 5):
+            network.disconnect_machine(number)
+        assert "may be running" in run_program("runs", tmp_path, "--delete-older-than", 0, expected_status=3).stderr
+        assert (run / "run.bin").exists()
+
+
+def test_retention_keeps_what_the_run_did_not_write(tmp_path):
+    run = run_spec(tmp_path, generate_tape(tmp_path / "day.itch", 3_000, 2), SPEC, command="backtest")
+    nested_run = shutil.move(shutil.copytree(run, tmp_path / "retry"), run / "builds")
+    (run / "notes.txt").touch()
+    assert "another run" in run_program("runs", tmp_path, "--delete-older-than", 0, expected_status=3).stderr
+    shutil.move(nested_run, run)
+    run_program("verify", run)
+    run_program("runs", tmp_path, "--delete-older-than", 0)
+    assert sorted(path.name for path in run.iterdir()) == ["notes.txt", "retry"]
+    run_program("verify", run / "retry")
+
+
+def test_replicas_are_deleted_only_after_a_complete_copy_is_flushed(tmp_path, start_run):
+    run = tmp_path / "run"
+    finish_program(start_run(run))
+    run_program("collect", run)
+    segments = run / "journal/local/segments"
+    content = segments.read_bytes()
+    segments.write_bytes(content[:-1])
+    for _ in ("with the manifest", "without it"):
+        run_program("verify", run, expected_status=1)
+        run_program("collect", run, "--delete-replicas", expected_status=3)
+        (run / "journal/local/manifest").unlink(missing_ok=True)
+    segments.write_bytes(content)
+    trace = run_program("collect", run, "--delete-replicas", prefix=["strace", "-y", "--trace=fsync"]).stderr
+    assert all(f"<{path}>" in trace for path in (segments, segments.parent, run / "run.bin", run, tmp_path))
+    assert not list(tmp_path.glob("data*/run-*/journal"))
+    run_program("verify", run)
