@@ -3,7 +3,7 @@
 **Found by** the tester of leads, a model.
 
 **Symptom.** With another run's `segments` file in one replica of a killed run, `export` gave that run's fills, `diff` certified the two runs
-`identical`, and a resume hung.
+`identical`, and a resume hung. The tester of the operator's tools found that a collected run or a backtest with such a file also passed `verify`.
 
 **Cause.** Only the directory had an identity, in the name of a file. With that file present, readers even skipped their comparison of the copies'
 first commits.

@@ -8,6 +8,7 @@
 #include "feed/feed_intervals.h"
 #include "feed/feed_receiver.h"
 #include "feed/packet_fault_injector.h"
+#include "io/server_key.h"
 #include "io/wait_monitor.h"
 
 namespace lomond {
@@ -82,8 +83,11 @@ class FeedClient::EngineLink final : ReceiverOutput {
     // The progress report after each burst triggers the read of the multicast socket. Watching that socket too would
     // make the engine wake this thread for nearly every packet.
     loop_.watch_descriptor(sockets_.front().get_descriptor(), EPOLLIN, [this](std::uint32_t) { update_receiver(); });
+    const SecretKey key = config_.uses_publisher
+                              ? derive_server_key(config_.key, ServerKind::kPublisherFeed, config_.publisher_index)
+                              : derive_server_key(config_.key, ServerKind::kEngineFeed, engine_index);
     channel_.emplace(
-        loop_, [this, engine_index] { return engine_endpoint_ = config_.resolve_engine(engine_index); }, config_.key,
+        loop_, [this, engine_index] { return engine_endpoint_ = config_.resolve_engine(engine_index); }, key,
         [this] { update_receiver([&] { receiver_.handle_connect(); }); },
         [this](ByteSpan frame) {
           const auto message = decode_value<FeedEngineMessage>(frame);

@@ -19,6 +19,7 @@ struct FeedClientConfig {
   std::size_t max_buffer_size = std::size_t{512} << 20;  // For messages beyond the current slice.
   std::function<void(const RecoveredGap&)> on_gap;       // Optional. Called from read_chunks.
   bool uses_publisher = false;  // The network's only engine is then a publisher, which sends each slice on request.
+  std::uint32_t publisher_index = 0;
 };
 
 // Takes manifests from the journal and messages from the engines, on a receive thread of its own. With a pacing clock,

@@ -6,6 +6,7 @@
 #include "feed/datagram_socket.h"
 #include "feed/feed_intervals.h"
 #include "feed/feed_publisher.h"
+#include "io/server_key.h"
 
 namespace lomond {
 namespace {
@@ -34,9 +35,11 @@ class FeedServer::Implementation final : PublisherOutput {
         publisher_(log_, make_publisher_config(config_.network, config_.engine_index), *this),
         socket_(std::move(sockets.rerequest)),
         send_timer_(loop, [this] { send_packets(); }),
-        channels_(std::make_shared<ChannelServer>(loop, std::move(sockets.control), config_.key,
-                                                  std::bind_front(&Implementation::handle_frame, this),
-                                                  std::bind_front(&FeedPublisher::remove_subscriber, &publisher_))),
+        channels_(std::make_shared<ChannelServer>(
+            loop, std::move(sockets.control),
+            derive_server_key(config_.key, ServerKind::kEngineFeed, config_.engine_index),
+            std::bind_front(&Implementation::handle_frame, this),
+            std::bind_front(&FeedPublisher::remove_subscriber, &publisher_))),
         glimpse_(loop, std::move(sockets.glimpse), config_.network.run_tag, partitions_, config_.check_credentials,
                  std::bind_front(&Implementation::take_snapshot, this), config_.open_journal) {
     if (config_.network.multicast) {

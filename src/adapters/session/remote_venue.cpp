@@ -1,5 +1,7 @@
 #include "adapters/session/remote_venue.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "runtime/stream/halt_error.h"
 
@@ -37,23 +39,30 @@ void RemoteVenue::connect_gateway(std::uint64_t next_sequence) {
   connection_.emplace(endpoint_, kRelocationCheckInterval);
   login_.sequence = next_sequence;
   append_login_request(connection_->get_output(), login_);
+  expected_login_reply_.clear();
+  soupbintcp::append_login_accepted(expected_login_reply_, {run_tag_, next_sequence});
 }
 
 bool RemoteVenue::receive_reply() {
   parser_.clear_reply();
+  bool is_foreign_server = false;
   do {
     if (!connection_->send_output()) continue;
     const ByteSpan input = connection_->receive_input();
-    ByteSpan remainder = input;
+    const auto [input_end, expected_end] = std::ranges::mismatch(input, expected_login_reply_);
+    is_foreign_server = input_end != input.end() && expected_end != expected_login_reply_.end();
+    if (is_foreign_server) break;
+    expected_login_reply_.erase(expected_login_reply_.begin(), expected_end);
+    ByteSpan remainder(input_end, input.end());
     bool is_complete = false;
     while (const auto packet = soupbintcp::take_packet(remainder)) {
-      LOMOND_CHECK(packet->type != soupbintcp::PacketType::kLoginRejected, "the gateway rejected {}", login_.username);
       is_complete = parser_.parse_packet(*packet) || is_complete;
     }
     connection_->consume_input(input.size() - remainder.size());
     if (is_complete) return true;
   } while (connection_->is_open() && resolve_gateway_() == endpoint_);
-  log_info("gateway connection ended: {}", connection_->is_open() ? "it has moved" : connection_->get_close_reason());
+  const char* open_reason = is_foreign_server ? "the server is no gateway of this run" : "it has moved";
+  log_info("gateway connection ended: {}", connection_->is_open() ? open_reason : connection_->get_close_reason());
   sleep_for(kReconnectDelay);
   return false;
 }

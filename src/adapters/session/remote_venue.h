@@ -9,8 +9,9 @@ namespace lomond {
 
 class RemoteVenue final : public VenueLink {
  public:
-  RemoteVenue(EndpointResolver resolve_gateway, soupbintcp::LoginRequest login)
-      : resolve_gateway_(std::move(resolve_gateway)), login_(std::move(login)) {}
+  // run_tag is the session name with which the run's gateways accept a login.
+  RemoteVenue(EndpointResolver resolve_gateway, soupbintcp::LoginRequest login, std::string run_tag)
+      : resolve_gateway_(std::move(resolve_gateway)), login_(std::move(login)), run_tag_(std::move(run_tag)) {}
 
   void start_exchange(const ExchangeRequest& request) override;
   // Throws HaltError if the venue refuses the request, or if the two ends disagree on what was sent.
@@ -18,11 +19,13 @@ class RemoteVenue final : public VenueLink {
 
  private:
   void connect_gateway(std::uint64_t next_sequence);
-  // Returns false if the connection has ended or the gateway has moved.
+  // Returns false if the connection has ended, the gateway has moved, or another server has its port.
   bool receive_reply();
 
   EndpointResolver resolve_gateway_;
   soupbintcp::LoginRequest login_;
+  std::string run_tag_;
+  Bytes expected_login_reply_;  // The part that has not arrived on this connection.
   Endpoint endpoint_;
   std::optional<BlockingConnection> connection_;
   ReplyParser parser_;

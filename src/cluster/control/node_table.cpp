@@ -1,6 +1,7 @@
 #include "cluster/control/node_table.h"
 
 #include "feed/distribution/cached_chunk_source.h"
+#include "io/server_key.h"
 #include "journal/client/replicated_store.h"
 
 namespace lomond {
@@ -49,8 +50,9 @@ std::unique_ptr<ChunkSource> ClusterDirectory::open_feed(JournalStore& store, Re
                                                          std::size_t thread_count) const {
   const std::optional<std::uint32_t> publisher = find_local_publisher();
   if (!publisher) return std::make_unique<JournalChunkSource>(store, mode, first_slice, thread_count);
-  return std::make_unique<CachedChunkSource>(store, get_resolver(Role::kPublisher, *publisher), key_, first_slice,
-                                             thread_count);
+  return std::make_unique<CachedChunkSource>(store, get_resolver(Role::kPublisher, *publisher),
+                                             derive_server_key(key_, ServerKind::kPublisherCache, *publisher),
+                                             first_slice, thread_count);
 }
 
 std::unique_ptr<JournalStore> ClusterDirectory::open_journal() const { return connect_journal(get_journal_address()); }

@@ -12,6 +12,12 @@ std::size_t count_services(Role role) {
   return role == Role::kEngine ? kServiceCount : 1;
 }
 
+// GLIMPSE and order entry accept the same logins, so neither may get a port that the other had before a restart.
+bool can_use_port(Role role, Service service, std::uint16_t port) {
+  if (port == 0) return true;
+  return port % 2 == 0 ? role != Role::kGateway : service != Service::kPublic;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoint, EventHandler on_event)
@@ -52,7 +58,7 @@ NodeAddress Supervisor::bind_node(NodeIndex index, const NodeSpec& spec, Assignm
   std::vector<FileDescriptor> sockets;
   FileDescriptor request_socket;
   for (std::size_t service = 0; service < count_services(spec.role); ++service) {
-    sockets.push_back(bind_next_port(static_cast<Service>(service) == Service::kFeed ? &request_socket : nullptr));
+    sockets.push_back(bind_next_port(spec.role, static_cast<Service>(service), request_socket));
     address[service] = get_local_endpoint(sockets.back().get());
   }
   if (request_socket.is_open()) sockets.push_back(std::move(request_socket));
@@ -88,16 +94,17 @@ void Supervisor::stop_nodes() {
   }
 }
 
-FileDescriptor Supervisor::bind_next_port(FileDescriptor* udp_socket) {
+FileDescriptor Supervisor::bind_next_port(Role role, Service service, FileDescriptor& udp_socket) {
   for (int attempt = 1;; ++attempt) {
     const Endpoint endpoint = next_endpoint_;
     if (next_endpoint_.port != 0) ++next_endpoint_.port;
+    if (!can_use_port(role, service, endpoint.port)) continue;
     try {
       FileDescriptor socket = listen_tcp(endpoint);
-      if (udp_socket != nullptr) *udp_socket = bind_udp(get_local_endpoint(socket.get()));
+      if (service == Service::kFeed) udp_socket = bind_udp(get_local_endpoint(socket.get()));
       return socket;
     } catch (const Error&) {
-      if (attempt == kMaxBindAttempts) throw;
+      if (attempt >= kMaxBindAttempts) throw;
     }
   }
 }

@@ -27,8 +27,8 @@ class Supervisor final : public Machine {
   void stop_nodes();
 
  private:
-  // Returns a TCP socket, and binds udp_socket, if given, to the same port.
-  FileDescriptor bind_next_port(FileDescriptor* udp_socket);
+  // Returns a TCP socket, and for Service::kFeed binds udp_socket to the same port.
+  FileDescriptor bind_next_port(Role role, Service service, FileDescriptor& udp_socket);
 
   FileDescriptor node_table_file_;
   SharedMapping node_table_;

@@ -108,6 +108,7 @@ FeedClientConfig HostFeed::make_client_config() {
     const std::uint32_t index =
         directory.find_local_publisher().value_or(context_.get_node().role_index % directory.get_publisher_count());
     config.network.engine_count = 1;
+    config.publisher_index = index;
     config.resolve_engine = [resolve = directory.get_resolver(Role::kPublisher, index, Service::kFeed)](std::uint32_t) {
       return resolve();
     };

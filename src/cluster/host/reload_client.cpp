@@ -1,5 +1,7 @@
 #include "cluster/host/reload_client.h"
 
+#include "io/server_key.h"
+
 namespace lomond {
 
 ChunkArray ReloadClient::fetch_chunks(const std::vector<FeedReloadRequest>& requests) {
@@ -23,9 +25,9 @@ ChannelClient& ReloadClient::get_engine(PartitionId partition) {
     chunks_.at(reply.partition) = std::move(reply.chunk);
     std::erase_if(pending_requests_, [&](const auto& request) { return request.partition == reply.partition; });
   };
-  engines_[index] =
-      std::make_unique<ChannelClient>(loop_, directory_.get_resolver(Role::kEngine, index, Service::kFeed),
-                                      directory_.get_key(), resend_requests, handle_reply);
+  engines_[index] = std::make_unique<ChannelClient>(
+      loop_, directory_.get_resolver(Role::kEngine, index, Service::kFeed),
+      derive_server_key(directory_.get_key(), ServerKind::kEngineFeed, index), resend_requests, handle_reply);
   return *engines_[index];
 }
 

@@ -124,7 +124,7 @@ class Worker {
   void run_live_session(const SessionSetup& setup) {
     const std::uint32_t gateway_index =
         launch_.gateway_indices[launch_.assignment.strategy_index % launch_.gateway_indices.size()];
-    RemoteVenue venue(directory_.get_resolver(Role::kGateway, gateway_index), login_);
+    RemoteVenue venue(directory_.get_resolver(Role::kGateway, gateway_index), login_, get_run_tag(launch_.run_id));
     if (launch_.has_ticks()) {
       WallClockLoop loop(launch_.config, venue, slices_);
       run_session(setup, store_, slices_.select_recovery_source(), loop, get_page().monitor);

@@ -1,6 +1,7 @@
 #include "cluster/matching/engine_router.h"
 
 #include "base/planted_bug.h"
+#include "io/server_key.h"
 
 namespace lomond {
 namespace {
@@ -20,7 +21,7 @@ bool is_bulk_round(std::span<const MatchRequest> requests) {
 EngineRouter::EngineLink::EngineLink(EngineRouter& router, EngineIndex index, const EndpointResolver& resolve_engine)
     : monitor(resolve_engine),
       channel(
-          router.loop_, resolve_engine, router.directory_.get_key(),
+          router.loop_, resolve_engine, derive_server_key(router.directory_.get_key(), ServerKind::kMatcher, index),
           [&router, index] { router.policy_.handle_connect(index, router.loop_.get_time()); },
           [&router, index](ByteSpan frame) { router.handle_frame(index, frame); }) {}
 

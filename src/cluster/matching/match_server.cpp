@@ -1,5 +1,7 @@
 #include "cluster/matching/match_server.h"
 
+#include "io/server_key.h"
+
 namespace lomond {
 namespace {
 
@@ -10,10 +12,11 @@ constexpr std::size_t kBulkTurnSize = 8 << 10;
 }  // namespace
 
 MatchServer::MatchServer(EventLoop& loop, FileDescriptor socket, const ClusterDirectory& directory,
-                         const PartitionSet& home_partitions, std::function<void(SliceIndex)> request_slice,
-                         SliceReloader& reloader)
+                         std::uint32_t engine_index, const PartitionSet& home_partitions,
+                         std::function<void(SliceIndex)> request_slice, SliceReloader& reloader)
     : loop_(loop),
-      channels_(loop, std::move(socket), directory.get_key(), std::bind_front(&MatchServer::handle_frame, this)),
+      channels_(loop, std::move(socket), derive_server_key(directory.get_key(), ServerKind::kMatcher, engine_index),
+                std::bind_front(&MatchServer::handle_frame, this)),
       home_partitions_(home_partitions),
       request_slice_(std::move(request_slice)),
       reloader_(reloader),

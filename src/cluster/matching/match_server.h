@@ -12,7 +12,7 @@ namespace lomond {
 class MatchServer {
  public:
   // Calls request_slice for a slice of home_partitions that has not been added yet.
-  MatchServer(EventLoop& loop, FileDescriptor socket, const ClusterDirectory& directory,
+  MatchServer(EventLoop& loop, FileDescriptor socket, const ClusterDirectory& directory, std::uint32_t engine_index,
               const PartitionSet& home_partitions, std::function<void(SliceIndex)> request_slice,
               SliceReloader& reloader);
 

@@ -2,6 +2,7 @@
 #include "cluster/nodes/flow_window.h"
 #include "cluster/nodes/node_context.h"
 #include "cluster/nodes/node_intervals.h"
+#include "io/server_key.h"
 #include "journal/last_record.h"
 
 namespace lomond {
@@ -29,7 +30,8 @@ class Coordinator {
         store_(context.get_directory().open_journal()),
         sink_(store_->open_sink(kWindowStream, StreamClass::kDependent)),
         server_(
-            loop, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
+            loop, NodeContext::take_socket(Service::kInternal),
+            derive_server_key(context.get_launch().key, ServerKind::kCoordinator, 0),
             [this](auto id, ByteSpan frame) { handle_report(id, frame); },
             [this](auto id) {
               subscribers_.erase(id);

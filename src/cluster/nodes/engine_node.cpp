@@ -118,6 +118,7 @@ class Engine {
                    }),
         matcher_(
             match_loop_, NodeContext::take_socket(Service::kInternal), context.get_directory(),
+            context.get_node().role_index,
             get_engine_partitions(context.get_node().role_index, context.get_spec().cluster.engines),
             [this](SliceIndex index) { raise_demand({0, index + 1}); }, reloader_),
         window_client_(match_loop_, context, [this](const FlowWindow& window) { handle_window(window); }) {

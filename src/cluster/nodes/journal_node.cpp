@@ -1,5 +1,6 @@
 // A journal replica, or the server of its files for a reader.
 #include "cluster/nodes/node_context.h"
+#include "io/server_key.h"
 #include "journal/directory/directory_server.h"
 #include "journal/directory/replica_markers.h"
 #include "journal/replica/replica_server.h"
@@ -23,8 +24,10 @@ ReplicaIdentity get_replica_identity(const NodeContext& context) {
 [[noreturn]] void serve_replica_files(NodeContext& context) {
   set_thread_class(ThreadClass::kBulk);
   EventLoop loop;
-  DirectoryServer server(loop, NodeContext::take_socket(Service::kInternal), context.get_launch().key,
-                         get_replica_directory(context), get_replica_identity(context));
+  DirectoryServer server(
+      loop, NodeContext::take_socket(Service::kInternal),
+      derive_server_key(context.get_launch().key, ServerKind::kReplicaFiles, context.get_node().role_index),
+      get_replica_directory(context), get_replica_identity(context));
   loop.run_forever();
 }
 
@@ -43,9 +46,11 @@ void run_journal_node(NodeContext& context) {
   ReplicaServer server(loop, NodeContext::take_socket(Service::kInternal),
                        {.directory = directory,
                         .replica_index = static_cast<int>(node.role_index % 3),
+                        .group_index = node.role_index / 3,
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,
-                        .drop_unflushed_writes = can_lose_power(context.get_spec().faults)});
+                        .drop_unflushed_writes = can_lose_power(context.get_spec().faults),
+                        .on_damage = [&] { mark_replica_unrecovered(directory); }});
   join_service_stage(Stage::kCommit);
   // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
   int remaining_poll_count = 200;

@@ -21,8 +21,8 @@ void run_publisher_node(NodeContext& context) {
     EventLoop feed_loop;
     const HostFeedServer server(feed_loop, NodeContext::take_socket(Service::kFeed),
                                 FileDescriptor(kPublisherRequestDescriptor),
-                                {get_run_tag(context.get_record().run_id), directory.get_key(), get_resolver(own_index),
-                                 get_bulk_thread_count()});
+                                {get_run_tag(context.get_record().run_id), directory.get_key(), own_index,
+                                 get_resolver(own_index), get_bulk_thread_count()});
     feed_loop.run_forever();
   });
   context.set_ready();

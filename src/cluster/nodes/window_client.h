@@ -3,6 +3,7 @@
 
 #include "cluster/nodes/flow_window.h"
 #include "cluster/nodes/node_context.h"
+#include "io/server_key.h"
 
 namespace lomond {
 
@@ -11,7 +12,8 @@ class WindowClient {
   // The first window answers a report with low = 0, so its base stays put until this node reports a higher one.
   WindowClient(EventLoop& loop, const NodeContext& context, const std::function<void(const FlowWindow&)>& on_window)
       : channel_(
-            loop, context.get_directory().get_resolver(Role::kCoordinator, 0), context.get_launch().key,
+            loop, context.get_directory().get_resolver(Role::kCoordinator, 0),
+            derive_server_key(context.get_launch().key, ServerKind::kCoordinator, 0),
             [this, &launch = context.get_launch()] {
               sent_report_ = report_;
               channel_.send_message(report_, launch.node_index, launch.assignment, launch.node);

@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "feed/chunk_tasks.h"
 #include "feed/journal_chunk_source.h"
+#include "io/server_key.h"
 
 namespace lomond {
 namespace {
@@ -33,7 +34,8 @@ CacheServer::CacheServer(EventLoop& loop, FileDescriptor listening_socket, Cache
                     const Timestamp deadline = cache_.send_messages(now);
                     if (deadline != kNever) send_timer_.schedule_once(deadline - now);
                   }),
-      requesters_(loop, limit_send_buffer(std::move(listening_socket)), config_.key,
+      requesters_(loop, limit_send_buffer(std::move(listening_socket)),
+                  derive_server_key(config_.key, ServerKind::kPublisherCache, config_.cache.publisher_index),
                   std::bind_front(&CacheServer::handle_frame, this), [this](RequesterId requester_id) {
                     cache_.remove_requester(requester_id);
                     manifest_requests_.erase(requester_id);
@@ -59,7 +61,8 @@ void CacheServer::send_reply(RequesterId requester_id, const ChunkReply& reply) 
 
 void CacheServer::send_request(PublisherIndex parent, const ChunkRequest& request) {
   const auto entry = parents_.try_emplace(
-      parent, loop_, config_.get_publisher_resolver(parent), config_.key,
+      parent, loop_, config_.get_publisher_resolver(parent),
+      derive_server_key(config_.key, ServerKind::kPublisherCache, parent),
       [this, parent] { modify_cache().handle_parent_connect(parent); },
       [this, parent](ByteSpan frame) { modify_cache().handle_parent_reply(parent, decode_value<ChunkReply>(frame)); },
       [this, parent] { modify_cache().handle_parent_disconnect(parent); });

@@ -1,13 +1,15 @@
 #include "feed/distribution/host_feed_server.h"
 
 #include "feed/feed_intervals.h"
+#include "io/server_key.h"
 
 namespace lomond {
 
 // A frame handler's Error would only close its channel, so the reply is decoded later, where an Error stops the node.
 HostFeedServer::Subscriber::Subscriber(HostFeedServer& server, SubscriberId subscriber_id)
     : publisher(server.config_.run_tag, subscriber_id, server),
-      cache(server.loop_, server.config_.resolve_cache, server.config_.key,
+      cache(server.loop_, server.config_.resolve_cache,
+            derive_server_key(server.config_.key, ServerKind::kPublisherCache, server.config_.publisher_index),
             [this](ByteSpan frame) {
               reply_frame.assign(frame.begin(), frame.end());
               send_timer.schedule_once(0);
@@ -19,7 +21,9 @@ HostFeedServer::HostFeedServer(EventLoop& loop, FileDescriptor control_socket, F
     : loop_(loop),
       config_(std::move(config)),
       socket_(std::move(rerequest_socket)),
-      channels_(loop, std::move(control_socket), config_.key, std::bind_front(&HostFeedServer::handle_frame, this),
+      channels_(loop, std::move(control_socket),
+                derive_server_key(config_.key, ServerKind::kPublisherFeed, config_.publisher_index),
+                std::bind_front(&HostFeedServer::handle_frame, this),
                 [this](SubscriberId subscriber_id) { subscribers_.erase(subscriber_id); }) {
   loop_.watch_descriptor(socket_.get_descriptor(), EPOLLIN, [this](std::uint32_t) { answer_rerequests(); });
 }

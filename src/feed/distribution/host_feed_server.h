@@ -11,6 +11,7 @@ namespace lomond {
 struct HostFeedServerConfig {
   std::string run_tag;
   SecretKey key{};
+  std::uint32_t publisher_index = 0;
   EndpointResolver resolve_cache;
   std::size_t thread_count = 1;  // For decompression.
 };

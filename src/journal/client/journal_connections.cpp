@@ -1,5 +1,6 @@
 #include "journal/client/journal_connections.h"
 
+#include "io/server_key.h"
 #include "journal/journal_intervals.h"
 
 namespace lomond::journal {
@@ -12,12 +13,13 @@ bool is_on_one_machine(const ReplicaResolvers& replicas) {
 }  // namespace
 
 GroupConnection::GroupConnection(EventLoop& loop, const ReplicaResolvers& replicas, const SecretKey& key,
-                                 std::optional<int> standby_index)
+                                 std::size_t group_index, std::optional<int> standby_index)
     : client(*this, hash_bytes(generate_key()), {standby_index, is_on_one_machine(replicas)}) {
   for (int index = 0; index < kReplicaCount; ++index) {
     wait_monitors_[index].emplace(replicas[index]);
     channels_[index].emplace(
-        loop, replicas[index], key, [this, index] { client.handle_connect(index); },
+        loop, replicas[index], derive_server_key(key, ServerKind::kReplica, group_index * kReplicaCount + index),
+        [this, index] { client.handle_connect(index); },
         [this, index](ByteSpan frame) { client.handle_reply(index, decode_reply(frame)); },
         [this, index] { client.handle_disconnect(index); });
   }
@@ -37,7 +39,8 @@ GroupConnection& JournalConnections::get_group(const std::string& stream) {
   validate_stream_name(stream);
   const std::size_t index = stream_groups_.find_group(stream);
   if (!groups_[index])
-    groups_[index] = std::make_unique<GroupConnection>(loop_, address_.replicas[index], address_.key, standby_index_);
+    groups_[index] =
+        std::make_unique<GroupConnection>(loop_, address_.replicas[index], address_.key, index, standby_index_);
   return *groups_[index];
 }
 

@@ -11,7 +11,7 @@ namespace lomond::journal {
 class GroupConnection final : public ClientEnvironment {
  public:
   // See ClientOptions for standby_index.
-  GroupConnection(EventLoop& loop, const ReplicaResolvers& replicas, const SecretKey& key,
+  GroupConnection(EventLoop& loop, const ReplicaResolvers& replicas, const SecretKey& key, std::size_t group_index,
                   std::optional<int> standby_index = std::nullopt);
 
   void send_request(int replica_index, const Request& request) override {

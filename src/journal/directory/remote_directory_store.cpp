@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "io/server_key.h"
 #include "journal/batch_source.h"
 #include "journal/journal_intervals.h"
 
@@ -237,7 +238,9 @@ void RemoteDirectoryStore::connect_server(std::size_t replica_number, Endpoint f
     const ByteSpan reply = decoder.get_remainder();
     link.reply.emplace(reply.begin(), reply.end());
   };
-  link.channel.emplace(loop_, resolve_endpoint, key_, [&link] { link.sent_request_id = 0; }, store_reply);
+  link.channel.emplace(
+      loop_, resolve_endpoint, derive_server_key(key_, ServerKind::kReplicaFiles, replica_number),
+      [&link] { link.sent_request_id = 0; }, store_reply);
 }
 
 }  // namespace lomond

@@ -1,6 +1,7 @@
 #include "journal/replica/replica_server.h"
 
 #include "base/log.h"
+#include "io/server_key.h"
 #include "journal/journal_intervals.h"
 #include "journal/protocol/message_codec.h"
 #include "journal/replica/replica.h"
@@ -48,11 +49,15 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     std::size_t stalled_size = 0;  // Queued since the channel's backlog last shrank.
   };
 
+  SecretKey derive_replica_key(int replica_index) const {
+    return derive_server_key(config_.key, ServerKind::kReplica, config_.group_index * kReplicaCount + replica_index);
+  }
+
   void start_replica() {
     if (const auto& damage = storage_->get_damage()) log_error("{}; recovering from the peers", *damage);
     replica_.emplace(config_.replica_index, choose_epoch_number(), *storage_, static_cast<ReplicaNetwork&>(*this));
     server_.emplace(
-        loop_, std::move(listening_socket_), config_.key,
+        loop_, std::move(listening_socket_), derive_replica_key(config_.replica_index),
         [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },
         [this](ConnectionId id) {
           gossip_backlogs_.erase(id);
@@ -61,7 +66,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     for (int index = 0; index < kReplicaCount; ++index) {
       if (index == config_.replica_index) continue;
       peers_[index].emplace(
-          loop_, config_.replicas[index], config_.key,
+          loop_, config_.replicas[index], derive_replica_key(index),
           [this, index] { deliver_event(&Replica::handle_peer_connect, index); },
           [this, index](ByteSpan frame) { deliver_event(&Replica::handle_peer_reply, index, decode_reply(frame)); },
           [this, index] { deliver_event(&Replica::handle_peer_disconnect, index); });

@@ -6,8 +6,9 @@
 namespace lomond {
 
 struct ReplicaConfig {
-  Path directory;                            // Created if it does not exist.
-  int replica_index = 0;                     // 0, 1 or 2.
+  Path directory;         // Created if it does not exist.
+  int replica_index = 0;  // 0, 1 or 2.
+  std::size_t group_index = 0;
   std::array<EndpointResolver, 3> replicas;  // The whole group, by replica index.
   SecretKey key{};
   // Changes stay in process memory until they are sent to the device, so SIGKILL resembles a power loss.

@@ -39,6 +39,9 @@ class ReplicaProcesses {
   }
   const std::array<EndpointResolver, 3>& get_resolvers() const { return resolvers_; }
 
+  // Applies to the replicas and clients that start later.
+  void set_resolver(int index, EndpointResolver resolver) { resolvers_[index] = std::move(resolver); }
+
   const std::array<pid_t, 3>& get_process_ids() const { return process_ids_; }
 
   void start_replica(int index, rlim_t max_file_size = RLIM_INFINITY) {
@@ -54,7 +57,7 @@ class ReplicaProcesses {
 
   void wait_until_serving() const {
     EventLoop loop;
-    journal::GroupConnection group(loop, resolvers_, kKey);
+    journal::GroupConnection group(loop, resolvers_, kKey, group_index_);
     for (int index = 0; index < 3; ++index) {
       while (!group.client.is_available(index)) loop.run_once();
     }
@@ -106,9 +109,12 @@ class ReplicaProcesses {
     EventLoop loop;
     bool is_terminated = false;
     loop.watch_descriptor(signalfd(-1, &signals, 0), EPOLLIN, [&](std::uint32_t) { is_terminated = true; });
-    ReplicaServer server(
-        loop, FileDescriptor(kSocketDescriptor),
-        {.directory = get_directory(index), .replica_index = index, .replicas = resolvers_, .key = kKey});
+    ReplicaServer server(loop, FileDescriptor(kSocketDescriptor),
+                         {.directory = get_directory(index),
+                          .replica_index = index,
+                          .group_index = static_cast<std::size_t>(group_index_),
+                          .replicas = resolvers_,
+                          .key = kKey});
     while (!is_terminated) loop.run_once();
     server.shut_down();
   }

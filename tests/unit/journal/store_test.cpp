@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "journal/directory/directory_store.h"
+#include "journal/directory/journal_directory.h"
 #include "tests/support/memory_store.h"
 #include "tests/unit/journal/replica_processes.h"
 
@@ -245,6 +246,31 @@ TEST_F(ReplicatedJournalTest, LaterOfTwoPendingSinksWins) {
   EXPECT_THROW(first_sink->seal_stream(), FencedError);
   commit_records(*second_sink, records_);
   expect_stream(*store_, "a", records_, false);
+}
+
+TEST_F(ReplicatedJournalTest, IgnoresAReplicaOfAnotherGroupAtAPeersEndpoint) {
+  const ReplicaProcesses second_group(path_, 1);
+  replicas_.wait_until_serving();
+  second_group.wait_until_serving();
+  replicas_.stop_replica(0, SIGKILL);
+  JournalAddress address = replicas_.get_address();
+  address.replicas[0][0] = second_group.get_resolvers()[0];
+  address.replicas.push_back(second_group.get_resolvers());
+  replicas_.set_resolver(1, second_group.get_resolvers()[1]);
+  replicas_.start_replica(0);
+
+  const auto store = connect_journal(address);
+  const StreamGroups groups{2};
+  for (int seed = 0; seed < 10; ++seed)
+    write_sealed_stream(*store, std::to_string(seed), kDependent, make_records(5, 50, seed));
+  for (journal::ReplicaGroup& group : journal::find_replica_groups(path_, {.groups = groups})) {
+    journal::scan_group(group);
+    for (const journal::ReplicaDirectory& replica : group) {
+      for (const std::string& stream : replica.scanner.list_streams())
+        EXPECT_EQ(groups.find_group(stream), replica.identity.group_index) << replica.path << " has stream " << stream;
+    }
+  }
+  EXPECT_FALSE(std::filesystem::exists(path_ / "error"));
 }
 
 TEST_F(ReplicatedJournalTest, SpreadsStreamsOverGroups) {
