@@ -23,7 +23,8 @@ class Parent(lomond.Strategy):
 def list_reapers(pid):
     with suppress(OSError):
         return {int(child) for path in Path(f"/proc/{pid}/task").glob("*/children")
-                for child in path.read_text().split() if "internal-reaper" in Path(f"/proc/{child}/cmdline").read_text()}
+                for child in path.read_text().split()
+                if "internal-reaper" in Path(f"/proc/{child}/cmdline").read_text()}
     return set()
 
 
