@@ -1,5 +1,7 @@
 #include "cli/finished_run.h"
 
+#include "base/diagnostic.h"
+
 namespace lomond {
 namespace {
 
@@ -26,7 +28,7 @@ std::optional<RunStatus> report_earlier_run(const RunArchive& archive) {
   const std::string directory = archive.get_directory();
   if (!is_run_finished(directory)) {
     if (archive.get_record().kind != RunKind::kBacktest)
-      fmt::print(stderr, "Resuming the run in {}. Sessions that have ended do not run again.\n", directory);
+      print_diagnostic("Resuming the run in {}. Sessions that have ended do not run again.\n", directory);
     return std::nullopt;
   }
   fmt::print("Nothing ran: {} already holds the finished run of this spec. To run it again, choose another --output.\n",

@@ -1,4 +1,5 @@
 // `lomond run` and `lomond backtest`.
+#include "base/diagnostic.h"
 #include "base/units.h"
 #include "cli/remote_evaluator.h"
 #include "cli/spec_arguments.h"
@@ -38,7 +39,7 @@ std::optional<StoredOutcome> read_previous_outcome(const Arguments& arguments) {
   try {
     return read_available_outcome(arguments.get_text("--previous"));
   } catch (const std::exception& error) {
-    fmt::print(stderr, "warning: --previous is ignored: {}\n", error.what());
+    print_diagnostic("warning: --previous is ignored: {}\n", error.what());
     return std::nullopt;
   }
 }
@@ -120,10 +121,10 @@ class ParityJob {
       fmt::print("{}", format_verdict_table(outcome));
       print_report_path(arguments_);
     } catch (const std::exception& error) {
-      fmt::print(stderr, "warning: the run has no summary: {}\n", error.what());
+      print_diagnostic("warning: the run has no summary: {}\n", error.what());
     }
     std::fflush(stdout);
-    fmt::print(stderr, "lomond: {}\n", reason);
+    print_diagnostic("lomond: {}\n", reason);
     exit_immediately(static_cast<int>(ExitStatus::kIncomplete));
   }
 

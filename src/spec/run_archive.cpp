@@ -4,6 +4,7 @@
 #include <fstream>
 #include <future>
 
+#include "base/diagnostic.h"
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "feed/feed_writer.h"
@@ -70,8 +71,8 @@ void try_add_remote_run(const Path& directory, const RunRecord& record) {
   try {
     add_remote_run(directory, RemoteRun::from_record(record));
   } catch (const std::filesystem::filesystem_error& error) {
-    fmt::print(stderr, "warning: if {} is deleted by hand, its replicas will stay on the machines: {}\n",
-               directory.string(), error.what());
+    print_diagnostic("warning: if {} is deleted by hand, its replicas will stay on the machines: {}\n",
+                     directory.string(), error.what());
   }
 }
 
