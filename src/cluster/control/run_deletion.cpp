@@ -14,9 +14,9 @@ namespace {
 // What a run writes in its output directory, apart from run.bin, remote.bin and the lock. See docs/formats.md.
 constexpr std::array kRunSubdirectoryNames = {"builds", "inputs",    "journal", "journal.partial",
                                               "logs",   "old-disks", "unpacked"};
-constexpr std::array kRunContentFileNames = {"annotations.txt", "endpoints.json", "launch.bin", "placement.bin",
-                                             "report.html",     "spec.toml",      "status.bin", "summary.json",
-                                             "table.txt",       "verdicts.jsonl"};
+constexpr std::array kRunContentFileNames = {"annotations.txt", "endpoints.json", "launch.bin",    "placement.bin",
+                                             "report.html",     "results.bin",    "spec.toml",     "status.bin",
+                                             "summary.json",    "table.txt",      "verdicts.jsonl"};
 
 // The paths need not exist. Throws Error if one contains another run.
 std::vector<Path> list_run_content(const RunArchive& archive) {
