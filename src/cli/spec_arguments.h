@@ -60,10 +60,15 @@ inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind
     return {};
   }
   const Path cluster_file = get_cluster_file(arguments);
+  RunSpec running_spec = spec;
   std::optional<ClusterLayout> layout;
-  if (!cluster_file.empty() && arguments.values.at("--abandon-disk").empty())
-    layout = find_running_layout(spec, kind, cluster_file, directory);
-  if (!layout) return prepare_layout(spec, kind, cluster_file, directory);
+  // This also restores a missing output directory.
+  if (!cluster_file.empty()) layout = find_running_layout(running_spec, kind, cluster_file, directory);
+  const bool abandons_disk = !arguments.values.at("--abandon-disk").empty();
+  if (abandons_disk && !std::filesystem::exists(directory / kRunRecordFile))
+    throw InputError("--abandon-disk applies only to a run that is resumed, and {} holds none", directory.string());
+  if (!layout || abandons_disk) return prepare_layout(spec, kind, cluster_file, directory);
+  spec = std::move(running_spec);
   fmt::print(stderr, "Attaching to the run, which has continued on the cluster.\n");
   return *layout;
 }

@@ -140,6 +140,8 @@ class Agent {
     JoinedLaunch* launch = find_launch(request.run_id);
     stored.last_number = std::max(
         stored.last_number, launch != nullptr ? launch->get_plan().number : get_last_closed_launch(request.run_id));
+    stored.last_closed_number = get_last_closed_launch(request.run_id);
+    stored.has_run_files = std::filesystem::exists(get_run_directory(request.run_id) / "builds");
     send_reply(id, stored);
   }
 

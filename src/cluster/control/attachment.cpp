@@ -106,7 +106,7 @@ bool has_same_machines(const ClusterFile& cluster, const LaunchPlan& plan) {
 
 void restore_directory(const Path& directory, const Path& cluster_file, const LaunchState& launch) {
   RunRecord record = launch.plan.cluster.record;
-  record.cluster_file = std::filesystem::canonical(cluster_file);
+  record.cluster_file = std::filesystem::absolute(cluster_file);
   std::filesystem::create_directories(directory);
   write_launch_files(directory, launch.plan.setup, launch.configuration);
   replace_file_durably(directory / kRunRecordFile, to_text(encode_run_record(record)));

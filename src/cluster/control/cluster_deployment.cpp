@@ -139,6 +139,11 @@ class ClusterDeployment final : public Deployment {
   }
 
   void invite_machines() {
+    const auto has_closed_launch = [this](const auto& answer) {
+      return answer && answer->last_closed_number >= plan_.number;
+    };
+    if (plan_.number != 0 && std::ranges::any_of(survey_.answers, has_closed_launch))
+      throw Error("another command has ended or resumed the run");
     request_ = {std::max(plan_.number, survey_.find_last_number()) + 1,
                 {},
                 plan_.planned_machines,
@@ -199,6 +204,15 @@ class ClusterDeployment final : public Deployment {
   // Without them, a later placement could exist, which this launch would hide by storing its own under a higher
   // version.
   void require_replicas() {
+    if (const std::optional<NodeIndex> replica = survey_.find_deleted_quorum()) {
+      const auto get_machine_name = [this](NodeIndex index) {
+        return plan_.setup.machines[request_.stored->machines[index]].name;
+      };
+      fail_launch(
+          fmt::format("resuming could lose commits, because {} and {} no longer have the run's files. Restore their "
+                      "data directories, or choose another --output",
+                      get_machine_name(*replica), get_machine_name(get_peers(*replica)[0])));
+    }
     const std::vector<NodeIndex> missing_replicas = survey_.list_missing_replicas(request_.abandoned_replicas);
     if (!missing_replicas.empty()) fail_launch(explain_missing_replicas(plan_.setup, request_, missing_replicas));
   }

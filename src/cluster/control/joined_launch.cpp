@@ -41,8 +41,10 @@ bool JoinedLaunch::has_expired() const {
 LaunchSummary JoinedLaunch::get_summary() const {
   const std::uint64_t run_id = plan_.cluster.record.run_id;
   const RunPhase phase = member_.get_peer().get_configuration().phase;
-  const bool has_launcher = std::ranges::any_of(
-      agent_.watchers, [&](const auto& entry) { return entry.second.run_id == run_id && entry.second.is_present(); });
+  // A launcher sends no heartbeats while it evaluates a finished run.
+  const bool has_launcher = std::ranges::any_of(agent_.watchers, [&](const auto& entry) {
+    return entry.second.run_id == run_id && (entry.second.is_present() || entry.second.has_final_progress);
+  });
   return {run_id, plan_.number, phase == RunPhase::kRunning && member_.is_stopping() ? RunPhase::kStopped : phase,
           has_launcher, plan_.output_directory};
 }

@@ -128,13 +128,10 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
 }
 
 // Launches and readers find the replicas through these files, so a moved replica waits for its peers' machines to flush
-// them. A first configuration that moves no replica needs no record.
+// them.
 void LaunchMember::save_placement(const Configuration& configuration) {
   if (plan_.setup.is_local || saved_placement_version_ == configuration.placement_version) return;
-  const StoredPlacement placement = configuration.get_placement(plan_.setup);
-  const bool is_unchanged =
-      configuration.placement_version == get_first_assignment(plan_.number) && placement.unrecovered_replicas.empty();
-  if (is_unchanged || std::ranges::count(placement.machines, machine_) == 0) return;
+  if (!must_store_placement(plan_.setup, configuration, machine_)) return;
   try {
     write_launch_files(directory_, plan_.setup, configuration);
     saved_placement_version_ = configuration.placement_version;

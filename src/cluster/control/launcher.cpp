@@ -20,6 +20,7 @@ class Launcher {
            const RunObserver& observer)
       : archive_(archive),
         observer_(observer),
+        is_attached_(layout.running_launch != 0),
         signals_(watch_signals(loop_, {SIGINT, SIGTERM}, [this] { is_interrupted_ = true; })),
         deployment_((archive.get_record().cluster_file.empty() ? deploy_locally : deploy_on_cluster)(
             {loop_, archive, layout, abandoned_disks, std::bind_front(&Launcher::handle_progress, this)})),
@@ -89,12 +90,13 @@ class Launcher {
   }
 
   std::set<MachineIndex> list_running_machines() const {
-    // A launcher that has just attached to a finished run has not heard from all machines yet.
-    const bool is_connecting =
-        configuration_.version != 0 && get_monotonic_time() - start_time_ < setup_.timeouts.get_suspicion_timeout();
+    // A launcher that has just attached has not heard from all machines yet.
+    const bool is_connecting = (is_attached_ || configuration_.version != 0) &&
+                               get_monotonic_time() - start_time_ < setup_.timeouts.get_suspicion_timeout();
     std::set<MachineIndex> machines;
     for (MachineIndex machine = 0; machine < setup_.machines.size(); ++machine) {
-      const bool is_expected = is_connecting && configuration_.machines[machine].exclusion < Exclusion::kSilent;
+      const bool is_expected = is_connecting && (configuration_.version == 0 ||
+                                                 configuration_.machines[machine].exclusion < Exclusion::kSilent);
       if ((is_expected || deployment_->is_reachable(machine)) && !tracker_.has_machine_stopped(machine))
         machines.insert(machine);
     }
@@ -208,6 +210,7 @@ class Launcher {
 
   const RunArchive& archive_;
   const RunObserver& observer_;
+  const bool is_attached_;
   const Timestamp start_time_ = get_monotonic_time();
   const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
   EventLoop loop_;

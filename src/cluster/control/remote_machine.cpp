@@ -18,6 +18,7 @@ bool are_enough_machines_present(const std::vector<MachineSpec>& machines, bool 
       machines, [](const MachineSpec& machine) { return machine.is_absent && !machine.is_spare; });
   if (absent_count > std::max<std::size_t>(1, machines.size() / kMachinesPerAbsentMachine)) return false;
   for (const Role role : {Role::kSequencer, Role::kEngine, Role::kGateway, Role::kHost}) {
+    if (role == Role::kSequencer && has_journal) continue;  // The journal may have the whole tape.
     if (std::ranges::none_of(machines,
                              [&](const MachineSpec& machine) { return machine.has_role(role) && !machine.is_absent; }))
       return absent_count == 0;

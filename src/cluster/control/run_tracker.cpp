@@ -58,8 +58,18 @@ bool RunTracker::is_lost(NodeIndex index) const {
 }
 
 bool RunTracker::are_nodes_ready() const {
+  // Two replicas are a quorum, so the third is awaited only during an undisturbed start.
+  const auto is_dispensable = [this](NodeIndex replica) {
+    const auto is_ready = [this](NodeIndex peer) { return get_node(peer).health.state == NodeState::kReady; };
+    const bool is_disturbed = configuration_.nodes[replica].number % kAssignmentsPerLaunch != 0 ||
+                              get_node(replica).restart_count > 0 ||
+                              get_node(replica).health.disk_wait >= plan_.setup.timeouts.get_silence_timeout();
+    return is_disturbed && std::ranges::all_of(get_peers(replica), is_ready);
+  };
+  const std::size_t replica_count = count_replicas(plan_.setup);
   for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
     const NodeAssignment& node = configuration_.nodes[index];
+    if (index < replica_count && is_dispensable(index)) continue;
     if (node.machine != kNoMachine && !is_lost(index) &&
         (!node.ports || get_node(index).health.state == NodeState::kStarting))
       return false;

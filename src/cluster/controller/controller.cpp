@@ -26,7 +26,8 @@ void detect_end(ConfigurationDraft& draft) {
     if (draft.nodes[index].machine == kNoMachine) continue;
     const NodeSpec& spec = draft.get_spec(index);
     const bool is_done = draft.get_health(index).is_done;
-    if (spec.role == Role::kSequencer) draft.is_tape_journalled |= is_done;
+    // The coordinator reports the seals of the sequencer's streams.
+    if (spec.role == Role::kSequencer || spec.role == Role::kCoordinator) draft.is_tape_journalled |= is_done;
     if (spec.role == Role::kJournal) has_work |= is_replica_recovering(draft, index);
     if (spec.role == Role::kHost || spec.holds_window) has_work |= !is_done;
   }

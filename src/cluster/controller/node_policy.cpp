@@ -34,6 +34,7 @@ std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeInde
 // A restarted coordinator needs a report from the hosts of all live sessions, also of finished ones.
 bool has_ended(const ConfigurationDraft& draft, NodeIndex index) {
   const NodeSpec& spec = draft.get_spec(index);
+  if (spec.role == Role::kCoordinator) return false;
   return spec.role == Role::kSequencer ? draft.is_tape_journalled
                                        : draft.get_health(index).is_done && !spec.holds_window;
 }
@@ -142,7 +143,8 @@ void handle_failed_nodes(ConfigurationDraft& draft) {
     }
     if (!health.has_failed()) continue;
     const std::string reason = fmt::format("{} keeps failing: {}", draft.get_spec(index).name, health.failure);
-    if (draft.get_spec(index).role == Role::kSequencer && may_find_tape_elsewhere(draft, machine)) {
+    if (draft.get_spec(index).role == Role::kSequencer &&
+        (draft.is_tape_journalled || may_find_tape_elsewhere(draft, machine))) {
       mover.move_node(index);
     } else if (health.is_input_error) {
       draft.end_run(RunPhase::kRejected, health.failure);

@@ -4,6 +4,12 @@
 
 namespace lomond {
 
+bool must_store_placement(const LaunchSetup& setup, const Configuration& configuration, MachineIndex machine) {
+  const bool is_unchanged =
+      configuration.placement_version % kAssignmentsPerLaunch == 0 && configuration.unrecovered_replicas.empty();
+  return !is_unchanged && std::ranges::count(configuration.get_placement(setup).machines, machine) > 0;
+}
+
 const StoredLaunch& PlacementSurvey::find_latest_launch() const {
   const StoredLaunch* latest = &own;
   for (const std::optional<StoredLaunch>& answer : answers) {
@@ -28,6 +34,18 @@ std::vector<NodeIndex> PlacementSurvey::list_missing_replicas(const std::set<Nod
       replicas.push_back(replica);
   }
   return replicas;
+}
+
+std::optional<NodeIndex> PlacementSurvey::find_deleted_quorum() const {
+  const std::optional<StoredPlacement>& placement = find_latest_launch().placement;
+  const auto is_deleted = [&](NodeIndex replica) {
+    const MachineIndex machine = placement->machines[replica];
+    return machine != kNoMachine && answers[machine] && !answers[machine]->has_run_files;
+  };
+  for (NodeIndex replica = 0; placement && replica < placement->machines.size(); ++replica) {
+    if (is_deleted(replica) && is_deleted(get_peers(replica)[0])) return replica;
+  }
+  return std::nullopt;
 }
 
 }  // namespace lomond

@@ -11,8 +11,13 @@ namespace lomond {
 struct StoredLaunch {
   AssignmentNumber version = 0;  // Of the configuration that made `placement`; 0 if there is no launch.bin.
   std::optional<StoredPlacement> placement;
-  LaunchNumber last_number = 0;  // From a machine: the latest launch that it has joined.
+  LaunchNumber last_number = 0;         // From a machine: the latest launch that it has joined.
+  LaunchNumber last_closed_number = 0;  // Likewise, the latest that a command has ended since the machine started.
+  bool has_run_files = true;  // False if the machine has lost or deleted the files that it got when it joined.
 };
+
+// Returns whether the machine has a replica, and the placement is not merely that of the previous launch.
+bool must_store_placement(const LaunchSetup& setup, const Configuration& configuration, MachineIndex machine);
 
 struct PlacementSurvey {
   StoredLaunch own;                                  // Of the output directory.
@@ -24,6 +29,9 @@ struct PlacementSurvey {
   // Returns the replicas of the latest placement whose machines have not answered, except abandoned ones. If there are
   // none, and no group has two abandoned ones, then no replica has started under a later placement.
   std::vector<NodeIndex> list_missing_replicas(const std::set<NodeIndex>& abandoned_replicas) const;
+  // Returns a replica whose machine lacks the run's files, like that of its first peer. Their group may have lost
+  // commits.
+  std::optional<NodeIndex> find_deleted_quorum() const;
 };
 
 }  // namespace lomond

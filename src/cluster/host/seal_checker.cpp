@@ -1,5 +1,7 @@
 #include "cluster/host/seal_checker.h"
 
+#include "journal/stream_seal.h"
+
 namespace lomond {
 
 SealChecker::SealChecker(EventLoop& loop, std::unique_ptr<JournalStore> store)
@@ -13,10 +15,7 @@ SealChecker::~SealChecker() {
 
 void SealChecker::check_stream(std::string stream, std::function<void(bool)> on_result) {
   loop_.post_callback([this, stream = std::move(stream), on_result = std::move(on_result)] {
-    constexpr std::uint64_t kIndexAfterAllRecords = INT64_MAX;
-    const auto source = store_->open_source(stream, kIndexAfterAllRecords, ReadMode::kCommitted);
-    source->read_record();
-    caller_loop_.post_callback(std::bind_front(on_result, source->is_sealed()));
+    caller_loop_.post_callback(std::bind_front(on_result, is_stream_sealed(*store_, stream)));
   });
 }
 

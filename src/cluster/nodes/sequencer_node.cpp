@@ -5,6 +5,7 @@
 #include "cluster/nodes/prediction_import.h"
 #include "cluster/nodes/window_client.h"
 #include "feed/sequencer.h"
+#include "journal/stream_seal.h"
 #include "spec/tape_identity.h"
 
 namespace lomond {
@@ -33,6 +34,8 @@ void run_sequencer_node(NodeContext& context) {
   };
   start_thread([&] {
     set_thread_class(ThreadClass::kBulk);
+    const auto store = context.get_directory().open_journal();
+    if (is_stream_sealed(*store, kManifestStream)) return finish_task();
     const RunSpec& spec = context.get_spec();
     SequencerConfig config{.tape_path = spec.tape_path,
                            .slice_messages = spec.cluster.slice_messages,
@@ -51,7 +54,7 @@ void run_sequencer_node(NodeContext& context) {
       std::unique_lock lock(mutex);
       window_changed.wait_for(lock, slow_interval, [&] { return index < window_end + kLeadSlices; });
     });
-    run_sequencer(*context.get_directory().open_journal(), config);
+    run_sequencer(*store, config);
     finish_task();
   });
   start_thread([&] {

@@ -16,6 +16,9 @@ struct SessionCoverage {
   bool has_text_tokens = false;
 };
 
+// Why the stream of a session with is_whole_without_seal fails RecordSource::is_end_proven.
+inline constexpr std::string_view kUnprovenEndReason = "its venue is running, or a replica is missing or damaged";
+
 SessionCoverage get_session_coverage(const SessionHeader& header);
 
 }  // namespace lomond

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/log.h"
+#include "io/wait_monitor.h"
 
 namespace lomond {
 
@@ -23,6 +24,8 @@ void check_run_build(const Path& path) {
 }
 
 void unpack_run_build(const Path& path) {
+  WaitMonitor disk_wait(WaitKind::kDisk, path.parent_path().string());
+  const ScopedWait wait(disk_wait);
   try {
     if (!is_build_archive(path)) return;
     check_run_build(path);
