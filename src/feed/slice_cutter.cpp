@@ -83,6 +83,7 @@ CutSlice SliceCutter::cut_slice() {
   manifest.start_time = info_.end_time;
 
   end_message_index_ = position_.message_index + config_.slice_messages;
+  slice_start_offset_ = position_.byte_offset;
   std::optional<Timestamp> next_time = peek_time();
   do {
     Timestamp due_time = get_tick_end(config_, next_time.value_or(0));
@@ -155,6 +156,7 @@ void SliceCutter::copy_messages(CutSlice& slice, Timestamp end_time) {
   ByteSpan input = block_;
   TapeKey last_key = last_key_;
   std::uint64_t message_index = position_.message_index;
+  std::uint64_t slice_size = position_.byte_offset - slice_start_offset_;
   while (!input.empty() && message_index < end_message_index_) {
     const itch::MessageView message = get_first_message(input);
     const TapeKey key = assign_key(message.get_timestamp(), last_key);
@@ -178,7 +180,9 @@ void SliceCutter::copy_messages(CutSlice& slice, Timestamp end_time) {
 
     input = input.subspan(frame_size);
     ++message_index;
-    if (offset + frame_size >= config_.max_chunk_size) end_message_index_ = message_index;
+    slice_size += frame_size;
+    if (offset + frame_size >= config_.max_chunk_size || slice_size >= config_.max_slice_size)
+      end_message_index_ = message_index;
   }
   last_key_ = last_key;
   position_ = {position_.byte_offset + block_.size() - input.size(), message_index};

@@ -19,6 +19,8 @@ struct CutterConfig {
   // A tick costs a packet, a hash and an image per partition. Once more than half of the partitions have messages in
   // it, it absorbs the following ticks, up to this total duration.
   Duration busy_tick_duration = 0;
+  // A slice also ends when all its chunks reach this size, because a publisher sends them in one frame.
+  std::uint32_t max_slice_size = 192 << 20;
 };
 
 struct CutSlice {
@@ -62,9 +64,10 @@ class SliceCutter {
   TapeDigest digest_;
   TapeReader reader_;
   double estimated_tape_size_;
-  ByteSpan block_;                       // The unread part of the reader's block.
-  std::uint64_t end_message_index_ = 0;  // Of the slice being cut.
-  SliceInfo info_;                       // Of the slice being cut; until it ends, end_time is the previous slice's.
+  ByteSpan block_;                        // The unread part of the reader's block.
+  std::uint64_t slice_start_offset_ = 0;  // In the tape.
+  std::uint64_t end_message_index_ = 0;   // Of the slice being cut.
+  SliceInfo info_;                        // Of the slice being cut; until it ends, end_time is the previous slice's.
   TapeKey last_key_ = 0;
   std::uint64_t raised_timestamp_count_ = 0;
   std::array<FeedSequence, kPartitionCount> first_sequences_;

@@ -17,6 +17,8 @@ constexpr Duration kLoginRefillInterval = kSecond;
 
 // One request takes about 20 ms of CPU time, but the template may share a core with a thousand processes.
 constexpr Duration kTemplateTimeout = 60 * kSecond;
+// The request blocks its host, so a running template is first given less. If it was only slow, that costs one start.
+constexpr Duration kFirstTemplateTimeout = 5 * kSecond;
 
 // Long enough for the kernel's 10 ms idle counts, and short against a burst.
 constexpr Duration kSchedulingInterval = 200 * kMillisecond;

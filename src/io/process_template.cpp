@@ -80,8 +80,9 @@ void ProcessTemplate::reserve_children(std::size_t count) {
   // Only meanwhile, because this process would not reap the orphans of its children.
   check_system_call(prctl(PR_SET_CHILD_SUBREAPER, 1), "PR_SET_CHILD_SUBREAPER");
   for (int failure_count = 0; idle_children_.size() < count;) {
+    const Duration timeout = template_ && failure_count == 0 ? kFirstTemplateTimeout : kTemplateTimeout;
     if (!template_) start_template();
-    if (fork_children(std::min(count - idle_children_.size(), kMaxPassedDescriptorCount))) continue;
+    if (fork_children(std::min(count - idle_children_.size(), kMaxPassedDescriptorCount), timeout)) continue;
     template_.reset();
     if (++failure_count == kMaxTemplateAttemptCount) throw Error("{} template processes failed to fork", failure_count);
   }
@@ -106,7 +107,7 @@ void ProcessTemplate::start_template() {
   template_.emplace(loop_, options, [this](int) { template_.reset(); });
 }
 
-bool ProcessTemplate::fork_children(std::size_t count) {
+bool ProcessTemplate::fork_children(std::size_t count, Duration timeout) {
   std::vector<IdleChild> children(count);
   std::vector<FileDescriptor> child_ends(count);
   std::vector<int> descriptors;
@@ -116,7 +117,7 @@ bool ProcessTemplate::fork_children(std::size_t count) {
   }
   if (template_->is_stopped() || !send_local_message(socket_, Bytes(1), descriptors)) return false;
   pollfd request{socket_.get(), POLLIN};
-  TEMP_FAILURE_RETRY(poll(&request, 1, kTemplateTimeout / kMillisecond));
+  TEMP_FAILURE_RETRY(poll(&request, 1, timeout / kMillisecond));
   if (char reply = 0; recv(socket_.get(), &reply, 1, MSG_DONTWAIT) != 1) return false;
   for (IdleChild& child : children) {
     if (recv(child.socket.get(), &child.pid, sizeof(child.pid), MSG_DONTWAIT) != sizeof(child.pid)) return false;

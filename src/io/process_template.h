@@ -13,7 +13,7 @@ namespace lomond {
 
 class ProcessTemplate {
  public:
-  // The command in `arguments` must call serve_process_template. A template that has ended or stopped is replaced.
+  // The command in `arguments` must call serve_process_template. A template that has ended or stalled is replaced.
   // Its children become those of this process, with ChildLifetime::kEndsWithDescendants.
   ProcessTemplate(EventLoop& loop, std::vector<std::string> arguments);
 
@@ -30,7 +30,7 @@ class ProcessTemplate {
   };
 
   void start_template();
-  bool fork_children(std::size_t count);
+  bool fork_children(std::size_t count, Duration timeout);
 
   EventLoop& loop_;
   std::vector<std::string> arguments_;

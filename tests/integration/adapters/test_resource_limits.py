@@ -1,0 +1,105 @@
+"""Limits halt no correct strategy, and no strategy holds or ends the run of the others."""
+
+import pytest
+from handmade_tape import encode_deletes, encode_listing, encode_quote, encode_system_event
+from harness import (finish_program, generate_tape, get_plugin_path, read_summary, read_verdicts, run_program, run_spec,
+                     start_program, wait_until, write_spec)
+from python_strategies import write_strategies
+
+START_OF_DAY = encode_system_event("03:00:00", "O") + encode_listing("03:10:00") + encode_system_event("04:00:00", "S")
+
+
+@pytest.fixture(scope="module")
+def tape(tmp_path_factory):
+    return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 4000, 2)
+
+
+def test_overdue_timers_on_the_wall_clock_are_no_flood(tmp_path):
+    """`live` stalls for 50 s of tape time, in which 500,000 timer events become due."""
+    (tmp_path / "day.itch").write_bytes(
+        START_OF_DAY + encode_quote("10:00:01", 1, 10, 11) + encode_deletes("10:03:00", 1, 2))
+    text = 'clock = "wall"\nwall = { start_time = "10:00", speed = 100 }\n' + write_strategies(tmp_path, {"stalled": """
+        timer_count = 0
+        def on_book_update(self, context, event):
+            if event.order_reference == 1 and self.timer_count == 0:
+                context.set_timer(context.get_time(), 100 * lomond.MICROSECOND)
+                time.sleep(0.5)
+        def on_timer(self, context, timer_id):
+            self.timer_count += 1
+            if self.timer_count > 410_000:
+                context.cancel_timer(timer_id)
+        """})
+    directory = run_spec(tmp_path, tmp_path / "day.itch", text)
+    assert "halt" not in read_summary(directory)["strategies"][0]["live"]
+
+
+@pytest.mark.parametrize("command", ["run", "backtest"])
+def test_snapshot_of_a_late_start_does_not_count_as_memory(tmp_path, command):
+    quotes = b"".join(encode_quote("09:00:00", reference, 10, 11) for reference in range(1, 1_000_000, 2))
+    (tmp_path / "day.itch").write_bytes(START_OF_DAY + quotes + encode_deletes("11:00:00", 1))
+    text = write_strategies(tmp_path, {"idle": "def on_market_status(self, context, event):\n    time.sleep(0.2)"})
+    run_spec(tmp_path, tmp_path / "day.itch", f'cluster.strategy_memory_mib = 64\n{text}start_time = "10:00"',
+             command=command)
+
+
+@pytest.mark.parametrize("command, path_count", [("run", 3), ("backtest", 1)])
+def test_thread_that_reads_a_stream_does_not_delay_the_exit(tmp_path, tape, command, path_count):
+    text = (f'[[strategy]]\nlibrary = "{get_plugin_path("stream_reading_strategy")}"\n'
+            f'parameters.output_path = "{tmp_path}/output"')
+    run_spec(tmp_path, tape, text, command=command)
+    assert (tmp_path / "output").read_text() == "stopped\n" * path_count
+
+
+def test_short_subprocesses_count_toward_the_callback_timeout(tmp_path, tape):
+    text = 'cluster.callback_timeout = "1s"\n' + write_strategies(tmp_path, {"retrying": """
+        def on_start(self, context):
+            while sum(os.times()[:4]) < 3:
+                os.system("i=0; while [ $i -lt 3000 ]; do i=$((i + 1)); done")
+        """})
+    directory = run_spec(tmp_path, tape, text, command="backtest", expected_status=3)
+    assert "callback_timeout" in read_summary(directory)["strategies"][0]["sim"]["halt"]["reason"]
+
+
+def test_worker_that_waits_for_its_predictor_holds_no_other_host(tmp_path, tape):
+    text = ('[cluster]\nhosts = 2\nslice_messages = 100\npredictor = true\ncallback_timeout = "1h"\n'
+            '[[strategy]]\nname = "correct"\ntype = "twap"\n') + write_strategies(tmp_path, {"hung": f"""
+        def on_trade(self, context, event):
+            while not os.path.exists("{tmp_path}/release"):
+                time.sleep(0.05)
+        """})
+    spec, directory = write_spec(tmp_path, tape, text)
+    process = start_program("run", spec, "--output", directory)
+    try:
+        wait_until(lambda: any('"correct"' in path.read_text() for path in directory.glob("verdicts.jsonl")))
+    finally:
+        (tmp_path / "release").touch()
+        finish_program(process)
+
+
+def test_long_feed_delay_does_not_fill_the_ring(tmp_path):
+    """The limit on file sizes reduces the ring from 4 GiB to 96 MiB."""
+    large_tape = generate_tape(tmp_path / "day.itch", 600_000, 40)
+    text = ('cluster.slice_messages = 16384\n[[strategy]]\nname = "wide"\ntype = "observer"\n'
+            '[[strategy]]\nname = "delayed"\ntype = "twap"\nsymbols = ["S0040"]\nenvironment.feed_delay = "30s"')
+    directory = run_spec(tmp_path, large_tape, text, prefix=("prlimit", f"--fsize={96 << 20}"))
+    assert set(read_verdicts(directory).values()) == {("identical", "identical")}
+
+
+def test_strategy_that_leaks_descriptors_is_halted_alone(tmp_path, tape):
+    """The worker then can open no further stream."""
+    text = "cluster = { slice_messages = 500, checkpoint_slices = 1 }\n" + write_strategies(tmp_path, {
+        "correct": "pass", "leaking": """
+        def on_start(self, context):
+            import contextlib, resource
+            resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))
+            with contextlib.suppress(OSError):
+                while True:
+                    os.dup(0)
+        def on_save(self):
+            return b"no state"
+        def on_load(self, state):
+            pass
+        """})
+    spec, directory = write_spec(tmp_path, tape, text)
+    assert "destructor" not in run_program("run", spec, "--output", directory, expected_status=3).stderr
+    assert read_summary(directory)["is_final"] and read_verdicts(directory)["correct"] == ("identical", "identical")
