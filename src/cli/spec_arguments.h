@@ -1,11 +1,14 @@
 // The arguments of the commands that take a run spec.
 #pragma once
 
+#include "base/diagnostic.h"
 #include "cli/command.h"
 #include "cli/finished_run.h"
 #include "cluster/control/attachment.h"
 #include "cluster/control/preflight.h"
 #include "cluster/control/remote_tape.h"
+#include "io/directory_guard.h"
+#include "spec/run_lock.h"
 #include "spec/tape_check.h"
 
 namespace lomond {
@@ -69,7 +72,7 @@ inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind
     throw InputError("--abandon-disk applies only to a run that is resumed, and {} holds none", directory.string());
   if (!layout || abandons_disk) return prepare_layout(spec, kind, cluster_file, directory);
   spec = std::move(running_spec);
-  fmt::print(stderr, "Attaching to the run, which has continued on the cluster.\n");
+  print_diagnostic("Attaching to the run, which has continued on the cluster.\n");
   return *layout;
 }
 
@@ -78,8 +81,10 @@ inline RunArchive create_or_resume_run(const Arguments& arguments, RunKind kind,
   if (!tape && is_tape_remote(spec, cluster_file))
     tape = std::make_shared<RemoteTape>(spec, load_cluster_file(cluster_file));
   if (!tape) tape = std::make_shared<TapeFile>(spec.tape_path);
-  return RunArchive::create_or_resume(arguments.get_text("--output"), kind, spec, tape, cluster_file,
-                                      arguments.has_option("--allow-different-build"), is_run_finished);
+  RunArchive archive = RunArchive::create_or_resume(arguments.get_text("--output"), kind, spec, tape, cluster_file,
+                                                    arguments.has_option("--allow-different-build"), is_run_finished);
+  guard_directory(archive.get_directory() / kRunLockFile);
+  return archive;
 }
 
 inline void print_report_path(const Arguments& arguments) {

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/diagnostic.h"
 #include "base/log.h"
 #include "cluster/control/control_intervals.h"
 #include "cluster/control/fault_schedule.h"
@@ -48,7 +49,7 @@ class Launcher {
     if (phase == RunPhase::kFinished) status_.progress = 1;
     status_.session_timings = tracker_.list_session_timings();
     publish_status();
-    if (is_terminal_) fmt::print(stderr, "\r\33[K");
+    if (is_terminal_) print_diagnostic("\r\33[K");
     if (phase == RunPhase::kRejected) throw InputError("{}", configuration_.failure);
     if (phase == RunPhase::kFailed) throw Error("{}", configuration_.failure);
     if (phase != RunPhase::kFinished && archive_.get_record().kind != RunKind::kServe)
@@ -124,8 +125,8 @@ class Launcher {
     for (const MachineNote& note : tracker_.add_progress(machine, progress, get_monotonic_time())) {
       std::visit(Overloaded{[&](const Annotation& annotation) { store_annotation(annotation); },
                             [&](const Warning& warning) {
-                              fmt::print(stderr, "{}warning: {}\n", is_terminal_ ? "\r\33[K" : "",
-                                         warning.annotation.text);
+                              print_diagnostic("{}warning: {}\n", is_terminal_ ? "\r\33[K" : "",
+                                               warning.annotation.text);
                               store_annotation(warning.annotation);
                             },
                             [&](const SessionAssignment& session) {
@@ -144,7 +145,7 @@ class Launcher {
     const LaunchNumber launch_number = get_launch_number(configuration_.version);
     if (std::exchange(launch_number_, launch_number) != launch_number) incident_count_ = 0;
     for (; incident_count_ < configuration_.incidents.size(); ++incident_count_) {
-      if (is_terminal_) fmt::print(stderr, "\r\33[K");
+      if (is_terminal_) print_diagnostic("\r\33[K");
       log_info("{}", configuration_.incidents[incident_count_].text);
       store_annotation(configuration_.incidents[incident_count_]);
     }

@@ -3,6 +3,7 @@
 #include <list>
 #include <set>
 
+#include "base/diagnostic.h"
 #include "base/log.h"
 #include "cluster/control/control_intervals.h"
 #include "io/process.h"
@@ -118,9 +119,10 @@ void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_
         if (get_monotonic_time() - answer_time < kSurveyTimeout) return false;
         if (are_enough_machines_present(machines, has_journal) || elapsed >= timeouts.get_long_timeout()) return true;
         if (!std::exchange(has_announced_wait, true)) {
-          fmt::print(stderr, "Waiting up to {} s for `lomond node` on {} of {} machines, such as {}.\n",
-                     timeouts.get_long_timeout() / kSecond, std::ranges::count(machines, true, &MachineSpec::is_absent),
-                     machines.size(), std::ranges::find(machines, true, &MachineSpec::is_absent)->name);
+          print_diagnostic("Waiting up to {} s for `lomond node` on {} of {} machines, such as {}.\n",
+                           timeouts.get_long_timeout() / kSecond,
+                           std::ranges::count(machines, true, &MachineSpec::is_absent), machines.size(),
+                           std::ranges::find(machines, true, &MachineSpec::is_absent)->name);
         }
         return false;
       });

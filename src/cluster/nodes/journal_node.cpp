@@ -1,9 +1,11 @@
 // A journal replica, or the server of its files for a reader.
+#include "base/log.h"
 #include "cluster/nodes/node_context.h"
 #include "io/server_key.h"
 #include "journal/directory/directory_server.h"
 #include "journal/directory/replica_markers.h"
 #include "journal/replica/replica_server.h"
+#include "spec/run_lock.h"
 
 namespace lomond {
 namespace {
@@ -19,6 +21,15 @@ Path get_replica_directory(const NodeContext& context) {
 
 ReplicaIdentity get_replica_identity(const NodeContext& context) {
   return {context.get_launch().plan.record.get_journal_identity(), context.get_node().role_index / 3};
+}
+
+// A predecessor may still write these files, if it waits for the disk or its machine shares the file system.
+FileDescriptor lock_replica_directory(const Path& directory) {
+  constexpr Duration kLockRetryInterval = 20 * kMillisecond;
+  FileDescriptor lock = lock_run_directory(directory);
+  if (!lock.is_open()) log_error("waiting for another process that writes to {}", directory.string());
+  for (; !lock.is_open(); lock = lock_run_directory(directory)) sleep_for(kLockRetryInterval);
+  return lock;
 }
 
 [[noreturn]] void serve_replica_files(NodeContext& context) {
@@ -39,6 +50,7 @@ void run_journal_node(NodeContext& context) {
   WaitMonitor disk_wait(WaitKind::kDisk, directory.string());
   disk_wait.begin_wait();
   get_replica_identity(context).claim_directory(directory);
+  const FileDescriptor lock = lock_replica_directory(directory);
   if (is_replica_unrecovered(directory)) mark_replica_unrecovered(directory);
   disk_wait.end_wait();
   const NodeSpec& node = context.get_node();

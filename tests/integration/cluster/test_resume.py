@@ -145,3 +145,20 @@ def test_lock_is_a_record_lock_on_a_regular_file(tmp_path, tape):
         assert "another run" in run_program(*command, expected_status=2).stderr
     run_program("runs", tmp_path, "--delete-older-than", 0)
     assert not command[-1].exists()
+
+
+def test_replica_waits_for_another_writer_of_its_directory(tmp_path, tape):
+    launcher, command = start_held_run(tmp_path, tape)
+    replica = command[-1] / "journal/journal-0"
+    with (replica / "lock").open("ab") as lock:
+        with pytest.raises(BlockingIOError):
+            fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        kill_launcher(launcher)
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        expected_segments = (replica / "segments").read_bytes()
+        (tmp_path / "hold").unlink()
+        launcher = start_program(*command)
+        wait_until(lambda: "waiting for another process" in (command[-1] / "logs/journal-0.log").read_text())
+        assert (replica / "segments").read_bytes() == expected_segments
+    finish_program(launcher)
+    assert read_verdicts(command[-1]) == EXPECTED_VERDICTS

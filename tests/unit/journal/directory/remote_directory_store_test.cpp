@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "io/server_key.h"
 #include "journal/directory/directory_server.h"
 #include "journal/directory/directory_store.h"
 #include "journal/storage/file_disk.h"
@@ -60,7 +61,9 @@ class RemoteDirectoryStoreTest : public testing::Test {
     statuses[index] = {get_local_endpoint(socket.get())};
     servers[index] = std::jthread([this, index, socket = std::move(socket)](const std::stop_token& stop_token) mutable {
       EventLoop loop;
-      DirectoryServer server(loop, std::move(socket), ReplicaProcesses::kKey, replicas.get_directory(index));
+      DirectoryServer server(loop, std::move(socket),
+                             derive_server_key(ReplicaProcesses::kKey, ServerKind::kReplicaFiles, index),
+                             replicas.get_directory(index));
       while (!stop_token.stop_requested()) loop.run_once(kMillisecond);
     });
   }
