@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "journal/directory/replica_markers.h"
 #include "journal/storage/file_disk.h"
 
 namespace lomond::journal {
@@ -48,8 +49,11 @@ void ReplicaDirectory::scan_files() {
                   std::filesystem::exists(path.parent_path(), error) ? "" : kDeletionHint);
     }
     if (!disk) identity.check_directory(path);
+    const auto may_change = [this] { return is_replica_unrecovered(path) || is_replica_running(path); };
+    const bool could_change = may_change();
     const auto files = std::make_shared<FileDisk>(path);
     scanner.scan_files(*files);
+    is_final = !could_change && !may_change() && !scanner.find_damage(*files);
     disk = files;
     failure.clear();
     is_foreign = false;
@@ -58,6 +62,7 @@ void ReplicaDirectory::scan_files() {
   } catch (const Error& error) {
     scanner.reset_scan();
     disk.reset();
+    is_final = false;
     failure = error.what();
     is_foreign = is_foreign_error(error);
   }
@@ -84,7 +89,8 @@ FileCheck ReplicaDirectory::check_files() const try {
   const std::uint64_t durable_size = disk->find_durable_end(0);
   DiskScanner full_scanner(PayloadCheck::kAll);
   full_scanner.scan_files(*disk);
-  FileCheck check{.damage = full_scanner.find_damage(*disk), .is_readable = true};
+  FileCheck check{
+      .damage = full_scanner.find_damage(*disk), .is_readable = true, .is_unrecovered = is_replica_unrecovered(path)};
   if (!check.damage) check.damage = scanner.find_damage(*disk);
   if (durable_size < size) {
     check.damage = fmt::format("{} differs from what its device holds, from offset {} of {}",
@@ -133,6 +139,11 @@ StreamCopies::StreamCopies(const ReplicaGroup& group, const std::string& stream)
   foreign_copy_index_ = find_foreign_copy(states, stream);
   if (foreign_copy_index_) logs_[*foreign_copy_index_] = StreamLog(stream);
   prefix_ = prove_commits(states);
+  std::vector<StreamState> final_states;
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    if (group[index].is_final && index != foreign_copy_index_) final_states.push_back(*states[index]);
+  }
+  is_end_proven_ = journal::is_end_proven(prefix_, final_states, group.size());
 }
 
 RecordBuffer StreamCopies::read_copy(std::size_t copy_index, std::uint64_t first_index) const {

@@ -12,6 +12,7 @@
 #include "io/temporary_directory.h"
 #include "parity/source/bundle_schema.h"
 #include "parity/source/selected_feed.h"
+#include "parity/source/session_coverage.h"
 #include "protocol/wire.h"
 #include "runtime/loading/archive_file.h"
 #include "runtime/stream/session_reader.h"
@@ -101,8 +102,15 @@ void copy_feed(const RunReader& run, const SymbolSelection& selection, BundleWri
 
 void copy_stream(JournalStore& store, const std::string& stream, BundleWriter& writer) {
   const auto source = store.open_source(stream, 0, ReadMode::kCommitted);
-  while (const auto record = source->read_record()) writer.append_record(stream, *record);
+  std::optional<SessionCoverage> coverage;
+  while (const auto record = source->read_record()) {
+    if (!coverage) coverage = get_session_coverage(decode_session_header(*record));
+    writer.append_record(stream, *record);
+  }
   if (source->is_sealed()) writer.seal_stream(stream);
+  // The bundle's readers would take such a stream for the whole session.
+  if (coverage && coverage->is_whole_without_seal && !source->is_end_proven())
+    throw Error("stream {} may have further records, because {}", stream, kUnprovenEndReason);
 }
 
 // Any thread may read it.

@@ -111,6 +111,7 @@ class SessionScanner {
       return true;
     }
     if (source_->is_sealed() && !scan_.end) throw Error("the stream is sealed before the end of the session");
+    scan_.is_end_proven = source_->is_end_proven();
     scan_.is_sealed = source_->is_sealed() && scan_.run->is_feed_sealed(scan_.get_config().strategy.symbols);
     return false;
   }
@@ -295,6 +296,8 @@ std::string SessionScan::explain_incompleteness() const {
   if (!header) return fmt::format("{} has no session of this strategy.", label);
   if (is_stopped())
     return fmt::format("{} is not sealed, because its venue has not reached the end of the tape.", label);
+  if (coverage.is_whole_without_seal)
+    return fmt::format("{} may have further records, because {}.", label, kUnprovenEndReason);
   return fmt::format("The journal of {} is not sealed; it has {} events.", label, input_count);
 }
 

@@ -41,6 +41,7 @@ struct SessionScan {
   std::uint64_t report_count = 0;  // Includes reports that were not delivered.
   std::optional<SessionEnd> end;   // A scan with limits recounts the totals of a halted strategy from its stream.
   bool is_sealed = false;          // The stream and its feed are sealed and intact.
+  bool is_end_proven = false;      // See RecordSource.
   std::string damage;              // Why the rest of the stream, or its feed, is unreadable.
   FillSeries fills;
   std::uint64_t accepted_order_count = 0;
@@ -58,7 +59,7 @@ struct SessionScan {
   bool is_resumed() const { return end && !end->restored_event_indices.empty(); }
   bool is_complete() const { return is_finished() && is_sealed; }
   // Whether the session was stopped before the end of the tape, and its stream has all that it sent and received.
-  bool is_stopped() const { return coverage.is_whole_without_seal && !is_sealed && damage.empty(); }
+  bool is_stopped() const { return coverage.is_whole_without_seal && !is_sealed && is_end_proven && damage.empty(); }
   bool has_all_trading() const { return is_finished() || is_stopped(); }
   std::optional<Money> get_profit() const {
     return is_finished() && coverage.has_profit ? std::optional(end->profit) : std::nullopt;

@@ -1,0 +1,135 @@
+"""No launch gives up a disk that may have the only copy of an execution, and no reader takes a part for the whole."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from harness import export_stream, finish_program, read_status, run_program, start_program, wait_until
+from nasdaq_client import encode_enter
+from served_venue import ASK, ServedVenue
+
+SPEC = 'failure_timeout = "2s"\nengines = 1\njournal_groups = 1\n'
+MACHINES = """feed = "unicast"
+machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]", roles = ["journal"] },
+           { name = "machine4", address = "192.0.2.4", roles = ["sequencer", "coordinator", "engine", "gateway"] },
+           { name = "machine[5-6]", address = "192.0.2.[5-6]", roles = ["journal"], spare = true }]
+"""
+
+pytestmark = pytest.mark.usefixtures("private_network")
+
+
+def serve_on_machines(network):
+    network.start_machines(6, MACHINES)
+    return ServedVenue(network.directory, SPEC, arguments=["--cluster", network.cluster_file])
+
+
+def buy_shares(venue, token):
+    """Returns the tokens of the session's executions, up to this one."""
+    client = venue.start_session()
+    client.send_messages(encode_enter(token, ASK))
+    tokens = []
+    while token not in tokens:
+        tokens += [report.token for report in client.read_reports(1) if report.type == "E"]
+    return tokens
+
+
+def count_exported_fills(output_directory, **options):
+    return export_stream(output_directory, "live", "reports", None, "jsonl", **options).count(b'"filled"')
+
+
+def kill_local_venue(venue):
+    pids = venue.find_pids()
+    venue.kill_venue()
+    wait_until(lambda: not any(any(Path(f"/proc/{pid}/task").glob("*/fd/*")) for pid in pids))
+
+
+def read_refusal(venue, expected_status, *arguments):
+    """Repeats the venue's command, and stops it if it starts serving."""
+    process = start_program(*venue.command, *arguments)
+    if process.stdout.readline():
+        process.terminate()
+    return finish_program(process, expected_status).stderr
+
+
+def test_launches_and_readers_find_replicas_that_moved_without_a_launcher(network):
+    with serve_on_machines(network) as venue:
+        buy_shares(venue, "first")
+        venue.kill_venue()
+        for number in (1, 2):
+            network.power_off_machine(number)
+            # The file ends with the number of unrecovered replicas once that is 0.
+            wait_until(lambda: any(
+                f"machine{number}".encode() not in (content := path.read_bytes()) and content.endswith(b"machine3\0")
+                for path in network.directory.glob("data3/run-*/placement.bin")))
+        network.power_off_machine(3)
+        buy_shares(venue, "second")
+        for number in (4, 5, 6):
+            network.power_off_machine(number)
+
+        # Only the two abandoned disks answer.
+        for number in (1, 2, 4):
+            network.start_machine(number)
+        expected_launch = (venue.output_directory / "launch.bin").read_bytes()
+        assert "cannot resume without journal-0" in read_refusal(venue, 3)
+        assert (venue.output_directory / "launch.bin").read_bytes() == expected_launch
+        count_exported_fills(venue.output_directory, expected_status=3)
+
+        for number in (3, 5, 6):
+            network.start_machine(number)
+        wait_until(lambda: count_exported_fills(venue.output_directory, expected_status=None) == 2)
+        venue.start_venue()
+        assert buy_shares(venue, "third") == ["first", "second", "third"]
+
+
+def test_cluster_file_without_two_machines_of_a_group_is_refused(network):
+    with serve_on_machines(network) as venue:
+        buy_shares(venue, "first")
+        venue.interrupt_venue()
+        text = network.cluster_file.read_text()
+        network.cluster_file.write_text(text.replace("[1-3]", "3"))
+        assert "could lose commits" in read_refusal(venue, 2)
+        network.cluster_file.write_text(text.replace("[1-3]", "[2-3]"))
+        [disk] = network.directory.glob("data2/run-*/journal/journal-1")
+        disk.rename(network.directory / "detached")
+        assert "journal-1 on machine2 has not recovered" in read_refusal(venue, 2)
+        (network.directory / "detached").rename(disk)
+        venue.start_venue()
+        assert buy_shares(venue, "second") == ["first", "second"]
+
+
+def test_disk_is_not_abandoned_beside_a_peer_that_started_empty(tmp_path):
+    with ServedVenue(tmp_path, SPEC) as venue:
+        os.kill(read_status(venue.output_directory)["nodes"][2]["pid"], signal.SIGSTOP)
+        buy_shares(venue, "first")
+        kill_local_venue(venue)
+        shutil.rmtree(venue.output_directory / "journal/journal-0")
+        disk = venue.output_directory / "journal/journal-1"
+        disk.rename(tmp_path / "detached")
+        disk.touch()
+        read_refusal(venue, 3)
+        assert "could lose commits" in read_refusal(venue, 2, "--abandon-disk", "journal-1")
+        disk.unlink()
+        (tmp_path / "detached").rename(disk)
+        venue.start_venue()
+        assert buy_shares(venue, "second") == ["first", "second"]
+
+
+def test_session_is_whole_only_if_two_stopped_replicas_prove_its_end(tmp_path):
+    def check_readers(expected_status):
+        session = f"{venue.output_directory}:live"
+        fill_count = count_exported_fills(venue.output_directory, expected_status=expected_status)
+        assert expected_status != 0 or fill_count == 1
+        run_program("diff", session, session, "--orders", expected_status=expected_status)
+        run_program("bundle", venue.output_directory, "--strategy", "TRADER", "--output", tmp_path / "session.bundle",
+                    expected_status=expected_status)
+
+    with ServedVenue(tmp_path, duration_seconds=120) as venue:
+        buy_shares(venue, "first")
+        check_readers(3)
+        kill_local_venue(venue)
+    check_readers(0)
+    for name in ("journal-0", "journal-1"):
+        shutil.rmtree(venue.output_directory / "journal" / name)
+    check_readers(3)
