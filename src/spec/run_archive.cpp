@@ -103,7 +103,7 @@ std::string find_run_difference(const RunRecord& stored, const RunRecord& reques
   };
   if (stored.kind != requested.kind) return "command";
   if (stored.spec.seed != requested.spec.seed) return "seed";
-  if (stored.cluster_file != requested.cluster_file) return "cluster file";
+  if (stored.cluster_file.empty() != requested.cluster_file.empty()) return "cluster file";
   for (std::size_t index = 0; index < std::min(stored.spec.strategies.size(), requested.spec.strategies.size());
        ++index) {
     const auto names = list_changed_packages(stored.spec.strategies[index].sim.strategy,
@@ -182,7 +182,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
                    hash_bytes(generate_key()),
                    get_program_hash(),
                    *tape_fingerprint,
-                   cluster_file.empty() ? "" : std::filesystem::canonical(cluster_file).string(),
+                   cluster_file.empty() ? "" : std::filesystem::absolute(cluster_file).string(),
                    spec,
                    kCurrentRules,
                    kRecoveryStateVersion};

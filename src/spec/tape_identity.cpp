@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "io/wait_monitor.h"
 #include "tape/tape_digest.h"
 
 namespace lomond {
@@ -16,6 +17,8 @@ namespace {
 constexpr std::size_t kTapeBlocksPerTask = 32;
 
 ByteSpan read_tape_block(const FileDescriptor& file, std::size_t block_index, Bytes& buffer) {
+  WaitMonitor disk_wait(WaitKind::kDisk, "tape");
+  const ScopedWait wait(disk_wait);
   std::size_t size = 0;
   while (size < buffer.size()) {
     const auto offset = static_cast<off_t>(block_index * kTapeBlockSize + size);

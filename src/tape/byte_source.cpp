@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "io/wait_monitor.h"
 #include "tape/capture_file.h"
 #include "tape/capture_source.h"
 
@@ -60,6 +61,8 @@ class FileSource final : public PeekableSource {
  private:
   std::size_t read_content(std::span<std::uint8_t> buffer) override {
     if (has_ended_) return 0;
+    WaitMonitor disk_wait(WaitKind::kDisk, "tape");
+    const ScopedWait wait(disk_wait);
     const std::size_t size =
         check_system_call(TEMP_FAILURE_RETRY(::read(file_.get(), buffer.data(), buffer.size())), "read");
     has_ended_ = size == 0;

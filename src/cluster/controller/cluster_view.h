@@ -1,4 +1,4 @@
-// What the controller has heard from the machines. A new controller starts without any of it.
+// What the controller has heard from the machines. A new controller starts with only tape_time.
 #pragma once
 
 #include <deque>
@@ -22,15 +22,11 @@ struct MachineView {
 struct ClusterView {
   Timestamp now = 0;
   std::vector<MachineView> machines;
+  Timestamp tape_time = 0;  // The latest that a machine or an earlier controller has reported.
 
   Duration get_silence(MachineIndex machine) const { return now - machines[machine].report_time; }
   bool is_responsive(MachineIndex machine) const {
     return machines[machine].incarnation != 0 && get_silence(machine) < 2 * kControlHeartbeatInterval;
-  }
-  Timestamp get_tape_time() const {
-    Timestamp tape_time = 0;
-    for (const MachineView& machine : machines) tape_time = std::max(tape_time, machine.health.tape_time);
-    return tape_time;
   }
 };
 

@@ -57,7 +57,7 @@ void ConfigurationDraft::exclude_machine(MachineIndex machine, Exclusion exclusi
 }
 
 void ConfigurationDraft::add_incident(std::string text) {
-  if (incidents.size() < kMaxIncidentCount) incidents.push_back({view.get_tape_time(), std::move(text)});
+  if (incidents.size() < kMaxIncidentCount) incidents.push_back({view.tape_time, std::move(text)});
 }
 
 void ConfigurationDraft::end_run(RunPhase final_phase, std::string reason) {

@@ -189,7 +189,7 @@ void ControlPeer::count_votes() {
 
   Configuration configuration = latest->configuration;
   candidacy_.reset();
-  leadership_.emplace(Leadership{.term = term, .controller = {setup_, now_}, .next_heartbeat_time = now_});
+  leadership_.emplace(Leadership{.term = term, .controller = {setup_, now_, tape_time_}, .next_heartbeat_time = now_});
   if (get_controller() != machine_) {
     // The limit leaves a machine that has returned the time to answer.
     const Duration max_silence = setup_.timeouts.get_suspicion_timeout() - kCandidacyOffset;
@@ -228,7 +228,7 @@ void ControlPeer::send_proposal(Configuration configuration) {
 }
 
 void ControlPeer::send_heartbeat(MachineIndex machine, bool includes_configuration) {
-  ControlHeartbeat heartbeat{leadership_->term, now_, leadership_->controller.get_view().get_tape_time()};
+  ControlHeartbeat heartbeat{leadership_->term, now_, leadership_->controller.get_view().tape_time};
   if (includes_configuration) heartbeat.committed = committed_;
   environment_.send_message(machine, std::move(heartbeat));
 }

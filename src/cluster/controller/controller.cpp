@@ -42,8 +42,8 @@ void detect_end(ConfigurationDraft& draft) {
 
 }  // namespace
 
-Controller::Controller(const LaunchSetup& setup, Timestamp now)
-    : setup_(setup), view_{now, std::vector(setup.machines.size(), MachineView{.report_time = now})} {}
+Controller::Controller(const LaunchSetup& setup, Timestamp now, Timestamp tape_time)
+    : setup_(setup), view_{now, std::vector(setup.machines.size(), MachineView{.report_time = now}), tape_time} {}
 
 bool Controller::handle_report(MachineIndex machine, MachineIncarnation incarnation, const MachineHealth& health,
                                Timestamp now) {
@@ -55,6 +55,7 @@ bool Controller::handle_report(MachineIndex machine, MachineIncarnation incarnat
     view.link_recovery_time = now + std::min(silence, setup_.timeouts.get_loss_timeout()) + kSecond;
   view.incarnation = incarnation;
   view.health = health;
+  view_.tape_time = std::max(view_.tape_time, health.tape_time);
   return has_news;
 }
 

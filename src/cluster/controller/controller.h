@@ -9,7 +9,7 @@ namespace lomond {
 
 class Controller {
  public:
-  Controller(const LaunchSetup& setup, Timestamp now);
+  Controller(const LaunchSetup& setup, Timestamp now, Timestamp tape_time = 0);
 
   // Counts the machine's silence from `time` instead of from this controller's start.
   void set_last_contact(MachineIndex machine, Timestamp time) { view_.machines[machine].report_time = time; }

@@ -2,6 +2,7 @@
 #include "cluster/nodes/flow_window.h"
 #include "cluster/nodes/node_context.h"
 #include "cluster/nodes/node_intervals.h"
+#include "cluster/nodes/tape_observer.h"
 #include "io/server_key.h"
 #include "journal/last_record.h"
 
@@ -38,6 +39,11 @@ class Coordinator {
               node_indices_.erase(id);
             }),
         update_timer_(loop, [this] { update_window(); }),
+        start_timer_(loop,
+                     [this] {
+                       is_start_overdue_ = true;
+                       update_window();
+                     }),
         coalescing_timer_(loop, [this] { send_windows(kWindowCoalescingDelay); }) {
     for (const NodeSpec& node : context.get_topology()) {
       const bool serves_feed = node.role == Role::kEngine && context.get_record().kind == RunKind::kServe;
@@ -95,11 +101,13 @@ class Coordinator {
     const RunSpec& spec = context_.get_spec();
     SliceDemand demand{kNoSlice};
     SliceIndex trailing_low = kNoSlice;
-    bool is_ready = true;
+    bool is_live_path_ready = true;
+    bool are_hosts_ready = true;
     Timestamp first_tick_time = 0;
     for (const auto& [node, assignment, channel_id, report] : nodes_) {
       if (node.holds_window) demand.merge_demand(report.demand);
-      if (node.holds_window || node.role == Role::kHost) is_ready = is_ready && report.is_ready;
+      if (node.holds_window) is_live_path_ready &= report.is_ready;
+      if (node.role == Role::kHost) are_hosts_ready &= report.is_ready;
       trailing_low = std::min(trailing_low, report.trailing_low);
       first_tick_time = std::max(first_tick_time, report.first_tick_time);
     }
@@ -116,7 +124,11 @@ class Coordinator {
     window.has_waiting_host =
         context_.get_clock_policy().has_trailing_windows() && std::ranges::any_of(nodes_, is_waiting);
     if (context_.get_clock_policy().is_start_pending(window.clock)) {
-      const bool can_start = is_ready && have_engines_loaded(window.base);
+      is_live_path_ready &= have_engines_loaded(window.base);
+      // The start of a `sim` or `replay` host only competes for the cores. One that has finished may never report
+      // again.
+      if (is_live_path_ready && !start_timer_.is_scheduled()) start_timer_.schedule_once(spec.cluster.failure_timeout);
+      const bool can_start = is_live_path_ready && (are_hosts_ready || is_start_overdue_);
       window.clock = {std::max(spec.wall.start_time, first_tick_time),
                       can_start ? TapeClock::get_real_time() + kClockStartDelay : 0, spec.wall.speed};
     }
@@ -153,11 +165,13 @@ class Coordinator {
   std::unique_ptr<RecordSink> sink_;
   ChannelServer server_;
   Timer update_timer_;
+  Timer start_timer_;
   Timer coalescing_timer_;
   std::vector<NodeState> nodes_;
   std::map<ChannelServer::ChannelId, NodeIndex> node_indices_;
   std::map<ChannelServer::ChannelId, FlowWindow> subscribers_;  // With the window that each was last sent.
   FlowWindow window_;
+  bool is_start_overdue_ = false;
 };
 
 }  // namespace
@@ -165,6 +179,7 @@ class Coordinator {
 void run_coordinator_node(NodeContext& context) {
   EventLoop loop;
   Coordinator coordinator(loop, context);
+  start_thread([&] { report_journalled_tape(context); });
   context.set_ready();
   loop.run_forever();
 }

@@ -1,0 +1,13 @@
+# `endpoints.json` waited for the third replica
+
+Found by the tester of outside clients, a model.
+
+**How it showed.** One replica restarted on a stalled disk, and then the gateway moved. After 25 s, the file still named the dead machine.
+
+**Cause.** The launcher published the endpoints only when no node was starting.
+
+**Fix.** A replica that has restarted, moved or stalled is not awaited while both peers are ready.
+
+**Cost.** None.
+
+**Tests.** `test_endpoints_follow_a_gateway_while_one_replica_is_starting` in `tests/integration/cluster/test_launch_faults.py`.

@@ -1,0 +1,283 @@
+"""A run starts, resumes, attaches and stops although one machine or another launcher interferes."""
+
+import json
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from harness import (finish_program, generate_tape, read_status, read_summary, read_verdicts, run_program,
+                     start_program, wait_until, write_spec)
+from machine_network import run_shell
+from served_venue import ServedVenue
+
+MACHINES = """feed = "unicast"
+machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]", roles = ["journal"] },
+           { name = "machine4", address = "192.0.2.4", roles = ["sequencer"] },
+           { name = "machine5", address = "192.0.2.5", roles = ["coordinator", "engine", "gateway", "host"] }]
+"""
+TWO_WORKERS = MACHINES.replace("machine5", "machine[5-6]").replace("2.5", "2.[5-6]")
+SPEC = """cluster = { callback_timeout = "10min", failure_timeout = "3s" }
+[[strategy]]
+name = "held"
+python = "held.py"
+symbols = ["S0001"]
+"""
+STRATEGY = """import os, time, lomond
+class Held(lomond.Strategy):
+    def on_start(self, context):
+        while os.path.exists("{directory}/hold"):
+            time.sleep(0.05)
+"""
+# Only a run that hangs reaches it.
+TIMEOUT_ARGUMENTS = ("--timeout", "90s")
+
+
+@pytest.fixture
+def command(network):
+    """The run cannot end while the file `hold` exists."""
+    (network.directory / "hold").touch()
+    (network.directory / "held.py").write_text(STRATEGY.format(directory=network.directory))
+    tape = generate_tape(network.directory / "day.itch", 2_000, 2)
+    spec, output_directory = write_spec(network.directory, tape, SPEC)
+    return ["run", spec, *TIMEOUT_ARGUMENTS, "--cluster", network.cluster_file, "--output", output_directory]
+
+
+def wait_for_status(launcher, output_directory, is_expected):
+    def read_expected_status():
+        assert launcher.poll() is None, launcher.communicate()
+        status = read_status(output_directory)
+        return status and status["state"] == "running" and is_expected(status) and status
+
+    return wait_until(read_expected_status)
+
+
+def start_run(command, **options):
+    """Returns the launcher once the tape is journalled and all nodes run."""
+    launcher = start_program(*command, **options)
+    wait_for_status(launcher, command[-1], lambda status: "tapes_journalled" in status["counters"]
+                    and all(node["state"] == "running" for node in status["nodes"]))
+    return launcher
+
+
+def end_launcher(launcher, signal_number):
+    launcher.send_signal(signal_number)
+    finish_program(launcher, None)
+
+
+def finish_run(network, command):
+    (network.directory / "hold").unlink(missing_ok=True)
+    run_program(*command)
+
+
+def use_other_directory(network, command):
+    return [*command[:-1], network.directory / "other/run"]
+
+
+def restart_machines(network, numbers):
+    for change_power in (network.power_off_machine, network.start_machine):
+        for number in numbers:
+            change_power(number)
+
+
+def find_node(output_directory, name):
+    return next((node for node in read_status(output_directory)["nodes"] if node["name"] == name), None)
+
+
+def restart_on_stalled_file(node, path):
+    """A FIFO blocks the process that opens it, as a stalled disk does."""
+    os.mkfifo(path.with_name("fifo"))
+    path.with_name("fifo").rename(path)
+    os.kill(node["pid"], signal.SIGKILL)
+
+
+def test_journalled_tape_resumes_without_the_sequencer(network, command):
+    network.start_machines(5, MACHINES)
+    end_launcher(start_run(command), signal.SIGINT)
+    network.power_off_machine(4)
+    finish_run(network, command)
+
+
+def test_sequencer_restarts_without_its_journalled_tape(network, command):
+    network.start_machines(5, MACHINES)
+    launcher = start_run(command)
+    (network.directory / "day.itch").unlink()
+    pid = find_node(command[-1], "sequencer-0")["pid"]
+    os.kill(pid, signal.SIGKILL)
+    wait_for_status(launcher, command[-1], lambda status: all(
+        node["pid"] != pid and node["state"] == "running" for node in status["nodes"]))
+    (network.directory / "hold").unlink()
+    finish_program(launcher)
+
+
+def test_only_worker_restarts_while_the_machines_join(network, command):
+    network.start_machines(5, MACHINES)
+    with (network.directory / "held.py").open("a") as file:
+        file.write(f"# {' '.join(map(str, range(5000)))}\n")
+    # Only the invitation, which carries the strategy, has such packets.
+    run_shell("nft 'add table ip cut; add chain ip cut input { type filter hook input priority 0; };"
+              "add rule ip cut input meta length > 1000 drop'", network.get_prefix(3))
+    launcher = start_program(*command)
+    wait_until(lambda: list(network.directory.glob("data5/run-*/logs")))
+    network.agents[5].terminate()
+    network.agents[5].wait()
+    restart_machines(network, [5])
+    network.repair_links(3)
+    (network.directory / "hold").unlink()
+    finish_program(launcher)
+
+
+def test_first_directory_resumes_after_launches_from_another(network, command):
+    network.start_machines(5, MACHINES)
+    end_launcher(start_run(command), signal.SIGKILL)
+    for _ in range(3):
+        end_launcher(start_run(use_other_directory(network, command)), signal.SIGINT)
+    restart_machines(network, range(1, 6))
+    finish_run(network, command)
+
+
+def test_abandoning_a_disk_needs_no_output_directory(network, command):
+    network.start_machines(5, MACHINES)
+    run_program(*command, "--abandon-disk", "machine2", expected_status=2)
+    assert not command[-1].exists()
+    end_launcher(start_run(command), signal.SIGKILL)
+    finish_run(network, [*use_other_directory(network, command), "--abandon-disk", "machine2"])
+    assert len(list(network.directory.glob("data1/run-*"))) == 1
+
+
+def test_run_does_not_start_again_after_its_replicas_were_deleted(network, command):
+    network.start_machines(5, MACHINES)
+    end_launcher(start_run(command), signal.SIGKILL)
+    other_command = use_other_directory(network, command)
+    finish_run(network, other_command)
+    run_program("collect", other_command[-1], "--delete-replicas")
+    for _ in range(2):
+        assert "no longer have the run's files" in run_program(*command, expected_status=3).stderr
+
+
+def test_paused_launcher_does_not_restart_a_run_that_another_has_stopped(network, command):
+    network.start_machines(5, MACHINES)
+    launcher = start_run(command)
+    launcher.send_signal(signal.SIGSTOP)
+    other_command = use_other_directory(network, command)
+    shutil.copytree(command[-1], other_command[-1], symlinks=True, ignore=shutil.ignore_patterns("status*"))
+    end_launcher(start_run(other_command), signal.SIGINT)
+    (network.directory / "hold").unlink()
+    launcher.send_signal(signal.SIGCONT)
+    finish_program(launcher, 3)
+
+
+def test_stop_that_precedes_the_attachment_reaches_the_machines(network, command):
+    network.start_machines(5, MACHINES)
+    launcher = start_run(command)
+    pids = [node["pid"] for node in read_status(command[-1])["nodes"]]
+    end_launcher(launcher, signal.SIGKILL)
+    # The launcher's first poll then precedes the machines' answers.
+    run_shell("tc qdisc add dev bridge0 root tbf rate 200kbit burst 1600 latency 5s")
+    run_program(*(argument if argument != TIMEOUT_ARGUMENTS[1] else "1ms" for argument in command), expected_status=3)
+    assert not any(Path(f"/proc/{pid}/exe").exists() for pid in pids)
+
+
+def test_command_in_another_directory_does_not_attach_while_the_launcher_evaluates(network, command):
+    network.start_machines(5, MACHINES)
+    (network.directory / "hold").unlink()
+    command[1].write_text(command[1].read_text().replace('"3s"', '"10min"'))
+    for number in (1, 2, 3):
+        run_shell("nft 'add table ip cut; add chain ip cut input { type filter hook input priority 0; };"
+                  "add rule ip cut input ip saddr 192.0.2.100 tcp dport != 7400 drop'", network.get_prefix(number))
+    launchers = [start_program(*command)]
+    wait_until(lambda: (read_status(command[-1]) or {}).get("state") == "judging")
+    time.sleep(2)  # A launcher counted as absent after 1.5 s.
+    other_command = use_other_directory(network, command)
+    launchers.append(start_program(*other_command))
+    wait_until((other_command[-1] / "run.bin").exists)
+    for number in (1, 2, 3):
+        network.repair_links(number)
+    assert not any("Attaching" in finish_program(launcher).stderr for launcher in launchers)
+
+
+def test_run_resumes_and_opens_after_its_cluster_file_has_moved(network, command):
+    network.start_machines(5, MACHINES)
+    release, link = network.directory / "release1", network.directory / "current"
+    release.mkdir()
+    for name in ("cluster.toml", "secret"):
+        shutil.copy(network.directory / name, release)
+    link.symlink_to(release)
+
+    def rename_release(name):
+        link.resolve().rename(network.directory / name)
+        link.unlink()
+        link.symlink_to(name)
+
+    command[command.index(network.cluster_file)] = link / "cluster.toml"
+    end_launcher(start_run(command), signal.SIGINT)
+    rename_release("release2")
+    finish_run(network, command)
+    rename_release("release3")
+    run_program("verify", command[-1])
+
+
+def test_wall_clock_starts_without_a_finished_host_of_a_lost_machine(network, command):
+    network.variables = ["IS_CLUSTER_MACHINE=1"]
+    network.start_machines(6, TWO_WORKERS)
+    (network.directory / "held.py").write_text(STRATEGY.format(directory=network.directory).replace(
+        "on_start", "__init__").replace("while", 'while "IS_CLUSTER_MACHINE" in os.environ and'))
+    write_spec(network.directory, network.directory / "day.itch",
+               'clock = "wall"\nwall = { start_time = "09:30:00", speed = 4 }\n' + SPEC
+               + '[[strategy]]\ntype = "twap"\nsymbols = ["S0001", "S0002", "UNLISTED"]\n')
+    launcher = start_run(command)
+    time.sleep(2)  # The invalid strategy's hosts finish.
+    network.power_off_machine(int(find_node(command[-1], "coordinator-0")["machine"][-1]))
+    (network.directory / "hold").unlink()
+    finish_program(launcher, None)
+    assert read_verdicts(command[-1])["held"][1] == "identical"
+
+
+def test_host_leaves_a_disk_that_stalls_while_it_unpacks_a_build(network, command):
+    network.start_machines(6, TWO_WORKERS)
+    (network.directory / "settings.py").touch()
+    (network.directory / "held.py").write_text("import settings\n" + STRATEGY.format(directory=network.directory))
+    launcher = start_run(command)
+    host = find_node(command[-1], "host-0")
+    [build] = network.directory.glob(f"data{host['machine'][-1]}/run-*/builds/*")
+    restart_on_stalled_file(host, build)
+    wait_for_status(launcher, command[-1], lambda status: not any(
+        (node["name"], node["machine"]) == ("host-0", host["machine"]) for node in status["nodes"]))
+    end_launcher(launcher, signal.SIGKILL)
+
+
+def test_sequencer_leaves_a_machine_whose_tape_stalls(network, command):
+    network.wrappers[4] = ["strace", "-f", "-o", "/dev/null", f"--trace-path={network.directory}/day.itch",
+                           "--trace=read", "--inject=read:delay_enter=600s", "setpriv", "--pdeathsig", "KILL"]
+    spare = '{ name = "machine6", address = "192.0.2.6", roles = ["sequencer"], spare = true }'
+    network.start_machines(6, MACHINES.replace("}]\n", f"}}, {spare}]"))
+    finish_run(network, command)
+
+
+def test_attachment_without_the_tape_does_not_report_an_invalid_strategy_as_a_stop(network, command):
+    network.start_machines(5, MACHINES)
+    tape_directory = network.directory / "tapes"
+    tape_directory.mkdir()
+    write_spec(network.directory, shutil.move(network.directory / "day.itch", tape_directory),
+               SPEC + '[[strategy]]\ntype = "twap"\nstart_time = "15:00"\n')
+    prefix = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none "$0"; exec "$@"', tape_directory]
+    end_launcher(start_run(command, prefix=prefix), signal.SIGKILL)
+    (network.directory / "hold").unlink()
+    run_program(*command, prefix=prefix, expected_status=3)
+    assert "stop_reason" not in read_summary(command[-1])["run"]
+
+
+def test_endpoints_follow_a_gateway_while_one_replica_is_starting(network):
+    def read_endpoint():
+        return json.loads((venue.output_directory / "endpoints.json").read_text())["order_entry"]["TRADER"]["endpoint"]
+
+    network.start_machines(6, TWO_WORKERS)
+    with ServedVenue(network.directory, arguments=["--cluster", network.cluster_file]) as venue:
+        [replica_directory] = network.directory.glob("data3/run-*/journal/journal-2")
+        restart_on_stalled_file(find_node(venue.output_directory, "journal-2"), replica_directory / "manifest")
+        wait_until(lambda: find_node(venue.output_directory, "journal-2")["state"] == "restarting")
+        old_endpoint = read_endpoint()
+        network.power_off_machine(int(find_node(venue.output_directory, "gateway-0")["machine"][-1]))
+        wait_until(lambda: read_endpoint() != old_endpoint)
