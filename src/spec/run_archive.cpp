@@ -87,6 +87,18 @@ void archive_builds(const Path& directory, const RunSpec& spec) {
   }
 }
 
+// A rejection would halt the strategy's sessions for good.
+void check_no_new_rejection(const RunSpec& stored, const RunSpec& requested, const Path& directory) {
+  for (std::size_t index = 0; index < std::min(stored.strategies.size(), requested.strategies.size()); ++index) {
+    const StrategySpec& strategy = requested.strategies[index];
+    if (strategy.rejection.empty() || !stored.strategies[index].rejection.empty()) continue;
+    throw InputError(
+        "{} was not resumed, because the strategy '{}' loaded when the run started and now does not; "
+        "restore its environment, or choose another --output",
+        directory.string(), strategy.sim.strategy.name);
+  }
+}
+
 }  // namespace
 
 void inherit_program_hash(std::uint64_t hash) { inherited_program_hash = hash; }
@@ -224,6 +236,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
       throw InputError("{} holds a finished run with different [limits]; choose another --output or delete it",
                        directory.string());
     }
+    check_no_new_rejection(stored.spec, spec, directory);
     record.tape_hash = stored.tape_hash;
     record.start_time = stored.start_time;
     record.program_hash = stored.program_hash;
