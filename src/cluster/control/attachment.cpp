@@ -1,6 +1,7 @@
 #include "cluster/control/attachment.h"
 
 #include "base/hash.h"
+#include "cluster/control/credentials.h"
 #include "cluster/control/remote_machine.h"
 #include "cluster/control/remote_tape.h"
 
@@ -104,11 +105,13 @@ bool has_same_machines(const ClusterFile& cluster, const LaunchPlan& plan) {
   return std::ranges::equal(cluster.machines, plan.setup.machines, {}, get_fields, get_fields);
 }
 
-void restore_directory(const Path& directory, const Path& cluster_file, const LaunchState& launch) {
+void restore_directory(const Path& directory, const Path& cluster_file, const SecretKey& run_key,
+                       const LaunchState& launch) {
   RunRecord record = launch.plan.cluster.record;
   record.cluster_file = std::filesystem::absolute(cluster_file);
   std::filesystem::create_directories(directory);
   write_launch_files(directory, launch.plan.setup, launch.configuration);
+  restore_passwords(directory, run_key, launch.plan);
   replace_file_durably(directory / kRunRecordFile, to_text(encode_run_record(record)));
 }
 
@@ -139,12 +142,15 @@ std::optional<ClusterLayout> find_running_layout(RunSpec& spec, RunKind kind, co
            !finder.has_other_tape(spec, plan);
   });
   if (!launch) return std::nullopt;
-  if (!has_run) restore_directory(directory, cluster_file, *launch);
+  const SecretKey run_key = derive_run_key(cluster.secret, launch->plan.cluster.record.run_id);
+  if (!has_run) restore_directory(directory, cluster_file, run_key, *launch);
 
   const LaunchPlan& plan = launch->plan;
   if (launch->configuration.phase > RunPhase::kFinished || plan.spec_text_hash != hash_bytes(to_bytes(spec.text)) ||
       !has_same_machines(cluster, plan))
     return std::nullopt;
+  const bool is_serving = kind == RunKind::kServe && launch->configuration.phase == RunPhase::kRunning;
+  if (is_serving && !has_same_passwords(directory, spec, run_key, plan)) return std::nullopt;
   const auto tape =
       std::make_shared<RecordedTape>(plan, plan.cluster.record.tape_hash ? nullptr : finder.find_tape(spec));
   const RunSpec& running_spec = plan.cluster.record.spec;

@@ -77,8 +77,8 @@ Deployment::Deployment(Arguments arguments) : arguments_(std::move(arguments)) {
   plan_.cluster.record.spec.text.clear();
   if (record.kind != RunKind::kServe) return;
   const SecretKey& secret = layout.cluster.secret;
-  plan_.cluster.login_digests =
-      prepare_client_logins(arguments_.archive, plan_.setup.is_local ? secret : derive_run_key(secret, record.run_id));
+  prepare_client_logins(arguments_.archive.get_directory(),
+                        plan_.setup.is_local ? secret : derive_run_key(secret, record.run_id), plan_);
 }
 
 void Deployment::handle_progress(MachineIndex machine, const MachineProgress& progress) {

@@ -34,7 +34,11 @@ LaunchMember::LaunchMember(EventLoop& loop, const LaunchPlan& plan, MachineIndex
       peer_(plan.setup, machine, incarnation_, *this),
       peer_timer_(loop, [this] { advance_peer(); }),
       health_timer_(loop, [this] { peer_.report_health(); }),
-      dependency_timer_(loop, [this] { update_dependencies(); }),
+      dependency_timer_(loop,
+                        [this] {
+                          update_dependencies();
+                          disconnect_isolated_clients();
+                        }),
       placement_retry_timer_(loop, [this] { save_placement(peer_.get_configuration()); }) {
   peer_timer_.schedule_once(0);
   if (plan.setup.is_local) return;
@@ -177,6 +181,19 @@ MachineHealth LaunchMember::get_health() {
   health.awaited_nodes = awaited_nodes_;
   health.load = load_meter_->get_load();
   return health;
+}
+
+// The other machines may have replaced a gateway, whose heartbeats would still hold its outside clients. A restart
+// closes their connections, and the new process accepts logins only if it can take over their streams.
+void LaunchMember::disconnect_isolated_clients() {
+  // It exceeds the time to elect another controller.
+  const Duration timeout = 2 * plan_.setup.timeouts.get_silence_timeout();
+  const bool was_isolated = std::exchange(is_isolated_, peer_.get_controller_silence() > timeout);
+  if (was_isolated || !is_isolated_ || plan_.cluster.record.kind != RunKind::kServe) return;
+  for (const NodeProgress* node : ledger_.list_nodes()) {
+    if (peer_.get_configuration().get_spec(plan_.setup, node->health.index).role == Role::kGateway)
+      supervisor_.inject_fault({node->health.index, FaultAction::kKill});
+  }
 }
 
 void LaunchMember::update_dependencies() {

@@ -50,6 +50,7 @@ class LaunchMember final : PeerEnvironment {
   void create_replica_directory(const NodeSpec& spec) const;
   void stop_nodes();
   void update_dependencies();
+  void disconnect_isolated_clients();
 
   const LaunchPlan& plan_;
   const MachineIndex machine_;
@@ -71,6 +72,7 @@ class LaunchMember final : PeerEnvironment {
   std::vector<BrokenLink> broken_links_;
   std::vector<NodeIndex> awaited_nodes_;
   AssignmentNumber saved_placement_version_ = 0;
+  bool is_isolated_ = false;
   bool is_stopping_ = false;
   bool has_stopped_ = false;
 };

@@ -9,9 +9,10 @@ struct LaunchPlan {
   ClusterPlan cluster;
   LaunchNumber number = 0;
   LaunchSetup setup;
-  std::vector<MachineIndex> planned_machines;  // By node.
-  std::vector<Endpoint> agents;                // By machine.
-  std::string output_directory;                // The rest identifies the command, so that its repetition can attach.
+  std::vector<MachineIndex> planned_machines;    // By node.
+  std::vector<Endpoint> agents;                  // By machine.
+  std::vector<std::string> encrypted_passwords;  // By outside session. Empty if the spec names its password file.
+  std::string output_directory;                  // The rest identifies the command, so that its repetition can attach.
   std::uint64_t spec_text_hash = 0;
   std::uint64_t tape_size = 0;
 

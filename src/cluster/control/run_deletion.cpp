@@ -24,7 +24,7 @@ std::vector<Path> list_run_content(const RunArchive& archive) {
   const auto add_file = [&](const Path& path) { paths.insert(paths.end(), {path, path.string() + ".tmp"}); };
   for (const char* name : kRunContentFileNames) add_file(archive.get_directory() / name);
   for (const OutsideSession& session : archive.get_spec().sessions) {
-    if (session.password_file.empty()) add_file(get_password_path(archive, session));
+    if (session.password_file.empty()) add_file(get_password_path(archive.get_directory(), session));
   }
   for (const char* name : kRunSubdirectoryNames) {
     const Path& directory = paths.emplace_back(archive.get_directory() / name);

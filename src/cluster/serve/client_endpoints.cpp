@@ -36,7 +36,7 @@ void EndpointPublisher::publish_endpoints(const Deployment& deployment) {
   for (const OutsideSession& session : spec.sessions) {
     users_.push_back({session.username, run_tag,
                       format_service(Role::kGateway, get_client_gateway(spec, users_.size()), Service::kInternal),
-                      get_password_path(archive_, session)});
+                      get_password_path(archive_.get_directory(), session)});
   }
   feeds_.clear();
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
