@@ -17,7 +17,7 @@ namespace {
 // Of the packets that wait for a redundant feed or a retransmission to fill a gap.
 constexpr std::size_t kMaxReorderSize = 256 << 20;
 // A duplicate is compared with its original if it is at most this many messages late.
-constexpr std::size_t kMaxComparedMessageCount = kMaxReorderSize / 32;
+constexpr std::size_t kMaxComparedMessageCount = kMaxReorderSize / (wire::kLengthPrefixSize + itch::kHeaderSize);
 // A channel that starts with more packets that have no known ITCH type carries another protocol.
 constexpr std::size_t kMaxUnclassifiedPacketCount = 4096;
 

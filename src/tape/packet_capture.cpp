@@ -59,6 +59,27 @@ std::optional<ByteSpan> find_ip_packet(ByteSpan frame, std::uint16_t link_type) 
   }
 }
 
+// Returns an empty span for another protocol than UDP, or for a fragment other than the first.
+ByteSpan skip_ipv6_headers(ByteSpan packet) {
+  constexpr std::size_t kExtensionUnitSize = 8;
+  auto type = load_header_field<std::uint8_t>(packet, offsetof(ip6_hdr, ip6_nxt));
+  for (packet = skip_header(packet, sizeof(ip6_hdr)); type != IPPROTO_UDP && !packet.empty();) {
+    const std::size_t length = load_header_field<std::uint8_t>(packet, offsetof(ip6_ext, ip6e_len));
+    std::size_t size = (length + 1) * kExtensionUnitSize;
+    if (type == IPPROTO_FRAGMENT) {
+      if (load_header_field<std::uint16_t>(packet, offsetof(ip6_frag, ip6f_offlg)) >= kExtensionUnitSize) return {};
+      size = sizeof(ip6_frag);
+    } else if (type == IPPROTO_AH) {
+      size = (length + 2) * sizeof(std::uint32_t);
+    } else if (type != IPPROTO_HOPOPTS && type != IPPROTO_ROUTING && type != IPPROTO_DSTOPTS) {
+      return {};
+    }
+    type = load_header_field<std::uint8_t>(packet, offsetof(ip6_ext, ip6e_nxt));
+    packet = skip_header(packet, size);
+  }
+  return packet;
+}
+
 // original_size is 0 for another protocol, or for a fragment other than the first.
 CapturedDatagram find_udp_datagram(ByteSpan packet) {
   const auto first_byte = load_header_field<std::uint8_t>(packet, 0);
@@ -67,8 +88,8 @@ CapturedDatagram find_udp_datagram(ByteSpan packet) {
   if (version == 4 && load_header_field<std::uint8_t>(packet, offsetof(iphdr, protocol)) == IPPROTO_UDP &&
       (load_header_field<std::uint16_t>(packet, offsetof(iphdr, frag_off)) & IP_OFFMASK) == 0) {
     datagram = skip_header(packet, std::max(sizeof(iphdr), (first_byte & 15) * sizeof(std::uint32_t)));
-  } else if (version == 6 && load_header_field<std::uint8_t>(packet, offsetof(ip6_hdr, ip6_nxt)) == IPPROTO_UDP) {
-    datagram = skip_header(packet, sizeof(ip6_hdr));
+  } else if (version == 6) {
+    datagram = skip_ipv6_headers(packet);
   }
   if (datagram.empty()) return {};
   const auto load_endpoint = [&](std::size_t ipv4_offset, std::size_t ipv6_offset, std::size_t port_offset) {

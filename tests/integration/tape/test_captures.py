@@ -121,6 +121,27 @@ def test_retransmission_of_an_unknown_message_type_fills_a_gap(tmp_path, tape, p
     assert retransmitted == original
 
 
+@pytest.mark.parametrize("header_type", [0, 43, 44, 51, 60])
+def test_ipv6_extension_header_is_skipped(tmp_path, tape, packets, header_type):
+    frames = [frame[:20] + bytes([header_type]) + frame[21:54] + struct.pack("B7x", 17) + frame[54:]
+              for frame in encode_frames(packets, link_layer="ipv6")]
+    assert summarize_tape(write_frames(tmp_path / "day.pcap", frames)) == summarize_tape(tape)
+
+
+def test_duplicate_is_compared_after_millions_of_small_messages(tmp_path):
+    def encode_events(sequence, code):
+        return struct.pack(">10sQH", b"SESSION001", sequence, 4000) + add_length_prefix(b"S" + bytes(10) + code) * 4000
+
+    capture = write_capture(tmp_path / "day.pcap", [])
+    header_size = capture.stat().st_size
+    with capture.open("ab") as file:
+        for sequence, code in [*((sequence, b"Q") for sequence in range(1, 8_400_000, 4000)), (1, b"M")]:
+            part = write_capture(tmp_path / "part.pcap", [encode_events(sequence, code)])
+            file.write(part.read_bytes()[header_size:])
+    assert "differ at sequence number 1;" in get_error(capture)
+    capture.unlink()
+
+
 def test_incomplete_capture_is_refused_with_its_cause(tmp_path, tape, packets):
     path = tmp_path / "day.pcap"
     payloads_by_error = {
