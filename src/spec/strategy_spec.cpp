@@ -104,6 +104,9 @@ std::vector<StartingPosition> parse_starting_positions(const TomlValue& table, c
   std::unordered_set<std::uint64_t> selected_symbols;
   std::unordered_set<std::uint64_t> seen_symbols;
   for (const Symbol symbol : selection.symbols) selected_symbols.insert(symbol.get_bits());
+  // At any price, the value of this many shares fits into Money.
+  constexpr Quantity kMaxTotalShares = 2'000'000'000;
+  Quantity total_shares = 0;
   std::vector<StartingPosition> positions;
   for (const TomlValue& entry : table.get_entries()) {
     const Symbol symbol = parse_symbol_key(entry);
@@ -114,6 +117,9 @@ std::vector<StartingPosition> parse_starting_positions(const TomlValue& table, c
       throw entry.make_error("'starting_positions' lists '{}' twice", symbol.get_text());
     }
     positions.push_back({symbol, entry.get_integer(-kMaxPosition, kMaxPosition)});
+    total_shares += std::abs(positions.back().quantity);
+    if (total_shares > kMaxTotalShares)
+      throw entry.make_error("'starting_positions' has more than {} shares in total", kMaxTotalShares);
   }
   return positions;
 }

@@ -3,7 +3,7 @@
 import pytest
 from handmade_tape import (encode_cross, encode_deletes, encode_hidden_trade, encode_listing, encode_operational_halt,
                            encode_quote, encode_system_event, encode_trading_action)
-from harness import export_rows, generate_tape, read_summary, read_verdicts, run_spec
+from harness import export_rows, generate_tape, read_summary, read_verdicts, run_program, run_spec, write_spec
 
 START = encode_system_event("03:00:00", "O") + encode_listing("03:10:00") + encode_system_event("04:00:00", "S")
 OPEN = encode_system_event("09:30:00", "Q")
@@ -122,6 +122,14 @@ VALUATION_CASES = {
 def test_values_a_starting_position(tmp_path, tape, settings, expected):
     entry = f'type = "observer"\nparameters.timer_period = "3600s"\n{POSITION}{settings}'
     assert read_summary(run_strategy(tmp_path, tape, entry))["strategies"][0]["sim"]["pnl"] == expected
+
+
+def test_refuses_starting_positions_whose_value_could_overflow(tmp_path):
+    positions = "".join(f"starting_positions.S000{index} = -1_000_000_000\n" for index in (1, 2, 3))
+    spec, output_directory = write_spec(tmp_path, generate_tape(tmp_path / "day.itch", 1000, 4),
+                                        f'[[strategy]]\ntype = "observer"\n{positions}')
+    errors = run_program("backtest", spec, "--output", output_directory, expected_status=2).stderr
+    assert "more than 2000000000 shares in total" in errors
 
 
 def test_every_path_counts_the_starting_position_and_fills_in_the_closing_cross(tmp_path):
