@@ -3,6 +3,13 @@
 #include "feed/journal_chunk_source.h"
 
 namespace lomond {
+namespace {
+
+std::pair<Locate, std::uint64_t> get_attribution_key(itch::MessageView message) {
+  return {message.get_stock_locate(), message.get_order_reference()};
+}
+
+}  // namespace
 
 Bytes SnapshotDetails::complete_snapshot(JournalStore& store, PartitionId partition, Timestamp time,
                                          ByteSpan snapshot) {
@@ -16,15 +23,15 @@ Bytes SnapshotDetails::complete_snapshot(JournalStore& store, PartitionId partit
   for (const itch::MessageView message : itch::MessageRange(snapshot)) {
     Bytes& frame = frames[message.get_key()];
     frame.clear();
-    if (message.get_type() != itch::kAddOrder || !attributions_.contains(message.get_order_reference())) {
+    if (message.get_type() != itch::kAddOrder || !attributions_.contains(get_attribution_key(message))) {
       append_bytes(frame, message.get_frame());
       continue;
     }
-    const std::uint64_t reference = message.get_order_reference();
-    live_attributions[reference] = attributions_.at(reference);
-    itch::append_attributed_add_order(frame, message.get_key(), message.get_stock_locate(), reference,
-                                      message.get_side(), message.get_shares(), message.get_symbol(),
-                                      message.get_price(), attributions_.at(reference));
+    const std::string& mpid = live_attributions[get_attribution_key(message)] =
+        attributions_.at(get_attribution_key(message));
+    itch::append_attributed_add_order(frame, message.get_key(), message.get_stock_locate(),
+                                      message.get_order_reference(), message.get_side(), message.get_shares(),
+                                      message.get_symbol(), message.get_price(), mpid);
   }
   attributions_ = std::move(live_attributions);  // A fully executed order has no delete message.
 
@@ -56,13 +63,14 @@ void SnapshotDetails::apply_message(itch::MessageView message) {
     const char market_code = type == itch::kOperationalHalt ? message.get_market_code() : ' ';
     statuses_[{message.get_stock_locate(), type, market_code}].assign(bytes.begin(), bytes.end());
   } else if (type == itch::kAttributedAddOrder) {
-    attributions_[message.get_order_reference()] = to_text(bytes.last(kMpidSize));
+    attributions_[get_attribution_key(message)] = to_text(bytes.last(kMpidSize));
   } else if (type == itch::kAddOrder || type == itch::kOrderDelete) {
-    attributions_.erase(message.get_order_reference());
+    attributions_.erase(get_attribution_key(message));
   } else if (type == itch::kOrderReplace) {
-    const auto attribution = attributions_.extract(message.get_order_reference());
-    attributions_.erase(message.get_new_order_reference());
-    if (attribution) attributions_[message.get_new_order_reference()] = attribution.mapped();
+    const auto attribution = attributions_.extract(get_attribution_key(message));
+    const std::pair new_key(message.get_stock_locate(), message.get_new_order_reference());
+    attributions_.erase(new_key);
+    if (attribution) attributions_[new_key] = attribution.mapped();
   }
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <unordered_map>
 
 #include "feed/manifest.h"
 #include "journal/store.h"
@@ -24,8 +23,8 @@ class SnapshotDetails {
 
   SliceIndex slice_ = 0;
   TapeKey next_key_ = 0;
-  std::map<std::tuple<Locate, char, char>, Bytes> statuses_;     // By locate, type and market code.
-  std::unordered_map<std::uint64_t, std::string> attributions_;  // MPIDs by order reference.
+  std::map<std::tuple<Locate, char, char>, Bytes> statuses_;              // By locate, type and market code.
+  std::map<std::pair<Locate, std::uint64_t>, std::string> attributions_;  // MPIDs by locate and order reference.
 };
 
 }  // namespace lomond

@@ -1,8 +1,9 @@
 """A served venue sends its whole feed whatever stalls, and reveals no message before it sends it."""
 
+import struct
 import time
 
-from handmade_tape import encode_listing, encode_quote, encode_system_event
+from handmade_tape import encode_frame, encode_listing, encode_quote, encode_system_event
 from harness import finish_program
 from nasdaq_client import END_OF_SESSION_COUNT, MoldClient, SoupClient, fetch_snapshot
 from served_venue import MARKET_OPEN, ServedVenue
@@ -35,6 +36,18 @@ def test_venue_waits_for_an_engine_that_is_unreachable_when_the_tape_ends(tmp_pa
     with ServedVenue(tmp_path, FAST_SPEC_TEXT + fault, duration_seconds=2 * SPEED) as venue:
         receiver = MoldClient(venue.endpoints["symbols"]["BUSY"])
         check_remaining_feed(venue, receiver, sum(receiver.read_packet()[:2]))
+
+
+def test_snapshot_attributes_equal_references_by_instrument(tmp_path):
+    venue = ServedVenue(tmp_path, '[wall]\nstart_time = "09:30"\n')
+    attributed_order = struct.pack(">QcI8sI4s", 1, b"B", 100, b"OTHER   ", 200_000, b"MPID")
+    (tmp_path / "tape.itch").write_bytes(
+        encode_listing("09:00:00") + encode_frame("R", "09:00:00", b"OTHER".ljust(28), locate=256)
+        + encode_quote("09:10:00", 1, 10, 11) + encode_frame("F", "09:20:00", attributed_order, locate=256)
+        + encode_system_event("16:00:00", "M"))
+    with venue:
+        snapshot, _ = fetch_snapshot(venue.endpoints["symbols"]["ACME"], "TRADER", venue.read_password("TRADER"))
+    assert bytes(message[0] for message in snapshot) == b"RRAAF"
 
 
 def test_snapshot_of_a_time_waits_for_the_end_of_its_tick(tmp_path):
