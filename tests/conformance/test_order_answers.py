@@ -1,5 +1,6 @@
 """An order's answer depends neither on TCP batching nor on a stall of the venue."""
 
+import socket
 import time
 
 import pytest
@@ -35,6 +36,19 @@ def test_stall_does_not_throttle_a_client_at_half_its_rate(tmp_path, node):
             client.send_messages(encode_enter(str(index), PASSIVE_PRICE))
             time.sleep(2 / THROTTLE_RATE)
         assert {report.type for report in client.read_reports(order_count)} == {"A"}
+
+
+def test_venue_waits_for_a_client_that_has_not_received_its_reports(tmp_path):
+    order_count = 9_000  # The answers exceed the client's socket buffer.
+    with ServedVenue(tmp_path, duration_seconds=4) as venue:
+        client = venue.start_session()
+        client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65_536)
+        client.send_messages(*(encode_enter(str(index), PASSIVE_PRICE) for index in range(order_count)))
+        for _ in range(8):
+            time.sleep(1)
+            client.send_packet(b"R")
+        assert sum(message[:1] in b"CJ" for message in iter(client.read_message, None)) == order_count
+        finish_program(venue.process)
 
 
 def test_order_after_the_tape_and_before_the_end_of_day_event_is_rejected(tmp_path):

@@ -15,8 +15,9 @@ const OrderMessage& get_message(const Output& output) { return std::get<OrderOut
 
 }  // namespace
 
-ClientSession::ClientSession(const SessionConfig& config, const Path& spill_directory)
-    : exchange_(config),
+ClientSession::ClientSession(const SessionConfig& config, const Path& spill_directory, std::size_t max_open_order_count)
+    : max_open_order_count_(max_open_order_count),
+      exchange_(config),
       tokens_(spill_directory),
       messages_(spill_directory),
       pacer_(config.limits),
@@ -33,7 +34,8 @@ void ClientSession::receive_message(ByteSpan message, Timestamp read_time) {
   // Trade Now executes against a locking hidden order, and the venue has none.
   if (ouch::is_trade_now(message)) return;
   const OrderMessage order = ouch::parse_order(message, tokens_);
-  const bool is_overload = get_queued_count() >= kMaxAdmittedCount || order.token > ClientTokens::kMaxIndexedToken;
+  const bool is_overload = get_queued_count() >= kMaxAdmittedCount || order.token > ClientTokens::kMaxIndexedToken ||
+                           (order.action == OrderAction::kEnter && open_orders_.size() >= max_open_order_count_);
   if (is_overload && order.has_new_token() && order.token != ClientTokens::kInvalidToken) ++overload_count;
   if (!deferred_messages_.empty() || !queue_order(order, message, read_time, is_overload))
     deferred_messages_.push_back({{message.begin(), message.end()}, read_time, is_overload});

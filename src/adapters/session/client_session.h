@@ -19,8 +19,12 @@ class ClientSession {
   static constexpr std::size_t kMaxAdmittedCount = 16'384;
   // The caller stops reading at this many.
   static constexpr std::size_t kMaxQueuedCount = 2 * kMaxAdmittedCount;
+  // An Enter Order that finds this many orders open is refused likewise, so that their final states fit into one
+  // record.
+  static constexpr std::size_t kMaxOpenOrderCount = 2'000'000;
 
-  ClientSession(const SessionConfig& config, const Path& spill_directory);
+  ClientSession(const SessionConfig& config, const Path& spill_directory,
+                std::size_t max_open_order_count = kMaxOpenOrderCount);
 
   // Takes the entries that earlier processes committed, before any other call.
   void recover_entry(const SessionEntry& entry);
@@ -100,6 +104,7 @@ class ClientSession {
   Timestamp get_last_delivery_time() const { return log_.get_position().last_delivery_time; }
   Mark make_mark() const;
 
+  std::size_t max_open_order_count_;
   VenueExchange exchange_;
   ClientTokens tokens_;
   SpillLog<OutboundMessage> messages_;

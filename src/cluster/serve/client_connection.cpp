@@ -1,5 +1,8 @@
 #include "cluster/serve/client_connection.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include "base/log.h"
 #include "cluster/serve/serve_intervals.h"
 #include "feed/login_admission.h"
@@ -18,6 +21,7 @@ ClientConnection::ClientConnection(EventLoop& loop, FileDescriptor socket, std::
                                    LoginThrottle& throttle, Handlers handlers)
     : session_name_(std::move(session_name)),
       handlers_(std::move(handlers)),
+      socket_(socket.get()),
       login_(loop, throttle, socket.get(), connection_),
       connection_(loop, std::move(socket), std::bind_front(&ClientConnection::handle_input, this),
                   std::bind_front(&ClientConnection::handle_close, this)),
@@ -118,7 +122,23 @@ void ClientConnection::send_messages() {
   append_packet(get_output(), PacketType::kEndOfSession);
 }
 
+bool ClientConnection::is_delivering() const {
+  return account_ != nullptr && delivery_stall_ < kDeliveryTimeout &&
+         (!has_sent_end_ || count_unacknowledged_bytes() > 0);
+}
+
+std::size_t ClientConnection::count_unacknowledged_bytes() const {
+  int queued_size = 0;
+  if (connection_.is_open()) check_system_call(ioctl(socket_, SIOCOUTQ, &queued_size), "ioctl(SIOCOUTQ)");
+  return connection_.get_backlog_size() + queued_size;
+}
+
 void ClientConnection::check_liveness() {
+  if (account_ != nullptr && account_->get_commit_point().is_ended) {
+    const std::pair position(next_sequence_, count_unacknowledged_bytes());
+    delivery_stall_ =
+        std::exchange(delivery_position_, position) == position ? delivery_stall_ + kLivenessCheckInterval : 0;
+  }
   if (account_ == nullptr || account_->can_receive()) input_silence_ += kLivenessCheckInterval;
   output_silence_ += kLivenessCheckInterval;
   if (input_silence_ > input_timeout_) {

@@ -24,6 +24,8 @@ class ClientConnection {
   // nullptr before the login and after close_connection.
   const ClientAccount* get_account() const { return account_; }
   bool is_awaiting_login() const { return connection_.is_open() && account_ == nullptr; }
+  // Whether the client has not acknowledged End of Session yet, and has made progress within kDeliveryTimeout.
+  bool is_delivering() const;
   // Tells the client the reason in a debug packet.
   void close_connection(const std::string& reason);
 
@@ -36,10 +38,12 @@ class ClientConnection {
   void detach_account();
   void send_messages();
   void check_liveness();
+  std::size_t count_unacknowledged_bytes() const;
   Bytes& get_output();
 
   std::string session_name_;
   Handlers handlers_;
+  int socket_;  // connection_ owns it.
   ThrottledLogin login_;
   Connection connection_;
   Timer send_timer_;
@@ -48,9 +52,11 @@ class ClientConnection {
   std::string username_;
   std::uint64_t next_sequence_ = 0;
   Duration input_timeout_;
-  // Both count liveness checks instead of reading a clock, so that a suspended gateway does not time its clients out.
+  // These count liveness checks instead of reading a clock, so that a suspended gateway does not time its clients out.
   Duration input_silence_ = 0;
   Duration output_silence_ = 0;
+  Duration delivery_stall_ = 0;
+  std::pair<std::uint64_t, std::size_t> delivery_position_;  // next_sequence_ and the unacknowledged bytes.
   bool has_sent_end_ = false;
 };
 

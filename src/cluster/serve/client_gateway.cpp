@@ -98,7 +98,9 @@ void ClientGateway::report_status(Timestamp time, bool has_ended) {
   context_.update_status([&](NodeStatus& status) {
     status.tape_time = std::min(time, end_time);
     status.progress = is_measurable ? std::clamp(progress, status.progress, 1.0) : 0;
-    status.is_done = time_since_end_ >= kLingerTime && window_.get_window().is_final;
+    status.is_done =
+        time_since_end_ >= kLingerTime && window_.get_window().is_final &&
+        std::ranges::none_of(connections_, [](const auto& connection) { return connection->is_delivering(); });
   });
 }
 

@@ -36,5 +36,7 @@ constexpr Duration kFeedHistory = 5 * kSecond;
 constexpr Duration kFeedSampleInterval = 100 * kMillisecond;
 // After the sessions and the feed have ended, clients get this long to read their reports and repair the feed.
 constexpr Duration kLingerTime = 2 * kSecond;
+// The venue then still waits for a client to acknowledge its messages, unless it acknowledges no byte for this long.
+constexpr Duration kDeliveryTimeout = 30 * kSecond;
 
 }  // namespace lomond

@@ -97,7 +97,6 @@ std::string OrderLedger::find_violation(bool is_session_finished) const {
 }
 
 std::vector<ReportInput> OrderLedger::make_halt_reports(Timestamp time) const {
-  constexpr char kSessionHaltReason = 'h';  // The venue never sends it.
   std::vector<ReportInput> reports;
   reports.reserve(orders_.size());
   for (const auto& [id, order] : orders_) {
