@@ -65,6 +65,15 @@ TEST(ControllerTest, FinishesWithoutTheHeadOnceTheTapeIsJournalled) {
   EXPECT_EQ(launch.get_latest().phase, RunPhase::kFinished);
 }
 
+TEST(ControllerTest, NewControllerKnowsTheTapeTimeOfAFailure) {
+  RunningLaunch launch(2);
+  launch.machines[kHead].tape_time = 1000;
+  launch.run_for(2 * kSecond);
+  launch.machines[kHead].power_off();
+  launch.run_for(5 * kSecond);
+  EXPECT_EQ(launch.get_latest().incidents.at(0).time, 1000);
+}
+
 TEST(ControllerTest, WaitsForAMachineWithTheTape) {
   RunningLaunch launch(2);
   launch.setup.machines[kWorker].roles.push_back(Role::kSequencer);

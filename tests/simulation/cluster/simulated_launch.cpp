@@ -29,6 +29,10 @@ void SimulatedMachine::send_message(MachineIndex machine, const PeerMessage& mes
 
 void SimulatedMachine::apply_configuration(const Configuration& configuration) {
   launch_.check_commit(configuration);
+  if (can_store_placement && must_store_placement(launch_.setup, configuration, index_)) {
+    stored.version = configuration.placement_version;
+    stored.placement = configuration.get_placement(launch_.setup);
+  }
   std::erase_if(nodes,
                 [&](const auto& entry) { return configuration.nodes[entry.first].number != entry.second.assignment; });
   for (NodeIndex index = 0; index < configuration.nodes.size(); ++index) {
@@ -40,7 +44,8 @@ void SimulatedMachine::apply_configuration(const Configuration& configuration) {
 // Hosts use every replica, the coordinator and every engine. A replica becomes ready while it reaches both peers.
 MachineHealth SimulatedMachine::get_health() {
   const Configuration& configuration = peer->get_configuration();
-  MachineHealth health{.load = load, .has_tape = has_tape};
+  MachineHealth health{
+      .load = load, .tape_time = tape_time, .has_tape = has_tape, .saved_placement_version = stored.version};
   const auto can_reach = [&](NodeIndex server) {
     const NodeAssignment& node = configuration.nodes[server];
     if (!launch_.is_cut(index_, node.machine) && launch_.machines[node.machine].peer) return true;
@@ -52,14 +57,28 @@ MachineHealth SimulatedMachine::get_health() {
     const Role role = configuration.get_spec(launch_.setup, index).role;
     has_host |= role == Role::kHost;
     const bool has_peers = role != Role::kJournal || std::ranges::all_of(get_peers(index), can_reach);
-    if (configuration.nodes[index].ports && has_peers && node.state == NodeState::kStarting)
+    if (configuration.nodes[index].ports && has_peers && node.state == NodeState::kStarting) {
       node.state = role == Role::kSequencer && !has_tape ? NodeState::kFailed : NodeState::kReady;
+      if (role == Role::kJournal) recover_replica(index);
+    }
     health.nodes.push_back(node);
   }
   for (NodeIndex server = 0; has_host && launch_.setup.topology[server].role <= Role::kEngine; ++server) {
     if (launch_.setup.topology[server].role != Role::kSequencer) can_reach(server);
   }
   return health;
+}
+
+void SimulatedMachine::recover_replica(NodeIndex replica) {
+  std::uint64_t& record_count = record_counts[replica];
+  for (const NodeIndex other : get_peers(replica)) {
+    const MachineIndex machine = peer->get_configuration().nodes[other].machine;
+    record_count = std::max(record_count, launch_.machines[machine].record_counts[other]);
+  }
+  if (launch_.get_latest().nodes[replica].number == nodes.at(replica).assignment &&
+      record_count < launch_.committed_record_count)
+    throw ControlViolation("replica {} has recovered {} of {} records", replica, record_count,
+                           launch_.committed_record_count);
 }
 
 SimulatedLaunch::SimulatedLaunch(std::uint64_t seed, std::size_t worker_count, std::size_t spare_count) : random(seed) {
@@ -72,10 +91,9 @@ SimulatedLaunch::SimulatedLaunch(std::uint64_t seed, std::size_t worker_count, s
   add_machines("worker", worker_count, {Role::kEngine, Role::kGateway, Role::kHost});
   add_machines("spare", spare_count, {Role::kJournal, Role::kCoordinator, Role::kEngine, Role::kGateway, Role::kHost});
 
-  LaunchRequest request{.launch = 1};
   const auto add_node = [&](Role role, MachineIndex machine) -> NodeSpec& {
     const std::uint32_t role_index = std::ranges::count(setup.topology, role, &NodeSpec::role);
-    request.planned_machines.push_back(machine);
+    planned_machines_.push_back(machine);
     return setup.topology.emplace_back(NodeSpec{fmt::format("{}-{}", get_name(role), role_index), role, role_index});
   };
   for (MachineIndex machine = 0; machine < kGroupSize; ++machine) add_node(Role::kJournal, machine).load = 2.5;
@@ -89,12 +107,44 @@ SimulatedLaunch::SimulatedLaunch(std::uint64_t seed, std::size_t worker_count, s
       for (std::uint32_t index = 0; index < 4; ++index) host.sessions.push_back({path, 4 * worker + index});
     }
   }
-  while (machines.size() < setup.machines.size()) {
-    machines.emplace_back(*this, machines.size()).start_agent();
-    request.incarnations.push_back(machines.back().incarnation);
+  while (machines.size() < setup.machines.size()) machines.emplace_back(*this, machines.size());
+  start_launch();
+}
+
+bool SimulatedLaunch::start_launch(std::span<const std::string> abandoned_disks) {
+  PlacementSurvey survey{output_directory};
+  for (const SimulatedMachine& machine : machines)
+    survey.answers.push_back(machine.peer || latest_.version == 0 ? std::optional(machine.stored) : std::nullopt);
+  LaunchRequest request{survey.find_last_number() + 1, {}, planned_machines_, survey.find_latest_launch().placement};
+  request.abandoned_replicas = find_abandoned_replicas(setup, request.stored, abandoned_disks);
+  if (!survey.list_missing_replicas(request.abandoned_replicas).empty()) return false;
+
+  packets_.clear();
+  commits_.clear();
+  request.incarnations.resize(machines.size());
+  for (MachineIndex index = 0; index < machines.size(); ++index) {
+    if (!survey.answers[index]) continue;
+    machines[index].start_agent();
+    machines[index].stored.last_number = request.launch;
+    request.incarnations[index] = machines[index].incarnation;
   }
   const Configuration first = plan_first_configuration(setup, request);
-  for (SimulatedMachine& machine : machines) machine.peer->start_launch(first);
+  output_directory = {first.placement_version, first.get_placement(setup)};
+  for (SimulatedMachine& machine : machines) {
+    if (machine.peer) machine.peer->start_launch(first);
+  }
+  return true;
+}
+
+void SimulatedLaunch::commit_record(std::optional<NodeIndex> lagging_replica) {
+  std::vector<NodeIndex> quorum;
+  for (NodeIndex replica = 0; replica < kGroupSize; ++replica) {
+    if (replica != lagging_replica && is_node_ready(replica)) quorum.push_back(replica);
+  }
+  if (quorum.size() < 2) return;
+  ++committed_record_count;
+  for (const NodeIndex replica : quorum)
+    machines[latest_.nodes[replica].machine].record_counts[replica] = committed_record_count;
 }
 
 bool SimulatedLaunch::run_until(const std::function<bool()>& is_done, Duration timeout) {

@@ -1,8 +1,9 @@
-// The production control peers of one launch, with simulated clocks, links and nodes.
+// The production control peers of a run, with simulated clocks, links, nodes and disks.
 #pragma once
 
 #include "base/hash.h"
 #include "cluster/controller/control_peer.h"
+#include "cluster/controller/placement_survey.h"
 
 namespace lomond {
 
@@ -31,11 +32,16 @@ class SimulatedMachine final : PeerEnvironment {
   Duration link_delay = 0;
   MachineLoad load;
   bool has_tape = true;
+  Timestamp tape_time = 0;
+  StoredLaunch stored;
+  bool can_store_placement = true;
+  std::map<NodeIndex, std::uint64_t> record_counts;  // On its disk, by replica.
 
  private:
   void send_message(MachineIndex machine, const PeerMessage& message) override;
   void apply_configuration(const Configuration& configuration) override;
   MachineHealth get_health() override;
+  void recover_replica(NodeIndex replica);
 
   SimulatedLaunch& launch_;
   MachineIndex index_;
@@ -49,6 +55,12 @@ class SimulatedLaunch {
 
   // Each worker has four strategies. Spares come last, and have every role but `sequencer`.
   SimulatedLaunch(std::uint64_t seed, std::size_t worker_count, std::size_t spare_count = 0);
+
+  // Does what the launcher does with output_directory. Returns false, and changes nothing, if it lacks a replica's
+  // machine.
+  bool start_launch(std::span<const std::string> abandoned_disks = {});
+  // Adds a record to the ready replicas, except lagging_replica, if they are a quorum.
+  void commit_record(std::optional<NodeIndex> lagging_replica = std::nullopt);
 
   // These throw ControlViolation.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
@@ -74,6 +86,8 @@ class SimulatedLaunch {
   double loss_probability = 0;  // Also that of a duplicate.
   Duration max_delay = 0;
   std::uint64_t message_count = 0;
+  std::uint64_t committed_record_count = 0;
+  StoredLaunch output_directory;  // Its launcher dies after the first configuration.
   bool has_had_two_controllers = false;
 
  private:
@@ -89,6 +103,7 @@ class SimulatedLaunch {
   std::multimap<Timestamp, Packet> packets_;  // By arrival time.
   std::map<AssignmentNumber, Configuration> commits_;
   Configuration latest_;
+  std::vector<MachineIndex> planned_machines_;
 };
 
 }  // namespace lomond
