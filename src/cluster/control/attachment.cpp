@@ -156,8 +156,10 @@ std::optional<ClusterLayout> find_running_layout(RunSpec& spec, RunKind kind, co
   const RunSpec& running_spec = plan.cluster.record.spec;
   spec.cluster = running_spec.cluster;
   spec.tape_path = running_spec.tape_path;
-  for (std::size_t index = 0; index < spec.strategies.size(); ++index)
+  for (std::size_t index = 0; index < spec.strategies.size(); ++index) {
     spec.strategies[index].host_index = running_spec.strategies[index].host_index;
+    spec.strategies[index].rejection = running_spec.strategies[index].rejection;
+  }
   cluster.machines = plan.setup.machines;
   return ClusterLayout{cluster, plan.setup.topology, plan.planned_machines, plan.number, tape};
 }
