@@ -37,8 +37,7 @@ CPU ns per message with slices of 524,288, on the memory store and a shared 2-co
 | With books and compression | 213 | 273 |
 
 Books and compression run in parallel by partition, overlapped with cutting the next slice and committing the previous one.
-`validate_orders = false` exists for a caller that normalizes the feed itself on the same core; it loses checkpoints and tape
-positions in order errors. On gzip tapes the serial stage took 150 to 200 ns, so a full night needs a plain or zstd tape.
+On gzip tapes the serial stage took 150 to 200 ns, so a full night needs a plain or zstd tape.
 
 Small slices were expected to be faster, because they fit the cache. With 16,384 messages the last row took 186 ns on one
 instrument, but 907 ns on 2,000: each book is visited for only a few messages at a time.

@@ -221,7 +221,7 @@ def _create_value(value_type: type[object]) -> object:
 
 def _reduce_value(value: object) -> tuple[object, ...]:
     """Serves every pickle protocol. The default for protocols 0 and 1 aborts the process for a pybind11 class."""
-    return _create_value, (type(value),), value.__getstate__()
+    return _create_value, (type(value),), getattr(value, "__getstate__")()
 
 
 def _format_fields(value: object) -> str:

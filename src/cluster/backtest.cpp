@@ -84,7 +84,7 @@ class BacktestJob {
   BacktestResult result_ = BacktestResult::kNone;
 };
 
-void write_feed(const RunArchive& archive, bool validate_orders) {
+void write_feed(const RunArchive& archive) {
   const RunSpec& spec = archive.get_spec();
   std::filesystem::remove_all(archive.get_journal_directory());
   claim_local_journal(archive.get_journal_directory(), archive.get_record().get_journal_identity());
@@ -92,11 +92,10 @@ void write_feed(const RunArchive& archive, bool validate_orders) {
   run_sequencer(*create_local_journal(archive.get_journal_directory()),
                 {.tape_path = spec.tape_path,
                  .slice_messages = spec.cluster.slice_messages,
-                 .checkpoint_slices = spec.cluster.checkpoint_slices,
+                 .checkpoint_slices = 0,
                  .thread_count = std::min<std::size_t>(get_core_count(), 8),
                  .end_time = spec.get_clock_config().end_time,
                  .compression = is_small ? ChunkCompression::kNone : ChunkCompression::kColumnar,
-                 .validate_orders = validate_orders,
                  .max_chunk_size = kBacktestChunkSize});
 }
 
@@ -124,13 +123,10 @@ bool run_strategies(const RunArchive& archive) {
 
 void run_backtest(const RunArchive& archive) {
   retain_freed_memory();
-  // Each strategy validates the orders of its own instruments as it builds their books.
-  write_feed(archive, false);
+  write_feed(archive);
   // A strategy's process reads its books and slices at random. The C library takes this setting only at its start.
   setenv("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1", 0);
   if (run_strategies(archive)) return;
-  // Only the sequencer knows the byte offset of an inconsistent order.
-  write_feed(archive, true);
   throw Error("a strategy could not use the journal in {}", archive.get_directory().string());
 }
 

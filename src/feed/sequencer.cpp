@@ -72,8 +72,8 @@ class Sequencer {
   EncodedSlice encode_slice(const CutSlice& slice) {
     const SliceInfo& info = slice.manifest.info;
     if (info.index < restored_slice_count_) return {slice.manifest};
-    const bool has_checkpoint = config_.validate_orders && config_.checkpoint_slices > 0 && !info.is_last &&
-                                (info.index + 1) % config_.checkpoint_slices == 0;
+    const bool has_checkpoint =
+        config_.checkpoint_slices > 0 && !info.is_last && (info.index + 1) % config_.checkpoint_slices == 0;
     const auto encode_record = [&](ByteSpan chunk) {
       return info.index < writer_.get_inherited_slice_count() ? Bytes() : encode_chunk(chunk, config_.compression);
     };
@@ -87,7 +87,7 @@ class Sequencer {
     std::optional<InconsistentMessageError> first_error;
     run_chunk_tasks(slice.chunks, idle_partitions, config_.thread_count, [&](PartitionId partition) {
       try {
-        if (config_.validate_orders) get_normalizer(partition).apply_chunk(slice.chunks[partition]);
+        get_normalizer(partition).apply_chunk(slice.chunks[partition]);
       } catch (const InconsistentMessageError& error) {
         const std::scoped_lock lock(mutex);
         if (!first_error || error.get_key() < first_error->get_key()) first_error = error;

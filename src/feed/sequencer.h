@@ -19,11 +19,8 @@ struct SequencerConfig {
   ChunkCompression compression = ChunkCompression::kColumnar;
   // Optional. Called on the calling thread before a slice is written; blocks until the slice may be.
   std::function<void(SliceIndex)> wait_for_window;
-  Duration tick_duration = 0;     // In tape time; 0 in virtual time.
-  Timestamp tick_start_time = 0;  // When pacing starts. Earlier messages are not divided into ticks.
-  // False builds no books, so it neither checks orders nor writes checkpoints. That halves the book work of a caller
-  // that normalizes the feed itself; see journal/feed-by-reference.md.
-  bool validate_orders = true;
+  Duration tick_duration = 0;               // In tape time; 0 in virtual time.
+  Timestamp tick_start_time = 0;            // When pacing starts. Earlier messages are not divided into ticks.
   std::uint32_t max_chunk_size = 64 << 20;  // See CutterConfig. Every call for one feed must pass the same value.
   Duration busy_tick_duration = 0;          // See CutterConfig.
   std::optional<std::uint64_t> expected_tape_hash;

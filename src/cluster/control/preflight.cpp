@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <list>
+#include <numeric>
 
 #include "adapters/isolation/shared_page.h"
 #include "base/codec.h"
@@ -38,6 +39,7 @@ std::string read_from_start(const FileDescriptor& file) {
 struct ConstructorResult {
   std::string error;
   bool has_returned = true;  // A crash or a hang is no error here: the run reports it with its call.
+  std::vector<std::string> created_paths;
 };
 
 // Runs one constructor in a child process.
@@ -53,7 +55,10 @@ class ConstructorCheck {
                                {monitor_.get_descriptor(), error_file_.get(), trace_file_.get()}};
     process_.start_process(options, [this, &strategy, &result, entry_path](const ProcessExit& process_exit) {
       result = {read_from_start(error_file_), get_call_kind(process_exit.call) != CallKind::kConstructor};
-      strategy.loaded_paths = decode_load_trace(read_from_start(trace_file_), entry_path);
+      ConstructorTrace trace = decode_constructor_trace(read_from_start(trace_file_), entry_path);
+      strategy.loaded_paths = std::move(trace.loaded_paths);
+      strategy.sim.strategy.installed_packages = strategy.live.strategy.installed_packages = trace.installed_packages;
+      result.created_paths = std::move(trace.created_paths);
     });
   }
 
@@ -76,8 +81,7 @@ std::string find_input_error(const auto& action) {
 }
 
 // Keeps every core busy: a constructor that waits, for a database for example, lets another one start.
-std::vector<ConstructorResult> run_constructors(RunSpec& spec) {
-  std::vector<ConstructorResult> results(spec.strategies.size());
+void run_constructors(RunSpec& spec, const std::vector<std::size_t>& indices, std::vector<ConstructorResult>& results) {
   EventLoop loop;
   std::list<ConstructorCheck> checks;
   std::size_t waiting_count = 0;
@@ -94,7 +98,7 @@ std::vector<ConstructorResult> run_constructors(RunSpec& spec) {
     loop.run_once();
     checks.remove_if([](ConstructorCheck& check) { return !check.get_process().is_running(); });
   };
-  for (std::size_t index = 0; index < results.size(); ++index) {
+  for (const std::size_t index : indices) {
     StrategySpec& strategy = spec.strategies[index];
     if (strategy.build_path.empty()) {
       results[index].error = find_input_error([&] { load_strategy(strategy.sim.strategy, {}); });
@@ -104,7 +108,18 @@ std::vector<ConstructorResult> run_constructors(RunSpec& spec) {
     checks.emplace_back(loop, get_strategy_limits(spec.cluster, strategy.sim.strategy), strategy, results[index]);
   }
   while (!checks.empty()) handle_events();
-  return results;
+}
+
+// A constructor may read the cache that it has just written when it runs again, as it does for a resume.
+bool can_build_grow(StrategySpec strategy, const ConstructorResult& result) {
+  if (result.created_paths.empty() || !result.error.empty() || !result.has_returned) return false;
+  try {
+    const std::string name = collect_strategy_build(strategy).name;
+    std::ranges::copy(result.created_paths, std::back_inserter(strategy.loaded_paths));
+    return collect_strategy_build(strategy).name != name;
+  } catch (const InputError&) {
+    return false;  // name_build reports it.
+  }
 }
 
 // `names` has the earlier results by their sources, because the strategies of a sweep mostly share one build.
@@ -121,12 +136,17 @@ void name_build(StrategySpec& strategy, std::map<Bytes, std::string>& names) {
 
 void check_strategies(RunSpec& spec) {
   raise_descriptor_limit();
-  std::vector<ConstructorResult> results = run_constructors(spec);
+  std::vector<ConstructorResult> results(spec.strategies.size());
+  std::vector<std::size_t> indices(results.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  run_constructors(spec, indices, results);
+  std::erase_if(indices, [&](std::size_t index) { return !can_build_grow(spec.strategies[index], results[index]); });
+  run_constructors(spec, indices, results);
   std::map<Bytes, std::string> build_names;
   StrategyErrors errors;
   bool has_valid_strategy = false;
   for (StrategySpec& strategy : spec.strategies) {
-    auto& [error, has_returned] = results[errors.size()];
+    auto& [error, has_returned, created_paths] = results[errors.size()];
     strategy.has_constructor_failed = !error.empty();
     if (error.empty() && !strategy.build_path.empty())
       error = find_input_error([&] { name_build(strategy, build_names); });

@@ -44,8 +44,5 @@ class LoadRecorder final : private PathHook {
 
 // `records` is the output of a LoadRecorder.
 ConstructorTrace decode_constructor_trace(std::string_view records, const Path& entry_path);
-inline LoadTrace decode_load_trace(std::string_view records, const Path& entry_path) {
-  return decode_constructor_trace(records, entry_path).loaded_paths;
-}
 
 }  // namespace lomond

@@ -3,7 +3,7 @@
 import struct
 
 import pytest
-from harness import export_rows, export_stream, generate_tape, read_summary, run_program, run_spec
+from harness import export_rows, export_stream, generate_tape, read_summary, run_spec
 
 # It throws with order 1 filled, order 2 replaced, order 3 awaiting the answer to a replace, and order 4 unanswered.
 STRATEGY = """
@@ -65,10 +65,10 @@ def test_halt_gives_each_open_order_a_final_state(tmp_path, tape):
     assert [strategy["live"].get("orders_ended_by_halt") for strategy in read_summary(run)["strategies"]] == [3, None]
 
 
-def test_verify_attributes_no_inconsistent_message_to_a_session_without_its_instrument(tmp_path, tape):
-    # A backtest validates only the messages that a strategy reads, and S0001 has no reader after the halt.
+def test_backtest_refuses_an_inconsistent_message_that_no_strategy_reads(tmp_path, tape):
+    # S0001 has no reader after the halt.
     content = tape.read_bytes()
     locate = content[content.index(b"S0001   ") - 10:][:2]
     tape.write_bytes(content + struct.pack(">Hc2s8xQ", 19, b"D", locate, 2**63))
-    run = run_spec(tmp_path, tape, SPEC, command="backtest", expected_status=3)
-    assert "market_maker" not in run_program("verify", run).stderr
+    run = run_spec(tmp_path, tape, SPEC, command="backtest", expected_status=2)
+    assert not (run / "summary.json").exists()

@@ -82,6 +82,7 @@ def test_sequencer_with_another_large_tape_gives_no_verdict(network):
         assert "sequencer" in result.stderr and str(tape) in result.stderr
         assert not (output_directory / "summary.json").exists()
         assert not (output_directory / "verdicts.jsonl").read_text()
+    assert b"read a tape with hash" in run_program("verify", output_directory, expected_status=1).stdout
 
 
 def test_run_resumes_on_a_tape_with_another_extension(tmp_path):

@@ -1,0 +1,100 @@
+"""A strategy runs only the code that its run has recorded, and other code is never blamed on it."""
+
+import shutil
+import zipfile
+
+import pytest
+from harness import read_verdicts, run_program, run_spec
+from test_python_modules import list_builds, make_entries, make_script, read_signals, write_files, write_strategy
+
+SPEC = make_entries("a")
+DATA_READER = make_script("import pathlib\nPATHS = pathlib.Path(__file__).parent.glob('data/*.txt')\n"
+                          "X = sum(int(path.read_text()) for path in PATHS)", "X")
+
+
+def run_backtest(directory, tape, name="run", text=SPEC):
+    return run_spec(directory, tape, text, name=name, command="backtest")
+
+
+def run_replay(output_directory, expected_status=0):
+    return run_program("replay", f"{output_directory}:sim", "--strategy", "a", expected_status=expected_status)
+
+
+@pytest.mark.parametrize("is_archive", [False, True])
+def test_damaged_build_is_reported_as_damage(tmp_path, small_tape, is_archive):
+    write_strategy(tmp_path / "a", 1)
+    if not is_archive:
+        write_files(tmp_path, {"a/subject.py": make_script("SIZE = 1", "SIZE")})
+    run = run_backtest(tmp_path, small_tape)
+    slow_run = run_backtest(tmp_path, small_tape, "slow", SPEC + 'environment.feed_delay = "5ms"')
+    [build] = (run / "builds").iterdir()
+    build.write_text(build.read_text().replace("SIZE = 1", "SIZE = 5"))
+    assert b"is damaged" in run_program("verify", run, expected_status=1).stdout
+    assert "is damaged" in run_replay(run, expected_status=3).stderr
+    run_program("bundle", run, "--strategy", "a", "--output", tmp_path / "a.bundle", expected_status=3)
+    assert b"is damaged" in run_program("diff", f"{run}:sim", f"{slow_run}:sim", "--json", expected_status=3).stdout
+
+
+def test_damaged_unpacked_files_are_restored(tmp_path, small_tape):
+    write_files(tmp_path / "a", {"subject.py": DATA_READER, "data/first.txt": "3", "data/second.txt": "4"})
+    run = run_backtest(tmp_path, small_tape)
+    paths = list(run.glob("unpacked/**/data/*.txt"))
+    assert paths
+    for path in paths:
+        path.unlink()
+        if path.name == "first.txt":
+            path.write_text("9")
+    run_replay(run)
+
+
+@pytest.mark.parametrize("subdirectory", ["", "lib/"])
+def test_imported_zip_file_is_part_of_the_build(tmp_path, small_tape, monkeypatch, subdirectory):
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/desk.zip/{subdirectory}")
+    write_files(tmp_path, {"a/subject.py": make_script("import desk", "desk.SIZE")})
+    runs = []
+    for size in (1, 2):
+        with zipfile.ZipFile(tmp_path / "desk.zip", "w") as archive:
+            archive.writestr(f"{subdirectory}desk.py", f"SIZE = {size}")
+        runs.append(run_backtest(tmp_path, small_tape, f"run{size}"))
+    assert list_builds(runs[0]) != list_builds(runs[1])
+    run_replay(runs[0])
+    (tmp_path / "desk.zip").unlink()
+    monkeypatch.delenv("PYTHONPATH")
+    run_replay(runs[1])
+
+
+def test_changed_installed_package_is_named(tmp_path, small_tape, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
+    write_files(tmp_path, {"a/subject.py": make_script("import desk.sizes", "desk.sizes.X")})
+    runs = []
+    for size in (1, 2):
+        write_files(tmp_path / "site-packages", {"desk/__init__.py": "", "desk/sizes.py": f"X = {size}"})
+        runs.append(run_backtest(tmp_path, small_tape, f"run{size}"))
+    output = run_program("diff", f"{runs[0]}:sim", f"{runs[1]}:sim", "--json", expected_status=1).stdout
+    assert b"installed package 'desk'" in output and b"nondeterministic" not in output
+    assert b"installed package 'desk'" in run_replay(runs[0], expected_status=1).stdout
+    result = run_program("backtest", tmp_path / "run1.toml", "--output", runs[0], expected_status=2)
+    assert "installed package 'desk'" in result.stderr
+
+
+@pytest.mark.parametrize("worker_files", [{"desk.py": "X = 2"}, {"other.py": ""}], ids=["changed", "missing"])
+def test_worker_with_another_installed_package_seals_nothing(tmp_path, small_tape, worker_files):
+    imports = ("import sys\nIS_LIVE = open('/proc/self/comm').read().strip() == 'lomond-live'\n"
+               f"sys.path.append('{tmp_path}/%s/site-packages' % ('worker' if IS_LIVE else 'launcher'))\nimport desk")
+    write_files(tmp_path, {"a/subject.py": make_script(imports, "desk.X"), "launcher/site-packages/desk.py": "X = 1"})
+    write_files(tmp_path / "worker/site-packages", worker_files)
+    run = run_spec(tmp_path, small_tape, SPEC, expected_status=3)
+    assert any("package 'desk'" in path.read_text() for path in (run / "logs").rglob("*.log"))
+    shutil.copytree(tmp_path / "launcher", tmp_path / "worker", dirs_exist_ok=True)
+    assert read_verdicts(run_spec(tmp_path, small_tape, SPEC)) == {"a": ("identical", "identical")}
+
+
+def test_output_directory_exposes_no_file_beside_the_strategy(tmp_path, small_tape):
+    project = tmp_path / "project"
+    write_files(project, {"a/subject.py": DATA_READER, "a/data/size.txt": "7", "a/secret": "password",
+                          "other/.env": "password"})
+    (project / "a/link").symlink_to(project / "other")
+    run = run_backtest(tmp_path, small_tape, text=SPEC.replace("a/", "project/a/"))
+    assert read_signals(run) == {"a": 7}
+    copy = shutil.copytree(run, tmp_path / "copy", symlinks=False)
+    assert not [path for path in copy.rglob("*") if path.is_file() and path.read_bytes() == b"password"]
