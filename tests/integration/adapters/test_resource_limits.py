@@ -102,4 +102,5 @@ def test_strategy_that_leaks_descriptors_is_halted_alone(tmp_path, tape):
         """})
     spec, directory = write_spec(tmp_path, tape, text)
     assert "destructor" not in run_program("run", spec, "--output", directory, expected_status=3).stderr
-    assert read_summary(directory)["is_final"] and read_verdicts(directory)["correct"] == ("identical", "identical")
+    assert read_summary(directory)["strategies"][1]["live"]["halt"]["cause"] == "worker_failure"
+    assert read_verdicts(directory)["correct"] == ("identical", "identical")
