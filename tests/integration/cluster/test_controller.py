@@ -62,10 +62,13 @@ def repeat_command(network, launcher):
     return launcher
 
 
-@pytest.mark.parametrize("ends_unattended", [False, True])
+@pytest.mark.parametrize("attachment_time", ["during_failover", "after_failover", "after_run"])
 def test_command_on_another_machine_attaches_after_the_head_is_destroyed(network, tape, expected_digests,
-                                                                         ends_unattended):
+                                                                         attachment_time):
     """The head has the launcher, its output directory, the coordinator and the only tape. The controller dies too."""
+    def wait_for_new_coordinator():
+        wait_until(lambda: len(list(network.directory.glob("data*/run-*/logs/coordinator-0.log"))) == 2)
+
     network.start_machines(8, MACHINES_WITH_SPARE)
     own_tape = Path(shutil.copy(tape, network.directory))
     with start_held_run(network, own_tape, SPEC, prefix=network.get_prefix(4)) as (launcher, output_directory):
@@ -79,13 +82,15 @@ def test_command_on_another_machine_attaches_after_the_head_is_destroyed(network
         finish_program(launcher, -signal.SIGKILL)
         shutil.rmtree(output_directory)
         own_tape.unlink()
-        wait_until(lambda: len(list(network.directory.glob("data*/run-*/logs/coordinator-0.log"))) == 2)
-        if not ends_unattended:
+        if attachment_time != "during_failover":
+            wait_for_new_coordinator()
+        if attachment_time != "after_run":
             launcher = start_program(*launcher.args[launcher.args.index("run"):])
             hosts = [[node for node in nodes if node["role"] == "host"]
                      for nodes in (status["nodes"], wait_for_progress(output_directory, 0.2)["nodes"])]
             assert hosts[0] == hosts[1]
-    if ends_unattended:
+        wait_for_new_coordinator()  # Otherwise the run could end before the head is excluded.
+    if attachment_time == "after_run":
         wait_for_exit_of_nodes(status["nodes"])
         launcher = repeat_command(network, launcher)
     assert "Attaching" in finish_program(launcher).stderr
@@ -119,6 +124,18 @@ def test_interrupt_also_stops_a_machine_that_the_launcher_cannot_reach(network, 
         network.repair_links(7)
     assert "Attaching" not in finish_program(repeat_command(network, launcher)).stderr
     assert digest_exports(output_directory) == expected_digests
+
+
+def test_machine_that_stays_cut_off_ends_its_own_nodes(network, tape, expected_digests):
+    network.start_machines(7, MACHINES)
+    with start_held_run(network, tape, SPEC) as (launcher, output_directory):
+        wait_for_bottleneck(output_directory, "strategy held, in one call")
+        nodes = [node for node in read_status(output_directory)["nodes"] if node["machine"] == "machine5"]
+        assert nodes and all(node["pid"] > 0 for node in nodes)
+        network.disconnect_machine(5)
+    finish_program(launcher)
+    assert digest_exports(output_directory) == expected_digests
+    wait_for_exit_of_nodes(nodes)
 
 
 def test_sessions_of_a_lost_worker_spread_over_the_others(network, tape, expected_digests):

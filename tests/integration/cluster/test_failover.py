@@ -72,7 +72,10 @@ def test_partitioned_machine_kills_its_moved_nodes_when_it_returns(network, tape
         machines = run.read_nodes("machine")
         assert [machines[f"host-{index}"] for index in range(3)] == ["machine4", "machine5", "machine6"]
         check_local_gateways(machines, 3)
-        pids = [pid for name, pid in run.read_nodes("pid").items() if machines[name] in ("machine4", "machine5")]
+        moved_nodes = {name for name, machine in machines.items() if machine in ("machine4", "machine5")}
+        wait_until(lambda: all(run.read_nodes("pid").values()))
+        expected_pids = run.read_nodes("pid")
+        pids = [expected_pids.pop(name) for name in moved_nodes]
         for number in (4, 5):
             network.disconnect_machine(number)
         wait_until(lambda: not {"machine4", "machine5"} & set(run.read_nodes("machine").values()))
@@ -81,15 +84,15 @@ def test_partitioned_machine_kills_its_moved_nodes_when_it_returns(network, tape
         assert finished_hosts <= {f"host-{index}" for index in range(3, 9)}
         failover_count = len(pids) - len(finished_hosts)
         assert (run.read_counter("node_failovers"), run.read_counter("machines_lost")) == (failover_count, 0)
-        successor_pids = {}
         if successor_state == "running":
             wait_until(lambda: set(run.read_nodes("state").values()) == {"running"})
-            successor_pids = run.read_nodes("pid")
+            expected_pids = run.read_nodes("pid") | expected_pids
         for number in (4, 5):
             network.connect_machine(number)
         wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for pid in pids))
     # A returning node that fenced or disturbed its successor would have caused a restart or another failover.
-    assert successor_state == "starting" or run.read_nodes("pid") == successor_pids
+    assert run.read_nodes("pid").items() >= expected_pids.items()
+    assert run.read_nodes("restarts") == {name: int(name in moved_nodes) for name in machines.keys() - finished_hosts}
     assert (run.read_counter("node_failovers"), run.read_counter("worker_restarts")) == (failover_count, 0)
 
 
