@@ -27,7 +27,6 @@ RunStatus serve_until_stopped(const RunArchive& archive, const ClusterLayout& la
 ExitStatus serve_venue(const Arguments& arguments) {
   RunSpec spec = load_checked_spec(arguments, RunKind::kServe);
   spec.clock = ClockMode::kWall;
-  spec.strategies.clear();
   check_against_tape(spec);  // [wall] applies only now, unless the spec selects the wall clock.
   if (spec.sessions.empty()) spec.sessions.push_back({kDefaultUsername});
   for (const OutsideSession& session : spec.sessions) {
@@ -44,6 +43,8 @@ ExitStatus serve_venue(const Arguments& arguments) {
     const RunArchive served_run = open_run(archive.get_directory());
     if (const auto store = served_run.open_store(); status.state == "finished" || read_journalled_tape_hash(*store))
       archive.confirm_journalled_tape(*store);
+    // It throws for the run's settings, and returns only errors of strategies.
+    if (status.state == "finished") std::ignore = check_against_journalled_tape(spec, *served_run.open_store());
     const RunOutcome outcome = write_served_results(
         open_run(archive.get_directory()), {.counters = status.counters, .is_final = status.state == "finished"});
     fmt::print("{}", format_verdict_table(outcome));

@@ -152,7 +152,8 @@ SharedInputSet list_shared_inputs(const RunSpec& spec) {
 }
 
 RunSpec load_run_spec(const Path& path, const SpecOverrides& overrides) {
-  const TomlValue root = TomlValue::load_file(path);
+  TomlValue root = TomlValue::load_file(path);
+  if (!overrides.is_strategy_required) root.remove_value("strategy");
   // A strategy's parameters may have any name.
   for (const char* key : {"tape", "clock"}) root.check_misplaced_key(key, "parameters");
   if (!overrides.tape && root.find_value("tape") == nullptr) root.check_misplaced_key("tape");
@@ -180,7 +181,8 @@ RunSpec load_run_spec(const Path& path, const SpecOverrides& overrides) {
     throw root.make_error(
         "the spec has no strategy; add a [[strategy]] table with type = \"market_maker\", for example");
   }
-  if (!overrides.strategies.empty()) select_strategies(spec.strategies, overrides.strategies);
+  if (!overrides.strategies.empty() && overrides.is_strategy_required)
+    select_strategies(spec.strategies, overrides.strategies);
   return spec;
 }
 

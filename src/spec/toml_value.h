@@ -37,6 +37,9 @@ class TomlValue {
   void check_misplaced_key(std::string_view key, std::string_view ignored_table = "") const;
   // Throws if this value or any below it has a key that was never requested. Call it after reading everything.
   void check_unknown_keys() const;
+  void remove_value(std::string_view key) {
+    std::erase_if(children_, [&](const TomlValue& child) { return child.get_key() == key; });
+  }
 
   const Scalar& get_scalar() const;
   const std::string& get_string() const;
