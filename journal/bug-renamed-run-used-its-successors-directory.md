@@ -11,6 +11,9 @@ its directory lacked the later executions.
 **Fix.** A command that writes a run checks, before it opens a file or starts a process, that the path still leads to its lock file, and otherwise exits with status 3. The run resumes
 at its new path. A replica checks its segment file likewise before each change by path.
 
-**Cost.** Two `stat` calls per opened file. The check and the access are separate calls, so a process that is paused exactly between them can still make that one access.
+That was not enough: a worker that started just after the rename found no build, and its halt gave the resumed run a false `strategy` verdict. The replicas of a local run therefore
+make the command's check before each write.
+
+**Cost.** Two `stat` calls per opened file, and per write of a local replica. The check and the access are separate calls, so a process that is paused exactly between them can still make that one access.
 
 **Test.** `test_moved_directory.py`.

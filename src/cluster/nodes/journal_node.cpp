@@ -1,6 +1,7 @@
 // A journal replica, or the server of its files for a reader.
 #include "base/log.h"
 #include "cluster/nodes/node_context.h"
+#include "io/directory_guard.h"
 #include "io/server_key.h"
 #include "journal/directory/directory_server.h"
 #include "journal/directory/replica_markers.h"
@@ -47,6 +48,8 @@ FileDescriptor lock_replica_directory(const Path& directory) {
 void run_journal_node(NodeContext& context) {
   if (context.get_launch().plan.is_read_only) serve_replica_files(context);
   const Path directory = get_replica_directory(context);
+  // Once the output directory has moved, a worker finds no build. The journal must not record that as its failure.
+  if (context.get_record().cluster_file.empty()) guard_directory(Path(context.get_launch().directory) / kRunLockFile);
   WaitMonitor disk_wait(WaitKind::kDisk, directory.string());
   disk_wait.begin_wait();
   get_replica_identity(context).claim_directory(directory);

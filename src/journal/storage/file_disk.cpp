@@ -200,6 +200,7 @@ ByteSpan FileDisk::copy_to_direct_buffer(ByteSpan bytes) {
 
 void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
   const ScopedWait wait = report_wait(file);
+  check_guarded_directory();
   if (file == kSalvageFile && !write_descriptors_[file].is_open()) {
     check_directory_path();
     write_descriptors_[file] = open_file(paths_[file], O_WRONLY | O_CREAT);
@@ -217,6 +218,7 @@ void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
 
 void FileDisk::start_writeback(std::uint64_t offset, ByteSpan bytes) {
   const ScopedWait wait = report_wait(kSegmentFile);
+  check_guarded_directory();
   const FileDescriptor& file = write_descriptors_[kSegmentFile];
   write_at_offset(file, paths_[kSegmentFile], offset, bytes);
   // The next fdatasync reports a failure.

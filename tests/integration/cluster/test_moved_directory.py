@@ -33,6 +33,6 @@ def test_command_leaves_the_next_run_at_its_path_alone(tmp_path, command):
     expected_files = read_files(latest)
     gate.touch()
     launcher.send_signal(signal.SIGCONT)
-    assert "was moved or deleted" in finish_program(launcher, expected_status=3).stderr
+    assert str(latest) in finish_program(launcher, expected_status=3).stderr
     assert read_files(latest) == expected_files
     run_program(command, spec, "--output", tmp_path / "previous")

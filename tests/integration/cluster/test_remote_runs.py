@@ -107,9 +107,10 @@ def test_retention_deletes_only_the_replicas_of_launch_directories_unless_asked(
     assert "another copy of the output directory" in result.stderr
 
 
-def test_retention_keeps_a_run_that_continues_without_its_launcher(tmp_path, network, tape):
+def test_retention_keeps_a_run_that_continues_without_its_launcher(tmp_path, network):
+    tape = generate_tape(tmp_path / "day.itch", 10_000, 2)
     network.start_machines(4, MACHINES)
-    spec_text = ('[cluster]\nslice_messages = 500\ncallback_timeout = "10min"\n'
+    spec_text = ('[cluster]\nslice_messages = 100\ncallback_timeout = "10min"\n'
                  f'[[strategy]]\nlibrary = "{get_plugin_path("failing_strategy")}"\n')
     with start_held_run(network, tape, spec_text) as (launcher, run):
         launcher.kill()

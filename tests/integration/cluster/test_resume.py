@@ -156,9 +156,9 @@ def test_replica_waits_for_another_writer_of_its_directory(tmp_path, tape):
         kill_launcher(launcher)
         fcntl.lockf(lock, fcntl.LOCK_EX)
         expected_segments = (replica / "segments").read_bytes()
-        (tmp_path / "hold").unlink()
         launcher = start_program(*command)
         wait_until(lambda: "waiting for another process" in (command[-1] / "logs/journal-0.log").read_text())
         assert (replica / "segments").read_bytes() == expected_segments
+    (tmp_path / "hold").unlink()
     finish_program(launcher)
     assert read_verdicts(command[-1]) == EXPECTED_VERDICTS
