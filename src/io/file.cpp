@@ -11,10 +11,22 @@
 namespace lomond {
 namespace {
 
+// Several processes may replace one file, as agents on a shared data directory do. They take turns.
+FileDescriptor open_locked_file(const Path& path, int flags, mode_t mode) {
+  while (true) {
+    FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | flags, mode);
+    struct flock request{.l_type = F_WRLCK};
+    if (TEMP_FAILURE_RETRY(fcntl(file.get(), F_OFD_SETLKW, &request)) < 0)
+      throw_system_error("cannot lock " + path.string());
+    if (is_same_file(file, path)) return file;  // Otherwise the previous holder has renamed it.
+  }
+}
+
 void write_and_rename(const Path& path, std::string_view content, int flags, mode_t mode) {
   const Path temporary_path = path.string() + ".tmp";
-  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | flags, mode);
+  const FileDescriptor file = open_locked_file(temporary_path, flags, mode);
   try {
+    check_system_call(ftruncate(file.get(), 0), "ftruncate");
     write_all(file.get(), to_bytes(content));
   } catch (const Error& error) {
     throw Error("{}: {}", path.string(), error.what());
