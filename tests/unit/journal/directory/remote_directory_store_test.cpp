@@ -7,6 +7,7 @@
 #include "io/server_key.h"
 #include "journal/directory/directory_server.h"
 #include "journal/directory/directory_store.h"
+#include "journal/directory/replica_markers.h"
 #include "journal/storage/file_disk.h"
 #include "tests/unit/journal/replica_processes.h"
 
@@ -135,6 +136,52 @@ TEST_F(RemoteDirectoryStoreTest, RefusesAStaleCopyAloneAndProvesCommitsFromTheLo
   start_server(2);
   expect_records(*open_source("sealed"), 0, true);
   expect_records(*open_source("open"), 0, false);
+}
+
+TEST_F(RemoteDirectoryStoreTest, TwoRestoredBackupsDoNotHideTheCompleteCopy) {
+  replicas.stop_all(SIGTERM);
+  replicas.start_all();
+  replicas.connect()->open_sink("open", StreamClass::kDependent);
+  replicas.stop_all(SIGTERM);
+  const Path backup = directory.get_path() / "backup";
+  std::filesystem::copy(replicas.get_directory(1), backup);
+  replicas.start_all();
+  replicas.connect()->open_sink("open", StreamClass::kDependent)->seal_stream();
+  replicas.stop_all(SIGTERM);
+  bool has_complete_copy = false;
+  for (const int index : {0, 1, 2}) {
+    ReplicaDirectory replica{replicas.get_directory(index), DiskScanner(PayloadCheck::kAfterManifest)};
+    replica.scan_files();
+    if (!replica.load_stream("open").state.is_sealed || std::exchange(has_complete_copy, true)) {
+      std::filesystem::remove_all(replica.path);
+      std::filesystem::copy(backup, replica.path);
+    }
+    start_server(index);
+  }
+  // Each store asks a random replica first.
+  for (int store_count = 0; store_count < 30; ++store_count) {
+    RemoteDirectoryStore reader(StreamGroups{}, ReplicaProcesses::kKey,
+                                [this](std::size_t index) { return statuses[index]; });
+    EXPECT_TRUE(reader.open_source("open", 0, ReadMode::kCommitted)->is_sealed());
+  }
+}
+
+TEST_F(RemoteDirectoryStoreTest, EndOfAnUnsealedStreamNeedsTwoCurrentAndRecoveredReplicas) {
+  replicas.stop_all(SIGKILL);
+  statuses[0] = {.failure = "it does not answer"};
+  for (const int index : {1, 2}) start_server(index);
+  EXPECT_TRUE(open_source("open")->is_end_proven());
+  {
+    const FileDescriptor running_marker = mark_replica_running(replicas.get_directory(1));
+    EXPECT_FALSE(open_source("open")->is_end_proven());
+  }
+  mark_replica_unrecovered(replicas.get_directory(1));
+  EXPECT_FALSE(open_source("open")->is_end_proven());
+  mark_replica_recovered(replicas.get_directory(1));
+  EXPECT_TRUE(open_source("open")->is_end_proven());
+  statuses[1].is_current = false;
+  EXPECT_FALSE(open_source("open")->is_end_proven());
+  EXPECT_TRUE(open_source("sealed")->is_end_proven());
 }
 
 TEST_F(RemoteDirectoryStoreTest, LocalAndRemoteReadersSkipUnreadableDirectories) {
