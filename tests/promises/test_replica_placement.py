@@ -72,8 +72,9 @@ def test_launches_and_readers_find_replicas_that_moved_without_a_launcher(networ
         for number in (1, 2, 4):
             network.start_machine(number)
         expected_launch = (venue.output_directory / "launch.bin").read_bytes()
-        assert "cannot resume without journal-0" in read_refusal(venue, 3)
+        refusal = read_refusal(venue, 3)
         assert (venue.output_directory / "launch.bin").read_bytes() == expected_launch
+        assert "cannot resume without journal-0" in refusal
         count_exported_fills(venue.output_directory, expected_status=3)
 
         for number in (3, 5, 6):

@@ -124,6 +124,8 @@ def test_only_worker_restarts_while_the_machines_join(network, command):
     network.agents[5].terminate()
     network.agents[5].wait()
     restart_machines(network, [5])
+    wait_until(lambda: run_shell("ss -Htn state established sport 7400", network.get_prefix(5)))
+    time.sleep(0.5)  # The launcher notices the restart at the end of its handshake.
     network.repair_links(3)
     (network.directory / "hold").unlink()
     finish_program(launcher)
@@ -161,10 +163,12 @@ def test_paused_launcher_does_not_restart_a_run_that_another_has_stopped(network
     network.start_machines(5, MACHINES)
     launcher = start_run(command)
     launcher.send_signal(signal.SIGSTOP)
+    time.sleep(2)  # The machines send it no progress after 1.5 s.
     other_command = use_other_directory(network, command)
     shutil.copytree(command[-1], other_command[-1], symlinks=True, ignore=shutil.ignore_patterns("status*"))
     end_launcher(start_run(other_command), signal.SIGINT)
     (network.directory / "hold").unlink()
+    time.sleep(2)  # They forget a closed launch within 1 s.
     launcher.send_signal(signal.SIGCONT)
     finish_program(launcher, 3)
 
