@@ -6,7 +6,7 @@ proposal from reading the code.
 ## Reproduced faults
 
 Each test is in `tests/known_issues/`, states the correct behaviour, and is expected to fail. A failure of its set-up is a real failure.
-`pytest --runxfail tests/known_issues` shows the symptoms.
+`pytest --runxfail tests/known_issues` shows the symptoms. A test that can pass by chance under load is not strict.
 
 ### Wrong or imprecise results
 
@@ -33,6 +33,7 @@ None of these changes a result. `--timeout` ends each wait, and the run can then
 | A paused `sim` or `replay` host that has taken over its machine's relay holds `live` for `failure_timeout` | `test_live_continues_when_the_host_that_took_over_its_relay_is_paused` | Report the relay in the host's status, and replace such a host as soon as a paused `live` host |
 
 The last three tests passed without their triggers: with seven slow strategies, without the write, and without the pause.
+The test of eight slow strategies first waited until the eighth had blocked, and hung once. Under load, a host also spends windows on strategies that are merely slow to start.
 
 ## Without a test
 

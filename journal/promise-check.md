@@ -215,7 +215,11 @@ The oracle for pairs first compared the exported `fee` column, which is no input
 The same scripts ran on 3f66bfc, with seeds from 1010900000. All 501 recorded runs passed, 15 of them in the lane layout, as did 58 served runs, 2,052
 verdicts on pairs, three nights with equal hashes and the programs for a2904a6. The journal simulation passed 1,000 new seeds. The time limit stopped the session
 and venue simulations before their last tests. 115 jobs first failed in the script, which omitted an option, before they injected any fault; 139 jobs of
-that kind with seeds from 1010930000 replaced them. The stalls during a replica's pause were not timed again.
+that kind with seeds from 1010930000 replaced them.
+
+The stall during a replica's pause did not recur in a much smaller test: one probe strategy with a timer of 10 ms, and each of three replicas paused three times for 5 s.
+The longest gap between its `live` timer events was 135 ms on 6815dcc, and 41 ms on a build with most of the following fixes. Without a pause it was 60 and 36 ms.
+The 2 cores were overloaded, and 18 pauses without the night's workload do not exclude a stall in one of 11.
 
 ### The changed tests
 
