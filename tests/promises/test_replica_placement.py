@@ -117,6 +117,25 @@ def test_disk_is_not_abandoned_beside_a_peer_that_started_empty(tmp_path):
         assert buy_shares(venue, "second") == ["first", "second"]
 
 
+def test_replica_with_a_damaged_log_neither_proves_an_end_nor_permits_abandonment(tmp_path):
+    tokens = ["first", "damaged", "third"]
+    with ServedVenue(tmp_path, SPEC.replace('"2s"', '"10min"'), duration_seconds=120) as venue:
+        wait_until(lambda: not list(venue.output_directory.glob("journal/*/unrecovered")))
+        os.kill(read_status(venue.output_directory)["nodes"][2]["pid"], signal.SIGSTOP)
+        client = venue.start_session()
+        for token in tokens:
+            client.send_messages(encode_enter(token, ASK))
+            assert [report.type for report in client.read_reports(2)] == ["A", "E"]
+        kill_local_venue(venue)
+        log = venue.output_directory / "journal/journal-0/wal-0"
+        log.write_bytes(log.read_bytes().replace(b"damaged", b"Damaged", 1))
+        assert f"{log} is damaged" in run_program("verify", venue.output_directory, expected_status=3).stdout.decode()
+        count_exported_fills(venue.output_directory, expected_status=3)
+        assert "wal-0 is damaged" in read_refusal(venue, 2, "--abandon-disk", "journal-1")
+        venue.start_venue()
+        assert buy_shares(venue, "fourth") == [*tokens, "fourth"]
+
+
 def test_session_is_whole_only_if_two_stopped_replicas_prove_its_end(tmp_path):
     def check_readers(expected_status):
         session = f"{venue.output_directory}:live"

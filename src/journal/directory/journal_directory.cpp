@@ -28,6 +28,15 @@ std::optional<std::size_t> find_foreign_copy(std::span<StreamState* const> state
   return greatest - conflict_counts.begin();
 }
 
+bool has_segment_after(const Disk& disk, std::uint64_t offset) {
+  for (const std::uint64_t file_size = disk.get_size(kSegmentFile); offset < file_size;) {
+    offset = find_frame_header(disk, kSegmentFile, offset + 1);
+    const std::optional<Frame> frame = read_frame(disk, kSegmentFile, offset);
+    if (frame && read_payload(disk, kSegmentFile, *frame)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool are_unrelated(const StreamState& left, const StreamState& right) {
@@ -92,6 +101,12 @@ FileCheck ReplicaDirectory::check_files() const try {
   FileCheck check{
       .damage = full_scanner.find_damage(*disk), .is_readable = true, .is_unrecovered = is_replica_unrecovered(path)};
   if (!check.damage) check.damage = scanner.find_damage(*disk);
+  // No manifest covers the latest segments, and no log has those of bulk streams.
+  const std::uint64_t intact_size = full_scanner.get_segment_file_size();
+  if (!check.damage && is_final && path.filename() != kLocalDirectoryName && has_segment_after(*disk, intact_size) &&
+      !is_replica_running(path)) {
+    check.damage = fmt::format("{} is damaged at offset {}", disk->get_path(kSegmentFile), intact_size);
+  }
   if (durable_size < size) {
     check.damage = fmt::format("{} differs from what its device holds, from offset {} of {}",
                                disk->get_path(kSegmentFile), durable_size, size);

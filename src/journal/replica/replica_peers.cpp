@@ -246,6 +246,8 @@ void Replica::handle_transfer(int peer_index, const TransferReply& transfer) {
   get_counter("journal_transferred_records") += batch.end_index - *first_index;
   copy_log(stream, transfer.log, slice_batch(batch, *first_index, batch.end_index));
   lagging_streams_.insert(stream.stored.index);
+  // A report can precede finish_batch, and a peer that sees three equal logs discards its own salvaged updates.
+  if (!is_serving_) restore_salvaged_updates();
 }
 
 // Returns the index from which `batch`, a part of the log `source`, continues the stream. Reads only its bounds.

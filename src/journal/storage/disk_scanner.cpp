@@ -23,6 +23,32 @@ std::optional<std::uint64_t> read_generation(const Disk& disk, FileId log_file) 
   return frame ? std::optional(decode_value<std::uint64_t>(frame->metadata)) : std::nullopt;
 }
 
+// As read_identified_frame, for bytes that follow damage and can therefore be anything.
+std::optional<Frame> read_own_log_frame(const Disk& disk, FileId file, std::uint64_t offset) {
+  std::optional<Frame> frame = read_frame(disk, file, offset);
+  if (!frame || read_payload_identity(disk, file, *frame) != disk.get_identity()) return std::nullopt;
+  return frame;
+}
+
+// Whether an intact frame from `offset` on has an update for which is_needed returns true. Each generation overwrites
+// the file from its start, so the search ends at a frame below min_generation.
+template <typename Predicate>
+bool has_needed_update(const Disk& disk, FileId file, std::uint64_t offset, std::uint64_t min_generation,
+                       const Predicate& is_needed) {
+  for (const std::uint64_t file_size = disk.get_size(file); offset < file_size;) {
+    const std::optional<Frame> frame = read_own_log_frame(disk, file, offset);
+    offset = align_log_size(frame ? frame->get_end_offset() : offset + 1);
+    if (!frame) continue;
+    Decoder decoder(frame->metadata);
+    if (decoder.read<std::uint64_t>() < min_generation) return false;
+    while (!decoder.is_at_end()) {
+      if (is_needed(decoder.read<StreamUpdate>())) return true;
+      decoder.read<ByteSpan>();  // The update's records.
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void merge_saved_state(StreamState& state, const StreamState& saved) {
@@ -148,9 +174,27 @@ std::optional<std::string> DiskScanner::find_damage(const Disk& disk) const {
     return fmt::format("{} is damaged or truncated", disk.get_path(kManifestFile));
   }
   const std::uint64_t intact_size = index_offset_ ? disk.get_size(kSegmentFile) : segment_cursor_.offset;
-  if (intact_size >= manifest_segment_file_size_) return std::nullopt;
-  return fmt::format("{} is damaged or truncated at offset {} of {}", disk.get_path(kSegmentFile), intact_size,
-                     manifest_segment_file_size_);
+  if (intact_size < manifest_segment_file_size_) {
+    return fmt::format("{} is damaged or truncated at offset {} of {}", disk.get_path(kSegmentFile), intact_size,
+                       manifest_segment_file_size_);
+  }
+  if (index_offset_) return std::nullopt;
+  const auto follows_segments = [this](const StreamUpdate& update) {
+    const auto position = streams_.find(update.stream);
+    return position == streams_.end() || update.sequence > position->second.log.sequence;
+  };
+  // A log frame is flushed before the next is written, so only the last can be torn.
+  for (const FileId file : kLogFiles) {
+    const Cursor& cursor = log_cursors_[file];
+    const auto is_unreadable = [&] {
+      return !read_own_log_frame(disk, file, cursor.offset) && cursor.is_valid(disk, file);
+    };
+    if (!is_unreadable() || !has_needed_update(disk, file, cursor.offset, cursor.generation, follows_segments))
+      continue;
+    // A running replica may have written both frames during the search.
+    if (is_unreadable()) return fmt::format("{} is damaged at offset {}", disk.get_path(file), cursor.offset);
+  }
+  return std::nullopt;
 }
 
 }  // namespace lomond::journal
