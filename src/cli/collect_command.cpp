@@ -118,6 +118,7 @@ ExitStatus collect_run(const Arguments& arguments) {
   const bool deletes_replicas = arguments.has_option("--delete-replicas") && !archive.get_record().cluster_file.empty();
   if (archive.is_journal_remote()) {
     collect_journal(archive);
+    if (deletes_replicas) flush_run_files(archive);
     fmt::print("Copied the journal into {}, which now opens without the cluster.\n", directory);
   } else {
     if (deletes_replicas) check_earlier_copy(archive);

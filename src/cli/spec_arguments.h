@@ -32,9 +32,16 @@ inline std::vector<CommandOption> get_cluster_options() {
            "Resume without the journal files of this machine, or of this replica of a local run"}};
 }
 
-// Returns the value of --cluster, or an empty path.
+// Returns the value of --cluster, or an empty path. The run stores it, so it is resolved up to its last "..", whose
+// directory may be temporary. Later symbolic links stay.
 inline Path get_cluster_file(const Arguments& arguments) {
-  return arguments.has_option("--cluster") ? arguments.get_text("--cluster") : "";
+  if (!arguments.has_option("--cluster")) return {};
+  Path path;
+  for (const Path& component : Path(arguments.get_text("--cluster"))) {
+    path /= component;
+    if (component == "..") path = std::filesystem::weakly_canonical(path);
+  }
+  return path;
 }
 
 // prepare_run_layout checks the spec against a tape that is on another machine.

@@ -44,7 +44,7 @@ void add_remote_run(const Path& run_directory, RemoteRun run) {
   std::filesystem::create_hard_link(directory / kRemoteRunFile, get_entry_path(directory.parent_path(), run.run_id));
 }
 
-void record_directory_deletion(const Path& run_directory, RemoteRun run) {
+void record_directory_deletion(const Path& run_directory, RemoteRun run, bool is_finished) {
   const Path parent_directory = std::filesystem::canonical(run_directory).parent_path();
   const Path entry = get_entry_path(parent_directory, run.run_id);
   run.launch_directory = read_launch_directory(run_directory);
@@ -53,7 +53,7 @@ void record_directory_deletion(const Path& run_directory, RemoteRun run) {
     create_index_directory(parent_directory);
     write_remote_run(entry, run, run_directory);
   }
-  if (std::filesystem::canonical(run_directory) == run.launch_directory)
+  if (is_finished && std::filesystem::canonical(run_directory) == run.launch_directory)
     std::filesystem::rename(entry, get_entry_path(parent_directory, run.run_id, kDeletionRequestExtension));
   flush_directory(entry.parent_path());
 }

@@ -22,9 +22,10 @@ struct RemoteRun {
 // Records a launch from run_directory. The entry replaces any other of this run, is a hard link to the directory's
 // kRemoteRunFile, and has the modification time of run.bin.
 void add_remote_run(const Path& run_directory, RemoteRun run);
-// Makes sure that the run has an entry, before run_directory is deleted. If that is the run's launch_directory, the
-// entry becomes a request to delete the run's files on the cluster.
-void record_directory_deletion(const Path& run_directory, RemoteRun run);
+// Makes sure that the run has an entry, before run_directory is deleted. If that is the run's launch_directory and
+// is_finished is set, the entry becomes a request to delete the run's files on the cluster. An unfinished run may have
+// continued in another directory, which leaves no trace in this one.
+void record_directory_deletion(const Path& run_directory, RemoteRun run, bool is_finished);
 void remove_remote_run(const Path& parent_directory, std::uint64_t run_id);
 
 // Returns the entries to which no output directory links. Their runs may still exist, as copies.

@@ -116,6 +116,19 @@ class Agent {
     return closed_launches_.contains(run_id) ? closed_launches_.at(run_id) : 0;
   }
 
+  // Later launches and readers rely only on the machines of replicas, so another machine may join with a full disk.
+  void store_launch_number(const JoinLaunch& request, const Path& directory) const {
+    try {
+      write_joined_launch(directory, request.plan.number);
+      flush_directory(data_directory_);
+    } catch (const Error& error) {
+      if (request.plan.setup.machines.at(request.machine).has_role(Role::kJournal) ||
+          std::filesystem::exists(directory / "journal"))
+        throw;
+      log_error("{}", error.what());
+    }
+  }
+
   void join_launch(const JoinLaunch& request) {
     const std::uint64_t run_id = request.plan.cluster.record.run_id;
     const Path directory = get_run_directory(run_id);
@@ -128,8 +141,7 @@ class Agent {
     launches_.erase(run_id);
     write_archived_files(directory / "builds", request.builds);
     write_archived_files(directory / kInputsDirectoryName, request.inputs);
-    write_joined_launch(directory, request.plan.number);
-    flush_directory(data_directory_);
+    store_launch_number(request, directory);
     log_info("joining launch {} of run {:016x}", request.plan.number, run_id);
     launches_.try_emplace(run_id, AgentContext{loop_, secret_, server_, watchers_, get_endpoint(2)}, request.plan,
                           request.machine, directory);

@@ -18,6 +18,26 @@ ClusterLayout prepare_local_layout(RunSpec& spec, RunKind kind) {
   return layout;
 }
 
+// A resume stores the path cluster_file before it launches, and readers and retention then look for the run there.
+void check_cluster_has_run(const RunRecord& record, const Path& cluster_file, const ClusterFile& cluster,
+                           Duration timeout) {
+  std::error_code error;
+  if (record.cluster_file.empty() || std::filesystem::equivalent(record.cluster_file, cluster_file, error)) return;
+  bool has_run_files = false;
+  survey_machines(
+      cluster,
+      FetchPlacement{record.run_id, cluster.machines, std::size_t{record.spec.cluster.journal_groups} * kGroupSize},
+      [&](MachineIndex, const AgentReply& reply) {
+        if (const auto* stored = std::get_if<StoredLaunch>(&reply)) has_run_files |= stored->has_run_files;
+      },
+      [&](Duration elapsed) { return has_run_files || elapsed >= std::max(timeout, kSurveyTimeout); });
+  if (has_run_files) return;
+  throw InputError(
+      "the run was launched with the cluster file {}, and no machine of {} reports its files; check --cluster, "
+      "the secret, and that `lomond node` of this build runs",
+      record.cluster_file, cluster_file.string());
+}
+
 ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory) {
   ClusterFile cluster = load_cluster_file(cluster_file);
   const StoredPlacement stored =
@@ -31,6 +51,8 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
     throw InputError("{}: {}", cluster_file.string(), error.what());
   }
   fetch_core_counts(cluster, {spec.cluster.failure_timeout}, !stored.machines.empty());
+  if (!stored.machines.empty() && std::filesystem::exists(run_directory / kRunRecordFile))
+    check_cluster_has_run(RunArchive(run_directory).get_record(), cluster_file, cluster, spec.cluster.failure_timeout);
   TapeProfile profile;
   if (is_tape_remote(spec, cluster_file)) {
     TapeSurvey survey = RemoteTape(spec, cluster).survey_tape(spec);

@@ -6,14 +6,20 @@ constexpr std::uint32_t kLaunchFormatVersion = 1;
 constexpr std::string_view kLaunchFile = "launch.bin";
 constexpr std::string_view kJoinedFile = "joined.bin";
 
-// Returns 0 if the file does not exist.
-std::uint32_t read_number_file(const Path& path) {
+// Returns 0 if the file does not exist, and nullopt if it is damaged. Throws Error for a later format version.
+std::optional<std::uint32_t> read_number_file(const Path& path) {
   if (!std::filesystem::exists(path)) return 0;
   const std::string content = read_file(path);
   Decoder decoder(to_bytes(content));
-  if (const auto version = decoder.read<std::uint32_t>(); version != kLaunchFormatVersion)
-    throw Error("{} has format version {}; expected {}", path.string(), version, kLaunchFormatVersion);
-  return decoder.read_last<std::uint32_t>();
+  std::uint32_t version = 0;
+  try {
+    version = decoder.read<std::uint32_t>();
+    if (version == kLaunchFormatVersion) return decoder.read_last<std::uint32_t>();
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+  if (version == 0) return std::nullopt;
+  throw Error("{} has format version {}; expected {}", path.string(), version, kLaunchFormatVersion);
 }
 
 void write_number_file(const Path& path, std::uint32_t number) {
@@ -24,7 +30,9 @@ void write_number_file(const Path& path, std::uint32_t number) {
 
 StoredLaunch read_launch_files(const Path& run_directory, const std::vector<MachineSpec>& machines,
                                std::size_t replica_count) {
-  return {read_number_file(run_directory / kLaunchFile), read_placement(run_directory, machines, replica_count),
+  const std::optional<std::uint32_t> placement_version = read_number_file(run_directory / kLaunchFile);
+  if (!placement_version) throw Error("{} is damaged or truncated", (run_directory / kLaunchFile).string());
+  return {*placement_version, read_placement(run_directory, machines, replica_count),
           read_joined_launch(run_directory)};
 }
 
@@ -36,7 +44,10 @@ void write_launch_files(const Path& run_directory, const LaunchSetup& setup, con
   write_number_file(run_directory / kLaunchFile, configuration.placement_version);
 }
 
-LaunchNumber read_joined_launch(const Path& run_directory) { return read_number_file(run_directory / kJoinedFile); }
+// A damaged file counts as missing, as on an empty disk: the other machines have the number too.
+LaunchNumber read_joined_launch(const Path& run_directory) {
+  return read_number_file(run_directory / kJoinedFile).value_or(0);
+}
 
 void write_joined_launch(const Path& run_directory, LaunchNumber number) {
   write_number_file(run_directory / kJoinedFile, number);

@@ -12,11 +12,11 @@ namespace lomond {
 namespace {
 
 // What a run writes in its output directory, apart from run.bin, remote.bin and the lock. See docs/formats.md.
-constexpr std::array kRunSubdirectoryNames = {"builds", "inputs",    "journal", "journal.partial",
-                                              "logs",   "old-disks", "unpacked"};
-constexpr std::array kRunContentFileNames = {"annotations.txt", "endpoints.json", "launch.bin",    "placement.bin",
-                                             "report.html",     "results.bin",    "spec.toml",     "status.bin",
-                                             "summary.json",    "table.txt",      "verdicts.jsonl"};
+constexpr std::array kRunSubdirectoryNames = {"builds", "inputs",    "journal",         "journal.partial",
+                                              "logs",   "old-disks", "pending-results", "unpacked"};
+constexpr std::array kRunContentFileNames = {"annotations.txt", "endpoints.json", "launch.bin", "placement.bin",
+                                             "report.html",     "spec.toml",      "status.bin", "summary.json",
+                                             "table.txt",       "verdicts.jsonl"};
 
 // The paths need not exist. Throws Error if one contains another run.
 std::vector<Path> list_run_content(const RunArchive& archive) {
@@ -80,10 +80,11 @@ bool delete_run_directory(const Path& directory) {
   const RunArchive archive(directory);
   const RunRecord& record = archive.get_record();
   const bool is_remote = !record.cluster_file.empty();
-  if (is_remote && read_run_status(directory).state != "finished" && is_running_on_cluster(record)) return false;
+  const bool may_have_continued = is_remote && read_run_status(directory).state != "finished";
+  if (may_have_continued && is_running_on_cluster(record)) return false;
   // The content goes first, which makes room for the entry on a full disk.
   for (const Path& path : list_run_content(archive)) std::filesystem::remove_all(path);
-  if (is_remote) record_directory_deletion(directory, RemoteRun::from_record(record));
+  if (is_remote) record_directory_deletion(directory, RemoteRun::from_record(record), !may_have_continued);
   // run.bin goes late, so that a deletion which fails can be repeated.
   for (const std::string_view name : {kRemoteRunFile, kRunRecordFile, kRunLockFile}) {
     std::filesystem::remove(directory / name += ".tmp");

@@ -223,6 +223,66 @@ def test_run_resumes_and_opens_after_its_cluster_file_has_moved(network, command
     run_program("verify", command[-1])
 
 
+def test_run_opens_without_the_working_directory_of_its_launcher(network, command):
+    network.start_machines(5, MACHINES)
+    (network.directory / "hold").unlink()
+    working_directory = network.directory / "job"
+    working_directory.mkdir()
+    command[command.index(network.cluster_file)] = "../cluster.toml"
+    run_program(*command, prefix=["env", f"--chdir={working_directory}"])
+    working_directory.rmdir()
+    run_program("verify", command[-1])
+
+
+def test_resume_on_another_cluster_changes_no_stored_path(network, command):
+    network.start_machines(5, MACHINES)
+    end_launcher(start_run(command), signal.SIGINT)
+    paths = [command[-1] / name for name in ("run.bin", "remote.bin")]
+    expected_contents = [path.read_bytes() for path in paths]
+    command[command.index(network.cluster_file)] = shutil.copy(network.cluster_file, network.directory / "other.toml")
+    # Without the run's files, the machines are like those of another cluster.
+    run_directories = list(network.directory.glob("data*/run-*"))
+    for directory in run_directories:
+        directory.rename(directory.with_name("detached"))
+    assert str(network.cluster_file) in run_program(*command, expected_status=2).stderr
+    assert [path.read_bytes() for path in paths] == expected_contents
+    for directory in run_directories:
+        directory.with_name("detached").rename(directory)
+    network.cluster_file.unlink()
+    finish_run(network, command)
+    run_program("verify", command[-1])
+
+
+def test_retention_keeps_the_replicas_of_a_run_that_finished_in_another_directory(network, command):
+    network.start_machines(5, MACHINES)
+    end_launcher(start_run(command), signal.SIGKILL)
+    other_command = use_other_directory(network, command)
+    finish_run(network, other_command)
+    run_program("runs", network.directory, "--delete-older-than", 0)
+    assert not command[-1].exists()
+    run_program("verify", other_command[-1])
+    run_program("runs", other_command[-1].parent, "--delete-older-than", 0)
+    assert not list(network.directory.glob("data*/run-*/journal"))
+
+
+def test_run_resumes_although_the_files_of_one_journal_machine_are_empty(network, command):
+    network.start_machines(5, MACHINES)
+    end_launcher(start_run(command), signal.SIGINT)
+    network.power_off_machine(1)
+    for path in filter(Path.is_file, network.directory.glob("data1/**/*")):
+        path.write_bytes(b"")
+    network.start_machine(1)
+    finish_run(network, command)
+
+
+def test_machine_without_a_replica_joins_although_it_cannot_store_the_launch_number(network, command):
+    network.start_machines(5, MACHINES)
+    end_launcher(start_run(command), signal.SIGINT)
+    for directory in network.directory.glob("data[45]/run-*"):
+        (directory / "joined.bin.tmp/entry").mkdir(parents=True)  # The write fails, as on a full disk.
+    finish_run(network, command)
+
+
 def test_wall_clock_starts_without_a_finished_host_of_a_lost_machine(network, command):
     network.variables = ["IS_CLUSTER_MACHINE=1"]
     network.start_machines(6, TWO_WORKERS)

@@ -151,3 +151,10 @@ def test_replicas_are_deleted_only_after_a_complete_copy_is_flushed(tmp_path, st
     assert all(f"<{path}>" in trace for path in (segments, segments.parent, run / "run.bin", run, tmp_path))
     assert not list(tmp_path.glob("data*/run-*/journal"))
     run_program("verify", run)
+
+
+def test_first_collection_flushes_the_whole_directory_before_it_deletes_replicas(tmp_path, start_run):
+    run = tmp_path / "run"
+    finish_program(start_run(run))
+    trace = run_program("collect", run, "--delete-replicas", prefix=["strace", "-y", "--trace=fsync"]).stderr
+    assert all(f"<{path}>" in trace for path in (run / "run.bin", run / "summary.json", run, tmp_path))
