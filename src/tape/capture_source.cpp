@@ -43,6 +43,7 @@ struct CapturedChannel {
   ChannelProtocol protocol = ChannelProtocol::kUnknown;
   std::uint64_t end_sequence = 1;
   std::uint64_t truncated_end_sequence = 0;  // Counts one message for a packet that is truncated within its header.
+  bool has_end_of_session = false;
   BlocksBySequence unclassified_packets;
 };
 
@@ -103,6 +104,9 @@ class CaptureSource final : public ByteSource {
     const auto [entry, is_new] = channel_indices_.try_emplace(key, channels_.size());
     if (is_new) channels_.push_back({key, entry->second});
     CapturedChannel& channel = channels_[entry->second];
+    channel.has_end_of_session |= header->is_end_of_session();
+    // A heartbeat states the channel's end, which replaces the estimate.
+    if (header->count == 0 && header->sequence >= channel.end_sequence) channel.truncated_end_sequence = 0;
     // Heartbeats and incomplete packets also show which messages exist.
     channel.end_sequence = std::max(channel.end_sequence, header->sequence + header->get_message_count());
     if (packet && !packet->blocks.empty()) add_blocks(entry->second, header->sequence, packet->blocks);
@@ -151,9 +155,10 @@ class CaptureSource final : public ByteSource {
   }
 
   std::uint64_t get_end_sequence() const {
+    const bool has_ended = std::ranges::any_of(itch_channels_, &CapturedChannel::has_end_of_session);
     std::uint64_t sequence = 0;
     for (const CapturedChannel* channel : itch_channels_)
-      sequence = std::max({sequence, channel->end_sequence, channel->truncated_end_sequence});
+      sequence = std::max({sequence, channel->end_sequence, has_ended ? 0 : channel->truncated_end_sequence});
     return sequence;
   }
 

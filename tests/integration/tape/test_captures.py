@@ -112,6 +112,13 @@ def test_truncated_last_packet_is_a_gap(tmp_path, packets, payload_size):
     assert "sequence numbers 991 to" in get_error(write_frames(tmp_path / "day.pcap", frames))
 
 
+@pytest.mark.parametrize("count", [0, 0xFFFF], ids=["heartbeat", "end_of_session"])
+def test_truncated_duplicate_before_a_stated_end_is_no_gap(tmp_path, tape, packets, count):
+    frames = encode_frames(packets)
+    frames += [frames[-1][:54], encode_frame(struct.pack(">10sQH", b"SESSION001", MESSAGE_COUNT + 1, count))]
+    assert summarize_tape(write_frames(tmp_path / "day.pcap", frames)) == summarize_tape(tape)
+
+
 def test_retransmission_of_an_unknown_message_type_fills_a_gap(tmp_path, tape, packets):
     unknown_packet = struct.pack(">10sQH", b"SESSION001", MESSAGE_COUNT + 1, 1) + add_length_prefix(b"Z" + bytes(13))
     frames = encode_frames([*packets, encode_packet(tape, MESSAGE_COUNT + 2, 0)])
