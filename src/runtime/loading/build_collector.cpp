@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <fstream>
 
 #include "base/error.h"
 #include "base/hash.h"
 #include "runtime/loading/build_archive.h"
 #include "runtime/loading/elf_library.h"
+#include "runtime/loading/mapped_file.h"
 #include "runtime/loading/python_imports.h"
 
 namespace lomond {
@@ -36,6 +38,35 @@ std::optional<std::string> read_file_signature(const Path& path) {
 std::optional<Path> find_zip_file(Path import_root) {
   while (import_root.has_filename() && !has_path(import_root)) import_root = import_root.parent_path();
   return read_file_signature(import_root) == "PK\3\4" ? std::optional(import_root) : std::nullopt;
+}
+
+// Whether the central directory of the zip file lists a Python module.
+bool has_python_member(const Path& zip_path) {
+  constexpr std::size_t kEndRecordSize = 22, kDirectorySizeOffset = 12, kZip64RecordsSize = 76;
+  constexpr std::size_t kEntrySize = 46, kNameSizeOffset = 28;
+  const MappedFile file(zip_path);
+  const std::string_view content = file.get_content();
+  if (content.size() < kEndRecordSize) return false;
+  const std::size_t end_offset = content.rfind("PK\5\6", content.size() - kEndRecordSize);
+  if (end_offset == content.npos) return false;
+  std::uint32_t directory_size = 0;
+  std::memcpy(&directory_size, &content[end_offset + kDirectorySizeOffset], sizeof(directory_size));
+  std::size_t offset = end_offset - std::min(end_offset, directory_size + kZip64RecordsSize);
+  for (; (offset = content.find("PK\1\2", offset)) != content.npos && offset + kEntrySize <= end_offset; ++offset) {
+    std::uint16_t name_size = 0;
+    std::memcpy(&name_size, &content[offset + kNameSizeOffset], sizeof(name_size));
+    const std::string_view name = content.substr(offset + kEntrySize, name_size);
+    if (name.ends_with(".py") || name.ends_with(".pyc")) return true;
+  }
+  return false;
+}
+
+// Whether a string constant that names `path` could be meant for sys.path.
+bool is_possible_import_root(const Path& path) {
+  if (has_path(path / "")) return true;
+  if (path.extension() != ".zip" && path.extension() != ".whl") return false;
+  const std::optional<Path> zip_path = find_zip_file(path);
+  return zip_path && has_python_member(*zip_path);
 }
 
 bool asks_for_location(std::string_view code) {
@@ -135,8 +166,7 @@ class BuildCollector {
         modules_.find_pickle_imports(read_file(named_path));
       } else if (changes_import_roots) {
         for (const Path& root : {named_path, normalize_path(path.parent_path() / ".." / text)}) {
-          if (root.has_filename() && (has_path(root / "") || root.extension() == ".zip" || root.extension() == ".whl"))
-            add_import_root(root);
+          if (root.has_filename() && is_possible_import_root(root)) add_import_root(root);
         }
       }
     }

@@ -1,5 +1,8 @@
 #include "runtime/loading/installed_packages.h"
 
+#include <fstream>
+#include <set>
+
 #include "base/error.h"
 #include "base/hash.h"
 #include "runtime/loading/mapped_file.h"
@@ -16,15 +19,33 @@ std::uint64_t hash_code_file(const Path& path) {
   return size > kMaxHashedCodeSize ? size : hash_bytes(to_bytes(MappedFile(path).get_content()));
 }
 
+// Returns the files that the RECORD of any distribution lists in package_directory, relative to that directory.
+std::set<std::string> list_distributed_files(const Path& package_directory) {
+  const std::string prefix = package_directory.filename().string() + '/';
+  std::set<std::string> files;
+  for (const Path& path : list_paths(package_directory.parent_path())) {
+    if (path.extension() != ".dist-info") continue;
+    std::ifstream record(path / "RECORD");
+    for (std::string line; std::getline(record, line);) {
+      if (line.starts_with(prefix)) files.insert(line.substr(prefix.size(), line.find(',') - prefix.size()));
+    }
+  }
+  return files;
+}
+
 // The result depends neither on the package's location nor on which of its modules have been imported.
 std::uint64_t hash_package(const Path& path) {
   if (!std::filesystem::is_directory(path)) return has_path(path) ? hash_code_file(path) : 0;
+  // A package can generate further code in its directory, such as a parser's tables.
+  const std::set<std::string> distributed_files = list_distributed_files(normalize_path(path));
   std::uint64_t hash = 0;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(
            path, std::filesystem::directory_options::skip_permission_denied)) {
     const Path& file_path = entry.path();
     if ((file_path.extension() != ".py" && file_path.extension() != ".so") || !entry.is_regular_file()) continue;
-    hash += hash_bytes(to_bytes(file_path.lexically_relative(path).native()), hash_code_file(file_path));
+    const std::string relative_path = file_path.lexically_relative(path).string();
+    if (distributed_files.empty() || distributed_files.contains(relative_path))
+      hash += hash_bytes(to_bytes(relative_path), hash_code_file(file_path));
   }
   return hash;
 }
