@@ -18,6 +18,7 @@
 #include "io/process.h"
 #include "journal/directory/directory_store.h"
 #include "runtime/loading/strategy_loader.h"
+#include "runtime/strategy/error_recording.h"
 #include "runtime/strategy/heap_fill.h"
 #include "runtime/stream/halt_error.h"
 
@@ -119,6 +120,33 @@ bool run_strategies(const RunArchive& archive) {
   return true;
 }
 
+[[noreturn]] void run_backtest_session(const BacktestLaunch& launch, CallMonitor& monitor) {
+  const StrategyConfig& strategy = launch.config.strategy;
+  const SessionSetup setup{
+      .header = {launch.config},
+      .stream = get_session_stream("sim", strategy.name),
+      .create_strategy = [&] { return load_strategy(strategy, launch.builds_directory, launch.rejection); },
+      .wait_for_commits = false};
+  set_log_name(setup.stream);
+  const HeapFill heap_fill(monitor, "sim");
+  BacktestResult result = BacktestResult::kSealed;
+  try {
+    add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
+    check_shared_inputs(launch.config);
+    const auto store = create_local_journal(launch.journal_directory, journal::Compression::kFast);
+    JournalSliceSource journal_slices(*store, ReadMode::kCommitted, strategy.symbols, true, launch.thread_count);
+    MeteredSliceSource slices(journal_slices, monitor);
+    run_simulation(setup, *store, slices, monitor);
+  } catch (const InfrastructureError&) {
+    throw;
+  } catch (const Error& error) {
+    log_error("{}", error.what());
+    result = BacktestResult::kFeedError;
+  }
+  check_system_call(pwrite(kBacktestResultDescriptor, &result, sizeof(result), 0), "pwrite");
+  exit_strategy_process(monitor);
+}
+
 }  // namespace
 
 void run_backtest(const RunArchive& archive) {
@@ -134,31 +162,9 @@ void run_backtest_process() {
   retain_freed_memory();
   configure_strategy_process();
   const auto launch = decode_value<BacktestLaunch>(to_bytes(read_all(STDIN_FILENO)));
-  const StrategyConfig& strategy = launch.config.strategy;
   const SharedPage<CallMonitor> monitor{FileDescriptor(kBacktestMonitorDescriptor)};
-  const SessionSetup setup{
-      .header = {launch.config},
-      .stream = get_session_stream("sim", strategy.name),
-      .create_strategy = [&] { return load_strategy(strategy, launch.builds_directory, launch.rejection); },
-      .wait_for_commits = false};
-  set_log_name(setup.stream);
-  const HeapFill heap_fill(*monitor, "sim");
-  BacktestResult result = BacktestResult::kSealed;
-  try {
-    add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
-    check_shared_inputs(launch.config);
-    const auto store = create_local_journal(launch.journal_directory, journal::Compression::kFast);
-    JournalSliceSource journal_slices(*store, ReadMode::kCommitted, strategy.symbols, true, launch.thread_count);
-    MeteredSliceSource slices(journal_slices, *monitor);
-    run_simulation(setup, *store, slices, *monitor);
-  } catch (const InfrastructureError&) {
-    throw;
-  } catch (const Error& error) {
-    log_error("{}", error.what());
-    result = BacktestResult::kFeedError;
-  }
-  check_system_call(pwrite(kBacktestResultDescriptor, &result, sizeof(result), 0), "pwrite");
-  exit_strategy_process(*monitor);
+  run_with_error_recording(*monitor, [&] { run_backtest_session(launch, *monitor); });
+  __builtin_unreachable();
 }
 
 }  // namespace lomond

@@ -25,12 +25,6 @@ bool is_error_status(int wait_status) {
   return WIFEXITED(wait_status) && (WEXITSTATUS(wait_status) == 2 || WEXITSTATUS(wait_status) == 3);
 }
 
-// Lomond's code in the process gets these errors only after the strategy has closed or leaked descriptors.
-bool is_descriptor_error(std::string_view message) {
-  return std::ranges::any_of(std::array{EBADF, ENOTSOCK, EMFILE},
-                             [&](int code) { return message.ends_with(std::generic_category().message(code)); });
-}
-
 }  // namespace
 
 void configure_strategy_process() {
@@ -139,10 +133,10 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   process_.reset();
   std::string reason = "the worker ended with " + describe_wait_status(wait_status);
   ProcessExit::Kind kind = is_termination_request(wait_status) ? kOutsideKill : kOwnExit;
-  if (const std::string error = log_.flush_output(); !error.empty()) {
-    reason += ": " + error;
-    if (is_error_status(wait_status) && !is_descriptor_error(error)) kind = kInfrastructureError;
-  }
+  if (const std::string error = log_.flush_output(); !error.empty()) reason += ": " + error;
+  // Only Lomond's code runs before the first call, which is the constructor's.
+  const bool is_lomond_error = monitor_.has_infrastructure_error.exchange(0) != 0 || monitor_.other_call_count == 0;
+  if (is_lomond_error && is_error_status(wait_status)) kind = kInfrastructureError;
   if (!violation_) violation_ = find_stray_write();
   ProcessExit result = violation_.value_or(ProcessExit{kind, monitor_.current_call, reason});
   // The destructor follows the seal, so no verdict reports its failure.

@@ -27,6 +27,7 @@
 #include "io/scheduling.h"
 #include "journal/relay/relayed_store.h"
 #include "runtime/loading/strategy_loader.h"
+#include "runtime/strategy/error_recording.h"
 #include "runtime/strategy/heap_fill.h"
 
 namespace lomond {
@@ -82,9 +83,9 @@ class Worker {
     exit_strategy_process(get_page().monitor);
   }
 
- private:
   WorkerPage& get_page() const { return *page_; }
 
+ private:
   RelayedStream make_relayed_stream() const {
     RelayedStream relayed{launch_.relay_name, directory_.get_tasks(), stream_, launch_.host_index,
                           launch_.has_dependent_steps()};
@@ -196,7 +197,8 @@ void run_worker_process() {
                                      CounterWriter::kWorker);
   use_counter_table(*counters);
   Worker worker(std::move(launch));
-  worker.run_to_end();
+  run_with_error_recording(worker.get_page().monitor, [&] { worker.run_to_end(); });
+  __builtin_unreachable();
 }
 
 }  // namespace lomond

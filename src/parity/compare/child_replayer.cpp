@@ -12,6 +12,7 @@
 #include "parity/compare/replay.h"
 #include "parity/source/bundle.h"
 #include "runtime/loading/strategy_loader.h"
+#include "runtime/strategy/error_recording.h"
 #include "runtime/strategy/heap_fill.h"
 #include "runtime/stream/shared_inputs.h"
 
@@ -116,7 +117,9 @@ void serve_replay_request() {
   MeteredSliceSource slices(*run_slices, *monitor.get_data<CallMonitor>());
   const SessionScan session{
       .run = run.get(), .path = request.path, .strategy_name = request.strategy_name, .records = request.records};
-  run_replay_check(check, *session.open_records(0), slices, *monitor.get_data<CallMonitor>());
+  run_with_error_recording(*monitor.get_data<CallMonitor>(), [&] {
+    run_replay_check(check, *session.open_records(0), slices, *monitor.get_data<CallMonitor>());
+  });
   _exit(0);  // No limit applies to a plugin's static destructors.
 }
 

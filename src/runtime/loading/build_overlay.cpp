@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "runtime/strategy/error_recording.h"
 
 namespace lomond {
 
@@ -49,6 +50,7 @@ void BuildOverlay::restore_copy(const Path& copy_path) const {
   try {
     if (!has_path(copy_path)) build_->restore_files();
   } catch (const std::exception& error) {
+    record_infrastructure_error(error);
     exit_with_error(fmt::format("cannot restore the deleted file {}: {}", copy_path.string(), error.what()));
   }
 }

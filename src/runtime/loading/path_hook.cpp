@@ -162,6 +162,17 @@ int remove(const char* path) noexcept {
   return LOMOND_NEXT_DEFINITION(remove)(lomond::apply_path_hook(path, lomond::PathUse::kWrite));
 }
 
+int rmdir(const char* path) noexcept {
+  return LOMOND_NEXT_DEFINITION(rmdir)(lomond::apply_path_hook(path, lomond::PathUse::kWrite));
+}
+
+// `directory` can be a redirected listing, in which a child process would find only empty files.
+int fchdir(int directory) noexcept {
+  const char* const relative_path = ".";
+  const char* path = lomond::apply_path_hook(relative_path, lomond::PathUse::kInspect, directory);
+  return path == relative_path ? LOMOND_NEXT_DEFINITION(fchdir)(directory) : chdir(path);
+}
+
 int dladdr(const void* address, Dl_info* library) noexcept {
   const int is_found = LOMOND_NEXT_DEFINITION(dladdr)(address, library);
   if (is_found != 0) library->dli_fname = lomond::apply_location_hook(library->dli_fname);

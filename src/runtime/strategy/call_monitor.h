@@ -40,6 +40,7 @@ struct CallMonitor {
   std::atomic<std::uint64_t> other_call_count = 0;  // Distinguishes successive calls that have the same CallId.
   std::atomic<Timestamp> commit_time = 0;           // The delivery time at the last dependent commit.
   std::atomic<std::size_t> feed_memory_size = 0;    // The private memory that holds books and slices.
+  std::atomic<int> has_infrastructure_error = 0;    // Not a bool, because a stray write can store any value.
   CallId fatal_call = kNoCall;                      // A call in which earlier processes failed.
   HaltCause fatal_cause = HaltCause::kStrategyFailure;
   std::array<char, 1024> fatal_reason{};

@@ -1,0 +1,19 @@
+// Tells the parent of a strategy's process that an error is not the strategy's. An exit status or a message cannot,
+// because a strategy can produce any.
+#pragma once
+
+#include <functional>
+#include <stdexcept>
+
+#include "runtime/strategy/call_monitor.h"
+
+namespace lomond {
+
+// Calls `function`, and passes an exception that leaves it to record_infrastructure_error before rethrowing it.
+void run_with_error_recording(CallMonitor& monitor, const std::function<void()>& function);
+
+// Sets has_infrastructure_error in the monitor of the active run_with_error_recording, if there is one, unless `error`
+// is about a closed or leaked descriptor. The process must then exit with status 2 or 3.
+void record_infrastructure_error(const std::exception& error);
+
+}  // namespace lomond
