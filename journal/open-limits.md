@@ -17,6 +17,10 @@ Each test is in `tests/known_issues/`, states the correct behaviour, and is expe
 | A lost or altered feed event gets a range of up to 65,536 events (P4) | `test_altered_feed_event_is_named` | Save a second sum of the events' hashes, weighted by index, which locates one altered event. Several defects in one range need a saved hash for each event, which is the cost that [digests](feed-by-reference.md) avoid |
 | A random bit is blamed on a complete checkpoint (P4) | `test_random_bit_is_not_blamed_on_a_complete_checkpoint` | Also replay with `on_save` and `on_load` at the checkpoint's event, and blame them only if those replays reproduce the session. That lowers the chance but cannot remove it. The test draws its bit from a file |
 | After `--allow-different-build`, a changed venue is a real divergence (P4) | `test_venue_of_a_resuming_build_is_no_real_divergence` | Store each resuming build's hash in `run.bin`, and give `incomplete`, as between runs of two builds |
+| `diff` against a run of 6815dcc blames an unchanged strategy that uses `draw_random` with an environment list | `test_unchanged_sweep_of_an_earlier_release_is_not_blamed` | Treat a `random_name` on only one side as a changed rule, in `Evidence` and in reconciliation |
+| A capture silently lacks its last packet if that is truncated within its header, on a channel that lost the previous packet, which a redundant channel has | `test_truncated_last_header_after_a_loss_is_a_gap` | The packet could be a late copy. Compare its original length with that of the messages that it would repeat |
+| A gateway stall under 60 ms throttles a client whose `throttle_burst` is less than 60 ms of its messages | `test_stall_of_20_ms_does_not_throttle_a_client_at_half_its_rate` | Derive the poll interval and `kMinGatewayStall` from `throttle_burst / throttle_rate` |
+| An installed package without a `RECORD` that generates code in its own directory counts as changed, which stops the run and refuses the repeated command | `test_command_repeats_after_a_package_without_a_record_generates_code` | Store the package's file names with its hash |
 | `multiprocessing` with `spawn` cannot import the strategy's module, `__strategy__` | `test_spawned_process_runs_a_function_of_the_strategy` | Give the child an executable that installs the build's importer and the module `lomond`, through `multiprocessing.set_executable`. `fork` works |
 
 ### Stops and stalls
