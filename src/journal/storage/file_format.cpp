@@ -153,7 +153,8 @@ std::optional<Segment> read_segment(const Disk& disk, FileId file, const Frame& 
 std::uint64_t append_segment_frame(Bytes& output, const Segment& segment, std::uint64_t previous_checksum,
                                    std::uint64_t identity, Compression compression) {
   const ByteSpan records = segment.records.get_batch().records;
-  Bytes metadata = encode_value(segment.update, records.size(), previous_checksum);
+  Bytes metadata = encode_value(segment.update, records.size());
+  if (previous_checksum != 0 || identity != 0) Encoder(metadata).write(previous_checksum);
   if (identity != 0) Encoder(metadata).write(identity);
   if (segment.update.state.is_bulk || records.empty()) return append_frame(output, metadata, records);
   Bytes compressed_records;
