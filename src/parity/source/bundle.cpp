@@ -100,16 +100,19 @@ void copy_feed(const RunReader& run, const SymbolSelection& selection, BundleWri
   }
 }
 
-void copy_stream(JournalStore& store, const std::string& stream, BundleWriter& writer) {
+// Returns whether the stream is proven to have no further record.
+bool copy_stream(JournalStore& store, const std::string& stream, BundleWriter& writer) {
   const auto source = store.open_source(stream, 0, ReadMode::kCommitted);
-  std::optional<SessionCoverage> coverage;
-  while (const auto record = source->read_record()) {
-    if (!coverage) coverage = get_session_coverage(decode_session_header(*record));
-    writer.append_record(stream, *record);
-  }
+  while (const auto record = source->read_record()) writer.append_record(stream, *record);
   if (source->is_sealed()) writer.seal_stream(stream);
+  return source->is_end_proven();
+}
+
+void copy_session(JournalStore& store, const std::string& stream, BundleWriter& writer) {
+  if (copy_stream(store, stream, writer)) return;
+  const auto header = read_session_header(*store.open_source(stream, 0, ReadMode::kCommitted));
   // The bundle's readers would take such a stream for the whole session.
-  if (coverage && coverage->is_whole_without_seal && !source->is_end_proven())
+  if (header && get_session_coverage(*header).is_whole_without_seal)
     throw Error("stream {} may have further records, because {}", stream, kUnprovenEndReason);
 }
 
@@ -234,7 +237,8 @@ void write_bundle(const RunReader& run, const StrategyConfig& strategy, std::spa
   const Path partial_path = bundle_path.string() + ".partial";
   BundleWriter writer(partial_path);
   try {
-    for (const std::string& path : paths) copy_stream(run.get_store(), get_session_stream(path, strategy.name), writer);
+    for (const std::string& path : paths)
+      copy_session(run.get_store(), get_session_stream(path, strategy.name), writer);
     for (const char* path : kCheckPathNames)
       copy_stream(run.get_store(), get_session_stream(path, strategy.name), writer);
     copy_feed(run, strategy.symbols, writer);
