@@ -2,7 +2,7 @@
 
 #include "cluster/control/credentials.h"
 #include "cluster/nodes/feed_network.h"
-#include "cluster/serve/feed_retention.h"
+#include "cluster/nodes/feed_retention.h"
 
 namespace lomond {
 namespace {

@@ -30,13 +30,8 @@ constexpr Duration kPollInterval = 20 * kMillisecond;
 // A gateway that has not polled for this long has stalled.
 constexpr Duration kMinGatewayStall = 3 * kPollInterval;
 
-// Engines answer re-requests for this long after they have sent a packet, within a bound on their memory.
-constexpr Duration kFeedHistory = 5 * kSecond;
-// The resolution of kFeedHistory, and of an engine's kLingerTime.
-constexpr Duration kFeedSampleInterval = 100 * kMillisecond;
-// After the sessions and the feed have ended, clients get this long to read their reports and repair the feed.
-constexpr Duration kLingerTime = 2 * kSecond;
-// The venue then still waits for a client to acknowledge its messages, unless it acknowledges no byte for this long.
+// After kLingerTime, the venue waits for a client to acknowledge its messages, unless it acknowledges no byte for this
+// long.
 constexpr Duration kDeliveryTimeout = 30 * kSecond;
 
 }  // namespace lomond

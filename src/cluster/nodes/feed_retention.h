@@ -4,9 +4,15 @@
 #include <deque>
 
 #include "cluster/nodes/flow_window.h"
-#include "cluster/serve/serve_intervals.h"
 
 namespace lomond {
+
+// Engines answer re-requests for this long after they have sent a packet, within a bound on their memory.
+constexpr Duration kFeedHistory = 5 * kSecond;
+// The resolution of kFeedHistory, and of an engine's kLingerTime.
+constexpr Duration kFeedSampleInterval = 100 * kMillisecond;
+// After the sessions and the feed have ended, clients get this long to read their reports and repair the feed.
+constexpr Duration kLingerTime = 2 * kSecond;
 
 // Returns the greatest number of slices that an engine keeps for re-requests.
 inline SliceIndex get_max_history_slices(const ClusterShape& shape) {
