@@ -62,8 +62,8 @@ class Sequencer {
     const auto checkpoint = read_catalog(store, ReadMode::kCommitted, slice_count).find_checkpoint(slice_count);
     if (!checkpoint) return;
     restored_slice_count_ = *checkpoint + 1;
-    restore_books(store, read_catalog(store, ReadMode::kCommitted, restored_slice_count_), restored_slice_count_,
-                  PartitionSet().set(), config_.thread_count,
+    catalog_ = read_catalog(store, ReadMode::kCommitted, restored_slice_count_);
+    restore_books(store, catalog_, restored_slice_count_, PartitionSet().set(), config_.thread_count,
                   [this](PartitionId partition, ByteSpan chunk) { get_normalizer(partition).apply_chunk(chunk); });
     const SliceManifest manifest = JournalChunkSource(store, ReadMode::kCommitted, *checkpoint).require_manifest();
     snapshot_count_ = manifest.checkpoint.back().record_index + 1;
@@ -117,7 +117,8 @@ class Sequencer {
           "{}: slice {} differs from the journal; the tape or its settings have changed since the run started",
           config_.tape_path.string(), index);
     }
-    catalog_.add_manifest(slice.manifest);
+    // Only the stored manifests of restored slices have their checkpoints.
+    if (slice.manifest.info.index >= restored_slice_count_) catalog_.add_manifest(slice.manifest);
   }
 
   void write_tape_hash() {
