@@ -9,3 +9,6 @@
 **Fix.** The reader attaches them to the order, the comparison includes them, and the explanation quotes both.
 
 **Test.** `tests/conformance/test_order_attribution.py`.
+
+**Follow-up.** The tester of the report's fixes, a model, found that a client's order then differed from a strategy's, which has no firm. They are now compared
+only if both orders have them.

@@ -10,3 +10,6 @@
 have broken specs that are used for both `run` and `serve`.
 
 **Test.** `tests/conformance/test_served_limits.py`.
+
+**Follow-up.** The tester of the venue's fixes, a model, found that an order beyond `max_peak_open_orders` had the time of the preceding report. It now has its
+arrival time.

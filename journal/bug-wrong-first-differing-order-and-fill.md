@@ -20,3 +20,6 @@ extra fill in a denser second can still be paired wrongly.
 
 **Test.** The first four tests of `tests/integration/parity/test_trading_differences.py`. `test_statements.py` checks every sentence of a seeded run against its
 exports.
+
+**Follow-up.** The tester of the report's fixes, a model, found "nothing" for an order that the other path sent at another price, because a later order had that
+price. Two orders of one kind within a second are now both shown, unless one has an exact counterpart.

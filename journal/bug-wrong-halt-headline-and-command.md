@@ -12,3 +12,6 @@ failed constructor.
 records whether a rejection came from the constructor, and only such a rejection gets the command.
 
 **Test.** `tests/integration/parity/test_halt_headlines.py`.
+
+**Follow-up.** The tester of the report's fixes, a model, put a chain's separator, and a whole traceback, in the message. The whole separator line must now
+match, and a quoted traceback is indented.

@@ -17,3 +17,6 @@ Adding the starting positions to `parameters_hash` was rejected: every hash woul
 **Cost.** Each check hashes its name and searches a sorted list of at most 4,096 hashes, which checkpoints include.
 
 **Test.** `tests/integration/parity/test_previous_marks.py`.
+
+**Follow-up.** The tester of the report's fixes, a model, found that a name cut inside a UTF-8 character was `new` every night. A name's identity is now its
+first 253 bytes.

@@ -2,7 +2,7 @@
 
 import signal
 
-from harness import finish_program, read_summary
+from harness import export_rows, finish_program, read_summary
 from nasdaq_client import encode_enter
 from report_page import evaluate_script
 from served_venue import ASK, ServedVenue
@@ -20,7 +20,7 @@ def test_position_beyond_its_limit_fails_the_run(tmp_path):
     with ServedVenue(tmp_path, SPEC) as venue:
         for username, shares in (("SMALL", 100), ("LARGE", 5000)):
             client = venue.start_session(username)
-            client.send_packet(b"U" + encode_enter("1", ASK, shares))
+            client.send_messages(encode_enter("1", ASK, shares))
             client.read_reports(2)
         venue.process.send_signal(signal.SIGINT)
         finish_program(venue.process, 1)
@@ -29,3 +29,15 @@ def test_position_beyond_its_limit_fails_the_run(tmp_path):
         "SMALL": [], "LARGE": [("CALM", 5000)]}
     text = evaluate_script(venue.output_directory, tmp_path, "return detail.innerText;")
     assert "5,000 against a limit of 100" in text and "context is missing" not in text
+
+
+def test_order_beyond_a_limit_has_its_arrival_time(tmp_path):
+    with ServedVenue(tmp_path, "[limits]\nmax_peak_open_orders = 0\n") as venue:
+        client = venue.start_session()
+        client.send_messages(encode_enter("1", ASK))
+        client.read_reports(2)
+        venue.process.send_signal(signal.SIGINT)
+        finish_program(venue.process, 1)
+    [breach] = read_summary(venue.output_directory)["strategies"][0]["limit_breaches"]
+    [order] = export_rows(venue.output_directory, "live", "outputs")
+    assert breach["first_event"]["send_timestamp"] == order["arrival_timestamp"]

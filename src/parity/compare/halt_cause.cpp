@@ -7,6 +7,11 @@
 namespace lomond {
 namespace {
 
+// Between the tracebacks of chained Python exceptions.
+constexpr std::string_view kCauseSeparator =
+    "\n\nThe above exception was the direct cause of the following exception:\n\n";
+constexpr std::string_view kContextSeparator =
+    "\n\nDuring handling of the above exception, another exception occurred:\n\n";
 // In the traceback of a Python ExceptionGroup.
 constexpr std::string_view kGroupHeadingPrefix = "  + Exception Group ";
 constexpr std::string_view kGroupLinePrefix = "  | ";
@@ -113,8 +118,7 @@ std::string summarize_halt_reason(const std::string& reason, bool includes_call)
   if (start == std::string::npos) return reason.substr(0, reason.find('\n'));
   // Of chained exceptions, the last one was raised. Its line is the first after the frames, which are indented further
   // than their heading. Its message may have any further lines.
-  const std::size_t chain_end =
-      std::max(reason.rfind("the following exception:\n\n") + 1, reason.rfind("another exception occurred:\n\n") + 1);
+  const std::size_t chain_end = std::max(reason.rfind(kCauseSeparator) + 1, reason.rfind(kContextSeparator) + 1);
   const std::size_t heading = reason.find("Traceback", std::max(start, chain_end));
   std::istringstream lines(reason.substr(heading == std::string::npos ? start : heading));
   std::string line;

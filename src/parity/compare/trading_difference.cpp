@@ -52,7 +52,10 @@ class EventPairer {
 
   bool are_equal(const Events& events, std::uint64_t index) {
     const auto [left, right] = events;
-    if (!left->is_fill()) return *left->get_order() == *right->get_order() && left->attribution == right->attribution;
+    if (!left->is_fill()) {
+      return *left->get_order() == *right->get_order() &&
+             (!left->attribution || !right->attribution || left->attribution == right->attribution);
+    }
     const Correspondence mutual = measure_correspondence(*left, *right, order_split_time_);
     if (mutual == Correspondence::kExact) return true;
     return mutual != Correspondence::kNone && have_same_terms(*left, *right) &&
@@ -66,12 +69,14 @@ class EventPairer {
     if (is_simultaneous && have_same_kind(*left, *right)) return std::nullopt;
     const Correspondence mutual = measure_correspondence(*left, *right, order_split_time_);
     const Sides<Correspondence> later = find_later_counterparts(events, pair.index, SIZE_MAX);
+    // One order may have other terms in each session, and a later one may repeat either by chance.
+    const bool are_alike = have_same_kind(*left, *right) && are_close_in_time(*left, *right);
+    if (are_alike && !left->is_fill() && std::ranges::max(later) != Correspondence::kExact) return std::nullopt;
     if (std::ranges::max(later) > mutual) {
       const bool is_reordered = later[0] == later[1] || std::ranges::min(later) >= Correspondence::kSameOrder;
       return is_reordered ? std::nullopt : std::optional<std::size_t>(later[0] < later[1] ? 0 : 1);
     }
-    const bool are_related = mutual != Correspondence::kNone || is_simultaneous ||
-                             (have_same_kind(*left, *right) && are_close_in_time(*left, *right));
+    const bool are_related = mutual != Correspondence::kNone || is_simultaneous || are_alike;
     return are_related ? std::nullopt : std::optional(pair.get_earlier_side());
   }
 

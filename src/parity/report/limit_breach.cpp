@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "parity/report/comparison_output.h"
+#include "parity/source/trading_reader.h"
 
 namespace lomond {
 namespace {
@@ -18,12 +19,21 @@ std::string format_amount(const LimitId& id, std::int64_t amount) {
   return id.is_in_dollars() ? format_price(amount) : std::to_string(amount);
 }
 
-// Also sets the event's index.
+// An outside client's send times are unknown, and its stream gives an order the time of the preceding report.
+Timestamp find_arrival_time(const SessionScan& session, const SessionEvent& order) {
+  TradingReader reader(session);
+  const SessionEvent* event = reader.find_event([&](const SessionEvent& other) { return other == order; });
+  return event != nullptr ? *event->arrival_time : order.time;
+}
+
+// Also completes the event's index and time.
 std::string describe_occasion(Peak::Breach& breach, std::span<const SessionScan> sessions) {
   auto& event = breach.event;
   if (!event) return "at the start";
   const SessionScan& session = *std::ranges::find(sessions, breach.path, &SessionScan::path);
   if (!event->event_index) event->event_index = find_report_event_index(session, event->report_sequence);
+  if (event->get_order() != nullptr && !session.coverage.is_replayable)
+    event->time = find_arrival_time(session, *event);
   std::string text = fmt::format("at {} with \"{}\"", format_time_of_day(event->time), describe_event(*event));
   if (event->event_index) text += fmt::format(" (event {} of {})", *event->event_index, breach.path);
   return text;

@@ -36,7 +36,8 @@ bool is_same_limit(const LimitId& left, const LimitId& right) {
     return id.key.empty() || id.key == "max_position_difference" || id.key == "max_pnl_difference";
   };
   if (left.key.empty() || right.key.empty()) return is_final_limit(left) && is_final_limit(right);
-  return left.key == right.key && left.path == right.path && left.name == right.name &&
+  return left.key == right.key && left.path == right.path &&
+         hash_check_subject(left.name, {}) == hash_check_subject(right.name, {}) &&
          (left.symbol == right.symbol || left.symbol.empty() || right.symbol.empty());
 }
 

@@ -13,7 +13,9 @@ namespace lomond {
 inline constexpr std::size_t kMaxCheckSubjectCount = 4096;
 
 inline std::uint64_t hash_check_subject(std::string_view name, Symbol symbol) {
-  return hash_bytes(to_bytes(name), symbol.get_bits());
+  // A recorded name is cut at 256 bytes, possibly inside a character, which summary.json replaces.
+  constexpr std::size_t kStableNameSize = 253;
+  return hash_bytes(to_bytes(name.substr(0, kStableNameSize)), symbol.get_bits());
 }
 
 // `subjects` holds hashes in ascending order.

@@ -7,7 +7,7 @@ from harness import run_program, run_spec
 from report_page import evaluate_script
 from timed_strategy import write_quoted_tape
 
-THROWER = """import lomond
+THROWER = """import lomond, traceback
 class Thrower(lomond.Strategy):
     def __init__(self, parameters):
         self.mode = parameters.get_string("mode", "")
@@ -20,12 +20,17 @@ class Thrower(lomond.Strategy):
         try:
             {"indented": 0}[self.mode]
         except KeyError as cause:
-            raise error from cause
+            try:
+                raise error from cause
+            except ValueError:
+                if self.mode == "quoting":
+                    raise RuntimeError("failed with the following exception:\\n\\n" + traceback.format_exc())
+                raise
         raise error
 """
 SPEC = """[[strategy]]\nname = "unlisted"\npython = "thrower.py"\nsymbols = ["NOSUCH"]\n""" + "".join(
     f'[[strategy]]\nname = "{mode}"\npython = "thrower.py"\nparameters.mode = "{mode}"\n'
-    for mode in ("constructor", "indented", "chained", "group"))
+    for mode in ("constructor", "indented", "chained", "quoting", "group"))
 
 
 @pytest.fixture(scope="module")
@@ -41,6 +46,7 @@ def views(tmp_path_factory):
 
 
 @pytest.mark.parametrize("name, expected", [("indented", "ValueError: bad quote"), ("chained", "ValueError: bad quote"),
+                                            ("quoting", "RuntimeError: failed with the following exception:"),
                                             ("group", "ExceptionGroup: bad quotes (1 sub-exception)")])
 def test_headline_has_the_type_and_first_line_of_the_exception(views, name, expected):
     assert views[name]["headline"].endswith(f" of sim: {expected}")

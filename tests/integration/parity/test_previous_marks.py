@@ -9,6 +9,7 @@ from report_page import evaluate_script
 FAILING = 'context.check_invariant(False, "within limit"); context.check_invariant(True, "hedged")'
 CHECKS = {  # Those of each night, and the second night's mark.
     "same": (FAILING, FAILING, "unchanged"),
+    "long-name": (*[r'context.check_invariant(False, "\u20ac" * 99)'] * 2, "unchanged"),
     "other-name": (FAILING, 'context.check_invariant(False, "hedged")', "new"),
     "other-symbol": ("context.check_position(0, 100)", "context.check_position(1, 100)", "new"),
     "deleted": (FAILING, 'context.check_invariant(True, "hedged")', "not_checked"),

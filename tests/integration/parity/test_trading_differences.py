@@ -46,6 +46,23 @@ def test_extra_cancel_is_not_paired_with_the_cancel_of_another_order(tmp_path):
     assert (pair["left"], pair["right"].get("type"), pair["right"].get("client_order_id")) == ({}, "cancel", 1)
 
 
+def test_order_with_another_price_is_not_paired_with_a_later_order_at_that_price(tmp_path):
+    source = format_timed_strategy({"10:00:00": BID, "10:00:00.8": BID}) + """\
+    def on_order_accepted(self, context, event):
+        if event.client_order_id == 1:
+            context.submit_order(0, BUY, 100_000 + 100 * (context.get_time() % 10**9 > 10**6), 100)
+"""
+    pair = run_strategy(tmp_path, source, LATE_REPORTS)["sim_vs_live"]["first_differing_order"]
+    assert [pair[side].get("client_order_id") for side in ("left", "right")] == [2, 2]
+
+
+def test_bundle_has_the_checks_of_an_environment_verdict(tmp_path):
+    run_strategy(tmp_path, format_timed_strategy({"10:00:00": BID}), LATE_REPORTS)
+    bundle = tmp_path / "timed.bundle"
+    run_program("bundle", tmp_path / "run", "--strategy", "timed", "--output", bundle)
+    assert b"environment" in run_program("diff", f"{bundle}:sim", f"{bundle}:live", expected_status=1).stdout
+
+
 def test_race_of_an_order_names_the_report_that_only_one_path_had(tmp_path):
     statements = {
         "10:00:00": TAKE(23), "11:00:00": BID, "12:00:00": BID,
