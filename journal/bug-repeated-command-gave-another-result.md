@@ -13,3 +13,6 @@ final if only context was unreadable, because a second evaluation could find les
 
 **Test.** `test_repeated_command_keeps_an_incomplete_result_that_no_verdict_shows` and `test_result_from_an_unreadable_journal_is_not_final` in
 `tests/integration/cluster/test_stored_results.py`.
+
+**Follow-up.** The audit of `serve` never reported a read error, so it was final too, with status 0. It is now repeated, and gives status 3 meanwhile.
+`test_audit_of_an_unreadable_journal_is_repeated` in `tests/conformance/test_served_audit.py` shows it.

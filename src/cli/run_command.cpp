@@ -7,6 +7,7 @@
 #include "cluster/backtest.h"
 #include "cluster/control/launcher.h"
 #include "cluster/control/open_run.h"
+#include "feed/feed_writer.h"
 #include "io/network_namespace.h"
 #include "parity/report/run_evaluator.h"
 #include "spec/tape_check.h"
@@ -102,7 +103,9 @@ class ParityJob {
 
   void evaluate_run() {
     const RunArchive finished_run = open_run(archive_.get_directory());
-    archive_.confirm_tape(*finished_run.open_store());
+    evaluator_.wait_for_started_strategies();
+    const std::optional<std::uint64_t> tape_hash = evaluator_.get_confirmed_tape_hash();
+    archive_.confirm_tape(tape_hash ? tape_hash : read_journalled_tape_hash(*finished_run.open_store()));
     tape_errors_ = check_against_journalled_tape(archive_.get_spec(), *finished_run.open_store());
     evaluator_.evaluate_remaining_strategies(finished_run);
   }
@@ -167,7 +170,7 @@ ExitStatus run_backtest_job(const Arguments& arguments) {
   const bool is_finished = report_earlier_run(archive).has_value();
   if (const auto result = print_final_result(archive.get_directory())) return get_exit_status(*result);
   if (!is_finished) run_backtest(archive);
-  archive.confirm_tape(*archive.open_store());
+  archive.confirm_tape(read_journalled_tape_hash(*archive.open_store()));
   const std::string tape_errors = check_against_journalled_tape(archive.get_spec(), *archive.open_store());
   const BacktestOutcome outcome = write_backtest_summary(archive, tape_errors);
   write_run_status(archive.get_directory(), {.state = "finished", .progress = 1});

@@ -41,8 +41,8 @@ ExitStatus serve_venue(const Arguments& arguments) {
     const RunStatus status = finished_status ? *finished_status : serve_until_stopped(archive, layout, arguments);
     // A venue can be stopped before its sequencer has read the whole tape.
     const RunArchive served_run = open_run(archive.get_directory());
-    if (const auto store = served_run.open_store(); status.state == "finished" || read_journalled_tape_hash(*store))
-      archive.confirm_journalled_tape(*store);
+    const std::optional<std::uint64_t> tape_hash = read_journalled_tape_hash(*served_run.open_store());
+    if (status.state == "finished" || tape_hash) archive.confirm_journalled_tape(tape_hash);
     // It throws for the run's settings, and returns only errors of strategies.
     if (status.state == "finished") std::ignore = check_against_journalled_tape(spec, *served_run.open_store());
     const RunOutcome outcome = write_served_results(

@@ -7,7 +7,6 @@
 #include "base/diagnostic.h"
 #include "base/hash.h"
 #include "base/parallel.h"
-#include "feed/feed_writer.h"
 #include "io/channel.h"
 #include "journal/directory/directory_store.h"
 #include "runtime/loading/build_archive.h"
@@ -262,8 +261,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   return archive;
 }
 
-void RunArchive::confirm_journalled_tape(JournalStore& store) const {
-  const std::optional<std::uint64_t> journalled_hash = read_journalled_tape_hash(store);
+void RunArchive::confirm_journalled_tape(std::optional<std::uint64_t> journalled_hash) const {
   if (!journalled_hash) throw Error("the journal lacks the hash of the tape {}", record_.spec.tape_path);
   const std::optional<std::uint64_t> expected_hash = tape_hasher_ ? tape_hasher_->wait_for_hash() : record_.tape_hash;
   if (!expected_hash) {
@@ -279,8 +277,8 @@ void RunArchive::confirm_journalled_tape(JournalStore& store) const {
       *journalled_hash, record_.spec.tape_path, *expected_hash);
 }
 
-void RunArchive::confirm_tape(JournalStore& store) {
-  confirm_journalled_tape(store);
+void RunArchive::confirm_tape(std::optional<std::uint64_t> journalled_hash) {
+  confirm_journalled_tape(journalled_hash);
   if (tape_hasher_) record_.tape_hash = tape_hasher_->wait_for_hash();
   // A tape that was deleted or lost after the sequencer had read it has changed no result.
   const TapeMatch match = tape_->compare_with_run(record_);

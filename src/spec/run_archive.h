@@ -45,9 +45,9 @@ class RunArchive {
   bool is_resumed() const { return is_resumed_; }
   // Waits until run.bin has the tape's hash. Throws InputError unless the sequencer has journalled the same hash for
   // the bytes that it read, and Error if it has journalled none. Any thread may call it.
-  void confirm_journalled_tape(JournalStore& store) const;
+  void confirm_journalled_tape(std::optional<std::uint64_t> journalled_hash) const;
   // As confirm_journalled_tape, and throws InputError too if the file has changed since create_or_resume.
-  void confirm_tape(JournalStore& store);
+  void confirm_tape(std::optional<std::uint64_t> journalled_hash);
   // After create_or_resume. poll_tape_hash returns nullopt while the tape is being hashed.
   std::uint64_t get_tape_size() const;
   std::optional<std::uint64_t> poll_tape_hash() const;

@@ -36,6 +36,7 @@ class RunEvaluator::Queue {
       : archive_(archive),
         strategies_(archive.get_spec().strategies),
         previous_(previous),
+        saved_results_(archive),
         file_(open_file(archive.get_directory() / kEarlyVerdictsFile, O_WRONLY | O_CREAT | O_TRUNC)),
         delegates_(strategies_.size()),
         results_(strategies_.size()) {}
@@ -59,10 +60,11 @@ class RunEvaluator::Queue {
   void evaluate_waiting_strategies(const RunReader& run) {
     while (const std::optional<std::size_t> index = take_index()) {
       try {
-        confirm_tape(run);
         const Delegate& delegate = delegates_[*index];
         StrategyResult result = delegate ? delegate(run) : compute_result(run, *index);
-        if (!result.has_read_error) publish_result(*index, std::move(result));
+        if (result.has_read_error) continue;
+        archive_.confirm_journalled_tape(result.journalled_tape_hash);
+        publish_result(*index, std::move(result));
       } catch (const std::exception& error) {
         log_error("the verdicts of {} are postponed: {}", strategies_[*index].sim.strategy.name, error.what());
       }
@@ -74,28 +76,44 @@ class RunEvaluator::Queue {
     if (!get_tape_end().time) find_tape_end(finished_run);
     const RunReader run(finished_run);
     run_in_parallel(results_.size(), count_verdict_threads(run), [&](std::size_t index) {
-      if (!results_[index]) publish_result(index, compute_result(run, index));
+      if (results_[index]) return;
+      const StrategyResult result = compute_result(run, index);
+      // An earlier command may have read more of the journal.
+      const std::optional<StrategyResult> saved =
+          result.has_read_error ? saved_results_.read_result(index) : std::nullopt;
+      const bool uses_saved =
+          saved && (!saved->has_read_error || saved->outcome.get_result() > result.outcome.get_result());
+      publish_result(index, uses_saved ? *saved : result);
     });
   }
 
-  // Adds the results of this process to those of an earlier one, and flushes them all in verdicts.jsonl.
-  OptionalResults merge_results(OptionalResults results) {
+  // Completes the results of this process with those of an earlier one, and flushes them all in verdicts.jsonl.
+  std::vector<StrategyResult> collect_results() {
     const std::scoped_lock lock(mutex_);
-    for (std::size_t index = 0; index < results.size(); ++index) {
-      if (results_[index]) {
-        results[index] = results_[index];
-      } else if (results[index]) {
-        write_all(file_.get(), to_bytes(results[index]->summary + "\n"));
-      }
+    std::vector<StrategyResult> results;
+    for (std::size_t index = 0; index < results_.size(); ++index) {
+      if (auto saved = results_[index] ? std::nullopt : saved_results_.read_result(index))
+        add_result(index, std::move(*saved));
+      results.push_back(results_[index] ? *results_[index] : make_unevaluated_result(strategies_[index]));
     }
     check_system_call(::fsync(file_.get()), "cannot flush verdicts.jsonl");
     return results;
   }
 
+  void remove_saved_results() const { saved_results_.remove_results(); }
+
   void find_tape_end(const RunArchive& archive) {
     const TapeEnd tape_end = read_tape_end(archive);
     const std::scoped_lock lock(mutex_);
     tape_end_ = tape_end;
+  }
+
+  std::optional<std::uint64_t> get_confirmed_tape_hash() {
+    const std::scoped_lock lock(mutex_);
+    for (const std::optional<StrategyResult>& result : results_) {
+      if (result) return result->journalled_tape_hash;
+    }
+    return std::nullopt;
   }
 
   TapeEnd get_tape_end() {
@@ -113,18 +131,18 @@ class RunEvaluator::Queue {
     return index;
   }
 
-  void confirm_tape(const RunReader& run) {
-    const std::scoped_lock lock(tape_mutex_);
-    if (!is_tape_confirmed_) archive_.confirm_journalled_tape(*run.lease_store());
-    is_tape_confirmed_ = true;
-  }
-
   StrategyResult compute_result(const RunReader& run, std::size_t index) const {
     return evaluate_strategy(run, strategies_[index], previous_);
   }
 
   void publish_result(std::size_t index, StrategyResult result) {
+    saved_results_.write_result(index, result);
     const std::scoped_lock lock(mutex_);
+    if (!results_[index]) add_result(index, std::move(result));
+  }
+
+  // Requires mutex_.
+  void add_result(std::size_t index, StrategyResult result) {
     write_all(file_.get(), to_bytes(result.summary + "\n"));
     results_[index] = std::move(result);
   }
@@ -132,8 +150,7 @@ class RunEvaluator::Queue {
   const RunArchive& archive_;
   const std::vector<StrategySpec> strategies_;
   const StoredOutcome* const previous_;
-  std::mutex tape_mutex_;
-  bool is_tape_confirmed_ = false;
+  const SavedResults saved_results_;
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable changed_;
   FileDescriptor file_;
@@ -170,6 +187,8 @@ void RunEvaluator::wait_for_started_strategies() {
   running_reader_.reset();
 }
 
+std::optional<std::uint64_t> RunEvaluator::get_confirmed_tape_hash() const { return queue_->get_confirmed_tape_hash(); }
+
 void RunEvaluator::evaluate_remaining_strategies(const RunArchive& finished_run) {
   wait_for_started_strategies();
   queue_->complete_results(finished_run);
@@ -178,14 +197,8 @@ void RunEvaluator::evaluate_remaining_strategies(const RunArchive& finished_run)
 RunOutcome RunEvaluator::write_results(RunOutcome outcome) const {
   outcome.previous = previous_;
   outcome.tape_end = queue_->get_tape_end();
-  const SavedResults saved_results(archive_, previous_);
-  const OptionalResults known_results = queue_->merge_results(saved_results.read_results());
-  if (!outcome.is_final) saved_results.write_results(known_results);
-  std::vector<StrategyResult> results;
-  for (const std::optional<StrategyResult>& result : known_results)
-    results.push_back(result ? *result : make_unevaluated_result(archive_.get_spec().strategies[results.size()]));
-  outcome = write_run_results(archive_, results, std::move(outcome));
-  if (outcome.is_final) saved_results.remove_results();
+  outcome = write_run_results(archive_, queue_->collect_results(), std::move(outcome));
+  if (outcome.is_final) queue_->remove_saved_results();
   return outcome;
 }
 

@@ -21,7 +21,9 @@ class RunEvaluator {
   void start_strategy(std::size_t strategy_index, const Delegate& delegate = {});
   // Returns when the strategies of start_strategy have been evaluated or postponed.
   void wait_for_started_strategies();
-  // After the run has ended.
+  // Returns the journalled hash of the tape, once a strategy's result has confirmed it.
+  std::optional<std::uint64_t> get_confirmed_tape_hash() const;
+  // After the run has ended, and its tape is confirmed.
   void evaluate_remaining_strategies(const RunArchive& finished_run);
   // Writes summary.json and report.html with the results so far; see write_run_results. Another thread may be in one of
   // the two calls above.

@@ -15,6 +15,8 @@ struct StrategyResult {
   std::string report_section;
   std::optional<SessionEnd> live_end;  // If present, its totals are added to the run's counters.
   bool has_read_error = false;
+  // Read with the sessions, because the launcher may be unable to reach the replicas.
+  std::optional<std::uint64_t> journalled_tape_hash;
 };
 
 // Computes both verdicts, and checks the limits. `previous` may be null.

@@ -14,25 +14,26 @@ std::string format_results_header(ByteSpan body, std::uint64_t seed) {
 
 }  // namespace
 
-SavedResults::SavedResults(const RunArchive& archive, const StoredOutcome* previous)
-    : path_(archive.get_directory() / "results.bin"),
-      strategy_count_(archive.get_spec().strategies.size()),
-      checksum_seed_(hash_bytes(encode_value(archive.get_record().run_id, get_program_hash(),
-                                             previous != nullptr ? previous->directory : std::string()))) {
+SavedResults::SavedResults(const RunArchive& archive)
+    : directory_(archive.get_directory() / "pending-results"),
+      checksum_seed_(hash_bytes(encode_value(archive.get_record().run_id, get_program_hash()))) {
   for (const StrategySpec& strategy : archive.get_spec().strategies)
     checksum_seed_ = hash_bytes(encode_value(strategy.limits), checksum_seed_);
+  std::filesystem::create_directory(directory_);
 }
 
-OptionalResults SavedResults::read_results() const {
-  const std::string content = std::filesystem::exists(path_) ? read_file(path_) : "";
+std::optional<StrategyResult> SavedResults::read_result(std::size_t strategy_index) const {
+  const Path path = get_result_path(strategy_index);
+  const std::string content = std::filesystem::exists(path) ? read_file(path) : "";
   const ByteSpan body = to_bytes(content).subspan(content.find('\n') + 1);
-  if (!content.starts_with(format_results_header(body, checksum_seed_))) return OptionalResults(strategy_count_);
-  return decode_value<OptionalResults>(body);
+  if (!content.starts_with(format_results_header(body, checksum_seed_))) return std::nullopt;
+  return decode_value<StrategyResult>(body);
 }
 
-void SavedResults::write_results(const OptionalResults& results) const {
-  const Bytes body = encode_value(results);
-  replace_file_durably(path_, format_results_header(body, checksum_seed_).append(to_text(body)));
+void SavedResults::write_result(std::size_t strategy_index, const StrategyResult& result) const {
+  const Bytes body = encode_value(result);
+  replace_file_durably(get_result_path(strategy_index),
+                       format_results_header(body, checksum_seed_).append(to_text(body)));
 }
 
 }  // namespace lomond

@@ -1,27 +1,25 @@
-// results.bin: the results of a run that is not final. A repeated command that cannot compute them again, because the
-// journal is unreachable for example, still reports them.
+// pending-results/: each strategy's result, until the run is final. A repeated command that cannot compute one again,
+// because the journal is unreachable for example, still reports it.
 #pragma once
 
 #include "parity/report/run_verdicts.h"
 
 namespace lomond {
 
-// In the order of the spec.
-using OptionalResults = std::vector<std::optional<StrategyResult>>;
-
+// Any thread may call any member.
 class SavedResults {
  public:
-  // `previous` may be null.
-  SavedResults(const RunArchive& archive, const StoredOutcome* previous);
+  explicit SavedResults(const RunArchive& archive);
 
-  // Every element is empty unless the file is intact, and from this run, program, [limits] and previous run.
-  OptionalResults read_results() const;
-  void write_results(const OptionalResults& results) const;
-  void remove_results() const { std::filesystem::remove(path_); }
+  // Returns nullopt unless the file is intact, and from this run, program and [limits].
+  std::optional<StrategyResult> read_result(std::size_t strategy_index) const;
+  void write_result(std::size_t strategy_index, const StrategyResult& result) const;
+  void remove_results() const { std::filesystem::remove_all(directory_); }
 
  private:
-  Path path_;
-  std::size_t strategy_count_;
+  Path get_result_path(std::size_t strategy_index) const { return directory_ / std::to_string(strategy_index); }
+
+  Path directory_;
   std::uint64_t checksum_seed_;
 };
 

@@ -80,20 +80,25 @@ def test_result_from_an_unreadable_journal_is_not_final(tmp_path, tape, command,
     (run / "summary.json").unlink()
     hidden = [replica.rename(tmp_path / replica.name) for replica in list((run / "journal").glob(replicas))]
     run_spec(tmp_path, tape, text, command=command, expected_status=1 if command == "run" else 3)
+    (run / "journal").rename(tmp_path / "journal")
+    run_spec(tmp_path, tape, text, command=command, expected_status=None)
+    assert command == "backtest" or read_summary(run)["result"] == "failed"
+    (tmp_path / "journal").rename(run / "journal")
     for replica in hidden:
         replica.rename(run / "journal" / replica.name)
     summary = read_summary(run_spec(tmp_path, tape, text, command=command, expected_status=1))
     assert summary["strategies"] == expected and summary["run"]["is_final"]
 
 
-def test_resume_that_stops_at_once_keeps_the_earlier_verdicts(tmp_path, tape):
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_resume_that_stops_at_once_keeps_the_earlier_verdicts(tmp_path, tape, stop_signal):
     (tmp_path / "waiter.py").write_text(WAITER.format(tmp_path))
     spec, run = write_spec(tmp_path, tape, WAITER_SPEC + '[[strategy]]\ntype = "clock_reader"\n')
     lines = run / "verdicts.jsonl"
     launcher = start_program("run", spec, "--output", run)
     wait_until(lambda: lines.exists() and lines.read_text().endswith("\n"))
-    launcher.send_signal(signal.SIGTERM)
-    finish_program(launcher, 3)
+    launcher.send_signal(stop_signal)
+    finish_program(launcher, 3 if stop_signal == signal.SIGTERM else -stop_signal)
     expected_lines = lines.read_text()
     run_program("run", spec, "--output", run, "--timeout", "1ns", expected_status=3)
     assert (read_summary(run)["result"], lines.read_text()) == ("failed", expected_lines)
