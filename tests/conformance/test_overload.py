@@ -87,7 +87,9 @@ def test_flood_beyond_capacity_gets_journalled_rejects(venue, username, client, 
     resumed = venue.log_in(username)
     assert [resumed.read_message() for _ in client.messages] == client.messages
     # Reading the inputs checks the stream's digest mark.
-    assert split_frames(export_stream(venue.output_directory, "live", "inputs", username)) == client.messages
+    # The venue is running, so the session may get further records.
+    saved_messages = export_stream(venue.output_directory, "live", "inputs", username, expected_status=3)
+    assert split_frames(saved_messages) == client.messages
 
 
 def test_client_that_stops_reading_affects_no_other(venue, client, unused_usernames):

@@ -95,7 +95,7 @@ void fuzz_ouch(ByteSpan input) {
   run_exchange(session.begin_first_exchange(0));
   while (const auto packet = session.is_ended() ? std::nullopt : soupbintcp::take_packet(input)) {
     if (packet->type == soupbintcp::PacketType::kUnsequencedData) {
-      session.receive_message(packet->payload);
+      session.receive_message(packet->payload, session.get_time());
     } else {
       run_exchange(session.begin_exchange(session.get_time() + 2 * kSecond, true));
     }
