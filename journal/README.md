@@ -3,6 +3,9 @@
 Each entry records one decision, with its options, measurements and wrong guesses. The figures below come from the entries, which give their
 conditions. [Performance](../docs/performance.md) has the current ones.
 
+Each file `bug-*.md` records one bug: who found it, how it showed, its cause, its fix and its test. [open-limits](open-limits.md) has the open ones,
+[deletion-audit](deletion-audit.md) lists every deletion with its evidence, and [restored-fault-tests](restored-fault-tests.md) reviews changed fault tests.
+
 ## Time, orders and the venue
 
 | Entry | Question | Answer | Main figure |

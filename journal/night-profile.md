@@ -47,6 +47,6 @@ A larger thread cache, `GLIBC_TUNABLES=glibc.malloc.tcache_count=1000`, at `--sc
 
 The difference is within the noise.
 
-Two later runs of that command did not hang. One used 6815dcc and `--seed 5301`; the other used a build with most of the following fixes and `--seed 5302`. They took 78 and 91 s,
+Two later runs of that command did not hang. One used 6815dcc and `--seed 5301`; the other used 2ad3285 and `--seed 5302`. They took 78 and 91 s,
 advanced in every 10 s that was inspected, and gave no wrong verdict. The load average on the 2 cores was 26 and 51, so these times prove little.
 They show that load alone can exceed 40 s, but not that it caused the first timeout.

@@ -218,7 +218,7 @@ and venue simulations before their last tests. 115 jobs first failed in the scri
 that kind with seeds from 1010930000 replaced them.
 
 The stall during a replica's pause did not recur in a much smaller test: one probe strategy with a timer of 10 ms, and each of three replicas paused three times for 5 s.
-The longest gap between its `live` timer events was 135 ms on 6815dcc, and 41 ms on a build with most of the following fixes. Without a pause it was 60 and 36 ms.
+The longest gap between its `live` timer events was 135 ms on 6815dcc, and 41 ms on 2ad3285. Without a pause it was 60 and 36 ms.
 The 2 cores were overloaded, and 18 pauses without the night's workload do not exclude a stall in one of 11.
 
 ### The changed tests

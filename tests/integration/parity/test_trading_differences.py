@@ -112,6 +112,8 @@ def test_physical_event_can_be_a_cause_on_the_wall_clock(tmp_path):
                    'clock = "wall"\nwall.start_time = "09:30"\n[[strategy]]\ntype = "clock_reader"\n',
                    expected_status=1)
     (run / "annotations.txt").write_text(f"{parse_time('09:30:00')} injected pause of gateway-0\n")
+    (run / "summary.json").unlink()
+    run_program("run", tmp_path / "run.toml", "--output", run, expected_status=1)
     output = run_program("diff", f"{run}:sim", f"{run}:live", expected_status=1).stdout.decode()
     for text in (output, evaluate_script(run, tmp_path, "return detail.innerText;")):
         assert re.search(r"Physical events nearby\s*[^\n]*wall clock", text)
