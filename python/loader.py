@@ -204,7 +204,7 @@ def _format_exception(error: BaseException, frames: types.TracebackType | None) 
         import traceback
 
         text = "".join(traceback.format_exception(type(error), error, frames))
-        message = "".join(traceback.format_exception_only(error))
+        message = "".join(traceback.format_exception_only(type(error), error))
     if "Traceback" in message:  # Indented, a quoted traceback differs from that of a chained exception.
         text = text.replace(message, message.replace("\n", "\n    "))
     return text.rstrip().encode(errors="backslashreplace").decode()
