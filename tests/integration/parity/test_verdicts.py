@@ -169,10 +169,11 @@ def test_other_tape_is_venue(tmp_path, noisy_run):
 
 def test_missing_build_leaves_the_cause_unproven(tmp_path, tape, noisy_run):
     backtest = run_spec(tmp_path, tape, RECORDER, command="backtest")
+    [build] = (backtest / "builds").iterdir()
     shutil.rmtree(backtest / "builds")
     comparison = diff_runs(f"{backtest}:sim", f"{noisy_run}:live", 3, "recorder")
     assert comparison["first_divergence"]["fields"]
-    assert "unproven" in comparison["explanation"] and "cannot load" in comparison["explanation"]
+    assert "unproven" in comparison["explanation"] and f"{build}: No such file" in comparison["explanation"]
 
 
 def test_crash_is_incomplete_and_recurs_in_replay_but_not_in_diff(tmp_path, tape):
