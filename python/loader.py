@@ -7,6 +7,13 @@ from collections import abc
 from importlib import machinery, util
 
 _SCRIPT_MODULE_NAME = "__strategy__"
+# multiprocessing.set_executable can select another version of Python, which cannot load the plugin.
+_SPAWN_CODE = """import sys
+from importlib import util
+if sys.implementation.cache_tag == cache_tag:
+    lomond = sys.modules["lomond"] = util.module_from_spec(util.spec_from_file_location("lomond", plugin_path))
+    lomond._prepare_spawning(plugin_path, script_path, lomond._SpawnedBuild(script_path, copy_paths))
+"""
 
 
 class Strategy:
@@ -45,7 +52,7 @@ class _ArchiveFinder(machinery.FileFinder):
         for prefix in (f"{stem}/__init__", stem):
             for suffix in (*machinery.EXTENSION_SUFFIXES, ".py", ".pyc"):
                 if prefix + suffix in self.build.paths:
-                    return util.spec_from_file_location(fullname, prefix + suffix)
+                    return self.build.create_spec(fullname, prefix + suffix)
         if stem in self.build.ancestors:
             namespace = machinery.ModuleSpec(fullname, None)
             namespace.submodule_search_locations = [stem]
@@ -63,11 +70,72 @@ class _Build:
         self.ancestors = {path.rsplit("/", count)[0] for path in self.directories for count in range(path.count("/"))}
         self.is_constructing = True
 
+    def install_finders(self) -> None:
+        sys.path_hooks.insert(0, self.create_finder)
+        sys.path_importer_cache.clear()
+
+    def create_spec(self, name: str, path: str) -> machinery.ModuleSpec | None:
+        return util.spec_from_file_location(name, path)
+
     def create_finder(self, path: str) -> _ArchiveFinder:
         """An entry of sys.path_hooks."""
         if os.path.abspath(path) not in self.ancestors:
             raise ImportError(f"the build has no file in {path}")
         return _ArchiveFinder(os.path.abspath(path), self)
+
+
+class _CopyLoader(machinery.SourceFileLoader):
+    """Gives a module the archived source and the original path."""
+
+    def __init__(self, name: str, path: str, copy_path: str) -> None:
+        super().__init__(name, path)
+        self.copy_path = copy_path
+
+    def get_code(self, fullname: str) -> types.CodeType:
+        return self.source_to_code(self.get_data(self.copy_path), self.path)
+
+
+class _SpawnedBuild(_Build):
+    """The build in an interpreter that multiprocessing has spawned, where no overlay redirects paths."""
+
+    def __init__(self, script_path: str, copy_paths: dict[str, str]) -> None:
+        super().__init__(set(copy_paths), prefers_standard_library=False)
+        self.script_path = script_path
+        self.copy_paths = copy_paths
+        self.is_constructing = False
+        self.install_finders()
+        sys.meta_path.append(self)
+
+    def create_spec(self, name: str, path: str) -> machinery.ModuleSpec | None:
+        if path.endswith((".so", ".pyc")):
+            return super().create_spec(name, self.copy_paths[path])
+        return util.spec_from_file_location(name, path, loader=_CopyLoader(name, path, self.copy_paths[path]))
+
+    def find_spec(self, fullname: str, path: object, target: object = None) -> machinery.ModuleSpec | None:
+        return self.create_spec(fullname, self.script_path) if fullname == _SCRIPT_MODULE_NAME else None
+
+
+def _prepare_spawning(plugin_path: str, script_path: str, build: _Build) -> None:
+    """A spawned interpreter first unpickles the name of its parent's main module, which thereby runs _SPAWN_CODE.
+
+    This needs no import of multiprocessing, which would be slow and could hide a module of the strategy.
+    """
+    def find_copy_path(path: str) -> str:
+        with open(path, "rb") as file:
+            return os.readlink(f"/proc/self/fd/{file.fileno()}")
+
+    class SpawnSetup:
+        def __reduce__(self) -> tuple[object, ...]:
+            copy_paths = (build.copy_paths if isinstance(build, _SpawnedBuild)
+                          else {path: find_copy_path(path) for path in build.paths | {script_path}})
+            return exec, (_SPAWN_CODE, {"cache_tag": sys.implementation.cache_tag, "plugin_path": plugin_path,
+                                        "script_path": script_path, "copy_paths": copy_paths})
+
+    class MainModuleName(str):
+        def __reduce__(self) -> tuple[object, ...]:
+            return str.format, ("__main__", SpawnSetup())
+
+    sys.modules["__main__"].__spec__ = machinery.ModuleSpec(MainModuleName("__main__"), None)
 
 
 class _StandardImports:
@@ -114,12 +182,12 @@ def _start_pdb_on_trap() -> None:
 
 
 def _create_strategy(script_path: str, import_roots: list[str], build: _Build, startup_modules: set[str],
-                     parameters: object) -> Strategy:
+                     plugin_path: str, parameters: object) -> Strategy:
     if "LOMOND_PDB" in os.environ:
         _start_pdb_on_trap()
     sys.path[:0] = [os.path.dirname(script_path), *import_roots]
-    sys.path_hooks.insert(0, build.create_finder)
-    sys.path_importer_cache.clear()
+    build.install_finders()
+    _prepare_spawning(plugin_path, script_path, build)
     _forget_shadowed_modules(startup_modules)
     module = sys.modules[_SCRIPT_MODULE_NAME] = types.ModuleType(_SCRIPT_MODULE_NAME)
     module.__file__ = script_path

@@ -1,4 +1,5 @@
 // The entry points of liblomond_python.so, which runs a Python class as a Strategy.
+#include <dlfcn.h>
 #include <pthread.h>
 #include <pybind11/embed.h>
 #include <unistd.h>
@@ -6,7 +7,8 @@
 #include "python/bindings.h"
 #include "python/python_script.h"
 
-PYBIND11_EMBEDDED_MODULE(lomond, module) { lomond::define_python_module(module); }
+// The interpreters that multiprocessing spawns import this library as an extension module.
+PYBIND11_MODULE(lomond, module) { lomond::define_python_module(module); }
 
 namespace lomond {
 namespace {
@@ -15,6 +17,7 @@ constinit bool is_forked_child = false;
 
 // Returns the names of the modules that precede any script's own.
 std::set<std::string> start_interpreter() {
+  PyImport_AppendInittab("lomond", PyInit_lomond);
   PyConfig config;
   PyConfig_InitPythonConfig(&config);
   config.install_signal_handlers = 0;
@@ -189,13 +192,20 @@ py::list decode_paths(const std::vector<std::string>& paths) {
   return result;
 }
 
+std::string get_plugin_path() {
+  Dl_info plugin{};
+  dladdr(&is_forked_child, &plugin);
+  return plugin.dli_fname;
+}
+
 Strategy* create_python_strategy(PythonScript& script, const std::set<std::string>& startup_modules,
                                  const Parameters& parameters) {
   const py::object build =
       get_loader_function("_Build")(py::set(decode_paths(script.archived_paths)), script.prefers_standard_library);
   const py::object handle = py::cast(ParametersHandle{&parameters});
-  const py::object instance = get_loader_function("_create_strategy")(
-      decode_path(script.path), decode_paths(script.import_roots), build, startup_modules, handle);
+  const py::object instance =
+      get_loader_function("_create_strategy")(decode_path(script.path), decode_paths(script.import_roots), build,
+                                              startup_modules, decode_path(get_plugin_path()), handle);
   handle.cast<ParametersHandle&>().parameters = nullptr;
   script.final_import_roots = get_loader_function("_list_import_roots")().cast<std::vector<std::string>>();
   return new PythonStrategy(instance,

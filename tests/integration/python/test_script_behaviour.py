@@ -55,6 +55,12 @@ def get_size():
     threading.Thread(target=context.wrap_socket, args=(server, True)).start()
     ssl.create_default_context(cafile="{directory}/certificate.pem").wrap_socket(client, server_hostname="test")
     return 7"""
+SPAWNER = """import concurrent.futures, multiprocessing, lomond, settings
+def read_size(side):
+    return settings.SIZE * (side is lomond.Side.BUY)
+def get_size():
+    with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("{start_method}")) as pool:
+        return pool.submit(read_size, lomond.Side.BUY).result()"""
 VALUE_KEEPER = """import copy, pickle, lomond
 class Subject(lomond.Strategy):
     types = set()
@@ -79,6 +85,16 @@ def test_standard_library_works_on_every_path(tmp_path, small_tape, name):
     assert read_verdicts(run) == IDENTICAL and read_signals(run) == {"a": 7}
     for path in tmp_path.glob("a/a.log*"):
         path.unlink()
+    run_program("replay", f"{run}:live", "--strategy", "a")
+
+
+@pytest.mark.parametrize("start_method", ["spawn", "forkserver"])
+def test_spawned_process_runs_the_archived_code(tmp_path, small_tape, start_method):
+    script = make_script(SPAWNER.format(start_method=start_method), "get_size()")
+    write_files(tmp_path / "a", {"subject.py": script, "settings.py": "SIZE = 7"})
+    run = run_spec(tmp_path, small_tape, SPEC)
+    assert read_verdicts(run) == IDENTICAL and read_signals(run) == {"a": 7}
+    write_files(tmp_path / "a", {"subject.py": "", "settings.py": "SIZE = 8"})
     run_program("replay", f"{run}:live", "--strategy", "a")
 
 
