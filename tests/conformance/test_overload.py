@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from harness import export_stream, wait_until
+from harness import run_program, wait_until
 from nasdaq_client import encode_cancel, encode_enter, split_frames
 from served_venue import ASK, PASSIVE_PRICE, ServedVenue
 
@@ -88,8 +88,10 @@ def test_flood_beyond_capacity_gets_journalled_rejects(venue, username, client, 
     assert [resumed.read_message() for _ in client.messages] == client.messages
     # Reading the inputs checks the stream's digest mark.
     # The venue is running, so the session may get further records.
-    saved_messages = export_stream(venue.output_directory, "live", "inputs", username, expected_status=3)
-    assert split_frames(saved_messages) == client.messages
+    result = run_program("export", f"{venue.output_directory}:live", "--stream", "inputs", "--format", "raw",
+                         "--strategy", username, expected_status=3)
+    assert "may have further records" in result.stderr
+    assert split_frames(result.stdout) == client.messages
 
 
 def test_client_that_stops_reading_affects_no_other(venue, client, unused_usernames):

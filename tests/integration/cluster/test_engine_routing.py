@@ -9,20 +9,20 @@ from harness import (NOISY_ENVIRONMENT, digest_exports, finish_program, generate
 
 from promises.cluster import pause_processes
 
-SPEC = NOISY_ENVIRONMENT + """
+SETTINGS = NOISY_ENVIRONMENT + """
 [cluster]
 engines = 3
 gateways = 1
 slice_messages = 1000
 checkpoint_slices = 4
 feed = "unicast"
-callback_timeout = "10min"
-[[strategy]]
-python = "held_quoter.py"
+"""
+MOMENTUM = """
 [[strategy]]
 type = "momentum"
 symbols = ["S0002", "S0003"]
 """
+SPEC = SETTINGS + 'callback_timeout = "10min"\n[[strategy]]\npython = "held_quoter.py"' + MOMENTUM
 MARKET_MAKER = """
 [[strategy]]
 type = "market_maker"
@@ -35,6 +35,8 @@ node = "engine-0"
 time = "00:00:01"
 duration = "600s"
 """
+PAUSE = PARTITION.replace("partition", "pause")
+BUNDLED_SPEC = SETTINGS + MARKET_MAKER + MOMENTUM
 HELD_QUOTER = """
 import os
 import time
@@ -113,9 +115,15 @@ def test_other_engines_match_for_a_paused_one(tmp_path, tape, expected_digests):
         launcher.send_signal(signal.SIGCONT)
 
 
+def test_engine_that_pauses_during_trading_changes_no_byte(tmp_path, tape):
+    expected_digests = digest_exports(run_spec(tmp_path, tape, BUNDLED_SPEC, name="plain"))
+    output_directory = run_spec(tmp_path, tape, BUNDLED_SPEC + PAUSE)
+    assert "engine-0" in (output_directory / "annotations.txt").read_text()
+    assert digest_exports(output_directory) == expected_digests
+
+
 def test_invalid_request_halts_only_its_session(tmp_path, tape):
-    write_held_quoter(tmp_path)
-    output_directory = run_spec(tmp_path, tape, SPEC, planted_bug="invalid_match_request", expected_status=None)
+    output_directory = run_spec(tmp_path, tape, BUNDLED_SPEC, planted_bug="invalid_match_request", expected_status=None)
     [halt] = filter(None, (strategy["live"].get("halt") for strategy in read_summary(output_directory)["strategies"]))
     assert halt["cause"] == "venue" and "applied_event_count=4294967295" in halt["reason"]
     assert list(read_verdicts(output_directory).values()).count(("identical", "identical")) == 1
