@@ -8,7 +8,7 @@ file that it named archived, so writing one blocked the repeated command, and on
 **Cause.** Both rules decided by the extension alone.
 
 **Fix.** A package's hash covers only the files in its distribution's `RECORD`. A zip file that only a string constant names is code if it lists a `.py` or `.pyc` member.
-A package without a `RECORD` is still hashed whole; see [open limits](open-limits.md).
+A package without a `RECORD` needed [another fix](bug-generated-code-without-a-record.md).
 
 **Cost.** Each worker reads the `RECORD` files beside its packages, and does not notice a module that was added to such a package by hand.
 

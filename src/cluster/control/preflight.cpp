@@ -132,10 +132,28 @@ void name_build(StrategySpec& strategy, std::map<Bytes, std::string>& names) {
   strategy.sim.strategy.build = strategy.live.strategy.build = name;
 }
 
+// Lets each check recognize the packages with which the run started; see list_installed_packages.
+void copy_stored_packages(const Path& output_directory, RunSpec& spec) {
+  std::vector<StrategySpec> stored_strategies;
+  try {
+    const Path path = output_directory / kRunRecordFile;
+    stored_strategies = decode_run_record(to_bytes(read_file(path)), path).spec.strategies;
+  } catch (const Error&) {
+    return;  // There is no run, or the resume reports its damage.
+  }
+  const auto get_name = [](const StrategySpec& strategy) { return strategy.sim.strategy.name; };
+  for (StrategySpec& strategy : spec.strategies) {
+    const auto stored = std::ranges::find(stored_strategies, get_name(strategy), get_name);
+    if (stored != stored_strategies.end())
+      strategy.sim.strategy.installed_packages = stored->sim.strategy.installed_packages;
+  }
+}
+
 }  // namespace
 
-void check_strategies(RunSpec& spec) {
+void check_strategies(RunSpec& spec, const Path& output_directory) {
   raise_descriptor_limit();
+  copy_stored_packages(output_directory, spec);
   std::vector<ConstructorResult> results(spec.strategies.size());
   std::vector<std::size_t> indices(results.size());
   std::iota(indices.begin(), indices.end(), 0);

@@ -33,19 +33,25 @@ std::set<std::string> list_distributed_files(const Path& package_directory) {
   return files;
 }
 
-// The result depends neither on the package's location nor on which of its modules have been imported.
-std::uint64_t hash_package(const Path& path) {
+// The result depends neither on the package's location nor on which of its modules have been imported. A package can
+// generate code in its directory, such as a parser's tables. A RECORD excludes those files. Without one they are the
+// newest, so the result is expected_hash if that is the hash of the older files.
+std::uint64_t hash_package(const Path& path, std::optional<std::uint64_t> expected_hash) {
   if (!std::filesystem::is_directory(path)) return has_path(path) ? hash_code_file(path) : 0;
-  // A package can generate further code in its directory, such as a parser's tables.
   const std::set<std::string> distributed_files = list_distributed_files(normalize_path(path));
-  std::uint64_t hash = 0;
+  std::map<std::filesystem::file_time_type, std::uint64_t> hashes_by_write_time;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(
            path, std::filesystem::directory_options::skip_permission_denied)) {
     const Path& file_path = entry.path();
     if ((file_path.extension() != ".py" && file_path.extension() != ".so") || !entry.is_regular_file()) continue;
     const std::string relative_path = file_path.lexically_relative(path).string();
     if (distributed_files.empty() || distributed_files.contains(relative_path))
-      hash += hash_bytes(to_bytes(relative_path), hash_code_file(file_path));
+      hashes_by_write_time[entry.last_write_time()] += hash_bytes(to_bytes(relative_path), hash_code_file(file_path));
+  }
+  std::uint64_t hash = 0;
+  for (const auto& [write_time, files_hash] : hashes_by_write_time) {
+    hash += files_hash;
+    if (distributed_files.empty() && hash == expected_hash) break;
   }
   return hash;
 }
@@ -61,11 +67,15 @@ std::vector<std::string> list_changed_packages(const StrategyConfig& left, const
   return names;
 }
 
-std::vector<InstalledPackage> list_installed_packages(const PythonScript& script) {
+std::vector<InstalledPackage> list_installed_packages(const PythonScript& script,
+                                                      const std::vector<InstalledPackage>& expected_packages) {
   InstalledFiles installed_files(Path(script.path).parent_path());
   std::vector<InstalledPackage> packages;
   for (const auto& [name, path] : script.package_paths) {
-    if (installed_files.contains(normalize_path(path))) packages.push_back({name, hash_package(path)});
+    if (!installed_files.contains(normalize_path(path))) continue;
+    const auto expected = std::ranges::find(expected_packages, name, &InstalledPackage::name);
+    const auto expected_hash = expected != expected_packages.end() ? std::optional(expected->hash) : std::nullopt;
+    packages.push_back({name, hash_package(path, expected_hash)});
   }
   return packages;
 }
@@ -74,7 +84,7 @@ std::string describe_changed_package(const PythonScript& script, const std::vect
                                      std::string_view constructor_error) {
   for (const auto& [name, hash] : expected_packages) {
     if (const auto package = script.package_paths.find(name); package != script.package_paths.end()) {
-      if (hash_package(package->second) == hash) continue;
+      if (hash_package(package->second, hash) == hash) continue;
       return fmt::format("the installed package '{}' at {} differs from the one with which the run started", name,
                          package->second);
     }

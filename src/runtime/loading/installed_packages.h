@@ -11,7 +11,9 @@ std::vector<std::string> list_changed_packages(const StrategyConfig& left, const
 
 // The remaining functions require that the constructor of `script` has returned or thrown.
 
-std::vector<InstalledPackage> list_installed_packages(const PythonScript& script);
+// One of expected_packages that has only generated code since keeps its hash.
+std::vector<InstalledPackage> list_installed_packages(const PythonScript& script,
+                                                      const std::vector<InstalledPackage>& expected_packages);
 // Returns a message that names the first of expected_packages whose code differs here, or that is missing according to
 // constructor_error. Returns an empty string if there is none.
 std::string describe_changed_package(const PythonScript& script, const std::vector<InstalledPackage>& expected_packages,

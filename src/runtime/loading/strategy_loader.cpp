@@ -166,7 +166,7 @@ class ProcessBuild {
       strategy = construct_script(script, config, parameters, options);
       if (recorder) {
         recorder->record_import_roots(script.final_import_roots);
-        recorder->record_packages(list_installed_packages(script));
+        recorder->record_packages(list_installed_packages(script, config.installed_packages));
       }
     } else {
       void* library = load_library(entry_path_, RTLD_LOCAL);
@@ -270,7 +270,8 @@ std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, con
 }
 
 std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, int trace_descriptor) {
-  return create_strategy(config, {}, {.trace_descriptor = trace_descriptor});
+  std::string ignored_change;  // The trace shows it.
+  return create_strategy(config, {}, {.trace_descriptor = trace_descriptor, .package_change = &ignored_change});
 }
 
 }  // namespace lomond

@@ -77,6 +77,20 @@ def test_changed_installed_package_is_named(tmp_path, small_tape, monkeypatch):
     assert "installed package 'desk'" in result.stderr
 
 
+def test_package_without_a_record_may_generate_code(tmp_path, small_tape, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
+    package = tmp_path / "site-packages/grammar"
+    write_files(package, {"__init__.py": "", "rules.py": "X = 1"})
+    expression = f"pathlib.Path('{package}/table.py').write_text('X = 1')"
+    write_files(tmp_path, {"a/subject.py": make_script("import grammar, pathlib", expression)})
+    for _ in range(2):
+        assert read_verdicts(run_spec(tmp_path, small_tape, SPEC)) == {"a": ("identical", "identical")}
+    (package / "rules.py").write_text("X = 2")
+    run_spec(tmp_path, small_tape, SPEC, expected_status=2)
+    (package / "rules.py").unlink()
+    run_spec(tmp_path, small_tape, SPEC, expected_status=2)
+
+
 @pytest.mark.parametrize("worker_files", [{"desk.py": "X = 2"}, {"other.py": ""}], ids=["changed", "missing"])
 def test_worker_with_another_installed_package_seals_nothing(tmp_path, small_tape, worker_files):
     imports = ("import sys\nIS_LIVE = open('/proc/self/comm').read().strip() == 'lomond-live'\n"
