@@ -7,6 +7,6 @@
 **Cause.** A failed check is an output, and the outputs of a failed call are discarded.
 
 **Fix.** The halt holds that check. Writing it as an ordinary output was rejected, because a replay would expect it from a call that it never completes.
-A check in a call that then crashes or hangs is still lost with its process.
+For a crash or a hang, see [that bug](bug-failed-check-lost-in-crash.md).
 
 **Test.** `test_failed_check_survives_an_exception_in_its_call`.

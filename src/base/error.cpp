@@ -1,13 +1,20 @@
 #include "base/error.h"
 
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <system_error>
 
+#include "base/abort_handler.h"
 #include "base/diagnostic.h"
 #include "base/log.h"
 
 namespace lomond {
+namespace {
+constinit std::atomic<void (*)()> abort_handler = nullptr;
+}  // namespace
+
+void set_abort_handler(void (*handler)()) { abort_handler = handler; }
 
 void throw_system_error(std::string_view operation) {
   throw Error("{}: {}", operation, std::generic_category().message(errno));
@@ -21,6 +28,7 @@ void exit_with_error(std::string_view message) {
 
 void abort_on_failed_check(const char* file, int line, const char* condition, const std::string& message) {
   log_error("{}:{}: check `{}` failed: {}", file, line, condition, message);
+  if (const auto handler = abort_handler.load()) handler();
   std::abort();
 }
 

@@ -75,9 +75,11 @@ class ParityJob {
         throw Error("interrupted; the same command resumes the run");
     } catch (const InputError&) {
       throw;
+    } catch (const SuspensionError& error) {
+      exit_with_partial_results(error.what(), kNever);
     } catch (const Error& error) {
       release_run_();
-      exit_with_partial_results(error.what());
+      exit_with_partial_results(error.what(), kStoppedVerdictTimeout);
     }
     const RunOutcome outcome =
         evaluator_.write_results({.result = tape_errors_.empty() ? RunResult::kPassed : RunResult::kIncomplete,
@@ -111,11 +113,10 @@ class ParityJob {
   }
 
   // The verdicts of a slow strategy can take as long as its session, so this abandons the threads that compute them.
-  [[noreturn]] void exit_with_partial_results(const std::string& reason) {
+  [[noreturn]] void exit_with_partial_results(const std::string& reason, Duration verdict_timeout) {
     try {
       if (!is_evaluating_)
-        std::ignore =
-            run_until_stop_request([this] { evaluator_.wait_for_started_strategies(); }, kStoppedVerdictTimeout);
+        std::ignore = run_until_stop_request([this] { evaluator_.wait_for_started_strategies(); }, verdict_timeout);
       const RunOutcome outcome =
           evaluator_.write_results({.result = RunResult::kIncomplete,
                                     .counters = read_run_status(archive_.get_directory()).counters,
@@ -169,11 +170,11 @@ ExitStatus run_backtest_job(const Arguments& arguments) {
   auto archive = create_or_resume_run(arguments, RunKind::kBacktest, spec);
   const bool is_finished = report_earlier_run(archive).has_value();
   if (const auto result = print_final_result(archive.get_directory())) return get_exit_status(*result);
-  if (!is_finished) run_backtest(archive);
+  const std::string suspension = is_finished ? "" : run_backtest(archive);
   archive.confirm_tape(read_journalled_tape_hash(*archive.open_store()));
   const std::string tape_errors = check_against_journalled_tape(archive.get_spec(), *archive.open_store());
-  const BacktestOutcome outcome = write_backtest_summary(archive, tape_errors);
-  write_run_status(archive.get_directory(), {.state = "finished", .progress = 1});
+  const BacktestOutcome outcome = write_backtest_summary(archive, tape_errors.empty() ? suspension : tape_errors);
+  if (suspension.empty()) write_run_status(archive.get_directory(), {.state = "finished", .progress = 1});
   fmt::print("{}", outcome.table);
   return get_exit_status(outcome.result);
 }

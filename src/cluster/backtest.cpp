@@ -44,25 +44,28 @@ constexpr int kBacktestResultDescriptor = kFirstInheritedDescriptor + 1;
 
 enum class BacktestResult : std::uint8_t { kNone, kSealed, kFeedError };
 
-// Runs one strategy's process until its stream is sealed.
+// Runs one strategy's process until its session is sealed or suspended.
 class BacktestJob {
  public:
   BacktestJob(EventLoop& loop, const BacktestLaunch& launch, StrategyLimits limits)
-      : options_{{"internal-backtest", launch.config.strategy.name},
+      : stream_(get_session_stream("sim", launch.config.strategy.name)),
+        options_{{"internal-backtest", launch.config.strategy.name},
                  encode_value(launch),
                  {monitor_.get_descriptor(), result_file_.get()}},
         failures_(launch.config.strategy.name, *monitor_),
         process_(loop, *monitor_, limits,
-                 [name = launch.config.strategy.name](const std::string& warning) {
-                   print_diagnostic("warning: {}: {}\n", get_session_stream("sim", name), warning);
-                 }),
+                 [this](const std::string& warning) { print_diagnostic("warning: {}: {}\n", stream_, warning); }),
         limit_check_(loop, [this] { process_.enforce_limits(); }) {
     process_.set_memory_check([this] { return monitor_.is_intact(); });
     limit_check_.schedule_periodic(HangDetector::kCheckInterval);
     start_process();
   }
 
-  bool has_ended() const { return result_ == BacktestResult::kSealed || has_feed_error(); }
+  bool has_ended() const { return result_ == BacktestResult::kSealed || has_feed_error() || is_suspended(); }
+  bool is_suspended() const { return failures_.get_suspension().has_value(); }
+  std::string describe_suspension() const {
+    return fmt::format("{} is suspended: {}", stream_, *failures_.get_suspension());
+  }
   bool has_feed_error() const { return result_ == BacktestResult::kFeedError; }
 
  private:
@@ -72,10 +75,12 @@ class BacktestJob {
       if (has_ended()) return;
       monitor_.reset();
       failures_.record_exit(process_exit);
-      start_process();
+      if (!is_suspended()) return start_process();
+      print_diagnostic("warning: {}\n", describe_suspension());
     });
   }
 
+  std::string stream_;
   SharedPage<CallMonitor> monitor_;
   FileDescriptor result_file_ = create_memory_file(0);
   ChildOptions options_;
@@ -100,12 +105,12 @@ void write_feed(const RunArchive& archive) {
                  .max_chunk_size = kBacktestChunkSize});
 }
 
-// Returns false if a strategy could not read the feed.
-bool run_strategies(const RunArchive& archive) {
+std::string run_strategies(const RunArchive& archive) {
   const RunSpec& spec = archive.get_spec();
   const std::size_t thread_count = std::clamp<std::size_t>(get_core_count() / spec.strategies.size(), 1, 8);
   EventLoop loop;
   std::list<BacktestJob> jobs;
+  std::string suspension;
   for (auto strategy = spec.strategies.begin(); strategy != spec.strategies.end() || !jobs.empty();) {
     for (; strategy != spec.strategies.end() && jobs.size() < get_core_count(); ++strategy) {
       jobs.emplace_back(loop,
@@ -114,10 +119,14 @@ bool run_strategies(const RunArchive& archive) {
                         get_strategy_limits(spec.cluster, strategy->sim.strategy));
     }
     loop.run_once();
-    if (std::ranges::any_of(jobs, &BacktestJob::has_feed_error)) return false;
+    if (std::ranges::any_of(jobs, &BacktestJob::has_feed_error))
+      throw Error("a strategy could not use the journal in {}", archive.get_directory().string());
+    for (const BacktestJob& job : jobs) {
+      if (job.is_suspended() && suspension.empty()) suspension = job.describe_suspension();
+    }
     jobs.remove_if([](const BacktestJob& job) { return job.has_ended(); });
   }
-  return true;
+  return suspension;
 }
 
 [[noreturn]] void run_backtest_session(const BacktestLaunch& launch, CallMonitor& monitor) {
@@ -149,13 +158,12 @@ bool run_strategies(const RunArchive& archive) {
 
 }  // namespace
 
-void run_backtest(const RunArchive& archive) {
+std::string run_backtest(const RunArchive& archive) {
   retain_freed_memory();
   write_feed(archive);
   // A strategy's process reads its books and slices at random. The C library takes this setting only at its start.
   setenv("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1", 0);
-  if (run_strategies(archive)) return;
-  throw Error("a strategy could not use the journal in {}", archive.get_directory().string());
+  return run_strategies(archive);
 }
 
 void run_backtest_process() {

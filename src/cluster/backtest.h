@@ -9,7 +9,8 @@ namespace lomond {
 inline constexpr std::uint32_t kBacktestSliceMessages = 1 << 18;
 
 // Discards any journal in the archive, and runs each strategy in a process of its own.
-void run_backtest(const RunArchive& archive);
+// Returns the reason for the first suspended session, or an empty string if all are sealed.
+std::string run_backtest(const RunArchive& archive);
 
 // The child process of run_backtest.
 [[noreturn]] void run_backtest_process();

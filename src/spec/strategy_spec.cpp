@@ -9,12 +9,12 @@
 #include "base/text.h"
 #include "base/units.h"
 #include "spec/environment_spec.h"
+#include "spec/strategy_count.h"
 #include "strategies/bundled.h"
 
 namespace lomond {
 namespace {
 
-constexpr std::size_t kMaxStrategyCount = 10'000;
 constexpr std::size_t kMaxSymbolCount = kNoInstrument - 1;
 constexpr std::size_t kMaxParameterCount = 100;
 constexpr std::size_t kMaxNameLength = 64;

@@ -40,7 +40,6 @@ class FailingStrategy final : public lomond::Strategy {
     const std::string unwound_object(100, ' ');
     context.record_signal("fatal_input", static_cast<double>(unwound_object.size()));
     if (failure_ == "crash") std::raise(SIGSEGV);
-    if (failure_ == "kill") std::raise(SIGKILL);
     if (failure_ == "exit") std::exit(0);
     if (failure_ == "throw") throw std::runtime_error("the model is not calibrated");
     if (failure_ == "invalid_argument") context.get_position(999);

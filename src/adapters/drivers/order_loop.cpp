@@ -41,6 +41,7 @@ Timestamp OrderLoop::get_arrival_time(Timestamp send_time) const {
 
 Timestamp OrderLoop::get_delivery_time(std::uint64_t sequence, Timestamp venue_time,
                                        Timestamp previous_delivery_time) const {
+  LOMOND_CHECK(!is_bug_planted("fail_internal_check") || sequence != 5, "report sequence={}", sequence);
   return timing_.get_delivery_time(sequence, venue_time, previous_delivery_time) +
          (is_bug_planted("late_report") && sequence == 5 ? 50 * kMillisecond : 0);
 }

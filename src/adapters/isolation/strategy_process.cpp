@@ -137,8 +137,16 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   // Only Lomond's code runs before the first call, which is the constructor's.
   const bool is_lomond_error = monitor_.has_infrastructure_error.exchange(0) != 0 || monitor_.other_call_count == 0;
   if (is_lomond_error && is_error_status(wait_status)) kind = kInfrastructureError;
+  const bool is_lomond_crash = monitor_.has_internal_error.exchange(0) != 0 || monitor_.other_call_count == 0;
+  if (is_lomond_crash && kind == kOwnExit && WIFSIGNALED(wait_status)) {
+    kind = kInternalError;
+    reason += " after an internal error of Lomond";
+  }
   if (!violation_) violation_ = find_stray_write();
   ProcessExit result = violation_.value_or(ProcessExit{kind, monitor_.current_call, reason});
+  result.last_call = monitor_.last_call;
+  result.failed_check = monitor_.failed_check;
+  result.is_injected = std::exchange(has_injected_kill_, false);
   // The destructor follows the seal, so no verdict reports its failure.
   if (result.kind != kOutsideKill && get_call_kind(result.call) == CallKind::kDestructor) {
     on_warning_(fmt::format("{}, in {}", result.reason, describe_call(result.call)));

@@ -21,6 +21,7 @@ struct ProcessExit {
   enum class Kind : std::uint8_t {
     kOwnExit,              // It exited or crashed.
     kInfrastructureError,  // Lomond's own code ended it with an error message, as after a failure of the machine.
+    kInternalError,        // A LOMOND_CHECK failed, or it crashed before any code of the strategy ran.
     kOutsideKill,
     kCallTimeout,
     kMemoryLimit,
@@ -30,6 +31,9 @@ struct ProcessExit {
   Kind kind = Kind::kOwnExit;
   CallId call = CallMonitor::kNoCall;
   std::string reason;
+  CallId last_call = CallMonitor::kNoCall;  // That had ended.
+  CallMonitor::CheckRecord failed_check;
+  bool is_injected = false;  // By inject_kill.
 };
 
 // Prepares the calling process for a strategy's code.
@@ -51,9 +55,13 @@ class StrategyProcess {
   // Starts a process, and runs the loop and enforces the limits until it has ended.
   ProcessExit run_to_exit(const ChildOptions& options);
   bool is_running() const { return process_.has_value(); }
-  // These two require a running process.
+  // These three require a running process.
   pid_t get_pid() const { return process_->get_pid(); }
   void kill_process() const { process_->send_signal(SIGKILL); }
+  void inject_kill() {
+    has_injected_kill_ = true;
+    kill_process();
+  }
   // Kills a process that exceeds a limit, and limits its share of the cores. Call it every
   // HangDetector::kCheckInterval.
   void enforce_limits();
@@ -79,6 +87,7 @@ class StrategyProcess {
   BoundedLog log_;
   std::optional<ChildProcess> process_;
   std::optional<ProcessExit> violation_;  // Why enforce_limits killed the process.
+  bool has_injected_kill_ = false;
   Duration stop_duration_ = 0;
   Duration process_cpu_time_ = 0;
   std::uint64_t check_count_ = 0;

@@ -59,8 +59,8 @@ class RingSource final : public SliceSource {
   int host_wakeup_;
   SliceSource& journal_slices_;
   Options options_;
-  std::atomic<SliceIndex>& low_;  // This and end_ are members of page_.
-  std::atomic<SliceIndex>& end_;
+  CheckedWord& low_;  // This and end_ are members of page_.
+  CheckedWord& end_;
   ListingFilter listing_filter_;
   SliceIndex first_ring_slice_;
   SliceIndex first_live_slice_;

@@ -1,6 +1,7 @@
 // The shared memory between a host and its workers. Workers map the ring read-only, so none can affect another.
 #pragma once
 
+#include "adapters/ring/checked_word.h"
 #include "feed/tape_clock.h"
 #include "io/futex.h"
 #include "runtime/strategy/strategy_runner.h"
@@ -54,21 +55,21 @@ struct RingHeader {
 
 // Shared by one worker and its host, which validates what it reads; see HostedSession.
 struct WorkerPage {
-  std::atomic<SliceIndex> low;  // It has released the slices below this index.
-  std::atomic<SliceIndex> end;  // It needs the slices below this index.
+  CheckedWord low;  // It has released the slices below this index.
+  CheckedWord end;  // It needs the slices below this index.
   // Likewise for a predictor that reads the ring. Its `end` is 0 before its first slice, and counts only while the
   // worker waits for a prediction.
-  std::atomic<SliceIndex> predictor_low = kMaxSliceCount;
-  std::atomic<SliceIndex> predictor_end;
-  std::atomic<bool> needs_prediction;
+  CheckedWord predictor_low{kMaxSliceCount};
+  CheckedWord predictor_end;
+  CheckedWord needs_prediction;
   // On the wall clock the ring holds ticks, and this is the journal slice that the session's venue needs.
-  std::atomic<SliceIndex> venue_slice;
+  CheckedWord venue_slice;
   // On the wall clock: the journal slice at which the ring of a restarted host must start. Valid once is_ready.
-  std::atomic<SliceIndex> recovery_slice = kMaxSliceCount;
+  CheckedWord recovery_slice{kMaxSliceCount};
   // The host sets window_index and then increments move_count. Slices that the worker has already read stay valid.
   std::atomic<WindowIndex> window_index;
   std::atomic<std::uint32_t> move_count;
-  std::atomic<bool> is_ready;
+  CheckedWord is_ready;
   CallMonitor monitor;
 };
 

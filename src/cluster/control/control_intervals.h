@@ -41,7 +41,7 @@ constexpr Duration kSessionCounterInterval = 250 * kMillisecond;
 // More sessions also make a run longer, so a fixed interval would cost the square of their number.
 constexpr Duration kMinCounterIntervalPerSession = 2 * kMillisecond;
 
-// A failure after this uptime does not count as a consecutive one.
+// A failure within this uptime always counts as a consecutive one.
 constexpr Duration kStableUptime = 60 * kSecond;
 // A stopped process is certainly not just short of CPU time, and a restart costs about this long.
 constexpr Duration kMaxPauseDuration = 1250 * kMillisecond;

@@ -3,6 +3,7 @@
 
 #include "base/counters.h"
 #include "cluster/controller/configuration.h"
+#include "cluster/layout/suspension.h"
 #include "io/channel.h"
 #include "io/wait_monitor.h"
 
@@ -70,6 +71,7 @@ struct NodeStatus {
   std::vector<std::string> warnings;                // Likewise. The launcher prints them.
 
   std::vector<SessionAssignment> sealed_sessions;  // Since the previous status.
+  std::vector<Suspension> suspensions;             // Since the process started.
 
   Duration get_disk_wait() const {
     Duration duration = 0;

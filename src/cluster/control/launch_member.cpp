@@ -94,6 +94,7 @@ void LaunchMember::advance_peer() {
   while (!own_messages_.empty()) {
     for (const PeerMessage& message : std::exchange(own_messages_, {})) peer_.handle_message(machine_, message);
   }
+  supervisor_.set_tape_time(peer_.get_tape_time());
   peer_timer_.schedule_once(peer_.get_timer_delay());
 }
 
@@ -102,6 +103,8 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
   save_placement(configuration);
   if (configuration.phase != RunPhase::kRunning) stop_nodes();
   if (is_stopping_) return;
+  for (const Suspension& suspension : configuration.suspensions)
+    supervisor_.suspend_strategy(suspension.strategy_index);
 
   std::set<NodeIndex> bound_nodes;
   for (const NodeProgress* node : ledger_.list_nodes()) {

@@ -52,6 +52,8 @@ class Launcher {
     if (is_terminal_) print_diagnostic("\r\33[K");
     if (phase == RunPhase::kRejected) throw InputError("{}", configuration_.failure);
     if (phase == RunPhase::kFailed) throw Error("{}", configuration_.failure);
+    if (phase == RunPhase::kSuspended)
+      throw SuspensionError("{}; the same command resumes the run", configuration_.suspensions.front().reason);
     if (phase != RunPhase::kFinished && archive_.get_record().kind != RunKind::kServe)
       throw Error("interrupted; the same command resumes the run");
     return status_;

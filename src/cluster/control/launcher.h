@@ -18,6 +18,12 @@ struct RunObserver {
   std::function<void(std::function<void()> release_run)> on_finish;
 };
 
+// Every strategy has finished except the suspended ones.
+class SuspensionError : public Error {
+ public:
+  using Error::Error;
+};
+
 // Returns after every stream is sealed and the nodes have stopped. Throws Error if the run is interrupted or a node
 // keeps failing; the same call then resumes it. An interrupt is the normal end of `lomond serve`, so it returns then
 // too. abandoned_disks holds the values of --abandon-disk.

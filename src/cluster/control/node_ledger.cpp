@@ -82,6 +82,7 @@ void NodeLedger::record_status(Entry& entry, const NodeStatus& status) {
   if (status.is_ready) node.health.state = NodeState::kReady;
   node.session_positions = status.session_positions;
   node.waits = status.waits;
+  merge_suspensions(node.health.suspensions, status.suspensions);
   node.health.disk_wait = status.get_disk_wait();
 }
 

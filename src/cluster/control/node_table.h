@@ -8,6 +8,7 @@
 #include "io/scheduler/task_table.h"
 #include "journal/journal_address.h"
 #include "journal/writer_epoch.h"
+#include "spec/strategy_count.h"
 
 namespace lomond {
 
@@ -17,7 +18,10 @@ struct NodeTable {
   std::uint32_t publisher_count;
   std::array<InjectedFaults, kMaxNodeCount> faults;
   std::array<WriterAssignment, kMaxNodeCount> assignments;  // Of this machine's nodes. Constant while the node runs.
-  TaskTable tasks;                                          // The only member that nodes write.
+  std::array<std::atomic<bool>, kMaxStrategyCount> is_suspended;
+  // Nodes write only these.
+  TaskTable tasks;
+  std::array<std::atomic<bool>, kMaxNodeCount> owns_relay;
 
   void set_publishers(const std::vector<NodeSpec>& topology);
 };
@@ -42,6 +46,9 @@ class ClusterDirectory {
                                          std::size_t thread_count = 1) const;
   std::unique_ptr<JournalStore> open_journal() const;
   const TaskTable& get_tasks() const { return node_table_.get_data<NodeTable>()->tasks; }
+  bool is_strategy_suspended(std::uint32_t strategy_index) const {
+    return node_table_.get_data<NodeTable>()->is_suspended.at(strategy_index);
+  }
   const SecretKey& get_key() const { return key_; }
   const ClusterShape& get_shape() const { return shape_; }
 

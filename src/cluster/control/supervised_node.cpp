@@ -33,6 +33,16 @@ std::string read_last_line(const Path& path) {
   return text;
 }
 
+// Of the whole machine, including those for the limit of a cgroup.
+std::uint64_t read_oom_kill_count() {
+  std::ifstream statistics("/proc/vmstat");
+  std::uint64_t count = 0;
+  for (std::string name; statistics >> name >> count;) {
+    if (name == "oom_kill") return count;
+  }
+  return 0;
+}
+
 }  // namespace
 
 SupervisedNode::SupervisedNode(MachineContext& machine, NodeIndex index, const NodeSpec& spec,
@@ -54,6 +64,7 @@ void SupervisedNode::start_process() {
   const auto handle_status = [this](ByteSpan frame) {
     silence_ = 0;
     auto status = decode_value<NodeStatus>(frame);
+    reported_progress_ = status.progress;
     if (session_counters_) session_counters_->complete_status(status);
     if (on_stopped_ && status.get_disk_wait() >= get_failure_timeout()) send_signal(SIGKILL);
     machine_.on_event(NodeReport{index_, std::move(status)});
@@ -75,6 +86,9 @@ void SupervisedNode::start_process() {
     session_counters_->reset_totals();
     options.descriptors.push_back(session_counters_->get_descriptor());
   }
+  machine_.node_table.owns_relay[index_] = false;
+  initial_oom_kill_count_ = read_oom_kill_count();
+  is_kill_requested_ = false;
   process_.emplace(machine_.loop, options, [this](int status) { handle_exit(status); });
   silence_ = 0;
   start_time_ = get_monotonic_time();
@@ -143,13 +157,14 @@ void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
   }
 }
 
-void SupervisedNode::add_silence(Duration interval) {
+void SupervisedNode::add_silence(Duration interval, bool has_local_live_host) {
   silence_ += interval;
   const bool is_paused = process_ && silence_ > interval && process_->is_stopped();
   pause_duration_ = is_paused ? pause_duration_ + interval : 0;
   if (pause_duration_ == 2 * interval && injected_pause_count_ == 0) machine_.on_event(NodePaused{index_});
   // Nobody waits for one replica. The host of another path is awaited only if it has taken over a relay.
-  const bool is_awaited = spec_.role != Role::kJournal && spec_.path == SessionPath::kLive;
+  const bool is_awaited = (spec_.role != Role::kJournal && spec_.path == SessionPath::kLive) ||
+                          (has_local_live_host && machine_.node_table.owns_relay[index_]);
   if (silence_ > get_failure_timeout() || (is_awaited && pause_duration_ >= kMaxPauseDuration)) send_signal(SIGKILL);
 }
 
@@ -159,22 +174,29 @@ void SupervisedNode::handle_exit(int status) {
   channel_.reset();
   if (WIFEXITED(status) && WEXITSTATUS(status) == kSupersededStatus)
     return machine_.on_event(NodeExited{index_, read_last_line(log_path_), true});
-  if (get_monotonic_time() - start_time_ > kStableUptime) failure_count_ = 0;
+  // Unlike other kills, those for lack of memory can repeat without end.
+  const bool has_sigkill = WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
+  const bool is_out_of_memory = has_sigkill && !is_kill_requested_ && read_oom_kill_count() > initial_oom_kill_count_;
   // A node exits with status 0 only after SIGTERM.
-  const bool was_killed =
-      status == 0 || (WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM));
+  const bool was_killed = status == 0 || has_sigkill || (WIFSIGNALED(status) && WTERMSIG(status) == SIGTERM);
+  const bool is_failure = !was_killed || is_out_of_memory;
+  const double progress = spec_.role == Role::kHost ? reported_progress_ : static_cast<double>(machine_.tape_time);
+  failures_.record_exit(get_monotonic_time() - start_time_, progress, is_failure);
+  const int failure_count = failures_.get_failure_count();
   NodeExited event{index_, describe_wait_status(status)};
-  if (!was_killed) {
+  if (is_failure) {
     event.is_input_error = WIFEXITED(status) && WEXITSTATUS(status) == kInputErrorStatus;
-    event.is_final = event.is_input_error || ++failure_count_ >= kMaxConsecutiveFailures;
+    event.is_final = event.is_input_error || failure_count >= kMaxConsecutiveFailures;
+    if (is_out_of_memory) event.reason += " on a machine without free memory,";
     event.reason = (WIFEXITED(status) ? "" : event.reason + " after: ") + read_last_line(log_path_);
   }
-  if (!event.is_final) restart_timer_.schedule_once(was_killed ? 0 : failure_count_ * 100 * kMillisecond);
+  if (!event.is_final) restart_timer_.schedule_once(is_failure ? failure_count * 100 * kMillisecond : 0);
   if (event.is_final && spec_.role == Role::kJournal) restart_timer_.schedule_once(get_failure_timeout() / 2);
   machine_.on_event(event);
 }
 
-void SupervisedNode::send_signal(int signal) const {
+void SupervisedNode::send_signal(int signal) {
+  is_kill_requested_ |= signal == SIGKILL;
   if (process_) process_->send_signal(signal);
 }
 
@@ -183,6 +205,7 @@ void SupervisedNode::run_after(Duration delay, EventLoop::Callback action) {
 }
 
 void SupervisedNode::replace_disk(const Path& replacement) {
+  send_signal(SIGKILL);
   if (process_) handle_exit(SIGKILL);
   std::filesystem::remove_all(data_directory_);
   if (!replacement.empty()) std::filesystem::rename(replacement, data_directory_);

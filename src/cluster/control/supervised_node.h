@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "cluster/control/failure_counter.h"
 #include "cluster/control/node_table.h"
 #include "cluster/control/session_counters.h"
 
@@ -27,6 +28,7 @@ struct MachineContext {
   int node_table_descriptor;
   NodeTable& node_table;
   Machine::EventHandler on_event;
+  Timestamp tape_time = 0;  // Of the run's `live` path.
 };
 
 class SupervisedNode {
@@ -40,15 +42,16 @@ class SupervisedNode {
   // No restart or event follows.
   void kill_process();
   bool has_process() const { return process_.has_value(); }
+  bool is_live_host() const { return spec_.role == Role::kHost && spec_.path == SessionPath::kLive; }
   void inject_fault(FaultAction action, Duration duration);
   // Restarts a node that has been silent for the failure timeout, or is paused while others wait. Counting calls
   // instead of reading a clock keeps a stall of the whole machine from looking like a failure.
-  void add_silence(Duration interval);
+  void add_silence(Duration interval, bool has_local_live_host);
 
  private:
   Duration get_failure_timeout() const { return machine_.launch.plan.record.spec.cluster.failure_timeout; }
   void handle_exit(int status);
-  void send_signal(int signal) const;
+  void send_signal(int signal);
   void run_after(Duration delay, EventLoop::Callback action);
   void replace_disk(const Path& replacement);
 
@@ -66,7 +69,10 @@ class SupervisedNode {
   EventLoop::Callback on_stopped_;
   Duration silence_ = 0;
   Timestamp start_time_ = 0;
-  int failure_count_ = 0;
+  double reported_progress_ = 0;
+  std::uint64_t initial_oom_kill_count_ = 0;
+  bool is_kill_requested_ = false;  // By this supervisor.
+  FailureCounter failures_;
   Duration pause_duration_ = 0;
   int injected_pause_count_ = 0;  // That have not ended.
 };

@@ -28,7 +28,9 @@ Supervisor::Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoi
       topology_(build_topology(context_.launch.plan.record)),
       next_endpoint_(first_endpoint),
       silence_check_(loop, [this] {
-        for (auto& [index, node] : nodes_) node.add_silence(kSilenceCheckInterval);
+        const bool has_live_host =
+            std::ranges::any_of(nodes_, [](const auto& entry) { return entry.second.is_live_host(); });
+        for (auto& [index, node] : nodes_) node.add_silence(kSilenceCheckInterval, has_live_host);
         std::erase_if(removed_nodes_, [](const auto& entry) { return !entry.second.has_process(); });
       }) {
   context_.node_table.set_publishers(topology_);

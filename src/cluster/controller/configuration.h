@@ -3,6 +3,7 @@
 
 #include "cluster/controller/control_timeouts.h"
 #include "cluster/layout/placement.h"
+#include "cluster/layout/suspension.h"
 #include "journal/writer_epoch.h"
 
 namespace lomond {
@@ -64,7 +65,8 @@ struct NodeAssignment {
   bool has_left_slow_machine = false;         // It does so once, because the node itself could be the cause.
 };
 
-enum class RunPhase : std::uint8_t { kRunning, kFinished, kStopped, kFailed, kRejected };
+// With kSuspended, every strategy has finished except the suspended ones.
+enum class RunPhase : std::uint8_t { kRunning, kFinished, kStopped, kFailed, kRejected, kSuspended };
 
 struct ControlCounters {
   std::uint64_t machines_lost = 0;
@@ -89,6 +91,7 @@ struct Configuration {
   bool is_tape_journalled = false;
   std::vector<Annotation> incidents;  // The first kMaxIncidentCount.
   ControlCounters counters;
+  std::vector<Suspension> suspensions;
 
   const NodeSpec& get_spec(const LaunchSetup& setup, NodeIndex index) const {
     return index < setup.topology.size() ? setup.topology[index] : added_hosts.at(index - setup.topology.size());

@@ -30,8 +30,10 @@ void detect_end(ConfigurationDraft& draft) {
     if (spec.role == Role::kSequencer || spec.role == Role::kCoordinator) draft.is_tape_journalled |= is_done;
     if (spec.role == Role::kJournal) has_work |= is_replica_recovering(draft, index);
     if (spec.role == Role::kHost || spec.holds_window) has_work |= !is_done;
+    merge_suspensions(draft.suspensions, draft.get_health(index).suspensions);
   }
-  if (draft.is_tape_journalled && !has_work) draft.end_run(RunPhase::kFinished);
+  if (draft.is_tape_journalled && !has_work)
+    draft.end_run(draft.suspensions.empty() ? RunPhase::kFinished : RunPhase::kSuspended);
   for (const MachineView& machine : draft.view.machines) {
     if (machine.health.is_stop_requested) draft.end_run(RunPhase::kStopped);
   }

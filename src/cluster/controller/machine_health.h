@@ -25,6 +25,7 @@ struct NodeHealth {
   std::string failure;  // With kFailed and kRetrying.
   bool is_input_error = false;
   Duration disk_wait = 0;
+  std::vector<Suspension> suspensions;
 
   bool has_failed() const { return state >= NodeState::kFailed; }
   bool operator==(const NodeHealth&) const = default;

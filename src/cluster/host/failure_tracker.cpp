@@ -14,10 +14,13 @@ bool is_infrastructure_error(const ProcessExit& process_exit) {
 
 }  // namespace
 
-void FailureTracker::record_exit(const ProcessExit& process_exit) {
+void FailureTracker::record_exit(const ProcessExit& process_exit, SliceIndex slice_index) {
   log_error("{}: {}, in {}", name_, process_exit.reason, describe_call(process_exit.call));
   if (process_exit.kind == ProcessExit::Kind::kOutsideKill) {
-    record_outside_kill(process_exit);
+    record_outside_kill(process_exit, slice_index);
+  } else if (process_exit.kind == ProcessExit::Kind::kInternalError) {
+    if (++internal_error_count_ >= kMaxFailureCount)
+      suspension_ = fmt::format("{}, {} times", process_exit.reason, internal_error_count_);
   } else if (is_infrastructure_error(process_exit)) {
     record_infrastructure_error(process_exit);
   } else if (process_exit.kind == ProcessExit::Kind::kStrayWrite) {
@@ -30,19 +33,21 @@ void FailureTracker::record_exit(const ProcessExit& process_exit) {
     record_strategy_failure(process_exit);
   }
   monitor_.set_fatal_call(fatal_call_, fatal_cause_, fatal_reason_);
+  monitor_.failed_check = fatal_check_;
 }
 
 // A leak exhausts the memory at a slightly different event each time, so progress only offsets one kill.
-void FailureTracker::record_outside_kill(const ProcessExit& process_exit) {
-  const CallId call = process_exit.call;
-  if (call == CallMonitor::kNoCall) return;
-  const bool has_progress =
-      kill_count_ == 0 || get_call_event_index(call) > get_call_event_index(furthest_killed_call_);
-  if (has_progress) furthest_killed_call_ = call;
+void FailureTracker::record_outside_kill(const ProcessExit& process_exit, SliceIndex slice_index) {
+  if (process_exit.is_injected) return;
+  const CallId call = process_exit.call != CallMonitor::kNoCall ? process_exit.call : process_exit.last_call;
+  const std::uint64_t event_index = call != CallMonitor::kNoCall ? get_call_event_index(call) : 0;
+  const bool has_progress = event_index > killed_event_index_ || slice_index > killed_slice_index_;
+  killed_event_index_ = std::max(killed_event_index_, event_index);
+  killed_slice_index_ = std::max(killed_slice_index_, slice_index);
   kill_count_ = has_progress ? std::max(kill_count_ - 1, 1) : kill_count_ + 1;
   if (kill_count_ < kMaxKillCount) return;
-  schedule_halt(HaltCause::kWorkerFailure, furthest_killed_call_,
-                fmt::format("{} {} times without progress", process_exit.reason, kill_count_));
+  suspension_ =
+      fmt::format("{} {} times without progress; check the machine's free memory", process_exit.reason, kill_count_);
 }
 
 void FailureTracker::record_infrastructure_error(const ProcessExit& process_exit) {
@@ -63,6 +68,7 @@ void FailureTracker::record_strategy_failure(const ProcessExit& process_exit) {
   const bool is_repeated =
       process_exit.call == failed_call_ || (kind != CallKind::kInput && kind == get_call_kind(failed_call_));
   failed_call_ = process_exit.call;
+  fatal_check_ = process_exit.failed_check;
   ++strategy_failure_count_;
   const bool was_halting = fatal_call_ != CallMonitor::kNoCall;
   if (is_repeated || was_halting || strategy_failure_count_ >= kMaxFailureCount ||

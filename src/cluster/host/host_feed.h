@@ -18,6 +18,7 @@ class HostFeed {
   void set_window(const FlowWindow& window);
   // On the live path, it must precede open_source.
   void set_first_window_base(SliceIndex base) { first_window_base_ = base; }
+  SliceIndex get_first_window_base() const { return first_window_base_; }
   // Sockets supply the live slices from first_live_slice on. The result belongs to the thread of `store`.
   std::unique_ptr<ChunkSource> open_source(JournalStore& store, SliceIndex first_slice, SliceIndex first_live_slice,
                                            WindowIndex window_index);

@@ -51,9 +51,12 @@ class Host {
     WindowReport report = windows_->update_demand();
     // The workers of the other paths do not wait for the clock, so it only waits until their processes exist.
     if (!is_live_) report.is_ready = true;
+    const bool is_done = std::min(report.demand.low, report.trailing_low) == kNoSlice;
+    // A resumed `live` session must not take undelivered slices from the journal.
+    if (is_live_) report.trailing_low = std::min(report.trailing_low, pool_->get_suspended_slice());
     if (window_client_) window_client_->send_report(report);
     is_waiting_for_manifest(report.demand) ? manifest_wait_.begin_wait() : manifest_wait_.end_wait();
-    if (std::min(report.demand.low, report.trailing_low) != kNoSlice) return;
+    if (!is_done) return;
     context_.update_status([](NodeStatus& status) {
       status.is_done = true;
       status.progress = 1;

@@ -66,7 +66,7 @@ SliceDemand HostWindow::get_engine_demand() {
   return {std::min(demand_.venue_slice, low), end};
 }
 
-SliceIndex HostWindow::wait_for_first_slice() {
+SliceIndex HostWindow::wait_for_first_slice(SliceIndex window_base) {
   if (has_ticks_) {
     const RingHeader& header = ring_.get_header();
     const SliceIndex live_slice =
@@ -76,7 +76,7 @@ SliceIndex HostWindow::wait_for_first_slice() {
     if (!header.is_clock_started) return live_slice;
     demand_changed_.wait(lock, [&] { return demand_.is_ready; });
     const SliceIndex first_slice = std::min(live_slice, demand_.recovery_slice);
-    first_tick_index_ = live_slice - first_slice;
+    first_tick_index_ = std::max(live_slice, window_base) - first_slice;
     return first_slice;
   }
   // Workers release what their checkpoints cover before they ask for a slice.

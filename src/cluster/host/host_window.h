@@ -34,7 +34,8 @@ class HostWindow {
   SliceDemand get_engine_demand();
 
   // Returns the journal slice at which the feed starts, or kNoSlice if all workers have finished.
-  SliceIndex wait_for_first_slice();
+  // The engines send no ticks of the slices below window_base.
+  SliceIndex wait_for_first_slice(SliceIndex window_base);
   // Releases slices until `index` is within the window. Returns `index`, or a later slice if restoring the books there
   // is quicker, or kNoSlice once the window is closed.
   SliceIndex wait_for_space(SliceIndex index);

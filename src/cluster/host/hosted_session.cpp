@@ -17,6 +17,13 @@ std::string format_usage_counter_name(std::string_view resource, const WorkerLau
   return fmt::format("{}.{}_worker", resource, get_name(launch.get_main_path()));
 }
 
+bool has_valid_words(const WorkerPage& page) {
+  return std::ranges::none_of(
+      std::array{&page.low, &page.end, &page.predictor_low, &page.predictor_end, &page.needs_prediction,
+                 &page.venue_slice, &page.recovery_slice, &page.is_ready},
+      [](const CheckedWord* word) { return *word == CheckedWord::kInvalid; });
+}
+
 SliceDemand read_slice_demand(const WorkerPage& page) {
   const SliceDemand demand{page.low, page.end};
   const SliceDemand predictor{page.predictor_low, page.predictor_end};
@@ -78,8 +85,8 @@ void HostedSession::record_failure(const ProcessExit& process_exit) {
   page_->is_ready = demand_.is_ready;
   page_->window_index = window_index_;
   page_->move_count = move_count_;
-  failures_.record_exit(process_exit);
-  ++host_counters_->get_counter("worker_restarts");
+  failures_.record_exit(process_exit, launch_.has_ticks() ? demand_.venue_slice : demand_.slices.low);
+  if (!get_suspension()) ++host_counters_->get_counter("worker_restarts");
 }
 
 void HostedSession::enforce_limits() {
@@ -95,7 +102,8 @@ bool HostedSession::read_demand() {
   const bool is_valid = demand.slices.low >= demand_.slices.low && demand.venue_slice >= demand_.venue_slice &&
                         std::max(demand.slices.low, demand.slices.end) <= slice_limit &&
                         std::max(demand.venue_slice, demand.recovery_slice) <= kMaxSliceCount &&
-                        page_->window_index == window_index_ && page_->move_count == move_count_ && page_.is_intact();
+                        page_->window_index == window_index_ && page_->move_count == move_count_ &&
+                        has_valid_words(*page_) && page_.is_intact();
   if (!is_valid) return false;
   demand_ = demand;
   std::erase_if(pinned_slices_, [&](const RingSlice& slice) { return slice.index < demand.slices.low; });

@@ -37,9 +37,11 @@ class HostedSession {
 
   // `options` has the descriptors before kPageDescriptor.
   void start_worker(ChildOptions options, std::function<void(const ProcessExit&)> on_exit);
-  // Prepares the next worker after one has ended without a seal. That may halt the session.
+  // Prepares the next worker after one has ended without a seal. That may halt or suspend the session.
   void record_failure(const ProcessExit& process_exit);
+  const std::optional<std::string>& get_suspension() const { return failures_.get_suspension(); }
   const StrategyProcess& get_process() const { return process_; }
+  void inject_kill() { process_.inject_kill(); }
   // Call it every HangDetector::kCheckInterval.
   void enforce_limits();
 

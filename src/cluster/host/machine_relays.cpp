@@ -37,12 +37,14 @@ RelayConfig make_relay_config(const NodeContext& context) {
 
 }  // namespace
 
-void start_machine_relays(const NodeContext& context) {
+void start_machine_relays(NodeContext& context) {
   const Duration delay = context.get_node().path == SessionPath::kLive ? 0 : kRelayTakeoverDelay;
   for (std::uint32_t index = 0; index < get_relay_count(); ++index) {
     start_thread([&context, delay, name = get_relay_name(context, index)] {
       pthread_setname_np(pthread_self(), "lomond-relay");
-      CommitRelay relay(acquire_relay_name(name, delay), context.get_tasks(), make_relay_config(context));
+      FileDescriptor listener = acquire_relay_name(name, delay);
+      context.mark_relay_owner();
+      CommitRelay relay(std::move(listener), context.get_tasks(), make_relay_config(context));
       join_service_stage(Stage::kCommit);
       for (;;) relay.run_once();
     });

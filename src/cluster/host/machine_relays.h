@@ -7,7 +7,7 @@
 namespace lomond {
 
 // Starts a thread for each relay, which waits while another host runs it.
-void start_machine_relays(const NodeContext& context);
+void start_machine_relays(NodeContext& context);
 std::string get_relay_name(const NodeContext& context, std::uint32_t strategy_index);
 
 // Returns the slices that the session has passed, with a fraction.

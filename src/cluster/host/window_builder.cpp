@@ -39,7 +39,8 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       set_thread_class(ThreadClass::kBulk);
     }
     if (window_.get_index() == kMainWindow) start_sharing();
-    const SliceIndex first_slice = config_.first_slice ? *config_.first_slice : window_.wait_for_first_slice();
+    const SliceIndex first_slice =
+        config_.first_slice ? *config_.first_slice : window_.wait_for_first_slice(config_.feed.get_first_window_base());
     if (first_slice == kNoSlice) return;
     for (std::size_t shard_index = 0; shard_index < shard_count_; ++shard_index) {
       start_thread([=, builder = shared_from_this()] { builder->run_shard(shard_index, first_slice); });

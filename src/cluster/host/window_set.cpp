@@ -8,6 +8,8 @@ namespace {
 constexpr std::uint32_t kSamplesPerPeriod = 80;
 // A window that is full less often is limited by building its slices, and a second one would repeat that work.
 constexpr std::uint32_t kMinFullSampleCount = kSamplesPerPeriod * 3 / 4;
+// The last trailing window has the instruments of all sessions, so that it can take every further lagging one.
+constexpr WindowIndex kSharedWindow = kMaxWindowCount - 1;
 
 }  // namespace
 
@@ -88,7 +90,6 @@ void WindowSet::sample_activity() {
   peer_wait_count_ = 0;
 }
 
-// Only the main window has the instruments of every session.
 void WindowSet::merge_windows() {
   for (WindowIndex index = kMainWindow + 1; index < kMaxWindowCount; ++index) {
     if (!slots_[index].window || slots_[index].low < slots_[kMainWindow].low) continue;
@@ -101,7 +102,7 @@ void WindowSet::split_window(WindowIndex index, std::span<const SessionActivity>
   const bool is_peer_waiting = index == kMainWindow && 2 * peer_wait_count_ >= kSamplesPerPeriod;
   const std::set<std::uint32_t> strategies =
       slots_[index].lag_policy.select_strategies(activity, is_peer_waiting, context_.get_spec().cluster.hosts);
-  if (ring_.get_used_size() <= ring_.get_memory_budget()) move_to_new_window(index, strategies);
+  if (ring_.get_used_size() <= ring_.get_memory_budget()) move_to_trailing_window(index, strategies);
 }
 
 // A session with a long delay needs many slices at once. In the main window, each has the books of all strategies.
@@ -111,17 +112,24 @@ void WindowSet::split_long_spans() {
   const std::set<std::uint32_t> strategies = pool_.find_strategies_spanning(context_.get_spec().cluster.window_slices);
   const auto is_selected = [&](SessionAssignment session) { return strategies.contains(session.strategy_index); };
   if (!std::ranges::all_of(slots_[kMainWindow].window->get_sessions(), is_selected))
-    move_to_new_window(kMainWindow, strategies);
+    move_to_trailing_window(kMainWindow, strategies);
 }
 
-void WindowSet::move_to_new_window(WindowIndex source, const std::set<std::uint32_t>& strategies) {
-  if (strategies.empty() || !find_free_index()) return;
-  std::vector<SessionAssignment> sessions = pool_.list_sessions();
-  std::erase_if(sessions,
-                [&](const SessionAssignment& session) { return !strategies.contains(session.strategy_index); });
-  const WindowIndex target = find_free_index().value();
-  const SliceIndex first_slice = open_window(target, std::move(sessions)).inherit_slices(*slots_[source].window);
-  start_trailing_builder(target, first_slice);
+void WindowSet::move_to_trailing_window(WindowIndex source, const std::set<std::uint32_t>& strategies) {
+  const WindowIndex target = find_free_index().value_or(kSharedWindow);
+  if (strategies.empty() || target == source) return;
+  if (slots_[target].window) {
+    if (slots_[source].low < slots_[target].low) return;  // The target may have released slices that they need.
+  } else {
+    std::vector<SessionAssignment> sessions = pool_.list_sessions();
+    if (target != kSharedWindow) {
+      std::erase_if(sessions,
+                    [&](const SessionAssignment& session) { return !strategies.contains(session.strategy_index); });
+    } else if (source != kMainWindow) {
+      return;  // Its slices lack instruments.
+    }
+    start_trailing_builder(target, open_window(target, std::move(sessions)).inherit_slices(*slots_[source].window));
+  }
   move_sessions(source, target, [&](std::uint32_t strategy_index) { return strategies.contains(strategy_index); });
   ++get_counter("window_splits");
 }

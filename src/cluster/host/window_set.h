@@ -34,7 +34,7 @@ class WindowSet {
   HostWindow& open_window(WindowIndex index, std::vector<SessionAssignment> sessions);
   void start_trailing_builder(WindowIndex index, SliceIndex first_slice);
   void split_long_spans();
-  void move_to_new_window(WindowIndex source, const std::set<std::uint32_t>& strategies);
+  void move_to_trailing_window(WindowIndex source, const std::set<std::uint32_t>& strategies);
   void move_sessions(WindowIndex source, WindowIndex target, const std::function<bool(std::uint32_t)>& is_selected);
   void handle_main_advance();
 

@@ -80,7 +80,7 @@ ProcessTemplate& WorkerPool::get_template(const Worker& worker) {
 std::vector<SessionAssignment> WorkerPool::list_sessions() const {
   std::vector<SessionAssignment> sessions;
   for (const Worker& worker : workers_) {
-    if (!worker.is_sealed) sessions.push_back(worker.get_launch().assignment);
+    if (!worker.has_ended) sessions.push_back(worker.get_launch().assignment);
   }
   return sessions;
 }
@@ -89,7 +89,7 @@ std::set<std::uint32_t> WorkerPool::find_strategies_spanning(SliceIndex slice_co
   std::set<std::uint32_t> strategies;
   for (const Worker& worker : workers_) {
     const SliceDemand slices = worker.get_demand().slices;
-    if (!worker.is_sealed && worker.get_window_index() == kMainWindow && slices.end > slices.low + slice_count)
+    if (!worker.has_ended && worker.get_window_index() == kMainWindow && slices.end > slices.low + slice_count)
       strategies.insert(worker.get_launch().assignment.strategy_index);
   }
   return strategies;
@@ -100,7 +100,7 @@ std::array<PoolDemand, kMaxWindowCount> WorkerPool::update_demand() {
   SliceIndex lowest_slice = kNoSlice;
   bool has_new_feed = false;
   for (Worker& worker : workers_) {
-    if (worker.is_sealed) continue;
+    if (worker.has_ended) continue;
     if (!worker.has_feed && has_feed_started(*ring_.get_data<RingHeader>(), worker))
       worker.has_feed = has_new_feed = true;
     worker.read_demand();
@@ -147,7 +147,7 @@ void WorkerPool::sample_activity() {
 std::vector<SessionActivity> WorkerPool::take_activity(WindowIndex window_index) {
   std::vector<SessionActivity> sessions;
   for (Worker& worker : workers_) {
-    if (worker.is_sealed || worker.get_window_index() != window_index) continue;
+    if (worker.has_ended || worker.get_window_index() != window_index) continue;
     SessionActivity& session = sessions.emplace_back(std::exchange(worker.activity, {}));
     session.strategy_index = worker.get_launch().assignment.strategy_index;
     session.step_count = worker.read_step_count() - worker.taken_step_count;
@@ -165,7 +165,7 @@ void WorkerPool::move_sessions(WindowIndex source, WindowIndex target,
                                const std::function<bool(std::uint32_t)>& is_selected,
                                const std::function<std::vector<RingSlice>()>& list_source_slices) {
   for (Worker& worker : workers_) {
-    if (worker.is_sealed || worker.get_window_index() != source) continue;
+    if (worker.has_ended || worker.get_window_index() != source) continue;
     if (!is_selected(worker.get_launch().assignment.strategy_index)) continue;
     log_info("{} moves from window {} to window {} at slice {}", worker.get_stream(), source, target,
              worker.get_demand().slices.low);
@@ -177,7 +177,7 @@ void WorkerPool::kill_one_worker() {
   const auto worker =
       std::ranges::find_if(workers_, [](const Worker& candidate) { return candidate.get_process().is_running(); });
   if (worker == workers_.end()) return;
-  worker->get_process().kill_process();
+  worker->inject_kill();
   workers_.splice(workers_.end(), workers_, worker);
 }
 
@@ -189,15 +189,34 @@ void WorkerPool::start_worker(Worker& worker) {
 
 void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
   seal_checker_.check_stream(worker.get_stream(), [this, &worker, process_exit](bool is_sealed) {
-    if (!is_sealed) {
+    if (is_sealed) {
+      context_.update_status(
+          [&](NodeStatus& status) { status.sealed_sessions.push_back(worker.get_launch().assignment); });
+    } else if (!is_awaiting_suspended_session(worker)) {
       worker.record_failure(process_exit);
-      return start_worker(worker);
+      if (!worker.get_suspension()) return start_worker(worker);
+      suspend_session(worker);
     }
-    worker.is_sealed = true;
+    worker.has_ended = true;
     report_positions();
-    context_.update_status(
-        [&](NodeStatus& status) { status.sealed_sessions.push_back(worker.get_launch().assignment); });
-    handle_wakeup(worker);
+    on_demand_change_();
+  });
+}
+
+// A replay or a check would wait forever for the end of a suspended session's stream.
+bool WorkerPool::is_awaiting_suspended_session(const Worker& worker) const {
+  return !worker.get_launch().has_dependent_steps() &&
+         context_.get_directory().is_strategy_suspended(worker.get_launch().assignment.strategy_index);
+}
+
+void WorkerPool::suspend_session(const Worker& worker) {
+  const SessionDemand& demand = worker.get_demand();
+  suspended_slice_ =
+      std::min(suspended_slice_, worker.get_launch().has_ticks() ? demand.venue_slice : demand.slices.low);
+  const std::string reason = fmt::format("{} is suspended: {}", worker.get_stream(), *worker.get_suspension());
+  context_.update_status([&](NodeStatus& status) {
+    status.warnings.push_back(reason);
+    status.suspensions.push_back({worker.get_launch().assignment.strategy_index, reason});
   });
 }
 
@@ -205,7 +224,7 @@ void WorkerPool::report_positions() {
   std::vector<ReportedPosition> positions(workers_.size());
   for (const Worker& worker : workers_) {
     ReportedPosition& position = positions.at(worker.get_launch().session_index);
-    if (worker.is_sealed) {
+    if (worker.has_ended) {
       position = std::numeric_limits<double>::infinity();
     } else if (worker.has_feed) {
       position = read_session_position(*ring_.get_data<RingHeader>(), worker.get_untrusted_page());
@@ -216,7 +235,9 @@ void WorkerPool::report_positions() {
 
 void WorkerPool::enforce_limits() {
   for (Worker& worker : workers_) {
-    if (!worker.is_sealed) worker.enforce_limits();
+    if (worker.has_ended) continue;
+    worker.enforce_limits();
+    if (worker.get_process().is_running() && is_awaiting_suspended_session(worker)) worker.get_process().kill_process();
   }
   on_demand_change_();  // A strategy may have closed its worker's wake-up descriptor.
 }

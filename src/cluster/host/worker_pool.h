@@ -1,4 +1,4 @@
-// A host's worker processes: one per session. It restarts them, and halts a strategy that keeps failing.
+// A host's worker processes: one per session. It restarts them, and halts or suspends one that keeps failing.
 #pragma once
 
 #include <deque>
@@ -30,7 +30,9 @@ class WorkerPool {
   std::array<PoolDemand, kMaxWindowCount> update_demand();
   void kill_one_worker();
 
-  // Returns the sessions that are not sealed yet.
+  // Returns the first journal slice that a suspended session needs when it resumes, or kNoSlice.
+  SliceIndex get_suspended_slice() const { return suspended_slice_; }
+  // Returns the sessions that are neither sealed nor suspended.
   std::vector<SessionAssignment> list_sessions() const;
   // Returns the strategies with a session in the main window that needs more than slice_count slices at once.
   std::set<std::uint32_t> find_strategies_spanning(SliceIndex slice_count) const;
@@ -49,7 +51,7 @@ class WorkerPool {
     Worker(WorkerPool& pool, SessionAssignment session);
 
     bool has_feed = false;
-    bool is_sealed = false;
+    bool has_ended = false;  // It is sealed or suspended.
     SessionActivity activity;
     std::uint64_t taken_step_count = read_step_count();  // This and the next are as of the last take_activity.
     SliceIndex taken_slice = 0;
@@ -61,6 +63,8 @@ class WorkerPool {
   void update_urgency(Worker& worker) const;
   void start_worker(Worker& worker);
   void handle_exit(Worker& worker, const ProcessExit& process_exit);
+  bool is_awaiting_suspended_session(const Worker& worker) const;
+  void suspend_session(const Worker& worker);
   void report_positions();
   void enforce_limits();
 
@@ -73,6 +77,7 @@ class WorkerPool {
   std::map<SessionPath, ProcessTemplate> templates_;  // Paths must differ in their addresses.
   SealChecker seal_checker_;
   std::list<Worker> workers_;
+  SliceIndex suspended_slice_ = kNoSlice;
   // As of the last update_demand.
   std::array<PoolDemand, kMaxWindowCount> demands_;
   std::array<const Worker*, kMaxWindowCount> slowest_workers_{};

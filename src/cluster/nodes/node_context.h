@@ -20,6 +20,7 @@ class NodeContext {
   const NodeLaunch& get_launch() const { return launch_; }
   const RunRecord& get_record() const { return launch_.plan.record; }
   TaskTable& get_tasks() const { return node_table_.get_data<NodeTable>()->tasks; }
+  void mark_relay_owner() { node_table_.get_data<NodeTable>()->owns_relay[launch_.node_index] = true; }
   const RunSpec& get_spec() const { return get_record().spec; }
   const ClockPolicy& get_clock_policy() const { return *clock_policy_; }
   const std::vector<NodeSpec>& get_topology() const { return topology_; }

@@ -25,6 +25,14 @@ std::string describe_call(CallId call) {
   return "none of the strategy's calls";
 }
 
+void CallMonitor::record_failed_check(const FailedCheck& check) {
+  failed_check.name_size = check.name.copy(failed_check.name.data(), failed_check.name.size());
+  failed_check.symbol = check.symbol;
+  failed_check.believed_position = check.believed_position;
+  failed_check.actual_position = check.actual_position;
+  failed_check.call = current_call;
+}
+
 void CallMonitor::set_fatal_call(CallId call, HaltCause cause, std::string_view reason) {
   fatal_call = call;
   fatal_cause = cause;

@@ -23,27 +23,48 @@ constexpr std::uint64_t get_call_event_index(CallId call) { return call & ((Call
 // Returns text such as "on_start" or "on_save before event 812".
 std::string describe_call(CallId call);
 
+inline constexpr std::size_t kMaxInvariantNameSize = 256;
+
 struct CallMonitor {
   static constexpr CallId kNoCall = UINT64_MAX;
   static constexpr CallId kFirstCall = UINT64_MAX - 1;  // As the fatal call: no code of the strategy may run.
+
+  // A FailedCheck without pointers, so that it outlasts a crash or a hang of the call that made it.
+  struct CheckRecord {
+    CallId call = kNoCall;
+    std::array<char, kMaxInvariantNameSize> name{};
+    std::size_t name_size = 0;
+    Symbol symbol;
+    Quantity believed_position = 0;
+    Quantity actual_position = 0;
+
+    std::string_view get_name() const { return {name.data(), std::min(name_size, name.size())}; }
+  };
 
   // For a call without an input.
   void begin_call(CallId call) {
     ++other_call_count;
     current_call = call;
   }
-  void end_call() { current_call.store(kNoCall, std::memory_order_relaxed); }
+  void end_call() {
+    last_call.store(current_call.load(std::memory_order_relaxed), std::memory_order_relaxed);
+    current_call.store(kNoCall, std::memory_order_relaxed);
+  }
+  void record_failed_check(const FailedCheck& check);
   // Makes the next process halt its session when it reaches `call`.
   void set_fatal_call(CallId call, HaltCause cause, std::string_view reason);
 
   std::atomic<CallId> current_call = kNoCall;
+  std::atomic<CallId> last_call = kNoCall;          // That has ended.
   std::atomic<std::uint64_t> other_call_count = 0;  // Distinguishes successive calls that have the same CallId.
   std::atomic<Timestamp> commit_time = 0;           // The delivery time at the last dependent commit.
   std::atomic<std::size_t> feed_memory_size = 0;    // The private memory that holds books and slices.
   std::atomic<int> has_infrastructure_error = 0;    // Not a bool, because a stray write can store any value.
+  std::atomic<int> has_internal_error = 0;          // A LOMOND_CHECK has failed.
   CallId fatal_call = kNoCall;                      // A call in which earlier processes failed.
   HaltCause fatal_cause = HaltCause::kStrategyFailure;
   std::array<char, 1024> fatal_reason{};
+  CheckRecord failed_check;  // The session's first, if this process or an earlier one's fatal call made it.
 };
 
 }  // namespace lomond

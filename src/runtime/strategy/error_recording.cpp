@@ -4,6 +4,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "base/abort_handler.h"
+
 namespace lomond {
 namespace {
 
@@ -15,10 +17,15 @@ bool is_descriptor_error(std::string_view message) {
                              [&](int code) { return message.ends_with(std::generic_category().message(code)); });
 }
 
+void record_internal_error() {
+  if (CallMonitor* monitor = recording_monitor) monitor->has_internal_error = 1;
+}
+
 }  // namespace
 
 void run_with_error_recording(CallMonitor& monitor, const std::function<void()>& function) {
   recording_monitor = &monitor;
+  set_abort_handler(record_internal_error);
   try {
     function();
   } catch (const std::exception& error) {

@@ -10,6 +10,7 @@
 namespace lomond {
 
 // Calls `function`, and passes an exception that leaves it to record_infrastructure_error before rethrowing it.
+// Meanwhile, a failed LOMOND_CHECK sets monitor.has_internal_error.
 void run_with_error_recording(CallMonitor& monitor, const std::function<void()>& function);
 
 // Sets has_infrastructure_error in the monitor of the active run_with_error_recording, if there is one, unless `error`

@@ -86,7 +86,9 @@ StrategyRunner::StrategyRunner(const SessionHeader& header, std::unique_ptr<Stra
       monitor_(monitor),
       fatal_event_index_(get_call_event_index(monitor.fatal_call)),
       first_live_key_(header.config.strategy.start_time > 0 ? get_last_key_at(header.config.strategy.start_time) + 1
-                                                            : 0) {}
+                                                            : 0) {
+  context_.set_failed_check_handler(std::bind_front(&CallMonitor::record_failed_check, &monitor));
+}
 
 StrategyRunner::~StrategyRunner() { destroy_strategy(std::move(strategy_), context_.get_input_count(), monitor_); }
 
@@ -94,6 +96,7 @@ void StrategyRunner::call_strategy(CallKind kind, const std::function<void()>& c
   const std::uint64_t event_index = context_.get_input_count();
   const CallId call_id = make_call_id(kind, event_index);
   if (call_id == monitor_.fatal_call || (kind == CallKind::kStop && event_index >= fatal_event_index_)) {
+    restore_fatal_check();
     throw make_fatal_call_error(monitor_, describe_call(monitor_.fatal_call));
   }
   monitor_.begin_call(call_id);
@@ -112,9 +115,18 @@ void StrategyRunner::throw_callback_failure(const Input& input) {
 
 void StrategyRunner::throw_earlier_failure(const Input& input) {
   const CallId call = monitor_.fatal_call;
-  if (get_call_kind(call) != CallKind::kInput) throw make_fatal_call_error(monitor_, describe_call(call));
-  context_.begin_input(input.delivery_time, get_origin_time(input));  // It is the time of the halt.
+  const bool is_callback = get_call_kind(call) == CallKind::kInput;
+  if (is_callback) context_.begin_input(input.delivery_time, get_origin_time(input));  // It is the time of the halt.
+  restore_fatal_check();
+  if (!is_callback) throw make_fatal_call_error(monitor_, describe_call(call));
   throw InputHaltError(make_fatal_call_error(monitor_, "the callback for " + describe_input(input)));
+}
+
+// This process omits the fatal call, so it takes that call's failed check from an earlier process.
+void StrategyRunner::restore_fatal_check() {
+  const CallMonitor::CheckRecord check = monitor_.failed_check;
+  if (check.call == monitor_.fatal_call)
+    context_.add_failed_check(check.get_name(), check.symbol, check.believed_position, check.actual_position);
 }
 
 void StrategyRunner::dispatch_market_event(const MarketEvent& feed_event) {

@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "runtime/delivery/input.h"
+#include "runtime/strategy/call_monitor.h"
 #include "runtime/stream/check_subjects.h"
 #include "runtime/stream/halt_error.h"
 #include "venue/report_codes.h"
@@ -12,7 +13,6 @@ namespace lomond {
 namespace {
 constexpr std::size_t kMaxSignalNameSize = 64;
 // A longer name is truncated, because a failed check must not halt the session.
-constexpr std::size_t kMaxInvariantNameSize = 256;
 constexpr Duration kMaxTimerValue = kNever / 4;
 
 void check_flood_limit(std::uint64_t count, std::uint64_t limit, const char* noun) {
@@ -252,7 +252,9 @@ void TradingContext::check_invariant(bool condition, std::string_view name) {
 void TradingContext::add_failed_check(std::string_view name, Symbol symbol, Quantity believed_position,
                                       Quantity actual_position) {
   if (state_.checks.failed_checks++ > 0) return;
-  add_output(FailedCheck{std::string(name), symbol, believed_position, actual_position});
+  const FailedCheck check{std::string(name), symbol, believed_position, actual_position};
+  if (on_failed_check_) on_failed_check_(check);
+  add_output(check);
 }
 
 InstrumentId TradingContext::intern_symbol(Symbol symbol) {

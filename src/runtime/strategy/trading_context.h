@@ -1,6 +1,8 @@
 // The state that a strategy can query, and the outputs that its commands produce.
 #pragma once
 
+#include <functional>
+
 #include "format/rule_versions.h"
 #include "runtime/strategy/depth_book.h"
 #include "runtime/strategy/order_tracker.h"
@@ -62,6 +64,12 @@ class TradingContext final : public StrategyContext {
   void check_output_rate() const;
   const OrderTracker& get_orders() const { return orders_; }
   const CheckTotals& get_check_totals() const { return state_.checks; }
+  [[gnu::cold, gnu::noinline]] void add_failed_check(std::string_view name, Symbol symbol = {},
+                                                     Quantity believed_position = 0, Quantity actual_position = 0);
+  // `handler` receives the session's first failed check before the strategy continues.
+  void set_failed_check_handler(std::function<void(const FailedCheck&)> handler) {
+    on_failed_check_ = std::move(handler);
+  }
   std::uint64_t get_input_count() const { return state_.input_count; }
   Timestamp get_delivery_time() const { return state_.time; }
   Bytes save_state() const;
@@ -139,8 +147,6 @@ class TradingContext final : public StrategyContext {
   InstrumentId check_instrument(InstrumentId instrument_id) const;
   const DepthBook& get_depth() const;
   void count_event(RateWindow& window) const;
-  [[gnu::cold, gnu::noinline]] void add_failed_check(std::string_view name, Symbol symbol = {},
-                                                     Quantity believed_position = 0, Quantity actual_position = 0);
   bool add_order_output(const std::optional<OrderOutput>& order);
   void add_output(decltype(Output::command) command);
 
@@ -155,6 +161,7 @@ class TradingContext final : public StrategyContext {
   OrderTracker orders_;
   DepthBook depth_;
   std::vector<Output> outputs_;
+  std::function<void(const FailedCheck&)> on_failed_check_;
 };
 
 }  // namespace lomond

@@ -202,13 +202,6 @@ def test_books_of_a_backtest_do_not_count_toward_the_memory_limit(tmp_path):
     assert read_summary(output_directory)["strategies"][0]["sim"].get("halt") is None
 
 
-def test_repeated_kills_in_one_call_end_as_a_worker_failure(tmp_path, tape):
-    text = f'[[strategy]]\nlibrary = "{get_plugin_path("failing_strategy")}"\nparameters = {{ failure = "kill" }}\n'
-    output_directory = run_spec(tmp_path, tape, text, command="backtest", expected_status=3)
-    halt = read_summary(output_directory)["strategies"][0]["sim"]["halt"]
-    assert halt["cause"] == "worker_failure" and halt["event_index"] >= 100 and "32 times" in halt["reason"]
-
-
 @pytest.mark.parametrize("killed_process", ["os.getpid()", "os.getppid()"], ids=["worker", "host"])
 def test_counters_include_the_work_before_a_restart(tmp_path, tape, killed_process):
     # Each path commits 500 timers and uses 0.5 s of CPU, which the process after the kill does not repeat.
@@ -234,6 +227,21 @@ def test_counters_include_the_work_before_a_restart(tmp_path, tape, killed_proce
         assert session[f"cpu_ms.{path}_worker"] >= int((tmp_path / f"lomond-{path}").read_text())
     for name in ("dependent_commits", "venue_exchanges", "cpu_ms.live_worker"):
         assert status["counters"][name] == sum(session.get(name, 0) for session in status["sessions"].values())
+
+
+@pytest.mark.parametrize("value", ["words[1]", "0"], ids=["copy", "zero"])
+def test_stray_write_of_a_plausible_slice_index_halts_the_strategy(tmp_path, tape, value):
+    """The page starts with SharedPage::kCanary. Word 1 is WorkerPage::low, and word 3 is WorkerPage::predictor_low."""
+    halts, _ = run_strategies(tmp_path, tape, "run", {"writing": f"""
+        def on_start(self, context):
+            import ctypes
+            for line in open("/proc/self/maps").readlines():
+                if " rw-s " in line and "memfd:lomond" in line:
+                    words = (ctypes.c_uint64 * 4).from_address(int(line.partition("-")[0], 16))
+                    if words[0] == 0x9B1F62D47A0CE385:
+                        words[3] = {value}
+        """}, "slice_messages = 50")
+    assert halts["writing"]["cause"] == "strategy_failure" and "overwrote memory" in halts["writing"]["reason"]
 
 
 OVERWRITING_STRATEGY = """

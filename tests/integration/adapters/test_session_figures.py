@@ -136,6 +136,21 @@ def test_failed_check_survives_an_exception_in_its_call(tmp_path, run_strategy, 
     run_program("verify", tmp_path / "run")
 
 
+@pytest.mark.parametrize("command, callback, failure", [
+    ("run", "on_trade", "os.abort()"), ("backtest", "on_start", "os.abort()"), ("backtest", "on_stop", "os._exit(0)"),
+    ("backtest", "on_trade", "time.sleep(3600)")])
+def test_failed_check_survives_the_end_of_its_process(tmp_path, run_strategy, command, callback, failure):
+    strategy = run_strategy(f"""
+    def {callback}(self, context, *event):
+        context.check_invariant(False, "is hedged")
+        {failure}
+    """, 'cluster.callback_timeout = "2s"', 1, command=command)
+    breach = strategy["limit_breaches"][0]
+    assert (breach["key"], breach["name"]) == ("check_invariant", "is hedged")
+    assert strategy["sim"]["halt"]["cause"] == "strategy_failure"
+    run_program("verify", tmp_path / "run")
+
+
 def test_automatic_order_id_does_not_wrap(run_strategy):
     strategy = run_strategy("""
     def on_trade(self, context, event):

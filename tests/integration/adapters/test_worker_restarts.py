@@ -163,17 +163,3 @@ def test_prediction_of_another_session_commits_orders_before_their_fills(tmp_pat
 @pytest.mark.xfail(strict=True, reason="without a commit, the journal does not show how far a prediction was followed")
 def test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_worker(tmp_path, tape):
     assert run_changing_buyer(tmp_path, tape, "")[:2] == [100, 100]
-
-
-def test_kills_near_one_event_halt_the_strategy(tmp_path, tape):
-    """The kernel kills a leaking strategy at a slightly different event each time."""
-    (tmp_path / "starts").mkdir()
-    directory = run_spec(tmp_path, tape, write_strategies(tmp_path, {"leaking": f"""
-        def on_start(self, context):
-            self.start_count = len(os.listdir("{tmp_path}/starts"))
-            os.mkdir("{tmp_path}/starts/%d" % self.start_count)
-        def on_book_update(self, context, event):
-            if event.order_reference == 100 + self.start_count % 2 and self.start_count < 50:
-                os.kill(os.getpid(), signal.SIGKILL)
-        """}), command="backtest", expected_status=3)
-    assert read_summary(directory)["strategies"][0]["sim"]["halt"]["cause"] == "worker_failure"

@@ -9,6 +9,7 @@ import pytest
 from harness import (NOISY_ENVIRONMENT, TIMEOUT_SECONDS, finish_program, generate_tape, get_plugin_path, read_summary,
                      run_program, run_spec, start_program, wait_until, write_spec)
 from nasdaq_client import encode_enter
+from python_strategies import write_strategies
 from report_page import evaluate_script
 from served_venue import ASK, ServedVenue
 
@@ -210,8 +211,16 @@ def halt_views(tmp_path_factory):
     directory = tmp_path_factory.mktemp("halts")
     text = "".join(map(format_failing_strategy, ["constructor", *FAILING_CALLS]))
     text += format_failing_strategy("nondeterminism", directory / "marker")
-    text += f'[[strategy]]\nname = "killed"\nlibrary = "{get_plugin_path("failing_strategy")}"\n'
-    return read_views(run_small_spec(directory, text + 'parameters.failure = "kill"', expected_status=1), directory)
+    # The worker then crashes outside all calls, when it reads its host's ring.
+    text += write_strategies(directory, {"unmapping": """
+        def on_start(self, context):
+            import ctypes
+            for line in open("/proc/self/maps").readlines():
+                if " r--s " in line and "memfd:lomond" in line:
+                    start, end = (int(address, 16) for address in line.split()[0].split("-"))
+                    ctypes.CDLL(None).mprotect(ctypes.c_void_p(start), ctypes.c_size_t(end - start), 0)
+        """})
+    return read_views(run_small_spec(directory, text, expected_status=1), directory)
 
 
 @pytest.mark.parametrize("call", FAILING_CALLS)
@@ -228,7 +237,7 @@ def test_exception_leads_the_view_and_its_command_reaches_the_call(halt_views, c
 def test_halt_shows_an_input_only_if_it_was_being_handled(halt_views):
     for name, verdict, heading, has_input in [
         ("constructor", "incomplete", "The strategy failed", False),
-        ("killed", "incomplete", "The strategy's process kept ending", True),
+        ("unmapping", "incomplete", "The strategy's process kept ending", False),
         ("nondeterminism", "strategy", "The same inputs produced other outputs after a restart", True),
     ]:
         view = halt_views[name]

@@ -21,21 +21,45 @@ class FailureTrackerTest : public testing::Test {
     return exit_count;
   }
 
+  int count_exits_until_suspension(const ProcessExit& process_exit) {
+    int exit_count = 0;
+    for (; !tracker_.get_suspension() && exit_count < kMaxExitCount; ++exit_count) tracker_.record_exit(process_exit);
+    EXPECT_FALSE(is_halting());
+    return exit_count;
+  }
+
   CallMonitor monitor_;
   FailureTracker tracker_{"live/quoter", monitor_};
 };
 
-TEST_F(FailureTrackerTest, NeverAttributesOutsideKillsToTheStrategy) {
-  EXPECT_EQ(count_exits_until_halt(kOutsideKill, CallMonitor::kNoCall), kMaxExitCount);
-  EXPECT_EQ(count_exits_until_halt(kOutsideKill, make_call_id(CallKind::kStart, 0)), FailureTracker::kMaxKillCount);
-  EXPECT_EQ(monitor_.fatal_cause, HaltCause::kWorkerFailure);
+TEST_F(FailureTrackerTest, SuspendsAfterKillsInOneCall) {
+  EXPECT_EQ(count_exits_until_suspension({kOutsideKill, make_call_id(CallKind::kStart, 0)}),
+            FailureTracker::kMaxKillCount);
 }
 
-TEST_F(FailureTrackerTest, HaltsAStrategyThatIsKilledNearTheSameEvent) {
-  for (int count = 0; !is_halting() && count < kMaxExitCount; ++count)
+TEST_F(FailureTrackerTest, SuspendsAfterKillsOutsideCalls) {
+  EXPECT_EQ(count_exits_until_suspension({.kind = kOutsideKill, .last_call = 7}), FailureTracker::kMaxKillCount);
+}
+
+TEST_F(FailureTrackerTest, SuspendsAfterInternalErrors) {
+  EXPECT_EQ(count_exits_until_suspension({kInternalError, 7}), FailureTracker::kMaxFailureCount);
+}
+
+TEST_F(FailureTrackerTest, DoesNotCountInjectedKills) {
+  EXPECT_EQ(count_exits_until_suspension({.kind = kOutsideKill, .is_injected = true}), kMaxExitCount);
+}
+
+TEST_F(FailureTrackerTest, SuspendsAStrategyThatIsKilledNearTheSameEvent) {
+  for (int count = 0; !tracker_.get_suspension() && count < kMaxExitCount; ++count)
     tracker_.record_exit({kOutsideKill, static_cast<CallId>(2000 + count * 37 % 101), "reason"});
-  EXPECT_TRUE(is_halting());
-  EXPECT_EQ(monitor_.fatal_cause, HaltCause::kWorkerFailure);
+  EXPECT_TRUE(tracker_.get_suspension());
+  EXPECT_FALSE(is_halting());
+}
+
+TEST_F(FailureTrackerTest, KeepsRestartingASessionThatAdvancesBetweenKillsOutsideCalls) {
+  for (CallId call = 1; call < 100; ++call) tracker_.record_exit({.kind = kOutsideKill, .last_call = call});
+  for (SliceIndex index = 1; index < 100; ++index) tracker_.record_exit({kOutsideKill}, index);
+  EXPECT_FALSE(tracker_.get_suspension());
 }
 
 TEST_F(FailureTrackerTest, KeepsRestartingAStrategyThatAdvancesAtEveryOtherKill) {
@@ -44,6 +68,7 @@ TEST_F(FailureTrackerTest, KeepsRestartingAStrategyThatAdvancesAtEveryOtherKill)
     tracker_.record_exit({kOutsideKill, make_call_id(CallKind::kStart, 0), "reason"});
   }
   EXPECT_FALSE(is_halting());
+  EXPECT_FALSE(tracker_.get_suspension());
 }
 
 TEST_F(FailureTrackerTest, FailsTheHostInsteadOfHaltingAfterInfrastructureErrors) {
