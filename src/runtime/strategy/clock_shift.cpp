@@ -24,6 +24,9 @@ constexpr std::array kAuthenticationLibraries{"libcrypto.", "libcrypto-", "libss
                                               "libmbed",    "libwolfssl", "libkrb5", "libgssapi"};
 
 constinit thread_local const CallMonitor* shifted_monitor = nullptr;
+// A forked child shares the monitor, which goes on showing its parent's calls.
+constinit thread_local bool is_forked_thread = false;
+constinit thread_local bool was_shifted_at_fork = false;
 // Any thread can wait for a deadline that a callback has computed.
 constinit std::atomic<std::time_t> clock_lag_seconds = 0;
 
@@ -35,11 +38,13 @@ bool is_in_authentication_library(void* address) {
   return std::ranges::any_of(kAuthenticationLibraries, [name](const char* prefix) { return name.starts_with(prefix); });
 }
 
+bool is_clock_shifted() {
+  if (is_forked_thread) return was_shifted_at_fork;
+  return shifted_monitor != nullptr && shifted_monitor->current_call.load(std::memory_order_relaxed) != CallMonitor::kNoCall;
+}
+
 [[maybe_unused]] void shift_system_time(std::time_t& seconds, void* caller_address) {
-  if (shifted_monitor == nullptr ||
-      shifted_monitor->current_call.load(std::memory_order_relaxed) == CallMonitor::kNoCall)
-    return;
-  if (!is_in_authentication_library(caller_address)) seconds -= clock_lag_seconds;
+  if (is_clock_shifted() && !is_in_authentication_library(caller_address)) seconds -= clock_lag_seconds;
 }
 
 // Converts a deadline on the shifted clock to the real one. A condition variable does not reveal its clock, but the
@@ -72,6 +77,7 @@ ClockShift::ClockShift(const CallMonitor& monitor, std::string_view path) {
   if (path == "sim") return;
   clock_lag_seconds = path == "live" ? kClockShiftSeconds : 2 * kClockShiftSeconds;
   shifted_monitor = &monitor;
+  pthread_atfork([] { was_shifted_at_fork = is_clock_shifted(); }, nullptr, [] { is_forked_thread = true; });
 }
 
 ClockShift::~ClockShift() { shifted_monitor = nullptr; }

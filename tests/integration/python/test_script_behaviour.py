@@ -61,6 +61,19 @@ def read_size(side):
 def get_size():
     with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("{start_method}")) as pool:
         return pool.submit(read_size, lomond.Side.BUY).result()"""
+# The child samples its clock from within on_start until its parent exits.
+CLOCK_CHILD = """import atexit, os, select, time
+def start_child():
+    reader, writer = os.pipe()
+    start_time = time.time()
+    if (pid := os.fork()) == 0:
+        duration = 0
+        while not select.select([reader], [], [], 0.001)[0]:
+            duration = max(duration, abs(time.time() - start_time))
+        print(duration, file=open("{path}", "a"), flush=True)
+        os._exit(0)
+    atexit.register(lambda: (os.write(writer, b"x"), os.waitpid(pid, 0)))
+    return 7"""
 VALUE_KEEPER = """import copy, pickle, lomond
 class Subject(lomond.Strategy):
     types = set()
@@ -96,6 +109,14 @@ def test_spawned_process_runs_the_archived_code(tmp_path, small_tape, start_meth
     assert read_verdicts(run) == IDENTICAL and read_signals(run) == {"a": 7}
     write_files(tmp_path / "a", {"subject.py": "", "settings.py": "SIZE = 8"})
     run_program("replay", f"{run}:live", "--strategy", "a")
+
+
+def test_clock_of_a_forked_child_does_not_jump(tmp_path, small_tape):
+    path = tmp_path / "durations.txt"
+    write_files(tmp_path, {"a/subject.py": make_script(CLOCK_CHILD.format(path=path), "start_child()")})
+    run_spec(tmp_path, small_tape, SPEC)
+    durations = list(map(float, path.read_text().split()))
+    assert len(durations) >= 3 and max(durations) < 86_400
 
 
 def test_new_certificate_is_valid_on_every_path(tmp_path, small_tape):
