@@ -215,6 +215,42 @@ def _list_import_roots() -> list[bytes]:
     return [os.fsencode(path) for path in sys.path + zip_paths if isinstance(path, str)]
 
 
+def _list_imported_names(script_path: str) -> set[str]:
+    """Returns the outermost modules in the import statements of the script and its own modules, executed or not."""
+    with _StandardImports():
+        import ast
+
+    def find_sources(name: str) -> abc.Iterator[tuple[str, str]]:
+        directories, package = [path for path in sys.path if isinstance(path, str)], ""
+        for part in name.split("."):
+            if (spec := machinery.PathFinder.find_spec(part, directories)) is None:
+                return
+            directories = [os.path.join(directory, part) for directory in directories]
+            if spec.submodule_search_locations is not None:
+                package = f"{package}.{part}".lstrip(".")
+            if spec.origin and spec.origin.endswith(".py") and "-packages/" not in spec.origin:
+                yield spec.origin, package
+
+    names = set()
+    sources = [(script_path, "")]
+    for path, package in sources:
+        try:
+            with open(path, "rb") as file:
+                nodes = list(ast.walk(ast.parse(file.read())))
+        except (OSError, SyntaxError, ValueError, RecursionError):
+            continue  # Its import reports that, if it ever runs.
+        modules = [alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names]
+        for node in nodes:
+            if isinstance(node, ast.ImportFrom):
+                base = package.rsplit(".", node.level - 1)[0] if node.level else ""
+                modules += [".".join(filter(None, [base, node.module, alias.name])) for alias in node.names]
+        for module in modules:
+            if (name := module.partition(".")[0]) not in sys.stdlib_module_names:
+                names.add(name)
+                sources += [source for source in find_sources(module) if source not in sources]
+    return names
+
+
 def _locate_packages(expected_names: list[str], startup_modules: set[str]) -> dict[str, bytes]:
     """Returns the outermost modules that have a file, because a namespace package can span several distributions."""
     paths = {}

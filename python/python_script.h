@@ -14,6 +14,7 @@ struct PythonScript {
   bool prefers_standard_library = false;    // True for a build archive of version 1.
   bool binds_callbacks_once = false;        // If so, assignments after the constructor have no effect.
   std::vector<std::string> expected_packages;
+  bool expects_named_packages = false;  // If so, it also expects each package that an import statement names.
 
   std::vector<std::string> final_import_roots;  // Receives sys.path after the constructor.
   // Receives the file or directory of each imported or expected package outside the standard library, by name, also if

@@ -215,6 +215,10 @@ Strategy* create_python_strategy(PythonScript& script, const std::set<std::strin
 Strategy* load_script(PythonScript& script, const Parameters& parameters) {
   const std::set<std::string> startup_modules = start_interpreter();
   const auto locate_packages = [&] {
+    if (script.expects_named_packages) {
+      for (const py::handle name : get_loader_function("_list_imported_names")(decode_path(script.path)))
+        script.expected_packages.push_back(name.cast<std::string>());
+    }
     script.package_paths = get_loader_function("_locate_packages")(script.expected_packages, startup_modules)
                                .cast<std::map<std::string, std::string>>();
   };

@@ -199,6 +199,7 @@ class ProcessBuild {
   Strategy* construct_script(PythonScript& script, const StrategyConfig& config, const Parameters& parameters,
                              const LoadOptions& options) const {
     script.binds_callbacks_once = options.is_legacy;
+    script.expects_named_packages = options.trace_descriptor.has_value();
     for (const InstalledPackage& package : config.installed_packages) script.expected_packages.push_back(package.name);
     const auto check_packages = [&](std::string_view constructor_error) {
       const std::string change = describe_changed_package(script, config.installed_packages, constructor_error);
