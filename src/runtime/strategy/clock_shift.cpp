@@ -40,7 +40,8 @@ bool is_in_authentication_library(void* address) {
 
 bool is_clock_shifted() {
   if (is_forked_thread) return was_shifted_at_fork;
-  return shifted_monitor != nullptr && shifted_monitor->current_call.load(std::memory_order_relaxed) != CallMonitor::kNoCall;
+  return shifted_monitor != nullptr &&
+         shifted_monitor->current_call.load(std::memory_order_relaxed) != CallMonitor::kNoCall;
 }
 
 [[maybe_unused]] void shift_system_time(std::time_t& seconds, void* caller_address) {
