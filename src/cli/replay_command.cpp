@@ -1,5 +1,6 @@
 #include "cli/exit_guard.h"
 #include "cli/run_argument.h"
+#include "parity/compare/comparison.h"
 #include "parity/compare/replay.h"
 #include "parity/report/comparison_output.h"
 
@@ -29,6 +30,19 @@ std::string get_process_path(const Arguments& arguments) {
   return path;
 }
 
+// A strategy that reads what the journal does not record can match by chance.
+void print_recorded_divergence(const RunReader& run, const std::string& name) {
+  const auto skip_replay = [](const auto&...) -> CheckResult { return CheckAborted{}; };
+  const SessionScan live = scan_session(run, "live", name);
+  for (const char* path : {"sim", "replay"}) {
+    const SessionScan other = scan_session(run, path, name);
+    const Comparison comparison = compare_sessions({&other, &live}, {skip_replay});
+    if (comparison.verdict != Verdict::kStrategy) continue;
+    return fmt::print("This replay did not repeat the divergence that the run recorded:\n{}",
+                      format_comparison(name, comparison, true));
+  }
+}
+
 ExitStatus run_replay(const Arguments& arguments) {
   const auto [run, path] = open_path_argument(arguments.get_text("RUN"));
   const std::string name = get_strategy_name(arguments, *run);
@@ -39,7 +53,11 @@ ExitStatus run_replay(const Arguments& arguments) {
   const ExitGuard exit_guard;
   const ReplayResult result = replay_session(session, options);
   fmt::print("{}\n", make_printable(result.message));
-  if (result.status == ReplayResult::Status::kMatched) return ExitStatus::kSuccess;
+  if (result.status == ReplayResult::Status::kMatched) {
+    const bool is_reproduction = !options.process_path.empty() && options.build_path.empty() && !options.stop_index;
+    if (is_reproduction) print_recorded_divergence(*run, name);
+    return ExitStatus::kSuccess;
+  }
   return result.status == ReplayResult::Status::kDiffered ? ExitStatus::kDivergence : ExitStatus::kIncomplete;
 }
 

@@ -8,9 +8,11 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kCheckpointFormatVersion = 5;
+constexpr std::uint32_t kCheckpointFormatVersion = 6;
+constexpr std::uint32_t kCheckpointVersionWithoutChecksums = 5;
 
-// A record of the session's checkpoint stream, after kCheckpointFormatVersion. The queue's delivery stamps follow it.
+// A record of the session's checkpoint stream, after kCheckpointFormatVersion. The queue's delivery stamps and the
+// FeedChecksums follow it.
 struct Checkpoint {
   std::uint64_t record_count = 0;  // Of the session stream.
   Mark mark;
@@ -90,8 +92,10 @@ std::uint64_t Session::restore_checkpoint(SliceSource& slices) {
   const Bytes record = read_last_record(store_, get_checkpoint_stream(setup_), *checkpoint_sink_);
   Decoder decoder(record);
   decoder.read_into(version);
-  LOMOND_CHECK(version == kCheckpointFormatVersion, "checkpoint version={}", version);
+  LOMOND_CHECK(version == kCheckpointFormatVersion || version == kCheckpointVersionWithoutChecksums,
+               "checkpoint version={}", version);
   decoder.read_into(checkpoint, stamps);
+  if (version != kCheckpointVersionWithoutChecksums) decoder.read_into(feed_checksums_);
   input_count_ = checkpoint.mark.position.input_count;
   restored_event_indices_ = std::move(checkpoint.restored_event_indices);
   restored_event_indices_.push_back(input_count_);
@@ -184,7 +188,9 @@ bool Session::deliver_feed_run(Timestamp barrier, std::uint64_t input_limit) {
                 expected_outputs_.empty() ? UINT64_MAX : std::max(first_index, expected_outputs_.front().input_count)});
   FeedRun run = queue_->peek_feed_run(barrier, end_index - first_index, input_digest_);
   if (run.events.empty()) return false;
+  run.checksum = feed_checksums_.current;
   runner_->deliver_feed_run(run, first_index, [&] {
+    feed_checksums_.current = run.checksum;
     input_digest_ = run.digest;
     input_count_ += run.count;
     queue_->take_feed_run(run);
@@ -206,8 +212,10 @@ DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t inpu
       }
       runner_->deliver_input(*input, input_count_);
       input_digest_ = extend_digest(input_digest_, *input);
+      if (input->source == InputSource::kFeed) add_to_checksum(feed_checksums_.current, *input->event);
       ++input_count_;
     }
+    if (input_count_ % kMarkInterval == 0) feed_checksums_.add_sample_if_due(input_count_);
     if (is_recovering_) {
       check_recovered_outputs();
     } else if (!outputs.empty() || input_count_ % kMarkInterval == 0) {
@@ -258,7 +266,7 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
                               restored_event_indices_};
   if (!checkpoint_sink_) checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
   const std::vector<DeliveryStamp> stamps(queue_->get_stamps().begin(), queue_->get_stamps().end());
-  checkpoint_sink_->append_record(encode_value(kCheckpointFormatVersion, checkpoint, stamps));
+  checkpoint_sink_->append_record(encode_value(kCheckpointFormatVersion, checkpoint, stamps, feed_checksums_));
   ++get_counter("checkpoints_written");
 }
 
@@ -321,7 +329,8 @@ SessionEnd Session::finish_session() {
                        get_orders().get_totals(),
                        runner_->get_context().get_profit(),
                        restored_event_indices_,
-                       runner_->get_context().get_check_totals()};
+                       runner_->get_context().get_check_totals(),
+                       feed_checksums_.list_checksums(true)};
   // One record holds the outputs of on_stop and the end, so recovery never meets the former alone.
   writer_.write_frontier(input_count_, input_digest_);
   writer_.seal_session(end);
@@ -338,6 +347,7 @@ SessionEnd Session::halt_session(HaltCause cause, const std::string& reason, boo
     }
   }
   end.restored_event_indices = restored_event_indices_;
+  end.feed_checksums = feed_checksums_.list_checksums(false);
   if (!is_recovering_) {
     // Without the digest, an input that was lost after the last mark would be attributed to the strategy.
     end.mark = {{.input_count = input_count_}, input_digest_};

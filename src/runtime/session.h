@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "runtime/delivery/feed_checksums.h"
 #include "runtime/delivery/input_queue.h"
 #include "runtime/strategy/strategy_runner.h"
 #include "runtime/stream/session_writer.h"
@@ -102,6 +103,7 @@ class Session {
   std::uint64_t input_count_ = 0;  // Inputs whose callbacks have returned.
   std::uint64_t input_digest_ = 0;
   std::uint64_t output_digest_ = 0;
+  FeedChecksums feed_checksums_;
   std::vector<std::uint64_t> restored_event_indices_;
   SliceIndex checkpoint_period_index_ = 0;
   TimerId last_timer_id_ = 0;

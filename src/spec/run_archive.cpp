@@ -238,6 +238,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
     check_no_new_rejection(stored.spec, spec, directory);
     record.tape_hash = stored.tape_hash;
     record.start_time = stored.start_time;
+    record.has_mixed_builds = stored.has_mixed_builds || stored.program_hash != record.program_hash;
     record.program_hash = stored.program_hash;
     // The stored streams depend on these values.
     record.run_id = stored.run_id;

@@ -24,6 +24,7 @@ struct RunRecord {
   std::optional<std::uint64_t> tape_hash;  // A large tape is hashed while the run starts.
   std::int64_t start_time = 0;             // Unix time in seconds of the first start; 0 if unknown.
   bool has_journal_identity = false;
+  bool has_mixed_builds = false;  // Another build than that of program_hash has resumed the run.
 
   JournalIdentity get_journal_identity() const;
 };

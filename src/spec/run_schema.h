@@ -130,7 +130,8 @@ template <> struct Schema<RunRecord> : StructSchema<Positional{6},
     Field<8, &RunRecord::recovery_state_version>,
     Field<9, &RunRecord::tape_hash>,
     Field<10, &RunRecord::start_time>,
-    Field<11, &RunRecord::has_journal_identity>> {};
+    Field<11, &RunRecord::has_journal_identity>,
+    Field<12, &RunRecord::has_mixed_builds>> {};
 // clang-format on
 
 }  // namespace lomond

@@ -160,11 +160,13 @@ void VenueClient::handle_reply(const ExchangeReply& reply) {
     log_.stamp_next_order(reply.watermark);
   }
   const VenueCheckpoint& position = log_.get_position();
-  const auto reports = log_.find_new_reports(reply);
+  auto reports = log_.find_new_reports(reply);
   if (!reports) {
     throw HaltError(HaltCause::kVenue, "the same orders did not reproduce reports {} to {}",
                     log_.get_checkpoint().report_count + 1, position.report_count);
   }
+  if (is_bug_planted("host_omits_fill") && reports->size() > 1 && reports->front().type == ReportType::kFilled)
+    reports = reports->subspan(1);
   const std::size_t saved_count = count_saved_reports(*reports);
   for (std::size_t index = 0; index < saved_count; ++index) add_saved_report();
   for (const Report& report : reports->subspan(saved_count)) {
@@ -174,6 +176,7 @@ void VenueClient::handle_reply(const ExchangeReply& reply) {
     session_->add_entry(input);
     log_.add_report(input);
   }
+  if (!log_.matches_reply(reply)) throw HaltError(HaltCause::kAdapter, "{}", kAlteredReplyReason);
   const bool had_orders = log_.get_first_unanswered_order() != nullptr;
   log_.finish_exchange(reply);
   next_report_time_ = reply.next_report_time;

@@ -40,11 +40,15 @@ ExchangeRequest VenueLog::make_request(Timestamp watermark, Duration forecast_du
 }
 
 std::optional<std::span<const Report>> VenueLog::find_new_reports(const ExchangeReply& reply) const {
-  const ReportPosition start = is_restored_ ? last_reply_end_ : ReportPosition{checkpoint_.report_count};
+  const ReportPosition start = get_reply_start();
   const std::span reports(reply.reports);
   const std::size_t repeated_count = std::min(position_.report_count - start.count, reports.size());
   if (digest_reports(start.digest, reports.first(repeated_count)) != report_digest_) return std::nullopt;
   return reports.subspan(repeated_count);
+}
+
+bool VenueLog::matches_reply(const ExchangeReply& reply) const {
+  return digest_reports(get_reply_start().digest, reply.reports) == report_digest_;
 }
 
 void VenueLog::finish_exchange(const ExchangeReply& reply) {

@@ -6,6 +6,8 @@
 
 namespace lomond {
 
+inline constexpr std::string_view kAlteredReplyReason = "the host saved other reports than the venue sent";
+
 class VenueLog {
  public:
   explicit VenueLog(Timestamp start_time) { set_checkpoint({.watermark = start_time}); }
@@ -24,7 +26,8 @@ class VenueLog {
   // A reply repeats the reports that were taken from a forecast, and after a restore all since the checkpoint. Returns
   // the others, or nullopt if the repeated ones differ.
   std::optional<std::span<const Report>> find_new_reports(const ExchangeReply& reply) const;
-  // Follows add_report for each new report of the reply.
+  // Both follow add_report for each new report of the reply. The first returns whether exactly those were added.
+  bool matches_reply(const ExchangeReply& reply) const;
   void finish_exchange(const ExchangeReply& reply);
   void require_restore() { is_restored_ = false; }
 
@@ -43,6 +46,10 @@ class VenueLog {
     std::uint64_t count = 0;
     std::uint64_t digest = 0;  // Since the checkpoint.
   };
+
+  ReportPosition get_reply_start() const {
+    return is_restored_ ? last_reply_end_ : ReportPosition{checkpoint_.report_count};
+  }
 
   VenueCheckpoint checkpoint_;
   VenueCheckpoint position_;

@@ -48,8 +48,8 @@ class PredictionImporter {
     const bool is_same_tape = current.tape_hash && earlier.tape_hash
                                   ? current.tape_hash == earlier.tape_hash
                                   : current.tape_fingerprint == earlier.tape_fingerprint;
-    return is_same_tape && current.program_hash == earlier.program_hash &&
-           spec_.get_clock_config().end_time == earlier.spec.get_clock_config().end_time;
+    return is_same_tape && current.program_hash == earlier.program_hash && !current.has_mixed_builds &&
+           !earlier.has_mixed_builds && spec_.get_clock_config().end_time == earlier.spec.get_clock_config().end_time;
   }
 
   void copy_orders(JournalStore& earlier_journal, const std::string& stream, const SessionConfig& config,

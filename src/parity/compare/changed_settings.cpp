@@ -118,6 +118,11 @@ bool have_same_starting_positions(const SessionPair& sessions) {
   return have_same_starting_values(sessions, &StartingPosition::quantity);
 }
 
+bool has_upgraded_random_key(const SessionPair& sessions) {
+  return !have_same_program(sessions) && sessions[0]->get_config().strategy.random_name.empty() !=
+                                             sessions[1]->get_config().strategy.random_name.empty();
+}
+
 bool have_same_environment(const SessionPair& sessions) { return list_environment_changes(sessions).empty(); }
 
 }  // namespace lomond

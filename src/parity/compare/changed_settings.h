@@ -16,4 +16,8 @@ bool have_same_starting_positions(const SessionPair& sessions);
 
 bool have_same_environment(const SessionPair& sessions);
 
+// Returns whether an upgrade of lomond may have given the strategy other random numbers: earlier builds keyed them by
+// the name with the suffix of an environment list.
+bool has_upgraded_random_key(const SessionPair& sessions);
+
 }  // namespace lomond

@@ -2,6 +2,7 @@
 
 #include "parity/compare/halt_cause.h"
 #include "parity/compare/report_cause.h"
+#include "parity/source/feed_reader.h"
 #include "runtime/recorded_session.h"
 
 namespace lomond {
@@ -24,25 +25,6 @@ Difference locate_output(const ComparedSession& checked, const OutputMismatch& m
   return difference;
 }
 
-class FeedReader {
- public:
-  explicit FeedReader(const SessionScan& session)
-      : slices_(session.run->open_slices(session.get_config().strategy.symbols)),
-        cursor_(session.get_config().strategy, *slices_, 0) {}
-
-  // Returns nullptr at the end.
-  const MarketEvent* read_event() {
-    while (!cursor_.has_event() && cursor_.get_next_time() != kNever) cursor_.load_next_slice();
-    return cursor_.has_event() ? cursor_.take_event() : nullptr;
-  }
-
-  Symbol get_symbol(const MarketEvent& event) const { return cursor_.get_symbol(event.instrument_id); }
-
- private:
-  std::unique_ptr<SliceSource> slices_;
-  FeedCursor cursor_;
-};
-
 // Returns the difference at the feed event after the first feed_count.
 Difference locate_feed_event(const ComparedSession& compared, std::uint64_t feed_count) {
   const Mark start = find_mark_before(compared.session, &QueuePosition::feed_count, feed_count);
@@ -57,7 +39,8 @@ Difference locate_feed_event(const ComparedSession& compared, std::uint64_t feed
 std::optional<Finding> explain_check(const ComparedSession& checked, const SessionScan& settings_owner,
                                      const CheckResult& result) {
   const auto explain_inputs = [&](const auto& range) {
-    return explain_misdelivery(locate_range(checked, range.first_event_index, range.last_event_index), checked.side);
+    return explain_misdelivery(checked.session, locate_range(checked, range.first_event_index, range.last_event_index),
+                               checked.side);
   };
   try {
     if (const auto* inputs = std::get_if<InputMismatch>(&result)) return explain_inputs(*inputs);

@@ -6,7 +6,7 @@ namespace lomond {
 namespace {
 
 // Replays of one path share its heap fill, so they repeat a read of uninitialized memory. Random outputs can agree by
-// chance, which a second round makes unlikely even for a single bit.
+// chance, however many rounds there are, so the explanation names both causes.
 constexpr std::size_t kAgreeingReplayCount = 2 * kPathNames.size();
 
 // Returns the event at which a replay first differs from the session.
@@ -49,9 +49,10 @@ std::optional<CheckpointCause> explain_checkpoint(const SessionPair& sessions, s
     return CheckpointCause{
         session,
         fmt::format(
-            "{} resumed from its checkpoint at event {}, and its outputs then differ from those that the same inputs "
-            "produce from on_start. on_save and on_load do not carry the strategy's whole state.",
-            session->label, *std::prev(std::ranges::upper_bound(checkpoints, event_index)))};
+            "{} resumed from its checkpoint at event {}, and its outputs then differ from those of {} replays of the "
+            "same inputs from on_start, which agree. "
+            "Either on_save and on_load lose some of the strategy's state, or the strategy is nondeterministic.",
+            session->label, *std::prev(std::ranges::upper_bound(checkpoints, event_index)), kAgreeingReplayCount)};
   }
   return std::nullopt;
 }

@@ -1,4 +1,4 @@
-// Attributes a `strategy` divergence to a checkpoint that lost some of the strategy's state.
+// Finds out whether a `strategy` divergence can come from a checkpoint that lost some of the strategy's state.
 #pragma once
 
 #include "parity/compare/reconciliation.h"

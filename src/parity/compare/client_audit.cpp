@@ -31,8 +31,12 @@ void add_audit_result(const SessionScan& session, Comparison& comparison) {
   const CheckResult result =
       run_venue_audit({config}, *session.open_records(0), *session.run->open_slices(config.strategy.symbols, true));
   if (const std::optional<Finding> finding = explain_check({session, 0, comparison.labels}, session, result)) {
-    comparison.verdict = finding->verdict;
     comparison.explanation = finding->explanation;
+    if (session.run->is_from_this_build()) {
+      comparison.verdict = finding->verdict;
+    } else {
+      comparison.explanation += " Another build of lomond served some of the session, which can be the cause.";
+    }
     comparison.divergence = finding->difference;
     comparison.agreed_event_count = finding->difference.event_index;
     comparison.book = read_book_at(*session.run, finding->difference);

@@ -40,7 +40,8 @@ Comparison evaluate_sessions(const SessionPair& sessions, const ReconciliationOp
   Comparison comparison{.agreed_event_count = alignment.agreed_event_count, .divergence = alignment.difference};
   // Under changed rules, replays can still show that a changed setting changes the outputs.
   if (alignment.difference && !is_explained &&
-      (!is_same_environment || sessions[0]->header->rules != sessions[1]->header->rules)) {
+      (!is_same_environment || sessions[0]->header->rules != sessions[1]->header->rules ||
+       has_upgraded_random_key(sessions))) {
     if (are_replayable) {
       comparison.delays = reconcile_sessions(sessions, options, evidence);
     } else {
@@ -52,7 +53,13 @@ Comparison evaluate_sessions(const SessionPair& sessions, const ReconciliationOp
   comparison.warnings = evidence.get_warnings();
   comparison.has_read_error = evidence.has_read_error() || !sessions[0]->is_sealed || !sessions[1]->is_sealed;
 
-  if (finding && !is_finding_void) {
+  if (finding && sessions[0]->run == sessions[1]->run && sessions[0]->run->get_contents().has_mixed_builds) {
+    const Difference& difference = comparison.divergence.emplace(finding->difference);
+    comparison.explanation = fmt::format(
+        "At event {}, {} and {} differ, but another build of lomond resumed this run, which can be the cause. Run it "
+        "again with one build, in a new output directory.",
+        difference.event_index, difference.labels[0], difference.labels[1]);
+  } else if (finding && !is_finding_void) {
     comparison.verdict = finding->verdict;
     comparison.explanation = finding->explanation;
     comparison.divergence = finding->difference;

@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "parity/compare/changed_settings.h"
+#include "parity/compare/misdelivered_event.h"
 #include "parity/compare/report_cause.h"
 
 namespace lomond {
@@ -12,10 +13,19 @@ bool is_replay_of_other_session(const SessionPair& sessions) {
   return sessions[0]->run == sessions[1]->run && first == "live" && second == "replay";
 }
 
+// A replay has no venue. Returns whether one of the sessions is a replay that did not copy live's next report.
+bool has_miscopied_report(const SessionPair& sessions, const Alignment& alignment) {
+  return is_replay_of_other_session(sessions) || std::ranges::any_of(sessions, [&](const SessionScan* session) {
+           if (!session->header->is_replay || !alignment.report_count) return false;
+           const SessionScan live = scan_session(*session->run, "live", session->strategy_name);
+           return live.header && explain_reports({&live, session}, *alignment.report_count, false);
+         });
+}
+
 std::optional<Finding> explain_difference(const SessionPair& sessions, const Alignment& alignment,
                                           bool is_same_environment) {
   const Difference& difference = *alignment.difference;
-  if (alignment.misdelivered_side) return explain_misdelivery(difference, *alignment.misdelivered_side);
+  if (const auto side = alignment.misdelivered_side) return explain_misdelivery(*sessions[*side], difference, *side);
   if (sessions[0]->get_config().strategy.start_time != sessions[1]->get_config().strategy.start_time)
     return explain_feeds(sessions, difference);
   const auto count_events = [&](auto get_content) {
@@ -67,7 +77,7 @@ std::optional<Finding> explain_alignment(const SessionPair& sessions, const Alig
     finding = explain_reports(sessions, *alignment.report_count, false);
     if (finding) finding->difference.event_index = alignment.agreed_event_count;
   }
-  if (finding && finding->verdict == Verdict::kVenue && is_replay_of_other_session(sessions)) {
+  if (finding && finding->verdict == Verdict::kVenue && has_miscopied_report(sessions, alignment)) {
     finding->verdict = Verdict::kAdapter;
     finding->explanation = "The replay read other reports than the journal of live holds.";
   }
@@ -120,7 +130,15 @@ Finding explain_feeds(const SessionPair& sessions, Difference difference) {
           std::move(difference)};
 }
 
-Finding explain_misdelivery(Difference difference, std::size_t side) {
+Finding explain_misdelivery(const SessionScan& session, Difference difference, std::size_t side) {
+  if (const auto event = find_misdelivered_event(session, difference.event_index, *difference.last_event_index)) {
+    return {Verdict::kAdapter,
+            fmt::format("In {}, event {} was dropped, overtaken or altered: the strategy did not receive \"{}\" at {} "
+                        "as the journal holds it.",
+                        difference.labels[side], *event->event_index, describe_event(*event),
+                        format_time_of_day(event->time)),
+            {*event->event_index, event->event_index, event->time, difference.labels}};
+  }
   std::string explanation = fmt::format(
       "In {}, an input from event {} to {} was dropped, repeated, reordered or altered: the strategy did "
       "not receive the feed that the journal holds.",

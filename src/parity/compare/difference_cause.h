@@ -31,6 +31,6 @@ Finding explain_outputs(const SessionPair& sessions, Difference difference);
 // `observation` is a sentence without its full stop.
 Finding explain_strategy(const SessionPair& sessions, Difference difference, std::string observation);
 Finding explain_feeds(const SessionPair& sessions, Difference difference);
-Finding explain_misdelivery(Difference difference, std::size_t side);
+Finding explain_misdelivery(const SessionScan& session, Difference difference, std::size_t side);
 
 }  // namespace lomond

@@ -74,8 +74,12 @@ Alignment Evidence::check_pair(const SessionPair& sessions, bool is_same_environ
 
 void Evidence::add_pair_finding(const SessionPair& sessions, std::optional<Finding> finding) {
   if (!finding) return;
-  const std::string changed_rules =
+  std::string changed_rules =
       describe_rule_differences(sessions[0]->header->rules, sessions[1]->header->rules, finding->rules);
+  const bool is_output_difference =
+      finding->verdict == Verdict::kStrategy && std::ranges::count(finding->rules, Rule::kMatching) > 0;
+  if (is_output_difference && has_upgraded_random_key(sessions))
+    changed_rules += fmt::format("{}{}", changed_rules.empty() ? "" : ", ", kRandomKeyRule);
   if (changed_rules.empty() && !may_be_caused_by_program(sessions, *finding)) {
     add_finding(std::move(finding));
   } else {

@@ -5,6 +5,8 @@
 
 namespace lomond {
 
+inline constexpr const char* kRandomKeyRule = "the numbers of draw_random with an environment list";
+
 class Evidence {
  public:
   // Keeps the earliest finding, whatever the order of the calls.

@@ -140,6 +140,10 @@ Mark find_mark_before(const SessionScan& session, std::uint64_t QueuePosition::*
   return get_context_mark(session, earlier_count);
 }
 
+Mark get_mark_at(const SessionScan& session, std::uint64_t input_count) {
+  return input_count < kMarkInterval ? Mark() : session.marks.at(input_count / kMarkInterval - 1).mark;
+}
+
 Difference locate_event(const ComparedSession& compared, const Mark& start,
                         const std::function<bool(const SessionEvent&)>& is_target) {
   EventReader reader(compared.session, start);
@@ -204,9 +208,7 @@ Difference locate_halt(const SessionScan& session) {
 }
 
 Difference locate_range(const ComparedSession& compared, std::uint64_t first_index, std::uint64_t last_index) {
-  const std::uint64_t mark_count = first_index / kMarkInterval;
-  const Timestamp time = mark_count == 0 ? 0 : compared.session.marks.at(mark_count - 1).mark.position.time;
-  return {first_index, last_index, time, compared.labels};
+  return {first_index, last_index, get_mark_at(compared.session, first_index).position.time, compared.labels};
 }
 
 }  // namespace lomond

@@ -39,6 +39,8 @@ struct ComparedSession {
 
 // Returns a mark that precedes, by enough events for context, the point at which `counter` reaches `count`.
 Mark find_mark_before(const SessionScan& session, std::uint64_t QueuePosition::* counter, std::uint64_t count);
+// Returns the mark of the last multiple of kMarkInterval up to input_count.
+Mark get_mark_at(const SessionScan& session, std::uint64_t input_count);
 // Returns a difference at the first event after `start` that satisfies is_target, or after the last event. The other
 // side's event is empty. Throws like EventReader, also if the next digest shows that those events were not delivered.
 Difference locate_event(const ComparedSession& compared, const Mark& start,

@@ -87,10 +87,19 @@ class SessionChecker {
       check_valuation(own_profit);
     }
     if (is_same_settings) return;
-    const CheckResult result = run_check(kind, other_);
-    if (kind == CheckKind::kAudit) return evidence_.add_pair_finding(sessions_, explain_result(kind, other_, result));
+    CheckResult result = run_check(kind, other_);
+    std::optional<Finding> finding = explain_result(kind, other_, result);
+    if (kind == CheckKind::kAudit) return evidence_.add_pair_finding(sessions_, std::move(finding));
+    if (finding && has_upgraded_random_key(sessions_)) {
+      // Only a difference that remains with this session's random numbers is the strategy's.
+      evidence_.add_undecided_difference(finding->difference, kRandomKeyRule);
+      SessionScan owner = other_;
+      owner.header->config.strategy.random_name = session_.get_config().strategy.random_name;
+      result = run_check(kind, owner);
+      finding = explain_result(kind, owner, result);
+    }
     // Both replays of this session follow its rules, so only the settings can make them differ.
-    evidence_.add_finding(explain_result(kind, other_, result));
+    evidence_.add_finding(std::move(finding));
     const auto* passed = std::get_if<CheckPassed>(&result);
     if (passed != nullptr && session_.is_finished())
       evidence_.add_finding(explain_results(sessions_, side_, arrange_sides(side_, own_profit, passed->profit)));
@@ -108,7 +117,8 @@ class SessionChecker {
     if (kind == CheckKind::kReplay && may_read_files && session_.run != other_.run && have_same_settings(kind))
       return false;
     // What another build of lomond stored says nothing about a third build, or about this one with other settings.
-    return session_.run->is_from_this_build() || (have_same_program(sessions_) && have_same_settings(kind));
+    return session_.run->is_from_this_build() ||
+           ((session_.run == other_.run || have_same_program(sessions_)) && have_same_settings(kind));
   }
 
   // Adds the result of the check with the session's own settings and returns true, if its run has one that read exactly

@@ -1,10 +1,10 @@
 #include "parity/compare/report_cause.h"
 
+#include "adapters/session/venue_log.h"
 #include "base/units.h"
 #include "parity/compare/changed_settings.h"
 #include "parity/source/trading_reader.h"
 #include "runtime/stream/session_reader.h"
-#include "venue/report_codes.h"
 
 namespace lomond {
 namespace {
@@ -17,12 +17,15 @@ struct ReportWindow {
   std::vector<Report> delivered;
   std::vector<Report> upcoming;
   std::optional<SessionEvent> next_event;  // upcoming[0].
+  bool is_altered_by_host = false;         // `upcoming` is not what the venue sent.
 
   bool has_upcoming(const Report& report) const { return std::ranges::count(upcoming, report) > 0; }
 };
 
 ReportWindow read_window(const SessionScan& session, std::uint64_t report_count) {
   ReportWindow window;
+  if (const Halt* halt = session.get_halt())
+    window.is_altered_by_host = halt->reason == kAlteredReplyReason && halt->report_count <= report_count;
   const auto source = session.open_records();
   SessionReader reader(*source);
   const std::uint64_t end_count = std::min(session.report_count, report_count + kSearchDistance);
@@ -39,15 +42,6 @@ ReportWindow read_window(const SessionScan& session, std::uint64_t report_count)
     window.upcoming.push_back(input->report);
   }
   return window;
-}
-
-// Returns the cause of a missing or repeated report. The protocol fixes the number of answers to an order, whereas
-// the number of fills and expiries is the venue's decision. A report that a connection loses or repeats never reaches
-// the journal, because the host checks each exchange against the gateway's digest and halts.
-Verdict attribute_miscount(const Report& report) {
-  const bool is_answer = report.type <= ReportType::kReplaced ||
-                         (report.type == ReportType::kCanceled && report.code == cancel_reason::kUserRequest);
-  return is_answer ? Verdict::kAdapter : Verdict::kVenue;
 }
 
 // Returns whether `window` is the other sequence with its next report left out, as far as that report's time.
@@ -70,24 +64,24 @@ Finding explain_windows(const Sides<ReportWindow>& windows, const Sides<std::str
             fmt::format("{} was delivered {} later in {} than in {}, although the environment is the same.",
                         describe_next(0), format_duration(std::abs(lateness)), labels[late], labels[1 - late])};
   }
+  // A session halts before delivery if the connection or its host changes a reply. Its other reports are the venue's.
+  const Verdict cause = left.is_altered_by_host || right.is_altered_by_host ? Verdict::kAdapter : Verdict::kVenue;
   for (const std::size_t side : {0, 1}) {
     if (windows[side].next_event && std::ranges::count(windows[side].delivered, windows[side].upcoming[0]) > 0) {
-      return {attribute_miscount(windows[side].upcoming[0]),
-              fmt::format("{} was delivered twice in {}.", describe_next(side), labels[side])};
+      return {cause, fmt::format("{} was delivered twice in {}.", describe_next(side), labels[side])};
     }
   }
   if (left.next_event && right.next_event && left.has_upcoming(right.upcoming[0]) &&
       right.has_upcoming(left.upcoming[0])) {
-    return {Verdict::kAdapter, "The same reports were delivered in different orders."};
+    return {cause, "The same reports were delivered in different orders."};
   }
   for (const std::size_t side : {0, 1}) {
     if (lacks_next_report(windows[side], windows[1 - side])) {
-      return {attribute_miscount(windows[1 - side].upcoming[0]),
-              fmt::format("{} is missing in {}, although equal orders arrived at equal times.", describe_next(1 - side),
-                          labels[side])};
+      return {cause, fmt::format("{} is missing in {}, although equal orders arrived at equal times.",
+                                 describe_next(1 - side), labels[side])};
     }
   }
-  return {Verdict::kVenue, "Equal orders at equal arrival times produced different reports."};
+  return {cause, "Equal orders at equal arrival times produced different reports."};
 }
 
 // `sessions` supplies the two venues' settings.

@@ -181,7 +181,7 @@ function createDivergentEvent(className, title, divergence, ...children) {
   const highlightedNames = divergence.fields.includes("type") ? ["type"] : divergence.fields;
   const createFieldRows = (isDiffering) => names.filter((name) => highlightedNames.includes(name) === isDiffering)
     .map((name) => createRow([name, ...events.map((event) => formatField(name, event))], { class: isDiffering ? "differs" : "" }));
-  const range = [divergence.event_index, divergence.last_event_index].filter((index) => index !== undefined);
+  const range = [...new Set([divergence.event_index, divergence.last_event_index ?? divergence.event_index])];
   return createSection(`wide ${className}`, title, `index ${range.map(formatNumber).join(" to ")}, at ${formatTime(divergence.timestamp)}`,
     names.length > 0 && [
       createTable(["", ...createSideLabels(divergence.labels)],

@@ -20,10 +20,15 @@ std::string format_amount(const LimitId& id, std::int64_t amount) {
 }
 
 // An outside client's send times are unknown, and its stream gives an order the time of the preceding report.
-Timestamp find_arrival_time(const SessionScan& session, const SessionEvent& order) {
-  TradingReader reader(session);
-  const SessionEvent* event = reader.find_event([&](const SessionEvent& other) { return other == order; });
-  return event != nullptr ? *event->arrival_time : order.time;
+// Returns nullopt if damage hides the stamp, which the session's verdict reports.
+std::optional<Timestamp> find_arrival_time(const SessionScan& session, const SessionEvent& order) {
+  try {
+    TradingReader reader(session);
+    const SessionEvent* event = reader.find_event([&](const SessionEvent& other) { return other == order; });
+    return event != nullptr ? event->arrival_time : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
 }
 
 // Also completes the event's index and time.
@@ -32,9 +37,11 @@ std::string describe_occasion(Peak::Breach& breach, std::span<const SessionScan>
   if (!event) return "at the start";
   const SessionScan& session = *std::ranges::find(sessions, breach.path, &SessionScan::path);
   if (!event->event_index) event->event_index = find_report_event_index(session, event->report_sequence);
-  if (event->get_order() != nullptr && !session.coverage.is_replayable)
-    event->time = find_arrival_time(session, *event);
-  std::string text = fmt::format("at {} with \"{}\"", format_time_of_day(event->time), describe_event(*event));
+  const bool is_client_order = event->get_order() != nullptr && !session.coverage.is_replayable;
+  const std::optional<Timestamp> time = is_client_order ? find_arrival_time(session, *event) : event->time;
+  event->time = time.value_or(event->time);
+  std::string text =
+      fmt::format("{} {} with \"{}\"", time ? "at" : "after", format_time_of_day(event->time), describe_event(*event));
   if (event->event_index) text += fmt::format(" (event {} of {})", *event->event_index, breach.path);
   return text;
 }

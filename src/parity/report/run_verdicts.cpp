@@ -6,7 +6,6 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "base/units.h"
-#include "feed/feed_writer.h"
 #include "parity/compare/child_replayer.h"
 #include "parity/compare/client_audit.h"
 #include "parity/report/comparison_output.h"
@@ -236,7 +235,7 @@ StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strat
   set_revision(strategy.sim.strategy, verdicts.outcome);
   if (previous != nullptr) mark_changes(*previous, verdicts.limits.measurements, verdicts.outcome);
   StrategyResult result = format_result(verdicts);
-  result.journalled_tape_hash = read_journalled_tape_hash(*run.lease_store());
+  result.journalled_tape_hash = run.read_tape_hash();
   result.live_end = std::ranges::find(verdicts.sessions, "live", &SessionScan::path)->end.value_or(SessionEnd());
   return result;
 }

@@ -6,7 +6,7 @@
 
 namespace lomond {
 
-// Any thread may call any member.
+// Any thread may call any member. An I/O error throws nothing, because no verdict depends on these files.
 class SavedResults {
  public:
   explicit SavedResults(const RunArchive& archive);
@@ -14,7 +14,7 @@ class SavedResults {
   // Returns nullopt unless the file is intact, and from this run, program and [limits].
   std::optional<StrategyResult> read_result(std::size_t strategy_index) const;
   void write_result(std::size_t strategy_index, const StrategyResult& result) const;
-  void remove_results() const { std::filesystem::remove_all(directory_); }
+  void remove_results() const;
 
  private:
   Path get_result_path(std::size_t strategy_index) const { return directory_ / std::to_string(strategy_index); }

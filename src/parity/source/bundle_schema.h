@@ -43,7 +43,8 @@ template <> struct Schema<RunContents> : StructSchema<Positional{5},
     Field<4, &RunContents::callback_timeout>,
     Field<5, &RunContents::program_hash>,
     Field<6, &RunContents::rules>,
-    Field<7, &RunContents::strategy_memory_mib>> {};
+    Field<7, &RunContents::strategy_memory_mib>,
+    Field<8, &RunContents::has_mixed_builds>> {};
 
 template <> struct Schema<BlockExtent> : StructSchema<Positional{3},
     Field<1, &BlockExtent::offset>,

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "feed/feed_writer.h"
 #include "feed/journal_slice_source.h"
 #include "io/process.h"
 #include "runtime/delivery/listing_filter.h"
@@ -18,7 +19,8 @@ RunContents describe_archive(const RunArchive& archive) {
                        .callback_timeout = archive.get_spec().cluster.callback_timeout,
                        .program_hash = archive.get_record().program_hash,
                        .rules = archive.get_record().rules,
-                       .strategy_memory_mib = archive.get_spec().cluster.strategy_memory_mib};
+                       .strategy_memory_mib = archive.get_spec().cluster.strategy_memory_mib,
+                       .has_mixed_builds = archive.get_record().has_mixed_builds};
   if (archive.get_record().kind == RunKind::kBacktest) contents.paths = {"sim"};
   for (const StrategySpec& strategy : archive.get_spec().strategies)
     contents.strategy_names.push_back(strategy.sim.strategy.name);
@@ -116,6 +118,12 @@ std::shared_ptr<const Catalog> RunReader::read_catalog_until(Timestamp time) con
 std::uint64_t RunReader::get_feed_digest() const {
   check_feed_stream(manifest_check_, kManifestStream);
   return feed_digest_;
+}
+
+std::optional<std::uint64_t> RunReader::read_tape_hash() const {
+  const std::scoped_lock lock(tape_hash_mutex_);
+  if (!tape_hash_) tape_hash_ = read_journalled_tape_hash(*lease_store());
+  return tape_hash_;
 }
 
 void RunReader::add_manifest(const SliceManifest& manifest) const {

@@ -34,6 +34,7 @@ struct RunContents {
   std::uint64_t program_hash = 0;  // Of the build that wrote the run.
   RuleVersions rules;
   std::uint32_t strategy_memory_mib = ClusterShape().strategy_memory_mib;
+  bool has_mixed_builds = false;  // See RunRecord.
 };
 
 // Any thread may call any member.
@@ -45,7 +46,9 @@ class RunReader {
   const RunContents& get_contents() const { return contents_; }
   const RunLocation& get_location() const { return location_; }
   const BaseNames& get_base_names() const { return base_names_; }
-  bool is_from_this_build() const { return contents_.program_hash == get_program_hash(); }
+  bool is_from_this_build() const {
+    return contents_.program_hash == get_program_hash() && !contents_.has_mixed_builds;
+  }
   bool has_strategy(const std::string& name) const {
     return std::ranges::binary_search(contents_.strategy_names, name);
   }
@@ -71,6 +74,8 @@ class RunReader {
   std::shared_ptr<const Catalog> read_catalog_until(Timestamp time) const;
   // Covers the content and the boundaries of all slices.
   std::uint64_t get_feed_digest() const;
+  // As read_journalled_tape_hash, but a hash that was found is not read again.
+  std::optional<std::uint64_t> read_tape_hash() const;
 
  private:
   struct FeedCheck {
@@ -95,6 +100,8 @@ class RunReader {
   mutable std::vector<std::unique_ptr<JournalStore>> idle_stores_;
   mutable std::mutex store_mutex_;
   mutable std::map<std::thread::id, std::unique_ptr<JournalStore>> stores_;
+  mutable std::mutex tape_hash_mutex_;
+  mutable std::optional<std::uint64_t> tape_hash_;
   mutable FeedCheck manifest_check_;
   mutable std::array<FeedCheck, kPartitionCount> partition_checks_;
   mutable Catalog catalog_;

@@ -106,7 +106,9 @@ Sides<Type> arrange_sides(std::size_t side, Type value, Type other) {
 }
 
 inline bool have_same_program(const SessionPair& sessions) {
-  return sessions[0]->run->get_contents().program_hash == sessions[1]->run->get_contents().program_hash;
+  const RunContents& left = sessions[0]->run->get_contents();
+  const RunContents& right = sessions[1]->run->get_contents();
+  return left.program_hash == right.program_hash && !left.has_mixed_builds && !right.has_mixed_builds;
 }
 
 }  // namespace lomond

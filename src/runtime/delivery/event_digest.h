@@ -49,10 +49,18 @@ inline EventHash hash_event_portably(const MarketEvent& event) {
   });
 }
 
+inline constexpr std::uint64_t kEventHashFactor = 0x9E3779B97F4A7C15;
+
+inline std::uint64_t fold_event_hash(EventHash hash) { return hash[0] * kEventHashFactor + hash[1]; }
+
+inline EventHash hash_event_on_any_cpu(const MarketEvent& event) {
+  return has_fast_event_hash() ? hash_event(event) : hash_event_portably(event);
+}
+
 // A bijection of `digest`, with a dependency chain of five cycles.
 inline std::uint64_t chain_event_hash(std::uint64_t digest, EventHash hash, Timestamp delivery_time) {
-  constexpr std::uint64_t kFactor = 0x9E3779B97F4A7C15;
-  return std::rotl((digest ^ (hash[0] * kFactor + hash[1] + static_cast<std::uint64_t>(delivery_time))) * kFactor, 32);
+  return std::rotl((digest ^ (fold_event_hash(hash) + static_cast<std::uint64_t>(delivery_time))) * kEventHashFactor,
+                   32);
 }
 
 }  // namespace lomond

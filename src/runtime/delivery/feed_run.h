@@ -3,6 +3,7 @@
 
 #include "runtime/delivery/event_digest.h"
 #include "runtime/delivery/event_merger.h"
+#include "runtime/stream/session_entries.h"
 
 namespace lomond {
 
@@ -17,6 +18,7 @@ struct FeedRun {
   TapeKey next_key = 0;
   std::uint64_t digest = 0;
   std::size_t count = 0;
+  FeedChecksum checksum;
 
   Timestamp get_next_time() const { return std::max(time, get_key_time(events[count]->key) + delays[count]); }
 
@@ -29,11 +31,13 @@ struct FeedRun {
       const MarketEvent& event = *events[index];
       const Timestamp next_time = std::max(time, get_key_time(event.key) + delays[index]);
       if (next_time > end_time || event.key < next_key) return;
-      const std::uint64_t next_digest = chain_event_hash(digest, hash_event(event), next_time);
+      const EventHash hash = hash_event(event);
+      const std::uint64_t next_digest = chain_event_hash(digest, hash, next_time);
       next_key = event.key + 1;
       const bool can_continue = consume(event, next_time);
       time = next_time;
       digest = next_digest;
+      checksum.add_event(event.key, fold_event_hash(hash));
       count = ++index;
       if (!can_continue) return;
     }

@@ -40,9 +40,7 @@ std::uint64_t extend_digest(std::uint64_t digest, const TimedOrder& order) {
 
 std::uint64_t extend_digest(std::uint64_t digest, const Input& input) {
   if (input.source == InputSource::kFeed) {
-    return chain_event_hash(digest,
-                            has_fast_event_hash() ? hash_event(*input.event) : hash_event_portably(*input.event),
-                            input.delivery_time);
+    return chain_event_hash(digest, hash_event_on_any_cpu(*input.event), input.delivery_time);
   }
   std::uint64_t hash = fold_words(static_cast<std::uint64_t>(input.source), input.timer_id << 2, input.delivery_time);
   if (input.source == InputSource::kReport) hash = extend_digest(hash, input.report->report);

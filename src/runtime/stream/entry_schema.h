@@ -193,13 +193,19 @@ template <> struct Schema<Halt> : StructSchema<Positional{3},
     Field<5, &Halt::report_count>,
     Field<6, &Halt::failed_check>> {};
 
+template <> struct Schema<FeedChecksum> : StructSchema<Positional{0},
+    Field<1, &FeedChecksum::end_key>,
+    Field<2, &FeedChecksum::sum>,
+    Field<3, &FeedChecksum::weighted_sum>> {};
+
 template <> struct Schema<SessionEnd> : StructSchema<Positional{4},
     Field<1, &SessionEnd::halt>,
     Field<2, &SessionEnd::mark>,
     Field<3, &SessionEnd::totals>,
     Field<4, &SessionEnd::profit>,
     Field<5, &SessionEnd::restored_event_indices>,
-    Field<6, &SessionEnd::checks>> {};
+    Field<6, &SessionEnd::checks>,
+    Field<7, &SessionEnd::feed_checksums>> {};
 // clang-format on
 
 }  // namespace lomond

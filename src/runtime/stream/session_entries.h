@@ -223,6 +223,20 @@ struct Halt {
   std::optional<Output> failed_check;
 };
 
+// Sums modulo 2^64 over the delivered feed events with keys below end_key. If one event between two of these was lost
+// or altered, the error of weighted_sum is that of `sum` times the event's key.
+struct FeedChecksum {
+  TapeKey end_key = 0;
+  std::uint64_t sum = 0;
+  std::uint64_t weighted_sum = 0;
+
+  void add_event(TapeKey key, std::uint64_t hash) {
+    end_key = key + 1;
+    sum += hash;
+    weighted_sum += key * hash;
+  }
+};
+
 // The last entry. After a halt, `mark` has only input_count, input_digest and the time of the halt, or is zero if the
 // halt was in recovery.
 struct SessionEnd {
@@ -232,6 +246,7 @@ struct SessionEnd {
   Money profit = 0;
   std::vector<std::uint64_t> restored_event_indices;  // Of the checkpoints from which the strategy resumed, ascending.
   CheckTotals checks;
+  std::vector<FeedChecksum> feed_checksums;  // At some of the marks, and at the end.
 };
 
 using SessionEntry = std::variant<Frontier, Output, ReportInput, InheritedTimer, DeliveryStamp, ArrivalStamp, Mark,

@@ -4,6 +4,7 @@ import json
 
 import pytest
 from harness import generate_tape, read_summary, run_program, run_spec
+from python_strategies import write_strategies
 
 # Every process that starts at on_start is killed at the same trade, until each path has been killed once.
 STRATEGY = """
@@ -30,6 +31,25 @@ class Counter(lomond.Strategy):
         return pickle.dumps({{name: getattr(self, name) for name in {saved_names}}})
     def on_load(self, state):
         vars(self).update(pickle.loads(state))
+"""
+# The bit stands for a random one. Only the first `live` process that draws it gets 1, with or without a checkpoint.
+RANDOM_BIT_STRATEGY = """
+    trade_count = 0
+    def is_first_live_call(self, marker):
+        if open("/proc/self/comm").read().strip() != "lomond-live" or os.path.exists(marker):
+            return False
+        open(marker, "w").close()
+        return True
+    def on_trade(self, context, event):
+        self.trade_count += 1
+        if self.trade_count == 150 and self.is_first_live_call("{directory}/killed"):
+            os.kill(os.getpid(), signal.SIGKILL)
+        if self.trade_count == 200:
+            context.record_signal("bit", self.is_first_live_call("{directory}/drawn"))
+    def on_save(self):
+        return str(self.trade_count).encode()
+    def on_load(self, state):
+        self.trade_count = int(state)
 """
 SPEC = ('[cluster]\nslice_messages = 2000\ncheckpoint_slices = 1\n'
         '[[strategy]]\nname = "counter"\npython = "counter.py"\nsymbols = "all"\n')
@@ -65,3 +85,14 @@ def test_complete_checkpoint_is_not_the_cause_of_a_read_of_uninitialized_memory(
     strategy = read_summary(run)["strategies"][0]
     for comparison in strategy["sim_vs_live"], strategy["live_vs_replay"]:
         assert comparison["explanation"].endswith("so the strategy is nondeterministic.")
+
+
+def test_random_bit_is_neither_blamed_on_the_checkpoint_nor_cleared_by_a_matching_replay(tmp_path):
+    text = "[cluster]\nslice_messages = 500\ncheckpoint_slices = 1\n" + write_strategies(
+        tmp_path, {"random_bit": RANDOM_BIT_STRATEGY.format(directory=tmp_path)})
+    run = run_spec(tmp_path, generate_tape(tmp_path / "day.itch", 20_000, 3), text, expected_status=1)
+    comparison = read_summary(run)["strategies"][0]["sim_vs_live"]
+    assert comparison["verdict"] == "strategy"
+    assert comparison["explanation"].endswith("state, or the strategy is nondeterministic.")
+    output = run_program("replay", f"{run}:sim", "--strategy", "random_bit", "--as", "live").stdout.decode()
+    assert f"random_bit: strategy, from event {comparison['first_divergence']['event_index']}\n" in output

@@ -313,8 +313,37 @@ TEST_F(ComparisonTest, ChecksTheInputsBetweenTheLastMarkAndAHalt) {
   EXPECT_EQ(halt.cause, HaltCause::kFeedOrder);
   const Comparison comparison = compare_paths("sim", "live");
   EXPECT_EQ(comparison.verdict, Verdict::kAdapter);
-  EXPECT_EQ(comparison.divergence.value().event_index, run_.find_digest_before("live", halt.event_index - 1));
-  EXPECT_LE(comparison.divergence->last_event_index.value(), halt.event_index);
+  EXPECT_EQ(comparison.divergence.value().event_index, halt.event_index - 1);
+  EXPECT_EQ(comparison.divergence->last_event_index, halt.event_index - 1);
+}
+
+TEST_F(ComparisonTest, NamesARangeForSeveralAlteredFeedEvents) {
+  run_.run_path("sim", kConfig);
+  run_.run_path("single", kConfig, {Defect::kAlteredFeedEvent, 3'000});
+  run_.run_path("live", kConfig, {Defect::kAlteredFeedEvents, 3'000});
+  const std::uint64_t first_index = compare_paths("sim", "single").divergence.value().event_index;
+  const Difference range = compare_paths("sim", "live").divergence.value();
+  EXPECT_EQ(range.event_index, run_.find_digest_before("live", first_index));
+  EXPECT_GT(range.last_event_index, first_index);
+}
+
+TEST_F(ComparisonTest, ReplayThatMiscopiesAFillIsNotBlamedOnAVenue) {
+  TestRun miscopied_run(get_tape());
+  miscopied_run.run_path("live", kConfig, {Defect::kMissingFill, 100});
+  miscopied_run.run_replay(kConfig);
+  for (const char* path : {"sim", "live"}) run_.run_path(path, kConfig);
+  run_.copy_records(miscopied_run, "replay");
+  EXPECT_EQ(compare_paths("sim", "replay").verdict, Verdict::kAdapter);
+}
+
+TEST_F(ComparisonTest, ChangedParameterIsFoundBesideAnUpgradedRandomKey) {
+  SessionConfig config = kConfig;
+  TestRun earlier_run(get_tape(), get_program_hash() + 1);
+  earlier_run.run_path("live", config);
+  config.strategy.random_name = "sweep";
+  config.strategy.parameters = {{"quantity", std::int64_t{101}}};
+  run_.run_path("live", config);
+  EXPECT_EQ(compare_runs(earlier_run, run_).verdict, Verdict::kStrategy);
 }
 
 // The altered prices change orders but no time, so only a digest shows that the strategy is not at fault.

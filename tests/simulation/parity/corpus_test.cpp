@@ -34,9 +34,9 @@ constexpr auto kCauses = std::to_array<PlantedCause>({
     {kMissingFill, "Missing fill", kVenue},
     {kDuplicatedFill, "Fill applied twice", kVenue},
     {kOtherTape, "One changed tape message", kVenue},
-    {kDroppedReport, "Dropped acknowledgement", kAdapter},
-    {kDuplicatedReport, "Duplicated acknowledgement", kAdapter},
-    {kReorderedReports, "Reordered reports", kAdapter},
+    {kDroppedReport, "Venue omits an acknowledgement", kVenue},
+    {kDuplicatedReport, "Venue repeats an acknowledgement", kVenue},
+    {kReorderedReports, "Venue reorders reports", kVenue},
     {kLateReport, "Report 50 ms late", kAdapter},
     {kDroppedFeedEvent, "Dropped feed event", kAdapter},
     {kDuplicatedFeedEvent, "Duplicated feed event", kAdapter},
@@ -226,12 +226,13 @@ Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
     EXPECT_EQ(read_last_feed_key(live), live_result.logged_feed_key);
     EXPECT_EQ(event_index, live.input_count);
     EXPECT_EQ(comparison.divergence.value_or(Difference()).last_event_index, std::nullopt);
-  } else if (defect >= kDroppedFeedEvent && defect <= kLateSnapshot) {
-    // The journal has only a digest of the delivered feed, so the verdict names a range.
-    const std::uint64_t expected_index =
-        defect == kLateSnapshot ? 0 : find_feed_index(clean_run.scan_path("live"), live_result.logged_feed_key);
-    EXPECT_EQ(event_index, live_run.find_digest_before("live", expected_index));
-    EXPECT_GE(comparison.divergence.value_or(Difference()).last_event_index, expected_index);
+  } else if (defect == kLateSnapshot) {
+    // Many events differ, so the verdict names a range.
+    EXPECT_EQ(event_index, 0U);
+    EXPECT_TRUE(comparison.divergence.value_or(Difference()).last_event_index);
+  } else if (defect >= kDroppedFeedEvent && defect <= kReorderedFeedEvents) {
+    EXPECT_EQ(event_index, find_feed_index(clean_run.scan_path("live"), live_result.logged_feed_key));
+    EXPECT_EQ(comparison.divergence.value_or(Difference()).last_event_index, event_index);
   } else if (live_result.logged_report_sequence && noise == kWallClock) {
     // From that report on, the clean run has other stamps, so it is not a run under the same environment.
     EXPECT_EQ(event_index, find_input_index(live_run, fmt::format(",report,{},", *live_result.logged_report_sequence)));
@@ -243,6 +244,12 @@ Verdict check_pair(std::uint64_t seed, const PlantedCause& cause, Noise noise) {
 
 TEST(Corpus, DoesNotReportAnAcknowledgementInFlightAtAWallClockHaltAsMissing) {
   EXPECT_EQ(check_pair(476, {kDuplicatedFeedEvent, "", kAdapter}, kWallClock), kAdapter);
+}
+
+TEST(Corpus, NamesOneMisdeliveredFeedEvent) {
+  for (std::uint8_t noise = 0; noise < kNoiseCount; ++noise)
+    check_pair(1 + noise, {kAlteredFeedEvent, "", kAdapter}, Noise{noise});
+  check_pair(29, {kDroppedFeedEvent, "", kAdapter}, kNoNoise);  // This tape spans several marks.
 }
 
 TEST(Corpus, ReportsEachPlantedCauseAtItsEvent) {

@@ -136,6 +136,7 @@ class DefectiveSlices final : public SliceSource {
     if (events.end() - event < 2) return;
     changed_key_ = event->key;
     if (defect_ == kDuplicatedFeedEvent) event[1] = event[0];
+    if (defect_ == kAlteredFeedEvent) ++event->level_quantity;
     if (defect_ == kAlteredFeedEvents) {
       for (MarketEvent& altered : std::span(event, events.end())) altered.bid_price -= kCent;
     }

@@ -31,6 +31,7 @@ enum class Defect : std::uint8_t {
   kLateReport,
   kDroppedFeedEvent,
   kDroppedLastFeedEvent,
+  kAlteredFeedEvent,
   kAlteredFeedEvents,
   kDuplicatedFeedEvent,
   kReorderedFeedEvents,
@@ -58,6 +59,8 @@ struct Plant {
 struct TestTape {
   // If `variant` is not 0, one hidden trade has that many more shares.
   TestTape(std::uint64_t seed, std::uint64_t message_count, std::uint32_t slice_messages, std::uint32_t variant = 0);
+  // No defect of the feed can be planted on this tape.
+  explicit TestTape(const std::function<void(JournalStore&)>& write_feed) : events(1) { write_feed(feed); }
 
   mutable MemoryStore feed;
   std::vector<MarketEvent> events;

@@ -1,0 +1,37 @@
+"""A difference between two builds of Lomond within one run is no divergence."""
+
+import json
+import signal
+
+from harness import (finish_program, generate_tape, read_summary, run_program, start_program, wait_until, write_spec)
+from python_strategies import write_strategies
+
+# Only the engines of the first build report wrong prices, so `live` ends with other fills than `sim`.
+STRATEGIES = {"buyer": """
+    def on_trade(self, context, event):
+        context.submit_order(event.instrument_id, lomond.Side.BUY, event.ask_price + 10_000, 1)
+""", "holder": """
+    def on_stop(self, context):
+        while not os.path.exists("{directory}/released"):
+            time.sleep(0.05)
+"""}
+
+
+def test_venue_of_another_build_in_the_same_run_is_no_real_divergence(tmp_path):
+    text = 'cluster.callback_timeout = "1h"\n' + write_strategies(
+        tmp_path, {name: body.format(directory=tmp_path) for name, body in STRATEGIES.items()})
+    spec, run = write_spec(tmp_path, generate_tape(tmp_path / "day.itch", 2000, 1), text)
+    launcher = start_program("run", spec, "--output", run, planted_bug="wrong_fill_price")
+    wait_until(lambda: (run / "verdicts.jsonl").exists() and '"venue"' in (run / "verdicts.jsonl").read_text())
+    launcher.send_signal(signal.SIGTERM)
+    finish_program(launcher, None)
+    (tmp_path / "released").touch()
+    run_program("run", spec, "--output", run, "--allow-different-build", expected_status=3)
+    bundle = tmp_path / "buyer.bundle"
+    run_program("bundle", run, "--strategy", "buyer", "--output", bundle)
+    diff = json.loads(run_program("diff", f"{bundle}:sim", f"{bundle}:live", "--json", expected_status=3).stdout)
+    buyer, holder = (strategy["sim_vs_live"] for strategy in read_summary(run)["strategies"])
+    assert holder["verdict"] == "identical"
+    for comparison in (buyer, diff["strategies"][0]):
+        assert comparison["verdict"] == "incomplete" and "another build of lomond resumed" in comparison["explanation"]
+        assert comparison["first_divergence"]["fields"] == ["price"]
