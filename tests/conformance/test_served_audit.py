@@ -1,6 +1,11 @@
 """A venue whose tape has ended passes only after its audits."""
 
-from harness import generate_tape, read_summary, run_spec
+import signal
+
+from harness import finish_program, generate_tape, read_summary, run_spec
+from nasdaq_client import encode_enter
+from report_checks import check_report
+from served_venue import ASK, ServedVenue
 
 SPEC = 'wall = { start_time = "09:30", speed = 100 }\ncluster.journal_groups = 2\n' + "".join(
     f'[[session]]\nusername = "USER{index}"\n' for index in range(6))
@@ -15,3 +20,14 @@ def test_audit_of_an_unreadable_journal_is_repeated(tmp_path):
     for replica in hidden:
         replica.rename(run / "journal" / replica.name)
     assert read_summary(run_spec(tmp_path, tape, SPEC, command="serve"))["result"] == "passed"
+
+
+def test_page_of_a_failed_audit_is_true(tmp_path):
+    with ServedVenue(tmp_path, planted_bug="wrong_fill_price") as venue:
+        client = venue.start_session()
+        client.send_messages(*(encode_enter(token, ASK) for token in "123"))  # The third fill gets the wrong price.
+        client.read_reports(6)
+        venue.process.send_signal(signal.SIGINT)
+        finish_program(venue.process, 1)
+    assert read_summary(venue.output_directory)["strategies"][0]["live_vs_audit"]["verdict"] == "venue"
+    assert "For a bug report" in check_report(venue.output_directory)

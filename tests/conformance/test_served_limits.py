@@ -4,6 +4,7 @@ import signal
 
 from harness import export_rows, finish_program, read_summary
 from nasdaq_client import encode_enter
+from report_checks import check_report
 from report_page import evaluate_script
 from served_venue import ASK, ServedVenue
 
@@ -29,6 +30,7 @@ def test_position_beyond_its_limit_fails_the_run(tmp_path):
         "SMALL": [], "LARGE": [("CALM", 5000)]}
     text = evaluate_script(venue.output_directory, tmp_path, "return detail.innerText;")
     assert "5,000 against a limit of 100" in text and "context is missing" not in text
+    assert check_report(venue.output_directory) == {"Orders, with their tokens", "Reports"}
 
 
 def test_order_beyond_a_limit_has_its_arrival_time(tmp_path):
@@ -41,3 +43,4 @@ def test_order_beyond_a_limit_has_its_arrival_time(tmp_path):
     [breach] = read_summary(venue.output_directory)["strategies"][0]["limit_breaches"]
     [order] = export_rows(venue.output_directory, "live", "outputs")
     assert breach["first_event"]["send_timestamp"] == order["arrival_timestamp"]
+    check_report(venue.output_directory)

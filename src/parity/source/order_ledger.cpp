@@ -50,6 +50,7 @@ std::optional<OrderTerms> OrderLedger::apply_report(const ReportInput& input) {
   const Report& report = input.report;
   const ClientOrderId id = input.client_order_id;
   if (report.type == kSystem) return std::nullopt;
+  if (report.type == kFilled) ++totals_.fills;  // The position and the exports also have a fill of a closed order.
   const auto found = orders_.find(id);
   check_order(found != orders_.end(), id, "has a report after its final state");
   if (found == orders_.end()) return std::nullopt;
@@ -70,7 +71,6 @@ std::optional<OrderTerms> OrderLedger::apply_report(const ReportInput& input) {
     order.leaves_quantity = report.type == kRejected || report.code == order_state::kDead ? 0 : report.shares;
   }
   if (report.type == kFilled) {
-    ++totals_.fills;
     totals_.cancel_fill_races += order.is_cancel_sent ? 1 : 0;
     order.filled_quantity += report.shares;
     check_order(report.reference > std::exchange(last_match_number_, report.reference), id,

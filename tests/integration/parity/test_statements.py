@@ -4,8 +4,9 @@ import copy
 import re
 
 import pytest
-from harness import export_rows, generate_tape, read_summary, run_spec
-from statement_checks import ExportedSession, StatementChecker
+from harness import generate_tape, read_summary, run_spec
+from report_checks import check_report
+from statement_checks import StatementChecker, create_checkers, list_false_statements
 
 # Sends every kind of order message from every kind of callback.
 STRATEGY = """import lomond
@@ -29,8 +30,6 @@ class Varied(lomond.Strategy):
             context.cancel_order(orders[0].client_order_id)
     on_trade = on_timer = on_order_filled = send_message
 """
-STREAMS = ("inputs", "outputs", "reports")
-STARTING_POSITIONS = {"S0001": 250, "S0002": -100}
 SPEC = """venue.max_order_quantity = 1000
 limits = { max_peak_position = 300, max_peak_open_orders = 4, max_rejects = 10, max_peak_position_difference = 100 }
 [environment.live]
@@ -49,26 +48,32 @@ seeds = [1, 2, 3, 4]
 starting_positions = { S0001 = 250, S0002 = -100 }
 environment.live = { feed_delay = { min = "5us", max = "2ms" }, timer_delay = "1ms", order_delay = "8ms" }
 """
+MACHINES = 'feed = "unicast"\n[[machine]]\nname = "machine[1-4]"\naddress = "192.0.2.[1-4]"\n'
 
 
 @pytest.fixture(scope="module")
-def checkers(tmp_path_factory):
+def local_run(tmp_path_factory):
     directory = tmp_path_factory.mktemp("statements")
     (directory / "varied.py").write_text(STRATEGY)
-    run = run_spec(directory, generate_tape(directory / "day.itch", 8_000, 5), SPEC, expected_status=1)
-    return [StatementChecker(strategy, {
-        path: ExportedSession(*(export_rows(run, path, stream, strategy["name"]) for stream in STREAMS),
-                              STARTING_POSITIONS if strategy["name"].startswith("offset") else {})
-        for path in ("sim", "live")}) for strategy in read_summary(run)["strategies"]]
+    return run_spec(directory, generate_tape(directory / "day.itch", 8_000, 5), SPEC, expected_status=1)
 
 
-def list_false_statements(checkers):
-    return [(checker.summary["name"], rule) for checker in checkers
-            for rule, is_true in checker.check_statements() if not is_true]
+@pytest.fixture(scope="module")
+def checkers(local_run):
+    return list(create_checkers(local_run))
 
 
 def test_no_statement_is_false(checkers):
     assert list_false_statements(checkers) == []
+
+
+def test_page_of_a_run_on_several_machines_is_true(network, local_run):
+    network.start_machines(4, MACHINES)
+    directory = local_run.parent
+    run = run_spec(directory, directory / "day.itch", SPEC.replace("[1, 2, 3, 4]", "[4, 5]"), "--strategy", "offset",
+                   "--cluster", network.cluster_file, "--previous", local_run, name="remote", expected_status=1)
+    assert [strategy["change"] for strategy in read_summary(run)["strategies"]] == ["unchanged", "new"]
+    assert {"Debug live", "Debug sim", "Debug race"} <= check_report(run)
 
 
 def falsify_members(value, key):
@@ -81,7 +86,7 @@ def falsify_members(value, key):
 
 
 @pytest.mark.parametrize("key, expected_rules", [
-    ("fills", {"total"}), ("peak_position_difference", {"position difference"}), ("sequence", {"first breach"}),
+    ("fills", {"total fills"}), ("peak_position_difference", {"position difference"}), ("sequence", {"first breach"}),
     ("quantity", {"quoted event", "first order", "first fill"}),
     ("race", {"order race", "fill race", "race before a breach"})])
 def test_checker_finds_a_planted_false_statement(checkers, key, expected_rules):

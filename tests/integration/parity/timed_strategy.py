@@ -2,14 +2,10 @@
 
 from handmade_tape import SYMBOL, encode_listing, encode_quote, encode_system_event, encode_trading_action
 from harness import read_summary, run_spec
+from statement_checks import parse_time
 
 LATE_ORDERS = 'environment.live.order_delay = "5ms"\n'
 LATE_REPORTS = 'environment.live.report_delay = "5ms"\n'
-
-
-def parse_time(text):
-    hours, minutes, seconds = text.split(":")
-    return (int(hours) * 60 + int(minutes)) * 60 * 10**9 + round(float(seconds) * 10**9)
 
 
 def format_timed_strategy(statements):

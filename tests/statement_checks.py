@@ -1,14 +1,18 @@
-"""Checks the figures and sentences of a strategy's object in summary.json against the run's exports."""
+"""Checks the figures and sentences of summary.json against the run's exports."""
 
 import itertools
+import math
 import re
-from collections import Counter, defaultdict
+import tomllib
+from collections import Counter
 
-from timed_strategy import parse_time
+from exported_session import ExportedSession, get_position_change
+from harness import read_summary
 
 PATHS = {"left": "sim", "right": "live"}
 OTHER_PATH = {"sim": "live", "live": "sim"}
 UNITS = {"ns": 1, "us": 1e3, "ms": 1e6, "s": 1e9}
+MONEY_TOLERANCE = 0.00011  # Dollars are rounded to four decimals.
 DURATION = r"([\d.]+[num]?s)"
 
 
@@ -18,8 +22,9 @@ def matches_duration(text, nanoseconds):
     return abs(float(number) * UNITS[unit] - nanoseconds) <= nanoseconds * 0.006
 
 
-def get_position_change(fill):
-    return fill["quantity"] if fill["side"] == "buy" else -fill["quantity"]
+def parse_time(text):
+    hours, minutes, seconds = text.split(":")
+    return (int(hours) * 60 + int(minutes)) * 60 * 10**9 + round(float(seconds) * 10**9)
 
 
 def get_terms(row):
@@ -33,49 +38,31 @@ def select_described_rows(rows, description):
             and (not quantity or row["quantity"] == int(quantity))]
 
 
-class ExportedSession:
-    def __init__(self, inputs, outputs, reports, starting_positions):
-        self.inputs, self.outputs, self.starting_positions = inputs, outputs, starting_positions
-        # Only `inputs` has event indices, and only `reports` adds the order's terms to a rejection or cancellation.
-        self.reports = [row | reports[row["sequence"] - 1] for row in inputs
-                        if row["source"] == "report" and row["type"] != "system"]
-        self.fills = [row for row in self.reports if row["type"] == "filled"]
-        self.orders = [row for row in outputs if row["type"] in ("submit", "modify", "cancel")]
-        self.positions, self.history = Counter(starting_positions), defaultdict(list)
-        self.net_positions = [self.positions.total()]
-        for fill in self.fills:
-            self.positions[fill["symbol"]] += get_position_change(fill)
-            self.history[fill["symbol"]].append(self.positions[fill["symbol"]])
-            self.net_positions.append(self.positions.total())
-
-    def compute_totals(self):
-        positions = itertools.chain([0], self.starting_positions.values(), *self.history.values())
-        means = [int(abs(sum(values)) / len(values) + 0.5) for values in self.history.values()]
-        return {"event_count": len(self.inputs), "fills": len(self.fills), "order_messages": len(self.orders),
-                "rejects": sum(row["type"] == "rejected" for row in self.reports),
-                "traded_shares": sum(row["quantity"] for row in self.fills),
-                "peak_position": max(map(abs, positions)), "mean_position": max(means, default=0),
-                "final_position": sum(map(abs, self.positions.values())),
-                "peak_net_position": max(map(abs, self.net_positions))}
-
-    def list_arrivals(self, order_id, *types):
-        return [row["arrival_timestamp"] for row in self.orders
-                if row["client_order_id"] == int(order_id) and row["type"] in types]
-
-
 class StatementChecker:
     """Each check_ method yields pairs of a rule's name and whether the statement is true."""
 
     def __init__(self, summary, sessions):
-        self.summary, self.sessions, self.comparison = summary, sessions, summary["sim_vs_live"]
+        self.summary, self.sessions, self.comparison = summary, sessions, summary.get("sim_vs_live", {})
 
     def check_statements(self):
         yield from self.check_totals()
-        yield from self.check_position_differences()
-        yield from self.check_divergence()
+        if "position_difference" in self.comparison:
+            yield from self.check_position_differences()
+        for comparison in (value for key, value in self.summary.items() if "_vs_" in key):
+            if comparison["first_divergence"]:
+                yield from self.check_divergence(comparison["first_divergence"])
+            if comparison["verdict"] in ("venue", "adapter"):
+                yield "cause", bool(self.is_cause_true(comparison["explanation"], comparison["first_divergence"]))
+            elif match := re.search(r"reproduces all (\d+) reports", comparison["explanation"]):
+                yield "agreement", int(match[1]) == sum(row["code"] != "h" for row in self.sessions["live"].all_reports)
+            elif match := re.match(r"All (\d+) inputs", comparison["explanation"]):
+                yield "agreement", int(match[1]) == len(self.sessions["live"].input_lines)
         for kind in ("order", "fill"):
             if pair := self.comparison.get(f"first_differing_{kind}"):
                 yield from self.check_pair(kind, pair)
+        for path, session in self.sessions.items():
+            for event in self.summary[path].get("halt", {}).get("preceding_events", []):
+                yield "quoted event", session.has_event(event)
         for breach in self.summary["limit_breaches"]:
             if "first_event" in breach:
                 yield from self.check_breach(breach, self.sessions[breach["path"]])
@@ -83,8 +70,9 @@ class StatementChecker:
     def check_totals(self):
         totals = {path: session.compute_totals() for path, session in self.sessions.items()}
         for path, expected in totals.items():
-            yield "total", all(self.summary[path].get(key, value) == value for key, value in expected.items())
-        for measure in self.summary["deviation"]["measures"]:
+            for key in expected.keys() & self.summary[path].keys():
+                yield f"total {key}", abs(self.summary[path][key] - expected[key]) < MONEY_TOLERANCE
+        for measure in self.summary.get("deviation", {}).get("measures", []):
             if (name := measure["name"]) in totals["sim"]:
                 stated = list(map(int, re.findall(r"\d+", measure["description"])))
                 yield "deviation", stated == [totals["live"][name], totals["sim"][name]]
@@ -98,17 +86,55 @@ class StatementChecker:
             peak = max(peak, abs(differences[symbol]))
         yield "position difference", (peak, differences[self.comparison.get("position_symbol")]) == (
             self.summary["peak_position_difference"], self.comparison["position_difference"])
+        pnl_difference = self.summary["live"]["pnl"] - self.summary["sim"]["pnl"]
+        yield "P&L difference", abs(pnl_difference - self.comparison["pnl_difference"]) < MONEY_TOLERANCE
 
-    def check_divergence(self):
-        divergence = self.comparison["first_divergence"]
-        for side, path in PATHS.items():
-            for event in filter(None, [divergence[side], *divergence["preceding_events"]]):
-                yield "quoted event", self.is_exported(event, self.sessions[path])
+    def check_divergence(self, divergence):
+        events = divergence["left"], divergence["right"]
+        for label, event, other_event in zip(divergence["labels"], events, reversed(events)):
+            if not (session := self.sessions.get(label)):
+                continue
+            # No export has a report that was saved, but not delivered before a halt.
+            is_undelivered = "halt" in self.summary[label] and "event_index" not in event
+            for quoted_event in filter(None, [not is_undelivered and event, *divergence["preceding_events"]]):
+                yield "quoted event", session.has_event(quoted_event)
+            if other_event and divergence["fields"]:
+                yield "one-sided event", not session.has_event(other_event)
+        if "book" in divergence and "sim" in self.sessions:
+            yield from self.check_book(divergence["book"], divergence["timestamp"])
 
-    @staticmethod
-    def is_exported(event, session):
-        rows = session.outputs if event["source"] == "output" else [session.inputs[event["event_index"]]]
-        return any(all(row[key] == event[key] for key in row.keys() & event.keys()) for row in rows)
+    def check_book(self, book, time):
+        best_prices = None
+        for row in self.sessions["sim"].select_inputs(f'"{book["symbol"]}"'.encode()):
+            if row["source"] == "feed" and row["exchange_timestamp"] <= time:
+                best_prices = [row["bid_price"], row["ask_price"]]
+            elif row["source"] == "feed" and best_prices:
+                yield "book", best_prices == [book[side][0]["price"] if book[side] else 0 for side in ("bids", "asks")]
+                return
+
+    def is_cause_true(self, text, divergence):
+        """Returns False for a sentence that it does not know."""
+        def select_copies(path, report):
+            return [row for row in self.sessions[path].reports
+                    if all(row[key] == report[key] for key in ("type", "token", "reference", "exchange_timestamp"))]
+
+        events = dict(zip(divergence["labels"], (divergence["left"], divergence["right"])))
+        reports = {event.get("description"): event for event in events.values()}
+        if match := re.match(rf'The report "(.*)" was delivered {DURATION} later in (\w+) than in (.*?),', text):
+            [copy], report = select_copies(match[3], events[match[4]]), events[match[4]]
+            return report["description"] == match[1] and matches_duration(
+                match[2], copy["delivery_timestamp"] - report["delivery_timestamp"])
+        if match := re.match(r'The report "(.*)" (was delivered twice|is missing) in (sim|live)', text):
+            expected_count = 0 if match[2] == "is missing" else 2
+            return match[1] in reports and len(select_copies(match[3], reports[match[1]])) == expected_count
+        if match := re.match(r"In (\w+), (?:an input from )?event (\d+)(?: to (\d+))? was dropped", text):
+            mismatch = re.search(r"inputs (\d+) to (\d+) as delivered differ", self.sessions[match[1]].input_error)
+            return mismatch and int(mismatch[1]) <= int(match[2]) <= int(match[3] or match[2]) <= int(mismatch[2])
+        if match := re.match(r"(\w+) halted at event (\d+)", text):
+            return int(match[2]) == divergence["event_index"] == len(self.sessions[match[1]].input_lines)
+        left, right = events.values()
+        return "produced different reports" in text and divergence["fields"] and all(
+            left.get(field) != right.get(field) for field in divergence["fields"])
 
     def check_pair(self, kind, pair):
         terms = {path: Counter(map(get_terms, getattr(session, f"{kind}s"))) for path, session in self.sessions.items()}
@@ -117,7 +143,8 @@ class StatementChecker:
             other_count = terms[OTHER_PATH[path]][get_terms(event)] if len(events) == 1 else 0
             yield f"first {kind}", terms[path][get_terms(event)] > other_count
         is_race_true = self.is_fill_race_true if kind == "fill" else self.is_order_race_true
-        yield f"{kind} race", bool(is_race_true(pair["race"], events))
+        if "race" in pair:
+            yield f"{kind} race", bool(is_race_true(pair["race"], events))
 
     def is_fill_race_true(self, text, fills):
         def has_withdrawal(path, order_id, duration, sign):
@@ -159,8 +186,11 @@ class StatementChecker:
             for row in select_described_rows(self.sessions[OTHER_PATH[path]].reports, report)))
 
     def check_breach(self, breach, session):
-        event = breach["first_event"]
-        yield "quoted event", self.is_exported(event, session)
+        event = dict(breach["first_event"])
+        if "live_vs_audit" in self.summary and event["source"] == "output":
+            event["arrival_timestamp"] = event.pop("send_timestamp")
+        time = event.get("delivery_timestamp") or breach["first_event"]["send_timestamp"]
+        yield "quoted event", session.has_event(event)
         if breach["key"] == "max_peak_position":
             fills = [row for row in session.fills if row["symbol"] == breach["symbol"]]
             yield "first breach", event["sequence"] == next(
@@ -172,7 +202,23 @@ class StatementChecker:
                 report["delivery_timestamp"] == parse_time(match[3])
                 and matches_duration(match[4], report["delivery_timestamp"] - order["send_timestamp"])
                 and report["exchange_timestamp"] <= order["arrival_timestamp"]
-                and report["exchange_timestamp"] <= (event.get("delivery_timestamp") or event["send_timestamp"])
-                and order["event_index"] < event["event_index"] + (event["source"] == "output")
+                and report["exchange_timestamp"] <= time
+                and order["event_index"] < event.get("event_index", math.inf) + (event["source"] == "output")
                 for report in select_described_rows(session.reports, match[1])
                 for order in select_described_rows(session.orders, match[2]))
+
+
+def create_checkers(run):
+    """Yields a StatementChecker for each strategy or outside client."""
+    entries = tomllib.loads((run / "spec.toml").read_text()).get("strategy", [])
+    for summary in read_summary(run)["strategies"]:
+        name = summary["name"]
+        entry = max((entry for entry in entries if "name" in entry and f"{name}-".startswith(entry["name"] + "-")),
+                    key=lambda entry: len(entry["name"]), default={})
+        yield StatementChecker(summary, {path: ExportedSession(run, path, name, entry.get("starting_positions", {}))
+                                         for path in OTHER_PATH if path in summary})
+
+
+def list_false_statements(checkers):
+    return [(checker.summary["name"], rule) for checker in checkers
+            for rule, is_true in checker.check_statements() if not is_true]
