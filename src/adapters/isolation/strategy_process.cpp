@@ -8,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "base/units.h"
+#include "runtime/strategy/error_recording.h"
 
 namespace lomond {
 namespace {
@@ -111,6 +112,9 @@ std::optional<ProcessExit> StrategyProcess::find_violation(bool is_full_check) {
         kCallTimeout, hang_detector_.get_observed_call(),
         fmt::format("the strategy exceeded cluster.callback_timeout = {}", format_duration(limits_.callback_timeout))};
   }
+  // Lomond's code can wait forever on a descriptor that the strategy has closed and reused.
+  if (check_for_stall_outside_calls() && has_closed_sentinel(get_pid(), monitor_))
+    return ProcessExit{kOwnExit, CallMonitor::kNoCall, "the worker stalled after the strategy closed its descriptors"};
 
   // The feed's memory can grow or shrink between the reads.
   const std::size_t earlier_feed_size = monitor_.feed_memory_size;
@@ -125,6 +129,16 @@ std::optional<ProcessExit> StrategyProcess::find_violation(bool is_full_check) {
   if (strategy_size <= (std::size_t{limits_.memory_mib} << 20) * (has_allowance ? 2 : 1)) return std::nullopt;
   return ProcessExit{kMemoryLimit, call,
                      fmt::format("the strategy exceeded cluster.strategy_memory_mib = {}", limits_.memory_mib)};
+}
+
+// Returns true once for each callback_timeout without a call.
+bool StrategyProcess::check_for_stall_outside_calls() {
+  const CallId last_call = monitor_.last_call;
+  const bool is_idle =
+      std::exchange(observed_last_call_, last_call) == last_call && monitor_.current_call == CallMonitor::kNoCall;
+  idle_duration_ =
+      is_idle && idle_duration_ <= limits_.callback_timeout ? idle_duration_ + HangDetector::kCheckInterval : 0;
+  return idle_duration_ > limits_.callback_timeout;
 }
 
 ProcessExit StrategyProcess::finish_process(int wait_status) {
@@ -154,6 +168,8 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   monitor_.end_call();
   hang_detector_.take_hang();
   violation_.reset();
+  monitor_.sentinel_descriptor = -1;
+  idle_duration_ = 0;
   stop_duration_ = 0;
   process_cpu_time_ = 0;
   return result;

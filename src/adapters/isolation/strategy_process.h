@@ -75,6 +75,7 @@ class StrategyProcess {
  private:
   std::optional<ProcessExit> find_violation(bool is_full_check);
   std::optional<ProcessExit> find_stray_write() const;
+  bool check_for_stall_outside_calls();
   ProcessExit finish_process(int wait_status);
   void record_usage(const ProcessUsage& usage);
 
@@ -89,6 +90,8 @@ class StrategyProcess {
   std::optional<ProcessExit> violation_;  // Why enforce_limits killed the process.
   bool has_injected_kill_ = false;
   Duration stop_duration_ = 0;
+  CallId observed_last_call_ = CallMonitor::kNoCall;
+  Duration idle_duration_ = 0;  // Since that call ended.
   Duration process_cpu_time_ = 0;
   std::uint64_t check_count_ = 0;
   Duration untaken_cpu_time_ = 0;

@@ -64,6 +64,9 @@ struct CallMonitor {
   CallId fatal_call = kNoCall;                      // A call in which earlier processes failed.
   HaltCause fatal_cause = HaltCause::kStrategyFailure;
   std::array<char, 1024> fatal_reason{};
+  // An unused file of the process; see has_closed_sentinel.
+  std::atomic<int> sentinel_descriptor = -1;
+  std::atomic<std::uint64_t> sentinel_inode = 0;
   CheckRecord failed_check;  // The session's first, if this process or an earlier one's fatal call made it.
 };
 

@@ -2,6 +2,8 @@
 // because a strategy can produce any.
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
 #include <stdexcept>
 
@@ -13,8 +15,12 @@ namespace lomond {
 // Meanwhile, a failed LOMOND_CHECK sets monitor.has_internal_error.
 void run_with_error_recording(CallMonitor& monitor, const std::function<void()>& function);
 
-// Sets has_infrastructure_error in the monitor of the active run_with_error_recording, if there is one, unless `error`
-// is about a closed or leaked descriptor. The process must then exit with status 2 or 3.
+// Sets has_infrastructure_error in the monitor of the active run_with_error_recording, if there is one, unless the
+// strategy has closed or leaked descriptors. The process must then exit with status 2 or 3.
 void record_infrastructure_error(const std::exception& error);
+
+// Returns whether the process has closed the file that run_with_error_recording opened, also if it has reused the
+// number. The strategy has then closed a range of descriptors, with those of Lomond.
+bool has_closed_sentinel(pid_t pid, const CallMonitor& monitor);
 
 }  // namespace lomond

@@ -104,3 +104,23 @@ def test_strategy_that_leaks_descriptors_is_halted_alone(tmp_path, tape):
     assert "destructor" not in run_program("run", spec, "--output", directory, expected_status=3).stderr
     assert read_summary(directory)["strategies"][1]["live"]["halt"]["cause"] == "worker_failure"
     assert read_verdicts(directory)["correct"] == ("identical", "identical")
+
+
+@pytest.mark.parametrize("callback", ["on_start", "on_order_filled"])
+def test_strategy_that_closes_and_reuses_descriptors_is_halted_alone(tmp_path, tape, callback):
+    """Lomond's code then gets EINVAL, or waits for a file instead of its socket."""
+    text = ('cluster = { slice_messages = 500, callback_timeout = "2s" }\n'
+            '[[strategy]]\nname = "correct"\ntype = "twap"\n') + write_strategies(tmp_path, {"closing": f"""
+        def on_trade(self, context, event):
+            if not context.get_open_orders(event.instrument_id):
+                context.submit_order(event.instrument_id, lomond.Side.BUY, event.ask_price + 10_000, 1)
+        def {callback}(self, context, *event):
+            os.closerange(3, 256)
+            for _ in range(40):
+                os.open(os.devnull, os.O_RDWR)
+        """})
+    directory = run_spec(tmp_path, tape, text, expected_status=3)
+    summary = read_summary(directory)
+    [halt] = [strategy["live"]["halt"] for strategy in summary["strategies"] if strategy["name"] == "closing"]
+    assert halt["cause"] == "worker_failure" and "stop_reason" not in summary["run"]
+    assert read_verdicts(directory)["correct"] == ("identical", "identical")
