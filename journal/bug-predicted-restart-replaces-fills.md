@@ -13,8 +13,15 @@ With any other prediction, each order commits before its reports are delivered.
 **Cost.** A prediction from a changed build, environment, tape or program no longer saves commits. A strategy whose outside data changed since the earlier run gets the
 verdict `strategy` if its worker restarts within the slice of its first different order. Prediction blocks have version 2, and session streams version 6.
 
-**Not fixed.** After such a halt, the exports end at the last commit, so they lack the predicted fills that the failed worker had received. Only a commit for each step
-could record them, and omitting those commits is the purpose of prediction. A restarted worker that changes only a timer is not halted.
+**Second fix.** After that halt, the exports still lacked the fills of the failed worker. The tester of the core, a model, also found that a restart which changes only
+timers passed. A worker now copies its open record to its host's memory before it delivers a forecast or predicted input, and its successor commits that record. It has
+two slots with checksums, because a worker can die while it copies. A record is staged only after its predecessors have committed, so it is valid whenever its index is next.
 
-**Tests.** `test_restart_that_contradicts_a_prediction_of_the_same_session_halts` and `test_prediction_of_another_session_commits_orders_before_their_fills`.
-`test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_worker` is expected to fail.
+Sending each record without waiting for its commit does not work: a mailbox holds one request, so the next step waits.
+
+**Not fixed.** The staged record is lost with the host. Only a flush on other machines before each input can survive that, and that is a run without prediction and
+forecasts, which took 566 s instead of 93.5 s in [the measurement](../docs/predicted-orders.md#measurements).
+
+**Tests.** `test_restart_that_contradicts_a_prediction_of_the_same_session_halts`, `test_prediction_of_another_session_commits_orders_before_their_fills`,
+`test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_worker` and `test_restart_that_changes_only_predicted_timers_halts`.
+`test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_host` is expected to fail.

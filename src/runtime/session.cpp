@@ -49,6 +49,11 @@ Session::Session(const SessionSetup& setup, JournalStore& store, SessionDriver& 
       sink_(store.open_sink(setup.stream, StreamClass::kDependent)),
       writer_(*sink_) {
   if (sink_->get_record_count() == 0) sink_->append_record(encode_session_header(setup.header));
+  if (setup.staged_record == nullptr) return;
+  if (const ByteSpan record = setup.staged_record->find_record(sink_->get_record_count()); !record.empty()) {
+    sink_->append_record(record);
+    sink_->wait_for_commit();
+  }
 }
 
 std::optional<SessionEnd> Session::read_end() {
@@ -167,6 +172,7 @@ void Session::add_entry(const SessionEntry& entry) {
 void Session::add_saved_report(const ReportInput& report) {
   writer_.write_entry(report);
   queue_->add_report(report);
+  has_unstaged_inputs_ = true;
 }
 
 bool Session::deliver_inputs(Timestamp barrier, std::uint64_t input_limit) {
@@ -210,6 +216,7 @@ DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t inpu
         unsaved_input_ = input;
         return DeliveryStop::kUnsavedInput;
       }
+      if (has_unstaged_inputs_ && input->source != InputSource::kFeed) stage_record(*input);
       runner_->deliver_input(*input, input_count_);
       input_digest_ = extend_digest(input_digest_, *input);
       if (input->source == InputSource::kFeed) add_to_checksum(feed_checksums_.current, *input->event);
@@ -229,7 +236,7 @@ DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t inpu
 }
 
 void Session::start_commit() {
-  has_unsaved_inputs_ = false;
+  has_unsaved_inputs_ = has_unstaged_inputs_ = false;
   saved_timer_id_ = last_timer_id_;
   if (!setup_.wait_for_commits) return;
   commit_start_time_ = get_monotonic_time();
@@ -271,11 +278,24 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
 }
 
 // A later worker that halts before it has recovered the record cannot count the delivered reports.
-void Session::append_record() {
+void Session::write_report_count() {
   const bool has_unsaved_report = unsaved_input_ != nullptr && unsaved_input_->source == InputSource::kReport;
   if (has_unsaved_report || !queue_->get_pending_reports().empty())
     writer_.write_entry(DeliveredReports{queue_->get_report_count() - (has_unsaved_report ? 1 : 0)});
+}
+
+void Session::append_record() {
+  write_report_count();
   writer_.append_record(input_count_, input_digest_);
+}
+
+void Session::stage_record(const Input& next_input) {
+  has_unstaged_inputs_ = false;
+  if (setup_.staged_record == nullptr) return;
+  unsaved_input_ = &next_input;
+  write_report_count();
+  unsaved_input_ = nullptr;
+  writer_.stage_record(*setup_.staged_record, input_count_, input_digest_);
 }
 
 void Session::collect_outputs() {
@@ -285,7 +305,10 @@ void Session::collect_outputs() {
       write_delivered_reports(output.time);
       driver_.handle_order(output.time, *order);
     } else if (const auto* timer = std::get_if<TimerOutput>(&output.command); timer != nullptr && !timer->is_cancel) {
-      if (saved_timer_id_ == last_timer_id_ && driver_.is_timer_saved(*timer)) saved_timer_id_ = timer->timer_id;
+      if (saved_timer_id_ == last_timer_id_ && driver_.is_timer_saved(*timer)) {
+        saved_timer_id_ = timer->timer_id;
+        has_unstaged_inputs_ = true;
+      }
       last_timer_id_ = timer->timer_id;
     }
     const SessionEntry entry = std::move(output);

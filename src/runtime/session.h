@@ -36,7 +36,8 @@ struct SessionSetup {
   std::function<std::unique_ptr<Strategy>()> create_strategy;
   // False where inputs are saved elsewhere (replay) or need not be saved (backtest, reconciliation).
   bool wait_for_commits = true;
-  std::uint32_t checkpoint_slices = 0;  // Slices between checkpoints of the strategy; 0 for none.
+  std::uint32_t checkpoint_slices = 0;    // Slices between checkpoints of the strategy; 0 for none.
+  StagedRecord* staged_record = nullptr;  // Requires wait_for_commits.
 };
 
 // Runs or resumes the session to its end or halt, and seals its stream.
@@ -81,7 +82,9 @@ class Session {
   void recover_records(std::uint64_t first_record_index);
   void recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest);
   bool deliver_feed_run(Timestamp barrier, std::uint64_t input_limit);
+  void write_report_count();
   void append_record();
+  void stage_record(const Input& next_input);
   void collect_outputs();
   void write_delivered_reports(Timestamp output_time);
   void digest_output(ByteSpan encoding);
@@ -111,6 +114,7 @@ class Session {
   const Input* unsaved_input_ = nullptr;  // It has left the queue, and waits for a commit.
   Timestamp commit_start_time_ = 0;
   bool has_unsaved_inputs_ = false;
+  bool has_unstaged_inputs_ = false;  // They were saved ahead, and only the open record confirms them.
   bool is_recovering_ = false;
   std::deque<Output> expected_outputs_;
 };

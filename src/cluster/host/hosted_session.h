@@ -11,6 +11,7 @@
 #include "cluster/host/worker_launch.h"
 #include "cluster/nodes/flow_window.h"
 #include "io/wait_monitor.h"
+#include "runtime/stream/staged_record.h"
 
 namespace lomond {
 
@@ -61,6 +62,7 @@ class HostedSession {
   const std::string stream_;
   SharedPage<WorkerPage> page_;
   FileDescriptor wakeup_;
+  FileDescriptor staged_record_file_ = create_memory_file(sizeof(StagedRecord));
   SessionDemand demand_;
   WindowIndex window_index_ = kMainWindow;
   std::uint32_t move_count_ = 0;

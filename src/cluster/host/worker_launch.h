@@ -35,6 +35,7 @@ enum WorkerDescriptor {
   kPageDescriptor,
   kHostWakeupDescriptor,
   kCountersDescriptor,
+  kStagedRecordDescriptor,
 };
 
 }  // namespace lomond

@@ -60,7 +60,8 @@ class Worker {
         .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory, launch_.rejection); },
         .wait_for_commits = launch_.has_dependent_steps(),
         // A replay always starts at on_start, so that it checks the checkpoints of the other paths.
-        .checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0};
+        .checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0,
+        .staged_record = launch_.has_dependent_steps() ? staged_record_.get_data<StagedRecord>() : nullptr};
     if (is_bug_planted("change_recovered_delay") && store_.open_source(stream_, 0, ReadMode::kCommitted)->read_record())
       setup.header.config.environment.feed_delay = DelayDistribution::make_constant(21 * kMicrosecond);
     set_log_name(setup.stream);
@@ -176,6 +177,7 @@ class Worker {
   SharedMapping ring_;
   FileDescriptor predictor_page_file_{launch_.shape.has_predictors ? fcntl(kPageDescriptor, F_DUPFD_CLOEXEC, 0) : -1};
   SharedPage<WorkerPage> page_;
+  SharedMapping staged_record_{FileDescriptor(kStagedRecordDescriptor).get(), true};
   std::string stream_;
   std::unique_ptr<JournalStore> journal_;
   RelayedStore store_;

@@ -3,6 +3,7 @@
 
 #include "journal/store.h"
 #include "runtime/stream/session_reader.h"
+#include "runtime/stream/staged_record.h"
 
 namespace lomond {
 
@@ -29,6 +30,17 @@ class SessionWriter {
     write_frontier(input_count, input_digest);
     sink_.append_record(record_);
     record_.clear();
+  }
+
+  // Stores what append_record would append, and keeps the record open. Appends one that is too large for that.
+  void stage_record(StagedRecord& staged_record, std::uint64_t input_count, std::uint64_t input_digest) {
+    const std::size_t open_size = record_.size();
+    write_frontier(input_count, input_digest);
+    const bool is_too_large = record_.size() > StagedRecord::kMaxSize;
+    if (is_too_large) sink_.append_record(record_);
+    sink_.wait_for_commit();
+    if (!is_too_large) staged_record.store_record(sink_.get_record_count(), record_);
+    record_.resize(is_too_large ? 0 : open_size);
   }
 
   void seal_session(const SessionEnd& end) {

@@ -136,13 +136,15 @@ CHANGING_BUYER = """
     def on_order_filled(self, context, event):
         if context.get_position(0) == 300 and os.path.exists("{directory}/armed"):
             os.rename("{directory}/armed", "{directory}/killed")
+            {before_kill}
             os.kill(os.getpid(), signal.SIGKILL)
     """
+KILL_HOST = "os.kill(os.getppid(), signal.SIGKILL)"
 
 
-def run_changing_buyer(directory, tape, earlier_settings):
+def run_changing_buyer(directory, tape, earlier_settings, before_kill="pass"):
     """Returns the quantities of the fills that `live` exports."""
-    text = write_strategies(directory, {"buyer": CHANGING_BUYER.format(directory=directory)})
+    text = write_strategies(directory, {"buyer": CHANGING_BUYER.format(directory=directory, before_kill=before_kill)})
     earlier_run = run_spec(directory, tape, text + earlier_settings, name="earlier", command="backtest")
     (directory / "armed").touch()
     run = run_spec(directory, tape, LONG_TIMEOUT + text, "--predict-from", earlier_run,
@@ -153,13 +155,35 @@ def run_changing_buyer(directory, tape, earlier_settings):
 
 
 def test_restart_that_contradicts_a_prediction_of_the_same_session_halts(tmp_path, tape):
-    assert 200 not in run_changing_buyer(tmp_path, tape, "")
+    assert 200 not in run_changing_buyer(tmp_path, tape, "", KILL_HOST)
 
 
 def test_prediction_of_another_session_commits_orders_before_their_fills(tmp_path, tape):
     assert run_changing_buyer(tmp_path, tape, 'symbols = ["ACME"]')[:2] == [100, 100]
 
 
-@pytest.mark.xfail(strict=True, reason="without a commit, the journal does not show how far a prediction was followed")
 def test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_worker(tmp_path, tape):
-    assert run_changing_buyer(tmp_path, tape, "")[:2] == [100, 100]
+    quantities = run_changing_buyer(tmp_path, tape, "")
+    assert quantities[:2] == [100, 100] and 200 not in quantities
+
+
+@pytest.mark.xfail(strict=True, reason="the staged record is in the memory of the host")
+def test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_host(tmp_path, tape):
+    assert run_changing_buyer(tmp_path, tape, "", KILL_HOST)[:2] == [100, 100]
+
+
+def test_restart_that_changes_only_predicted_timers_halts(tmp_path, tape):
+    text = write_strategies(tmp_path, {"waiter": f"""
+        def on_book_update(self, context, event):
+            if event.order_reference % 60 == 0:
+                context.set_timer(context.get_time() + (200 if os.path.exists("{tmp_path}/killed") else 100))
+        def on_timer(self, context, timer_id):
+            is_live = open("/proc/self/comm").read() == "lomond-live\\n"
+            if timer_id == 3 and is_live and os.path.exists("{tmp_path}/armed"):
+                os.rename("{tmp_path}/armed", "{tmp_path}/killed")
+                os.kill(os.getpid(), signal.SIGKILL)
+        """})
+    earlier_run = run_spec(tmp_path, tape, text, name="earlier", command="backtest")
+    (tmp_path / "armed").touch()
+    run = run_spec(tmp_path, tape, text, "--predict-from", earlier_run, expected_status=1)
+    assert read_summary(run)["strategies"][0]["live"]["halt"]["cause"] == "nondeterminism"
