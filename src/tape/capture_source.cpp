@@ -37,12 +37,18 @@ struct CapturedBlocks {
 };
 using BlocksBySequence = std::multimap<std::uint64_t, CapturedBlocks>;
 
+// A packet that is truncated within its header. Its channel may have lost any number of packets before it.
+struct UnnumberedPacket {
+  std::uint64_t min_sequence = 0;        // The end of its channel when it was captured.
+  std::uint64_t heartbeat_sequence = 0;  // The greatest of the other channels' later heartbeats.
+};
+
 struct CapturedChannel {
   ChannelKey key;
   std::uint32_t feed_index = 0;  // Equal for channels that have carried the same message.
   ChannelProtocol protocol = ChannelProtocol::kUnknown;
   std::uint64_t end_sequence = 1;
-  std::uint64_t truncated_end_sequence = 0;  // Counts one message for a packet that is truncated within its header.
+  std::optional<UnnumberedPacket> unnumbered_packet;  // Until a later header of this channel bounds its messages.
   bool has_end_of_session = false;
   BlocksBySequence unclassified_packets;
 };
@@ -90,7 +96,7 @@ class CaptureSource final : public ByteSource {
     if (!header && datagram.original_size > moldudp64::kHeaderSize) {
       for (CapturedChannel* channel : itch_channels_) {
         if (channel->key.destination == datagram.destination)
-          channel->truncated_end_sequence = channel->end_sequence + 1;
+          channel->unnumbered_packet = UnnumberedPacket{channel->end_sequence};
       }
     }
     if (!header || header->sequence == 0) return;
@@ -105,11 +111,20 @@ class CaptureSource final : public ByteSource {
     if (is_new) channels_.push_back({key, entry->second});
     CapturedChannel& channel = channels_[entry->second];
     channel.has_end_of_session |= header->is_end_of_session();
-    // A heartbeat states the channel's end, which replaces the estimate.
-    if (header->count == 0 && header->sequence >= channel.end_sequence) channel.truncated_end_sequence = 0;
+    if (channel.protocol == ChannelProtocol::kItch) bound_unnumbered_packets(channel, *header);
     // Heartbeats and incomplete packets also show which messages exist.
     channel.end_sequence = std::max(channel.end_sequence, header->sequence + header->get_message_count());
     if (packet && !packet->blocks.empty()) add_blocks(entry->second, header->sequence, packet->blocks);
+  }
+
+  void bound_unnumbered_packets(const CapturedChannel& sender, const moldudp64::Header& header) {
+    const bool states_end = header.count == moldudp64::kHeartbeatCount && header.sequence >= sender.end_sequence;
+    for (CapturedChannel* channel : itch_channels_) {
+      std::optional<UnnumberedPacket>& packet = channel->unnumbered_packet;
+      if (!packet) continue;
+      if (states_end) packet->heartbeat_sequence = std::max(packet->heartbeat_sequence, header.sequence);
+      if (channel == &sender && (states_end || header.sequence > packet->min_sequence)) packet.reset();
+    }
   }
 
   void add_blocks(std::uint32_t channel_index, std::uint64_t sequence, ByteSpan blocks) {
@@ -155,11 +170,16 @@ class CaptureSource final : public ByteSource {
   }
 
   std::uint64_t get_end_sequence() const {
-    const bool has_ended = std::ranges::any_of(itch_channels_, &CapturedChannel::has_end_of_session);
     std::uint64_t sequence = 0;
-    for (const CapturedChannel* channel : itch_channels_)
-      sequence = std::max({sequence, channel->end_sequence, has_ended ? 0 : channel->truncated_end_sequence});
-    return sequence;
+    for (const CapturedChannel* channel : itch_channels_) sequence = std::max(sequence, channel->end_sequence);
+    if (std::ranges::any_of(itch_channels_, &CapturedChannel::has_end_of_session)) return sequence;
+    const auto may_have_next_message = [&](const CapturedChannel* channel) {
+      const std::optional<UnnumberedPacket>& packet = channel->unnumbered_packet;
+      if (!packet) return false;
+      return packet->min_sequence == sequence ||
+             (packet->heartbeat_sequence < sequence && !has_end_of_messages_ && !is_retransmission(*channel));
+    };
+    return std::ranges::any_of(itch_channels_, may_have_next_message) ? sequence + 1 : sequence;
   }
 
   void add_itch_channel(CapturedChannel& channel) {
@@ -185,6 +205,8 @@ class CaptureSource final : public ByteSource {
       } else {
         if (delivered_messages_.size() == kMaxComparedMessageCount) delivered_messages_.pop_front();
         delivered_messages_.push_back(message);
+        has_end_of_messages_ = !view.get_bytes().empty() && view.get_type() == itch::kSystemEvent &&
+                               view.get_bytes().back() == itch::kEndOfMessages;
         ++next_sequence_;
       }
       ++sequence;
@@ -245,6 +267,7 @@ class CaptureSource final : public ByteSource {
   std::vector<CapturedChannel*> itch_channels_;
   std::set<ChannelKey> requesters_;  // The sources of re-requests.
   std::uint64_t next_sequence_ = 1;
+  bool has_end_of_messages_ = false;                 // The last delivered message is the last of a day.
   std::deque<DeliveredMessage> delivered_messages_;  // The latest ones.
   BlocksBySequence packets_;                         // Of the ITCH channels.
   std::size_t stored_size_ = 0;

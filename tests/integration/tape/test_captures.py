@@ -119,6 +119,25 @@ def test_truncated_duplicate_before_a_stated_end_is_no_gap(tmp_path, tape, packe
     assert summarize_tape(write_frames(tmp_path / "day.pcap", frames)) == summarize_tape(tape)
 
 
+@pytest.mark.parametrize("records, has_gap", [
+    ("A0 B0 B1 A2t", True), ("A0 B0 A2t B1", True), ("A0 A2t A1", True), ("A0 A2t R1", True),
+    ("A0 B0 A1t B1 A2", False), ("A0 B0 A1t B1 B2h", False), ("A0 A2 R1 R1t", False), ("A0 A0t A1 A2", False)])
+def test_truncated_header_is_a_gap_unless_a_later_packet_bounds_it(tmp_path, packets, records, has_gap):
+    """A record is a channel, an index in `packets`, and `t` for a truncated header or `h` for a heartbeat."""
+    frames = []
+    for channel, index, *suffix in records.split():
+        payload = packets[int(index)][:18] + bytes(2) if "h" in suffix else packets[int(index)]
+        frame = encode_frame(payload, {"A": FEED_A, "B": FEED_B, "R": CLIENT}[channel])
+        frames.append(frame[:54] if "t" in suffix else frame)
+    result = run_program("tape", "info", write_frames(tmp_path / "day.pcap", frames), expected_status=2 * has_gap)
+    assert not has_gap or "sequence numbers 21 to" in result.stderr
+
+
+def test_truncated_header_of_a_redundant_channel_is_no_gap_in_a_whole_day(tmp_path, tape, packets):
+    frames = [encode_frame(packets[0], FEED_B), encode_frame(packets[1], FEED_B)[:54], *encode_frames(packets)]
+    assert summarize_tape(write_frames(tmp_path / "day.pcap", frames)) == summarize_tape(tape)
+
+
 def test_retransmission_of_an_unknown_message_type_fills_a_gap(tmp_path, tape, packets):
     unknown_packet = struct.pack(">10sQH", b"SESSION001", MESSAGE_COUNT + 1, 1) + add_length_prefix(b"Z" + bytes(13))
     frames = encode_frames([*packets, encode_packet(tape, MESSAGE_COUNT + 2, 0)])
