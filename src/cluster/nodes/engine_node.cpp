@@ -24,10 +24,16 @@ struct EngineSlice {
 };
 using SlicePointer = std::shared_ptr<const EngineSlice>;
 
+// Returns whether the feed can have receivers that do not hold the window.
+bool can_have_listeners(const NodeContext& context) {
+  const RunSpec& spec = context.get_spec();
+  return context.get_record().kind == RunKind::kServe || (spec.clock == ClockMode::kWall && !spec.cluster.is_unicast);
+}
+
 // Publishes the loaded slices that the window covers. It belongs to its loop's thread.
 class SlicePublisher {
  public:
-  // Under `lomond serve`, on_retention receives each result of FeedRetention.
+  // on_retention receives each result of FeedRetention.
   SlicePublisher(EventLoop& loop, const NodeContext& context, SliceReloader& reloader,
                  std::function<void(SliceIndex)> on_retention)
       : loop_(loop),
@@ -47,6 +53,8 @@ class SlicePublisher {
     config.has_port_per_session = context_.get_record().kind == RunKind::kServe;
     if (context_.get_record().kind == RunKind::kServe) {
       config.open_journal = [this] { return context_.get_directory().open_journal(); };
+    }
+    if (can_have_listeners(context_)) {
       retained_slice_ = 0;
       retention_timer_.schedule_periodic(kFeedSampleInterval);
     }
@@ -79,7 +87,10 @@ class SlicePublisher {
     for (; next_slice_ < window.end && slices_.contains(next_slice_); ++next_slice_) {
       server_->publish_slice(slices_[next_slice_]->built.manifest, slices_[next_slice_]->built.chunks);
     }
-    const SliceIndex first_kept = std::min({window.base, next_slice_, std::max(window.passed_end, retained_slice_)});
+    // Under `lomond run`, passed_end follows the hosts alone.
+    const bool is_passed_end_binding = context_.get_record().kind == RunKind::kServe || !window.clock.is_started();
+    const SliceIndex first_retained = std::max(is_passed_end_binding ? window.passed_end : 0, retained_slice_);
+    const SliceIndex first_kept = std::min({window.base, next_slice_, first_retained});
     server_->release_slices(first_kept);
     slices_.erase(slices_.begin(), slices_.lower_bound(first_kept));
   }
@@ -114,7 +125,7 @@ class Engine {
         reloader_(context.get_directory()),
         publisher_(feed_loop_, context, reloader_,
                    [this](SliceIndex first_slice) {
-                     match_loop_.post_callback([this, first_slice] { report_retention(first_slice); });
+                     if (is_serving_) match_loop_.post_callback([this, first_slice] { report_retention(first_slice); });
                    }),
         matcher_(
             match_loop_, NodeContext::take_socket(Service::kInternal), context.get_directory(),
@@ -143,7 +154,7 @@ class Engine {
     raise_demand({is_serving_ ? window.passed_end : window.base, window.end + 1});
     matcher_.set_window(window.base, window.end);
     feed_loop_.post_callback([this, window] { publisher_.set_window(window); });
-    if (!std::exchange(is_loading_, true)) start_thread([this] { load_slices(); });
+    if (!std::exchange(is_loading_, true)) start_thread([this, clock = window.clock] { load_slices(clock); });
   }
 
   // A successor of this process sends the feed from first_slice on.
@@ -170,15 +181,26 @@ class Engine {
     return demand_.low;
   }
 
-  void load_slices() {
+  void load_slices(const TapeClock& clock) {
     set_thread_class(ThreadClass::kBulk);
     const auto store = context_.get_directory().open_journal();
-    while (!load_from(*store, wait_for_demand(0))) {
-    }
+    SliceIndex needed_slice = wait_for_demand(0);
+    SliceIndex first_slice = find_history_start(*store, needed_slice, clock);
+    while (!load_from(*store, first_slice, needed_slice)) first_slice = needed_slice = wait_for_demand(0);
+  }
+
+  // Listeners may still request what this process's predecessor sent. A served feed's needed_slice covers that.
+  SliceIndex find_history_start(JournalStore& store, SliceIndex needed_slice, const TapeClock& clock) const {
+    if (is_serving_ || !can_have_listeners(context_) || !clock.is_started() || needed_slice == 0) return needed_slice;
+    std::vector<Timestamp> end_times(std::min(needed_slice, get_max_history_slices(context_.get_spec().cluster)));
+    JournalChunkSource source(store, ReadMode::kFollow, needed_slice - end_times.size());
+    for (Timestamp& end_time : end_times) end_time = source.require_manifest().info.end_time;
+    const Timestamp start_time = end_times.back() - clock.to_tape_duration(kRestoredFeedHistory);
+    return needed_slice - (end_times.end() - std::ranges::upper_bound(end_times, std::max(start_time, clock.origin)));
   }
 
   // Returns true at the end of the tape, and false if the window has moved so far that a checkpoint is quicker.
-  bool load_from(JournalStore& store, SliceIndex first_slice) {
+  bool load_from(JournalStore& store, SliceIndex first_slice, SliceIndex needed_slice) {
     const ClusterShape& shape = context_.get_spec().cluster;
     feed_loop_.post_callback(
         [this, catalog = std::make_shared<Catalog>(read_catalog(store, ReadMode::kFollow, first_slice))] {
@@ -190,7 +212,8 @@ class Engine {
                           .build_book_index = true,
                           .restore_thread_count = get_bulk_thread_count(),
                           .first_slice = first_slice});
-    for (SliceIndex index = first_slice; wait_for_demand(index) <= index + shape.checkpoint_slices; ++index) {
+    for (SliceIndex index = first_slice;
+         wait_for_demand(index) <= std::max(index, needed_slice) + shape.checkpoint_slices; ++index) {
       const auto slice = std::make_shared<EngineSlice>();
       auto built = builder.build_slice(
           [&](PartitionId partition, std::size_t size) { return slice->images[partition].allocate_bytes(size); });

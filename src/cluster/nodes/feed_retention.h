@@ -1,4 +1,4 @@
-// Which slices an engine of `lomond serve` keeps for outside clients. It performs no I/O.
+// Which slices an engine keeps for outside listeners on the wall clock. It performs no I/O.
 #pragma once
 
 #include <deque>
@@ -9,6 +9,9 @@ namespace lomond {
 
 // Engines answer re-requests for this long after they have sent a packet, within a bound on their memory.
 constexpr Duration kFeedHistory = 5 * kSecond;
+// A restarted engine of `lomond run` rebuilds only this much of the feed before its window, since strategies wait for
+// it.
+constexpr Duration kRestoredFeedHistory = kSecond;
 // The resolution of kFeedHistory, and of an engine's kLingerTime.
 constexpr Duration kFeedSampleInterval = 100 * kMillisecond;
 // After the sessions and the feed have ended, clients get this long to read their reports and repair the feed.
