@@ -149,6 +149,24 @@ def test_resting_order_misses_no_fill_while_the_venue_is_stopped(tmp_path):
     assert [fill.timestamp for fill in fills] == expected[:fill_count]
 
 
+def test_each_order_gets_one_final_state_across_a_stop_and_a_resume(tmp_path):
+    with ServedVenue(tmp_path, duration_seconds=8) as venue:
+        client = venue.start_session()
+        client.send_messages(encode_enter("taken", ASK), encode_enter("resting", PASSIVE_PRICE),
+                             encode_enter("filling", MIDPOINT, 100_000, symbol="BUSY"))
+        assert [report.type for report in client.read_reports(4)] == ["A", "E", "A", "A"]
+        assert b"resumes" in venue.interrupt_venue().stdout
+        run_program(*venue.command)
+    messages = export_messages(venue, "reports")
+    assert messages[:len(client.messages)] == client.messages
+    open_shares, final_states = Counter(), []
+    for report in map(decode_report, messages[1:-1]):
+        open_shares[report.token] += report.shares if report.type == "A" else -report.shares
+        if open_shares[report.token] <= 0:
+            final_states.append((report.token, report.type, open_shares[report.token]))
+    assert sorted(final_states) == [("filling", "C", 0), ("resting", "C", 0), ("taken", "E", 0)]
+
+
 def test_serves_from_the_machines_of_a_cluster_file(tmp_path):
     (tmp_path / "secret").write_text("a secret of the test cluster")
     cluster = tmp_path / "cluster.toml"
