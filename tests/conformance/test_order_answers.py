@@ -38,6 +38,19 @@ def test_stall_does_not_throttle_a_client_at_half_its_rate(tmp_path, node):
         assert {report.type for report in client.read_reports(order_count)} == {"A"}
 
 
+def test_stall_of_20_ms_does_not_throttle_a_client_at_half_its_rate(tmp_path):
+    order_count = 20
+    spec_text = "engines = 1\n[venue]\nthrottle_rate = 2000\nthrottle_burst = 10\n"
+    with ServedVenue(tmp_path, spec_text, duration_seconds=120) as venue:
+        client = venue.start_session()
+        for stall_index in range(5):
+            with venue.pause_nodes("gateway"):
+                for index in range(order_count):
+                    client.send_messages(encode_enter(f"{stall_index} {index}", PASSIVE_PRICE))
+                    time.sleep(0.001)
+            assert {report.type for report in client.read_reports(order_count)} == {"A"}
+
+
 def test_venue_waits_for_a_client_that_has_not_received_its_reports(tmp_path):
     order_count = 9_000  # The answers exceed the client's socket buffer.
     with ServedVenue(tmp_path, duration_seconds=4) as venue:

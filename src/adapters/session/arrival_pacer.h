@@ -12,16 +12,18 @@ class ArrivalPacer {
  public:
   explicit ArrivalPacer(const VenueLimits& limits) : limits_(limits) {}
 
-  // The gateway read no socket from start_time to end_time.
+  // The gateway may have read no socket from start_time to end_time. Call it before each message.
   void record_stall(Timestamp start_time, Timestamp end_time) {
-    max_delay_ = std::max(max_delay_, end_time - start_time);
-    backlog_end_time_ = end_time + max_delay_;
+    const Duration duration = std::max<Duration>(0, end_time - start_time);
+    const bool has_backlog =
+        start_time <= backlog_end_time_ || end_time < throttle_.get_refill_time(limits_, limits_.throttle_burst);
+    if (has_backlog && duration < max_delay_) return;
+    max_delay_ = duration;
+    backlog_end_time_ = end_time + duration;
   }
 
   // is_charged states whether the message counts for the throttle.
   Timestamp assign_arrival_time(Timestamp read_time, bool is_charged) {
-    if (read_time > backlog_end_time_ && read_time >= throttle_.get_refill_time(limits_, limits_.throttle_burst))
-      max_delay_ = 0;
     Timestamp time = std::max(read_time, throttle_.last_time);
     if (is_charged) {
       const Timestamp refill_time = throttle_.get_refill_time(limits_, 1);

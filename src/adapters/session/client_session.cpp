@@ -111,13 +111,13 @@ Bytes ClientSession::end_session() {
   return std::exchange(record_, {});
 }
 
-Bytes ClientSession::halt_session(const std::string& reason) {
+Bytes ClientSession::halt_session(const std::string& reason, HaltCause cause) {
   do {
     for (const QueuedOrder& order : std::exchange(queue_, {})) write_order(order.message);
     write_entry(Frontier{messages_.size()});
     queue_deferred_messages();
   } while (!queue_.empty());
-  write_entry(SessionEnd{Halt{HaltCause::kVenue, messages_.size(), reason, false}});
+  write_entry(SessionEnd{Halt{cause, messages_.size(), reason, false}});
   return std::exchange(record_, {});
 }
 

@@ -31,7 +31,7 @@ class ClientSession {
 
   // Queues an inbound message, unless OUCH ignores it for its token. Throws Error if it is malformed.
   void receive_message(ByteSpan message, Timestamp read_time);
-  // The gateway read no socket from start_time to end_time.
+  // The gateway may have read no socket from start_time to end_time.
   void record_stall(Timestamp start_time, Timestamp end_time) { pacer_.record_stall(start_time, end_time); }
   std::size_t get_queued_count() const { return queue_.size() + deferred_messages_.size(); }
   // Returns the arrival time of the first queued message, or kNever.
@@ -47,8 +47,8 @@ class ClientSession {
   Bytes finish_exchange(const ExchangeReply& reply);
   // Returns the last record. Requires has_day_ended, and that all messages have been exchanged.
   Bytes end_session();
-  // Returns the last record after a failed exchange. All open and queued orders get a final state.
-  Bytes halt_session(const std::string& reason);
+  // Returns the last record after a failed or finished exchange. All open and queued orders get a final state.
+  Bytes halt_session(const std::string& reason, HaltCause cause = HaltCause::kVenue);
 
   Timestamp get_time() const { return time_; }
   Timestamp get_next_report_time() const { return next_report_time_; }

@@ -10,6 +10,8 @@ namespace {
 
 // Exchanges overlap commits up to this many bytes. Beyond it, a slow journal fills the session's queue.
 constexpr std::size_t kMaxUncommittedSize = 1 << 20;
+// A session whose records exceed this halts, so that one client cannot fill the disks that all sessions share.
+constexpr std::uint64_t kJournalQuotaMib = 8192;
 
 SessionConfig make_session_config(const RunSpec& spec, const std::string& username) {
   return {.strategy = {.name = username,
@@ -35,14 +37,21 @@ ClientAccount::ClientAccount(const ClientServices& services, JournalStore& store
   }
   const auto source = store.open_source(stream_, 0, ReadMode::kCommitted);
   read_session_header(*source);
-  SessionReader reader(*source);
-  while (const SessionEntry* entry = reader.read_entry()) {
-    session_.recover_entry(*entry);
-    if (const auto* end = std::get_if<SessionEnd>(entry); end != nullptr && end->halt) halt_reason_ = end->halt->reason;
-  }
+  while (const std::optional<ByteSpan> record = source->read_record()) recover_record(*record);
   if (is_ended()) sink_->seal_stream();
   commit_point_ = describe_session();
   ++get_counter("sessions_recovered");
+}
+
+void ClientAccount::recover_record(ByteSpan record) {
+  journal_size_ += record.size();
+  SessionEntry entry;
+  for (Decoder decoder(record); !decoder.is_at_end();) {
+    decode_session_entry(decoder, entry);
+    session_.recover_entry(entry);
+    if (const auto* end = std::get_if<SessionEnd>(&entry); end != nullptr && end->halt)
+      halt_reason_ = end->halt->reason;
+  }
 }
 
 void ClientAccount::start_session(SliceIndex first_slice) {
@@ -51,16 +60,10 @@ void ClientAccount::start_session(SliceIndex first_slice) {
 
 void ClientAccount::receive_message(ByteSpan message) {
   if (is_ended() || is_input_closed_) return;
-  session_.receive_message(message, poll_clock());
+  const Timestamp now = services_.clock.get_time();
+  session_.record_stall(services_.input_monitor.get_read_time(), now);
+  session_.receive_message(message, now);
   if (session_.get_queued_count() == 1) schedule_exchange();
-}
-
-Timestamp ClientAccount::poll_clock() {
-  const TapeClock& clock = services_.clock;
-  const Timestamp now = clock.get_time();
-  if (now - poll_time_ > clock.to_tape_duration(kMinGatewayStall)) session_.record_stall(poll_time_, now);
-  if (clock.is_started()) poll_time_ = now;
-  return now;
 }
 
 void ClientAccount::close_input() {
@@ -92,7 +95,8 @@ void ClientAccount::begin_exchange() {
 void ClientAccount::run_exchange(VenueExchange& exchange) {
   is_idle_ = false;
   services_.router.run_exchange(exchange, [this](const ExchangeReply* reply, std::string_view error) {
-    if (reply == nullptr) return halt_session(fmt::format("an engine refused a match request: {}", error));
+    if (reply == nullptr)
+      return halt_session(fmt::format("an engine refused a match request: {}", error), HaltCause::kVenue);
     handle_reply(*reply);
   });
 }
@@ -100,18 +104,24 @@ void ClientAccount::run_exchange(VenueExchange& exchange) {
 void ClientAccount::handle_reply(const ExchangeReply& reply) {
   is_idle_ = true;
   if (Bytes record = session_.finish_exchange(reply); !record.empty()) submit_record(std::move(record));
+  const std::uint64_t quota_mib = is_bug_planted("small_session_quota") ? 1 : kJournalQuotaMib;
+  if (journal_size_ > quota_mib << 20 && !session_.has_day_ended()) {
+    return halt_session(fmt::format("flood: the session exceeds its journal quota of {} MiB", quota_mib),
+                        HaltCause::kStrategyFailure);
+  }
   schedule_exchange();
 }
 
-void ClientAccount::halt_session(std::string reason) {
+void ClientAccount::halt_session(std::string reason, HaltCause cause) {
   log_error("{} halts: {}", stream_, reason);
   halt_reason_ = std::move(reason);
-  submit_record(session_.halt_session(halt_reason_));
+  submit_record(session_.halt_session(halt_reason_, cause));
 }
 
 void ClientAccount::submit_record(Bytes record) {
   const auto on_commit = [this, point = describe_session(), size = record.size()] { handle_commit(point, size); };
   uncommitted_size_ += record.size();
+  journal_size_ += record.size();
   services_.journal.submit_commit({sink_.get(), std::move(record), is_ended(),
                                    is_bug_planted("reply_before_commit") ? EventLoop::Callback([] {}) : on_commit});
   if (is_bug_planted("reply_before_commit")) on_commit();

@@ -4,6 +4,7 @@
 #include "adapters/session/client_session.h"
 #include "cluster/matching/engine_router.h"
 #include "cluster/serve/client_journal.h"
+#include "cluster/serve/input_monitor.h"
 #include "feed/tape_clock.h"
 
 namespace lomond {
@@ -15,6 +16,7 @@ struct ClientServices {
   EngineRouter& router;
   const TapeClock& clock;
   ClientJournal& journal;
+  const InputMonitor& input_monitor;
 };
 
 class ClientAccount {
@@ -34,8 +36,8 @@ class ClientAccount {
   void start_session(SliceIndex first_slice);
   // Requires can_receive. Throws Error for a malformed message.
   void receive_message(ByteSpan message);
-  // Call it every kPollInterval, so that a longer gap shows a stall of the gateway. Returns the tape time.
-  Timestamp poll_clock();
+  // Returns the number of logins to this process, including this one.
+  std::uint64_t count_login() { return ++login_count_; }
   bool can_receive() const { return is_ended() || session_.get_queued_count() < ClientSession::kMaxQueuedCount; }
   const ClientSession& get_session() const { return session_; }
   const CommitPoint& get_commit_point() const { return commit_point_; }
@@ -46,12 +48,13 @@ class ClientAccount {
 
  private:
   bool is_ended() const { return session_.is_ended(); }
+  void recover_record(ByteSpan record);
   void close_input();
   void schedule_exchange();
   void begin_exchange();
   void run_exchange(VenueExchange& exchange);
   void handle_reply(const ExchangeReply& reply);
-  void halt_session(std::string reason);
+  void halt_session(std::string reason, HaltCause cause);
   void submit_record(Bytes record);
   void handle_commit(const CommitPoint& point, std::size_t record_size);
   CommitPoint describe_session() const;
@@ -66,7 +69,8 @@ class ClientAccount {
   CommitPoint commit_point_;
   std::string halt_reason_;
   std::size_t uncommitted_size_ = 0;
-  Timestamp poll_time_ = kNever;
+  std::uint64_t journal_size_ = 0;  // Of the stream's records after its header.
+  std::uint64_t login_count_ = 0;
   bool is_input_closed_ = false;
   bool is_idle_ = false;  // It has started, and no exchange is running.
 };

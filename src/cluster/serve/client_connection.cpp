@@ -14,6 +14,8 @@ using soupbintcp::PacketType;
 
 // Further messages stay in the session's log until the client reads.
 constexpr std::size_t kMaxBacklogSize = 64 << 10;
+// Per user, so that a client that reconnects in a loop cannot fill the disk with log lines.
+constexpr std::uint64_t kMaxLoggedLoginCount = 1000;
 
 }  // namespace
 
@@ -74,7 +76,6 @@ void ClientConnection::handle_login(const soupbintcp::LoginRequest& login) {
   if (!login.session.empty() && login.session != session_name_) return reject_login(soupbintcp::kSessionUnavailable);
   handlers_.on_login(*account);
   account_ = account;
-  username_ = login.username;
   account_->set_observer([this] {
     connection_.pause_input(!account_->can_receive());
     send_messages();
@@ -84,7 +85,10 @@ void ClientConnection::handle_login(const soupbintcp::LoginRequest& login) {
   const std::uint64_t end_sequence = account_->get_commit_point().message_count + 1;
   next_sequence_ = login.sequence == 0 ? end_sequence : std::min(login.sequence, end_sequence);
   soupbintcp::append_login_accepted(get_output(), {session_name_, next_sequence_});
-  log_info("{} logged in at sequence {}", username_, next_sequence_);
+  if (account_->count_login() <= kMaxLoggedLoginCount) {
+    logged_username_ = login.username;
+    log_info("{} logged in at sequence {}", logged_username_, next_sequence_);
+  }
   send_messages();
 }
 
@@ -96,7 +100,7 @@ void ClientConnection::reject_login(char reason) {
 }
 
 void ClientConnection::handle_close(const std::string& reason) {
-  if (!username_.empty()) log_info("{} disconnected: {}", username_, reason);
+  if (!logged_username_.empty()) log_info("{} disconnected: {}", logged_username_, reason);
   detach_account();
   std::exchange(handlers_.on_close, {})();
 }

@@ -49,7 +49,7 @@ class ClientConnection {
   Timer send_timer_;
   Timer liveness_timer_;
   ClientAccount* account_ = nullptr;
-  std::string username_;
+  std::string logged_username_;  // Empty unless the log has this connection's login.
   std::uint64_t next_sequence_ = 0;
   Duration input_timeout_;
   // These count liveness checks instead of reading a clock, so that a suspended gateway does not time its clients out.

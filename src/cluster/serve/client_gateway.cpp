@@ -17,7 +17,8 @@ ClientGateway::ClientGateway(EventLoop& loop, NodeContext& context, EngineRouter
       window_(window),
       store_(context.get_directory().open_journal()),
       journal_(loop),
-      services_{loop, context.get_launch(), router, clock, journal_},
+      input_monitor_(loop, clock, context.get_spec().venue),
+      services_{loop, context.get_launch(), router, clock, journal_, input_monitor_},
       poll_timer_(loop, [this] { poll_sessions(); }) {
   const RunSpec& spec = context.get_spec();
   for (std::size_t index = 0; index < spec.sessions.size(); ++index) {
@@ -32,11 +33,16 @@ void ClientGateway::accept_connection(FileDescriptor socket) {
   if (std::ranges::count_if(connections_, is_awaiting_login) >= kMaxAwaitedLoginCount) {
     (*std::ranges::find_if(connections_, is_awaiting_login))->close_connection("too many connections without a login");
   }
+  if (connections_.empty()) input_monitor_.set_active(true);
   const auto position = connections_.emplace(connections_.end());
-  position->emplace(services_.loop, std::move(socket), get_run_tag(context_.get_record().run_id), login_throttle_,
-                    ClientConnection::Handlers{std::bind_front(&ClientGateway::find_account, this),
-                                               std::bind_front(&ClientGateway::close_connections, this),
-                                               [this, position] { connections_.erase(position); }});
+  const auto remove_connection = [this, position] {
+    connections_.erase(position);
+    if (connections_.empty()) input_monitor_.set_active(false);
+  };
+  position->emplace(
+      services_.loop, std::move(socket), get_run_tag(context_.get_record().run_id), login_throttle_,
+      ClientConnection::Handlers{std::bind_front(&ClientGateway::find_account, this),
+                                 std::bind_front(&ClientGateway::close_connections, this), remove_connection});
 }
 
 ClientAccount* ClientGateway::find_account(const soupbintcp::LoginRequest& login) {
@@ -53,7 +59,8 @@ void ClientGateway::close_connections(const ClientAccount& account) {
 void ClientGateway::poll_sessions() {
   const auto first_slice = services_.router.get_catalog().find_slice(context_.get_spec().wall.start_time);
   if (!first_slice) return;
-  if (services_.clock.is_started() && !listener_) {
+  // Until the clock advances, the throttle's bucket would not refill.
+  if (services_.clock.get_time() > services_.clock.origin && !listener_) {
     for (auto& [index, account] : accounts_) account.start_session(*first_slice);
     listener_.emplace(services_.loop, NodeContext::take_socket(Service::kInternal),
                       std::bind_front(&ClientGateway::accept_connection, this));
@@ -62,8 +69,7 @@ void ClientGateway::poll_sessions() {
 
   Timestamp time = std::max(services_.clock.get_time(), context_.get_spec().wall.start_time);
   SliceIndex checkpoint_slice = kNoSlice;
-  for (auto& [index, account] : accounts_) {
-    account.poll_clock();
+  for (const auto& [index, account] : accounts_) {
     if (account.get_commit_point().is_ended) continue;
     time = std::min(time, account.get_session().get_time() + services_.clock.to_tape_duration(kMaxSessionLag));
     checkpoint_slice = std::min(checkpoint_slice, account.get_commit_point().checkpoint_slice);

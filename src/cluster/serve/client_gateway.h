@@ -27,6 +27,7 @@ class ClientGateway {
   WindowClient& window_;
   std::unique_ptr<JournalStore> store_;
   ClientJournal journal_;
+  InputMonitor input_monitor_;
   ClientServices services_;
   LoginThrottle login_throttle_;
   std::map<std::size_t, ClientAccount> accounts_;           // By index in the spec's sessions.

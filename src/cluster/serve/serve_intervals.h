@@ -27,8 +27,8 @@ constexpr Duration kYieldDelay = 10 * kMicrosecond;
 
 // A gateway's demand follows the clock, so no event announces its changes.
 constexpr Duration kPollInterval = 20 * kMillisecond;
-// A gateway that has not polled for this long has stalled.
-constexpr Duration kMinGatewayStall = 3 * kPollInterval;
+// Limits the wake-ups that InputMonitor causes.
+constexpr Duration kMinInputSampleInterval = kMillisecond;
 
 // After kLingerTime, the venue waits for a client to acknowledge its messages, unless it acknowledges no byte for this
 // long.

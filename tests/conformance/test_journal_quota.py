@@ -1,0 +1,54 @@
+"""A client that floods the venue cannot fill its disks."""
+
+from harness import export_stream, read_summary, run_program
+from nasdaq_client import decode_report, encode_cancel, encode_enter, split_frames
+from served_venue import ASK, PASSIVE_PRICE, ServedVenue
+
+SPEC_TEXT = '[[session]]\nusername = "FLOOD"\n[[session]]\nusername = "OTHER"\n'
+
+
+def read_answer(client):
+    """Reads one sequenced message and returns None, or reads to End of Session and returns the halt's reason."""
+    while (packet := client.read_packet())[:1] != b"+":
+        if packet[:1] == b"S":
+            client.messages.append(packet[1:])
+        if packet == b"H":
+            client.send_packet(b"R")
+        if packet[:2] == b"SA":
+            return None
+    assert client.read_packet() == b"Z"
+    return packet[1:].decode()
+
+
+def test_session_beyond_its_quota_halts_alone_with_final_states(tmp_path):
+    # A batch takes about half of the planted quota of 1 MiB, so no gateway process receives more than the quota.
+    unanswered_messages = [encode_cancel("0", 100)] * 20_000
+    with ServedVenue(tmp_path, SPEC_TEXT, planted_bug="small_session_quota") as venue:
+        messages, halt_reason = [], None
+        for index in range(5):
+            client = venue.log_in("FLOOD", sequence=len(messages) + 1)
+            client.send_messages(*unanswered_messages * (index > 0), encode_enter(str(index), PASSIVE_PRICE))
+            halt_reason = read_answer(client)
+            messages += client.messages
+            if halt_reason:
+                break
+            venue.kill_nodes("gateway")
+        assert halt_reason == "flood: the session exceeds its journal quota of 1 MiB"
+        other_client = venue.start_session("OTHER")
+        other_client.send_messages(encode_enter("take", ASK))
+        assert [report.type for report in other_client.read_reports(2)] == ["A", "E"]
+        venue.interrupt_venue()
+    reports = list(map(decode_report, messages[1:]))
+    assert [(report.token, report.reason) for report in reports if report.type == "C"] == [
+        (report.token, "h") for report in reports if report.type == "A"] != []
+    assert split_frames(export_stream(venue.output_directory, "live", "reports", "FLOOD")) == messages
+    run_program("verify", venue.output_directory, expected_status=3)
+    assert "quota" in read_summary(venue.output_directory)["strategies"][0]["live_vs_audit"]["explanation"]
+
+
+def test_log_omits_the_logins_of_a_reconnect_loop(tmp_path):
+    with ServedVenue(tmp_path, duration_seconds=120) as venue:
+        for _ in range(1010):
+            venue.log_in().close()
+        venue.interrupt_venue()
+    assert (venue.output_directory / "logs" / "gateway-0.log").read_text().count("logged in at") == 1000
