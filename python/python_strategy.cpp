@@ -46,6 +46,29 @@ py::object get_loader_function(const char* name) { return py::module_::import("l
   _exit(status);
 }
 
+class PythonMemoryError final : public std::bad_alloc {
+ public:
+  explicit PythonMemoryError(std::string text) : text_(std::move(text)) {}
+  const char* what() const noexcept override { return text_.c_str(); }
+
+ private:
+  std::string text_;
+};
+
+// Requires the global interpreter lock.
+[[noreturn]] void throw_with_traceback(const py::error_already_set& error, const py::object& traceback) {
+  const bool is_memory_error = error.matches(PyExc_MemoryError);
+  std::string text;
+  try {
+    text = py::str(get_loader_function("_format_exception")(error.value(), traceback));
+  } catch (const std::exception&) {
+    if (is_memory_error) throw std::bad_alloc();
+    throw;
+  }
+  if (is_memory_error) throw PythonMemoryError(std::move(text));
+  throw std::runtime_error(text);
+}
+
 // Calls `function` under the global interpreter lock. Rethrows a Python exception with its traceback.
 template <typename Function>
 void run_python(Function function) {
@@ -55,7 +78,7 @@ void run_python(Function function) {
   } catch (const py::error_already_set& error) {
     const py::object traceback = error.trace() ? error.trace() : py::none();
     if (is_forked_child) exit_forked_child(get_loader_function("_report_exit")(error.value(), traceback).cast<int>());
-    throw std::runtime_error(py::str(get_loader_function("_format_exception")(error.value(), traceback)));
+    throw_with_traceback(error, traceback);
   }
   if (is_forked_child) exit_forked_child(0);
 }

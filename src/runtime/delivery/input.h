@@ -18,6 +18,7 @@ struct Input {
   TimerId timer_id = 0;
   bool ends_snapshot = false;    // `event` is the last of a late joiner's snapshot.
   Timestamp timer_due_time = 0;  // On the wall clock, it precedes delivery_time.
+  bool is_periodic_timer = false;
 };
 
 constexpr bool is_end_of_day(const Report& report) { return report.type == ReportType::kSystem && report.code == 'E'; }

@@ -139,7 +139,11 @@ Input InputQueue::take_timer(Timestamp time) {
     ++position_.one_shot_timer_count;
   }
   count_inputs(1, time);
-  return {.source = InputSource::kTimer, .delivery_time = time, .timer_id = timer.timer_id, .timer_due_time = due_time};
+  return {.source = InputSource::kTimer,
+          .delivery_time = time,
+          .timer_id = timer.timer_id,
+          .timer_due_time = due_time,
+          .is_periodic_timer = timer.period > 0};
 }
 
 DeliveryStamp InputQueue::find_feed_stamp(Timestamp exchange_time) const {

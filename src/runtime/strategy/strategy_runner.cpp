@@ -33,6 +33,11 @@ HaltError convert_call_failure(CallMonitor& monitor, const std::string& call) {
   } catch (const HaltError& error) {
     monitor.end_call();
     return HaltError(error.get_cause(), "{}, in {}", error.what(), call);
+  } catch (const std::bad_alloc& error) {
+    // Like an exceeded limit, it can occur at another event on each path, so is_exception_or_crash must not match it.
+    const std::string text = truncate_exception_text(error.what());
+    monitor.end_call();
+    return HaltError(HaltCause::kStrategyFailure, "the strategy could not allocate memory, in {}: {}", call, text);
   } catch (const std::exception& error) {
     const std::string text = truncate_exception_text(error.what());  // what() can be the strategy's code too.
     monitor.end_call();
@@ -153,7 +158,7 @@ void StrategyRunner::deliver_input(const Input& input, std::uint64_t event_index
     if (input.source == InputSource::kReport) {
       dispatch_report(*input.report);
     } else if (input.source == InputSource::kTimer) {
-      dispatch_timer(input.timer_id);
+      dispatch_timer(input.timer_id, input.is_periodic_timer);
     } else if (input.event->key < first_live_key_) {
       dispatch_snapshot_event(*input.event, input.ends_snapshot);
     } else {
@@ -194,8 +199,8 @@ void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
   monitor_.end_call();
 }
 
-void StrategyRunner::dispatch_timer(TimerId timer_id) {
-  context_.apply_timer_event();
+void StrategyRunner::dispatch_timer(TimerId timer_id, bool is_periodic) {
+  context_.apply_timer_event(is_periodic);
   strategy_->on_timer(context_, timer_id);
   timer_chains_.check_timer_outputs(timer_id, context_.get_time(), context_.get_outputs());
 }

@@ -69,7 +69,7 @@ class StrategyRunner {
   [[noreturn]] void throw_callback_failure(const Input& input);
   [[noreturn]] void throw_earlier_failure(const Input& input);
   void restore_fatal_check();
-  void dispatch_timer(TimerId timer_id);
+  void dispatch_timer(TimerId timer_id, bool is_periodic);
   void dispatch_report(const ReportInput& input);
 
   CallMonitor& monitor_;

@@ -110,7 +110,9 @@ OrderEvent TradingContext::apply_report(const ReportInput& input) {
   return event;
 }
 
-void TradingContext::apply_timer_event() {
+void TradingContext::apply_timer_event(bool is_periodic) {
+  // Those that the inputs of an outage have set can share one due time. Each has already counted as an output.
+  if (has_stamps_ && !is_periodic) return;
   count_event(state_.timer_window);
   check_flood_limit(state_.timer_window.count, kMaxTimerEventsPerSecond, "timer events");
 }

@@ -54,7 +54,7 @@ class TradingContext final : public StrategyContext {
   // Takes an event of a late joiner's snapshot. Every book appears empty until complete_snapshot.
   void apply_snapshot_event(MarketEvent event);
   OrderEvent apply_report(const ReportInput& input);
-  void apply_timer_event();
+  void apply_timer_event(bool is_periodic);
   // Returns the snapshot's listings, trading actions and system events, with the quotes of the complete books.
   std::vector<MarketEvent> complete_snapshot();
 

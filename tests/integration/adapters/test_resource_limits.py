@@ -33,6 +33,18 @@ def test_overdue_timers_on_the_wall_clock_are_no_flood(tmp_path):
     assert "halt" not in read_summary(directory)["strategies"][0]["live"]
 
 
+def test_failed_allocation_on_one_path_is_no_divergence(tmp_path, tape):
+    """Under `ulimit -v`, each path leaves a strategy another amount of address space."""
+    directory = run_spec(tmp_path, tape, write_strategies(tmp_path, {"allocating": """
+        def on_trade(self, context, event):
+            if open("/proc/self/comm").read() == "lomond-live\\n":
+                raise MemoryError()
+        """}), expected_status=3)
+    assert read_verdicts(directory)["allocating"] == ("incomplete", "incomplete")
+    reason = read_summary(directory)["strategies"][0]["live"]["halt"]["reason"]
+    assert "could not allocate memory" in reason and "raise MemoryError()" in reason
+
+
 @pytest.mark.parametrize("command", ["run", "backtest"])
 def test_snapshot_of_a_late_start_does_not_count_as_memory(tmp_path, command):
     quotes = b"".join(encode_quote("09:00:00", reference, 10, 11) for reference in range(1, 1_000_000, 2))
