@@ -17,14 +17,25 @@ srun --no-kill --kill-on-bad-exit=0 --wait=0 bash -ec '
   [[ -O $1 && ! -L $1 ]] || { echo "$1 is not a directory that this user owns" >&2; exit 2; }
   exec lomond node --cluster "$0" --name "$SLURMD_NODENAME" --data-directory "$1"' "$cluster_file" "$data_directory" &
 step_pid=$!
-trap 'kill $step_pid || true' EXIT
 # At the time limit, Slurm sends SIGTERM to every process, and kills the rest when this shell exits. It must therefore
-# wait until the run has written its summary.
-trap : TERM
+# wait until the run has written its summary. A second signal would cut the run's verdicts short, so the shell forwards
+# only one that the sentinel process did not get, as after `scancel --batch --signal=TERM`.
+sleep infinity &
+sentinel_pid=$!
+trap 'kill $step_pid $sentinel_pid 2>/dev/null || true' EXIT
+is_signalled=false
+trap is_signalled=true TERM
 
 # A finished run with status 1 or 3 also has a journal to examine, and the nodes end with the job. A stopped run cannot
 # be collected; submit it to the same nodes again.
 status=0
-lomond run "$spec" --cluster "$cluster_file" --output "$output_directory" || status=$?
+lomond run "$spec" --cluster "$cluster_file" --output "$output_directory" &
+run_pid=$!
+$is_signalled || wait $run_pid || status=$?
+while $is_signalled; do
+  is_signalled=false status=0
+  if sleep 1 && kill -0 $sentinel_pid 2>/dev/null; then kill $run_pid 2>/dev/null || true; fi
+  wait $run_pid || status=$?
+done
 if ((status != 2)) && ! lomond collect "$output_directory" && ((status == 0)); then status=3; fi
 exit $status

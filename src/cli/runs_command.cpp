@@ -123,7 +123,7 @@ class RunLister {
           return print_diagnostic("warning: {} is missing; delete {} if that cluster is retired\n", run.cluster_file,
                                   entry.string());
         }
-        auto failures = deleter.delete_files(run);
+        auto failures = deleter.delete_files(run, !deletes_orphans_);
         if (failures.empty()) std::filesystem::remove(entry);
         all_failures.merge(failures);
       });

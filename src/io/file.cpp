@@ -7,17 +7,28 @@
 
 #include "base/error.h"
 #include "io/directory_guard.h"
+#include "io/event_loop.h"
+#include "io/io_intervals.h"
 
 namespace lomond {
 namespace {
+
+void wait_for_file_lock(const FileDescriptor& file, const Path& path) {
+  // Counting the delays leaves out a pause of this process.
+  for (Duration elapsed = 0; elapsed < kFileLockTimeout; elapsed += kFileLockRetryDelay) {
+    struct flock request{.l_type = F_WRLCK};
+    if (TEMP_FAILURE_RETRY(fcntl(file.get(), F_OFD_SETLK, &request)) == 0) return;
+    if (errno != EAGAIN && errno != EACCES) throw_system_error("cannot lock " + path.string());
+    sleep_for(kFileLockRetryDelay);
+  }
+  throw Error("cannot lock {}: another process has held its lock for {} s", path.string(), kFileLockTimeout / kSecond);
+}
 
 // Several processes may replace one file, as agents on a shared data directory do. They take turns.
 FileDescriptor open_locked_file(const Path& path, int flags, mode_t mode) {
   while (true) {
     FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | flags, mode);
-    struct flock request{.l_type = F_WRLCK};
-    if (TEMP_FAILURE_RETRY(fcntl(file.get(), F_OFD_SETLKW, &request)) < 0)
-      throw_system_error("cannot lock " + path.string());
+    wait_for_file_lock(file, path);
     if (is_same_file(file, path)) return file;  // Otherwise the previous holder has renamed it.
   }
 }

@@ -15,6 +15,10 @@ constexpr Duration kInjectedFaultPollInterval = 10 * kMillisecond;
 // After its burst, an address can guess one password per interval.
 constexpr Duration kLoginRefillInterval = kSecond;
 
+// For one other process that replaces the same file, which takes one flush.
+constexpr Duration kFileLockTimeout = 10 * kSecond;
+constexpr Duration kFileLockRetryDelay = 10 * kMillisecond;
+
 // One request takes about 20 ms of CPU time, but the template may share a core with a thousand processes.
 constexpr Duration kTemplateTimeout = 60 * kSecond;
 // The request blocks its host, so a running template is first given less. If it was only slow, that costs one start.

@@ -1,43 +1,21 @@
-"""P2: two replicas, on two machines, are necessary and sufficient."""
+"""P2: two replicas are sufficient."""
 
-import os
 import shutil
-import signal
 
 from expected_failure import check_setup, expect_failure
 from harness import finish_program
-from held_run import is_met_within
 
 
-@expect_failure("a quorum counts replicas instead of machines", strict=False)
-def test_one_machine_commits_nothing_after_a_disk_is_abandoned(network, run):
-    with check_setup():
-        network.start_machines(3, 'feed = "unicast"\nmachine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]" }]')
-        command = run.write_trader(), "--cluster", network.cluster_file
-        run.start_launcher(*command)
-        run.wait_for_hold()
-        run.wait_for_nodes("journal")
-        run.stop_run()
-        network.power_off_machine(1)
-        run.start_launcher(*command, "--abandon-disk", "machine1")
-        run.wait_for_hold()
-        replicas = run.wait_for_nodes("journal").values()
-        machines = [replica["machine"] for replica in replicas]
-        separate_replica = min(replicas, key=lambda replica: machines.count(replica["machine"]))
-        os.kill(separate_replica["pid"], signal.SIGSTOP)
-        run.release_strategies()
-    # The paused replica is restarted after the failure_timeout of 10 s.
-    assert not is_met_within(5, lambda: run.has_marker("stopped")), "live received fills that one machine had saved"
-
-
-@expect_failure("a restarted replica recovers only from both peers")
-def test_run_resumes_on_two_intact_replicas(run):
+@expect_failure("after a crash, an intact replica cannot be told from a backup")
+def test_crashed_run_resumes_on_two_intact_replicas(run):
     with check_setup():
         text = run.write_trader()
         run.start_launcher(text)
         run.wait_for_hold()
         run.wait_for_nodes("journal")
         run.stop_run()
+        for path in run.output_directory.glob("journal/*/shutdown"):
+            path.unlink()  # A crash leaves none.
         lost_disk = run.output_directory / "journal" / "journal-0"
         shutil.rmtree(lost_disk)
         lost_disk.touch()

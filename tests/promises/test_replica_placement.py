@@ -45,6 +45,19 @@ def kill_local_venue(venue):
     wait_until(lambda: not any(any(Path(f"/proc/{pid}/task").glob("*/fd/*")) for pid in pids))
 
 
+def wait_for_replicas(venue):
+    wait_until(lambda: all(node["state"] == "running" for node in read_status(venue.output_directory)["nodes"][:3]))
+
+
+def commit_without_third_replica(venue):
+    wait_for_replicas(venue)
+    client = venue.start_session()
+    os.kill(read_status(venue.output_directory)["nodes"][2]["pid"], signal.SIGSTOP)
+    client.send_messages(encode_enter("first", ASK))
+    assert [report.type for report in client.read_reports(2)] == ["A", "E"]
+    kill_local_venue(venue)
+
+
 def read_refusal(venue, expected_status, *arguments):
     """Repeats the venue's command, and stops it if it starts serving."""
     process = start_program(*venue.command, *arguments)
@@ -115,6 +128,77 @@ def test_disk_is_not_abandoned_beside_a_peer_that_started_empty(tmp_path):
         (tmp_path / "detached").rename(disk)
         venue.start_venue()
         assert buy_shares(venue, "second") == ["first", "second"]
+
+
+@pytest.mark.parametrize("damage_log", [Path.unlink, lambda path: os.truncate(path, 50)], ids=["deleted", "truncated"])
+def test_replica_without_its_whole_log_neither_proves_an_end_nor_permits_abandonment(tmp_path, damage_log):
+    with ServedVenue(tmp_path, SPEC.replace('"2s"', '"10min"'), duration_seconds=120) as venue:
+        commit_without_third_replica(venue)
+        damage_log(venue.output_directory / "journal/journal-0/wal-0")
+        count_exported_fills(venue.output_directory, expected_status=3)
+        assert "could lose commits" in read_refusal(venue, 2, "--abandon-disk", "journal-1")
+        venue.start_venue()
+        assert buy_shares(venue, "second") == ["first", "second"]
+
+
+def test_group_does_not_recover_while_two_replicas_have_lost_their_files(tmp_path):
+    with ServedVenue(tmp_path, SPEC, duration_seconds=120) as venue:
+        commit_without_third_replica(venue)
+        disk = venue.output_directory / "journal/journal-1"
+        shutil.rmtree(disk.with_name("journal-0"))
+        disk.rename(tmp_path / "detached")
+        assert "have both lost files" in read_refusal(venue, 3)
+        shutil.rmtree(disk)
+        (tmp_path / "detached").rename(disk)
+        venue.start_venue()
+        assert buy_shares(venue, "second") == ["first", "second"]
+
+
+def test_machines_with_exchanged_data_directories_start_no_empty_journal(network):
+    with serve_on_machines(network) as venue:
+        buy_shares(venue, "first")
+        venue.interrupt_venue()
+        directories = sorted(network.directory.glob("data[123]/run-*/journal"))
+        paths = [network.directory / "detached", *directories]
+        for target, source in zip(paths, paths[1:] + paths[:1]):
+            source.rename(target)
+        assert "have both lost files" in read_refusal(venue, 3)
+
+
+def test_stopped_run_resumes_without_a_lost_machine(network):
+    with serve_on_machines(network) as venue:
+        buy_shares(venue, "first")
+        wait_for_replicas(venue)
+        venue.interrupt_venue()
+        wait_until(lambda: len(list(network.directory.glob("data[23]/run-*/journal/*/shutdown"))) == 2)
+        network.power_off_machine(1)
+        venue.start_venue()
+        assert buy_shares(venue, "second") == ["first", "second"]
+
+
+def test_stopped_run_replaces_a_lost_disk_unless_a_peer_is_a_backup(tmp_path):
+    with ServedVenue(tmp_path, SPEC, duration_seconds=120) as venue:
+        lost_disk, peer = (venue.output_directory / "journal" / name for name in ("journal-0", "journal-1"))
+        for token in ("first", "second"):
+            buy_shares(venue, token)
+            wait_for_replicas(venue)
+            venue.interrupt_venue()
+            shutil.copytree(peer, tmp_path / token)
+            if token == "first":
+                venue.start_venue()
+        shutil.rmtree(lost_disk)
+        lost_disk.touch()
+        shutil.copytree(tmp_path / "first", peer, dirs_exist_ok=True)
+        assert "--abandon-disk journal-0" in read_refusal(venue, 3)
+        # The refused launch has restarted both peers.
+        lost_disk.unlink()
+        venue.start_venue()
+        wait_for_replicas(venue)
+        venue.interrupt_venue()
+        shutil.rmtree(lost_disk)
+        lost_disk.touch()
+        venue.start_venue()
+        assert buy_shares(venue, "third") == ["first", "second", "third"]
 
 
 def test_replica_with_a_damaged_log_neither_proves_an_end_nor_permits_abandonment(tmp_path):

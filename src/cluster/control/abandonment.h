@@ -1,4 +1,4 @@
-// Checks the disks on which a group depends once the operator has given up its third.
+// Checks the disks on which a group depends once its third is given up.
 #pragma once
 
 #include <set>
@@ -11,5 +11,14 @@ namespace lomond {
 // unreadable, damaged or unrecovered, because an abandoned disk could then have the only copy of a commit.
 void check_remaining_disks(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
                            const std::set<NodeIndex>& abandoned_replicas);
+
+// Returns whether both peers of `replica` are intact, and as one orderly stop left them. They then have every commit,
+// so abandoning its disk needs no consent. Reads all their files.
+bool are_peers_complete(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
+                        NodeIndex replica);
+
+// For a local run: returns the replicas whose directories are unreadable, and whose peers are complete.
+std::set<NodeIndex> find_replaceable_directories(const RunArchive& archive, const LaunchSetup& setup,
+                                                 const StoredPlacement& placement);
 
 }  // namespace lomond

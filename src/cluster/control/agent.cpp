@@ -1,5 +1,7 @@
 #include "cluster/control/agent.h"
 
+#include <fcntl.h>
+
 #include <csignal>
 
 #include "base/log.h"
@@ -14,6 +16,34 @@
 namespace lomond {
 namespace {
 
+// An empty file with this prefix names each output directory from which a launcher has attached.
+constexpr std::string_view kAttachmentPrefix = "attached-";
+
+std::string format_attachment_name(std::uint64_t directory_id) {
+  return fmt::format("{}{:016x}", kAttachmentPrefix, directory_id);
+}
+
+// The launcher does not depend on it, so a full disk only costs the protection from retention.
+void record_attachment(const Path& run_directory, std::uint64_t directory_id) try {
+  const Path path = run_directory / format_attachment_name(directory_id);
+  if (!std::filesystem::exists(run_directory) || std::filesystem::exists(path)) return;
+  open_file(path, O_WRONLY | O_CREAT);
+  flush_directory(run_directory);
+} catch (const Error& error) {
+  log_error("{}", error.what());
+}
+
+void check_no_other_attachment(const Path& run_directory, std::uint64_t directory_id) {
+  if (!std::filesystem::exists(run_directory)) return;
+  for (const auto& entry : std::filesystem::directory_iterator(run_directory)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kAttachmentPrefix) || name == format_attachment_name(directory_id)) continue;
+    throw Error(
+        "a launcher has attached to {} from another output directory; if that is gone, add --delete-orphaned-replicas",
+        run_directory.filename().string());
+  }
+}
+
 void write_archived_files(const Path& directory, const std::vector<ArchivedFile>& files) {
   std::filesystem::create_directories(directory);
   for (const auto& [name, content] : files) replace_file(directory / Path(name).filename(), content);
@@ -21,9 +51,10 @@ void write_archived_files(const Path& directory, const std::vector<ArchivedFile>
 
 class Agent {
  public:
-  Agent(EventLoop& loop, const SecretKey& secret, Endpoint endpoint, Path data_directory)
+  Agent(EventLoop& loop, const SecretKey& secret, std::string name, Endpoint endpoint, Path data_directory)
       : loop_(loop),
         secret_(secret),
+        name_(std::move(name)),
         endpoint_(endpoint),
         data_directory_(std::move(data_directory)),
         server_(
@@ -65,7 +96,7 @@ class Agent {
               [&](const MachineCommand& command) { readers_.at(id).supervisor->handle_command(command); },
               [&](const JoinLaunch& request) { join_launch(request); },
               [&](const FetchPlacement& request) { send_placement(id, request); },
-              [&](const WatchRun& request) { watch_run(id, request.query); },
+              [&](const WatchRun& request) { watch_run(id, request); },
               [&](const LaunchCommand& command) { get_watched_launch(id).get_member().handle_command(command); },
               [&](const SetTapeHash& request) {
                 get_watched_launch(id).get_plan().cluster.record.tape_hash = request.hash;
@@ -78,7 +109,7 @@ class Agent {
                 send_reply(id, LaunchState{launch.get_plan(), launch.get_member().get_peer().get_configuration()});
               },
               [&](const StartTask& task) { start_task(id, task); },
-              [&](const DeleteRun& request) { delete_run(id, request.run_id); }},
+              [&](const DeleteRun& request) { delete_run(id, request); }},
           decode_agent_request(frame));
       if (const auto reader = readers_.find(id); reader != readers_.end())
         reader->second.close_timer->schedule_once(reader->second.failure_timeout);
@@ -132,11 +163,15 @@ class Agent {
   void join_launch(const JoinLaunch& request) {
     const std::uint64_t run_id = request.plan.cluster.record.run_id;
     const Path directory = get_run_directory(run_id);
+    if (const std::string& name = request.plan.setup.machines.at(request.machine).name; name != name_)
+      throw Error("its address leads to `lomond node --name {}`; expected {}", name_, name);
     if (request.plan.number <= get_last_closed_launch(run_id) || request.plan.number < read_joined_launch(directory))
       throw Error("launch {} of the run has ended", request.plan.number);
     if (JoinedLaunch* launch = find_launch(run_id);
-        launch != nullptr && launch->get_plan().number == request.plan.number)
-      return;
+        launch != nullptr && launch->get_plan().number == request.plan.number) {
+      if (launch->get_plan().launcher_id == request.plan.launcher_id) return;
+      throw Error("{}", kOtherLauncherRefusal);
+    }
     closed_launches_[run_id] = request.plan.number - 1;
     launches_.erase(run_id);
     write_archived_files(directory / "builds", request.builds);
@@ -157,7 +192,9 @@ class Agent {
     send_reply(id, stored);
   }
 
-  void watch_run(ChannelId id, const FetchPlacement& request) {
+  void watch_run(ChannelId id, const WatchRun& watch) {
+    const FetchPlacement& request = watch.query;
+    if (watch.attached_directory_id) record_attachment(get_run_directory(request.run_id), *watch.attached_directory_id);
     watchers_[id] = {request.run_id, get_monotonic_time()};
     send_placement(id, request);
     if (JoinedLaunch* launch = find_launch(request.run_id)) launch->send_progress();
@@ -170,7 +207,9 @@ class Agent {
     launch->close_launch();
   }
 
-  void delete_run(ChannelId id, std::uint64_t run_id) {
+  void delete_run(ChannelId id, const DeleteRun& request) {
+    const std::uint64_t run_id = request.run_id;
+    if (request.directory_id) check_no_other_attachment(get_run_directory(run_id), *request.directory_id);
     if (JoinedLaunch* launch = find_launch(run_id)) {
       if (launch->is_running()) throw Error("the run is still running; repeat its command, and interrupt that");
       close_launch(run_id, launch->get_plan().number);
@@ -224,6 +263,7 @@ class Agent {
 
   EventLoop& loop_;
   SecretKey secret_;
+  std::string name_;
   Endpoint endpoint_;
   Path data_directory_;
   const std::uint32_t core_count_ = get_core_count();
@@ -253,7 +293,7 @@ void run_agent(const ClusterFile& cluster, const std::string& machine_name, cons
   bool is_stopping = false;
   const FileDescriptor signals = watch_signals(loop, {SIGINT, SIGTERM}, [&] { is_stopping = true; });
   const Endpoint endpoint = resolve_listening_endpoint(cluster, *machine);
-  Agent agent(loop, cluster.secret, endpoint, std::filesystem::absolute(data_directory));
+  Agent agent(loop, cluster.secret, machine_name, endpoint, std::filesystem::absolute(data_directory));
   log_info("listening on {}", format_endpoint(endpoint));
   while (!is_stopping) loop.run_once();
 }

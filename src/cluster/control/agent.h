@@ -39,6 +39,7 @@ struct FetchPlacement {
 // CloseLaunch on the same connection apply to this run.
 struct WatchRun {
   FetchPlacement query;
+  std::optional<std::uint64_t> attached_directory_id;  // Of a launcher that attaches; see identify_directory.
 };
 
 struct SetTapeHash {
@@ -87,6 +88,8 @@ struct LaunchState {
 // Answered by NodesStopped.
 struct DeleteRun {
   std::uint64_t run_id = 0;
+  // If set, the request is refused if a launcher has attached from any other output directory.
+  std::optional<std::uint64_t> directory_id;
 };
 
 // Answered by a TaskResult; see remote_task.h.
@@ -114,6 +117,10 @@ using AgentReply = std::variant<std::string, Heartbeat, MachineEvent, TaskResult
                                 PeerMessage, LaunchAbsent, std::vector<LaunchSummary>, LaunchState>;
 
 inline constexpr std::string_view kDifferentBuildRefusal = "it runs a different build of lomond";
+inline constexpr std::string_view kOtherLauncherRefusal = "another command has resumed the run";
+
+// Returns a hash of this machine's host name and canonical_directory.
+std::uint64_t identify_directory(const Path& canonical_directory);
 
 // The codecs of the two variants are large, so only one file instantiates them.
 void send_agent_request(Channel& channel, const AgentRequest& request);

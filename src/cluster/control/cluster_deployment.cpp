@@ -19,17 +19,18 @@ class ClusterDeployment final : public Deployment {
  public:
   explicit ClusterDeployment(Arguments arguments)
       : Deployment(std::move(arguments)),
-        watch_request_(WatchRun{{get_plan().record.run_id, plan_.setup.machines, count_replicas(plan_.setup)}}),
+        watch_request_(make_watch_request()),
         tape_hash_timer_(arguments_.loop, [this] { share_tape_hash(); }) {
     raise_descriptor_limit();
     for (MachineIndex machine = 0; machine < plan_.setup.machines.size(); ++machine) connect_machine(machine);
+    plan_.launcher_id = hash_bytes(generate_key());
     plan_.number = arguments_.layout.running_launch;
     if (plan_.number != 0) step_ = Step::kRunning;
     if (!get_plan().record.tape_hash) tape_hash_timer_.schedule_periodic(kTapeHashPollInterval);
   }
 
   void advance_launch() override {
-    if (is_superseded_) throw Error("another command has resumed the run");
+    if (is_superseded_) throw Error("{}", kOtherLauncherRefusal);
     if (step_ == Step::kSurvey && is_survey_complete()) invite_machines();
     if (step_ == Step::kJoin && have_machines_joined()) start_launch();
     if (step_ == Step::kRunning) check_controller();
@@ -58,6 +59,14 @@ class ClusterDeployment final : public Deployment {
     MachineIncarnation incarnation = 0;  // In this launch.
   };
 
+  WatchRun make_watch_request() const {
+    WatchRun request{{get_plan().record.run_id, plan_.setup.machines, count_replicas(plan_.setup)}};
+    if (arguments_.layout.running_launch != 0)
+      request.attached_directory_id =
+          identify_directory(std::filesystem::canonical(arguments_.archive.get_directory()));
+    return request;
+  }
+
   const ControlTimeouts& get_timeouts() const { return plan_.setup.timeouts; }
   Duration get_step_duration() const { return get_monotonic_time() - step_time_; }
   void send_request(MachineIndex machine, const AgentRequest& request) {
@@ -81,7 +90,11 @@ class ClusterDeployment final : public Deployment {
     if (plan_.agents.back().port == 0) return;
     RemoteMachine::Handlers handlers{
         .on_connect = [this, machine] { handle_connection(machine); },
-        .on_refusal = [&state](const std::string& reason) { state.refusal = reason; },
+        .on_refusal =
+            [this, &state](const std::string& reason) {
+              state.refusal = reason;
+              is_superseded_ |= reason == kOtherLauncherRefusal;
+            },
         .on_loss = [] {},
         .on_reply = [this, machine](const AgentReply& reply) { handle_reply(machine, reply); }};
     state.connection.emplace(arguments_.loop, spec, arguments_.layout.cluster.secret, watch_request_,
@@ -151,6 +164,7 @@ class ClusterDeployment final : public Deployment {
                 list_abandoned_replicas(),
                 get_configuration().is_tape_journalled};
     // An invitation ends the launch that may be running, so these checks precede it.
+    abandon_dispensable_disks();
     require_replicas();
     if (request_.stored)
       check_remaining_disks(arguments_.archive, plan_.setup, *request_.stored, request_.abandoned_replicas);
@@ -161,6 +175,19 @@ class ClusterDeployment final : public Deployment {
       if (survey_.answers[machine]) invite_machine(machine);
     }
     start_step(Step::kJoin);
+  }
+
+  void abandon_dispensable_disks() {
+    const std::vector<NodeIndex> missing_replicas = survey_.list_missing_replicas(request_.abandoned_replicas);
+    const auto is_absent = [&](NodeIndex peer) {
+      return request_.abandoned_replicas.contains(peer) || std::ranges::count(missing_replicas, peer) > 0;
+    };
+    const auto is_dispensable = [&](NodeIndex replica) {
+      return !has_refused(request_.stored->machines[replica]) && std::ranges::none_of(get_peers(replica), is_absent) &&
+             are_peers_complete(arguments_.archive, plan_.setup, *request_.stored, replica);
+    };
+    if (std::ranges::all_of(missing_replicas, is_dispensable))
+      request_.abandoned_replicas.insert(missing_replicas.begin(), missing_replicas.end());
   }
 
   // An earlier launch can move replicas until their peers' machines have left it, so the survey is repeated.

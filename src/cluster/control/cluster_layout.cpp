@@ -20,20 +20,24 @@ ClusterLayout prepare_local_layout(RunSpec& spec, RunKind kind) {
 
 // A resume stores the path cluster_file before it launches, and readers and retention then look for the run there.
 void check_cluster_has_run(const RunRecord& record, const Path& cluster_file, const ClusterFile& cluster,
-                           Duration timeout) {
+                           const Path& run_directory, Duration timeout) {
   std::error_code error;
   if (record.cluster_file.empty() || std::filesystem::equivalent(record.cluster_file, cluster_file, error)) return;
-  bool has_run_files = false;
+  const std::size_t replica_count = std::size_t{record.spec.cluster.journal_groups} * kGroupSize;
+  PlacementSurvey survey{read_launch_files(run_directory, cluster.machines, replica_count),
+                         std::vector<std::optional<StoredLaunch>>(cluster.machines.size())};
   survey_machines(
-      cluster,
-      FetchPlacement{record.run_id, cluster.machines, std::size_t{record.spec.cluster.journal_groups} * kGroupSize},
-      [&](MachineIndex, const AgentReply& reply) {
-        if (const auto* stored = std::get_if<StoredLaunch>(&reply)) has_run_files |= stored->has_run_files;
+      cluster, FetchPlacement{record.run_id, cluster.machines, replica_count},
+      [&](MachineIndex machine, const AgentReply& reply) {
+        if (const auto* stored = std::get_if<StoredLaunch>(&reply)) survey.answers[machine] = *stored;
       },
-      [&](Duration elapsed) { return has_run_files || elapsed >= std::max(timeout, kSurveyTimeout); });
-  if (has_run_files) return;
+      [&](Duration elapsed) {
+        return survey.has_quorums_with_files() || elapsed >= std::max(timeout, kSurveyTimeout);
+      });
+  if (survey.has_quorums_with_files()) return;
   throw InputError(
-      "the run was launched with the cluster file {}, and no machine of {} reports its files; check --cluster, "
+      "the run was launched with the cluster file {}, and {} does not lead to two machines of each journal group with "
+      "its files, so resuming could lose commits; check --cluster, "
       "the secret, and that `lomond node` of this build runs",
       record.cluster_file, cluster_file.string());
 }
@@ -52,7 +56,8 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
   }
   fetch_core_counts(cluster, {spec.cluster.failure_timeout}, !stored.machines.empty());
   if (!stored.machines.empty() && std::filesystem::exists(run_directory / kRunRecordFile))
-    check_cluster_has_run(RunArchive(run_directory).get_record(), cluster_file, cluster, spec.cluster.failure_timeout);
+    check_cluster_has_run(RunArchive(run_directory).get_record(), cluster_file, cluster, run_directory,
+                          spec.cluster.failure_timeout);
   TapeProfile profile;
   if (is_tape_remote(spec, cluster_file)) {
     TapeSurvey survey = RemoteTape(spec, cluster).survey_tape(spec);

@@ -23,8 +23,10 @@ class LocalDeployment final : public Deployment {
     if (std::filesystem::exists(arguments_.archive.get_journal_directory()))
       request.stored = stored.placement.value_or(StoredPlacement{std::vector<MachineIndex>(replica_count)});
     request.abandoned_replicas = find_abandoned_replicas(plan_.setup, request.stored, arguments_.abandoned_disks);
-    if (request.stored)
+    if (request.stored) {
       check_remaining_disks(arguments_.archive, plan_.setup, *request.stored, request.abandoned_replicas);
+      request.abandoned_replicas.merge(find_replaceable_directories(arguments_.archive, plan_.setup, *request.stored));
+    }
     member_ = std::make_unique<LaunchMember>(arguments_.loop, plan_, 0, arguments_.layout.cluster.secret, directory,
                                              Endpoint{}, LaunchMember::Handlers());
     request.incarnations = {member_->collect_progress(cursor_).incarnation};

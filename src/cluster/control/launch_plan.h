@@ -8,6 +8,7 @@ namespace lomond {
 struct LaunchPlan {
   ClusterPlan cluster;
   LaunchNumber number = 0;
+  std::uint64_t launcher_id = 0;  // Random. Launchers that start together can choose the same number.
   LaunchSetup setup;
   std::vector<MachineIndex> planned_machines;    // By node.
   std::vector<Endpoint> agents;                  // By machine.

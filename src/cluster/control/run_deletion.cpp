@@ -39,9 +39,10 @@ std::vector<Path> list_run_content(const RunArchive& archive) {
 
 }  // namespace
 
-std::map<std::string, std::string> RemoteRunDeleter::delete_files(const RemoteRun& run) {
+std::map<std::string, std::string> RemoteRunDeleter::delete_files(const RemoteRun& run, bool keeps_attached_run) {
   const ClusterFile cluster = load_cluster_file(run.cluster_file);
-  const AgentRequest request = DeleteRun{run.run_id};
+  const AgentRequest request = DeleteRun{
+      run.run_id, keeps_attached_run ? std::optional(identify_directory(run.launch_directory)) : std::nullopt};
   EventLoop loop;
   std::set<std::string> pending_names;
   std::map<std::string, std::string> failures;
@@ -81,6 +82,12 @@ bool delete_run_directory(const Path& directory) {
   const RunRecord& record = archive.get_record();
   const bool is_remote = !record.cluster_file.empty();
   const bool may_have_continued = is_remote && read_run_status(directory).state != "finished";
+  if (may_have_continued && !std::filesystem::exists(record.cluster_file) && was_running_at_last_status(directory)) {
+    throw Error(
+        "its launcher died, and the run may be running: its cluster file {} is missing. Restore that file, or delete "
+        "the directory if that cluster is retired",
+        record.cluster_file);
+  }
   if (may_have_continued && is_running_on_cluster(record)) return false;
   // The content goes first, which makes room for the entry on a full disk.
   for (const Path& path : list_run_content(archive)) std::filesystem::remove_all(path);

@@ -11,8 +11,9 @@ namespace lomond {
 class RemoteRunDeleter {
  public:
   // Deletes the run's files on every machine of its cluster that answers. Returns the reason of each other machine, by
-  // name. Throws Error if the cluster file is unusable.
-  std::map<std::string, std::string> delete_files(const RemoteRun& run);
+  // name. Throws Error if the cluster file is unusable. With keeps_attached_run, machines refuse if a launcher has
+  // attached from a directory other than run.launch_directory.
+  std::map<std::string, std::string> delete_files(const RemoteRun& run, bool keeps_attached_run = false);
 
  private:
   // The cluster file and name of each machine that has not answered. It gets no second timeout.

@@ -50,6 +50,12 @@ std::optional<RunStatus> decode_run_status(std::string content) {
   }
 }
 
+RunStatus read_stored_status(const Path& directory) {
+  const Path path = directory / kStatusFile;
+  return decode_run_status(std::filesystem::exists(path) ? read_file(path) : "")
+      .value_or(RunStatus{.state = "interrupted"});
+}
+
 }  // namespace
 
 void write_run_status(const Path& directory, const RunStatus& status) {
@@ -58,10 +64,10 @@ void write_run_status(const Path& directory, const RunStatus& status) {
   replace_file(directory / kStatusFile, to_text(content));
 }
 
+bool was_running_at_last_status(const Path& directory) { return read_stored_status(directory).state == "running"; }
+
 RunStatus read_run_status(const Path& directory) {
-  const Path path = directory / kStatusFile;
-  RunStatus status = decode_run_status(std::filesystem::exists(path) ? read_file(path) : "")
-                         .value_or(RunStatus{.state = "interrupted"});
+  RunStatus status = read_stored_status(directory);
   // A new launcher takes the lock before it replaces the status.
   const bool has_exited = find_run_lock_holder(directory) != status.launcher_pid;
   if (status.state != "finished" && has_exited) status.state = "interrupted";

@@ -44,6 +44,8 @@ struct RunStatus {
 void write_run_status(const Path& directory, const RunStatus& status);
 // Reports a run whose launcher has died as interrupted.
 RunStatus read_run_status(const Path& directory);
+// Returns true while the nodes run, and after a launcher that died without stopping them.
+bool was_running_at_last_status(const Path& directory);
 
 std::string format_progress_line(const RunStatus& status);
 std::string format_status_text(const RunStatus& status);

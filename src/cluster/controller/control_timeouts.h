@@ -27,6 +27,8 @@ struct ControlTimeouts {
   constexpr Duration get_loss_timeout() const { return std::max(2 * failure, get_silence_timeout()); }
   // The longest wait for machines that start, for nodes that stop, and for a controller. Also the shortest exclusion.
   constexpr Duration get_long_timeout() const { return 3 * get_loss_timeout(); }
+  // After the loss timeout, a run waits this long for a machine or disk that it cannot replace.
+  constexpr Duration get_return_timeout() const { return get_long_timeout() - get_loss_timeout(); }
 };
 
 }  // namespace lomond

@@ -27,6 +27,7 @@ class Controller {
   MachinePolicy machine_policy_;
   LinkPolicy link_policy_;
   ReplicaPolicy replica_policy_;
+  ConditionTimer<NodeIndex> sequencer_waits_;
 };
 
 }  // namespace lomond

@@ -13,11 +13,15 @@ using LinkDurations = std::map<BrokenLink, Duration>;
 // A wider outage is more likely to end than to be worth the restarts, so it must last for the failure timeout.
 constexpr std::size_t kMaxImmediateExclusionCount = 2;
 
-// Returns whether a node other than a replica cannot work without the link. One replica of a group is dispensable.
+// Returns whether a node other than a replica cannot work without the link. One replica of a group is dispensable,
+// unless the other two share a machine.
 bool blocks_stateless_node(const ConfigurationDraft& draft, const LinkDurations& links, const BrokenLink& link) {
   if (draft.nodes[link.server].number != link.server_assignment || draft.list_stateless_nodes(link.client).empty())
     return false;
-  return !draft.is_replica(link.server) || std::ranges::any_of(get_peers(link.server), [&](NodeIndex peer) {
+  if (!draft.is_replica(link.server)) return true;
+  const auto peers = get_peers(link.server);
+  if (draft.nodes[peers[0]].machine == draft.nodes[peers[1]].machine) return true;
+  return std::ranges::any_of(peers, [&](NodeIndex peer) {
     const bool is_down = !is_replica_serving(draft, peer) && !is_replica_recovering(draft, peer);
     return is_down || links.contains({link.client, peer, draft.nodes[peer].number});
   });

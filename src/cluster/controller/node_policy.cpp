@@ -183,4 +183,20 @@ void evacuate_machines(ConfigurationDraft& draft) {
   }
 }
 
+void limit_sequencer_wait(ConfigurationDraft& draft, ConditionTimer<NodeIndex>& waits) {
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    // Replicas come first. Until they serve, nobody knows whether the journal has the whole tape.
+    if (draft.is_replica(index) && is_replica_recovering(draft, index)) return;
+    const MachineIndex machine = draft.nodes[index].machine;
+    if (draft.get_spec(index).role != Role::kSequencer || machine == kNoMachine ||
+        draft.machines[machine].exclusion != Exclusion::kLost ||
+        waits.observe_condition(index, draft.view.now) < draft.setup.timeouts.get_return_timeout())
+      continue;
+    draft.end_run(RunPhase::kFailed,
+                  fmt::format("machine {} does not answer, and no other machine has the role `sequencer` and the tape; "
+                              "restore it and repeat the command",
+                              draft.get_machine_name(index)));
+  }
+}
+
 }  // namespace lomond

@@ -16,4 +16,7 @@ void handle_failed_nodes(ConfigurationDraft& draft);
 // other, except for the sequencer, which waits for a machine with the tape.
 void evacuate_machines(ConfigurationDraft& draft);
 
+// Ends the run once the sequencer has waited for the return timeout. `waits` keeps that time between calls.
+void limit_sequencer_wait(ConfigurationDraft& draft, ConditionTimer<NodeIndex>& waits);
+
 }  // namespace lomond

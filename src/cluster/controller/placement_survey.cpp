@@ -48,4 +48,16 @@ std::optional<NodeIndex> PlacementSurvey::find_deleted_quorum() const {
   return std::nullopt;
 }
 
+bool PlacementSurvey::has_quorums_with_files() const {
+  const std::optional<StoredPlacement>& placement = find_latest_launch().placement;
+  const auto has_files = [&](NodeIndex replica) {
+    const MachineIndex machine = placement->machines[replica];
+    return machine != kNoMachine && answers[machine] && answers[machine]->has_run_files;
+  };
+  for (NodeIndex replica = 0; placement && replica < placement->machines.size(); ++replica) {
+    if (!has_files(replica) && !has_files(get_peers(replica)[0])) return false;
+  }
+  return true;
+}
+
 }  // namespace lomond

@@ -1,5 +1,7 @@
 #include "cluster/controller/replica_policy.h"
 
+#include <set>
+
 #include "base/planted_bug.h"
 
 namespace lomond {
@@ -40,6 +42,14 @@ bool needs_other_machine(const ConfigurationDraft& draft, NodeIndex replica) {
   }
   return health.has_failed() || health.disk_wait >= draft.setup.timeouts.get_loss_timeout() ||
          (is_colocated && health.state == NodeState::kReady);
+}
+
+// Returns why the replica flushes nothing, or nullptr.
+const char* find_replica_outage(const ConfigurationDraft& draft, NodeIndex replica) {
+  if (is_replica_lost(draft, replica)) return "does not answer";
+  const NodeHealth& health = draft.get_health(replica);
+  if (health.has_failed()) return "has failed";
+  return health.disk_wait >= draft.setup.timeouts.get_loss_timeout() ? "waits for its disk" : nullptr;
 }
 
 }  // namespace
@@ -111,6 +121,7 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
     if (needs_other_machine(draft, replica) && try_moving_replica(draft, replica)) continue;
     if (is_replica_lost(draft, replica) || draft.get_health(replica).has_failed()) check_peers(draft, replica);
+    check_quorum(draft, replica);
     const std::optional<NodeIndex> peer = find_peer_without_placement(draft, replica);
     if (peer &&
         peers_without_placement_.observe_condition(*peer, draft.view.now) > draft.setup.timeouts.get_long_timeout()) {
@@ -120,6 +131,25 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
                       draft.get_spec(replica).name, draft.get_machine_name(*peer), kPlacementFile));
     }
   }
+}
+
+void ReplicaPolicy::check_quorum(ConfigurationDraft& draft, NodeIndex replica) {
+  if (find_replica_outage(draft, replica) == nullptr) return;
+  const auto [first_peer, second_peer] = get_peers(replica);
+  std::set<MachineIndex> working_machines;
+  std::string outages;
+  for (const NodeIndex index : {replica, first_peer, second_peer}) {
+    if (const char* outage = find_replica_outage(draft, index)) {
+      outages += fmt::format("{} on {} {}; ", draft.get_spec(index).name, draft.get_machine_name(index), outage);
+    } else {
+      working_machines.insert(draft.setup.is_local ? index : draft.nodes[index].machine);
+    }
+  }
+  if (working_machines.size() >= 2 ||
+      awaited_replicas_.observe_condition(replica, draft.view.now) < draft.setup.timeouts.get_return_timeout())
+    return;
+  draft.end_run(RunPhase::kFailed,
+                fmt::format("a journal group cannot commit: {}repair that and repeat the command", outages));
 }
 
 void ReplicaPolicy::check_peers(ConfigurationDraft& draft, NodeIndex failed_replica) {

@@ -26,7 +26,9 @@ class ReplicaPolicy {
 
  private:
   void check_peers(ConfigurationDraft& draft, NodeIndex failed_replica);
+  void check_quorum(ConfigurationDraft& draft, NodeIndex replica);
 
+  ConditionTimer<NodeIndex> awaited_replicas_;
   ConditionTimer<NodeIndex> blocked_replicas_;
   ConditionTimer<NodeIndex> peers_without_placement_;
 };

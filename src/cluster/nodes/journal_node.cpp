@@ -55,6 +55,9 @@ void run_journal_node(NodeContext& context) {
   get_replica_identity(context).claim_directory(directory);
   const FileDescriptor lock = lock_replica_directory(directory);
   if (is_replica_unrecovered(directory)) mark_replica_unrecovered(directory);
+  remove_shutdown_marker(directory);
+  const bool has_lost_files = has_replica_lost_files(directory);
+  const bool has_run_records = has_lost_files && has_replica_records(directory.parent_path());
   disk_wait.end_wait();
   const NodeSpec& node = context.get_node();
   EventLoop loop;
@@ -65,13 +68,17 @@ void run_journal_node(NodeContext& context) {
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,
                         .drop_unflushed_writes = can_lose_power(context.get_spec().faults),
-                        .on_damage = [&] { mark_replica_unrecovered(directory); }});
+                        .on_damage = [&] { mark_replica_unrecovered(directory); },
+                        .has_lost_files = has_lost_files,
+                        .has_run_records = has_run_records});
   join_service_stage(Stage::kCommit);
   // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
   int remaining_poll_count = 200;
   Timer shutdown_poll(loop, [&] {
     if (!server.is_synchronized() && --remaining_poll_count > 0) return;
+    const auto incarnations = server.is_serving() ? std::optional(server.get_incarnations()) : std::nullopt;
     server.shut_down();
+    if (incarnations) mark_replica_shut_down(directory, *incarnations);
     context.exit_process();
   });
   context.set_termination_handler(

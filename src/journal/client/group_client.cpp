@@ -110,7 +110,7 @@ void GroupClient::send_round() {
 // Returns true, and sets the time of the next check, if the standby's records can wait.
 bool GroupClient::defer_batch(const StandbySelector::Waits& waits, Timestamp now) {
   ReplicaQueues& queues = queues_[standby_index_];
-  if (queues.unsent.empty()) return false;
+  if (queues.unsent.empty() || is_required(standby_index_)) return false;
   queues.batch_deadline = std::min(queues.batch_deadline, now + kMaxBatchDelay);
   if (queues.batch_deadline <= now || queues.unsent_size >= kMaxRoundSize) return false;
   const Duration switch_delay =
@@ -143,6 +143,13 @@ void GroupClient::send_appends(int replica_index, Timestamp now) {
   }
   queues.unsent_size = 0;
   queues.batch_deadline = kNever;
+}
+
+bool GroupClient::is_required(int replica_index) const {
+  bool has_other_quorum = false;
+  visit_quorums([&](int first, int second) { has_other_quorum |= first != replica_index && second != replica_index; });
+  return !has_other_quorum && is_available((replica_index + 1) % kReplicaCount) &&
+         is_available((replica_index + 2) % kReplicaCount);
 }
 
 void GroupClient::select_read_replica() {

@@ -93,7 +93,8 @@ class GroupClient {
   bool poll_deadline(Timestamp deadline);
 
   // Calls visitor(first_index, second_index) for each pair of replicas whose replies form a quorum. If one knows that
-  // the other has restarted, they do not: the other may have forgotten what it replied.
+  // the other has restarted, they do not: the other may have forgotten what it replied. Nor do two that share a
+  // machine.
   template <typename Visitor>
   void visit_quorums(Visitor visitor) const {
     for (int first = 0; first < kReplicaCount; ++first) {
@@ -104,6 +105,9 @@ class GroupClient {
       if (first_view[first] == second_view[first] && first_view[second] == second_view[second]) visitor(first, second);
     }
   }
+
+  // Whether the other two replicas are available, but form no quorum.
+  bool is_required(int replica_index) const;
 
   ClientEnvironment& environment;
   Random random;

@@ -27,9 +27,9 @@ GroupConnection::GroupConnection(EventLoop& loop, const ReplicaResolvers& replic
 
 void GroupConnection::update_waits(bool is_blocked) {
   const bool has_progress = std::exchange(reported_progress_count_, client.progress_count) != client.progress_count;
-  const bool lacks_quorum = is_blocked && client.is_awaited(0) + client.is_awaited(1) + client.is_awaited(2) >= 2;
+  const bool lacks_quorum = client.is_awaited(0) + client.is_awaited(1) + client.is_awaited(2) >= 2;
   for (int index = 0; index < kReplicaCount; ++index) {
-    const bool is_waiting = lacks_quorum && client.is_awaited(index);
+    const bool is_waiting = is_blocked && client.is_awaited(index) && (lacks_quorum || client.is_required(index));
     if (has_progress || !is_waiting) wait_monitors_[index]->end_wait();
     if (is_waiting) wait_monitors_[index]->begin_wait();
   }

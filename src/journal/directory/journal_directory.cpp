@@ -100,6 +100,7 @@ FileCheck ReplicaDirectory::check_files() const try {
   full_scanner.scan_files(*disk);
   FileCheck check{
       .damage = full_scanner.find_damage(*disk), .is_readable = true, .is_unrecovered = is_replica_unrecovered(path)};
+  check.shutdown_incarnations = read_shutdown_incarnations(path);
   if (!check.damage) check.damage = scanner.find_damage(*disk);
   // No manifest covers the latest segments, and no log has those of bulk streams.
   const std::uint64_t intact_size = full_scanner.get_segment_file_size();

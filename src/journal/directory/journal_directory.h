@@ -18,7 +18,8 @@ struct FileCheck {
   bool is_readable = false;
   bool is_foreign = false;
   std::uint64_t disk_bytes = 0;
-  bool is_unrecovered = false;  // See is_replica_unrecovered.
+  bool is_unrecovered = false;        // See is_replica_unrecovered.
+  std::string shutdown_incarnations;  // See read_shutdown_incarnations.
 };
 
 struct ReplicaDirectory {

@@ -2,35 +2,99 @@
 
 #include <fcntl.h>
 
-#include "base/error.h"
-#include "journal/storage/disk.h"
+#include "base/codec.h"
+#include "base/hash.h"
+#include "journal/storage/file_disk.h"
+#include "journal/storage/file_format.h"
 
 namespace lomond {
 namespace {
 
 constexpr std::string_view kUnrecoveredMarker = "unrecovered";
+constexpr std::string_view kLostFilesMarker = "lost-files";
+constexpr std::string_view kShutdownMarker = "shutdown";
 
 Path get_segment_path(const Path& directory) { return directory / journal::kFileNames[journal::kSegmentFile]; }
+
+// A shutdown writes a manifest with an index, and then deletes the logs. The scan reports a damaged manifest.
+bool lacks_replica_files(const Path& directory) {
+  const auto has_file = [&](journal::FileId file) {
+    return std::filesystem::exists(directory / journal::kFileNames[file]);
+  };
+  if (!has_file(journal::kSegmentFile)) return true;
+  if (std::ranges::all_of(journal::kLogFiles, has_file)) return false;
+  if (!has_file(journal::kManifestFile)) return true;
+  const auto frame = journal::read_frame(journal::FileDisk(directory), journal::kManifestFile, 0);
+  return frame && !decode_value<journal::Manifest>(frame->metadata).has_index;
+}
+
+bool has_truncated_log(const Path& directory) {
+  return std::ranges::any_of(journal::kLogFiles, [&](journal::FileId file) {
+    std::error_code error;
+    return file_size(directory / journal::kFileNames[file], error) % journal::kLogAlignment != 0 && !error;
+  });
+}
+
+// It names the manifest, because a backup that is copied over the files would leave the marker in place.
+std::string format_shutdown_prefix(const Path& directory) {
+  return fmt::format("1 {:016x} ",
+                     hash_bytes(to_bytes(read_file(directory / journal::kFileNames[journal::kManifestFile]))));
+}
 
 }  // namespace
 
 void create_empty_replica(const Path& directory) {
   std::filesystem::create_directories(directory);
-  open_file(get_segment_path(directory), O_WRONLY | O_CREAT);
+  for (const journal::FileId file : {journal::kEvenLogFile, journal::kOddLogFile, journal::kSegmentFile})
+    open_file(directory / journal::kFileNames[file], O_WRONLY | O_CREAT);
+}
+
+bool has_replica_lost_files(const Path& directory) {
+  // A starting replica creates the marker first, so it must be read last.
+  return lacks_replica_files(directory) || std::filesystem::exists(directory / kLostFilesMarker);
+}
+
+bool has_replica_records(const Path& journal_directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(journal_directory)) {
+    for (const journal::FileId file : {journal::kEvenLogFile, journal::kSegmentFile}) {
+      if (std::error_code error; file_size(entry.path() / journal::kFileNames[file], error) > 0 && !error) return true;
+    }
+  }
+  return false;
 }
 
 bool is_replica_unrecovered(const Path& directory) {
-  // A starting replica creates the marker first, so it must be read last.
-  return !std::filesystem::exists(get_segment_path(directory)) ||
+  return has_truncated_log(directory) || has_replica_lost_files(directory) ||
          std::filesystem::exists(directory / kUnrecoveredMarker);
 }
 
 void mark_replica_unrecovered(const Path& directory) {
+  if (lacks_replica_files(directory))
+    replace_file_durably(directory / kLostFilesMarker, "This replica cannot tell which records it lacks.\n");
   replace_file_durably(directory / kUnrecoveredMarker, "This replica may lack records that only one peer has.\n");
 }
 
 void mark_replica_recovered(const Path& directory) {
-  if (std::filesystem::remove(directory / kUnrecoveredMarker)) flush_directory(directory);
+  for (const std::string_view marker : {kLostFilesMarker, kUnrecoveredMarker}) {
+    if (std::filesystem::remove(directory / marker)) flush_directory(directory);
+  }
+}
+
+void mark_replica_shut_down(const Path& directory, const std::array<std::uint64_t, 3>& incarnations) {
+  replace_file_durably(directory / kShutdownMarker, fmt::format("{}{} {} {}\n", format_shutdown_prefix(directory),
+                                                                incarnations[0], incarnations[1], incarnations[2]));
+}
+
+void remove_shutdown_marker(const Path& directory) {
+  if (std::filesystem::remove(directory / kShutdownMarker)) flush_directory(directory);
+}
+
+std::string read_shutdown_incarnations(const Path& directory) try {
+  const std::string content = read_file(directory / kShutdownMarker);
+  const std::string prefix = format_shutdown_prefix(directory);
+  return content.starts_with(prefix) ? content.substr(prefix.size()) : "";
+} catch (const std::exception&) {
+  return "";
 }
 
 FileDescriptor mark_replica_running(const Path& directory) {

@@ -14,7 +14,7 @@ using SessionId = std::uint64_t;
 // The latest incarnation of each replica that the sender knows. Each start of a replica is a new incarnation.
 using Incarnations = std::array<std::uint64_t, kReplicaCount>;
 
-inline constexpr std::uint32_t kProtocolVersion = 4;
+inline constexpr std::uint32_t kProtocolVersion = 5;
 
 // A client's first request. It sends no other before the ViewReply.
 struct HelloRequest {
@@ -83,7 +83,7 @@ using Request = std::variant<HelloRequest, FenceRequest, AdoptRequest, RoundRequ
 
 // Sent once the replica serves, and whenever it learns of a new incarnation.
 struct ViewReply {
-  Incarnations incarnations;
+  Incarnations incarnations;  // 0 for a peer on the sender's machine, so that the two are no quorum.
 };
 
 struct StateReply {
@@ -130,7 +130,8 @@ struct StreamReport {
   std::uint64_t stream_index;  // The sender's.
   std::string stream;
   StreamState state;
-  LogPosition vote;  // The last position that the sender flushed before it raised its fence.
+  LogPosition vote;                    // The last position that the sender flushed before it raised its fence.
+  bool has_restorable_update = false;  // The sender's salvage file continues this log.
 };
 
 // Since the stream's last StreamReport, its writer has only appended records. The vote is in the fence's epoch.
@@ -147,6 +148,7 @@ struct GossipReply {
   bool is_complete;
   std::vector<StreamReport> reports;
   std::vector<ProgressReport> progress_reports;
+  bool has_lost_files = false;  // In a complete reply: the sender has lost files, and has not recovered since.
 };
 
 struct TransferReply {

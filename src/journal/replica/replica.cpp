@@ -7,13 +7,16 @@
 
 namespace lomond::journal {
 
-Replica::Replica(int replica_index, std::uint64_t incarnation, Storage& storage, ReplicaNetwork& network)
+Replica::Replica(int replica_index, std::uint64_t incarnation, Storage& storage, ReplicaNetwork& network,
+                 FileLoss file_loss)
     : replica_index_(replica_index),
       peer_indices_{(replica_index + 1) % kReplicaCount, (replica_index + 2) % kReplicaCount},
       storage_(storage),
-      network_(network) {
+      network_(network),
+      file_loss_(file_loss) {
   if (is_bug_planted("vote_before_recovery")) is_serving_ = true;
   incarnations_.at(replica_index) = incarnation;
+  view_ = incarnations_;
   for (StoredStream& stored : storage.get_streams()) register_stream(stored);
   storage.set_flush_handler([this](StoredStream& stored) { acknowledge_flush(streams_[stored.index]); });
 }
@@ -107,7 +110,7 @@ void Replica::handle_message(ConnectionId connection_id, const HelloRequest& req
     throw Error("the client has protocol version {}; expected {}", request.version, kProtocolVersion);
   }
   clients_.try_emplace(connection_id);
-  if (is_serving_) network_.send_reply(connection_id, ViewReply{incarnations_});
+  if (is_serving_) network_.send_reply(connection_id, ViewReply{view_});
 }
 
 void Replica::handle_message(ConnectionId connection_id, const FenceRequest& request) {

@@ -14,12 +14,20 @@ namespace lomond::journal {
 
 using ConnectionId = std::uint64_t;
 
-// Messages to a closed connection are dropped. Neither member calls back into the replica.
+// Messages to a closed connection are dropped. No member calls back into the replica.
 class ReplicaNetwork {
  public:
   virtual ~ReplicaNetwork() = default;
   virtual void send_reply(ConnectionId connection_id, const Reply& reply) = 0;
   virtual void send_to_peer(int peer_index, const Request& request) = 0;
+  // Whether the peer runs on this replica's machine, although the group has another.
+  virtual bool is_colocated(int /*peer_index*/) const { return false; }
+};
+
+// What a replica's surroundings say about its files.
+struct FileLoss {
+  bool has_lost_files = false;   // Whole files were missing, so it cannot tell which records it lacks.
+  bool has_run_records = false;  // Another replica's directory beside its own has records.
 };
 
 // Another process has started as the same replica.
@@ -32,7 +40,8 @@ class SupersededError : public std::runtime_error {
 class Replica {
  public:
   // `incarnation` differs from that of every earlier start. A higher one saves a round trip.
-  Replica(int replica_index, std::uint64_t incarnation, Storage& storage, ReplicaNetwork& network);
+  Replica(int replica_index, std::uint64_t incarnation, Storage& storage, ReplicaNetwork& network,
+          FileLoss file_loss = {});
 
   // Connections that clients and peers have opened to this replica.
   void handle_request(ConnectionId connection_id, const Request& request);
@@ -50,6 +59,7 @@ class Replica {
   bool is_tick_needed() const;
 
   bool is_serving() const { return is_serving_; }
+  const Incarnations& get_incarnations() const { return incarnations_; }
   // Whether each connected peer has reported the same logs as this replica has.
   bool is_synchronized() const;
 
@@ -86,6 +96,7 @@ class Replica {
   struct PeerStream {
     StreamState state;  // Its digest may be stale.
     LogPosition vote;
+    bool has_restorable_update = false;
     LogPosition recovery_position;  // From the complete report, as is recovery_fence.
     Epoch recovery_fence;
     std::optional<std::uint64_t> transfer_tick;  // When the unanswered TransferRequest was sent.
@@ -108,6 +119,7 @@ class Replica {
   struct Peer {
     std::uint64_t incarnation = 0;  // Of the reports; 0 until the complete one has arrived.
     std::size_t transfer_count = 0;
+    bool has_lost_files = false;
     boost::unordered_flat_map<std::uint64_t, Stream*> streams;  // By the peer's stream_index.
   };
 
@@ -144,7 +156,7 @@ class Replica {
   void learn_incarnation(int peer_index, std::uint64_t incarnation);
   void raise_incarnation(std::uint64_t known_incarnation);
   void send_view();
-  static StreamReport make_report(const Stream& stream);
+  StreamReport make_report(const Stream& stream) const;
   void send_gossip(const std::vector<std::size_t>& stream_indices);
   void update_commit_length(Stream& stream);
   static bool can_copy_log(const Stream& stream, const StreamState& source);
@@ -154,14 +166,18 @@ class Replica {
   void request_transfers();
   void request_transfer(Stream& stream);
   void restore_salvaged_updates();
-  bool is_salvage_file_needed();
+  bool has_restorable_update(const Stream& stream) const;
+  bool is_repair_pending(const Stream& stream) const;
+  void check_lost_files() const;
   void finish_recovery();
 
   int replica_index_;
   std::array<int, 2> peer_indices_;
   Storage& storage_;
   ReplicaNetwork& network_;
+  FileLoss file_loss_;
   Incarnations incarnations_{};
+  Incarnations view_{};  // Of the last ViewReply.
   bool is_serving_ = false;
   std::uint64_t tick_ = 0;
 

@@ -14,14 +14,20 @@ constexpr std::size_t kTransferSizeInBlocks = 8;
 constexpr std::uint64_t kTransferTimeoutTicks = 2;
 constexpr std::size_t kMaxRestoredSize = 8 << 20;  // Of salvaged records, per batch.
 
-SalvagedUpdates::const_iterator find_later_updates(const SalvagedUpdates& updates, const StreamState& state) {
-  return updates.upper_bound({state.get_position(), UINT64_MAX});
+// Returns the range of the salvaged updates whose positions exceed that of `log`.
+std::pair<SalvagedUpdates::const_iterator, SalvagedUpdates::const_iterator> find_later_updates(const SalvageFile& file,
+                                                                                               const StreamLog& log) {
+  const auto entry = file.get_streams().find(log.name);
+  if (entry == file.get_streams().end()) return {};
+  return {entry->second.upper_bound({log.state.get_position(), UINT64_MAX}), entry->second.end()};
 }
 }  // namespace
 
 void Replica::handle_peer_connect(int peer_index) {
   network_.send_to_peer(peer_index,
                         SubscribeRequest{static_cast<std::uint8_t>(replica_index_), incarnations_[replica_index_]});
+  // The peer may have left this machine, and subscribed before its new address was known here.
+  if (is_serving_ && view_ != incarnations_) send_view();
 }
 
 void Replica::handle_peer_disconnect(int peer_index) {
@@ -48,6 +54,7 @@ void Replica::handle_message(ConnectionId connection_id, const SubscribeRequest&
   learn_incarnation(request.replica_index, request.incarnation);
   subscriber_incarnations_[connection_id] = request.incarnation;
   GossipReply gossip{incarnations_, request.incarnation, true};
+  gossip.has_lost_files = file_loss_.has_lost_files && !is_serving_;
   for (const Stream& stream : streams_) {
     if (stream.state.is_created()) gossip.reports.push_back(make_report(stream));
   }
@@ -63,11 +70,15 @@ void Replica::learn_incarnation(int peer_index, std::uint64_t incarnation) {
 }
 
 void Replica::send_view() {
-  for (const auto& [connection_id, client] : clients_) network_.send_reply(connection_id, ViewReply{incarnations_});
+  view_ = incarnations_;
+  for (const int peer_index : peer_indices_) {
+    if (network_.is_colocated(peer_index)) view_[peer_index] = 0;
+  }
+  for (const auto& [connection_id, client] : clients_) network_.send_reply(connection_id, ViewReply{view_});
 }
 
-StreamReport Replica::make_report(const Stream& stream) {
-  return {stream.stored.index, stream.stored.log.name, stream.state, stream.vote};
+StreamReport Replica::make_report(const Stream& stream) const {
+  return {stream.stored.index, stream.stored.log.name, stream.state, stream.vote, has_restorable_update(stream)};
 }
 
 void Replica::send_gossip(const std::vector<std::size_t>& stream_indices) {
@@ -97,11 +108,13 @@ void Replica::handle_gossip(int peer_index, const GossipReply& gossip) {
   }
   peers_[peer_index].incarnation = gossip.incarnations[peer_index];
   learn_incarnation(peer_index, gossip.incarnations[peer_index]);
+  if (gossip.is_complete) peers_[peer_index].has_lost_files = gossip.has_lost_files;
   for (const StreamReport& report : gossip.reports) {
     Stream& stream = get_stream(report.stream);
     PeerStream& peer = stream.peers[peer_index];
     peer.state = report.state;
     peer.vote = report.vote;
+    peer.has_restorable_update = report.has_restorable_update;
     if (gossip.is_complete) {
       peer.recovery_position = report.state.get_position();
       peer.recovery_fence = report.state.fence_epoch;
@@ -119,6 +132,7 @@ void Replica::handle_gossip(int peer_index, const GossipReply& gossip) {
     peer.state.record_count = report.record_count;
     peer.state.commit_length = report.commit_length;
     peer.vote = {peer.state.fence_epoch, report.vote_length};
+    peer.has_restorable_update = false;  // Only a replica that has recovered votes.
     compare_with_peer(*position->second, peer_index);
   }
 }
@@ -155,7 +169,7 @@ void Replica::update_commit_length(Stream& stream) {
   for (const int peer_index : peer_indices_) {
     const PeerStream& peer = stream.peers[peer_index];
     merge_commit_length(stream.state, peer.state);
-    if (peers_[peer_index].incarnation == incarnations_[peer_index] && peer.vote.epoch == stream.vote.epoch) {
+    if (peers_[peer_index].incarnation == view_[peer_index] && peer.vote.epoch == stream.vote.epoch) {
       commit_length = std::max(commit_length, std::min(peer.vote.length, stream.vote.length));
     }
   }
@@ -246,7 +260,6 @@ void Replica::handle_transfer(int peer_index, const TransferReply& transfer) {
   get_counter("journal_transferred_records") += batch.end_index - *first_index;
   copy_log(stream, transfer.log, slice_batch(batch, *first_index, batch.end_index));
   lagging_streams_.insert(stream.stored.index);
-  // A report can precede finish_batch, and a peer that sees three equal logs discards its own salvaged updates.
   if (!is_serving_) restore_salvaged_updates();
 }
 
@@ -264,7 +277,8 @@ void Replica::restore_salvaged_updates() {
   std::size_t restored_size = 0;
   for (const auto& [name, updates] : storage_.get_salvage_file().get_streams()) {
     Stream& stream = get_stream(name);
-    for (auto entry = find_later_updates(updates, stream.state); entry != updates.end(); ++entry) {
+    for (auto entry = find_later_updates(storage_.get_salvage_file(), stream.stored.log).first; entry != updates.end();
+         ++entry) {
       const StreamUpdate& update = entry->second.update;
       const std::optional<std::uint64_t> first_index = find_copy_start(stream, update.state, update.make_batch({}));
       if (!first_index) continue;
@@ -278,36 +292,49 @@ void Replica::restore_salvaged_updates() {
   }
 }
 
-// An update that follows a gap is useless only once all three logs are equal. Until then a peer may still close the
-// gap, with records from its own salvage file.
-bool Replica::is_salvage_file_needed() {
-  return std::ranges::any_of(storage_.get_salvage_file().get_streams(), [this](const auto& entry) {
-    const Stream& stream = get_stream(entry.first);
-    if (stream.stored.flushed_position < stream.salvaged_position) return true;
-    const auto first_update = find_later_updates(entry.second, stream.state);
-    if (first_update == entry.second.end()) return false;
-    const auto has_other_log = [&](int index) {
-      return stream.peers[index].state.get_position() != stream.state.get_position();
-    };
-    const auto is_restorable = [&](const auto& salvaged) {
-      const StreamUpdate& update = salvaged.second.update;
-      return find_copy_start(stream, update.state, update.make_batch({})).has_value();
-    };
-    return std::ranges::any_of(peer_indices_, has_other_log) ||
-           std::any_of(first_update, entry.second.end(), is_restorable);
+bool Replica::has_restorable_update(const Stream& stream) const {
+  const auto updates = find_later_updates(storage_.get_salvage_file(), stream.stored.log);
+  return std::any_of(updates.first, updates.second, [&](const auto& salvaged) {
+    const StreamUpdate& update = salvaged.second.update;
+    return find_copy_start(stream, update.state, update.make_batch({})).has_value();
   });
+}
+
+// A gap is final only once all three logs are equal, and no replica's salvage file continues them.
+bool Replica::is_repair_pending(const Stream& stream) const {
+  if (stream.stored.flushed_position < stream.salvaged_position || has_restorable_update(stream)) return true;
+  const auto updates = find_later_updates(storage_.get_salvage_file(), stream.stored.log);
+  const bool has_gap = updates.first != updates.second || is_lost(stream);
+  return has_gap && std::ranges::any_of(peer_indices_, [&](int index) {
+           const PeerStream& peer = stream.peers[index];
+           return peer.has_restorable_update || peer.state.get_position() != stream.state.get_position();
+         });
+}
+
+// The third replica may lack commits of the other two. If the run has no record, its first launch ended before it had
+// created all directories.
+void Replica::check_lost_files() const {
+  if (!file_loss_.has_lost_files || (streams_.empty() && !file_loss_.has_run_records)) return;
+  for (const int peer_index : peer_indices_) {
+    if (!peers_[peer_index].has_lost_files) continue;
+    throw Error(
+        "recovering could lose commits, because replicas {} and {} of the group have both lost files; give each "
+        "machine its former data directory, restore one of the two replicas, or choose another --output",
+        replica_index_, peer_index);
+  }
 }
 
 // Any commit or fence that this replica has forgotten is also on one of its peers, but it cannot know on which.
 void Replica::finish_recovery() {
   if (!has_both_reports()) return;
+  check_lost_files();
   for (const Stream& stream : streams_) {
     for (const PeerStream& peer : stream.peers) {
       if (stream.stored.flushed_position < peer.recovery_position) return;
       if (stream.stored.flushed_fence < peer.recovery_fence) return;
     }
+    if (is_repair_pending(stream)) return;
   }
-  if (is_salvage_file_needed()) return;
   // A lost record may return with a restored disk, and makes its successors useful again.
   storage_.get_salvage_file().discard_updates(std::ranges::any_of(streams_, is_lost));
   ++get_counter("journal_recoveries");

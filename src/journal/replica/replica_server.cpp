@@ -35,6 +35,8 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
 
   bool is_synchronized() const { return is_serving() && replica_->is_synchronized(); }
 
+  Incarnations get_incarnations() const { return replica_.value().get_incarnations(); }
+
   void shut_down() {
     if (std::exchange(is_shut_down_, true)) return;
     tasks_.finish_tasks();
@@ -55,7 +57,8 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
 
   void start_replica() {
     if (const auto& damage = storage_->get_damage()) log_error("{}; recovering from the peers", *damage);
-    replica_.emplace(config_.replica_index, choose_epoch_number(), *storage_, static_cast<ReplicaNetwork&>(*this));
+    replica_.emplace(config_.replica_index, choose_epoch_number(), *storage_, static_cast<ReplicaNetwork&>(*this),
+                     FileLoss{config_.has_lost_files, config_.has_run_records});
     server_.emplace(
         loop_, std::move(listening_socket_), derive_replica_key(config_.replica_index),
         [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },
@@ -115,6 +118,13 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     send_message(peers_[peer_index]->get_channel(), request);
   }
 
+  bool is_colocated(int peer_index) const override {
+    const auto is_local = [this](const EndpointResolver& resolve_endpoint) {
+      return resolve_endpoint().address == config_.replicas[config_.replica_index]().address;
+    };
+    return is_local(config_.replicas[peer_index]) && !std::ranges::all_of(config_.replicas, is_local);
+  }
+
   EventLoop& loop_;
   FileDescriptor listening_socket_;
   ReplicaConfig config_;
@@ -138,6 +148,8 @@ ReplicaServer::~ReplicaServer() = default;
 bool ReplicaServer::is_serving() const { return implementation_->is_serving(); }
 
 bool ReplicaServer::is_synchronized() const { return implementation_->is_synchronized(); }
+
+Incarnations ReplicaServer::get_incarnations() const { return implementation_->get_incarnations(); }
 
 void ReplicaServer::shut_down() { implementation_->shut_down(); }
 

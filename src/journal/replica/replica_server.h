@@ -16,11 +16,14 @@ struct ReplicaConfig {
   // matters only to fault tests (journal/journal-storage.md).
   bool drop_unflushed_writes = false;
   std::function<void()> on_damage;  // Optional. Called on another thread, before damaged files are repaired.
+  // See journal::FileLoss.
+  bool has_lost_files = false;
+  bool has_run_records = false;
 };
 
 // A full disk or a failed flush is never acknowledged. EventLoop::run_once then throws an exception that names the
 // file, after which the server can only be destroyed. The same happens when it reads a damaged segment, which a restart
-// repairs, and when another process has replaced this replica.
+// repairs, when another process has replaced this replica, and when a peer has lost files too.
 class ReplicaServer {
  public:
   ReplicaServer(EventLoop& loop, FileDescriptor listening_socket, ReplicaConfig config);
@@ -31,6 +34,8 @@ class ReplicaServer {
   // False while this replica or a connected peer lacks records that the other has. Waiting for it before shut_down
   // leaves three complete copies.
   bool is_synchronized() const;
+  // The latest of each replica that this one knows. Requires is_serving.
+  std::array<std::uint64_t, 3> get_incarnations() const;
   // Moves every record to the segments and deletes the write-ahead log. Later requests are ignored.
   void shut_down();
 

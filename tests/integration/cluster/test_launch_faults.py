@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -173,6 +174,26 @@ def test_paused_launcher_does_not_restart_a_run_that_another_has_stopped(network
     finish_program(launcher, 3)
 
 
+def test_simultaneous_resumes_do_not_share_a_launch(network, command):
+    def open_fifo():
+        with suppress(OSError):  # It has no reader yet.
+            return os.open(fifo, os.O_WRONLY | os.O_NONBLOCK)
+
+    network.start_machines(5, MACHINES)
+    end_launcher(start_run(command), signal.SIGINT)
+    other_command = use_other_directory(network, command)
+    shutil.copytree(command[-1], other_command[-1], symlinks=True)
+    fifo = other_command[-1] / "builds/fifo"  # A launcher reads the builds after it has chosen its number.
+    os.mkfifo(fifo)
+    other_launcher = start_program(*other_command)
+    descriptor = wait_until(open_fifo)
+    launcher = start_run(command)
+    os.close(descriptor)
+    assert "another command has resumed the run" in finish_program(other_launcher, 3).stderr
+    (network.directory / "hold").unlink()
+    finish_program(launcher)
+
+
 def test_stop_that_precedes_the_attachment_reaches_the_machines(network, command):
     network.start_machines(5, MACHINES)
     launcher = start_run(command)
@@ -263,6 +284,49 @@ def test_retention_keeps_the_replicas_of_a_run_that_finished_in_another_director
     run_program("verify", other_command[-1])
     run_program("runs", other_command[-1].parent, "--delete-older-than", 0)
     assert not list(network.directory.glob("data*/run-*/journal"))
+
+
+def test_retention_keeps_the_replicas_of_a_run_that_another_directory_attached_to(network, command):
+    network.start_machines(5, MACHINES)
+    launcher = start_run(command)
+    other_command = use_other_directory(network, command)
+    shutil.copytree(command[-1], other_command[-1], symlinks=True, ignore=shutil.ignore_patterns("status*"))
+    end_launcher(start_run(other_command), signal.SIGKILL)
+    (network.directory / "hold").unlink()
+    finish_program(launcher)
+    retention = "runs", network.directory, "--delete-older-than", 0
+    assert "from another output directory" in run_program(*retention).stderr
+    assert len(list(network.directory.glob("data*/run-*/journal"))) == 3
+    run_program(*retention, "--delete-orphaned-replicas")
+    assert not list(network.directory.glob("data*/run-*/journal"))
+
+
+def test_retention_keeps_a_detached_run_whose_cluster_file_is_missing(network, command):
+    network.start_machines(5, MACHINES)
+    end_launcher(start_run(command), signal.SIGKILL)
+    network.cluster_file.unlink()
+    run_program("runs", network.directory, "--delete-older-than", 0, expected_status=3)
+    assert (command[-1] / "run.bin").exists()
+
+
+def test_resume_without_the_journal_machines_changes_no_stored_path(network, command):
+    network.start_machines(5, MACHINES)
+    end_launcher(start_run(command), signal.SIGINT)
+    expected_record = (command[-1] / "run.bin").read_bytes()
+    other_file = network.directory / "other.toml"
+    other_file.write_text(network.cluster_file.read_text().replace("machine[1-3]", "other[1-3]"))
+    command[command.index(network.cluster_file)] = other_file
+    run_program(*command, expected_status=2)
+    assert (command[-1] / "run.bin").read_bytes() == expected_record
+
+
+def test_machine_refuses_to_join_under_another_name(network, command):
+    network.start_machines(5, MACHINES)
+    (network.directory / "hold").unlink()
+    other_file = network.directory / "other.toml"
+    other_file.write_text(network.cluster_file.read_text().replace("machine5", "other"))
+    command[command.index(network.cluster_file)] = other_file
+    assert "`lomond node --name machine5`; expected other" in run_program(*command, expected_status=3).stderr
 
 
 def test_run_resumes_although_the_files_of_one_journal_machine_are_empty(network, command):

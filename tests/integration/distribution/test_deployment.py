@@ -123,6 +123,20 @@ def test_slurm_job_waits_for_the_summary_of_a_stopped_run(tmp_path):
     assert result.returncode == 3
 
 
+@pytest.mark.parametrize("receiver", ["$PPID", "0"], ids=["shell", "all"])
+def test_run_of_a_slurm_job_gets_one_signal(tmp_path, receiver):
+    """The stub of `lomond run` signals the shell or the process group, and exits with 10 plus its signal count."""
+    stub = f"""test "$1" = run || exit 3
+        status=10; trap 'status=$((status + 1))' TERM; kill {receiver}
+        while [ $status = 10 ]; do sleep 0.1; done; sleep 2; exit $status"""
+    for name, command in (("srun", "true"), ("lomond", stub)):
+        (tmp_path / name).write_text(f"#!/bin/sh\n{command}\n")
+        (tmp_path / name).chmod(0o755)
+    result = subprocess.run(["bash", JOB_SCRIPT, "cluster.toml", "run.toml", "run"], timeout=TIMEOUT_SECONDS,
+                            env={"PATH": f"{tmp_path}:{os.defpath}"}, start_new_session=True)
+    assert result.returncode == 11
+
+
 def test_machine_whose_name_resolves_to_loopback_is_refused(tmp_path, private_network):
     (tmp_path / "hosts").write_text("127.0.1.1 node1\n")
     prefix = ["unshare", "--mount", "sh", "-ec", 'mount --bind "$0" /etc/hosts; exec "$@"', tmp_path / "hosts"]

@@ -79,12 +79,33 @@ TEST(ControllerTest, WaitsForAMachineWithTheTape) {
   launch.setup.machines[kWorker].roles.push_back(Role::kSequencer);
   launch.machines[kWorker].has_tape = false;
   launch.machines[kHead].power_off();
-  launch.run_for(100 * kSecond);
+  launch.run_for(launch.setup.timeouts.get_long_timeout() - 3 * kSecond);
   EXPECT_EQ(launch.get_latest().phase, RunPhase::kRunning);
   EXPECT_EQ(launch.get_latest().nodes[kSequencer].machine, kHead);
   launch.machines[kHead].start_agent();
   launch.run_for(3 * kSecond);
   EXPECT_TRUE(launch.is_node_ready(kSequencer));
+}
+
+TEST(ControllerTest, EndsTheRunIfTheOnlyMachineWithTheTapeDoesNotReturn) {
+  RunningLaunch launch(2);
+  launch.machines[kHead].power_off();
+  launch.run_for(launch.setup.timeouts.get_long_timeout() + 5 * kSecond);
+  EXPECT_EQ(launch.get_latest().phase, RunPhase::kFailed);
+  EXPECT_NE(launch.get_latest().failure.find("the tape"), std::string::npos);
+}
+
+TEST(ControllerTest, EndsTheRunOnlyIfTwoDisksOfAGroupStayStalled) {
+  RunningLaunch launch(2);
+  for (const NodeIndex replica : {0U, 1U}) {
+    EXPECT_EQ(launch.get_latest().phase, RunPhase::kRunning);
+    launch.machines[replica].nodes.at(replica).disk_wait = launch.setup.timeouts.get_loss_timeout();
+    launch.run_for(launch.setup.timeouts.get_return_timeout() - kSecond);
+    EXPECT_EQ(launch.get_latest().phase, RunPhase::kRunning);
+    launch.run_for(3 * kSecond);
+  }
+  EXPECT_EQ(launch.get_latest().phase, RunPhase::kFailed);
+  EXPECT_NE(launch.get_latest().failure.find("waits for its disk"), std::string::npos);
 }
 
 TEST(ControllerTest, ExcludesOnlyTheCommonEndOfBrokenLinksAndAdmitsItLater) {

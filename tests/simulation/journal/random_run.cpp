@@ -290,7 +290,10 @@ class RandomRun {
     if (damaged_replica_ != nullptr && damaged_replica_ != &replica) return;
     damaged_replica_ = &replica;
     replica.crash();
-    Bytes& file = replica.disk->files[random_.draw_below(kSalvageFile)];  // That one is nearly always absent.
+    // The salvage file exists only during a recovery, so it is preferred then.
+    const bool damages_salvage_file = replica.disk->get_size(kSalvageFile) > 0 && random_.draw_boolean(0.75);
+    Bytes& file =
+        replica.disk->files[damages_salvage_file ? std::size_t{kSalvageFile} : random_.draw_below(kSalvageFile)];
     switch (random_.draw_below(4)) {
       case 0:
         replica.disk->files = {};

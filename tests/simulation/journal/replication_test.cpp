@@ -62,6 +62,10 @@ TEST(RandomRunTest, FinishesWithAStalledDiskOrCutLinks) {
   simulate_seeds(get_test_seeds(kDefaultSeedCount / 4, 0), simulate_gray_failure);
 }
 
+TEST(RandomRunTest, IgnoresAFenceRequestFromAReplacedConnection) {
+  EXPECT_NO_THROW(simulate_permanent_replica_loss(1'010'810'373, AppendMode::kBatches));
+}
+
 TEST(RandomRunTest, IsDeterministic) {
   EXPECT_EQ(simulate_random_run(1), simulate_random_run(1));
   EXPECT_NE(simulate_random_run(1), simulate_random_run(2));
@@ -164,6 +168,18 @@ TEST(ScenarioTest, EarlierAssignmentNeverFencesALaterOne) {
     successor.append_random_record();
     EXPECT_TRUE(wait_for_successor());
   }
+}
+
+TEST(ScenarioTest, CommitsAfterALateFenceRequestOfAReplacedConnection) {
+  Scenario scenario;
+  CheckedWriter successor(scenario.clients[1], scenario.oracle, 2);
+  const auto deliver_requests = scenario.clients[1].replace_connection(0);
+  scenario.simulator.run_for(kSecond);
+  ASSERT_TRUE(successor.check_progress());
+  scenario.replicas[2].crash();
+  deliver_requests();
+  successor.append_random_record();
+  EXPECT_TRUE(scenario.simulator.run_until([&] { return successor.check_progress(); }, kSecond));
 }
 
 TEST(ScenarioTest, FollowerInBatchesPausesAndLeavesASilentReplica) {
@@ -298,6 +314,22 @@ TEST(SalvageTest, KeepsRecordsWhenEachReplicaIsDamagedAtAnotherOffset) {
     scenario.expect_all_records();
     scenario.simulator.run_for(kSecond);
     for (const ReplicaNode& replica : scenario.replicas) EXPECT_EQ(replica.disk->get_size(kSalvageFile), 0);
+  });
+}
+
+TEST(SalvageTest, KeepsRecordsWhenASalvageFileIsDamaged) {
+  simulate_seeds(get_test_seeds(100, 0), [](std::uint64_t seed) {
+    CrashedScenario scenario(seed, seed % 2 == 0 ? kSegmentFile : kEvenLogFile);
+    for (int index = 0; index < kReplicaCount; ++index) scenario.damage_record(index, index);
+    for (ReplicaNode& replica : scenario.replicas) replica.start();
+    scenario.crash_replicas();
+    Bytes& file = scenario.replicas[seed % kReplicaCount].disk->files[kSalvageFile];
+    ASSERT_FALSE(file.empty());
+    const std::size_t offset = scenario.simulator.random.draw_below(file.size());
+    file[offset] ^= 1;
+    if (scenario.simulator.random.draw_boolean(0.5)) file.resize(offset);
+    scenario.run_replicas(0);
+    scenario.expect_all_records();
   });
 }
 

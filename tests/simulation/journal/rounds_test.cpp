@@ -65,6 +65,29 @@ TEST(RoundsTest, SessionsShareRoundsToTwoReplicasAndTheThirdNeedsNoTransfer) {
     EXPECT_EQ(CheckedDiskReader(scenario).check_copies(oracle), kReplicaCount);
 }
 
+TEST(RoundsTest, TwoReplicasOfOneMachineCommitOnlyWithTheThird) {
+  RelayScenario scenario;
+  const Duration separate_duration = scenario.run_sessions(1);
+  for (const int index : {1, 2}) {
+    scenario.replicas[index].colocated_peer_index = 3 - index;
+    scenario.replicas[index].crash();
+    scenario.replicas[index].start();
+  }
+  scenario.simulator.run_for(kSecond);
+  EXPECT_LT(scenario.run_sessions(1), 2 * separate_duration) << "commits waited for the standby's batches";
+
+  StreamWriter writer(scenario.clients[1].group, "direct", false, 1, StreamWriter::Owner::kWriter);
+  scenario.simulator.run_for(kSecond);
+  scenario.replicas[0].paused_until = scenario.simulator.get_time() + 10 * kSecond;
+  writer.append_record(to_bytes("record"));
+  scenario.clients[1].group.send_round();
+  const StreamReader reader(scenario.clients[2].group, "direct", 0, ReadMode::kFollow, 1);
+  scenario.simulator.run_for(9 * kSecond);
+  EXPECT_FALSE(writer.is_committed());
+  EXPECT_FALSE(reader.has_batch());
+  scenario.measure_wait([&] { return writer.is_committed() && reader.has_batch(); });
+}
+
 TEST(RoundsTest, UnhealthyReplicaSetsThePaceOfNeitherStepsNorReads) {
   RelayScenario healthy;
   const Duration step_duration = healthy.run_sessions(2);

@@ -107,6 +107,18 @@ void Node::reset_connection() {
                                    : std::next(reply_pipes_.begin(), static_cast<int>(index) - kReplicaCount)->second);
 }
 
+std::function<void()> Node::replace_connection(int replica_index) {
+  const std::shared_ptr<Pipe> pipe = std::exchange(request_pipes_[replica_index], {});
+  for (const auto& [id, reply_pipe] : pipe->receiver->reply_pipes_) {
+    if (reply_pipe->receiver == this) reply_pipe->deliver = [](ByteSpan) {};
+  }
+  handle_disconnect(replica_index);
+  connect(replica_index);
+  return [pipe, messages = std::exchange(pipe->messages, {})] {
+    for (const Bytes& message : messages) pipe->deliver(message);
+  };
+}
+
 void Node::crash() {
   is_running_ = false;
   ++crash_count_;

@@ -50,6 +50,8 @@ class Node {
   void schedule_event(Duration delay, std::function<void()> event);
   // Closes a random connection.
   void reset_connection();
+  // Connects again, unnoticed by the replica. The result delivers the requests that were in flight.
+  std::function<void()> replace_connection(int replica_index);
   // Messages in flight may still arrive.
   void crash();
 
@@ -112,6 +114,7 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
                        .writeback_size = 250};
   Duration max_disk_delay = kMillisecond;
   Timestamp disk_stalled_until = 0;  // No task runs until then.
+  std::optional<int> colocated_peer_index;
 
  private:
   void handle_connect(int replica_index) override;
@@ -122,6 +125,7 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
   void discard_memory() override;
   void send_reply(ConnectionId connection_id, const Reply& reply) override { send_to_client(connection_id, reply); }
   void send_to_peer(int peer_index, const Request& request) override { send_to_replica(peer_index, request); }
+  bool is_colocated(int peer_index) const override { return peer_index == colocated_peer_index; }
   void start_task(TaskQueue queue, Task task) override;
   void finish_tasks() override;
 

@@ -1,7 +1,9 @@
 #include "io/file.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include "base/error.h"
 #include "base/parallel.h"
 #include "io/temporary_directory.h"
 
@@ -18,6 +20,14 @@ TEST(FileTest, ConcurrentReplacementsEachSucceedWhole) {
       EXPECT_TRUE(content == "short" || content == "longer content") << content;
     }
   });
+}
+
+TEST(FileTest, ReplacementFailsIfAnotherWriterNeverReleasesItsLock) {
+  const TemporaryDirectory directory;
+  const FileDescriptor file = open_file(directory.get_path() / "file.tmp", O_WRONLY | O_CREAT);
+  struct flock request{.l_type = F_WRLCK};
+  ASSERT_EQ(fcntl(file.get(), F_OFD_SETLK, &request), 0);
+  EXPECT_THROW(replace_file(directory.get_path() / "file", "content"), Error);
 }
 
 }  // namespace

@@ -49,5 +49,36 @@ TEST_F(SalvageReportTest, FirstReportAfterATransferIncludesTheSalvagedSuccessors
   EXPECT_EQ(reports_[0].state.record_count, 3U);
 }
 
+TEST_F(SalvageReportTest, PeerReportsNoLossWhileAReplicaRestoresSeveralBatches) {
+  RecordBuffer records;
+  records.append_record(Bytes(8 << 20));
+  const RecordBatch batch = records.get_batch();
+  const Epoch epoch{5, 1};
+  const StreamState state{true, epoch, {{epoch, 0}}, 1, batch.end_digest, false, 1};
+  SimulatedDisk disk(0);
+  for (const char* stream : {"a", "b"})
+    append_segment_frame(disk.files[kSalvageFile], {{stream, 1, 0, 0, state}, RecordBuffer(batch)}, 0,
+                         disk.get_identity());
+  Storage storage(disk, *this, {});
+  Replica replica(0, 1, storage, *this);
+  for (const int index : {1, 2}) replica.handle_peer_reply(index, GossipReply{{1, 1, 1}, 1, true});
+  replica.finish_batch();
+  replica.handle_request(1, SubscribeRequest{1, 1});
+  const StreamReport report = reports_.at(1);
+  ASSERT_EQ(report.state.record_count, 0U) << "stream a must fill the first batch";
+
+  SimulatedDisk peer_disk(0);
+  Storage peer_storage(peer_disk, *this, {});
+  StreamLog log("b");
+  log.state = report.state;
+  ASSERT_EQ(log.state.expected_length, 1U);
+  peer_storage.add_stream(std::move(log));
+  Replica peer(1, 1, peer_storage, *this);
+  peer.handle_peer_reply(0, GossipReply{{1, 1, 1}, 1, true, {report}});
+  peer.handle_peer_reply(2, GossipReply{{1, 1, 1}, 1, true});
+  peer.finish_batch();
+  EXPECT_FALSE(peer.is_serving());
+}
+
 }  // namespace
 }  // namespace lomond::journal

@@ -1,0 +1,62 @@
+"""A run commits nothing without two machines, and ends if it cannot replace a disk or a machine."""
+
+import os
+import signal
+from contextlib import closing
+
+import pytest
+from harness import finish_program, read_status
+from held_run import HeldRun, is_met_within
+
+SHORT_FAILURE_TIMEOUT = 'failure_timeout = "2s"\n'
+
+
+@pytest.fixture
+def run(tmp_path):
+    with closing(HeldRun(tmp_path)) as held_run:
+        yield held_run
+
+
+def test_one_machine_commits_nothing_after_a_disk_is_abandoned(network, run):
+    network.start_machines(3, 'feed = "unicast"\nmachine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]" }]')
+    command = 'failure_timeout = "10min"\n' + run.write_trader(), "--cluster", network.cluster_file
+    run.start_launcher(*command)
+    run.wait_for_hold()
+    run.wait_for_nodes("journal")
+    run.stop_run()
+    network.power_off_machine(1)
+    run.start_launcher(*command, "--abandon-disk", "machine1")
+    run.wait_for_hold()
+    replicas = run.wait_for_nodes("journal").values()
+    machines = [replica["machine"] for replica in replicas]
+    separate_replica = min(replicas, key=lambda replica: machines.count(replica["machine"]))
+    os.kill(separate_replica["pid"], signal.SIGSTOP)
+    run.release_strategies()
+    assert not is_met_within(5, lambda: run.has_marker("stopped")), "live received fills that one machine had saved"
+    os.kill(separate_replica["pid"], signal.SIGCONT)
+    finish_program(run.launcher)
+
+
+def test_run_ends_when_its_only_sequencer_machine_is_lost(network, run):
+    network.start_machines(4, """feed = "unicast"
+        [[machine]]
+        name = "machine[1-3]"
+        address = "192.0.2.[1-3]"
+        roles = ["journal", "coordinator", "engine", "gateway", "host"]
+        [[machine]]
+        name = "machine4"
+        address = "192.0.2.4"
+        roles = ["sequencer"]""")
+    run.start_launcher(SHORT_FAILURE_TIMEOUT + run.write_trader(), "--cluster", network.cluster_file)
+    run.wait_for_hold()
+    network.power_off_machine(4)
+    assert "the role `sequencer` and the tape" in finish_program(run.launcher, 3).stderr
+
+
+def test_run_ends_when_two_disks_of_a_group_stall(run):
+    run.start_launcher(SHORT_FAILURE_TIMEOUT + run.write_trader() + "".join(
+        f'[[faults.event]]\naction = "stall_disk"\nnode = "journal-{index}"\nduration = "1h"\n' for index in (0, 1)))
+    run.wait_while_running(
+        lambda: (status := read_status(run.output_directory)) and status["counters"].get("faults_injected") == 2)
+    run.release_strategies()
+    assert "waits for its disk" in finish_program(run.launcher, 3).stderr
