@@ -41,7 +41,8 @@ def test_attachment_restores_a_generated_password(network):
         venue.start_session()
 
 
-def test_gateway_that_is_cut_off_disconnects_its_client(network):
+@pytest.mark.parametrize("fault", ["drop", "small_mtu"])
+def test_gateway_that_is_cut_off_disconnects_its_client(network, fault):
     network.start_machines(5, MACHINES + """roles = ["journal", "sequencer", "coordinator", "engine"]
 [[machine]]
 name = "machine[4-5]"
@@ -52,7 +53,7 @@ roles = ["gateway"]
         client = venue.start_session()
         gateway_machine = int(client.socket.getpeername()[0].split(".")[-1])
         for machine in set(network.agents) - {gateway_machine}:
-            network.break_link(machine, gateway_machine)
+            network.break_link(machine, gateway_machine, fault)
         heartbeat_count = 0
         while client.read_packet() == b"H":
             heartbeat_count += 1

@@ -153,8 +153,8 @@ class Agent {
       write_joined_launch(directory, request.plan.number);
       flush_directory(data_directory_);
     } catch (const Error& error) {
-      if (request.plan.setup.machines.at(request.machine).has_role(Role::kJournal) ||
-          std::filesystem::exists(directory / "journal"))
+      const auto replica_machines = std::span(request.plan.planned_machines).first(count_replicas(request.plan.setup));
+      if (std::ranges::count(replica_machines, request.machine) > 0 || std::filesystem::exists(directory / "journal"))
         throw;
       log_error("{}", error.what());
     }

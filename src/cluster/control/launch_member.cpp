@@ -191,7 +191,7 @@ MachineHealth LaunchMember::get_health() {
 void LaunchMember::disconnect_isolated_clients() {
   // It exceeds the time to elect another controller.
   const Duration timeout = 2 * plan_.setup.timeouts.get_silence_timeout();
-  const bool was_isolated = std::exchange(is_isolated_, peer_.get_controller_silence() > timeout);
+  const bool was_isolated = std::exchange(is_isolated_, peer_.get_configuration_age() > timeout);
   if (was_isolated || !is_isolated_ || plan_.cluster.record.kind != RunKind::kServe) return;
   for (const NodeProgress* node : ledger_.list_nodes()) {
     if (peer_.get_configuration().get_spec(plan_.setup, node->health.index).role == Role::kGateway)

@@ -78,6 +78,7 @@ void ControlPeer::handle_proposal(MachineIndex sender, const Proposal& proposal)
 void ControlPeer::handle_heartbeat(MachineIndex sender, const ControlHeartbeat& heartbeat) {
   if (heartbeat.committed) learn_commit({heartbeat.term, *heartbeat.committed});
   follow_controller(heartbeat.term);
+  if (heartbeat.version <= committed_.version) confirmation_time_ = now_;
   tape_time_ = std::max(tape_time_, heartbeat.tape_time);
   send_report(sender, heartbeat.send_time);
 }
@@ -228,7 +229,7 @@ void ControlPeer::send_proposal(Configuration configuration) {
 }
 
 void ControlPeer::send_heartbeat(MachineIndex machine, bool includes_configuration) {
-  ControlHeartbeat heartbeat{leadership_->term, now_, leadership_->controller.get_view().tape_time};
+  ControlHeartbeat heartbeat{leadership_->term, now_, leadership_->controller.get_view().tape_time, committed_.version};
   if (includes_configuration) heartbeat.committed = committed_;
   environment_.send_message(machine, std::move(heartbeat));
 }

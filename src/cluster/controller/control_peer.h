@@ -40,6 +40,8 @@ class ControlPeer {
   const Configuration& get_configuration() const { return committed_; }
   MachineIndex get_controller() const { return controller_term_.machine; }
   Duration get_controller_silence() const { return now_ - contact_time_; }
+  // Since a heartbeat last showed that get_configuration is the latest.
+  Duration get_configuration_age() const { return now_ - confirmation_time_; }
   Timestamp get_tape_time() const { return tape_time_; }
   bool is_controller() const { return leadership_.has_value(); }
 
@@ -95,6 +97,7 @@ class ControlPeer {
 
   Term controller_term_;
   Timestamp contact_time_ = 0;  // With that controller.
+  Timestamp confirmation_time_ = 0;
   Timestamp next_candidacy_time_ = 0;
   std::uint32_t max_term_number_ = 0;
   Timestamp tape_time_ = 0;

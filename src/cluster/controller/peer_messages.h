@@ -31,6 +31,7 @@ struct ControlHeartbeat {
   Term term;
   Timestamp send_time = 0;
   Timestamp tape_time = 0;
+  AssignmentNumber version = 0;            // Of the controller's last commit.
   std::optional<Configuration> committed;  // In this term. Absent if the machine is expected to have it.
 };
 

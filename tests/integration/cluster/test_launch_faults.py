@@ -340,7 +340,7 @@ def test_run_resumes_although_the_files_of_one_journal_machine_are_empty(network
 
 
 def test_machine_without_a_replica_joins_although_it_cannot_store_the_launch_number(network, command):
-    network.start_machines(5, MACHINES)
+    network.start_machines(5, MACHINES.replace('"sequencer"', '"sequencer", "journal"'))
     end_launcher(start_run(command), signal.SIGINT)
     for directory in network.directory.glob("data[45]/run-*"):
         (directory / "joined.bin.tmp/entry").mkdir(parents=True)  # The write fails, as on a full disk.
