@@ -1,4 +1,5 @@
 #include "base/allocator.h"
+#include "cli/finished_run.h"
 #include "cli/run_argument.h"
 #include "cluster/control/remote_journal.h"
 #include "feed/feed_writer.h"
@@ -11,6 +12,13 @@ namespace lomond {
 namespace {
 
 using enum VerificationMessage::Severity;
+
+bool is_run_unstarted(const RunLocation& location) {
+  if (!std::filesystem::is_directory(location.path) || location.is_journal_remote) return false;
+  if (std::filesystem::exists(RunArchive(location.path).get_journal_directory())) return false;
+  const RunStatus status = read_run_status(location.path);
+  return status.progress == 0 && status.tape_time == 0 && !is_run_finished(location.path);
+}
 
 std::vector<VerificationMessage> verify_replicas(const RunLocation& location) {
   if (!std::filesystem::is_directory(location.path)) return {};
@@ -64,6 +72,10 @@ ExitStatus run_verify(const Arguments& arguments) {
   }};
   retain_freed_memory();
   const auto run = open_run_or_bundle(arguments.get_text("DIR"));
+  if (is_run_unstarted(run->get_location())) {
+    fmt::print("The run is unfinished. It has no journal, and has recorded no progress.\n");
+    return ExitStatus::kIncomplete;
+  }
   std::vector<VerificationMessage> messages = verify_replicas(run->get_location());
   verify_tape_hash(*run, messages);
   const Verification verification = verify_run(*run);
