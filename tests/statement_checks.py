@@ -34,7 +34,9 @@ def get_terms(row):
 
 def select_described_rows(rows, description):
     kind, order_id, quantity = re.match(r"(\w+) order (\d+)(?:: \w+)?(?: (\d+) )?", description).groups()
+    price = re.search(r" at ([\d.]+)", description)
     return [row for row in rows if (row["type"], row["client_order_id"]) == (kind, int(order_id))
+            and (not price or row["price"] == float(price[1]))
             and (not quantity or row["quantity"] == int(quantity))]
 
 
@@ -141,6 +143,12 @@ class StatementChecker:
         events = {path: pair[side] for side, path in PATHS.items() if pair[side]}
         for path, event in events.items():
             other_count = terms[OTHER_PATH[path]][get_terms(event)] if len(events) == 1 else 0
+            if other_count and kind == "order":
+                # The first `index` messages are paired already, and a cancel of another order is no counterpart.
+                other_count = sum(
+                    get_terms(row) == get_terms(event)
+                    and (row["type"] != "cancel" or row["client_order_id"] == event["client_order_id"])
+                    for row in self.sessions[OTHER_PATH[path]].orders[pair["index"]:])
             yield f"first {kind}", terms[path][get_terms(event)] > other_count
         is_race_true = self.is_fill_race_true if kind == "fill" else self.is_order_race_true
         if "race" in pair:

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "parity/compare/first_difference.h"
+#include "parity/source/event_reader.h"
 
 namespace lomond {
 namespace {
@@ -36,7 +37,23 @@ void add_later_report(OneSidedReports& reports, std::size_t side, const SessionE
   if (entry != end) entry->second.other_delivery_time = event.time;
 }
 
-std::vector<OneSidedReport> list_one_sided_reports(const SessionPair& sessions, Timestamp time) {
+std::uint64_t count_reports_before(const SessionScan& session, const Output& output) {
+  EventReader reader(session, find_mark_before(session, &QueuePosition::input_count, output.input_count));
+  while (reader.get_input_count() < output.input_count && reader.read_event() != nullptr) {
+  }
+  return reader.get_report_count();
+}
+
+std::vector<OneSidedReport> list_one_sided_reports(const SessionPair& sessions, const UnequalPair& orders) {
+  const Output& decision = *orders.get_earlier_event().get_output();
+  const Timestamp time = decision.time;
+  std::optional<std::uint64_t> received_count;
+  const auto is_received = [&](std::size_t side, const SessionEvent& report) {
+    if (side != orders.get_earlier_side() || report.time != time) return report.time <= time;
+    // A report can follow the decision's input although it has the same time.
+    if (!received_count) received_count = count_reports_before(*sessions[side], decision);
+    return report.report_sequence <= *received_count;
+  };
   const auto is_report = [](const SessionEvent& event) { return event.get_report() != nullptr; };
   Sides<DeliveredTradingReader> readers{DeliveredTradingReader(*sessions[0]), DeliveredTradingReader(*sessions[1])};
   Sides<const SessionEvent*> events{readers[0].find_event(is_report), readers[1].find_event(is_report)};
@@ -45,7 +62,7 @@ std::vector<OneSidedReport> list_one_sided_reports(const SessionPair& sessions, 
   for (;;) {
     const std::size_t side = get_time(1) < get_time(0) ? 1 : 0;
     if (get_time(side) > time + kMaxAnswerDelay) break;
-    (get_time(side) <= time ? add_received_report : add_later_report)(reports, side, *events[side]);
+    (is_received(side, *events[side]) ? add_received_report : add_later_report)(reports, side, *events[side]);
     events[side] = readers[side].find_event(is_report);
   }
   std::vector<OneSidedReport> result;
@@ -57,19 +74,13 @@ std::vector<OneSidedReport> list_one_sided_reports(const SessionPair& sessions, 
 
 std::optional<OneSidedReport> find_one_sided_report(const SessionPair& sessions, const UnequalPair& orders) {
   const SessionEvent& decision = orders.get_earlier_event();
-  std::vector<OneSidedReport> reports = list_one_sided_reports(sessions, decision.time);
+  std::vector<OneSidedReport> reports = list_one_sided_reports(sessions, orders);
   std::ranges::sort(reports, std::greater(), [&](const OneSidedReport& entry) {
     const SessionEvent& report = entry.report;
     return std::tuple(entry.other_delivery_time.has_value(), report.get_symbol() == decision.get_symbol(), report.time,
                       -static_cast<std::int64_t>(report.report_sequence), entry.side == orders.get_earlier_side());
   });
-  for (const OneSidedReport& entry : reports) {
-    // A report can follow the decision's input although it has the same time.
-    if (entry.side != orders.get_earlier_side() || entry.report.time < decision.time) return entry;
-    const auto index = find_report_event_index(*sessions[entry.side], entry.report.report_sequence);
-    if (index && index <= decision.event_index) return entry;
-  }
-  return std::nullopt;
+  return reports.empty() ? std::nullopt : std::optional(reports.front());
 }
 
 }  // namespace lomond

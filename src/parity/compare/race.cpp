@@ -130,7 +130,7 @@ std::string find_order_race(const SessionPair& sessions, const UnequalPair& orde
   if (!report) return decision + ", both sessions had received the same reports; the times of their inputs differed.";
   const std::string description = describe_event(report->report);
   const std::string& label = sessions[report->side]->label;
-  if (!report->other_delivery_time)
+  if (report->other_delivery_time.value_or(time) == time)
     return fmt::format("{}, only {} had received the report \"{}\".", decision, label, description);
   return fmt::format("{}, the report \"{}\" had arrived in {} but was still {} away in {}.", decision, description,
                      label, format_distance(*report->other_delivery_time, time), sessions[1 - report->side]->label);

@@ -117,3 +117,14 @@ def test_physical_event_can_be_a_cause_on_the_wall_clock(tmp_path):
     output = run_program("diff", f"{run}:sim", f"{run}:live", expected_status=1).stdout.decode()
     for text in (output, evaluate_script(run, tmp_path, "return detail.innerText;")):
         assert re.search(r"Physical events nearby\s*[^\n]*wall clock", text)
+
+
+def test_report_behind_the_deciding_one_is_not_received_although_it_has_the_same_time(tmp_path):
+    source = format_timed_strategy({
+        "10:00:00": "self.send_time = context.get_time(); [context.submit_order(0, BUY, 90_000, 100) for _ in 'ab']"})
+    source += """    def on_order_accepted(self, context, event):
+        if event.client_order_id == 1 and context.get_time() > self.send_time + 1_000_000:
+            context.cancel_order(1)
+"""
+    race = run_strategy(tmp_path, source, LATE_REPORTS)["sim_vs_live"]["race"]
+    assert 'only sim had received the report "accepted order 2:' in race
