@@ -1,5 +1,7 @@
 #include "parity/compare/order_comparison.h"
 
+#include "parity/compare/order_matching.h"
+
 namespace lomond {
 namespace {
 
@@ -16,6 +18,17 @@ std::string describe_attributions(const UnequalPair& orders) {
                      describe_side(*right->attribution));
 }
 
+// The rows call a sale and a short sale `sell`.
+std::string describe_sale_codes(const UnequalPair& orders) {
+  const auto& [left, right] = orders.events;
+  if (!left || !right) return "";
+  const Sides<char> codes{left->get_order()->message.side, right->get_order()->message.side};
+  const bool are_sales =
+      std::ranges::all_of(codes, [](char code) { return code == 'S' || code == 'T' || code == 'E'; });
+  return are_sales && codes[0] != codes[1] ? fmt::format(" Their sides are '{}' against '{}'.", codes[0], codes[1])
+                                           : "";
+}
+
 }  // namespace
 
 OrderComparison compare_orders(const SessionPair& sessions) {
@@ -27,8 +40,7 @@ OrderComparison compare_orders(const SessionPair& sessions) {
   if (!sessions[0]->header || !sessions[1]->header) return comparison;
   TradingDifference& trading = comparison.trading;
   try {
-    trading.first_order = find_first_differing_order(sessions);
-    if (are_both_whole) trading.first_fill = find_differing_fill_by_order(sessions);
+    match_orders(sessions, are_both_whole, trading);
   } catch (const Error& error) {
     comparison.explanation = fmt::format("A session cannot be read: {}.", error.what());
     return comparison;
@@ -38,7 +50,8 @@ OrderComparison compare_orders(const SessionPair& sessions) {
     comparison.explanation =
         trading.first_order ? fmt::format("The order messages differ after {} equal ones.", trading.first_order->index)
                             : "The order messages are equal, but their fills differ.";
-    if (trading.first_order) comparison.explanation += describe_attributions(*trading.first_order);
+    if (trading.first_order)
+      comparison.explanation += describe_attributions(*trading.first_order) + describe_sale_codes(*trading.first_order);
   } else if (are_both_whole) {
     comparison.result = OrderComparison::Result::kSame;
     comparison.explanation = "All order messages and the fills of each order are equal. Times were not compared.";

@@ -52,10 +52,7 @@ class EventPairer {
 
   bool are_equal(const Events& events, std::uint64_t index) {
     const auto [left, right] = events;
-    if (!left->is_fill()) {
-      return *left->get_order() == *right->get_order() &&
-             (!left->attribution || !right->attribution || left->attribution == right->attribution);
-    }
+    if (!left->is_fill()) return have_same_message(*left, *right);
     const Correspondence mutual = measure_correspondence(*left, *right, order_split_time_);
     if (mutual == Correspondence::kExact) return true;
     return mutual != Correspondence::kNone && have_same_terms(*left, *right) &&
@@ -86,23 +83,15 @@ class EventPairer {
   Sides<CounterpartFinder> finders_;  // Each searches the other side's session.
 };
 
-std::vector<SessionEvent> read_fills_by_order(const SessionScan& session) {
-  DeliveredTradingReader reader(session);
-  std::vector<SessionEvent> fills;
-  while (const SessionEvent* fill = reader.find_event(std::mem_fn(&SessionEvent::is_fill))) fills.push_back(*fill);
-  std::ranges::stable_sort(fills, {}, [](const SessionEvent& fill) { return fill.get_report()->report.token; });
-  return fills;
-}
-
-auto get_fill_terms(const SessionEvent& event) {
-  const ReportInput& fill = *event.get_report();
-  return std::tuple(fill.symbol, fill.side, fill.report.price, fill.report.shares);
-}
-
 }  // namespace
 
 std::size_t UnequalPair::get_earlier_side() const {
   return !events[0] || (events[1] && get_origin_time(*events[1]) < get_origin_time(*events[0])) ? 1 : 0;
+}
+
+bool have_same_message(const SessionEvent& left, const SessionEvent& right) {
+  return *left.get_order() == *right.get_order() &&
+         (!left.attribution || !right.attribution || left.attribution == right.attribution);
 }
 
 TradingDifference compare_results(const SessionPair& sessions) {
@@ -133,19 +122,6 @@ std::optional<UnequalPair> find_first_differing_fill(const SessionPair& sessions
   const auto is_fill = [](const SessionEvent& event) { return event.is_fill(); };
   const Timestamp order_split_time = first_order ? first_order->get_earlier_event().time : kNever;
   return EventPairer(sessions, is_fill, order_split_time).find_first_unequal_pair();
-}
-
-std::optional<UnequalPair> find_differing_fill_by_order(const SessionPair& sessions) {
-  const Sides<std::vector<SessionEvent>> fills{read_fills_by_order(*sessions[0]), read_fills_by_order(*sessions[1])};
-  const auto get_key = [](const SessionEvent& fill) {
-    return std::pair(fill.get_report()->report.token, get_fill_terms(fill));
-  };
-  const auto mismatch = std::ranges::mismatch(fills[0], fills[1], {}, get_key, get_key);
-  UnequalPair pair{static_cast<std::uint64_t>(mismatch.in1 - fills[0].begin())};
-  for (const std::size_t side : {0, 1}) {
-    if (pair.index < fills[side].size()) pair.events[side] = fills[side][pair.index];
-  }
-  return pair.events[0] || pair.events[1] ? std::optional(pair) : std::nullopt;
 }
 
 std::optional<SessionEvent> find_fill_after_cancel(const SessionScan& session) {

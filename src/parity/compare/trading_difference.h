@@ -37,6 +37,9 @@ struct TradingDifference {
   const std::optional<UnequalPair>& get_leading_pair() const { return is_fill_first ? first_fill : first_order; }
 };
 
+// Requires two order messages. Their times do not count.
+bool have_same_message(const SessionEvent& left, const SessionEvent& right);
+
 // Sets `profit` and `position`, without reading the journal.
 TradingDifference compare_results(const SessionPair& sessions);
 
@@ -45,8 +48,6 @@ TradingDifference compare_results(const SessionPair& sessions);
 std::optional<UnequalPair> find_first_differing_order(const SessionPair& sessions);
 std::optional<UnequalPair> find_first_differing_fill(const SessionPair& sessions,
                                                      const std::optional<UnequalPair>& first_order);
-// Lists the fills by order instead of by time, so that the interleaving of different orders' fills is no difference.
-std::optional<UnequalPair> find_differing_fill_by_order(const SessionPair& sessions);
 // Returns the first fill that was delivered after the cancel of its whole order was sent.
 std::optional<SessionEvent> find_fill_after_cancel(const SessionScan& session);
 std::vector<SessionEvent> read_timeline(const SessionScan& session, Timestamp time);

@@ -139,8 +139,9 @@ class LimitChecker {
   void add_peak_breach(const LimitId& id, const std::string& subject, const Peak& peak) {
     LimitBreach breach{{id, *peak.limit, peak.magnitude}, peak.first_breach};
     breach.description =
-        fmt::format("{} exceeded {} = {} {}, and peaked at {}.", subject, id.key, format_amount(id, *peak.limit),
-                    describe_occasion(*breach.first_breach, sessions_), format_amount(id, peak.magnitude));
+        fmt::format("{} exceeded {} = {} {}, and peaked at {}{}.", subject, id.key, format_amount(id, *peak.limit),
+                    describe_occasion(*breach.first_breach, sessions_), format_amount(id, peak.magnitude),
+                    peak.magnitude == FillSeries::kMaxNotional ? " or more" : "");
     results_.breaches.push_back(std::move(breach));
   }
 

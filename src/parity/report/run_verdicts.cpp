@@ -66,7 +66,8 @@ void write_totals_members(JsonWriter& json, const SessionScan& session) {
   json.write_dollars("pnl", session.get_profit());
   json.write_dollars("fees", get_known(session.fills.fees));
   json.write_count("peak_position", get_known(session.exposure.position.magnitude));
-  json.write_dollars("peak_notional", get_known(session.exposure.notional.magnitude));
+  const Money notional = session.exposure.notional.magnitude;
+  json.write_dollars("peak_notional", notional < FillSeries::kMaxNotional ? get_known(notional) : std::nullopt);
   json.write_count("peak_open_orders", get_known(session.exposure.open_orders.magnitude));
   json.write_count("rejects", get_known(session.rejects.magnitude));
   json.write_count("failed_checks", get_known(session.count_failed_checks()));

@@ -20,19 +20,21 @@ struct Holding {
   Quantity position = 0;
   Price last_fill_price = 0;
 
-  Money get_notional() const { return std::abs(position) * last_fill_price; }
+  __int128_t get_notional() const { return __int128_t{std::abs(position)} * last_fill_price; }
 };
 
 struct FillSeries {
   static constexpr std::size_t kMaxSampleCount = 200;
+  static constexpr Money kMaxNotional = INT64_MAX;  // Stands for every greater value too.
 
   Quantity starting_position = 0;  // Summed over symbols.
   Money fees = 0;
-  Money notional = 0;               // The sum of the holdings' absolute values.
+  __int128_t notional = 0;          // The sum of the holdings' absolute values.
   std::vector<FillSample> samples;  // After the first fill, and after the last fill of each time interval.
   std::unordered_map<std::uint64_t, Holding> holdings;  // By Symbol::get_bits.
 
   Quantity get_position(Symbol symbol) const;
+  Money get_saturated_notional() const { return notional < kMaxNotional ? static_cast<Money>(notional) : kMaxNotional; }
 };
 
 // Returns the fee of a fill in millionths of a dollar; negative for a rebate.

@@ -202,7 +202,7 @@ class SessionScanner {
     };
     const auto get_limit = [&] { return limits_->find_position_limit(symbol); };
     scan_.exposure.position.add_value(symbol, scan_.fills.get_position(symbol), get_limit, make_breach);
-    scan_.exposure.notional.add_value(scan_.fills.notional, make_breach);
+    scan_.exposure.notional.add_value(scan_.fills.get_saturated_notional(), make_breach);
   }
 
   void add_reject(const ReportInput& reject) {

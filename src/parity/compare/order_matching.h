@@ -1,0 +1,12 @@
+// Pairs the order messages and fills of two sessions, without their times.
+#pragma once
+
+#include "parity/compare/trading_difference.h"
+
+namespace lomond {
+
+// Sets first_order and, if are_both_whole, first_fill. Fills are listed by order, so the
+// interleaving of different orders' fills is no difference. Throws Error for a damaged stream.
+void match_orders(const SessionPair& sessions, bool are_both_whole, TradingDifference& trading);
+
+}  // namespace lomond
