@@ -36,7 +36,7 @@ class GlimpseServer::Session {
                     [this, &server](const std::string&) {
                       server.sessions_.erase(std::ranges::find(server.sessions_, this, &std::unique_ptr<Session>::get));
                     }),
-        idle_timer_(server.loop_, [this] { connection_.close("idle timeout"); }),
+        idle_timer_(server.loop_, [this] { handle_idle_timeout(); }),
         heartbeat_timer_(server.loop_, [this] { send_packet(PacketType::kServerHeartbeat); }),
         snapshot_timer_(server.loop_, [this] { serve_snapshot(); }) {
     idle_timer_.schedule_once(kGlimpseIdleTimeout);
@@ -45,6 +45,11 @@ class GlimpseServer::Session {
   bool is_logged_in_from(std::uint32_t address) const { return is_accepted_ && address == login_.get_peer_address(); }
 
  private:
+  void handle_idle_timeout() {
+    if (login_.is_queued()) return idle_timer_.schedule_once(kGlimpseIdleTimeout);
+    connection_.close("idle timeout");
+  }
+
   void send_packet(PacketType type, ByteSpan payload = {}) {
     soupbintcp::append_packet(connection_.get_output(), type, payload);
   }

@@ -45,6 +45,7 @@ class ThrottledLogin {
   // If it returns false, the caller must leave the login unconsumed, and the connection offers it again later.
   // input_size is the size of the connection's unconsumed input.
   bool admit_login(const std::string& username, std::size_t input_size);
+  bool is_queued() const { return queue_position_.has_value(); }
   void record_failure();
   // 0 if the peer had disconnected before the construction.
   std::uint32_t get_peer_address() const { return peer_address_; }

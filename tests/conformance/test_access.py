@@ -86,6 +86,16 @@ def test_retried_wrong_logins_do_not_starve_a_valid_one(venue, username, is_same
         assert len(select.select([connection.socket for connection in connections], [], [], 0)[0]) < len(connections)
 
 
+def test_login_does_not_time_out_while_it_waits_for_its_turn(venue, username):
+    """The gateway and the engine each check 32 of the wrong logins at one a second."""
+    feed, connections = venue.endpoints["symbols"]["BUSY"], []
+    for credentials in [*((f"Old{index}", "wrong") for index in range(42)), (username, venue.read_password(username))]:
+        for endpoint in (venue.endpoints["order_entry"][username]["endpoint"], feed["glimpse"]):
+            connections.append(SoupClient(endpoint, "127.0.0.5"))
+            connections[-1].send_login(*credentials)
+    assert [connection.read_packet()[:1] for connection in connections[-2:]] == [b"A", b"A"]
+
+
 def test_refuses_orders_before_the_login(venue):
     connection = venue.open_connection("User0")
     connection.send_messages(encode_enter("early", ASK))

@@ -2,9 +2,10 @@
 
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import export_stream, finish_program, read_summary, run_program
+from harness import export_stream, finish_program, read_summary, run_program, wait_until
 from nasdaq_client import END_OF_SESSION_COUNT, MoldClient, encode_cancel, encode_enter, encode_replace, split_frames
 from served_venue import PASSIVE_PRICE, ServedVenue
 
@@ -62,6 +63,34 @@ def test_venue_waits_for_a_client_that_has_not_received_its_reports(tmp_path):
             client.send_packet(b"R")
         assert sum(message[:1] in b"CJ" for message in iter(client.read_message, None)) == order_count
         finish_program(venue.process)
+
+
+def test_order_of_a_client_that_reconnects_after_the_end_of_the_day_is_rejected(tmp_path):
+    spec_text = '[[session]]\nusername = "TRADER"\n[[session]]\nusername = "ABSENT"\n'
+    with ServedVenue(tmp_path, "gateways = 1\n" + spec_text, duration_seconds=4) as venue:
+        client, late_client = venue.start_session(), venue.open_connection("ABSENT")
+        password = venue.read_password("ABSENT")
+        assert client.read_reports(1)[0].event == "E" and client.read_message() is None
+        time.sleep(0.1)
+        late_client.send_login("ABSENT", password, sequence=2)
+        late_client.send_messages(encode_enter("resent", PASSIVE_PRICE))
+        assert late_client.read_packet()[:1] == b"A"
+        assert [message[:1] + message[-1:] for message in iter(late_client.read_message, None)] == [b"SE", b"JC"]
+        finish_program(venue.process)
+
+
+def test_unread_backlog_at_the_end_of_the_day_is_answered(tmp_path):
+    orders = [encode_enter(str(index), PASSIVE_PRICE) for index in range(70_000)]
+    with ServedVenue(tmp_path, 'failure_timeout = "60s"\n', duration_seconds=4) as venue:
+        client = venue.start_session()
+        with ThreadPoolExecutor() as pool, venue.pause_nodes("journal"):
+            receiver = MoldClient(venue.endpoints["symbols"]["BUSY"])
+            while receiver.read_packet()[1] != END_OF_SESSION_COUNT:
+                pass
+            sender = pool.submit(client.send_messages, *orders)
+            wait_until(lambda: venue.read_counter("order_messages") > 0)
+        sender.result()
+        assert sum(message[:1] in b"AJ" for message in iter(client.read_message, None)) == len(orders)
 
 
 def test_order_after_the_tape_and_before_the_end_of_day_event_is_rejected(tmp_path):

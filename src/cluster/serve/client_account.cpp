@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/planted_bug.h"
+#include "cluster/nodes/feed_retention.h"
 #include "cluster/serve/serve_intervals.h"
 #include "runtime/stream/session_reader.h"
 
@@ -30,7 +31,7 @@ ClientAccount::ClientAccount(const ClientServices& services, JournalStore& store
       session_(make_session_config(services.launch.plan.record.spec, username), services.launch.directory),
       sink_(store.open_sink(stream_, StreamClass::kDependent)),
       exchange_timer_(services.loop, [this] { begin_exchange(); }),
-      seal_timer_(services.loop, [this] { close_input(); }) {
+      seal_timer_(services.loop, [this] { close_drained_input(); }) {
   if (sink_->get_record_count() == 0) {
     sink_->append_record(encode_session_header({make_session_config(services.launch.plan.record.spec, username)}));
     return;
@@ -66,7 +67,18 @@ void ClientAccount::receive_message(ByteSpan message) {
   if (session_.get_queued_count() == 1) schedule_exchange();
 }
 
-void ClientAccount::close_input() {
+void ClientAccount::attach_connection(EventLoop::Callback observer, std::function<bool()> has_unread_input) {
+  observer_ = std::move(observer);
+  has_unread_input_ = std::move(has_unread_input);
+  has_new_connection_ = seal_timer_.is_scheduled();
+}
+
+void ClientAccount::close_drained_input() {
+  seal_delay_ += kSealDelay;
+  // A disconnected client may still log in and resend its unanswered messages.
+  const bool expects_input = std::exchange(has_new_connection_, false) || session_.get_queued_count() > 0 ||
+                             (observer_ ? has_unread_input_() : seal_delay_ < kLingerTime);
+  if (expects_input && seal_delay_ < kMaxSealDelay) return seal_timer_.schedule_once(kSealDelay);
   is_input_closed_ = true;
   schedule_exchange();
 }

@@ -43,13 +43,14 @@ class ClientAccount {
   const CommitPoint& get_commit_point() const { return commit_point_; }
   // Empty unless the session has halted.
   const std::string& get_halt_reason() const { return halt_reason_; }
-  // The observer is called when can_receive or the commit point may have changed.
-  void set_observer(EventLoop::Callback observer) { observer_ = std::move(observer); }
+  // `observer` is called when can_receive or the commit point may have changed.
+  void attach_connection(EventLoop::Callback observer, std::function<bool()> has_unread_input);
+  void detach_connection() { observer_ = {}; }
 
  private:
   bool is_ended() const { return session_.is_ended(); }
   void recover_record(ByteSpan record);
-  void close_input();
+  void close_drained_input();
   void schedule_exchange();
   void begin_exchange();
   void run_exchange(VenueExchange& exchange);
@@ -66,11 +67,14 @@ class ClientAccount {
   Timer exchange_timer_;
   Timer seal_timer_;
   EventLoop::Callback observer_;
+  std::function<bool()> has_unread_input_;  // Valid while there is an observer.
   CommitPoint commit_point_;
   std::string halt_reason_;
   std::size_t uncommitted_size_ = 0;
   std::uint64_t journal_size_ = 0;  // Of the stream's records after its header.
   std::uint64_t login_count_ = 0;
+  Duration seal_delay_ = 0;
+  bool has_new_connection_ = false;  // Since seal_timer_ was scheduled.
   bool is_input_closed_ = false;
   bool is_idle_ = false;  // It has started, and no exchange is running.
 };

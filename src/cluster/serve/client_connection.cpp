@@ -76,10 +76,11 @@ void ClientConnection::handle_login(const soupbintcp::LoginRequest& login) {
   if (!login.session.empty() && login.session != session_name_) return reject_login(soupbintcp::kSessionUnavailable);
   handlers_.on_login(*account);
   account_ = account;
-  account_->set_observer([this] {
+  const auto observer = [this] {
     connection_.pause_input(!account_->can_receive());
     send_messages();
-  });
+  };
+  account_->attach_connection(observer, [this] { return has_unread_input(); });
   const Duration requested_timeout = login.heartbeat_timeout_ms.value_or(0) * kMillisecond;
   input_timeout_ = requested_timeout == 0 ? kDefaultInputTimeout : std::max(requested_timeout, 2 * kHeartbeatInterval);
   const std::uint64_t end_sequence = account_->get_commit_point().message_count + 1;
@@ -107,7 +108,7 @@ void ClientConnection::handle_close(const std::string& reason) {
 
 void ClientConnection::detach_account() {
   send_timer_.cancel();
-  if (account_ != nullptr) std::exchange(account_, nullptr)->set_observer({});
+  if (account_ != nullptr) std::exchange(account_, nullptr)->detach_connection();
 }
 
 void ClientConnection::send_messages() {
@@ -137,13 +138,19 @@ std::size_t ClientConnection::count_unacknowledged_bytes() const {
   return connection_.get_backlog_size() + queued_size;
 }
 
+bool ClientConnection::has_unread_input() const {
+  int unread_size = 0;
+  if (connection_.is_open()) check_system_call(ioctl(socket_, SIOCINQ, &unread_size), "ioctl(SIOCINQ)");
+  return unread_size > 0;
+}
+
 void ClientConnection::check_liveness() {
   if (account_ != nullptr && account_->get_commit_point().is_ended) {
     const std::pair position(next_sequence_, count_unacknowledged_bytes());
     delivery_stall_ =
         std::exchange(delivery_position_, position) == position ? delivery_stall_ + kLivenessCheckInterval : 0;
   }
-  if (account_ == nullptr || account_->can_receive()) input_silence_ += kLivenessCheckInterval;
+  if (account_ == nullptr ? !login_.is_queued() : account_->can_receive()) input_silence_ += kLivenessCheckInterval;
   output_silence_ += kLivenessCheckInterval;
   if (input_silence_ > input_timeout_) {
     close_connection(account_ == nullptr ? "login timeout" : "heartbeat timeout");

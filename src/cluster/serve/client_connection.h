@@ -39,6 +39,7 @@ class ClientConnection {
   void send_messages();
   void check_liveness();
   std::size_t count_unacknowledged_bytes() const;
+  bool has_unread_input() const;
   Bytes& get_output();
 
   std::string session_name_;

@@ -96,7 +96,10 @@ void ClientGateway::report_status(Timestamp time, bool has_ended) {
   const Catalog& catalog = services_.router.get_catalog();
   const Timestamp origin = services_.clock.origin;
   const Timestamp end_time = catalog.get_info(catalog.get_slice_count() - 1).end_time;
-  if (has_ended && listener_ && catalog.is_complete() && time >= end_time) time_since_end_ += kPollInterval;
+  const bool has_day_ended = std::ranges::all_of(accounts_, [](const auto& entry) {
+    return entry.second.get_commit_point().has_day_ended || entry.second.get_commit_point().is_ended;
+  });
+  if (has_day_ended && listener_ && catalog.is_complete() && time >= end_time) time_since_end_ += kPollInterval;
   // The end of the tape is unknown until the sequencer reaches it, and progress must not decrease.
   const bool is_measurable = listener_ && catalog.is_complete();
   const double progress =
@@ -105,7 +108,7 @@ void ClientGateway::report_status(Timestamp time, bool has_ended) {
     status.tape_time = std::min(time, end_time);
     status.progress = is_measurable ? std::clamp(progress, status.progress, 1.0) : 0;
     status.is_done =
-        time_since_end_ >= kLingerTime && window_.get_window().is_final &&
+        has_ended && time_since_end_ >= kLingerTime && window_.get_window().is_final &&
         std::ranges::none_of(connections_, [](const auto& connection) { return connection->is_delivering(); });
   });
 }

@@ -13,6 +13,8 @@ constexpr Duration kMaxStep = 2 * kSecond;
 constexpr Duration kMaxSessionLag = 5 * kSecond;
 // After it has sent the end of the day, a session still rejects the orders that were in flight for this long.
 constexpr Duration kSealDelay = 250 * kMillisecond;
+// It does so for at most this long while its client's messages are unread or unanswered.
+constexpr Duration kMaxSealDelay = 30 * kSecond;
 
 // SoupBinTCP specifies this and the next two.
 constexpr Duration kClientLoginTimeout = 30 * kSecond;
