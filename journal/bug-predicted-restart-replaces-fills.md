@@ -17,6 +17,9 @@ verdict `strategy` if its worker restarts within the slice of its first differen
 timers passed. A worker now copies its open record to its host's memory before it delivers a forecast or predicted input, and its successor commits that record. It has
 two slots with checksums, because a worker can die while it copies. A record is staged only after its predecessors have committed, so it is valid whenever its index is next.
 
+The first version left the staged count of delivered reports in the open record, which inflated `peak_open_orders`. The tester of this fix, a model, found that
+(`test_staging_changes_no_peak`).
+
 Sending each record without waiting for its commit does not work: a mailbox holds one request, so the next step waits.
 
 **Not fixed.** The staged record is lost with the host. Only a flush on other machines before each input can survive that, and that is a run without prediction and

@@ -278,24 +278,19 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
 }
 
 // A later worker that halts before it has recovered the record cannot count the delivered reports.
-void Session::write_report_count() {
+void Session::append_record() {
   const bool has_unsaved_report = unsaved_input_ != nullptr && unsaved_input_->source == InputSource::kReport;
   if (has_unsaved_report || !queue_->get_pending_reports().empty())
     writer_.write_entry(DeliveredReports{queue_->get_report_count() - (has_unsaved_report ? 1 : 0)});
-}
-
-void Session::append_record() {
-  write_report_count();
   writer_.append_record(input_count_, input_digest_);
 }
 
 void Session::stage_record(const Input& next_input) {
   has_unstaged_inputs_ = false;
   if (setup_.staged_record == nullptr) return;
-  unsaved_input_ = &next_input;
-  write_report_count();
-  unsaved_input_ = nullptr;
-  writer_.stage_record(*setup_.staged_record, input_count_, input_digest_);
+  const DeliveredReports delivered_reports{queue_->get_report_count() -
+                                           (next_input.source == InputSource::kReport ? 1 : 0)};
+  writer_.stage_record(*setup_.staged_record, delivered_reports, input_count_, input_digest_);
 }
 
 void Session::collect_outputs() {

@@ -82,7 +82,6 @@ class Session {
   void recover_records(std::uint64_t first_record_index);
   void recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest);
   bool deliver_feed_run(Timestamp barrier, std::uint64_t input_limit);
-  void write_report_count();
   void append_record();
   void stage_record(const Input& next_input);
   void collect_outputs();

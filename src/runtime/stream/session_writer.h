@@ -33,8 +33,10 @@ class SessionWriter {
   }
 
   // Stores what append_record would append, and keeps the record open. Appends one that is too large for that.
-  void stage_record(StagedRecord& staged_record, std::uint64_t input_count, std::uint64_t input_digest) {
+  void stage_record(StagedRecord& staged_record, DeliveredReports delivered_reports, std::uint64_t input_count,
+                    std::uint64_t input_digest) {
     const std::size_t open_size = record_.size();
+    write_entry(delivered_reports);
     write_frontier(input_count, input_digest);
     const bool is_too_large = record_.size() > StagedRecord::kMaxSize;
     if (is_too_large) sink_.append_record(record_);

@@ -172,6 +172,11 @@ def test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_host(tmp
     assert run_changing_buyer(tmp_path, tape, "", KILL_HOST)[:2] == [100, 100]
 
 
+def test_staging_changes_no_peak(tmp_path, tape):
+    text = write_strategies(tmp_path, {"buyer": CHANGING_BUYER.format(directory=tmp_path, before_kill="pass")})
+    run_spec(tmp_path, tape, "cluster.predictor = true\nlimits.max_peak_open_orders = 1\n" + text)
+
+
 def test_restart_that_changes_only_predicted_timers_halts(tmp_path, tape):
     text = write_strategies(tmp_path, {"waiter": f"""
         def on_book_update(self, context, event):
