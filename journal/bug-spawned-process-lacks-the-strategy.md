@@ -9,6 +9,7 @@ It also imported the strategy's other modules from their current files instead o
 
 **Fix.** The plugin is also an extension module. The name of the main module, which `multiprocessing` pickles for each child, loads it there and installs finders for the archived copies.
 The first attempt aborted in the child, because `PYBIND11_EMBEDDED_MODULE` refuses a running interpreter.
+The tester of this fix, a model, found random string hashes in the child, so a strategy's process now also sets `PYTHONHASHSEED`.
 
 Replacing `spawn` by `fork` would break the threaded programs that choose it. Patching `multiprocessing` would need its import in every strategy.
 

@@ -6,10 +6,14 @@
 
 **Cause.** A run recorded only the code of the packages that were loaded by the end of the constructor.
 
-**Fix.** The check before a run also parses the import statements of the script and of its own modules. A package's hash covers every file of its `RECORD` apart from bytecode.
+**Fix.** The check before a run also parses the import statements of the script and of its own modules. The tester of this fix, a model, found that it missed namespace
+packages, and machines that lack such a package. Both are covered now.
 
-**Cost.** Each worker reads those files. A machine with another version of a package that the strategy names but never imports does not run it.
+**Failed attempt.** Hashing every file of a `RECORD` stopped the whole run when a package updated a cache that its wheel ships. A worker cannot tell that from an edit,
+so it was undone.
 
-**Not covered.** A name that a callback computes for `import_module`, and the data of a package without a `RECORD`, whose logs and caches look the same. Both remain external state.
+**Cost.** A machine that lacks a recorded package, or has another version, does not run the strategy, even if the import would never be executed.
 
-**Test.** `test_package_of_a_callback_is_recorded_with_its_data`.
+**Not covered.** A package's data, and a name that a callback computes for `import_module`. Both remain external state.
+
+**Test.** `test_package_of_a_callback_is_recorded`.

@@ -215,25 +215,27 @@ def _list_import_roots() -> list[bytes]:
     return [os.fsencode(path) for path in sys.path + zip_paths if isinstance(path, str)]
 
 
+def _find_module_files(name: str) -> abc.Iterator[tuple[str, str]]:
+    """Yields the name and file of the module's packages and then of the module, and executes none."""
+    directories = [path for path in sys.path if isinstance(path, str)]
+    parts = name.split(".")
+    for count, part in enumerate(parts, 1):
+        if (spec := machinery.PathFinder.find_spec(part, directories)) is None:
+            return
+        directories = [os.path.join(directory, part) for directory in directories]
+        if spec.origin:
+            yield ".".join(parts[:count]), spec.origin
+
+
 def _list_imported_names(script_path: str) -> set[str]:
     """Returns the outermost modules in the import statements of the script and its own modules, executed or not."""
     with _StandardImports():
         import ast
 
-    def find_sources(name: str) -> abc.Iterator[tuple[str, str]]:
-        directories, package = [path for path in sys.path if isinstance(path, str)], ""
-        for part in name.split("."):
-            if (spec := machinery.PathFinder.find_spec(part, directories)) is None:
-                return
-            directories = [os.path.join(directory, part) for directory in directories]
-            if spec.submodule_search_locations is not None:
-                package = f"{package}.{part}".lstrip(".")
-            if spec.origin and spec.origin.endswith(".py") and "-packages/" not in spec.origin:
-                yield spec.origin, package
-
-    names = set()
-    sources = [(script_path, "")]
-    for path, package in sources:
+    names: set[str] = set()
+    sources = [("", script_path)]
+    for source_name, path in sources:
+        package = source_name if path.endswith("/__init__.py") else source_name.rpartition(".")[0]
         try:
             with open(path, "rb") as file:
                 nodes = list(ast.walk(ast.parse(file.read())))
@@ -245,9 +247,10 @@ def _list_imported_names(script_path: str) -> set[str]:
                 base = package.rsplit(".", node.level - 1)[0] if node.level else ""
                 modules += [".".join(filter(None, [base, node.module, alias.name])) for alias in node.names]
         for module in modules:
-            if (name := module.partition(".")[0]) not in sys.stdlib_module_names:
-                names.add(name)
-                sources += [source for source in find_sources(module) if source not in sources]
+            files = [] if module.partition(".")[0] in sys.stdlib_module_names else list(_find_module_files(module))
+            names.update(name for name, _ in files[:1])
+            sources += [(name, path) for name, path in files
+                        if path.endswith(".py") and "-packages/" not in path and (name, path) not in sources]
     return names
 
 
@@ -260,8 +263,8 @@ def _locate_packages(expected_names: list[str], startup_modules: set[str]) -> di
             # An ordinary attribute access would execute a lazily imported module.
             paths[name] = object.__getattribute__(module, "__dict__").get("__file__")
     for name in expected_names:
-        if name not in paths and "." not in name and (spec := machinery.PathFinder.find_spec(name)):
-            paths[name] = spec.origin
+        if name not in paths:
+            paths[name] = dict(_find_module_files(name)).get(name)
     return {name: os.fsencode(os.path.dirname(path) if os.path.basename(path).startswith("__init__.") else path)
             for name, path in paths.items() if isinstance(path, str)
             and not any(paths.get(name.rsplit(".", count + 1)[0]) for count in range(name.count(".")))}

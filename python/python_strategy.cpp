@@ -25,6 +25,7 @@ std::set<std::string> start_interpreter() {
   config.buffered_stdio = 0;
   config.use_hash_seed = 1;  // A fixed seed gives sets of strings the same iteration order on every path.
   config.hash_seed = 0;
+  setenv("PYTHONHASHSEED", "0", /*overwrite=*/0);  // For spawned interpreters.
   // Otherwise Python takes its standard library from the first python3 on PATH, which can be another version.
   PyStatus status = PyConfig_SetBytesString(&config, &config.program_name, LOMOND_PYTHON_EXECUTABLE);
   if (!PyStatus_Exception(status)) status = Py_InitializeFromConfig(&config);

@@ -43,10 +43,9 @@ std::uint64_t hash_package(const Path& path, std::optional<std::uint64_t> expect
   for (const auto& entry : std::filesystem::recursive_directory_iterator(
            path, std::filesystem::directory_options::skip_permission_denied)) {
     const Path& file_path = entry.path();
-    if (file_path.extension() == ".pyc" || !entry.is_regular_file()) continue;
-    const bool is_code = file_path.extension() == ".py" || file_path.extension() == ".so";
+    if ((file_path.extension() != ".py" && file_path.extension() != ".so") || !entry.is_regular_file()) continue;
     const std::string relative_path = file_path.lexically_relative(path).string();
-    if (distributed_files.empty() ? is_code : distributed_files.contains(relative_path))
+    if (distributed_files.empty() || distributed_files.contains(relative_path))
       hashes_by_write_time[entry.last_write_time()] += hash_bytes(to_bytes(relative_path), hash_code_file(file_path));
   }
   std::uint64_t hash = 0;
@@ -89,7 +88,9 @@ std::string describe_changed_package(const PythonScript& script, const std::vect
       return fmt::format("the installed package '{}' at {} differs from the one with which the run started", name,
                          package->second);
     }
-    if (constructor_error.find(fmt::format("No module named '{}'", name)) != constructor_error.npos)
+    // A constructor that has thrown may not have completed sys.path.
+    if (constructor_error.empty() ||
+        constructor_error.find(fmt::format("No module named '{}'", name)) != constructor_error.npos)
       return fmt::format("the package '{}', with which the run started, is not installed on this machine", name);
   }
   return "";

@@ -14,8 +14,8 @@ std::vector<std::string> list_changed_packages(const StrategyConfig& left, const
 // One of expected_packages that has only generated code since keeps its hash.
 std::vector<InstalledPackage> list_installed_packages(const PythonScript& script,
                                                       const std::vector<InstalledPackage>& expected_packages);
-// Returns a message that names the first of expected_packages whose code differs here, or that is missing according to
-// constructor_error. Returns an empty string if there is none.
+// Returns a message that names the first of expected_packages whose code differs here, or that is missing.
+// Returns an empty string if there is none.
 std::string describe_changed_package(const PythonScript& script, const std::vector<InstalledPackage>& expected_packages,
                                      std::string_view constructor_error);
 

@@ -77,19 +77,22 @@ def test_changed_installed_package_is_named(tmp_path, small_tape, monkeypatch):
     assert "installed package 'desk'" in result.stderr
 
 
-@pytest.mark.parametrize("changed_file", ["__init__.py", "lot.txt"])
-def test_package_of_a_callback_is_recorded_with_its_data(tmp_path, small_tape, monkeypatch, changed_file):
+@pytest.mark.parametrize("package", ["desk", "firm.desk"])
+def test_package_of_a_callback_is_recorded(tmp_path, small_tape, monkeypatch, package):
     monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
-    write_files(tmp_path / "site-packages", {"desk/__init__.py": "X = 1", "desk/lot.txt": "1",
-                                             "desk-1.dist-info/RECORD": "desk/__init__.py,,\ndesk/lot.txt,,\n"})
+    package_directory = tmp_path / "site-packages" / package.replace(".", "/")
+    write_files(package_directory, {"__init__.py": "X = 1"})
     write_files(tmp_path / "a", {"subject.py": make_script("from own import sizes", "sizes.get_size()"),
                                  "own/sizes.py": "def get_size():\n    from .lots import X\n    return X",
-                                 "own/lots.py": "from desk import X"})
+                                 "own/lots.py": f"from {package} import X"})
     run = run_backtest(tmp_path, small_tape)
     run_backtest(tmp_path, small_tape)
-    (tmp_path / "site-packages/desk" / changed_file).write_text("X = 2")
+    write_files(package_directory, {"__init__.py": "X = 2"})
     result = run_program("backtest", tmp_path / "run.toml", "--output", run, expected_status=2)
-    assert "installed package 'desk'" in result.stderr
+    assert f"installed package '{package}'" in result.stderr
+    shutil.rmtree(package_directory)
+    result = run_replay(run, expected_status=None)
+    assert f"'{package}', with which the run started, is not installed" in result.stdout.decode() + result.stderr
 
 
 def test_package_without_a_record_may_generate_code(tmp_path, small_tape, monkeypatch):

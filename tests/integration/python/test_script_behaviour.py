@@ -56,11 +56,11 @@ def get_size():
     ssl.create_default_context(cafile="{directory}/certificate.pem").wrap_socket(client, server_hostname="test")
     return 7"""
 SPAWNER = """import concurrent.futures, multiprocessing, lomond, settings
-def read_size(side):
-    return settings.SIZE * (side is lomond.Side.BUY)
+def read_size(side, string_hash):
+    return settings.SIZE * (side is lomond.Side.BUY and string_hash == hash("ACME"))
 def get_size():
     with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("{start_method}")) as pool:
-        return pool.submit(read_size, lomond.Side.BUY).result()"""
+        return pool.submit(read_size, lomond.Side.BUY, hash("ACME")).result()"""
 # The child samples its clock from within on_start until its parent exits.
 CLOCK_CHILD = """import atexit, os, select, time
 def start_child():
