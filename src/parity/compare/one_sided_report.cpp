@@ -11,13 +11,16 @@ namespace {
 // The greatest order delay plus the greatest report delay.
 constexpr Duration kMaxAnswerDelay = 120 * kSecond;
 
-// Until the orders differ, a token names the same order in both sessions.
-using ReportIdentity = std::tuple<Token, ReportType, Price, Quantity, char>;
+// Until the orders differ, a token names the same order in both sessions. A fill has its order's ID instead, because it
+// can precede a replace in one session and follow it in the other.
+using ReportIdentity = std::tuple<std::uint64_t, ReportType, Price, Quantity, char>;
 using OneSidedReports = std::multimap<ReportIdentity, OneSidedReport>;
 
 ReportIdentity get_report_identity(const SessionEvent& event) {
   const Report& report = event.get_report()->report;
-  return {report.token, report.type, report.price, report.shares, report.code};
+  const std::uint64_t order_key =
+      report.type == ReportType::kFilled ? event.get_report()->client_order_id : report.token;
+  return {order_key, report.type, report.price, report.shares, report.code};
 }
 
 // Reports with one identity are all of one side, because each cancels the other side's oldest.
