@@ -131,7 +131,7 @@ def test_report_behind_the_deciding_one_is_not_received_although_it_has_the_same
 
 
 def test_fill_on_either_side_of_a_replace_is_received_by_both_paths(tmp_path):
-    statements = {"10:00:00": BID, "10:00:00.999": "context.replace_order(1, 100_100, 200)",
+    statements = {"10:00:00": BID, "10:00:00.999": "context.modify_order(1, 100_100, 200)",
                   "10:00:02": "context.cancel_all_orders(0)"}
     race = find_first_pair(tmp_path, "order", statements, LATE_ORDERS, encode_trades("10:00:01"))["race"]
     assert 'only sim had received the report "replaced order 1' in race
