@@ -126,8 +126,8 @@ def test_audit_finds_a_wrong_fill_price(tmp_path):
         client = venue.start_session()
         client.send_messages(*(encode_enter(f"take {index}", ASK) for index in range(20)))
         client.read_reports(40)
-        finish_program(venue.process)
-    # The planted bug was in that process's audit too. Without its summary, the command repeats the audit.
+        finish_program(venue.process, 1)
+    # Without its summary, the command repeats the audit.
     (venue.output_directory / "summary.json").unlink()
     run_program(*venue.command, planted_bug="none", expected_status=1)
     audit = read_summary(venue.output_directory)["strategies"][0]["live_vs_audit"]

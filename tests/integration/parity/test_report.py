@@ -274,8 +274,8 @@ def test_served_run_has_a_view_of_each_client(tmp_path, private_network):
         client = venue.start_session()
         client.send_messages(*(encode_enter(f"take {index}", ASK) for index in range(20)))
         client.read_reports(40)
-        finish_program(venue.process)
-    # The planted bug was in that process's audit too. Without a summary, the command repeats the audit.
+        finish_program(venue.process, 1)
+    # Without a summary, the command repeats the audit.
     (venue.output_directory / "summary.json").unlink()
     assert b"P&L" not in run_program(*venue.command, planted_bug="none", expected_status=1).stdout
     trader, idle = read_views(venue.output_directory, tmp_path).values()
