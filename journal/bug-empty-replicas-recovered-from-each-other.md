@@ -11,8 +11,7 @@ lost whatever the third lacked.
 A first launch that was killed before it had created all directories still resumes, because neither the group nor any directory beside theirs has a record. A check in the launcher
 was rejected, since it would miss disks that are lost during a launch. `lomond node` also refuses to join under another machine's name.
 
-**Limits.** An empty replica beside a merely damaged one still recovers: a transfer often uncovers such damage, and a manifest or a later update turns a lost record into an error. If no file of
-any replica is left on a group's machines, the group starts empty.
+**Limits.** An empty replica beside a damaged log, and a group without any files, needed [another fix](bug-group-recovered-without-evidence.md).
 
 **Cost.** A run with two emptied replicas stops even if the third happens to be complete. Copying the third's directory to one of them accepts the risk.
 

@@ -9,6 +9,6 @@
 **Fix.** A directory is unrecovered if it lacks a log although its manifest has no index, or if a log's size is no multiple of 4,096. A new directory gets empty logs.
 The size check was first in `DiskScanner::find_damage`, which must not report what a torn write can explain. Here a false alarm costs only a proof.
 
-**Limit.** A log that is cut at a multiple of 4,096 can equal an earlier state of that log, so it is as undetectable as a backup.
+**Limit.** A log that is cut at a multiple of 4,096 needed [another fix](bug-log-cut-between-frames.md).
 
 **Test.** `test_replica_without_its_whole_log_neither_proves_an_end_nor_permits_abandonment`.

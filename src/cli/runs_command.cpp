@@ -90,7 +90,7 @@ class RunLister {
     const std::uint64_t size = measure_directory(directory);
     std::string state = "unreadable";
     report_errors(directory, [&] {
-      state = has_expired(directory / kRunRecordFile) && delete_run_directory(directory)
+      state = has_expired(directory / kRunRecordFile) && delete_run_directory(directory, deleter_)
                   ? "deleted"
                   : fetch_run_status(RunArchive(directory)).state;
     });
@@ -104,7 +104,6 @@ class RunLister {
   }
 
   void delete_orphaned_files() {
-    RemoteRunDeleter deleter;
     std::map<std::string, std::string> all_failures;
     for (const Path& entry : list_orphaned_entries(parent_)) {
       report_errors(entry, [&] {
@@ -123,7 +122,7 @@ class RunLister {
           return print_diagnostic("warning: {} is missing; delete {} if that cluster is retired\n", run.cluster_file,
                                   entry.string());
         }
-        auto failures = deleter.delete_files(run, !deletes_orphans_);
+        auto failures = deleter_.delete_files(run, !deletes_orphans_);
         if (failures.empty()) std::filesystem::remove(entry);
         all_failures.merge(failures);
       });
@@ -136,6 +135,7 @@ class RunLister {
   Path parent_;
   std::optional<std::uint64_t> max_age_days_;
   bool deletes_orphans_;
+  RemoteRunDeleter deleter_;
   std::set<std::optional<std::uint64_t>> kept_run_ids_;
   ExitStatus status_ = ExitStatus::kSuccess;
 };

@@ -52,10 +52,20 @@ CommittedPrefix prove_commits(std::span<StreamState* const> copies) {
   return {is_sealed ? length - 1 : length, is_sealed};
 }
 
-bool is_end_proven(const CommittedPrefix& prefix, std::span<const StreamState> final_copies, std::size_t copy_count) {
-  const std::size_t ending_count = std::ranges::count_if(
-      final_copies, [&](const StreamState& copy) { return copy.record_count <= prefix.record_count; });
-  return prefix.is_sealed || copy_count - ending_count < 2;
+bool is_end_proven(const CommittedPrefix& prefix, std::span<const FinalCopy> final_copies, std::size_t copy_count) {
+  if (prefix.is_sealed || copy_count == 1) return true;
+  const auto is_ending = [&](const FinalCopy& copy) { return copy.state.record_count <= prefix.record_count; };
+  for (const FinalCopy& copy : final_copies) {
+    for (const FinalCopy& other : final_copies) {
+      // If either were a backup, the two would be from different stops.
+      if (&copy != &other && is_ending(copy) && is_ending(other) && copy.shutdown_incarnations &&
+          copy.shutdown_incarnations == other.shutdown_incarnations)
+        return true;
+    }
+  }
+  // The greatest of all three logs has every commit, whichever one is old.
+  const auto get_position = [](const FinalCopy& copy) { return copy.state.get_position(); };
+  return final_copies.size() == copy_count && is_ending(*std::ranges::max_element(final_copies, {}, get_position));
 }
 
 void validate_stream_name(const std::string& stream) {

@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -65,9 +66,15 @@ struct CommittedPrefix {
 // whether or not a copy still holds it.
 CommittedPrefix prove_commits(std::span<StreamState* const> copies);
 
-// Returns whether no record after `prefix` can be on two replicas. final_copies has the states of those of the
-// copy_count replicas that have stopped with every record that they acknowledged. Any other may have more.
-bool is_end_proven(const CommittedPrefix& prefix, std::span<const StreamState> final_copies, std::size_t copy_count);
+// The copy of a replica that has stopped, and shows no sign of lost records. It may still be an old backup.
+struct FinalCopy {
+  StreamState state;
+  std::optional<std::string> shutdown_incarnations;  // Set if it was shut down; see read_shutdown_incarnations.
+};
+
+// Returns whether no record after `prefix` can have been committed, even if one copy is an old backup. Those of the
+// copy_count replicas that are not in final_copies may have any records.
+bool is_end_proven(const CommittedPrefix& prefix, std::span<const FinalCopy> final_copies, std::size_t copy_count);
 
 // Throws Error unless `stream` is a valid name.
 void validate_stream_name(const std::string& stream);

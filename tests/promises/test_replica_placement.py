@@ -2,12 +2,13 @@
 
 import os
 import shutil
-import signal
 from pathlib import Path
 
 import pytest
 from harness import export_stream, finish_program, read_status, run_program, start_program, wait_until
 from nasdaq_client import encode_enter
+from promises.cluster import pause_processes
+from promises.replica_disks import read_replica
 from served_venue import ASK, ServedVenue
 
 SPEC = 'failure_timeout = "2s"\nengines = 1\njournal_groups = 1\n'
@@ -49,13 +50,22 @@ def wait_for_replicas(venue):
     wait_until(lambda: all(node["state"] == "running" for node in read_status(venue.output_directory)["nodes"][:3]))
 
 
-def commit_without_third_replica(venue):
+def pause_third_replica(venue):
+    pause_processes(venue.find_pids("journal")[2:])
+
+
+def commit_without_third_replica(venue, tokens=("first",)):
     wait_for_replicas(venue)
     client = venue.start_session()
-    os.kill(read_status(venue.output_directory)["nodes"][2]["pid"], signal.SIGSTOP)
-    client.send_messages(encode_enter("first", ASK))
-    assert [report.type for report in client.read_reports(2)] == ["A", "E"]
+    pause_third_replica(venue)
+    for token in tokens:
+        client.send_messages(encode_enter(token, ASK))
+        assert [report.type for report in client.read_reports(2)] == ["A", "E"]
     kill_local_venue(venue)
+
+
+def cut_log_before_order(path):
+    os.truncate(path, path.read_bytes().index(b"first") // 4096 * 4096)
 
 
 def read_refusal(venue, expected_status, *arguments):
@@ -115,7 +125,7 @@ def test_cluster_file_without_two_machines_of_a_group_is_refused(network):
 
 def test_disk_is_not_abandoned_beside_a_peer_that_started_empty(tmp_path):
     with ServedVenue(tmp_path, SPEC) as venue:
-        os.kill(read_status(venue.output_directory)["nodes"][2]["pid"], signal.SIGSTOP)
+        pause_third_replica(venue)
         buy_shares(venue, "first")
         kill_local_venue(venue)
         shutil.rmtree(venue.output_directory / "journal/journal-0")
@@ -130,8 +140,8 @@ def test_disk_is_not_abandoned_beside_a_peer_that_started_empty(tmp_path):
         assert buy_shares(venue, "second") == ["first", "second"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="export sometimes gives status 0; the cause is unknown")
-@pytest.mark.parametrize("damage_log", [Path.unlink, lambda path: os.truncate(path, 50)], ids=["deleted", "truncated"])
+@pytest.mark.parametrize("damage_log", [Path.unlink, lambda path: os.truncate(path, 50), cut_log_before_order],
+                         ids=["deleted", "truncated", "cut_between_frames"])
 def test_replica_without_its_whole_log_neither_proves_an_end_nor_permits_abandonment(tmp_path, damage_log):
     with ServedVenue(tmp_path, SPEC.replace('"2s"', '"10min"'), duration_seconds=120) as venue:
         commit_without_third_replica(venue)
@@ -153,6 +163,85 @@ def test_group_does_not_recover_while_two_replicas_have_lost_their_files(tmp_pat
         (tmp_path / "detached").rename(disk)
         venue.start_venue()
         assert buy_shares(venue, "second") == ["first", "second"]
+
+
+def test_refusal_ends_when_the_lost_files_are_copied_back(tmp_path):
+    with ServedVenue(tmp_path, SPEC, duration_seconds=120) as venue:
+        buy_shares(venue, "first")
+        venue.interrupt_venue()
+        journal_directory = venue.output_directory / "journal"
+        shutil.copytree(journal_directory, tmp_path / "backup", ignore=shutil.ignore_patterns("journal-2"))
+        for name in ("journal-0", "journal-1"):
+            shutil.rmtree(journal_directory / name)
+        assert "have both lost files" in read_refusal(venue, 3)
+        shutil.copytree(tmp_path / "backup", journal_directory, dirs_exist_ok=True)
+        venue.start_venue()
+        assert buy_shares(venue, "second") == ["first", "second"]
+
+
+def test_emptied_replica_does_not_recover_beside_a_damaged_log(tmp_path):
+    tokens = ["first", "damaged", "third"]
+    with ServedVenue(tmp_path, SPEC.replace('"2s"', '"10min"'), duration_seconds=120) as venue:
+        commit_without_third_replica(venue, tokens)
+        disk = venue.output_directory / "journal/journal-1"
+        disk.rename(tmp_path / "detached")
+        log = disk.with_name("journal-0") / "wal-0"
+        log.write_bytes(log.read_bytes().replace(b"damaged", b"Damaged", 1))
+        spec = venue.command[1]
+        spec.write_text(spec.read_text().replace('"10min"', '"2s"'))
+        for _ in ("before the repair of the log", "after it"):
+            assert "have both lost records" in read_refusal(venue, 3)
+        shutil.copytree(tmp_path / "detached", disk, dirs_exist_ok=True)
+        venue.start_venue()
+        assert buy_shares(venue, "fourth") == [*tokens, "fourth"]
+
+
+@pytest.mark.parametrize("pattern", ["journal/*", "journal"])
+def test_group_without_any_files_does_not_start_empty(tmp_path, pattern):
+    with ServedVenue(tmp_path, SPEC, duration_seconds=120) as venue:
+        buy_shares(venue, "first")
+        venue.interrupt_venue()
+        for directory in list(venue.output_directory.glob(pattern)):
+            shutil.rmtree(directory)
+        assert "have both lost files" in read_refusal(venue, 3)
+
+
+def test_backup_beside_a_lagging_replica_proves_no_end(tmp_path):
+    with ServedVenue(tmp_path, SPEC.replace('"2s"', '"10min"'), duration_seconds=120) as venue:
+        wait_for_replicas(venue)
+        venue.interrupt_venue()
+        disk = venue.output_directory / "journal/journal-1"
+        shutil.copytree(disk, tmp_path / "backup")
+        venue.start_venue()
+        commit_without_third_replica(venue)
+        shutil.rmtree(disk)
+        (tmp_path / "backup").rename(disk)
+        count_exported_fills(venue.output_directory, expected_status=3)
+        complete_disk = disk.with_name("journal-0")
+        complete_disk.rename(tmp_path / "detached")
+        count_exported_fills(venue.output_directory, expected_status=3)
+        (tmp_path / "detached").rename(complete_disk)
+        venue.start_venue()
+        assert buy_shares(venue, "second") == ["first", "second"]
+
+
+def test_resumes_never_put_a_whole_group_on_one_machine(network):
+    network.start_machines(3, 'feed = "unicast"\nmachine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]" }]')
+    with ServedVenue(network.directory, SPEC.replace('"2s"', '"1s"'), duration_seconds=120,
+                     arguments=["--cluster", network.cluster_file]) as venue:
+        buy_shares(venue, "first")
+        wait_for_replicas(venue)
+        venue.interrupt_venue()
+        text = network.cluster_file.read_text()
+        network.cluster_file.write_text(text.replace("[1-3]", "[1-2]"))
+        venue.start_venue()
+        wait_for_replicas(venue)
+        machines = [node["machine"] for node in read_status(venue.output_directory)["nodes"][:3]]
+        venue.interrupt_venue()
+        separate_machine = min(machines, key=machines.count)
+        network.power_off_machine(int(separate_machine[-1]))
+        assert "cannot resume without" in read_refusal(venue, 3)
+        assert "needs two machines" in read_refusal(venue, 2, "--abandon-disk", separate_machine)
 
 
 def test_machines_with_exchanged_data_directories_start_no_empty_journal(network):
@@ -205,13 +294,7 @@ def test_stopped_run_replaces_a_lost_disk_unless_a_peer_is_a_backup(tmp_path):
 def test_replica_with_a_damaged_log_neither_proves_an_end_nor_permits_abandonment(tmp_path):
     tokens = ["first", "damaged", "third"]
     with ServedVenue(tmp_path, SPEC.replace('"2s"', '"10min"'), duration_seconds=120) as venue:
-        wait_until(lambda: not list(venue.output_directory.glob("journal/*/unrecovered")))
-        os.kill(read_status(venue.output_directory)["nodes"][2]["pid"], signal.SIGSTOP)
-        client = venue.start_session()
-        for token in tokens:
-            client.send_messages(encode_enter(token, ASK))
-            assert [report.type for report in client.read_reports(2)] == ["A", "E"]
-        kill_local_venue(venue)
+        commit_without_third_replica(venue, tokens)
         log = venue.output_directory / "journal/journal-0/wal-0"
         log.write_bytes(log.read_bytes().replace(b"damaged", b"Damaged", 1))
         assert f"{log} is damaged" in run_program("verify", venue.output_directory, expected_status=3).stdout.decode()
@@ -230,10 +313,18 @@ def test_session_is_whole_only_if_two_stopped_replicas_prove_its_end(tmp_path):
         run_program("bundle", venue.output_directory, "--strategy", "TRADER", "--output", tmp_path / "session.bundle",
                     expected_status=expected_status)
 
+    def count_records(directory):
+        return len(read_replica(directory, ["live/TRADER"])["live/TRADER"])
+
     with ServedVenue(tmp_path, duration_seconds=120) as venue:
         buy_shares(venue, "first")
         check_readers(3)
+        # A record that only one replica has leaves the end unproven.
         kill_local_venue(venue)
+        while len(set(sorted(map(count_records, venue.output_directory.glob("journal/*")))[1:])) > 1:
+            venue.start_venue()
+            wait_for_replicas(venue)
+            kill_local_venue(venue)
     check_readers(0)
     for name in ("journal-0", "journal-1"):
         shutil.rmtree(venue.output_directory / "journal" / name)

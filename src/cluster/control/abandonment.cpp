@@ -55,9 +55,11 @@ void check_remaining_disks(const RunArchive& archive, const LaunchSetup& setup, 
 }
 
 // A replica serves only after both peers have learned its incarnation. If one peer's files were those of an earlier
-// stop, the other's would therefore have other incarnations.
+// stop, the other's would therefore have other incarnations. One backup can hold two replicas of a machine.
 bool are_peers_complete(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
                         NodeIndex replica) {
+  const auto [first_peer, second_peer] = get_peers(replica);
+  if (setup.are_colocated(placement.machines[first_peer], placement.machines[second_peer])) return false;
   ReplicaFileChecker checker(archive, setup, placement);
   std::set<std::string> incarnations;
   for (const NodeIndex peer : get_peers(replica)) {

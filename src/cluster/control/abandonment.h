@@ -12,8 +12,8 @@ namespace lomond {
 void check_remaining_disks(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
                            const std::set<NodeIndex>& abandoned_replicas);
 
-// Returns whether both peers of `replica` are intact, and as one orderly stop left them. They then have every commit,
-// so abandoning its disk needs no consent. Reads all their files.
+// Returns whether both peers of `replica` are intact, on two machines, and as one orderly stop left them. They then
+// have every commit, so abandoning its disk needs no consent. Reads all their files.
 bool are_peers_complete(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
                         NodeIndex replica);
 

@@ -1,7 +1,5 @@
 #include "cluster/control/agent.h"
 
-#include <fcntl.h>
-
 #include <csignal>
 
 #include "base/log.h"
@@ -16,37 +14,19 @@
 namespace lomond {
 namespace {
 
-// An empty file with this prefix names each output directory from which a launcher has attached.
-constexpr std::string_view kAttachmentPrefix = "attached-";
-
-std::string format_attachment_name(std::uint64_t directory_id) {
-  return fmt::format("{}{:016x}", kAttachmentPrefix, directory_id);
-}
-
-// The launcher does not depend on it, so a full disk only costs the protection from retention.
-void record_attachment(const Path& run_directory, std::uint64_t directory_id) try {
-  const Path path = run_directory / format_attachment_name(directory_id);
-  if (!std::filesystem::exists(run_directory) || std::filesystem::exists(path)) return;
-  open_file(path, O_WRONLY | O_CREAT);
-  flush_directory(run_directory);
-} catch (const Error& error) {
-  log_error("{}", error.what());
-}
-
-void check_no_other_attachment(const Path& run_directory, std::uint64_t directory_id) {
-  if (!std::filesystem::exists(run_directory)) return;
-  for (const auto& entry : std::filesystem::directory_iterator(run_directory)) {
-    const std::string name = entry.path().filename();
-    if (!name.starts_with(kAttachmentPrefix) || name == format_attachment_name(directory_id)) continue;
-    throw Error(
-        "a launcher has attached to {} from another output directory; if that is gone, add --delete-orphaned-replicas",
-        run_directory.filename().string());
-  }
-}
-
 void write_archived_files(const Path& directory, const std::vector<ArchivedFile>& files) {
   std::filesystem::create_directories(directory);
   for (const auto& [name, content] : files) replace_file(directory / Path(name).filename(), content);
+}
+
+// Machines that share a data directory remove its entries at the same time.
+void remove_shared_directory(const Path& directory) {
+  std::error_code error;
+  do {
+    std::filesystem::remove_all(directory, error);
+  } while (error == std::errc::no_such_file_or_directory && std::filesystem::exists(directory));
+  if (error && std::filesystem::exists(directory))
+    throw Error("cannot remove {}: {}", directory.string(), error.message());
 }
 
 class Agent {
@@ -109,6 +89,7 @@ class Agent {
                 send_reply(id, LaunchState{launch.get_plan(), launch.get_member().get_peer().get_configuration()});
               },
               [&](const StartTask& task) { start_task(id, task); },
+              [&](const ReleaseRun& request) { release_run(id, request); },
               [&](const DeleteRun& request) { delete_run(id, request); }},
           decode_agent_request(frame));
       if (const auto reader = readers_.find(id); reader != readers_.end())
@@ -153,9 +134,7 @@ class Agent {
       write_joined_launch(directory, request.plan.number);
       flush_directory(data_directory_);
     } catch (const Error& error) {
-      const auto replica_machines = std::span(request.plan.planned_machines).first(count_replicas(request.plan.setup));
-      if (std::ranges::count(replica_machines, request.machine) > 0 || std::filesystem::exists(directory / "journal"))
-        throw;
+      if (std::filesystem::exists(directory / "journal")) throw;
       log_error("{}", error.what());
     }
   }
@@ -177,6 +156,7 @@ class Agent {
     write_archived_files(directory / "builds", request.builds);
     write_archived_files(directory / kInputsDirectoryName, request.inputs);
     store_launch_number(request, directory);
+    add_launch_claim(directory, request.plan.launcher_directory);
     log_info("joining launch {} of run {:016x}", request.plan.number, run_id);
     launches_.try_emplace(run_id, AgentContext{loop_, secret_, server_, watchers_, get_endpoint(2)}, request.plan,
                           request.machine, directory);
@@ -185,8 +165,10 @@ class Agent {
   void send_placement(ChannelId id, const FetchPlacement& request) {
     StoredLaunch stored = read_launch_files(get_run_directory(request.run_id), request.machines, request.replica_count);
     JoinedLaunch* launch = find_launch(request.run_id);
-    stored.last_number = std::max(
-        stored.last_number, launch != nullptr ? launch->get_plan().number : get_last_closed_launch(request.run_id));
+    const LaunchNumber joined_number =
+        launch != nullptr ? launch->get_plan().number : get_last_closed_launch(request.run_id);
+    stored.is_number_stored = stored.last_number >= joined_number;
+    stored.last_number = std::max(stored.last_number, joined_number);
     stored.last_closed_number = get_last_closed_launch(request.run_id);
     stored.has_run_files = std::filesystem::exists(get_run_directory(request.run_id) / "builds");
     send_reply(id, stored);
@@ -194,10 +176,16 @@ class Agent {
 
   void watch_run(ChannelId id, const WatchRun& watch) {
     const FetchPlacement& request = watch.query;
-    if (watch.attached_directory_id) record_attachment(get_run_directory(request.run_id), *watch.attached_directory_id);
+    JoinedLaunch* launch = find_launch(request.run_id);
+    if (watch.attached_directory) {
+      add_attachment_claim(get_run_directory(request.run_id), *watch.attached_directory);
+      // The launch's own claim does not tell equal paths on two hosts apart.
+      if (launch != nullptr && has_launch_claim(get_run_directory(request.run_id)))
+        add_attachment_claim(get_run_directory(request.run_id), launch->get_plan().launcher_directory);
+    }
     watchers_[id] = {request.run_id, get_monotonic_time()};
     send_placement(id, request);
-    if (JoinedLaunch* launch = find_launch(request.run_id)) launch->send_progress();
+    if (launch != nullptr) launch->send_progress();
   }
 
   void close_launch(std::uint64_t run_id, LaunchNumber max_number) {
@@ -207,15 +195,20 @@ class Agent {
     launch->close_launch();
   }
 
+  void release_run(ChannelId id, const ReleaseRun& request) {
+    if (release_claims(get_run_directory(request.run_id), request.directory))
+      throw Error("a launcher has used run-{:016x} {}", request.run_id, kClaimedRunRefusal);
+    send_reply(id, NodesStopped{});
+  }
+
   void delete_run(ChannelId id, const DeleteRun& request) {
     const std::uint64_t run_id = request.run_id;
-    if (request.directory_id) check_no_other_attachment(get_run_directory(run_id), *request.directory_id);
     if (JoinedLaunch* launch = find_launch(run_id)) {
       if (launch->is_running()) throw Error("the run is still running; repeat its command, and interrupt that");
       close_launch(run_id, launch->get_plan().number);
       launches_.erase(run_id);
     }
-    std::filesystem::remove_all(get_run_directory(run_id));
+    remove_shared_directory(get_run_directory(run_id));
     send_reply(id, NodesStopped{});
   }
 

@@ -39,7 +39,7 @@ struct FetchPlacement {
 // CloseLaunch on the same connection apply to this run.
 struct WatchRun {
   FetchPlacement query;
-  std::optional<std::uint64_t> attached_directory_id;  // Of a launcher that attaches; see identify_directory.
+  std::optional<DirectoryId> attached_directory;  // Of a launcher that attaches.
 };
 
 struct SetTapeHash {
@@ -88,8 +88,12 @@ struct LaunchState {
 // Answered by NodesStopped.
 struct DeleteRun {
   std::uint64_t run_id = 0;
-  // If set, the request is refused if a launcher has attached from any other output directory.
-  std::optional<std::uint64_t> directory_id;
+};
+
+// The output directory no longer needs the run. Answered by NodesStopped, or by a refusal if another one does.
+struct ReleaseRun {
+  std::uint64_t run_id = 0;
+  DirectoryId directory;
 };
 
 // Answered by a TaskResult; see remote_task.h.
@@ -111,16 +115,15 @@ struct Heartbeat {
 
 using AgentRequest =
     std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun, StartTask, JoinLaunch, WatchRun, LaunchCommand,
-                 SetTapeHash, CloseLaunch, PeerRequest, ListLaunches, FetchLaunch, FetchPlacement>;
+                 SetTapeHash, CloseLaunch, PeerRequest, ListLaunches, FetchLaunch, FetchPlacement, ReleaseRun>;
 // A string is the reason for a refusal.
 using AgentReply = std::variant<std::string, Heartbeat, MachineEvent, TaskResult, StoredLaunch, MachineProgress,
                                 PeerMessage, LaunchAbsent, std::vector<LaunchSummary>, LaunchState>;
 
 inline constexpr std::string_view kDifferentBuildRefusal = "it runs a different build of lomond";
 inline constexpr std::string_view kOtherLauncherRefusal = "another command has resumed the run";
-
-// Returns a hash of this machine's host name and canonical_directory.
-std::uint64_t identify_directory(const Path& canonical_directory);
+inline constexpr std::string_view kClaimedRunRefusal =
+    "from another output directory; if that is gone, add --delete-orphaned-replicas";
 
 // The codecs of the two variants are large, so only one file instantiates them.
 void send_agent_request(Channel& channel, const AgentRequest& request);

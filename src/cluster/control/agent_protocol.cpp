@@ -1,5 +1,3 @@
-#include <sys/utsname.h>
-
 #include "base/hash.h"
 #include "cluster/control/agent.h"
 
@@ -19,12 +17,6 @@ std::vector<ArchivedFile> read_archived_files(const Path& directory) {
 JoinLaunch make_join_request(const LaunchPlan& plan, MachineIndex machine, const Path& run_directory) {
   return {plan, machine, read_archived_files(run_directory / "builds"),
           read_archived_files(run_directory / kInputsDirectoryName)};
-}
-
-std::uint64_t identify_directory(const Path& canonical_directory) {
-  utsname system{};
-  check_system_call(uname(&system), "uname");
-  return hash_bytes(to_bytes(system.nodename + canonical_directory.string()));
 }
 
 void send_agent_request(Channel& channel, const AgentRequest& request) {

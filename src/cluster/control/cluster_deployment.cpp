@@ -24,6 +24,7 @@ class ClusterDeployment final : public Deployment {
     raise_descriptor_limit();
     for (MachineIndex machine = 0; machine < plan_.setup.machines.size(); ++machine) connect_machine(machine);
     plan_.launcher_id = hash_bytes(generate_key());
+    plan_.launcher_directory = identify_output_directory();
     plan_.number = arguments_.layout.running_launch;
     if (plan_.number != 0) step_ = Step::kRunning;
     if (!get_plan().record.tape_hash) tape_hash_timer_.schedule_periodic(kTapeHashPollInterval);
@@ -59,11 +60,13 @@ class ClusterDeployment final : public Deployment {
     MachineIncarnation incarnation = 0;  // In this launch.
   };
 
+  DirectoryId identify_output_directory() const {
+    return identify_directory(std::filesystem::canonical(arguments_.archive.get_directory()));
+  }
+
   WatchRun make_watch_request() const {
     WatchRun request{{get_plan().record.run_id, plan_.setup.machines, count_replicas(plan_.setup)}};
-    if (arguments_.layout.running_launch != 0)
-      request.attached_directory_id =
-          identify_directory(std::filesystem::canonical(arguments_.archive.get_directory()));
+    if (arguments_.layout.running_launch != 0) request.attached_directory = identify_output_directory();
     return request;
   }
 
@@ -251,6 +254,10 @@ class ClusterDeployment final : public Deployment {
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
       request_.incarnations.push_back(machines_[machine].incarnation);
       if (!has_joined(machine)) survey_.answers[machine].reset();
+      if (!survey_.answers[machine] || survey_.answers[machine]->is_number_stored) continue;
+      // Later launches learn this one's number from the machines of its replicas.
+      request_.unwritable_machines.insert(machine);
+      survey_.answers[machine].reset();
     }
     require_replicas();
     Configuration first;

@@ -55,6 +55,7 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
     throw InputError("{}: {}", cluster_file.string(), error.what());
   }
   fetch_core_counts(cluster, {spec.cluster.failure_timeout}, !stored.machines.empty());
+  resolve_shared_addresses(cluster.machines);
   if (!stored.machines.empty() && std::filesystem::exists(run_directory / kRunRecordFile))
     check_cluster_has_run(RunArchive(run_directory).get_record(), cluster_file, cluster, run_directory,
                           spec.cluster.failure_timeout);

@@ -5,6 +5,7 @@ namespace {
 constexpr std::uint32_t kLaunchFormatVersion = 1;
 constexpr std::string_view kLaunchFile = "launch.bin";
 constexpr std::string_view kJoinedFile = "joined.bin";
+constexpr std::string_view kServedReplicasDirectory = "served-replicas";
 
 // Returns 0 if the file does not exist, and nullopt if it is damaged. Throws Error for a later format version.
 std::optional<std::uint32_t> read_number_file(const Path& path) {
@@ -51,6 +52,17 @@ LaunchNumber read_joined_launch(const Path& run_directory) {
 
 void write_joined_launch(const Path& run_directory, LaunchNumber number) {
   write_number_file(run_directory / kJoinedFile, number);
+}
+
+void record_served_replica(const Path& run_directory, const std::string& replica_name) {
+  if (has_replica_served(run_directory, replica_name)) return;
+  std::filesystem::create_directory(run_directory / kServedReplicasDirectory);
+  flush_directory(run_directory);
+  replace_file_durably(run_directory / kServedReplicasDirectory / replica_name, "");
+}
+
+bool has_replica_served(const Path& run_directory, const std::string& replica_name) {
+  return std::filesystem::exists(run_directory / kServedReplicasDirectory / replica_name);
 }
 
 }  // namespace lomond

@@ -1,4 +1,5 @@
-// What a later launch must know of the earlier ones: placement.bin, launch.bin and a machine's joined.bin.
+// What a later launch must know of the earlier ones: placement.bin, launch.bin, served-replicas/ and a machine's
+// joined.bin.
 #pragma once
 
 #include "cluster/controller/placement_survey.h"
@@ -12,5 +13,10 @@ void write_launch_files(const Path& run_directory, const LaunchSetup& setup, con
 // The latest launch that this machine has joined, or 0.
 LaunchNumber read_joined_launch(const Path& run_directory);
 void write_joined_launch(const Path& run_directory, LaunchNumber number);
+
+// Stores, outside the journal's directory, that the replica's group may have commits. It then never starts as a new
+// one.
+void record_served_replica(const Path& run_directory, const std::string& replica_name);
+bool has_replica_served(const Path& run_directory, const std::string& replica_name);
 
 }  // namespace lomond

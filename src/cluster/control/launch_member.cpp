@@ -119,11 +119,14 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
   std::vector<NodeIndex> startable_nodes;
   for (NodeIndex index = 0; index < configuration.nodes.size(); ++index) {
     const NodeAssignment& node = configuration.nodes[index];
-    if (node.ports) supervisor_.set_address(index, plan_.get_address(node));
+    if (node.ports) {
+      supervisor_.set_colocated(index, plan_.setup.are_colocated(node.machine, machine_));
+      supervisor_.set_address(index, plan_.get_address(node));
+    }
     if (node.machine != machine_ || configuration.machines[machine_].incarnation != incarnation_) continue;
     if (!bound_nodes.contains(index)) {
       const NodeSpec& spec = configuration.get_spec(plan_.setup, index);
-      if (node.scope == ReplicaScope::kSeparateMachines) create_replica_directory(spec);
+      if (spec.role == Role::kJournal) prepare_replica_directory(spec, node);
       NodeHealth health{index, node.number};
       std::ranges::transform(supervisor_.bind_node(index, spec, node.number), health.ports.begin(), &Endpoint::port);
       ledger_.add_node(spec, health);
@@ -149,9 +152,11 @@ void LaunchMember::save_placement(const Configuration& configuration) {
   }
 }
 
-void LaunchMember::create_replica_directory(const NodeSpec& spec) const {
+void LaunchMember::prepare_replica_directory(const NodeSpec& spec, const NodeAssignment& node) const {
   try {
-    create_empty_replica(directory_ / "journal" / spec.name);
+    if (node.has_served) record_served_replica(directory_, spec.name);
+    if (node.scope == ReplicaScope::kSeparateMachines && !has_replica_served(directory_, spec.name))
+      create_empty_replica(directory_ / "journal" / spec.name);
   } catch (const std::exception& error) {
     log_error("{}", error.what());  // The replica fails on such a disk too.
   }

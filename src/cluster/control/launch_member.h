@@ -47,7 +47,7 @@ class LaunchMember final : PeerEnvironment {
   void advance_peer();
   void handle_event(const MachineEvent& event);
   void save_placement(const Configuration& configuration);
-  void create_replica_directory(const NodeSpec& spec) const;
+  void prepare_replica_directory(const NodeSpec& spec, const NodeAssignment& node) const;
   void stop_nodes();
   void update_dependencies();
   void disconnect_isolated_clients();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/control/control_messages.h"
+#include "cluster/control/directory_claims.h"
 
 namespace lomond {
 
@@ -16,6 +17,7 @@ struct LaunchPlan {
   std::string output_directory;                  // The rest identifies the command, so that its repetition can attach.
   std::uint64_t spec_text_hash = 0;
   std::uint64_t tape_size = 0;
+  DirectoryId launcher_directory;
 
   // Its ports are 0 while the node has none.
   NodeAddress get_address(const NodeAssignment& node) const;

@@ -19,6 +19,7 @@ struct NodeTable {
   std::array<InjectedFaults, kMaxNodeCount> faults;
   std::array<WriterAssignment, kMaxNodeCount> assignments;  // Of this machine's nodes. Constant while the node runs.
   std::array<std::atomic<bool>, kMaxStrategyCount> is_suspended;
+  std::array<std::atomic<bool>, kMaxNodeCount> is_colocated;  // With this machine; see LaunchSetup::are_colocated.
   // Nodes write only these.
   TaskTable tasks;
   std::array<std::atomic<bool>, kMaxNodeCount> owns_relay;
@@ -49,6 +50,7 @@ class ClusterDirectory {
   bool is_strategy_suspended(std::uint32_t strategy_index) const {
     return node_table_.get_data<NodeTable>()->is_suspended.at(strategy_index);
   }
+  bool is_node_colocated(NodeIndex index) const { return node_table_.get_data<NodeTable>()->is_colocated.at(index); }
   const SecretKey& get_key() const { return key_; }
   const ClusterShape& get_shape() const { return shape_; }
 

@@ -2,47 +2,27 @@
 
 #include <list>
 
-#include "cluster/control/credentials.h"
 #include "cluster/control/detached_run.h"
 #include "cluster/control/remote_machine.h"
-#include "spec/run_archive.h"
+#include "cluster/control/run_files.h"
 #include "spec/run_lock.h"
 
 namespace lomond {
-namespace {
 
-// What a run writes in its output directory, apart from run.bin, remote.bin and the lock. See docs/formats.md.
-constexpr std::array kRunSubdirectoryNames = {"builds", "inputs",    "journal",         "journal.partial",
-                                              "logs",   "old-disks", "pending-results", "unpacked"};
-constexpr std::array kRunContentFileNames = {"annotations.txt", "endpoints.json", "launch.bin", "placement.bin",
-                                             "report.html",     "spec.toml",      "status.bin", "summary.json",
-                                             "table.txt",       "verdicts.jsonl"};
-
-// The paths need not exist. Throws Error if one contains another run.
-std::vector<Path> list_run_content(const RunArchive& archive) {
-  std::vector<Path> paths;
-  const auto add_file = [&](const Path& path) { paths.insert(paths.end(), {path, path.string() + ".tmp"}); };
-  for (const char* name : kRunContentFileNames) add_file(archive.get_directory() / name);
-  for (const OutsideSession& session : archive.get_spec().sessions) {
-    if (session.password_file.empty()) add_file(get_password_path(archive.get_directory(), session));
+std::map<std::string, std::string> RemoteRunDeleter::delete_files(const RemoteRun& run, bool keeps_claimed_run) {
+  if (keeps_claimed_run) {
+    const auto is_refusal = [](const auto& failure) { return failure.second.ends_with(kClaimedRunRefusal); };
+    if (auto failures = release_files(run); std::ranges::any_of(failures, is_refusal)) return failures;
   }
-  for (const char* name : kRunSubdirectoryNames) {
-    const Path& directory = paths.emplace_back(archive.get_directory() / name);
-    if (!std::filesystem::is_directory(std::filesystem::symlink_status(directory))) continue;
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
-      if (entry.path().filename() == kRunRecordFile && !entry.is_symlink())
-        throw Error("it contains another run, {}; move or delete that first", entry.path().parent_path().string());
-    }
-  }
-  return paths;
+  return query_machines(run, DeleteRun{run.run_id});
 }
 
-}  // namespace
+std::map<std::string, std::string> RemoteRunDeleter::release_files(const RemoteRun& run) {
+  return query_machines(run, ReleaseRun{run.run_id, identify_directory(run.launch_directory)});
+}
 
-std::map<std::string, std::string> RemoteRunDeleter::delete_files(const RemoteRun& run, bool keeps_attached_run) {
+std::map<std::string, std::string> RemoteRunDeleter::query_machines(const RemoteRun& run, const AgentRequest& request) {
   const ClusterFile cluster = load_cluster_file(run.cluster_file);
-  const AgentRequest request = DeleteRun{
-      run.run_id, keeps_attached_run ? std::optional(identify_directory(run.launch_directory)) : std::nullopt};
   EventLoop loop;
   std::set<std::string> pending_names;
   std::map<std::string, std::string> failures;
@@ -75,7 +55,7 @@ std::map<std::string, std::string> RemoteRunDeleter::delete_files(const RemoteRu
   return failures;
 }
 
-bool delete_run_directory(const Path& directory) {
+bool delete_run_directory(const Path& directory, RemoteRunDeleter& deleter) {
   FileDescriptor lock = lock_run_directory(directory);
   if (!lock.is_open()) return false;
   const RunArchive archive(directory);
@@ -90,7 +70,12 @@ bool delete_run_directory(const Path& directory) {
   }
   if (may_have_continued && is_running_on_cluster(record)) return false;
   // The content goes first, which makes room for the entry on a full disk.
-  for (const Path& path : list_run_content(archive)) std::filesystem::remove_all(path);
+  delete_run_content(archive);
+  if (may_have_continued && std::filesystem::exists(record.cluster_file)) {
+    RemoteRun run = RemoteRun::from_record(record);
+    run.launch_directory = std::filesystem::canonical(directory);
+    deleter.release_files(run);
+  }
   if (is_remote) record_directory_deletion(directory, RemoteRun::from_record(record), !may_have_continued);
   // run.bin goes late, so that a deletion which fails can be repeated.
   for (const std::string_view name : {kRemoteRunFile, kRunRecordFile, kRunLockFile}) {

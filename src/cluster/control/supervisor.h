@@ -18,6 +18,8 @@ class Supervisor final : public Machine {
   NodeAddress bind_node(NodeIndex index, const NodeSpec& spec, AssignmentNumber assignment);
   // For a node on any machine.
   void set_address(NodeIndex index, const NodeAddress& address);
+  // Must precede set_address, because a replica reads it when it connects to a peer.
+  void set_colocated(NodeIndex index, bool is_colocated) { context_.node_table.is_colocated.at(index) = is_colocated; }
   // Does nothing if the node has started since bind_node.
   void start_node(NodeIndex index);
   // Kills the node, which then has no further events.

@@ -28,6 +28,11 @@ struct LaunchSetup {
   std::vector<NodeSpec> topology;
   ControlTimeouts timeouts;
   bool is_local = false;
+
+  // Returns whether two replicas on these machines are no quorum.
+  bool are_colocated(MachineIndex first, MachineIndex second) const {
+    return !is_local && is_same_machine(machines, first, second);
+  }
 };
 
 inline std::size_t count_replicas(const LaunchSetup& setup) {
@@ -63,6 +68,7 @@ struct NodeAssignment {
   ReplicaScope scope = ReplicaScope::kJournalMachines;
   std::vector<MachineIndex> failed_machines;  // It does not return to these.
   bool has_left_slow_machine = false;         // It does so once, because the node itself could be the cause.
+  bool has_served = false;  // Of a replica: it has been ready in this launch, so its group may have commits.
 };
 
 // With kSuspended, every strategy has finished except the suspended ones.

@@ -24,15 +24,17 @@ void choose_voters(ConfigurationDraft& draft) {
   draft.voters.resize(std::min(kMaxVoterCount, (draft.voters.size() - 1) | 1));
 }
 
-void place_new_replica(ConfigurationDraft& draft, NodeIndex replica) {
+void place_new_replica(ConfigurationDraft& draft, NodeIndex replica,
+                       const std::set<MachineIndex>& unwritable_machines) {
   NodeAssignment& node = draft.nodes[replica];
   node.scope = ReplicaScope::kSeparateMachines;
-  if (draft.view.is_responsive(node.machine)) return;
+  node.failed_machines.assign(unwritable_machines.begin(), unwritable_machines.end());
+  if (draft.view.is_responsive(node.machine) && !unwritable_machines.contains(node.machine)) return;
   const std::optional<MachineIndex> target = find_replica_target(draft, replica);
   if (!target) {
     throw Error(
         "no reachable machine can run {} (each replica of a group needs its own machine); check that `lomond node` "
-        "runs, and the secret",
+        "runs, its disk and the secret",
         draft.get_spec(replica).name);
   }
   node.machine = *target;
@@ -44,7 +46,10 @@ void abandon_disk(ConfigurationDraft& draft, NodeIndex replica) {
   node.scope = ReplicaScope::kAllMachines;
   if (node.machine != kNoMachine) node.failed_machines.push_back(node.machine);
   const std::optional<MachineIndex> target = draft.setup.is_local ? 0 : find_replica_target(draft, replica);
-  if (!target) throw InputError("the cluster has no other machine for {}", draft.get_spec(replica).name);
+  if (!target) {
+    throw InputError("the cluster has no other machine for {}; a journal group needs two machines",
+                     draft.get_spec(replica).name);
+  }
   move_replica(draft, replica, *target);
 }
 
@@ -126,7 +131,7 @@ Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchReq
   for (NodeIndex replica = 0; request.stored && draft.is_replica(replica); ++replica)
     draft.nodes[replica].machine = request.stored->machines[replica];
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
-    if (!request.stored) place_new_replica(draft, replica);
+    if (!request.stored) place_new_replica(draft, replica, request.unwritable_machines);
     if (request.abandoned_replicas.contains(replica)) abandon_disk(draft, replica);
   }
   evacuate_machines(draft);

@@ -13,7 +13,8 @@ struct LaunchRequest {
   std::vector<MachineIndex> planned_machines;    // By node.
   std::optional<StoredPlacement> stored;         // Absent if the run has no journal yet.
   std::set<NodeIndex> abandoned_replicas;
-  bool is_tape_journalled = false;  // If so, the sequencer needs no machine.
+  bool is_tape_journalled = false;             // If so, the sequencer needs no machine.
+  std::set<MachineIndex> unwritable_machines;  // They have joined, but could not store the launch's number.
 };
 
 // disk_names holds the values of --abandon-disk. The result includes the replicas whose machines have left the cluster

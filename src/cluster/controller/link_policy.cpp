@@ -20,7 +20,7 @@ bool blocks_stateless_node(const ConfigurationDraft& draft, const LinkDurations&
     return false;
   if (!draft.is_replica(link.server)) return true;
   const auto peers = get_peers(link.server);
-  if (draft.nodes[peers[0]].machine == draft.nodes[peers[1]].machine) return true;
+  if (draft.setup.are_colocated(draft.nodes[peers[0]].machine, draft.nodes[peers[1]].machine)) return true;
   return std::ranges::any_of(peers, [&](NodeIndex peer) {
     const bool is_down = !is_replica_serving(draft, peer) && !is_replica_recovering(draft, peer);
     return is_down || links.contains({link.client, peer, draft.nodes[peer].number});

@@ -13,7 +13,8 @@ struct StoredLaunch {
   std::optional<StoredPlacement> placement;
   LaunchNumber last_number = 0;         // From a machine: the latest launch that it has joined.
   LaunchNumber last_closed_number = 0;  // Likewise, the latest that a command has ended since the machine started.
-  bool has_run_files = true;  // False if the machine has lost or deleted the files that it got when it joined.
+  bool has_run_files = true;     // False if the machine has lost or deleted the files that it got when it joined.
+  bool is_number_stored = true;  // False if last_number is only in the machine's memory.
 };
 
 // Returns whether the machine has a replica, and the placement is not merely that of the previous launch.

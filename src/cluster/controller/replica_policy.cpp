@@ -1,7 +1,5 @@
 #include "cluster/controller/replica_policy.h"
 
-#include <set>
-
 #include "base/planted_bug.h"
 
 namespace lomond {
@@ -38,7 +36,7 @@ bool needs_other_machine(const ConfigurationDraft& draft, NodeIndex replica) {
   for (const NodeIndex peer : get_peers(replica)) {
     // A peer that is not ready may have lost its own disk. The disks of a new group hold nothing.
     if (!is_replica_serving(draft, peer) && node.scope != ReplicaScope::kSeparateMachines) return false;
-    is_colocated |= draft.nodes[peer].machine == node.machine;
+    is_colocated |= draft.setup.are_colocated(draft.nodes[peer].machine, node.machine);
   }
   return health.has_failed() || health.disk_wait >= draft.setup.timeouts.get_loss_timeout() ||
          (is_colocated && health.state == NodeState::kReady);
@@ -116,6 +114,7 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
     if (draft.get_health(replica).state != NodeState::kReady) continue;
     draft.nodes[replica].scope = ReplicaScope::kJournalMachines;
+    draft.nodes[replica].has_served = true;
     if (std::erase(draft.unrecovered_replicas, replica) > 0) draft.placement_version = draft.version;
   }
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
@@ -134,20 +133,18 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
 }
 
 void ReplicaPolicy::check_quorum(ConfigurationDraft& draft, NodeIndex replica) {
-  if (find_replica_outage(draft, replica) == nullptr) return;
   const auto [first_peer, second_peer] = get_peers(replica);
-  std::set<MachineIndex> working_machines;
   std::string outages;
   for (const NodeIndex index : {replica, first_peer, second_peer}) {
+    const NodeIndex peer = get_peers(index)[0];
     if (const char* outage = find_replica_outage(draft, index)) {
       outages += fmt::format("{} on {} {}; ", draft.get_spec(index).name, draft.get_machine_name(index), outage);
-    } else {
-      working_machines.insert(draft.setup.is_local ? index : draft.nodes[index].machine);
+    } else if (find_replica_outage(draft, peer) == nullptr) {
+      if (!draft.setup.are_colocated(draft.nodes[index].machine, draft.nodes[peer].machine)) return;
+      outages += fmt::format("{} and {} are on one machine; ", draft.get_spec(index).name, draft.get_spec(peer).name);
     }
   }
-  if (working_machines.size() >= 2 ||
-      awaited_replicas_.observe_condition(replica, draft.view.now) < draft.setup.timeouts.get_return_timeout())
-    return;
+  if (awaited_replicas_.observe_condition(replica, draft.view.now) < draft.setup.timeouts.get_return_timeout()) return;
   draft.end_run(RunPhase::kFailed,
                 fmt::format("a journal group cannot commit: {}repair that and repeat the command", outages));
 }

@@ -3,6 +3,8 @@
 #include <arpa/inet.h>
 #include <netdb.h>
 
+#include <set>
+
 #include "spec/toml_value.h"
 
 namespace lomond {
@@ -114,6 +116,20 @@ Endpoint resolve_machine(const MachineSpec& machine) {
   const Endpoint endpoint{to_endpoint(*reinterpret_cast<const sockaddr_in*>(result->ai_addr)).address, machine.port};
   freeaddrinfo(result);
   return endpoint;
+}
+
+void resolve_shared_addresses(std::vector<MachineSpec>& machines) {
+  std::set<std::optional<std::uint32_t>> journal_addresses;
+  for (MachineSpec& machine : machines) {
+    try {
+      machine.shared_address = resolve_machine(machine).address;
+    } catch (const InputError&) {
+      machine.shared_address.reset();  // It cannot join this launch.
+    }
+    if (machine.has_role(Role::kJournal)) journal_addresses.insert(machine.shared_address);
+  }
+  if (journal_addresses.size() > 1) return;
+  for (MachineSpec& machine : machines) machine.shared_address.reset();
 }
 
 // Debian's /etc/hosts maps a machine's own name to 127.0.1.1.

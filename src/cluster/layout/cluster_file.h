@@ -15,6 +15,8 @@ struct MachineSpec {
 
   std::uint32_t core_count = 1;  // As the machine reports it; see fetch_core_counts.
   bool is_absent = false;        // It did not answer fetch_core_counts.
+  // Machines with the same one count as one; see resolve_shared_addresses.
+  std::optional<std::uint32_t> shared_address;
 
   bool has_role(Role role) const {
     return std::ranges::count(roles, role == Role::kPublisher ? Role::kHost : role) > 0;
@@ -31,6 +33,9 @@ struct ClusterFile {
 // Throws InputError with the file and line.
 ClusterFile load_cluster_file(const Path& path);
 Endpoint resolve_machine(const MachineSpec& machine);
+// Sets shared_address, unless all journal machines have one address. Such a cluster, like a local run, has only its
+// disks to keep apart.
+void resolve_shared_addresses(std::vector<MachineSpec>& machines);
 // For the machine's own use. Throws InputError if its host name gives an address that the others cannot reach.
 Endpoint resolve_listening_endpoint(const ClusterFile& cluster, const MachineSpec& machine);
 

@@ -9,7 +9,20 @@ bool has_peer(const std::vector<MachineIndex>& placement, NodeIndex replica, Mac
   return std::ranges::any_of(get_peers(replica), [&](NodeIndex peer) { return placement[peer] == machine; });
 }
 
+std::ptrdiff_t count_colocated_peers(const std::vector<MachineSpec>& machines,
+                                     const std::vector<MachineIndex>& placement, NodeIndex replica,
+                                     MachineIndex machine) {
+  return std::ranges::count_if(get_peers(replica),
+                               [&](NodeIndex peer) { return is_same_machine(machines, placement[peer], machine); });
+}
+
 }  // namespace
+
+bool is_same_machine(const std::vector<MachineSpec>& machines, MachineIndex first, MachineIndex second) {
+  if (first == kNoMachine || second == kNoMachine) return false;
+  return first == second ||
+         (machines[first].shared_address && machines[first].shared_address == machines[second].shared_address);
+}
 
 std::vector<double> sum_loads(const std::vector<NodeSpec>& topology, const std::vector<MachineIndex>& placement,
                               std::size_t machine_count) {
@@ -33,11 +46,13 @@ std::vector<NodeIndex> assign_machines(const std::vector<NodeSpec>& topology, co
     const NodeSpec& node = topology[index];
     const bool prefer_spare = placement[index] != kNoMachine;
     const MachineIndex host_machine = node.live_host ? placement[*node.live_host] : kNoMachine;
-    std::optional<std::tuple<bool, bool, double, MachineIndex>> best;
+    std::optional<std::tuple<std::ptrdiff_t, bool, bool, double, MachineIndex>> best;
     for (MachineIndex machine = 0; machine < machines.size(); ++machine) {
       if (is_excluded[machine] || !machines[machine].has_role(node.role)) continue;
       if (node.role == Role::kJournal && has_peer(placement, index, machine)) continue;
-      const std::tuple rank{machine != host_machine, machines[machine].is_spare != prefer_spare,
+      const std::ptrdiff_t peer_count =
+          node.role == Role::kJournal ? count_colocated_peers(machines, placement, index, machine) : 0;
+      const std::tuple rank{peer_count, machine != host_machine, machines[machine].is_spare != prefer_spare,
                             (loads[machine] + node.load) / machines[machine].core_count, machine};
       if (!best || rank < *best) best = rank;
     }
@@ -77,9 +92,10 @@ std::optional<MachineIndex> find_replica_machine(const std::vector<NodeSpec>& to
   const std::vector<double> loads = sum_loads(topology, placement, machines.size());
   std::vector<std::tuple<bool, bool, bool, double, MachineIndex>> ranks;
   for (MachineIndex machine = 0; machine < machines.size(); ++machine) {
-    const bool is_shared = has_peer(placement, replica, machine);
+    const std::ptrdiff_t peer_count = count_colocated_peers(machines, placement, replica, machine);
+    const bool is_shared = peer_count > 0;
     const bool lacks_role = !machines[machine].has_role(Role::kJournal);
-    if (is_excluded[machine] || (!accepts_any_machine && (is_shared || lacks_role))) continue;
+    if (is_excluded[machine] || peer_count == 2 || (!accepts_any_machine && (is_shared || lacks_role))) continue;
     ranks.emplace_back(is_shared, lacks_role, !machines[machine].is_spare, loads[machine], machine);
   }
   if (ranks.empty()) return std::nullopt;

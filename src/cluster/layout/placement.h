@@ -16,6 +16,9 @@ constexpr std::array<NodeIndex, 2> get_peers(NodeIndex replica) {
   return {first + (replica + 1) % kGroupSize, first + (replica + 2) % kGroupSize};
 }
 
+// Returns whether both are one physical machine, so that two replicas on them are no quorum. kNoMachine is none.
+bool is_same_machine(const std::vector<MachineSpec>& machines, MachineIndex first, MachineIndex second);
+
 // Returns the load of each machine.
 std::vector<double> sum_loads(const std::vector<NodeSpec>& topology, const std::vector<MachineIndex>& placement,
                               std::size_t machine_count);
@@ -34,7 +37,7 @@ std::vector<NodeIndex> place_nodes(const std::vector<NodeSpec>& topology, const 
                                    NodeIndex first_index = 0);
 
 // Returns the machine to which a replica should move: one with the role `journal` and no replica of its group. If there
-// is none and accepts_any_machine is set, returns one without that role, or else one that has a peer.
+// is none and accepts_any_machine is set, returns one without that role, or else one that has only one peer.
 std::optional<MachineIndex> find_replica_machine(const std::vector<NodeSpec>& topology,
                                                  const std::vector<MachineSpec>& machines,
                                                  const std::vector<bool>& is_excluded,

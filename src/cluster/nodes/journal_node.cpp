@@ -1,5 +1,6 @@
 // A journal replica, or the server of its files for a reader.
 #include "base/log.h"
+#include "cluster/control/launch_files.h"
 #include "cluster/nodes/node_context.h"
 #include "io/directory_guard.h"
 #include "io/server_key.h"
@@ -56,10 +57,16 @@ void run_journal_node(NodeContext& context) {
   const FileDescriptor lock = lock_replica_directory(directory);
   if (is_replica_unrecovered(directory)) mark_replica_unrecovered(directory);
   remove_shutdown_marker(directory);
-  const bool has_lost_files = has_replica_lost_files(directory);
-  const bool has_run_records = has_lost_files && has_replica_records(directory.parent_path());
-  disk_wait.end_wait();
   const NodeSpec& node = context.get_node();
+  const Path run_directory = context.get_launch().directory;
+  const bool has_lost_files = has_replica_lost_files(directory);
+  const bool has_damaged_log = has_replica_damaged_log(directory);
+  const bool has_run_records =
+      has_lost_files && (has_replica_served(run_directory, node.name) || has_replica_records(directory.parent_path()));
+  disk_wait.end_wait();
+  const auto is_colocated = [&](int peer_index) {
+    return context.get_directory().is_node_colocated(node.role_index / 3 * 3 + peer_index);
+  };
   EventLoop loop;
   ReplicaServer server(loop, NodeContext::take_socket(Service::kInternal),
                        {.directory = directory,
@@ -68,8 +75,10 @@ void run_journal_node(NodeContext& context) {
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,
                         .drop_unflushed_writes = can_lose_power(context.get_spec().faults),
-                        .on_damage = [&] { mark_replica_unrecovered(directory); },
+                        .on_damage = [&](bool is_in_log) { mark_replica_unrecovered(directory, is_in_log); },
+                        .is_colocated = is_colocated,
                         .has_lost_files = has_lost_files,
+                        .has_damaged_log = has_damaged_log,
                         .has_run_records = has_run_records});
   join_service_stage(Stage::kCommit);
   // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
@@ -86,6 +95,7 @@ void run_journal_node(NodeContext& context) {
   while (!server.is_serving()) loop.run_once();
   const FileDescriptor running_marker = mark_replica_running(directory);
   disk_wait.begin_wait();
+  record_served_replica(run_directory, node.name);
   mark_replica_recovered(directory);
   disk_wait.end_wait();
   context.set_ready();

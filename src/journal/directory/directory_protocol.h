@@ -14,7 +14,8 @@ struct CopyStateRequest {
 struct CopyStateReply {
   StreamState state;
   bool is_shut_down = false;  // The replica stopped in an orderly way, so its files no longer change.
-  bool is_final = false;      // See ReplicaDirectory.
+  bool is_final = false;      // See ReplicaDirectory, also for the next.
+  std::optional<std::string> shutdown_incarnations;
 };
 
 // Answered by a RecordBatch with at least one record.

@@ -26,7 +26,7 @@ DirectoryReply DirectoryServer::answer_request(const DirectoryRequest& request) 
   if (const auto* query = std::get_if<CopyStateRequest>(&request)) {
     const StreamLog& log = logs_[query->stream];
     return CopyStateReply{(log.state.is_seal_committed() ? log : reload_log(query->stream)).state,
-                          replica_.scanner.is_shut_down(), replica_.is_final};
+                          replica_.scanner.is_shut_down(), replica_.is_final, replica_.shutdown_incarnations};
   }
   if (const auto* listing = std::get_if<StreamNamesRequest>(&request)) {
     scan_replica();

@@ -61,8 +61,12 @@ void ReplicaDirectory::scan_files() {
     const auto may_change = [this] { return is_replica_unrecovered(path) || is_replica_running(path); };
     const bool could_change = may_change();
     const auto files = std::make_shared<FileDisk>(path);
+    const std::optional<std::uint64_t> manifest_checksum = scanner.get_manifest_checksum();
     scanner.scan_files(*files);
     is_final = !could_change && !may_change() && !scanner.find_damage(*files);
+    if (!is_final || scanner.get_manifest_checksum() != manifest_checksum) shutdown_incarnations.reset();
+    if (is_final && scanner.is_shut_down() && !shutdown_incarnations)
+      shutdown_incarnations = read_shutdown_incarnations(path);
     disk = files;
     failure.clear();
     is_foreign = false;
@@ -155,11 +159,12 @@ StreamCopies::StreamCopies(const ReplicaGroup& group, const std::string& stream)
   foreign_copy_index_ = find_foreign_copy(states, stream);
   if (foreign_copy_index_) logs_[*foreign_copy_index_] = StreamLog(stream);
   prefix_ = prove_commits(states);
-  std::vector<StreamState> final_states;
+  std::vector<FinalCopy> final_copies;
   for (std::size_t index = 0; index < group.size(); ++index) {
-    if (group[index].is_final && index != foreign_copy_index_) final_states.push_back(*states[index]);
+    if (group[index].is_final && index != foreign_copy_index_)
+      final_copies.push_back({*states[index], group[index].shutdown_incarnations});
   }
-  is_end_proven_ = journal::is_end_proven(prefix_, final_states, group.size());
+  is_end_proven_ = journal::is_end_proven(prefix_, final_copies, group.size());
 }
 
 RecordBuffer StreamCopies::read_copy(std::size_t copy_index, std::uint64_t first_index) const {

@@ -30,6 +30,7 @@ struct ReplicaDirectory {
   std::string failure;               // Why the last scan could not read the directory. It then counts as empty.
   bool is_foreign = false;           // The failure is a ForeignReplicaError.
   bool is_final = false;             // At the last scan, the replica was neither running, damaged nor unrecovered.
+  std::optional<std::string> shutdown_incarnations;  // If is_final; see FinalCopy.
 
   // Throws InputError for an unknown format version.
   void scan_files();

@@ -38,8 +38,7 @@ void ReplicaIdentity::claim_directory(const Path& directory) const {
   // A run of a release without identity files may have frames already, which have no identity.
   const std::string_view prefix = journal.is_stored ? kIdentityPrefix : journal::kVersion1IdentityPrefix;
   const Path path = directory / fmt::format("{}{}", prefix, format_identity(*this));
-  if (journal::list_identity_files(directory).empty())
-    replace_file(path, "The name of this file identifies the directory.\n");
+  if (journal::list_identity_files(directory).empty()) replace_file(path, kIdentityFileText);
   flush_directory(directory);
 }
 

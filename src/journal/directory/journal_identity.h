@@ -9,6 +9,8 @@
 
 namespace lomond {
 
+inline constexpr std::string_view kIdentityFileText = "The name of this file identifies the directory.\n";
+
 struct JournalIdentity {
   std::optional<std::uint64_t> run_id;  // Without it, every directory is accepted.
   StreamGroups groups;                  // Its group_count is 0 if the journal can only be a single local copy.

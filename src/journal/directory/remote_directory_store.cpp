@@ -53,7 +53,7 @@ class RemoteDirectoryStore::Source final : public BatchSource {
     std::array<StreamState, kReplicaCount> states;  // With the commits that they prove together.
     int reply_count = 0;
     int shut_down_count = 0;
-    std::vector<StreamState> final_states;
+    std::vector<FinalCopy> final_copies;
     // One replica is enough for a sealed stream, which saves the connections to the others.
     int& preferred_index = store_.preferred_replica_indices_[group_index_];
     RequestSchedule schedule{preferred_index, kReadHedgingDelay};
@@ -62,13 +62,13 @@ class RemoteDirectoryStore::Source final : public BatchSource {
       ++reply_count;
       shut_down_count += copy.is_shut_down;
       if (copy.is_final && store_.get_status_(group_index_ * kReplicaCount + replica_index).is_current)
-        final_states.push_back(copy.state);
+        final_copies.push_back({copy.state, copy.shutdown_incarnations});
       stored_states[replica_index] = copy.state;
       states = stored_states;
       prefix_ = prove_commits(std::array{&states[0], &states[1], &states[2]});
-      is_end_proven_ = journal::is_end_proven(prefix_, final_states, kReplicaCount);
+      is_end_proven_ = journal::is_end_proven(prefix_, final_copies, kReplicaCount);
       // Readers of a finished run look for streams that it need not have, which must not cost a dead machine's timeout.
-      if (shut_down_count >= kReadQuorumSize && is_end_proven_ &&
+      if (shut_down_count >= kReadQuorumSize && std::ssize(final_copies) >= kReadQuorumSize &&
           std::ranges::none_of(states, &StreamState::is_created))
         schedule.max_last_reply_timeout = kAbsentStreamTimeout;
       // Otherwise the third replica counts too, because the two others may have been restored from a backup.

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "journal/directory/journal_identity.h"
 #include "journal/storage/file_disk.h"
 #include "journal/storage/file_format.h"
 
@@ -12,7 +13,10 @@ namespace {
 
 constexpr std::string_view kUnrecoveredMarker = "unrecovered";
 constexpr std::string_view kLostFilesMarker = "lost-files";
+constexpr std::string_view kDamagedLogMarker = "damaged-log";
 constexpr std::string_view kShutdownMarker = "shutdown";
+// The content of the first three markers, and of the identity file while they apply. A restore overwrites the latter.
+constexpr std::string_view kMarkerText = "This replica has not recovered from a loss of data.\n";
 
 Path get_segment_path(const Path& directory) { return directory / journal::kFileNames[journal::kSegmentFile]; }
 
@@ -21,7 +25,7 @@ bool lacks_replica_files(const Path& directory) {
   const auto has_file = [&](journal::FileId file) {
     return std::filesystem::exists(directory / journal::kFileNames[file]);
   };
-  if (!has_file(journal::kSegmentFile)) return true;
+  if (!has_file(journal::kSegmentFile) || journal::is_log_shorter_than_recorded(directory)) return true;
   if (std::ranges::all_of(journal::kLogFiles, has_file)) return false;
   if (!has_file(journal::kManifestFile)) return true;
   const auto frame = journal::read_frame(journal::FileDisk(directory), journal::kManifestFile, 0);
@@ -33,6 +37,36 @@ bool has_truncated_log(const Path& directory) {
     std::error_code error;
     return file_size(directory / journal::kFileNames[file], error) % journal::kLogAlignment != 0 && !error;
   });
+}
+
+std::optional<Path> find_identity_file(const Path& directory) {
+  for (const std::string& name : journal::list_identity_files(directory)) {
+    if (std::filesystem::exists(directory / name)) return directory / name;
+  }
+  return std::nullopt;
+}
+
+bool has_content(const Path& path, std::string_view content) try {
+  return read_file(path) == content;
+} catch (const Error&) {
+  return false;
+}
+
+// A marker with other content is damaged, or from a release that did not change the identity file.
+bool has_marker(const Path& directory, std::string_view marker) {
+  if (!std::filesystem::exists(directory / marker)) return false;
+  const std::optional<Path> identity_file = find_identity_file(directory);
+  return !identity_file || !has_content(*identity_file, kIdentityFileText) ||
+         !has_content(directory / marker, kMarkerText);
+}
+
+void set_identity_text(const Path& directory, std::string_view text) {
+  if (const std::optional<Path> path = find_identity_file(directory); path && !has_content(*path, text))
+    replace_file_durably(*path, text);
+}
+
+void remove_marker(const Path& directory, std::string_view marker) {
+  if (std::filesystem::remove(directory / marker)) flush_directory(directory);
 }
 
 // It names the manifest, because a backup that is copied over the files would leave the marker in place.
@@ -51,8 +85,10 @@ void create_empty_replica(const Path& directory) {
 
 bool has_replica_lost_files(const Path& directory) {
   // A starting replica creates the marker first, so it must be read last.
-  return lacks_replica_files(directory) || std::filesystem::exists(directory / kLostFilesMarker);
+  return lacks_replica_files(directory) || has_marker(directory, kLostFilesMarker);
 }
+
+bool has_replica_damaged_log(const Path& directory) { return has_marker(directory, kDamagedLogMarker); }
 
 bool has_replica_records(const Path& journal_directory) {
   for (const auto& entry : std::filesystem::directory_iterator(journal_directory)) {
@@ -64,20 +100,24 @@ bool has_replica_records(const Path& journal_directory) {
 }
 
 bool is_replica_unrecovered(const Path& directory) {
-  return has_truncated_log(directory) || has_replica_lost_files(directory) ||
-         std::filesystem::exists(directory / kUnrecoveredMarker);
+  return has_truncated_log(directory) || has_replica_lost_files(directory) || has_marker(directory, kUnrecoveredMarker);
 }
 
-void mark_replica_unrecovered(const Path& directory) {
-  if (lacks_replica_files(directory))
-    replace_file_durably(directory / kLostFilesMarker, "This replica cannot tell which records it lacks.\n");
-  replace_file_durably(directory / kUnrecoveredMarker, "This replica may lack records that only one peer has.\n");
+void mark_replica_unrecovered(const Path& directory, bool has_damaged_log) {
+  // Those that a restore has ended would apply again.
+  for (const std::string_view marker : {kLostFilesMarker, kDamagedLogMarker}) {
+    if (!has_marker(directory, marker)) remove_marker(directory, marker);
+  }
+  set_identity_text(directory, kMarkerText);
+  if (lacks_replica_files(directory)) replace_file_durably(directory / kLostFilesMarker, kMarkerText);
+  if (has_damaged_log) replace_file_durably(directory / kDamagedLogMarker, kMarkerText);
+  replace_file_durably(directory / kUnrecoveredMarker, kMarkerText);
 }
 
 void mark_replica_recovered(const Path& directory) {
-  for (const std::string_view marker : {kLostFilesMarker, kUnrecoveredMarker}) {
-    if (std::filesystem::remove(directory / marker)) flush_directory(directory);
-  }
+  for (const std::string_view marker : {kLostFilesMarker, kDamagedLogMarker, kUnrecoveredMarker})
+    remove_marker(directory, marker);
+  set_identity_text(directory, kIdentityFileText);
 }
 
 void mark_replica_shut_down(const Path& directory, const std::array<std::uint64_t, 3>& incarnations) {
@@ -85,9 +125,7 @@ void mark_replica_shut_down(const Path& directory, const std::array<std::uint64_
                                                                 incarnations[0], incarnations[1], incarnations[2]));
 }
 
-void remove_shutdown_marker(const Path& directory) {
-  if (std::filesystem::remove(directory / kShutdownMarker)) flush_directory(directory);
-}
+void remove_shutdown_marker(const Path& directory) { remove_marker(directory, kShutdownMarker); }
 
 std::string read_shutdown_incarnations(const Path& directory) try {
   const std::string content = read_file(directory / kShutdownMarker);

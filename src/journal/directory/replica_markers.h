@@ -10,15 +10,18 @@ namespace lomond {
 // Gives a replica of a new group a directory that holds no record and is not unrecovered.
 void create_empty_replica(const Path& directory);
 
-// Returns whether the segment file or a log is missing, or the replica found it so and has not recovered since.
+// Returns whether the segment file, a log or a log's end is missing, or the replica found it so and has not recovered
+// since. A copy of a whole directory over this one ends each such condition, although it removes no marker.
 bool has_replica_lost_files(const Path& directory);
+// Returns whether the replica has found a log damaged, and has not recovered since.
+bool has_replica_damaged_log(const Path& directory);
 // Returns whether the directory of any replica in journal_directory has records.
 bool has_replica_records(const Path& journal_directory);
 // Returns whether the directory may lack records that its replica has acknowledged: it has lost files or a log's end,
 // or the replica found it damaged and has not finished a recovery since.
 bool is_replica_unrecovered(const Path& directory);
 // Must precede any repair, which removes the evidence. Both calls flush their change.
-void mark_replica_unrecovered(const Path& directory);
+void mark_replica_unrecovered(const Path& directory, bool has_damaged_log = false);
 void mark_replica_recovered(const Path& directory);
 
 // Records the group's incarnations, as a serving replica knew them at its shutdown.

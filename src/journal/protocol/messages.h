@@ -14,7 +14,7 @@ using SessionId = std::uint64_t;
 // The latest incarnation of each replica that the sender knows. Each start of a replica is a new incarnation.
 using Incarnations = std::array<std::uint64_t, kReplicaCount>;
 
-inline constexpr std::uint32_t kProtocolVersion = 5;
+inline constexpr std::uint32_t kProtocolVersion = 6;
 
 // A client's first request. It sends no other before the ViewReply.
 struct HelloRequest {
@@ -148,7 +148,8 @@ struct GossipReply {
   bool is_complete;
   std::vector<StreamReport> reports;
   std::vector<ProgressReport> progress_reports;
-  bool has_lost_files = false;  // In a complete reply: the sender has lost files, and has not recovered since.
+  bool has_lost_files = false;   // In a complete reply: the sender has lost files, and has not recovered since.
+  bool has_damaged_log = false;  // Likewise.
 };
 
 struct TransferReply {

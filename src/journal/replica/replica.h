@@ -20,14 +20,15 @@ class ReplicaNetwork {
   virtual ~ReplicaNetwork() = default;
   virtual void send_reply(ConnectionId connection_id, const Reply& reply) = 0;
   virtual void send_to_peer(int peer_index, const Request& request) = 0;
-  // Whether the peer runs on this replica's machine, although the group has another.
+  // Whether the peer runs on this replica's machine, so that the two are no quorum.
   virtual bool is_colocated(int /*peer_index*/) const { return false; }
 };
 
 // What a replica's surroundings say about its files.
 struct FileLoss {
-  bool has_lost_files = false;   // Whole files were missing, so it cannot tell which records it lacks.
-  bool has_run_records = false;  // Another replica's directory beside its own has records.
+  bool has_lost_files = false;   // Whole files or a log's end were missing, so it cannot tell which records it lacks.
+  bool has_damaged_log = false;  // No later update need show what the damaged ones held.
+  bool has_run_records = false;  // It has served before, or another replica's directory beside its own has records.
 };
 
 // Another process has started as the same replica.
@@ -120,6 +121,7 @@ class Replica {
     std::uint64_t incarnation = 0;  // Of the reports; 0 until the complete one has arrived.
     std::size_t transfer_count = 0;
     bool has_lost_files = false;
+    bool has_damaged_log = false;
     boost::unordered_flat_map<std::uint64_t, Stream*> streams;  // By the peer's stream_index.
   };
 
@@ -155,6 +157,7 @@ class Replica {
   void handle_transfer(int peer_index, const TransferReply& transfer);
   void learn_incarnation(int peer_index, std::uint64_t incarnation);
   void raise_incarnation(std::uint64_t known_incarnation);
+  Incarnations make_view() const;
   void send_view();
   StreamReport make_report(const Stream& stream) const;
   void send_gossip(const std::vector<std::size_t>& stream_indices);

@@ -26,8 +26,8 @@ std::pair<SalvagedUpdates::const_iterator, SalvagedUpdates::const_iterator> find
 void Replica::handle_peer_connect(int peer_index) {
   network_.send_to_peer(peer_index,
                         SubscribeRequest{static_cast<std::uint8_t>(replica_index_), incarnations_[replica_index_]});
-  // The peer may have left this machine, and subscribed before its new address was known here.
-  if (is_serving_ && view_ != incarnations_) send_view();
+  // The peer may have left or reached this machine, and subscribed before its move was known here.
+  if (is_serving_ && view_ != make_view()) send_view();
 }
 
 void Replica::handle_peer_disconnect(int peer_index) {
@@ -55,6 +55,7 @@ void Replica::handle_message(ConnectionId connection_id, const SubscribeRequest&
   subscriber_incarnations_[connection_id] = request.incarnation;
   GossipReply gossip{incarnations_, request.incarnation, true};
   gossip.has_lost_files = file_loss_.has_lost_files && !is_serving_;
+  gossip.has_damaged_log = file_loss_.has_damaged_log && !is_serving_;
   for (const Stream& stream : streams_) {
     if (stream.state.is_created()) gossip.reports.push_back(make_report(stream));
   }
@@ -69,11 +70,16 @@ void Replica::learn_incarnation(int peer_index, std::uint64_t incarnation) {
   if (is_serving_) send_view();
 }
 
-void Replica::send_view() {
-  view_ = incarnations_;
+Incarnations Replica::make_view() const {
+  Incarnations view = incarnations_;
   for (const int peer_index : peer_indices_) {
-    if (network_.is_colocated(peer_index)) view_[peer_index] = 0;
+    if (network_.is_colocated(peer_index)) view[peer_index] = 0;
   }
+  return view;
+}
+
+void Replica::send_view() {
+  view_ = make_view();
   for (const auto& [connection_id, client] : clients_) network_.send_reply(connection_id, ViewReply{view_});
 }
 
@@ -108,7 +114,10 @@ void Replica::handle_gossip(int peer_index, const GossipReply& gossip) {
   }
   peers_[peer_index].incarnation = gossip.incarnations[peer_index];
   learn_incarnation(peer_index, gossip.incarnations[peer_index]);
-  if (gossip.is_complete) peers_[peer_index].has_lost_files = gossip.has_lost_files;
+  if (gossip.is_complete) {
+    peers_[peer_index].has_lost_files = gossip.has_lost_files;
+    peers_[peer_index].has_damaged_log = gossip.has_damaged_log;
+  }
   for (const StreamReport& report : gossip.reports) {
     Stream& stream = get_stream(report.stream);
     PeerStream& peer = stream.peers[peer_index];
@@ -314,13 +323,17 @@ bool Replica::is_repair_pending(const Stream& stream) const {
 // The third replica may lack commits of the other two. If the run has no record, its first launch ended before it had
 // created all directories.
 void Replica::check_lost_files() const {
-  if (!file_loss_.has_lost_files || (streams_.empty() && !file_loss_.has_run_records)) return;
+  if (streams_.empty() && !file_loss_.has_run_records) return;
   for (const int peer_index : peer_indices_) {
-    if (!peers_[peer_index].has_lost_files) continue;
+    const Peer& peer = peers_[peer_index];
+    const bool have_both_lost_files = file_loss_.has_lost_files && peer.has_lost_files;
+    if (!have_both_lost_files && !(file_loss_.has_lost_files && peer.has_damaged_log) &&
+        !(file_loss_.has_damaged_log && peer.has_lost_files))
+      continue;
     throw Error(
-        "recovering could lose commits, because replicas {} and {} of the group have both lost files; give each "
-        "machine its former data directory, restore one of the two replicas, or choose another --output",
-        replica_index_, peer_index);
+        "recovering could lose commits, because replicas {} and {} of the group have both lost {}; give each machine "
+        "its former data directory, restore all files of one of the two replicas, or choose another --output",
+        replica_index_, peer_index, have_both_lost_files ? "files" : "records");
   }
 }
 

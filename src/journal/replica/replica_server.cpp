@@ -58,7 +58,8 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   void start_replica() {
     if (const auto& damage = storage_->get_damage()) log_error("{}; recovering from the peers", *damage);
     replica_.emplace(config_.replica_index, choose_epoch_number(), *storage_, static_cast<ReplicaNetwork&>(*this),
-                     FileLoss{config_.has_lost_files, config_.has_run_records});
+                     FileLoss{config_.has_lost_files, config_.has_damaged_log || storage_->has_damaged_log(),
+                              config_.has_run_records});
     server_.emplace(
         loop_, std::move(listening_socket_), derive_replica_key(config_.replica_index),
         [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },
@@ -118,12 +119,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     send_message(peers_[peer_index]->get_channel(), request);
   }
 
-  bool is_colocated(int peer_index) const override {
-    const auto is_local = [this](const EndpointResolver& resolve_endpoint) {
-      return resolve_endpoint().address == config_.replicas[config_.replica_index]().address;
-    };
-    return is_local(config_.replicas[peer_index]) && !std::ranges::all_of(config_.replicas, is_local);
-  }
+  bool is_colocated(int peer_index) const override { return config_.is_colocated && config_.is_colocated(peer_index); }
 
   EventLoop& loop_;
   FileDescriptor listening_socket_;

@@ -15,9 +15,13 @@ struct ReplicaConfig {
   // This switch keeps them there during an injected flush delay too; otherwise that delay follows the write. It
   // matters only to fault tests (journal/journal-storage.md).
   bool drop_unflushed_writes = false;
-  std::function<void()> on_damage;  // Optional. Called on another thread, before damaged files are repaired.
+  // Optional. Called on another thread, before damaged files are repaired.
+  std::function<void(bool is_in_log)> on_damage;
+  // Optional. Whether the peer is on this replica's machine, so that the two are no quorum.
+  std::function<bool(int peer_index)> is_colocated;
   // See journal::FileLoss.
   bool has_lost_files = false;
+  bool has_damaged_log = false;
   bool has_run_records = false;
 };
 

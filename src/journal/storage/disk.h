@@ -16,6 +16,7 @@ inline constexpr std::array kLogFiles = {kEvenLogFile, kOddLogFile};
 // Offsets and sizes of writes to the log files are multiples of this.
 inline constexpr std::size_t kLogAlignment = 4096;
 
+constexpr bool is_log_file(FileId file) { return file == kEvenLogFile || file == kOddLogFile; }
 constexpr std::uint64_t align_log_size(std::uint64_t size) { return (size + kLogAlignment - 1) & ~(kLogAlignment - 1); }
 
 // A missing file is empty. Each change is durable when it returns, or throws an Error that names the file. Any thread

@@ -178,6 +178,10 @@ std::optional<std::string> DiskScanner::find_damage(const Disk& disk) const {
     return fmt::format("{} is damaged or truncated at offset {} of {}", disk.get_path(kSegmentFile), intact_size,
                        manifest_segment_file_size_);
   }
+  return find_log_damage(disk);
+}
+
+std::optional<std::string> DiskScanner::find_log_damage(const Disk& disk) const {
   if (index_offset_) return std::nullopt;
   const auto follows_segments = [this](const StreamUpdate& update) {
     const auto position = streams_.find(update.stream);

@@ -34,10 +34,13 @@ class DiskScanner {
   // Returns the offset at which the scan of the segment file ended.
   std::uint64_t get_segment_file_size() const { return segment_cursor_.offset; }
   std::uint64_t get_last_segment_checksum() const { return segment_cursor_.last_frame_checksum; }
+  std::optional<std::uint64_t> get_manifest_checksum() const { return manifest_checksum_; }
   // Only an orderly shutdown writes the index.
   bool is_shut_down() const { return index_offset_.has_value(); }
   // Describes damage that an interrupted write cannot explain, or returns nullopt.
   std::optional<std::string> find_damage(const Disk& disk) const;
+  // As find_damage, for the write-ahead log alone.
+  std::optional<std::string> find_log_damage(const Disk& disk) const;
 
  private:
   struct LoggedUpdate {

@@ -140,6 +140,9 @@ void FileDisk::open_for_writing(bool drop_unflushed_writes) {
     open_for_reading(file);
   }
   for (const FileId file : kLogFiles) evict_clean_pages(read_descriptors_[file]);
+  log_sizes_.emplace(directory_);
+  // Storage truncates only a log that is not empty.
+  if (get_size(kEvenLogFile) + get_size(kOddLogFile) == 0) log_sizes_->clear_sizes();
   flush_ancestors(paths_[kSegmentFile]);
 }
 
@@ -207,12 +210,15 @@ void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
     open_for_reading(file);
     flush_directory(directory_);
   }
-  const bool is_log_file = file == kEvenLogFile || file == kOddLogFile;
-  if (is_log_file) bytes = copy_to_direct_buffer(bytes);
+  if (is_log_file(file)) bytes = copy_to_direct_buffer(bytes);
   const Duration flush_delay = get_injected_faults().flush_delay_ns;
   if (drop_unflushed_writes_) sleep_for(flush_delay);
   write_at_offset(write_descriptors_[file], paths_[file], offset, bytes);
-  if (!is_log_file) flush_data(write_descriptors_[file], paths_[file]);
+  if (is_log_file(file)) {
+    log_sizes_->raise_size(file, offset + bytes.size());
+  } else {
+    flush_data(write_descriptors_[file], paths_[file]);
+  }
   if (!drop_unflushed_writes_) sleep_for(flush_delay);
 }
 
@@ -227,6 +233,7 @@ void FileDisk::start_writeback(std::uint64_t offset, ByteSpan bytes) {
 
 void FileDisk::truncate_file(FileId file, std::uint64_t size) {
   const ScopedWait wait = report_wait(file);
+  if (is_log_file(file)) log_sizes_->clear_sizes();
   const int descriptor = write_descriptors_[file].get();
   if (ftruncate(descriptor, static_cast<off_t>(size)) < 0 || fdatasync(descriptor) < 0) {
     throw_system_error("cannot truncate " + get_path(file));
@@ -243,6 +250,7 @@ void FileDisk::replace_manifest(ByteSpan content) {
 void FileDisk::remove_file(FileId file) {
   const ScopedWait wait = report_wait(file);
   check_directory_path();
+  if (is_log_file(file)) log_sizes_->clear_sizes();
   if (unlink(paths_[file].c_str()) < 0) throw_system_error("cannot remove " + get_path(file));
 }
 

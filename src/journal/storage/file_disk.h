@@ -7,7 +7,7 @@
 
 #include "io/file.h"
 #include "io/wait_monitor.h"
-#include "journal/storage/disk.h"
+#include "journal/storage/log_size_file.h"
 
 namespace lomond::journal {
 
@@ -55,6 +55,7 @@ class FileDisk final : public Disk {
   std::array<FileDescriptor, kFileNames.size()> read_descriptors_;
   std::array<FileDescriptor, kFileNames.size()> write_descriptors_;
   std::array<std::optional<WaitMonitor>, kFileNames.size()> wait_monitors_;
+  std::optional<LogSizeFile> log_sizes_;
   std::unique_ptr<std::uint8_t, void (*)(void*)> direct_buffer_{nullptr, std::free};
   std::size_t direct_buffer_size_ = 0;
   bool drop_unflushed_writes_ = false;

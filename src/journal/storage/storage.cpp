@@ -13,7 +13,8 @@ constexpr std::size_t kCheckpointSizeFactor = 4;
 constexpr std::size_t kFastCompressionFactor = 8;
 }  // namespace
 
-Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits, const std::function<void()>& on_damage)
+Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits,
+                 const std::function<void(bool is_in_log)>& on_damage)
     : disk_(disk),
       tasks_(tasks),
       limits_(limits),
@@ -23,10 +24,11 @@ Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits, const std:
   DiskScanner scanner(PayloadCheck::kAll);
   scanner.scan_files(disk);
   damage_ = scanner.find_damage(disk);
+  has_damaged_log_ = damage_ && scanner.find_log_damage(disk);
   load_streams(scanner);
   if (!damage_ && !salvage_file_.get_streams().empty())
     damage_ = fmt::format("{} holds updates that follow a damaged one", disk.get_path(kSalvageFile));
-  if (damage_ && on_damage) on_damage();
+  if (damage_ && on_damage) on_damage(has_damaged_log_);
   segment_file_size_ = scanner.get_segment_file_size();
   last_segment_checksum_ = scanner.get_last_segment_checksum();
   if (damage_) ++get_counter("journal_damaged_disks");

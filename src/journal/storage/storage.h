@@ -41,10 +41,12 @@ class Storage {
 
   // Verifies every checksum, loads what precedes the first damage, and moves intact later updates to the salvage file.
   // If it finds damage, it calls on_damage before it truncates a file. Starts no task.
-  Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits, const std::function<void()>& on_damage = {});
+  Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits,
+          const std::function<void(bool is_in_log)>& on_damage = {});
 
   // Describes the damage that the constructor found.
   const std::optional<std::string>& get_damage() const { return damage_; }
+  bool has_damaged_log() const { return has_damaged_log_; }
   // `handler` is called when a stream's flushed_fence and flushed_position have been updated.
   void set_flush_handler(FlushHandler handler) { on_flush_ = std::move(handler); }
   std::deque<StoredStream>& get_streams() { return streams_; }
@@ -97,6 +99,7 @@ class Storage {
   StorageLimits limits_;
   FlushHandler on_flush_;
   std::optional<std::string> damage_;
+  bool has_damaged_log_ = false;
   SalvageFile salvage_file_{disk_};
   std::deque<StoredStream> streams_;
   std::vector<StoredStream*> dirty_streams_;

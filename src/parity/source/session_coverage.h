@@ -17,7 +17,8 @@ struct SessionCoverage {
 };
 
 // Why the stream of a session with is_whole_without_seal fails RecordSource::is_end_proven.
-inline constexpr std::string_view kUnprovenEndReason = "its venue is running, or a replica is missing or damaged";
+inline constexpr std::string_view kUnprovenEndReason =
+    "its venue is running, a replica is missing or damaged, or only one replica has its last record";
 
 SessionCoverage get_session_coverage(const SessionHeader& header);
 

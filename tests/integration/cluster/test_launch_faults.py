@@ -301,6 +301,27 @@ def test_retention_keeps_the_replicas_of_a_run_that_another_directory_attached_t
     assert not list(network.directory.glob("data*/run-*/journal"))
 
 
+@pytest.mark.parametrize("attaches", [True, False], ids=["attached", "resumed_copy"])
+def test_retention_deletes_replicas_only_with_the_last_directory_that_needs_them(network, command, attaches):
+    network.start_machines(5, MACHINES)
+    other_command = use_other_directory(network, command)
+    end_launcher(start_run(command), signal.SIGKILL if attaches else signal.SIGINT)
+    if not attaches:
+        shutil.copytree(command[-1], other_command[-1], symlinks=True)
+        finish_run(network, command)
+    finish_run(network, other_command)
+    expired_run, kept_run = (other_command[-1], command[-1]) if attaches else (command[-1], other_command[-1])
+    if attaches:
+        # One machine has failed to store its claims.
+        for path in network.directory.glob("data1/run-*/*ed-????????????????"):
+            path.unlink()
+    assert "from another output directory" in run_program("runs", expired_run.parent, "--delete-older-than", 0).stderr
+    assert len(list(network.directory.glob("data*/run-*/journal"))) == 3
+    for run in (kept_run, expired_run):
+        run_program("runs", run.parent, "--delete-older-than", 0)
+    assert not list(network.directory.glob("data*/run-*"))
+
+
 def test_retention_keeps_a_detached_run_whose_cluster_file_is_missing(network, command):
     network.start_machines(5, MACHINES)
     end_launcher(start_run(command), signal.SIGKILL)
@@ -339,12 +360,26 @@ def test_run_resumes_although_the_files_of_one_journal_machine_are_empty(network
     finish_run(network, command)
 
 
-def test_machine_without_a_replica_joins_although_it_cannot_store_the_launch_number(network, command):
-    network.start_machines(5, MACHINES.replace('"sequencer"', '"sequencer", "journal"'))
+@pytest.mark.parametrize("roles", ['"sequencer"', '"sequencer", "journal"'], ids=["sequencer", "journal"])
+def test_machine_without_a_replica_joins_although_it_cannot_store_the_launch_number(network, command, roles):
+    network.start_machines(5, MACHINES.replace('"sequencer"', roles))
     end_launcher(start_run(command), signal.SIGINT)
     for directory in network.directory.glob("data[45]/run-*"):
         (directory / "joined.bin.tmp/entry").mkdir(parents=True)  # The write fails, as on a full disk.
     finish_run(network, command)
+
+
+def test_new_replica_avoids_a_machine_that_cannot_store_the_launch_number(network, command):
+    directory = network.directory / "data1"
+    directory.mkdir()
+    network.wrappers[1] = ["unshare", "--mount", "sh", "-ec",
+                           'mount -t tmpfs -o size=4k none "$0"; echo > "$0/filler"; exec "$@"', directory]
+    network.start_machines(4, """feed = "unicast"
+machine = [{ name = "machine1", address = "192.0.2.1", roles = ["journal", "sequencer"] },
+           { name = "machine[2-3]", address = "192.0.2.[2-3]", roles = ["journal"] },
+           { name = "machine4", address = "192.0.2.4", roles = ["coordinator", "engine", "gateway", "host"] }]""")
+    write_spec(network.directory, network.directory / "day.itch", '[[strategy]]\ntype = "twap"\n')
+    run_program(*command)
 
 
 def test_wall_clock_starts_without_a_finished_host_of_a_lost_machine(network, command):

@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 from harness import finish_program, read_status
 from held_run import HeldRun, is_met_within
+from promises.cluster import pause_processes
 
 SHORT_FAILURE_TIMEOUT = 'failure_timeout = "2s"\n'
 
@@ -30,7 +31,7 @@ def test_one_machine_commits_nothing_after_a_disk_is_abandoned(network, run):
     replicas = run.wait_for_nodes("journal").values()
     machines = [replica["machine"] for replica in replicas]
     separate_replica = min(replicas, key=lambda replica: machines.count(replica["machine"]))
-    os.kill(separate_replica["pid"], signal.SIGSTOP)
+    pause_processes([separate_replica["pid"]])
     run.release_strategies()
     assert not is_met_within(5, lambda: run.has_marker("stopped")), "live received fills that one machine had saved"
     os.kill(separate_replica["pid"], signal.SIGCONT)

@@ -135,6 +135,34 @@ def test_retention_keeps_what_the_run_did_not_write(tmp_path):
     run_program("verify", run / "retry")
 
 
+def test_retention_keeps_a_users_files_in_the_subdirectories_of_a_run(tmp_path):
+    (tmp_path / "settings.py").touch()
+    (tmp_path / "idle.py").write_text("import lomond, settings\nclass Idle(lomond.Strategy): pass\n")
+    run = run_spec(tmp_path, generate_tape(tmp_path / "day.itch", 1000, 1), '[[strategy]]\npython = "idle.py"\n')
+    expected_files = {run / name for name in ("logs/notes.txt", "logs/mine.log", "builds/idle.py", "unpacked/a/b",
+                                              "journal/notes.txt", "journal/journal-0/segments.copy")}
+    for path in expected_files:
+        path.parent.mkdir(exist_ok=True)
+        path.touch()
+    run_program("runs", tmp_path, "--delete-older-than", 0)
+    expected_directories = {path.parent for path in expected_files} | {run / "unpacked"}
+    assert set(run.rglob("*")) == expected_files | expected_directories
+
+
+def test_machines_delete_a_run_in_a_shared_data_directory(tmp_path, network):
+    (tmp_path / "shared").mkdir()
+    for number in range(1, 5):
+        (tmp_path / f"data{number}").symlink_to("shared")
+    network.start_machines(4, MACHINES)
+    spec, run = write_spec(tmp_path, generate_tape(tmp_path / "day.itch", 1000, 1), SPEC)
+    run_program("run", spec, "--cluster", network.cluster_file, "--output", run)
+    [directory] = tmp_path.glob("shared/run-*/logs")
+    for index in range(3000):  # The machines' removals then overlap.
+        (directory / str(index)).touch()
+    run_program("collect", run, "--delete-replicas")
+    assert not list(tmp_path.glob("shared/*"))
+
+
 def test_replicas_are_deleted_only_after_a_complete_copy_is_flushed(tmp_path, start_run):
     run = tmp_path / "run"
     finish_program(start_run(run))

@@ -119,6 +119,16 @@ TEST(ResumptionTest, StartsNoMovedReplicaThatAPeersMachineHasNotStored) {
   EXPECT_PRED_FORMAT2(testing::IsSubstring, "journal2 cannot write placement.bin", run.get_latest().failure);
 }
 
+TEST(ResumptionTest, EndsWhenOnlyTwoReplicasWithOneAddressRemain) {
+  SimulatedLaunch run(1, 2);
+  run.setup.timeouts.failure = 2 * kSecond;
+  for (const MachineIndex machine : {0U, 1U}) run.setup.machines[machine].shared_address = 1;
+  run.run_for(5 * kSecond);
+  run.machines[2].power_off();
+  run.run_for(30 * kSecond);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "journal-0 and journal-1 are on one machine", run.get_latest().failure);
+}
+
 TEST(ResumptionTest, AbandonsOneDeadMachineButNotTwo) {
   ResumedRun run;
   run.move_replica(0);

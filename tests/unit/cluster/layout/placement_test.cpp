@@ -45,6 +45,14 @@ TEST_F(PlacementTest, RefusesTwoReplicasOnOneMachine) {
   EXPECT_THROW(place_nodes(topology, machines, is_lost, placement), Error);
 }
 
+TEST_F(PlacementTest, SeparatesReplicasByAddress) {
+  for (const MachineIndex machine : {0U, 1U, 2U}) machines[machine].shared_address = 1;
+  placement.clear();
+  place_nodes(topology, machines, is_lost, placement);
+  for (NodeIndex replica = 0; replica < 9; ++replica)
+    EXPECT_FALSE(is_same_machine(machines, placement[replica], placement[get_peers(replica)[0]])) << replica;
+}
+
 TEST(FlowWindowTest, FollowsOnlyTheSlowestConsumerAndNeverMovesBack) {
   SliceDemand demand{kNoSlice};
   for (const SliceDemand consumer : {SliceDemand{12, 40}, {10, 11}, {10, 19}}) demand.merge_demand(consumer);

@@ -166,10 +166,12 @@ TEST_F(RemoteDirectoryStoreTest, TwoRestoredBackupsDoNotHideTheCompleteCopy) {
   }
 }
 
-TEST_F(RemoteDirectoryStoreTest, EndOfAnUnsealedStreamNeedsTwoCurrentAndRecoveredReplicas) {
+TEST_F(RemoteDirectoryStoreTest, EndOfAnUnsealedStreamNeedsThreeCurrentAndRecoveredReplicasAfterACrash) {
   replicas.stop_all(SIGKILL);
   statuses[0] = {.failure = "it does not answer"};
   for (const int index : {1, 2}) start_server(index);
+  EXPECT_FALSE(open_source("open")->is_end_proven());
+  start_server(0);
   EXPECT_TRUE(open_source("open")->is_end_proven());
   {
     const FileDescriptor running_marker = mark_replica_running(replicas.get_directory(1));
@@ -182,6 +184,19 @@ TEST_F(RemoteDirectoryStoreTest, EndOfAnUnsealedStreamNeedsTwoCurrentAndRecovere
   statuses[1].is_current = false;
   EXPECT_FALSE(open_source("open")->is_end_proven());
   EXPECT_TRUE(open_source("sealed")->is_end_proven());
+}
+
+TEST_F(RemoteDirectoryStoreTest, EndOfAnUnsealedStreamNeedsTwoReplicasOfOneOrderlyStop) {
+  replicas.stop_all(SIGTERM);
+  statuses[0] = {.failure = "it does not answer"};
+  for (const int index : {1, 2}) {
+    mark_replica_shut_down(replicas.get_directory(index), {1, 1, 1});
+    start_server(index);
+  }
+  EXPECT_TRUE(open_source("open")->is_end_proven());
+  mark_replica_shut_down(replicas.get_directory(1), {2, 2, 2});
+  start_server(1);
+  EXPECT_FALSE(open_source("open")->is_end_proven());
 }
 
 TEST_F(RemoteDirectoryStoreTest, LocalAndRemoteReadersSkipUnreadableDirectories) {
