@@ -260,10 +260,14 @@ ssize_t __wrap_pread(int descriptor, void* data, std::size_t size, off_t offset)
 
 ssize_t __wrap_pwrite(int descriptor, const void* data, std::size_t size, off_t offset) {
   if (active_model != nullptr) {
-    const std::uint64_t bits = reinterpret_cast<std::uintptr_t>(data) | size | offset;
-    active_model->unaligned_write_count += bits % active_model->direct_alignment == 0 ? 0 : 1;
-    active_model->last_write_flags = fcntl(descriptor, F_GETFL);
-    if ((active_model->last_write_flags & O_DSYNC) == 0) active_model->unflushed_descriptors.insert(descriptor);
+    const int flags = fcntl(descriptor, F_GETFL);
+    if ((flags & O_DSYNC) == 0) active_model->unflushed_descriptors.insert(descriptor);
+    // That file is never written directly.
+    if (std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor)).filename() != "log-sizes") {
+      const std::uint64_t bits = reinterpret_cast<std::uintptr_t>(data) | size | offset;
+      active_model->unaligned_write_count += bits % active_model->direct_alignment == 0 ? 0 : 1;
+      active_model->last_write_flags = flags;
+    }
   }
   return __real_pwrite(descriptor, data, limit_transfer_size(size), offset);
 }
