@@ -12,8 +12,15 @@ packages, and machines that lack such a package. Both are covered now.
 **Failed attempt.** Hashing every file of a `RECORD` stopped the whole run when a package updated a cache that its wheel ships. A worker cannot tell that from an edit,
 so it was undone.
 
-**Cost.** A machine that lacks a recorded package, or has another version, does not run the strategy, even if the import would never be executed.
+**Second fix.** Data is checked in two ways that a package's own cache does not trigger. A package's hash includes the digests that its `RECORD` states for data files,
+which only an upgrade changes. For edits in place, the first worker that reads a package's data file stores its hash in `unpacked/package-data/`, and one that opens it for
+writing exempts it. The launcher compares those hashes before it resumes or repeats a run, and each host when it starts.
 
-**Not covered.** A package's data, and a name that a callback computes for `import_module`. Both remain external state.
+**Cost.** A cache that another program rewrites, such as a subprocess or another run, refuses the resume until its entry is deleted. The message names that entry.
+A package that is only named [matters once it is imported](bug-unexecuted-import-stopped-run.md).
 
-**Test.** `test_package_of_a_callback_is_recorded`.
+**Not covered.** A file that is edited in place while its sessions run, or that differs between machines from the start, is external state like any other file.
+So is a name that a callback computes for `import_module`.
+
+**Tests.** `test_package_of_a_callback_is_recorded`, `test_upgrade_of_only_package_data_refuses_the_command`, `test_changed_package_data_refuses_the_command`,
+`test_host_that_restarts_with_changed_package_data_seals_nothing` and `test_package_may_update_its_own_data`.

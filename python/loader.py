@@ -115,6 +115,36 @@ class _SpawnedBuild(_Build):
         return self.create_spec(fullname, self.script_path) if fullname == _SCRIPT_MODULE_NAME else None
 
 
+class _PackageWatcher:
+    """A finder that reports the first attempt to import each of its names, and finds nothing."""
+
+    def __init__(self) -> None:
+        self.names: set[str] = set()
+
+    def watch_names(self, names: list[str], on_use: abc.Callable[[str], None]) -> None:
+        self.names, self.on_use = set(names), on_use
+        if names:
+            sys.meta_path.insert(0, self)
+            os.register_at_fork(before=self.report_all_names)
+
+    def report_names(self, is_used: abc.Callable[[str], bool]) -> None:
+        for name in filter(is_used, sorted(self.names)):
+            self.on_use(name)
+            self.names.discard(name)
+
+    def report_all_names(self) -> None:
+        """Precedes the start of a child process, whose imports this process does not see."""
+        self.report_names(lambda _: True)
+
+    def find_spec(self, fullname: str, path: abc.Sequence[str] | None, target: object = None) -> None:
+        """The import of a member of a missing namespace package ends at that package."""
+        self.report_names(lambda name: name == fullname or (
+            name.startswith(f"{fullname}.") and machinery.PathFinder.find_spec(fullname, path) is None))
+
+
+_package_watcher = _PackageWatcher()
+
+
 def _prepare_spawning(plugin_path: str, script_path: str, build: _Build) -> None:
     """A spawned interpreter first unpickles the name of its parent's main module, which thereby runs _SPAWN_CODE.
 
@@ -126,6 +156,7 @@ def _prepare_spawning(plugin_path: str, script_path: str, build: _Build) -> None
 
     class SpawnSetup:
         def __reduce__(self) -> tuple[object, ...]:
+            _package_watcher.report_all_names()
             copy_paths = (build.copy_paths if isinstance(build, _SpawnedBuild)
                           else {path: find_copy_path(path) for path in build.paths | {script_path}})
             return exec, (_SPAWN_CODE, {"cache_tag": sys.implementation.cache_tag, "plugin_path": plugin_path,
@@ -256,6 +287,7 @@ def _list_imported_names(script_path: str) -> set[str]:
 
 def _locate_packages(expected_names: list[str], startup_modules: set[str]) -> dict[str, bytes]:
     """Returns the outermost modules that have a file, because a namespace package can span several distributions."""
+    _package_watcher.report_names(lambda name: name in sys.modules)
     paths = {}
     for name, module in list(sys.modules.items()):
         is_standard = name.partition(".")[0] in sys.stdlib_module_names or name.startswith("_sysconfigdata")

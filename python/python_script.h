@@ -1,6 +1,7 @@
 // The argument of lomond_create_python_strategy, which the program passes to liblomond_python.so.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -15,6 +16,8 @@ struct PythonScript {
   bool binds_callbacks_once = false;        // If so, assignments after the constructor have no effect.
   std::vector<std::string> expected_packages;
   bool expects_named_packages = false;  // If so, it also expects each package that an import statement names.
+  // Receives an expected package before any thread first tries to import it, also after the constructor.
+  std::function<void(const std::string&)> on_package_use;
 
   std::vector<std::string> final_import_roots;  // Receives sys.path after the constructor.
   // Receives the file or directory of each imported or expected package outside the standard library, by name, also if

@@ -238,6 +238,10 @@ Strategy* create_python_strategy(PythonScript& script, const std::set<std::strin
 
 Strategy* load_script(PythonScript& script, const Parameters& parameters) {
   const std::set<std::string> startup_modules = start_interpreter();
+  run_python([&] {
+    get_loader_function("_package_watcher")
+        .attr("watch_names")(script.expected_packages, py::cpp_function(script.on_package_use));
+  });
   const auto locate_packages = [&] {
     if (script.expects_named_packages) {
       for (const py::handle name : get_loader_function("_list_imported_names")(decode_path(script.path)))

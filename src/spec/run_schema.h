@@ -98,7 +98,8 @@ template <> struct Schema<StrategySpec> : StructSchema<Positional{5},
     Field<8, &StrategySpec::loaded_paths>,
     Field<9, &StrategySpec::rejection>,
     Field<10, &StrategySpec::previous_step_count>,
-    Field<11, &StrategySpec::has_constructor_failed>> {};
+    Field<11, &StrategySpec::has_constructor_failed>,
+    Field<12, &StrategySpec::is_trace_partial>> {};
 
 template <> struct Schema<RunSpec> : StructSchema<Positional{11},
     Field<1, &RunSpec::text>,

@@ -127,6 +127,7 @@ struct StrategySpec {
   std::vector<std::string> loaded_paths;  // The LoadTrace of its constructor.
   std::string rejection;                  // If not empty, its sessions halt at their start with this reason.
   bool has_constructor_failed = false;    // It is the cause of the rejection.
+  bool is_trace_partial = false;          // The constructor neither returned nor threw.
 
   std::optional<std::uint64_t> previous_step_count;  // Of `live` in the run that --previous names.
 };

@@ -7,9 +7,11 @@
 
 #include "adapters/isolation/shared_page.h"
 #include "base/codec.h"
+#include "base/diagnostic.h"
 #include "base/parallel.h"
 #include "cluster/control/strategy_limits.h"
 #include "runtime/loading/build_collector.h"
+#include "runtime/loading/package_data.h"
 #include "runtime/loading/strategy_loader.h"
 #include "runtime/strategy/strategy_runner.h"
 #include "runtime/stream/halt_error.h"
@@ -25,6 +27,8 @@ constexpr int kCheckTraceDescriptor = kFirstInheritedDescriptor + 2;
 
 // Bounds the memory and descriptors of constructors that wait.
 constexpr std::size_t kMaxWaitingCheckCount = 64;
+// A check ends at the second crash or timeout, like a session, or after this many attempts.
+constexpr int kMaxCheckAttemptCount = 8;
 
 struct CheckRequest {
   StrategyConfig config;  // Its build is the original file.
@@ -38,9 +42,21 @@ std::string read_from_start(const FileDescriptor& file) {
 
 struct ConstructorResult {
   std::string error;
-  bool has_returned = true;  // A crash or a hang is no error here: the run reports it with its call.
+  // Why the constructor neither returned nor threw. A crash or a hang is no error here: the run reports it with its
+  // call.
+  std::optional<ProcessExit> interruption;
   std::vector<std::string> created_paths;
 };
+
+bool is_constructor_interrupted(const ProcessExit& process_exit) {
+  if (process_exit.call != CallMonitor::kNoCall) return get_call_kind(process_exit.call) == CallKind::kConstructor;
+  // A kill between the calls can precede the write of the constructor's error.
+  return process_exit.kind == ProcessExit::Kind::kOutsideKill || process_exit.last_call == CallMonitor::kNoCall;
+}
+
+void set_installed_packages(StrategySpec& strategy, const std::vector<InstalledPackage>& packages) {
+  strategy.sim.strategy.installed_packages = strategy.live.strategy.installed_packages = packages;
+}
 
 // Runs one constructor in a child process.
 class ConstructorCheck {
@@ -54,10 +70,15 @@ class ConstructorCheck {
                                encode_value(request),
                                {monitor_.get_descriptor(), error_file_.get(), trace_file_.get()}};
     process_.start_process(options, [this, &strategy, &result, entry_path](const ProcessExit& process_exit) {
-      result = {read_from_start(error_file_), get_call_kind(process_exit.call) != CallKind::kConstructor};
+      result = {read_from_start(error_file_)};
+      strategy.is_trace_partial = is_constructor_interrupted(process_exit);
       ConstructorTrace trace = decode_constructor_trace(read_from_start(trace_file_), entry_path);
       strategy.loaded_paths = std::move(trace.loaded_paths);
-      strategy.sim.strategy.installed_packages = strategy.live.strategy.installed_packages = trace.installed_packages;
+      if (strategy.is_trace_partial) {
+        result.interruption = process_exit;
+      } else {
+        set_installed_packages(strategy, trace.installed_packages);
+      }
       result.created_paths = std::move(trace.created_paths);
     });
   }
@@ -110,9 +131,21 @@ void run_constructors(RunSpec& spec, const std::vector<std::size_t>& indices, st
   while (!checks.empty()) handle_events();
 }
 
+// The build of an interrupted constructor would lack the files that it had not yet loaded.
+void run_constructors_to_end(RunSpec& spec, std::vector<std::size_t> indices, std::vector<ConstructorResult>& results) {
+  std::vector<int> failure_counts(results.size());
+  for (int attempt = 0; attempt < kMaxCheckAttemptCount && !indices.empty(); ++attempt) {
+    run_constructors(spec, indices, results);
+    std::erase_if(indices, [&](std::size_t index) {
+      const std::optional<ProcessExit>& interruption = results[index].interruption;
+      return !interruption || (interruption->kind != ProcessExit::Kind::kOutsideKill && ++failure_counts[index] == 2);
+    });
+  }
+}
+
 // A constructor may read the cache that it has just written when it runs again, as it does for a resume.
 bool can_build_grow(StrategySpec strategy, const ConstructorResult& result) {
-  if (result.created_paths.empty() || !result.error.empty() || !result.has_returned) return false;
+  if (result.created_paths.empty() || !result.error.empty() || result.interruption) return false;
   try {
     const std::string name = collect_strategy_build(strategy).name;
     std::ranges::copy(result.created_paths, std::back_inserter(strategy.loaded_paths));
@@ -132,44 +165,82 @@ void name_build(StrategySpec& strategy, std::map<Bytes, std::string>& names) {
   strategy.sim.strategy.build = strategy.live.strategy.build = name;
 }
 
-// Lets each check recognize the packages with which the run started; see list_installed_packages.
-void copy_stored_packages(const Path& output_directory, RunSpec& spec) {
-  std::vector<StrategySpec> stored_strategies;
+// Returns the strategies of the run in output_directory by name, or none.
+std::map<std::string, StrategySpec> read_stored_strategies(const Path& output_directory) {
+  std::map<std::string, StrategySpec> strategies;
   try {
     const Path path = output_directory / kRunRecordFile;
-    stored_strategies = decode_run_record(to_bytes(read_file(path)), path).spec.strategies;
+    const RunRecord record = decode_run_record(to_bytes(read_file(path)), path);
+    for (const StrategySpec& strategy : record.spec.strategies)
+      strategies.emplace(strategy.sim.strategy.name, strategy);
   } catch (const Error&) {
-    return;  // There is no run, or the resume reports its damage.
+    // There is no run, or the resume reports its damage.
   }
-  const auto get_name = [](const StrategySpec& strategy) { return strategy.sim.strategy.name; };
-  for (StrategySpec& strategy : spec.strategies) {
-    const auto stored = std::ranges::find(stored_strategies, get_name(strategy), get_name);
-    if (stored != stored_strategies.end())
-      strategy.sim.strategy.installed_packages = stored->sim.strategy.installed_packages;
-  }
+  return strategies;
+}
+
+// A run keeps the outcome of its first check, although a complete one now finds more files and packages.
+void restore_trace(const StrategySpec& stored, StrategySpec& strategy) {
+  strategy.loaded_paths = stored.loaded_paths;
+  strategy.is_trace_partial = stored.is_trace_partial;
+  set_installed_packages(strategy, stored.sim.strategy.installed_packages);
+}
+
+// Returns the strategy's error, or an empty string. `stored` is null unless the run exists.
+std::string complete_strategy(StrategySpec& strategy, const ConstructorResult& result, const StrategySpec* stored,
+                              std::map<Bytes, std::string>& build_names) {
+  if (stored != nullptr && stored->is_trace_partial) restore_trace(*stored, strategy);
+  strategy.has_constructor_failed = !result.error.empty();
+  std::string error = result.error;
+  const StrategySpec unnamed_strategy = strategy;
+  if (error.empty() && !strategy.build_path.empty())
+    error = find_input_error([&] { name_build(strategy, build_names); });
+  if (!error.empty()) return fmt::format("{}: {}", strategy.location, error);
+  if (stored == nullptr || stored->rejection.empty() || stored->sim == strategy.sim) return "";
+
+  StrategySpec rejected_strategy = unnamed_strategy;
+  restore_trace(*stored, rejected_strategy);
+  if (rejected_strategy.sim != stored->sim) return "";
+  strategy = std::move(rejected_strategy);
+  strategy.has_constructor_failed = stored->has_constructor_failed;
+  print_diagnostic("The strategy '{}' loads now, but did not when the run started. Another --output would run it.\n",
+                   strategy.sim.strategy.name);
+  return stored->rejection;
 }
 
 }  // namespace
 
 void check_strategies(RunSpec& spec, const Path& output_directory) {
   raise_descriptor_limit();
-  copy_stored_packages(output_directory, spec);
+  const auto stored_strategies = read_stored_strategies(output_directory);
+  const auto find_stored_strategy = [&](const StrategySpec& strategy) {
+    const auto stored = stored_strategies.find(strategy.sim.strategy.name);
+    return stored != stored_strategies.end() ? &stored->second : nullptr;
+  };
+  // Each check then recognizes the packages with which the run started; see list_installed_packages.
+  for (StrategySpec& strategy : spec.strategies) {
+    if (const StrategySpec* stored = find_stored_strategy(strategy))
+      set_installed_packages(strategy, stored->sim.strategy.installed_packages);
+  }
   std::vector<ConstructorResult> results(spec.strategies.size());
   std::vector<std::size_t> indices(results.size());
   std::iota(indices.begin(), indices.end(), 0);
-  run_constructors(spec, indices, results);
+  run_constructors_to_end(spec, indices, results);
   std::erase_if(indices, [&](std::size_t index) { return !can_build_grow(spec.strategies[index], results[index]); });
-  run_constructors(spec, indices, results);
+  run_constructors_to_end(spec, indices, results);
+  if (const std::string change = describe_changed_package_data(output_directory); !change.empty())
+    throw InputError("{}", change);
   std::map<Bytes, std::string> build_names;
   StrategyErrors errors;
   bool has_valid_strategy = false;
   for (StrategySpec& strategy : spec.strategies) {
-    auto& [error, has_returned, created_paths] = results[errors.size()];
-    strategy.has_constructor_failed = !error.empty();
-    if (error.empty() && !strategy.build_path.empty())
-      error = find_input_error([&] { name_build(strategy, build_names); });
-    errors.push_back(error.empty() ? "" : fmt::format("{}: {}", strategy.location, error));
-    has_valid_strategy |= has_returned && error.empty();
+    const ConstructorResult& result = results[errors.size()];
+    if (result.interruption) {
+      print_diagnostic("warning: the build of '{}' may lack files, because its constructor did not finish: {}\n",
+                       strategy.sim.strategy.name, result.interruption->reason);
+    }
+    errors.push_back(complete_strategy(strategy, result, find_stored_strategy(strategy), build_names));
+    has_valid_strategy |= !result.interruption && errors.back().empty();
   }
   for (const std::string& error : errors) {
     if (!has_valid_strategy && !error.empty()) throw InputError("{}", error);

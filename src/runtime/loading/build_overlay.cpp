@@ -20,6 +20,9 @@ std::optional<Path> BuildOverlay::redirect_path(const Path& path, PathUse use) {
   if (use == PathUse::kLocate)
     return original_path != path && has_path(original_path) ? std::optional(original_path) : std::nullopt;
   if (use == PathUse::kWrite) record_write(original_path);
+  if (package_data_ != nullptr && (use == PathUse::kRead || use == PathUse::kWrite) &&
+      installed_files_.contains(original_path))
+    package_data_->record_use(original_path, use);
   if (!written_paths_.contains(original_path)) {
     if (build_ != nullptr) {
       if (auto copy_path = find_copy(original_path, use)) {

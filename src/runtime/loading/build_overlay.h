@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "runtime/loading/package_data.h"
 #include "runtime/loading/path_hook.h"
 #include "runtime/loading/search_paths.h"
 #include "runtime/loading/unpacked_build.h"
@@ -15,9 +16,9 @@ namespace lomond {
 // without the file.
 class BuildOverlay final : public PathHook {
  public:
-  // `build` is null for a build of one file.
-  BuildOverlay(const Path& entry_path, const UnpackedBuild* build)
-      : build_(build), installed_files_(entry_path.parent_path()) {}
+  // `build` is null for a build of one file. package_data may be null too.
+  BuildOverlay(const Path& entry_path, const UnpackedBuild* build, PackageDataRecorder* package_data)
+      : build_(build), package_data_(package_data), installed_files_(entry_path.parent_path()) {}
 
   // Earlier releases archived less than the constructor loads, so only later loads are checked.
   void finish_construction() { is_constructed_ = true; }
@@ -33,6 +34,7 @@ class BuildOverlay final : public PathHook {
   void check_unarchived_code(const Path& path);
 
   const UnpackedBuild* build_;
+  PackageDataRecorder* package_data_;
   InstalledFiles installed_files_;
   std::set<Path> written_paths_;
   std::set<Path> constructor_code_paths_;

@@ -11,6 +11,7 @@
 #include "runtime/loading/build_collector.h"
 #include "runtime/loading/build_overlay.h"
 #include "runtime/loading/installed_packages.h"
+#include "runtime/strategy/error_recording.h"
 #include "runtime/stream/halt_error.h"
 #include "runtime/stream/shared_inputs.h"
 #include "strategies/bundled.h"
@@ -132,8 +133,18 @@ PythonFactory* load_python_plugin() {
 struct LoadOptions {
   std::optional<int> trace_descriptor;
   bool is_legacy = false;
-  std::string* package_change = nullptr;  // If it is null, a changed package is an error.
+  std::string* package_change = nullptr;  // If it is null, the import of a changed package is an error.
 };
+
+// Ends the process unless the options accept a change, because an importing strategy could catch an exception.
+void report_package_change(const std::string& change, const LoadOptions& options) {
+  if (change.empty()) return;
+  if (options.package_change == nullptr) {
+    record_infrastructure_error(InfrastructureError("{}", change));
+    exit_with_error(change);
+  }
+  *options.package_change = change;
+}
 
 // The constructor has returned in the check before the run, so its exception is that of a call and not invalid input.
 class ConstructorError : public Error {
@@ -144,10 +155,12 @@ class ConstructorError : public Error {
 // The library or script of this process. A run's build is overlaid on the file system until the process exits.
 class ProcessBuild {
  public:
-  ProcessBuild(const StrategyConfig& config, const Path& builds_directory)
+  ProcessBuild(const StrategyConfig& config, const Path& builds_directory, const LoadOptions& options)
       : is_run_build_(Path(config.build).is_relative()) {
     try {
-      open_build(std::filesystem::absolute(builds_directory / config.build), config.kind == StrategyKind::kPython);
+      const bool records_data = options.package_change == nullptr && !config.installed_packages.empty();
+      open_build(std::filesystem::absolute(builds_directory / config.build), config.kind == StrategyKind::kPython,
+                 records_data);
     } catch (const std::exception& error) {
       if (!is_run_build_) throw;
       throw InfrastructureError("{}", error.what());
@@ -179,17 +192,21 @@ class ProcessBuild {
   }
 
  private:
-  void open_build(const Path& path, bool is_python) {
+  void open_build(const Path& path, bool is_python, bool records_package_data) {
     if (is_python) create_python_strategy_ = load_python_plugin();
     if (is_run_build_) check_run_build(path);
     const UnpackedBuild* build = is_build_archive(path) ? &archive_file_.emplace(path).get_build() : nullptr;
     entry_path_ = build != nullptr ? build->get_archive().entry_path : get_entry_path(path, is_python);
-    if (build != nullptr || is_run_build_) set_path_hook(&overlay_.emplace(entry_path_, build));
+    if (is_run_build_ && records_package_data) package_data_.emplace(path.parent_path().parent_path());
+    if (build != nullptr || is_run_build_)
+      set_path_hook(&overlay_.emplace(entry_path_, build, package_data_ ? &*package_data_ : nullptr));
   }
 
   Strategy* call_constructor(const std::function<Strategy*()>& constructor) const {
     try {
       return constructor();
+    } catch (const std::bad_alloc&) {
+      throw;
     } catch (const std::exception& error) {
       if (!is_run_build_) throw;
       throw ConstructorError("{}", error.what());
@@ -197,24 +214,24 @@ class ProcessBuild {
   }
 
   Strategy* construct_script(PythonScript& script, const StrategyConfig& config, const Parameters& parameters,
-                             const LoadOptions& options) const {
+                             const LoadOptions& options) {
     script.binds_callbacks_once = options.is_legacy;
     script.expects_named_packages = options.trace_descriptor.has_value();
     for (const InstalledPackage& package : config.installed_packages) script.expected_packages.push_back(package.name);
-    const auto check_packages = [&](std::string_view constructor_error) {
-      const std::string change = describe_changed_package(script, config.installed_packages, constructor_error);
-      if (change.empty()) return;
-      if (options.package_change == nullptr) throw InfrastructureError("{}", change);
-      *options.package_change = change;
+    script.on_package_use = [this, options](const std::string& name) {
+      report_package_change(package_changes_.use_package(name), options);
+    };
+    const auto check_packages = [&] {
+      report_package_change(package_changes_.find_changes(script, config.installed_packages), options);
     };
     Strategy* strategy = nullptr;
     try {
       strategy = call_constructor([&] { return create_python_strategy_(script, parameters); });
-    } catch (const ConstructorError& error) {
-      check_packages(error.what());
+    } catch (const ConstructorError&) {
+      check_packages();
       throw;
     }
-    check_packages("");
+    check_packages();
     return strategy;
   }
 
@@ -231,7 +248,9 @@ class ProcessBuild {
   PythonFactory* create_python_strategy_ = nullptr;
   std::optional<ArchiveFile> archive_file_;
   Path entry_path_;
+  std::optional<PackageDataRecorder> package_data_;
   std::optional<BuildOverlay> overlay_;
+  PackageChanges package_changes_;
 };
 
 std::unique_ptr<Strategy> create_strategy(const StrategyConfig& config, const Path& builds_directory,
@@ -244,7 +263,7 @@ std::unique_ptr<Strategy> create_strategy(const StrategyConfig& config, const Pa
     } else {
       static std::optional<ProcessBuild> build;
       LOMOND_CHECK(!build, "build={} is the second of this process", config.build);
-      strategy.reset(build.emplace(config, builds_directory).create_strategy(config, parameters, options));
+      strategy.reset(build.emplace(config, builds_directory, options).create_strategy(config, parameters, options));
     }
     parameters.check_all_used();
     return strategy;
@@ -253,6 +272,7 @@ std::unique_ptr<Strategy> create_strategy(const StrategyConfig& config, const Pa
   } catch (const ConstructorError&) {
     throw;
   } catch (const std::exception& error) {
+    if (Path(config.build).is_relative() && dynamic_cast<const std::bad_alloc*>(&error) != nullptr) throw;
     throw InputError("strategy '{}': {}", config.name, error.what());
   }
 }
@@ -271,7 +291,7 @@ std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, con
 }
 
 std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, int trace_descriptor) {
-  std::string ignored_change;  // The trace shows it.
+  static std::string ignored_change;  // The trace shows it.
   return create_strategy(config, {}, {.trace_descriptor = trace_descriptor, .package_change = &ignored_change});
 }
 

@@ -10,15 +10,16 @@
 namespace lomond {
 
 // config.build names an archived build in builds_directory, unless it is absolute. A process can load only one library
-// or script. Throws InfrastructureError if an archived build is damaged or cannot be unpacked, or an installed package
-// has changed, and Error if its constructor throws. Throws InputError for any other failure, such as an unknown
-// parameter. If `rejection` is not empty, it loads nothing and throws that.
+// or script. Throws InfrastructureError if an archived build is damaged or cannot be unpacked, and std::bad_alloc or
+// Error if its constructor throws. Throws InputError for any other failure, such as an unknown parameter. If
+// `rejection` is not empty, it loads nothing and throws that. The import of a changed installed package ends the
+// process as an infrastructure error.
 std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path& builds_directory,
                                         std::string_view rejection = {});
 
 // For the replay of a stored session, which can still match after an installed package has changed. Instead of
-// throwing, it then stores the message in package_change. `is_legacy` selects the behaviour of the releases that looked
-// up Python callbacks once and let a callback load any code.
+// ending the process, an import then stores the message in package_change, which must outlive the strategy. `is_legacy`
+// selects the behaviour of the releases that looked up Python callbacks once and let a callback load any code.
 std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, const Path& builds_directory,
                                                bool is_legacy, std::string& package_change);
 
