@@ -9,4 +9,7 @@
 **Fix.** A child keeps the shift that its parent had at the fork. It is read before the fork, because the parent may leave its call before the child first runs.
 The real clock would not do for the child, which often receives deadlines from its parent.
 
-**Test.** `test_clock_of_a_forked_child_does_not_jump`.
+**Second fix.** `multiprocessing.Pool` replaces a process from its own thread, whose clock is real, so the processes of one pool had different clocks. Once a call has forked,
+every later child of the process has the shift. Shifting all children was rejected, because a strategy may fork from a thread to get the real time.
+
+**Tests.** `test_clock_of_a_forked_child_does_not_jump` and `test_standard_library_works_on_every_path[replaced_pool_process]`.

@@ -8,6 +8,10 @@
 
 **Fix.** `std::bad_alloc` and `MemoryError` halt the session like an exceeded limit, which proves no divergence. The reason keeps the traceback.
 
-**Remaining.** A strategy that turns a failed allocation into another exception or a crash still gets `strategy`, and so do halts that earlier builds stored.
+**Second fix.** The tester of this fix, a model, found that the loader replaced the exception's type in a constructor. It now lets `std::bad_alloc` pass. A strategy can also
+turn a failed allocation into a crash or any exception, so the wrappers of `malloc`, `calloc`, `realloc`, the aligned allocations, `mmap` and `pthread_create` set a flag
+in the call monitor. A later exception or crash of that process gets the prefix "after a failed allocation", and proves no divergence.
 
-**Test.** `test_failed_allocation_on_one_path_is_no_divergence`.
+**Cost.** A process that has recovered from a failed allocation gets `incomplete` instead of `strategy` for an unrelated exception. Halts that earlier builds stored keep their verdict.
+
+**Tests.** `test_failed_allocation_on_one_path_is_no_divergence` and `test_consequences_of_a_failed_allocation_are_no_divergence`.

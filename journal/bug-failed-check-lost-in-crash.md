@@ -9,6 +9,7 @@
 **Fix.** The first failed check is copied to the page that the process shares with its parent. The parent passes it to the halting process, which stores it in the halt,
 as after an exception.
 
-**Remaining.** It is still lost if the strategy overwrites that page, or if the halting process fails before it reaches the call. The session then ends after its last saved event.
+**Second fix.** It was still lost if the strategy overwrote that page, or if the halting process failed before it reached the call. The check now has its own page, which is
+read-only except during the copy. A halt after the last saved event stores it with its own event index and time.
 
-**Test.** `test_failed_check_survives_the_end_of_its_process`.
+**Tests.** `test_failed_check_survives_the_end_of_its_process` and `test_failed_check_survives_a_stray_write_in_its_call`.

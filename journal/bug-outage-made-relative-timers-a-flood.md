@@ -7,8 +7,10 @@
 **Cause.** All overdue inputs have one delivery time, so the timers that they set relative to it share one due time.
 
 **Fix.** On the wall clock, only periodic timers count as timer events. A one-shot timer has counted as an output when it was set, at the original time of that input.
-Passing each input's lateness on to its timers was rejected, because checkpoints would have to store it.
 
-**Remaining.** If those timers' callbacks together make over 1,000,000 outputs, the session still halts, because they all occur within one second.
+**Second fix.** The session still halted if those timers' callbacks together made over 1,000,000 outputs. An input that is overdue by 100 ms or more now passes its lateness on
+to the one-shot timers that it sets, and their outputs count that much earlier.
 
-**Test.** `TimerFloodTest.ExcludesOnlyOneShotTimersOnTheWallClock`.
+**Cost.** Session checkpoints store that lateness, and have version 7. Versions 5 and 6 are still accepted.
+
+**Tests.** `TimerFloodTest.*`.

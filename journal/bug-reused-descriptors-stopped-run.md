@@ -9,6 +9,7 @@
 **Fix.** The process holds an unused file as a sentinel. Once that is closed, its errors are not the machine's or Lomond's, and `callback_timeout` without a call
 counts as a crash outside calls. Halting as soon as the sentinel is closed was rejected, because some such sessions finish correctly.
 
-**Remaining.** A strategy that closes and reuses single descriptors of Lomond, and not the sentinel, is not recognized.
+**Second fix.** A strategy could close single descriptors and spare the sentinel. `FileDescriptor` now marks its number, and wrappers of `close`, `close_range`, `closefrom`,
+`dup2` and `dup3` treat the closing of a marked one like that of the sentinel. The sentinel remains for direct system calls.
 
 **Test.** `test_strategy_that_closes_and_reuses_descriptors_is_halted_alone`.

@@ -9,6 +9,7 @@
 #include "io/directory_guard.h"
 #include "io/event_loop.h"
 #include "io/io_intervals.h"
+#include "io/owned_descriptors.h"
 
 namespace lomond {
 namespace {
@@ -47,7 +48,10 @@ void write_and_rename(const Path& path, std::string_view content, int flags, mod
 
 }  // namespace
 
+FileDescriptor::FileDescriptor(int descriptor) : descriptor_(descriptor) { set_descriptor_owned(descriptor_, true); }
+
 FileDescriptor::~FileDescriptor() {
+  set_descriptor_owned(descriptor_, false);
   if (is_open()) ::close(descriptor_);
 }
 

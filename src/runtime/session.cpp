@@ -8,7 +8,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kCheckpointFormatVersion = 6;
+constexpr std::uint32_t kCheckpointFormatVersion = 7;
 constexpr std::uint32_t kCheckpointVersionWithoutChecksums = 5;
 
 // A record of the session's checkpoint stream, after kCheckpointFormatVersion. The queue's delivery stamps and the
@@ -97,7 +97,7 @@ std::uint64_t Session::restore_checkpoint(SliceSource& slices) {
   const Bytes record = read_last_record(store_, get_checkpoint_stream(setup_), *checkpoint_sink_);
   Decoder decoder(record);
   decoder.read_into(version);
-  LOMOND_CHECK(version == kCheckpointFormatVersion || version == kCheckpointVersionWithoutChecksums,
+  LOMOND_CHECK(version >= kCheckpointVersionWithoutChecksums && version <= kCheckpointFormatVersion,
                "checkpoint version={}", version);
   decoder.read_into(checkpoint, stamps);
   if (version != kCheckpointVersionWithoutChecksums) decoder.read_into(feed_checksums_);
@@ -207,6 +207,7 @@ bool Session::deliver_feed_run(Timestamp barrier, std::uint64_t input_limit) {
 DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t input_limit) {
   const std::vector<Output>& outputs = runner_->get_context().get_outputs();
   while (input_count_ < input_limit) {
+    bool has_delivered_report = false;
     if (!deliver_feed_run(barrier, input_limit)) {
       const Input* input =
           unsaved_input_ != nullptr ? std::exchange(unsaved_input_, nullptr) : queue_->take_input(barrier);
@@ -216,7 +217,9 @@ DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t inpu
         unsaved_input_ = input;
         return DeliveryStop::kUnsavedInput;
       }
-      if (has_unstaged_inputs_ && input->source != InputSource::kFeed) stage_record(*input);
+      has_delivered_report = input->source == InputSource::kReport;
+      if (has_unstaged_inputs_ && input->source != InputSource::kFeed)
+        stage_record(queue_->get_report_count() - (has_delivered_report ? 1 : 0));
       runner_->deliver_input(*input, input_count_);
       input_digest_ = extend_digest(input_digest_, *input);
       if (input->source == InputSource::kFeed) add_to_checksum(feed_checksums_.current, *input->event);
@@ -228,8 +231,11 @@ DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t inpu
     } else if (!outputs.empty() || input_count_ % kMarkInterval == 0) {
       collect_outputs();
       if (input_count_ % kMarkInterval == 0) writer_.write_entry(make_mark());
+      if (has_delivered_report) stage_record(queue_->get_report_count());
       if (writer_.is_record_full()) append_record();
       return DeliveryStop::kOutputs;
+    } else if (has_delivered_report) {
+      stage_record(queue_->get_report_count());
     }
   }
   return DeliveryStop::kLimit;
@@ -285,12 +291,11 @@ void Session::append_record() {
   writer_.append_record(input_count_, input_digest_);
 }
 
-void Session::stage_record(const Input& next_input) {
+// It also follows each report's callback, so that a halt in recovery counts every report that the strategy has handled.
+void Session::stage_record(std::uint64_t delivered_report_count) {
   has_unstaged_inputs_ = false;
   if (setup_.staged_record == nullptr) return;
-  const DeliveredReports delivered_reports{queue_->get_report_count() -
-                                           (next_input.source == InputSource::kReport ? 1 : 0)};
-  writer_.stage_record(*setup_.staged_record, delivered_reports, input_count_, input_digest_);
+  writer_.stage_record(*setup_.staged_record, {delivered_report_count}, input_count_, input_digest_);
 }
 
 void Session::collect_outputs() {
@@ -363,6 +368,8 @@ SessionEnd Session::halt_session(HaltCause cause, const std::string& reason, boo
     for (const Output& output : runner_->get_context().get_outputs()) {
       if (std::holds_alternative<FailedCheck>(output.command)) end.halt->failed_check = output;
     }
+  } else if (monitor_.failed_check.call != CallMonitor::kNoCall) {
+    end.halt->failed_check = monitor_.failed_check.to_output();
   }
   end.restored_event_indices = restored_event_indices_;
   end.feed_checksums = feed_checksums_.list_checksums(false);

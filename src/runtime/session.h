@@ -83,7 +83,7 @@ class Session {
   void recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest);
   bool deliver_feed_run(Timestamp barrier, std::uint64_t input_limit);
   void append_record();
-  void stage_record(const Input& next_input);
+  void stage_record(std::uint64_t delivered_report_count);
   void collect_outputs();
   void write_delivered_reports(Timestamp output_time);
   void digest_output(ByteSpan encoding);

@@ -60,6 +60,10 @@ StrategyProcess::StrategyProcess(EventLoop& loop, CallMonitor& monitor, Strategy
 void StrategyProcess::start_process(ChildOptions options, std::function<void(const ProcessExit&)> on_exit) {
   options.log_descriptor = log_.get_write_descriptor();
   options.lifetime = ChildLifetime::kEndsWithDescendants;
+  const FileDescriptor check_file = create_memory_file(sizeof(CallMonitor::CheckRecord));
+  std::construct_at(failed_check_.emplace(check_file.get(), true).get_data<CallMonitor::CheckRecord>());
+  monitor_.check_descriptor = kFirstInheritedDescriptor + static_cast<int>(options.descriptors.size());
+  options.descriptors.push_back(check_file.get());
   process_.emplace(loop_, options,
                    [this, on_exit = std::move(on_exit)](int wait_status) { on_exit(finish_process(wait_status)); });
 }
@@ -113,7 +117,7 @@ std::optional<ProcessExit> StrategyProcess::find_violation(bool is_full_check) {
         fmt::format("the strategy exceeded cluster.callback_timeout = {}", format_duration(limits_.callback_timeout))};
   }
   // Lomond's code can wait forever on a descriptor that the strategy has closed and reused.
-  if (check_for_stall_outside_calls() && has_closed_sentinel(get_pid(), monitor_))
+  if (check_for_stall_outside_calls() && has_closed_descriptor(get_pid(), monitor_))
     return ProcessExit{kOwnExit, CallMonitor::kNoCall, "the worker stalled after the strategy closed its descriptors"};
 
   // The feed's memory can grow or shrink between the reads.
@@ -156,10 +160,16 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
     kind = kInternalError;
     reason += " after an internal error of Lomond";
   }
+  if (monitor_.has_failed_allocation.exchange(0) != 0 && kind == kOwnExit) reason.insert(0, kFailedAllocationPrefix);
+  ProcessExit result{kind, monitor_.current_call, reason};
+  if (monitor_.has_crashed_in_lomond.exchange(0) != 0 && kind == kOwnExit) {
+    result.reason += " in Lomond's code, after a defect there or a stray write or invalid pointer of the strategy";
+    result.halt_cause = HaltCause::kWorkerFailure;
+  }
   if (!violation_) violation_ = find_stray_write();
-  ProcessExit result = violation_.value_or(ProcessExit{kind, monitor_.current_call, reason});
+  if (violation_) result = *violation_;
   result.last_call = monitor_.last_call;
-  result.failed_check = monitor_.failed_check;
+  result.failed_check = *failed_check_->get_data<CallMonitor::CheckRecord>();
   result.is_injected = std::exchange(has_injected_kill_, false);
   // The destructor follows the seal, so no verdict reports its failure.
   if (result.kind != kOutsideKill && get_call_kind(result.call) == CallKind::kDestructor) {
@@ -169,6 +179,7 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   hang_detector_.take_hang();
   violation_.reset();
   monitor_.sentinel_descriptor = -1;
+  monitor_.has_lost_descriptor = 0;
   idle_duration_ = 0;
   stop_duration_ = 0;
   process_cpu_time_ = 0;

@@ -33,7 +33,8 @@ struct ProcessExit {
   std::string reason;
   CallId last_call = CallMonitor::kNoCall;  // That had ended.
   CallMonitor::CheckRecord failed_check;
-  bool is_injected = false;  // By inject_kill.
+  bool is_injected = false;                            // By inject_kill.
+  HaltCause halt_cause = HaltCause::kStrategyFailure;  // If the failure repeats in a call.
 };
 
 // Prepares the calling process for a strategy's code.
@@ -87,7 +88,8 @@ class StrategyProcess {
   HangDetector hang_detector_;
   BoundedLog log_;
   std::optional<ChildProcess> process_;
-  std::optional<ProcessExit> violation_;  // Why enforce_limits killed the process.
+  std::optional<SharedMapping> failed_check_;  // See CallMonitor::check_descriptor.
+  std::optional<ProcessExit> violation_;       // Why enforce_limits killed the process.
   bool has_injected_kill_ = false;
   Duration stop_duration_ = 0;
   CallId observed_last_call_ = CallMonitor::kNoCall;

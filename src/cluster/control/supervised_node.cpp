@@ -8,6 +8,7 @@
 
 #include "base/log.h"
 #include "cluster/control/control_intervals.h"
+#include "cluster/control/staged_record_file.h"
 
 namespace lomond {
 namespace {
@@ -33,7 +34,18 @@ std::string read_last_line(const Path& path) {
   return text;
 }
 
-// Of the whole machine, including those for the limit of a cgroup.
+// The signal stays pending until the process is reaped.
+bool has_received_sigkill(pid_t pid) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  std::uint64_t pending_signals = 0;
+  for (std::string word; status >> word;) {
+    if (word == "ShdPnd:") status >> std::hex >> pending_signals;
+  }
+  return (pending_signals >> (SIGKILL - 1) & 1) != 0;
+}
+
+}  // namespace
+
 std::uint64_t read_oom_kill_count() {
   std::ifstream statistics("/proc/vmstat");
   std::uint64_t count = 0;
@@ -42,8 +54,6 @@ std::uint64_t read_oom_kill_count() {
   }
   return 0;
 }
-
-}  // namespace
 
 SupervisedNode::SupervisedNode(MachineContext& machine, NodeIndex index, const NodeSpec& spec,
                                std::vector<FileDescriptor> sockets)
@@ -54,7 +64,9 @@ SupervisedNode::SupervisedNode(MachineContext& machine, NodeIndex index, const N
       data_directory_(Path(machine.launch.directory) / "journal" / spec_.name),
       sockets_(std::move(sockets)),
       restart_timer_(machine.loop, [this] { start_process(); }) {
-  if (spec.role == Role::kHost) session_counters_.emplace(machine.launch.plan.record.spec, spec);
+  if (spec.role != Role::kHost) return;
+  session_counters_.emplace(machine.launch.plan.record.spec, spec);
+  staged_records_ = create_staged_record_file(spec.sessions.size());
 }
 
 void SupervisedNode::start_process() {
@@ -85,9 +97,10 @@ void SupervisedNode::start_process() {
   if (session_counters_) {
     session_counters_->reset_totals();
     options.descriptors.push_back(session_counters_->get_descriptor());
+    options.descriptors.push_back(staged_records_.get());
   }
   machine_.node_table.owns_relay[index_] = false;
-  initial_oom_kill_count_ = read_oom_kill_count();
+  survived_oom_kill_count_ = read_oom_kill_count();
   is_kill_requested_ = false;
   process_.emplace(machine_.loop, options, [this](int status) { handle_exit(status); });
   silence_ = 0;
@@ -168,6 +181,11 @@ void SupervisedNode::add_silence(Duration interval, bool has_local_live_host) {
   if (silence_ > get_failure_timeout() || (is_awaited && pause_duration_ >= kMaxPauseDuration)) send_signal(SIGKILL);
 }
 
+void SupervisedNode::record_oom_kill_count(std::uint64_t count) {
+  if (process_ && count > survived_oom_kill_count_ && !has_received_sigkill(process_->get_pid()))
+    survived_oom_kill_count_ = count;
+}
+
 void SupervisedNode::handle_exit(int status) {
   process_.reset();
   if (on_stopped_) return on_stopped_();
@@ -176,7 +194,7 @@ void SupervisedNode::handle_exit(int status) {
     return machine_.on_event(NodeExited{index_, read_last_line(log_path_), true});
   // Unlike other kills, those for lack of memory can repeat without end.
   const bool has_sigkill = WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
-  const bool is_out_of_memory = has_sigkill && !is_kill_requested_ && read_oom_kill_count() > initial_oom_kill_count_;
+  const bool is_out_of_memory = has_sigkill && !is_kill_requested_ && read_oom_kill_count() > survived_oom_kill_count_;
   // A node exits with status 0 only after SIGTERM.
   const bool was_killed = status == 0 || has_sigkill || (WIFSIGNALED(status) && WTERMSIG(status) == SIGTERM);
   const bool is_failure = !was_killed || is_out_of_memory;

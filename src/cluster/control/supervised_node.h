@@ -15,11 +15,15 @@ inline constexpr int kFirstServiceDescriptor = kNodeTableDescriptor + 2;
 inline constexpr int kRequestDescriptor = kFirstServiceDescriptor + kServiceCount;  // Engines: the UDP port of kFeed.
 inline constexpr int kPublisherRequestDescriptor = kRequestDescriptor - 1;          // Publishers lack Service::kPublic.
 inline constexpr int kHostCountersDescriptor = kFirstServiceDescriptor;             // Hosts, which have no sockets.
+inline constexpr int kHostStagedRecordsDescriptor = kHostCountersDescriptor + 1;
 
 constexpr int get_service_descriptor(Service service) { return kFirstServiceDescriptor + static_cast<int>(service); }
 
 // The exit status of a node that has met a later assignment of its work. It is not restarted.
 inline constexpr int kSupersededStatus = 4;
+
+// Returns the kernel's count of kills for lack of memory on the whole machine, including those for a cgroup's limit.
+std::uint64_t read_oom_kill_count();
 
 // What the nodes of one machine share.
 struct MachineContext {
@@ -47,6 +51,8 @@ class SupervisedNode {
   // Restarts a node that has been silent for the failure timeout, or is paused while others wait. Counting calls
   // instead of reading a clock keeps a stall of the whole machine from looking like a failure.
   void add_silence(Duration interval, bool has_local_live_host);
+  // Takes a result of read_oom_kill_count, whose kills were of other processes unless this one is now being killed.
+  void record_oom_kill_count(std::uint64_t count);
 
  private:
   Duration get_failure_timeout() const { return machine_.launch.plan.record.spec.cluster.failure_timeout; }
@@ -62,6 +68,7 @@ class SupervisedNode {
   Path data_directory_;
   std::vector<FileDescriptor> sockets_;
   std::optional<SessionCounters> session_counters_;  // Hosts only.
+  FileDescriptor staged_records_;                    // Likewise.
   std::optional<ChildProcess> process_;
   std::optional<Channel> channel_;
   Timer restart_timer_;
@@ -70,7 +77,7 @@ class SupervisedNode {
   Duration silence_ = 0;
   Timestamp start_time_ = 0;
   double reported_progress_ = 0;
-  std::uint64_t initial_oom_kill_count_ = 0;
+  std::uint64_t survived_oom_kill_count_ = 0;
   bool is_kill_requested_ = false;  // By this supervisor.
   FailureCounter failures_;
   Duration pause_duration_ = 0;

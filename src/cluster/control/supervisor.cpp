@@ -30,7 +30,11 @@ Supervisor::Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoi
       silence_check_(loop, [this] {
         const bool has_live_host =
             std::ranges::any_of(nodes_, [](const auto& entry) { return entry.second.is_live_host(); });
-        for (auto& [index, node] : nodes_) node.add_silence(kSilenceCheckInterval, has_live_host);
+        const std::uint64_t oom_kill_count = read_oom_kill_count();
+        for (auto& [index, node] : nodes_) {
+          node.record_oom_kill_count(oom_kill_count);
+          node.add_silence(kSilenceCheckInterval, has_live_host);
+        }
         std::erase_if(removed_nodes_, [](const auto& entry) { return !entry.second.has_process(); });
       }) {
   context_.node_table.set_publishers(topology_);

@@ -33,6 +33,7 @@ void FailureTracker::record_exit(const ProcessExit& process_exit, SliceIndex sli
     record_strategy_failure(process_exit);
   }
   monitor_.set_fatal_call(fatal_call_, fatal_cause_, fatal_reason_);
+  if (process_exit.failed_check.call != CallMonitor::kNoCall) fatal_check_ = process_exit.failed_check;
   monitor_.failed_check = fatal_check_;
 }
 
@@ -68,12 +69,11 @@ void FailureTracker::record_strategy_failure(const ProcessExit& process_exit) {
   const bool is_repeated =
       process_exit.call == failed_call_ || (kind != CallKind::kInput && kind == get_call_kind(failed_call_));
   failed_call_ = process_exit.call;
-  fatal_check_ = process_exit.failed_check;
   ++strategy_failure_count_;
   const bool was_halting = fatal_call_ != CallMonitor::kNoCall;
   if (is_repeated || was_halting || strategy_failure_count_ >= kMaxFailureCount ||
       process_exit.kind == ProcessExit::Kind::kMemoryLimit) {
-    schedule_halt(HaltCause::kStrategyFailure, process_exit.call, process_exit.reason);
+    schedule_halt(process_exit.halt_cause, process_exit.call, process_exit.reason);
   }
 }
 

@@ -33,7 +33,11 @@ class Host {
     if (!pool_) {
       ring_.get_header().first_live_slice = window.passed_end;
       feed_.set_first_window_base(window.base);
-      start_workers();
+      try {
+        start_workers();
+      } catch (const Error&) {
+        std::terminate();  // The connection that delivered the window would only close, and the run would wait forever.
+      }
     }
     windows_->set_peer_waiting(window.has_waiting_host);
   }

@@ -66,8 +66,9 @@ std::uint64_t HostedSession::read_step_count() const {
 void HostedSession::start_worker(ChildOptions options, std::function<void(const ProcessExit&)> on_exit) {
   options.arguments = {"internal-worker", stream_};
   options.input = encode_value(launch_);
-  options.descriptors.insert(options.descriptors.end(), {page_.get_descriptor(), wakeup_.get(), kHostCountersDescriptor,
-                                                         staged_record_file_.get()});
+  const int staged_records = staged_record_file_.is_open() ? staged_record_file_.get() : kHostStagedRecordsDescriptor;
+  options.descriptors.insert(options.descriptors.end(),
+                             {page_.get_descriptor(), wakeup_.get(), kHostCountersDescriptor, staged_records});
   process_.start_process(std::move(options), [this, on_exit = std::move(on_exit)](const ProcessExit& process_exit) {
     update_usage_counters();
     pinned_slices_.clear();

@@ -62,7 +62,8 @@ class HostedSession {
   const std::string stream_;
   SharedPage<WorkerPage> page_;
   FileDescriptor wakeup_;
-  FileDescriptor staged_record_file_ = create_memory_file(sizeof(StagedRecord));
+  FileDescriptor staged_record_file_ =
+      launch_.staged_record_offset ? FileDescriptor() : create_memory_file(sizeof(StagedRecord));
   SessionDemand demand_;
   WindowIndex window_index_ = kMainWindow;
   std::uint32_t move_count_ = 0;

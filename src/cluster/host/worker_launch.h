@@ -18,6 +18,8 @@ struct WorkerLaunch {
   std::vector<std::uint32_t> gateway_indices;
   std::string rejection;
   std::string relay_name;
+  // In the supervisor's file. Without it, the host has a file for this session's record alone.
+  std::optional<std::size_t> staged_record_offset;
 
   bool has_dependent_steps() const {
     return assignment.path == SessionPath::kLive || assignment.path == SessionPath::kSim;

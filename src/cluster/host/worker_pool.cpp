@@ -4,14 +4,24 @@
 
 #include "base/log.h"
 #include "base/parallel.h"
+#include "cluster/control/staged_record_file.h"
 #include "cluster/host/machine_relays.h"
 #include "runtime/loading/archive_file.h"
+#include "runtime/loading/package_data.h"
 
 namespace lomond {
 namespace {
 
 FileDescriptor reopen_read_only(int descriptor) {
   return open_file(fmt::format("/proc/self/fd/{}", descriptor), O_RDONLY);
+}
+
+// The launcher checks only its own machine.
+void check_package_data(const Path& run_directory) {
+  WaitMonitor disk_wait(WaitKind::kDisk, run_directory.string());
+  const ScopedWait wait(disk_wait);
+  if (const std::string change = describe_changed_package_data(run_directory); !change.empty())
+    throw Error("{}", change);
 }
 
 // A session with a late start_time skips to its first slice at once, and waits there until the window reaches it.
@@ -49,6 +59,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
     ++worker_counts[&get_template(worker)];
   }
   std::ranges::for_each(builds, unpack_run_build);
+  check_package_data(context.get_launch().directory);
   for (const auto& [process_template, count] : worker_counts) process_template->reserve_children(count);
   for (Worker& worker : workers_) start_worker(worker);
   limit_check_.schedule_periodic(HangDetector::kCheckInterval);
@@ -68,7 +79,8 @@ WorkerLaunch WorkerPool::make_launch(SessionAssignment session) const {
           .session_index = workers_.size(),
           .gateway_indices = context_.get_node().gateway_indices,
           .rejection = strategy.rejection,
-          .relay_name = get_relay_name(context_, session.strategy_index)};
+          .relay_name = get_relay_name(context_, session.strategy_index),
+          .staged_record_offset = find_staged_record_offset(kHostStagedRecordsDescriptor, workers_.size())};
 }
 
 ProcessTemplate& WorkerPool::get_template(const Worker& worker) {

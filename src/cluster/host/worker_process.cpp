@@ -177,7 +177,8 @@ class Worker {
   SharedMapping ring_;
   FileDescriptor predictor_page_file_{launch_.shape.has_predictors ? fcntl(kPageDescriptor, F_DUPFD_CLOEXEC, 0) : -1};
   SharedPage<WorkerPage> page_;
-  SharedMapping staged_record_{FileDescriptor(kStagedRecordDescriptor).get(), true};
+  SharedMapping staged_record_{FileDescriptor(kStagedRecordDescriptor).get(), true,
+                               launch_.staged_record_offset.value_or(0), sizeof(StagedRecord)};
   std::string stream_;
   std::unique_ptr<JournalStore> journal_;
   RelayedStore store_;

@@ -78,7 +78,8 @@ CheckResult replay_in_child_process(const SessionScan& session, const SessionSca
   const ProcessExit child_exit = run_child(options, monitor, strategy_owner.run->get_contents());
   if (std::filesystem::exists(request.result_path))
     return decode_value<CheckResult>(to_bytes(read_file(request.result_path)));
-  if (child_exit.kind == ProcessExit::Kind::kOwnExit && child_exit.call != CallMonitor::kNoCall) {
+  if (child_exit.kind == ProcessExit::Kind::kOwnExit && child_exit.call != CallMonitor::kNoCall &&
+      is_exception_or_crash(child_exit.halt_cause, child_exit.reason)) {
     return ReplayFailure{get_call_event_index(child_exit.call),
                          fmt::format("{}, in {}", child_exit.reason, describe_call(child_exit.call))};
   }

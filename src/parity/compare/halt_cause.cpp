@@ -82,11 +82,11 @@ std::optional<Finding> explain_one_sided_failure(const SessionPair& sessions, st
   const Halt* halt = failed.get_halt();
   if (halt == nullptr || !is_exception_or_crash(halt->cause, halt->reason) || !is_halt_in_common_call(*halt))
     return std::nullopt;
-  if (!other.header || halt->event_index != failed.input_count || alignment.difference ||
-      !alignment.read_error.empty() ||
-      failed.get_config().environment.clock_offset != other.get_config().environment.clock_offset) {
+  if (!other.header || halt->event_index != failed.input_count || alignment.difference || !alignment.read_error.empty())
     return std::nullopt;
-  }
+  const bool can_read_clock = halt->is_at_input || !is_halt_in_call(*halt, CallKind::kConstructor);
+  if (can_read_clock && failed.get_config().environment.clock_offset != other.get_config().environment.clock_offset)
+    return std::nullopt;
   try {
     std::optional<Finding> finding = explain_replay_failure({other, 1 - side, {sessions[0]->label, sessions[1]->label}},
                                                             failed, {halt->event_index, halt->reason});

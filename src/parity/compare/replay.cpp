@@ -36,6 +36,11 @@ std::string select_process_path(const SessionScan& session, const ReplayOptions&
   return options.stop_index || session.get_halt() != nullptr ? session.path : "replay";
 }
 
+// A crash in Lomond's code during a callback is a failure of the worker.
+bool is_halt_in_failed_call(const Halt& halt) {
+  return halt.cause == HaltCause::kStrategyFailure || (halt.cause == HaltCause::kWorkerFailure && halt.is_at_input);
+}
+
 class InteractiveReplay {
  public:
   InteractiveReplay(const SessionScan& session, const ReplayOptions& options, std::string& package_change)
@@ -69,7 +74,7 @@ class InteractiveReplay {
       if (const auto mismatch = replay_.replay_inputs()) return report_mismatch(*mismatch);
     }
     const std::uint64_t input_count = replay_.get_input_count();
-    if (const Halt* halt = session_.get_halt(); halt != nullptr && halt->cause == HaltCause::kStrategyFailure)
+    if (const Halt* halt = session_.get_halt(); halt != nullptr && is_halt_in_failed_call(*halt))
       return repeat_failed_call(*halt);
     const std::string message = fmt::format("Replayed {} events. All outputs match the journal.", input_count);
     if (session_.is_complete()) return {kMatched, message};

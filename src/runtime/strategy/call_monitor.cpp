@@ -25,12 +25,20 @@ std::string describe_call(CallId call) {
   return "none of the strategy's calls";
 }
 
-void CallMonitor::record_failed_check(const FailedCheck& check) {
-  failed_check.name_size = check.name.copy(failed_check.name.data(), failed_check.name.size());
-  failed_check.symbol = check.symbol;
-  failed_check.believed_position = check.believed_position;
-  failed_check.actual_position = check.actual_position;
-  failed_check.call = current_call;
+CallMonitor::CheckRecord CallMonitor::CheckRecord::from_output(CallId call, const Output& output) {
+  const auto& check = std::get<FailedCheck>(output.command);
+  CheckRecord record{.call = call,
+                     .input_count = output.input_count,
+                     .time = output.time,
+                     .symbol = check.symbol,
+                     .believed_position = check.believed_position,
+                     .actual_position = check.actual_position};
+  record.name_size = check.name.copy(record.name.data(), record.name.size());
+  return record;
+}
+
+Output CallMonitor::CheckRecord::to_output() const {
+  return {input_count, time, FailedCheck{std::string(get_name()), symbol, believed_position, actual_position}};
 }
 
 void CallMonitor::set_fatal_call(CallId call, HaltCause cause, std::string_view reason) {

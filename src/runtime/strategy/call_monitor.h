@@ -23,21 +23,30 @@ constexpr std::uint64_t get_call_event_index(CallId call) { return call & ((Call
 // Returns text such as "on_start" or "on_save before event 812".
 std::string describe_call(CallId call);
 
+// Starts the reason of an exception or a crash that can be due to the machine's memory, so is_exception_or_crash does
+// not match it.
+inline constexpr std::string_view kFailedAllocationPrefix = "after a failed allocation, ";
+
+// A longer name is truncated, because a failed check must not halt the session.
 inline constexpr std::size_t kMaxInvariantNameSize = 256;
 
 struct CallMonitor {
   static constexpr CallId kNoCall = UINT64_MAX;
   static constexpr CallId kFirstCall = UINT64_MAX - 1;  // As the fatal call: no code of the strategy may run.
 
-  // A FailedCheck without pointers, so that it outlasts a crash or a hang of the call that made it.
+  // The Output of a FailedCheck without pointers, so that it outlasts a crash or a hang of the call that made it.
   struct CheckRecord {
     CallId call = kNoCall;
+    std::uint64_t input_count = 0;
+    Timestamp time = 0;
     std::array<char, kMaxInvariantNameSize> name{};
     std::size_t name_size = 0;
     Symbol symbol;
     Quantity believed_position = 0;
     Quantity actual_position = 0;
 
+    static CheckRecord from_output(CallId call, const Output& output);
+    Output to_output() const;
     std::string_view get_name() const { return {name.data(), std::min(name_size, name.size())}; }
   };
 
@@ -50,7 +59,6 @@ struct CallMonitor {
     last_call.store(current_call.load(std::memory_order_relaxed), std::memory_order_relaxed);
     current_call.store(kNoCall, std::memory_order_relaxed);
   }
-  void record_failed_check(const FailedCheck& check);
   // Makes the next process halt its session when it reaches `call`.
   void set_fatal_call(CallId call, HaltCause cause, std::string_view reason);
 
@@ -61,13 +69,17 @@ struct CallMonitor {
   std::atomic<std::size_t> feed_memory_size = 0;    // The private memory that holds books and slices.
   std::atomic<int> has_infrastructure_error = 0;    // Not a bool, because a stray write can store any value.
   std::atomic<int> has_internal_error = 0;          // A LOMOND_CHECK has failed.
-  CallId fatal_call = kNoCall;                      // A call in which earlier processes failed.
+  std::atomic<int> has_failed_allocation = 0;
+  std::atomic<int> has_crashed_in_lomond = 0;  // See crash_location.h.
+  std::atomic<int> has_lost_descriptor = 0;    // See owned_descriptors.h.
+  CallId fatal_call = kNoCall;                 // A call in which earlier processes failed.
   HaltCause fatal_cause = HaltCause::kStrategyFailure;
   std::array<char, 1024> fatal_reason{};
-  // An unused file of the process; see has_closed_sentinel.
+  // An unused file of the process; see has_closed_descriptor.
   std::atomic<int> sentinel_descriptor = -1;
   std::atomic<std::uint64_t> sentinel_inode = 0;
-  CheckRecord failed_check;  // The session's first, if this process or an earlier one's fatal call made it.
+  int check_descriptor = -1;  // An inherited file with a CheckRecord, which receives this process's failed check.
+  CheckRecord failed_check;   // The session's first, if an earlier process made it.
 };
 
 }  // namespace lomond

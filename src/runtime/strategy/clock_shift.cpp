@@ -1,6 +1,5 @@
 #include "runtime/strategy/clock_shift.h"
 
-#include <link.h>
 #include <mqueue.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -12,6 +11,8 @@
 #include <ctime>
 
 #include "base/next_definition.h"
+#include "base/planted_bug.h"
+#include "runtime/strategy/library_name.h"
 
 namespace lomond {
 namespace {
@@ -27,14 +28,12 @@ constinit thread_local const CallMonitor* shifted_monitor = nullptr;
 // A forked child shares the monitor, which goes on showing its parent's calls.
 constinit thread_local bool is_forked_thread = false;
 constinit thread_local bool was_shifted_at_fork = false;
+constinit std::atomic<bool> has_shifted_child = false;
 // Any thread can wait for a deadline that a callback has computed.
 constinit std::atomic<std::time_t> clock_lag_seconds = 0;
 
 bool is_in_authentication_library(void* address) {
-  dl_find_object library{};
-  if (_dl_find_object(address, &library) != 0) return false;
-  const std::string_view path = library.dlfo_link_map->l_name;
-  const std::string_view name = path.substr(path.rfind('/') + 1);
+  const std::string_view name = find_library_name(address).value_or("");
   return std::ranges::any_of(kAuthenticationLibraries, [name](const char* prefix) { return name.starts_with(prefix); });
 }
 
@@ -42,6 +41,12 @@ bool is_clock_shifted() {
   if (is_forked_thread) return was_shifted_at_fork;
   return shifted_monitor != nullptr &&
          shifted_monitor->current_call.load(std::memory_order_relaxed) != CallMonitor::kNoCall;
+}
+
+// A pool that a call has started replaces its processes from another thread, and they must all have one clock.
+void prepare_fork() {
+  if (is_clock_shifted()) has_shifted_child = true;
+  was_shifted_at_fork = has_shifted_child;
 }
 
 [[maybe_unused]] void shift_system_time(std::time_t& seconds, void* caller_address) {
@@ -78,7 +83,7 @@ ClockShift::ClockShift(const CallMonitor& monitor, std::string_view path) {
   if (path == "sim") return;
   clock_lag_seconds = path == "live" ? kClockShiftSeconds : 2 * kClockShiftSeconds;
   shifted_monitor = &monitor;
-  pthread_atfork([] { was_shifted_at_fork = is_clock_shifted(); }, nullptr, [] { is_forked_thread = true; });
+  pthread_atfork(prepare_fork, nullptr, [] { is_forked_thread = true; });
 }
 
 ClockShift::~ClockShift() { shifted_monitor = nullptr; }
@@ -113,6 +118,7 @@ int gettimeofday(timeval* result, void* time_zone) noexcept {
 }
 
 int timespec_get(timespec* result, int base) noexcept {
+  if (lomond::is_bug_planted("invalid_time_address")) result = reinterpret_cast<timespec*>(alignof(timespec));
   const int status = LOMOND_NEXT_DEFINITION(timespec_get)(result, base);
   if (status == TIME_UTC) lomond::shift_system_time(result->tv_sec, __builtin_return_address(0));
   return status;

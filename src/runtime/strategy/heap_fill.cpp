@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cerrno>
 #include <cstdlib>
 #include <cstring>
 
 #include "base/next_definition.h"
+#include "runtime/strategy/allocation_failure.h"
 
 namespace lomond {
 namespace {
@@ -38,7 +40,7 @@ std::uint8_t get_fill_byte(std::string_view path) {
 
 // Fills the bytes from `offset` to `size`, and returns `block`.
 [[maybe_unused]] void* fill_block(void* block, std::size_t offset, std::size_t size) {
-  if (!is_fill_active() || block == nullptr || size <= offset) return block;
+  if (check_allocation(block, size) == nullptr || !is_fill_active() || size <= offset) return block;
   const std::size_t fill_size = std::min(size - offset, kAlwaysFilledSize + fill_state.remaining_budget);
   if (fill_size > kAlwaysFilledSize) fill_state.remaining_budget -= fill_size - kAlwaysFilledSize;
   std::memset(static_cast<char*>(block) + offset, fill_state.fill_byte, fill_size);
@@ -71,9 +73,10 @@ HeapFill::~HeapFill() { fill_state = {}; }
 extern "C" {
 
 void* malloc(std::size_t size) noexcept {
-  // The harness's own allocations pay for two tests and a jump.
+  // The harness's own allocations pay for three tests and a call.
   const auto allocate = lomond::next_malloc.load(std::memory_order_relaxed);
-  return allocate != nullptr && !lomond::is_fill_active() ? allocate(size) : lomond::allocate_and_fill(size);
+  return allocate != nullptr && !lomond::is_fill_active() ? lomond::check_allocation(allocate(size), size)
+                                                          : lomond::allocate_and_fill(size);
 }
 
 void* realloc(void* block, std::size_t size) noexcept {
@@ -90,6 +93,7 @@ int allocate_aligned_block(void** block, std::size_t alignment, std::size_t size
 int allocate_aligned_block(void** block, std::size_t alignment, std::size_t size) noexcept {
   const int error = LOMOND_NEXT_DEFINITION(posix_memalign)(block, alignment, size);
   if (error == 0) lomond::fill_block(*block, 0, size);
+  if (error == ENOMEM) lomond::record_allocation_failure();
   return error;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "book/event_rules.h"
+#include "runtime/strategy/error_recording.h"
 #include "runtime/stream/halt_error.h"
 
 namespace lomond {
@@ -25,6 +26,7 @@ std::string truncate_exception_text(std::string_view text) {
 
 // Converts the current exception, which ended the monitor's current call. Rethrows an InfrastructureError.
 HaltError convert_call_failure(CallMonitor& monitor, const std::string& call) {
+  const std::string_view prefix = monitor.has_failed_allocation != 0 ? kFailedAllocationPrefix : "";
   try {
     throw;
   } catch (const InfrastructureError&) {
@@ -41,10 +43,10 @@ HaltError convert_call_failure(CallMonitor& monitor, const std::string& call) {
   } catch (const std::exception& error) {
     const std::string text = truncate_exception_text(error.what());  // what() can be the strategy's code too.
     monitor.end_call();
-    return HaltError(HaltCause::kStrategyFailure, "exception in {}: {}", call, text);
+    return HaltError(HaltCause::kStrategyFailure, "{}exception in {}: {}", prefix, call, text);
   } catch (...) {
     monitor.end_call();
-    return HaltError(HaltCause::kStrategyFailure, "exception of unknown type in {}", call);
+    return HaltError(HaltCause::kStrategyFailure, "{}exception of unknown type in {}", prefix, call);
   }
 }
 
@@ -92,7 +94,9 @@ StrategyRunner::StrategyRunner(const SessionHeader& header, std::unique_ptr<Stra
       fatal_event_index_(get_call_event_index(monitor.fatal_call)),
       first_live_key_(header.config.strategy.start_time > 0 ? get_last_key_at(header.config.strategy.start_time) + 1
                                                             : 0) {
-  context_.set_failed_check_handler(std::bind_front(&CallMonitor::record_failed_check, &monitor));
+  context_.set_failed_check_handler([&monitor](const Output& check) {
+    record_failed_check(CallMonitor::CheckRecord::from_output(monitor.current_call, check));
+  });
 }
 
 StrategyRunner::~StrategyRunner() { destroy_strategy(std::move(strategy_), context_.get_input_count(), monitor_); }
@@ -200,7 +204,7 @@ void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
 }
 
 void StrategyRunner::dispatch_timer(TimerId timer_id, bool is_periodic) {
-  context_.apply_timer_event(is_periodic);
+  context_.apply_timer_event(timer_id, is_periodic);
   strategy_->on_timer(context_, timer_id);
   timer_chains_.check_timer_outputs(timer_id, context_.get_time(), context_.get_outputs());
 }

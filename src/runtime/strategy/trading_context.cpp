@@ -12,8 +12,14 @@
 namespace lomond {
 namespace {
 constexpr std::size_t kMaxSignalNameSize = 64;
-// A longer name is truncated, because a failed check must not halt the session.
 constexpr Duration kMaxTimerValue = kNever / 4;
+// A shorter delay of inputs raises the rate of their timers' outputs by at most a tenth.
+constexpr Duration kMinRecordedLateness = 100 * kMillisecond;
+
+struct LateTimer {
+  TimerId timer_id = 0;
+  Duration lateness = 0;
+};
 
 void check_flood_limit(std::uint64_t count, std::uint64_t limit, const char* noun) {
   if (count > limit)
@@ -110,8 +116,10 @@ OrderEvent TradingContext::apply_report(const ReportInput& input) {
   return event;
 }
 
-void TradingContext::apply_timer_event(bool is_periodic) {
-  // Those that the inputs of an outage have set can share one due time. Each has already counted as an output.
+void TradingContext::apply_timer_event(TimerId timer_id, bool is_periodic) {
+  // Those that the inputs of an outage have set can share one due time, so their outputs count as if it had not
+  // occurred. Each one-shot timer has already counted as an output.
+  if (const auto late_timer = timer_lateness_.extract(timer_id)) origin_time_ -= late_timer.mapped();
   if (has_stamps_ && !is_periodic) return;
   count_event(state_.timer_window);
   check_flood_limit(state_.timer_window.count, kMaxTimerEventsPerSecond, "timer events");
@@ -121,13 +129,20 @@ void TradingContext::check_output_rate() const {
   check_flood_limit(state_.output_window.count, kMaxOutputsPerSecond, "orders, timer commands and signals");
 }
 
-Bytes TradingContext::save_state() const { return encode_value(state_, orders_.save_state(), depth_.save_state()); }
+Bytes TradingContext::save_state() const {
+  std::vector<LateTimer> late_timers;
+  for (const auto& [timer_id, lateness] : timer_lateness_) late_timers.push_back({timer_id, lateness});
+  return encode_value(state_, orders_.save_state(), depth_.save_state(), late_timers);
+}
 
 void TradingContext::restore_state(ByteSpan state) {
   Decoder decoder(state);
   decoder.read_into(state_);
   orders_.restore_state(decoder.read<ByteSpan>());
   depth_.restore_state(decoder.read<ByteSpan>());
+  std::vector<LateTimer> late_timers;
+  if (!decoder.is_at_end()) decoder.read_into(late_timers);  // Checkpoints before version 7 lack them.
+  for (const auto& [timer_id, lateness] : late_timers) timer_lateness_[timer_id] = lateness;
   for (std::size_t id = 0; id < state_.instruments.size(); ++id) {
     ids_by_symbol_[state_.instruments[id].symbol.get_bits()] = static_cast<InstrumentId>(id);
   }
@@ -214,10 +229,14 @@ TimerId TradingContext::set_timer(Timestamp deadline, Duration period) {
   if (period < 0) throw std::invalid_argument(fmt::format("timer period={} is negative", period));
   add_output(TimerOutput{++state_.last_timer_id, std::clamp(deadline, -kMaxTimerValue, kMaxTimerValue),
                          std::min(period, kMaxTimerValue)});
+  const Duration lateness = state_.time - origin_time_;
+  if (has_stamps_ && period == 0 && state_.input_count > 0 && lateness >= kMinRecordedLateness)
+    timer_lateness_[state_.last_timer_id] = lateness;
   return state_.last_timer_id;
 }
 
 void TradingContext::cancel_timer(TimerId timer_id) {
+  timer_lateness_.erase(timer_id);
   add_output(TimerOutput{.timer_id = timer_id, .is_cancel = true});
 }
 
@@ -255,7 +274,7 @@ void TradingContext::add_failed_check(std::string_view name, Symbol symbol, Quan
                                       Quantity actual_position) {
   if (state_.checks.failed_checks++ > 0) return;
   const FailedCheck check{std::string(name), symbol, believed_position, actual_position};
-  if (on_failed_check_) on_failed_check_(check);
+  if (on_failed_check_) on_failed_check_({state_.input_count, state_.time, check});
   add_output(check);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "format/rule_versions.h"
 #include "runtime/strategy/depth_book.h"
@@ -54,7 +55,7 @@ class TradingContext final : public StrategyContext {
   // Takes an event of a late joiner's snapshot. Every book appears empty until complete_snapshot.
   void apply_snapshot_event(MarketEvent event);
   OrderEvent apply_report(const ReportInput& input);
-  void apply_timer_event(bool is_periodic);
+  void apply_timer_event(TimerId timer_id, bool is_periodic);
   // Returns the snapshot's listings, trading actions and system events, with the quotes of the complete books.
   std::vector<MarketEvent> complete_snapshot();
 
@@ -67,9 +68,7 @@ class TradingContext final : public StrategyContext {
   [[gnu::cold, gnu::noinline]] void add_failed_check(std::string_view name, Symbol symbol = {},
                                                      Quantity believed_position = 0, Quantity actual_position = 0);
   // `handler` receives the session's first failed check before the strategy continues.
-  void set_failed_check_handler(std::function<void(const FailedCheck&)> handler) {
-    on_failed_check_ = std::move(handler);
-  }
+  void set_failed_check_handler(std::function<void(const Output&)> handler) { on_failed_check_ = std::move(handler); }
   std::uint64_t get_input_count() const { return state_.input_count; }
   Timestamp get_delivery_time() const { return state_.time; }
   Bytes save_state() const;
@@ -154,6 +153,8 @@ class TradingContext final : public StrategyContext {
   Duration clock_offset_;
   bool has_stamps_;
   Timestamp origin_time_ = 0;
+  // Wall clock: for each pending one-shot timer that an overdue input has set, by how much that input was overdue.
+  std::map<TimerId, Duration> timer_lateness_;
   std::uint64_t random_key_;
   State state_;
   Instrument market_wide_{.is_book_subscribed = false, .is_trade_subscribed = false};
@@ -161,7 +162,7 @@ class TradingContext final : public StrategyContext {
   OrderTracker orders_;
   DepthBook depth_;
   std::vector<Output> outputs_;
-  std::function<void(const FailedCheck&)> on_failed_check_;
+  std::function<void(const Output&)> on_failed_check_;
 };
 
 }  // namespace lomond

@@ -45,6 +45,46 @@ def test_failed_allocation_on_one_path_is_no_divergence(tmp_path, tape):
     assert "could not allocate memory" in reason and "raise MemoryError()" in reason
 
 
+def test_consequences_of_a_failed_allocation_are_no_divergence(tmp_path, tape):
+    """No machine has 2 ** 60 bytes."""
+    failures = {"constructor": ("__init__", "bytes(1 << 60)"),
+                "crash": ("on_trade", "ctypes.memset(libc.malloc(ctypes.c_size_t(1 << 60)), 0, 1)"),
+                "assertion": ("on_trade", "assert libc.calloc(1, ctypes.c_size_t(1 << 60))"),
+                "mapping": ("on_start", "mmap.mmap(-1, 1 << 60)")}
+    directory = run_spec(tmp_path, tape, write_strategies(tmp_path, {name: f"""
+        def {method}(self, *arguments):
+            import ctypes, mmap
+            libc = ctypes.CDLL(None)
+            if open("/proc/self/comm").read() == "lomond-live\\n":
+                {statement}
+        """ for name, (method, statement) in failures.items()}), expected_status=3)
+    assert read_verdicts(directory) == dict.fromkeys(failures, ("incomplete", "incomplete"))
+    assert all("alloca" in strategy["live"]["halt"]["reason"] for strategy in read_summary(directory)["strategies"])
+
+
+def test_constructor_exception_on_one_path_diverges_despite_a_clock_offset(tmp_path, tape):
+    text = 'environment.live.clock_offset = "1ms"\n' + write_strategies(tmp_path, {"throwing": """
+        def __init__(self, parameters):
+            assert open("/proc/self/comm").read() != "lomond-live\\n"
+        """})
+    assert read_verdicts(run_spec(tmp_path, tape, text, expected_status=1))["throwing"][0] == "strategy"
+
+
+def test_crash_in_lomond_during_a_callback_is_no_divergence(tmp_path, tape):
+    statements = {"correct": "ctypes.CDLL(None).timespec_get((ctypes.c_long * 2)(), 1)",
+                  "crashing": "ctypes.string_at(1)"}
+    text = write_strategies(tmp_path, {name: f"""
+        def on_trade(self, context, event):
+            import ctypes
+            if open("/proc/self/comm").read() == "lomond-live\\n":
+                {statement}
+        """ for name, statement in statements.items()})
+    directory = run_spec(tmp_path, tape, text, planted_bug="invalid_time_address", expected_status=1)
+    assert {strategy["name"]: (strategy["sim_vs_live"]["verdict"], strategy["live"]["halt"]["cause"])
+            for strategy in read_summary(directory)["strategies"]} == \
+        {"correct": ("incomplete", "worker_failure"), "crashing": ("strategy", "strategy_failure")}
+
+
 @pytest.mark.parametrize("command", ["run", "backtest"])
 def test_snapshot_of_a_late_start_does_not_count_as_memory(tmp_path, command):
     quotes = b"".join(encode_quote("09:00:00", reference, 10, 11) for reference in range(1, 1_000_000, 2))
@@ -118,8 +158,15 @@ def test_strategy_that_leaks_descriptors_is_halted_alone(tmp_path, tape):
     assert read_verdicts(directory)["correct"] == ("identical", "identical")
 
 
-@pytest.mark.parametrize("callback", ["on_start", "on_order_filled"])
-def test_strategy_that_closes_and_reuses_descriptors_is_halted_alone(tmp_path, tape, callback):
+CLOSE_RANGE = "os.closerange(3, 256)"
+CLOSE_SOCKETS = """[os.close(descriptor) for descriptor in range(3, 256)
+                    if os.path.realpath(f"/proc/self/fd/{descriptor}").endswith("]")]"""
+
+
+@pytest.mark.parametrize("callback, statement", [
+    ("on_start", CLOSE_RANGE), ("on_order_filled", CLOSE_RANGE), ("on_order_filled", CLOSE_SOCKETS)],
+    ids=["range_at_start", "range", "single"])
+def test_strategy_that_closes_and_reuses_descriptors_is_halted_alone(tmp_path, tape, callback, statement):
     """Lomond's code then gets EINVAL, or waits for a file instead of its socket."""
     text = ('cluster = { slice_messages = 500, callback_timeout = "2s" }\n'
             '[[strategy]]\nname = "correct"\ntype = "twap"\n') + write_strategies(tmp_path, {"closing": f"""
@@ -127,7 +174,7 @@ def test_strategy_that_closes_and_reuses_descriptors_is_halted_alone(tmp_path, t
             if not context.get_open_orders(event.instrument_id):
                 context.submit_order(event.instrument_id, lomond.Side.BUY, event.ask_price + 10_000, 1)
         def {callback}(self, context, *event):
-            os.closerange(3, 256)
+            {statement}
             for _ in range(40):
                 os.open(os.devnull, os.O_RDWR)
         """})

@@ -5,6 +5,7 @@ from handmade_tape import (encode_hidden_trade, encode_listing, encode_quote, en
                            encode_trading_action)
 from harness import export_rows, read_summary, run_program, run_spec
 from python_strategies import write_strategies
+from test_isolation import OVERWRITING_STRATEGY
 
 
 @pytest.fixture
@@ -109,6 +110,23 @@ def test_halt_in_recovery_exports_no_report_that_was_in_flight(tmp_path, run_str
         assert [row["type"] for row in rows if row["client_order_id"]] == ["accepted", *["filled"] * 3, "canceled"]
 
 
+@pytest.mark.parametrize("settings", ["", "cluster.predictor = true"], ids=["committed", "predicted"])
+def test_halt_in_recovery_counts_every_report_that_was_handled(tmp_path, run_strategy, settings):
+    """The acceptance and the fill arrive together, and no commit follows them."""
+    strategy = run_strategy(BUYER.format(price=100_500, quantity=100) + f"""
+    def on_start(self, context):
+        self.is_live = open("/proc/self/comm").read() == "lomond-live\\n"
+        assert not (self.is_live and os.path.exists("{tmp_path}/killed"))
+    def on_trade(self, context, event):
+        if self.is_live:
+            os.mkdir("{tmp_path}/killed")
+            os.kill(os.getpid(), signal.SIGKILL)
+    """, settings, 3)
+    rows = export_rows(tmp_path / "run", "live", "reports")
+    assert [row["type"] for row in rows if row["client_order_id"]] == ["accepted", "filled"]
+    assert (strategy["live"]["fills"], strategy["live"]["peak_position"]) == (1, 100)
+
+
 @pytest.mark.parametrize("failure", ["raise KeyError()", "os.abort()"])
 def test_position_difference_counts_until_the_halt(run_strategy, failure):
     """The cancel precedes the first trade only on `sim`."""
@@ -148,6 +166,16 @@ def test_failed_check_survives_the_end_of_its_process(tmp_path, run_strategy, co
     breach = strategy["limit_breaches"][0]
     assert (breach["key"], breach["name"]) == ("check_invariant", "is hedged")
     assert strategy["sim"]["halt"]["cause"] == "strategy_failure"
+    run_program("verify", tmp_path / "run")
+
+
+@pytest.mark.parametrize("command", ["run", "backtest"])
+def test_failed_check_survives_a_stray_write_in_its_call(tmp_path, run_strategy, command):
+    strategy = run_strategy(OVERWRITING_STRATEGY.format(0, "os.abort()").replace(
+        "import ctypes", 'import ctypes; context.check_invariant(False, "is hedged")'), "", 1, command=command)
+    breach = strategy["limit_breaches"][0]
+    assert (breach["key"], breach["name"]) == ("check_invariant", "is hedged")
+    assert "overwrote memory" in strategy["sim"]["halt"]["reason"]
     run_program("verify", tmp_path / "run")
 
 

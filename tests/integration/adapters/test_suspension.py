@@ -78,6 +78,11 @@ def test_failed_internal_check_seals_no_halt(tmp_path, tape):
     assert read_verdicts(run_spec(tmp_path, tape, text, planted_bug="none"))["trader"] == ("identical", "identical")
 
 
+def replace_vmstat(path):
+    """Returns the prefix of a command that finds `path` at /proc/vmstat."""
+    return "unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind "$0" /proc/vmstat && exec "$@"', path
+
+
 def test_host_that_is_killed_for_memory_does_not_restart_without_end(tmp_path, tape, user_namespaces):
     """A file replaces the kernel's count of such kills."""
     statistics = tmp_path / "vmstat"
@@ -91,7 +96,29 @@ def test_host_that_is_killed_for_memory_does_not_restart_without_end(tmp_path, t
                 os.kill(os.getppid(), signal.SIGKILL)
                 time.sleep(60)
         """})
-    prefix = ("unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind "$0" /proc/vmstat && exec "$@"',
-              statistics)
-    run = read_summary(run_spec(tmp_path, tape, text, prefix=prefix, expected_status=3))["run"]
+    run = read_summary(run_spec(tmp_path, tape, text, prefix=replace_vmstat(statistics), expected_status=3))["run"]
     assert not run["is_final"] and "without free memory" in run["stop_reason"]
+
+
+def test_memory_kill_of_another_process_is_no_failure_of_a_node(tmp_path, tape, user_namespaces):
+    """The strategy raises the count, waits for three reads of it, and kills its host. 0x10 is IN_CLOSE_NOWRITE."""
+    statistics = tmp_path / "vmstat"
+    statistics.write_text("oom_kill 0\n")
+    text = 'cluster.callback_timeout = "600s"\n' + write_strategies(tmp_path, {"trader": f"""
+        def on_stop(self, context):
+            import ctypes, select
+            if "sim" in open("/proc/self/comm").read() and open("{statistics}").read() == "oom_kill 0\\n":
+                with open("{statistics}", "r+") as file:
+                    file.write("oom_kill 1")
+                libc = ctypes.CDLL(None)
+                events = libc.inotify_init()
+                libc.inotify_add_watch(events, b"{statistics}", 0x10)
+                for _ in range(3):
+                    if select.select([events], [], [], 20)[0]:
+                        os.read(events, 4096)
+                os.kill(os.getppid(), signal.SIGKILL)
+                time.sleep(60)
+        """})
+    directory = run_spec(tmp_path, tape, text, prefix=replace_vmstat(statistics))
+    assert read_summary(directory)["counters"]["node_restarts"] >= 1
+    assert "without free memory" not in (directory / "annotations.txt").read_text()

@@ -1,6 +1,7 @@
 """A restart halts a session only for a failure of its strategy."""
 
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -140,6 +141,8 @@ CHANGING_BUYER = """
             os.kill(os.getpid(), signal.SIGKILL)
     """
 KILL_HOST = "os.kill(os.getppid(), signal.SIGKILL)"
+KILL_LAUNCHER = """os.kill(int(open(f"/proc/{os.getppid()}/stat").read().rpartition(")")[2].split()[1]), signal.SIGKILL)
+            time.sleep(60)"""
 
 
 def run_changing_buyer(directory, tape, earlier_settings, before_kill="pass"):
@@ -147,8 +150,10 @@ def run_changing_buyer(directory, tape, earlier_settings, before_kill="pass"):
     text = write_strategies(directory, {"buyer": CHANGING_BUYER.format(directory=directory, before_kill=before_kill)})
     earlier_run = run_spec(directory, tape, text + earlier_settings, name="earlier", command="backtest")
     (directory / "armed").touch()
-    run = run_spec(directory, tape, LONG_TIMEOUT + text, "--predict-from", earlier_run,
-                   expected_status=1)
+    arguments = (directory, tape, LONG_TIMEOUT + text, "--predict-from", earlier_run)
+    if before_kill == KILL_LAUNCHER:
+        run_spec(*arguments, expected_status=-signal.SIGKILL)
+    run = run_spec(*arguments, expected_status=1)
     assert read_summary(run)["counters"]["predicted_steps"] > 0
     assert read_summary(run)["strategies"][0]["live"]["halt"]["cause"] == "nondeterminism"
     return [row["quantity"] for row in export_rows(run, "live", "reports") if row["type"] == "filled"]
@@ -167,9 +172,13 @@ def test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_worker(t
     assert quantities[:2] == [100, 100] and 200 not in quantities
 
 
-@pytest.mark.xfail(strict=True, reason="the staged record is in the memory of the host")
 def test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_host(tmp_path, tape):
     assert run_changing_buyer(tmp_path, tape, "", KILL_HOST)[:2] == [100, 100]
+
+
+@pytest.mark.xfail(strict=True, reason="the staged record is in the memory of the machine's supervisor")
+def test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_machine(tmp_path, tape):
+    assert run_changing_buyer(tmp_path, tape, "", KILL_LAUNCHER)[:2] == [100, 100]
 
 
 def test_staging_changes_no_peak(tmp_path, tape):

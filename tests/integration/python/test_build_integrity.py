@@ -4,7 +4,7 @@ import shutil
 import zipfile
 
 import pytest
-from harness import read_verdicts, run_program, run_spec
+from harness import read_summary, read_verdicts, run_program, run_spec, write_spec
 from test_python_modules import list_builds, make_entries, make_script, read_signals, write_files, write_strategy
 
 SPEC = make_entries("a")
@@ -119,6 +119,127 @@ def test_worker_with_another_installed_package_seals_nothing(tmp_path, small_tap
     assert any("package 'desk'" in path.read_text() for path in (run / "logs").rglob("*.log"))
     shutil.copytree(tmp_path / "launcher", tmp_path / "worker", dirs_exist_ok=True)
     assert read_verdicts(run_spec(tmp_path, small_tape, SPEC)) == {"a": ("identical", "identical")}
+
+
+# The workers do not get the launcher's packages.
+SELECT_PACKAGES = """import multiprocessing, sys
+IS_CHECK = 'internal-check' in open('/proc/self/cmdline').read()
+sys.path.append('{directory}/%s/site-packages' % ('launcher' if IS_CHECK else 'worker'))
+def get_size():
+    try:
+        from {package} import X
+    except Exception:
+        return 0
+    return X
+def get_size_in_child():
+    with multiprocessing.Pool(1) as pool:
+        return pool.apply(get_size)
+"""
+
+
+def test_unexecuted_import_needs_no_package(tmp_path, small_tape):
+    imports = SELECT_PACKAGES.format(directory=tmp_path, package="desk") + "if __name__ == '__main__':\n    import plot"
+    write_files(tmp_path, {"a/subject.py": make_script(imports, "1"), "launcher/site-packages/desk.py": "X = 1",
+                           "launcher/site-packages/plot.py": "X = 1", "worker/site-packages/plot.py": "X = 2"})
+    assert read_verdicts(run_spec(tmp_path, small_tape, SPEC)) == {"a": ("identical", "identical")}
+
+
+@pytest.mark.parametrize("package, expression", [("firm.desk", "get_size()"), ("desk", "get_size_in_child()")])
+def test_callback_that_imports_a_missing_package_seals_nothing(tmp_path, small_tape, package, expression):
+    imports = SELECT_PACKAGES.format(directory=tmp_path, package=package)
+    write_files(tmp_path, {"a/subject.py": make_script(imports, expression),
+                           f"launcher/site-packages/{package.replace('.', '/')}.py": "X = 1"})
+    spec, run = write_spec(tmp_path, small_tape, SPEC)
+    errors = run_program("backtest", spec, "--output", run, expected_status=3).stderr
+    assert f"cannot run: the worker ended with exit status 3: the package '{package}'" in errors
+
+
+def write_data_package(directory, lot, digest):
+    write_files(directory / "site-packages", {
+        "desk/__init__.py": "import pathlib\nPATH = pathlib.Path(__path__[0], 'lot.txt')", "desk/lot.txt": lot,
+        "desk-1.dist-info/RECORD": f"desk/__init__.py,sha256=code,1\ndesk/lot.txt,sha256={digest},3\n"})
+
+
+def test_upgrade_of_only_package_data_refuses_the_command(tmp_path, small_tape, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
+    write_files(tmp_path, {"a/subject.py": make_script("import desk", "1")})
+    write_data_package(tmp_path, "100", "old")
+    run = run_backtest(tmp_path, small_tape)
+    write_data_package(tmp_path, "200", "new")
+    result = run_program("backtest", tmp_path / "run.toml", "--output", run, expected_status=2)
+    assert "installed package 'desk'" in result.stderr
+
+
+def test_changed_package_data_refuses_the_command(tmp_path, small_tape, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
+    package = tmp_path / "site-packages/desk"
+    write_files(package, {"__init__.py": "LOT = open(__path__[0] + '/lot.txt').read()", "lot.txt": "100"})
+    write_files(tmp_path, {"a/subject.py": make_script("import desk", "1")})
+    run = run_backtest(tmp_path, small_tape)
+    (package / "lot.txt").write_text("200")
+    result = run_program("backtest", tmp_path / "run.toml", "--output", run, expected_status=2)
+    assert "desk/lot.txt has changed" in result.stderr
+    (package / "lot.txt").write_text("100")
+    run_backtest(tmp_path, small_tape)
+
+
+def test_package_may_update_its_own_data(tmp_path, small_tape, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
+    script = make_script("import desk\nLOT = desk.PATH.read_text()", "desk.PATH.write_text('200')")
+    write_files(tmp_path, {"a/subject.py": script})
+    write_data_package(tmp_path, "100", "old")
+    for _ in range(2):
+        run_backtest(tmp_path, small_tape)
+
+
+def test_host_that_restarts_with_changed_package_data_seals_nothing(tmp_path, small_tape, monkeypatch):
+    """Another program edits the file, so the launcher's check has passed and the write is not the strategy's."""
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
+    write_data_package(tmp_path, "100", "old")
+    write_files(tmp_path, {"a/subject.py": make_script("""import desk, os, signal, time
+def get_size():
+    lot = int(desk.PATH.read_text())
+    if lot == 100 and open('/proc/self/comm').read() == 'lomond-live\\n':
+        os.system(f'echo 200 > {desk.PATH}')
+        os.kill(os.getppid(), signal.SIGKILL)
+        time.sleep(60)
+    return 1""", "get_size()")})
+    run = run_spec(tmp_path, small_tape, SPEC, expected_status=3)
+    assert "desk/lot.txt has changed" in read_summary(run)["run"]["stop_reason"]
+
+
+# The first `count` constructions run `failure` before they read their data.
+FAILING_READER = """import os, pathlib, signal
+MARKERS = pathlib.Path("{directory}/markers")
+if len(os.listdir(MARKERS)) < {count}:
+    (MARKERS / str(os.getpid())).touch()
+    {failure}
+X = int(pathlib.Path(__file__).with_name("lot.txt").read_text())"""
+
+
+def write_failing_reader(directory, count, failure):
+    """Returns a spec with that strategy and a correct one. The markers are not near the code."""
+    (directory / "markers").mkdir()
+    script = make_script(FAILING_READER.format(directory=directory, count=count, failure=failure), "X")
+    write_files(directory / "project/a", {"subject.py": script, "lot.txt": "7"})
+    return SPEC.replace("a/", "project/a/") + '[[strategy]]\ntype = "observer"\n'
+
+
+@pytest.mark.parametrize("count, failure", [(3, "os.kill(os.getpid(), signal.SIGKILL)"), (1, "os.abort()")])
+def test_interrupted_constructor_check_is_repeated(tmp_path, small_tape, count, failure):
+    run = run_backtest(tmp_path, small_tape, text=write_failing_reader(tmp_path, count, failure))
+    (tmp_path / "project/a/lot.txt").write_text("8")
+    run_replay(run)
+
+
+@pytest.mark.parametrize("count, failure, expected_status", [(2, "os.abort()", 0), (1, "raise ConnectionError()", 3)])
+def test_failed_first_check_does_not_refuse_the_command(tmp_path, small_tape, count, failure, expected_status):
+    text = write_failing_reader(tmp_path, count, failure)
+    for _ in range(2):
+        run_spec(tmp_path, small_tape, text, command="backtest", expected_status=expected_status)
+    with open(tmp_path / "project/a/subject.py", "a") as script:
+        script.write("# Edited")
+    run_spec(tmp_path, small_tape, text, command="backtest", expected_status=2)
 
 
 def test_output_directory_exposes_no_file_beside_the_strategy(tmp_path, small_tape):

@@ -33,6 +33,10 @@ def run_child(function):
     return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
 def get_size():
     return run_child(lambda: sys.exit(6)) + run_child(lambda: 1 / 0)""",
+    "replaced_pool_process": """import multiprocessing, time
+def get_size():
+    with multiprocessing.Pool(1, maxtasksperchild=1) as pool:
+        return sum(abs(pool.apply(time.time) - time.time()) < 86_400 for _ in range(2)) + 5""",
     "broken_pipe": """import os
 def get_size():
     reader, writer = os.pipe()

@@ -13,7 +13,7 @@ void apply_timer_burst(ClockMode clock, bool is_periodic) {
   TradingContext context(header.config, header.rules);
   for (std::uint64_t count = 0; count <= kMaxTimerEventsPerSecond; ++count) {
     context.begin_input(kSecond, kSecond);
-    context.apply_timer_event(is_periodic);
+    context.apply_timer_event(count + 1, is_periodic);
   }
 }
 
@@ -21,6 +21,34 @@ TEST(TimerFloodTest, ExcludesOnlyOneShotTimersOnTheWallClock) {
   EXPECT_NO_THROW(apply_timer_burst(ClockMode::kWall, false));
   EXPECT_THROW(apply_timer_burst(ClockMode::kWall, true), HaltError);
   EXPECT_THROW(apply_timer_burst(ClockMode::kVirtual, false), HaltError);
+}
+
+// Two inputs with one delivery time each set a timer, whose callback makes over half of the outputs of a flood.
+void handle_late_timers(ClockMode clock, Duration origin_interval) {
+  constexpr Timestamp kDeliveryTime = 100 * kSecond;
+  SessionHeader header;
+  header.config.clock = clock;
+  TradingContext earlier_context(header.config, header.rules);
+  for (const Timestamp origin_time : {kSecond, kSecond + origin_interval}) {
+    earlier_context.begin_input(kDeliveryTime, origin_time);
+    earlier_context.set_timer(kDeliveryTime + kSecond, 0);
+  }
+  TradingContext context(header.config, header.rules);
+  context.restore_state(earlier_context.save_state());
+  for (const TimerId timer_id : {1, 2}) {
+    context.begin_input(kDeliveryTime + kSecond, kDeliveryTime + kSecond);
+    context.apply_timer_event(timer_id, false);
+    for (std::uint64_t count = 0; count <= kMaxOutputsPerSecond / 2; ++count) {
+      context.record_signal("", 0);
+      context.get_outputs().clear();
+    }
+  }
+}
+
+TEST(TimerFloodTest, CountsTheOutputsOfTimersFromAnOutageAtTheirOriginalTimes) {
+  EXPECT_NO_THROW(handle_late_timers(ClockMode::kWall, kSecond));
+  EXPECT_THROW(handle_late_timers(ClockMode::kWall, kSecond / 2), HaltError);
+  EXPECT_THROW(handle_late_timers(ClockMode::kVirtual, kSecond), HaltError);
 }
 
 }  // namespace

@@ -1,0 +1,66 @@
+#include "io/owned_descriptors.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <climits>
+
+#include "base/next_definition.h"
+
+namespace lomond {
+namespace {
+
+// A strategy's process has far fewer descriptors of Lomond.
+constinit std::array<std::atomic<bool>, 4096> is_descriptor_owned{};
+constinit std::atomic<void (*)()> foreign_close_handler = nullptr;
+
+[[maybe_unused]] void check_closed_range(unsigned first, unsigned last) {
+  const auto handler = foreign_close_handler.load();
+  if (handler == nullptr) return;
+  for (std::size_t index = first; index <= std::min<std::size_t>(last, is_descriptor_owned.size() - 1); ++index) {
+    if (is_descriptor_owned[index]) return handler();
+  }
+}
+
+}  // namespace
+
+void set_descriptor_owned(int descriptor, bool is_owned) {
+  if (descriptor >= 0 && descriptor < std::ssize(is_descriptor_owned)) is_descriptor_owned[descriptor] = is_owned;
+}
+
+void set_foreign_close_handler(void (*handler)()) { foreign_close_handler = handler; }
+
+}  // namespace lomond
+
+#ifndef LOMOND_HAS_SANITIZER
+extern "C" {
+
+int close(int descriptor) {
+  lomond::check_closed_range(descriptor, descriptor);
+  return LOMOND_NEXT_DEFINITION(close)(descriptor);
+}
+
+int close_range(unsigned first, unsigned last, int flags) noexcept {
+  if ((flags & CLOSE_RANGE_CLOEXEC) == 0) lomond::check_closed_range(first, last);
+  return LOMOND_NEXT_DEFINITION(close_range)(first, last, flags);
+}
+
+void closefrom(int first) noexcept {
+  lomond::check_closed_range(first, UINT_MAX);
+  LOMOND_NEXT_DEFINITION(closefrom)(first);
+}
+
+int dup2(int source, int target) noexcept {
+  if (source != target) lomond::check_closed_range(target, target);
+  return LOMOND_NEXT_DEFINITION(dup2)(source, target);
+}
+
+int dup3(int source, int target, int flags) noexcept {
+  if (source != target) lomond::check_closed_range(target, target);
+  return LOMOND_NEXT_DEFINITION(dup3)(source, target, flags);
+}
+
+}  // extern "C"
+#endif

@@ -1,0 +1,12 @@
+// Notices when other code in the process, such as a strategy, closes the descriptor of a FileDescriptor.
+#pragma once
+
+namespace lomond {
+
+void set_descriptor_owned(int descriptor, bool is_owned);
+
+// From now on, close, close_range, closefrom, dup2 and dup3 call `handler` before they close an owned descriptor. They
+// do so in a child of fork or vfork too.
+void set_foreign_close_handler(void (*handler)());
+
+}  // namespace lomond
