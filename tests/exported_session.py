@@ -12,10 +12,14 @@ def get_position_change(fill):
 
 
 class ExportedSession:
-    def __init__(self, run, path, name, starting_positions):
+    def __init__(self, run, path, name, starting_positions, may_be_unfinished=False, may_be_misdelivered=False):
         inputs, outputs, reports = (
             run_program("export", f"{run}:{path}", "--strategy", name, "--stream", stream, "--format", "jsonl",
                         expected_status=None) for stream in ("inputs", "outputs", "reports"))
+        for export in (inputs, outputs, reports):
+            is_misdelivered = may_be_misdelivered and export is inputs and "as delivered differ" in export.stderr
+            assert export.returncode in (0, 3 if may_be_unfinished or is_misdelivered else 0), (
+                export.args, export.returncode, export.stderr)
         self.starting_positions = starting_positions
         self.input_lines, self.input_error = inputs.stdout.splitlines(), inputs.stderr if inputs.returncode else ""
         self.outputs = list(map(json.loads, outputs.stdout.splitlines()))
@@ -44,7 +48,7 @@ class ExportedSession:
             rows = self.outputs
         else:
             rows = [json.loads(line) for line in self.input_lines[event.get("event_index", 0):][:1]]
-        if event["source"] == "report":
+        if event["source"] == "report" and ("event_index" not in event or not rows and self.input_error):
             rows += self.all_reports[event["sequence"] - 1:][:1]
         return any(all(row[key] == event[key] for key in row.keys() & event.keys()) for row in rows)
 

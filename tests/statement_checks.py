@@ -47,6 +47,7 @@ class StatementChecker:
         self.summary, self.sessions, self.comparison = summary, sessions, summary.get("sim_vs_live", {})
 
     def check_statements(self):
+        yield from self.check_required_members()
         yield from self.check_totals()
         if "position_difference" in self.comparison:
             yield from self.check_position_differences()
@@ -68,6 +69,27 @@ class StatementChecker:
         for breach in self.summary["limit_breaches"]:
             if "first_event" in breach:
                 yield from self.check_breach(breach, self.sessions[breach["path"]])
+
+    def check_required_members(self):
+        for comparison in (value for key, value in self.summary.items() if "_vs_" in key):
+            if comparison["verdict"] != "incomplete":
+                yield "has first_divergence", (comparison["verdict"] == "identical") == (
+                    comparison["first_divergence"] is None)
+        if not self.comparison:
+            return
+        if all(self.summary[path].get("pnl") is not None for path in OTHER_PATH):
+            yield "has position_difference", "position_difference" in self.comparison
+        is_environment = self.comparison["verdict"] == "environment"
+        yield "has deviation", ("deviation" in self.summary) == is_environment
+        if not is_environment:
+            return
+        for kind in ("order", "fill"):
+            pair = self.comparison.get(f"first_differing_{kind}")
+            left, right = (Counter(get_terms(row)[1:] for row in getattr(self.sessions[path], f"{kind}s"))
+                           for path in OTHER_PATH)
+            yield f"has first {kind}", pair is not None or left == right
+            yield f"has {kind} race", pair is None or "race" in pair
+        yield "has race", "race" in self.comparison or "first_differing_order" not in self.comparison
 
     def check_totals(self):
         totals = {path: session.compute_totals() for path, session in self.sessions.items()}
@@ -219,12 +241,18 @@ class StatementChecker:
 def create_checkers(run):
     """Yields a StatementChecker for each strategy or outside client."""
     entries = tomllib.loads((run / "spec.toml").read_text()).get("strategy", [])
-    for summary in read_summary(run)["strategies"]:
+    run_summary = read_summary(run)
+    is_final = run_summary["run"]["is_final"]
+    for summary in run_summary["strategies"]:
         name = summary["name"]
         entry = max((entry for entry in entries if "name" in entry and f"{name}-".startswith(entry["name"] + "-")),
                     key=lambda entry: len(entry["name"]), default={})
-        yield StatementChecker(summary, {path: ExportedSession(run, path, name, entry.get("starting_positions", {}))
-                                         for path in OTHER_PATH if path in summary})
+        verdicts = {value["verdict"] for key, value in summary.items() if "_vs_" in key}
+        yield StatementChecker(summary, {
+            path: ExportedSession(run, path, name, entry.get("starting_positions", {}),
+                                  may_be_unfinished=not is_final and "incomplete" in verdicts,
+                                  may_be_misdelivered="adapter" in verdicts)
+            for path in OTHER_PATH if path in summary})
 
 
 def list_false_statements(checkers):

@@ -1,6 +1,7 @@
 """Every figure, event and race that the summary states follows from the exports."""
 
 import copy
+import functools
 import re
 
 import pytest
@@ -93,3 +94,15 @@ def test_checker_finds_a_planted_false_statement(checkers, key, expected_rules):
     falsified = [StatementChecker(copy.deepcopy(checker.summary), checker.sessions) for checker in checkers]
     falsify_members([checker.summary for checker in falsified], key)
     assert expected_rules <= {rule for _, rule in list_false_statements(falsified)}
+
+
+@pytest.mark.parametrize("keys, expected_rule", [
+    (["deviation"], "has deviation"), (["sim_vs_live", "position_difference"], "has position_difference"),
+    (["sim_vs_live", "race"], "has race"), (["sim_vs_live", "first_differing_order", "race"], "has order race"),
+    (["sim_vs_live", "first_differing_fill"], "has first fill")])
+def test_checker_finds_a_missing_member(checkers, keys, expected_rule):
+    falsified = [StatementChecker(copy.deepcopy(checker.summary), checker.sessions) for checker in checkers]
+    for checker in falsified:
+        functools.reduce(lambda value, key: value.get(key, {}), keys[:-1], checker.summary).pop(keys[-1], None)
+    assert expected_rule in {rule for checker in falsified for rule, is_true in checker.check_required_members()
+                             if not is_true}
