@@ -1,6 +1,7 @@
 #include "tape/capture_source.h"
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -10,6 +11,7 @@
 #include "protocol/itch.h"
 #include "protocol/moldudp64.h"
 #include "tape/packet_capture.h"
+#include "tape/unnumbered_packets.h"
 
 namespace lomond {
 namespace {
@@ -37,10 +39,10 @@ struct CapturedBlocks {
 };
 using BlocksBySequence = std::multimap<std::uint64_t, CapturedBlocks>;
 
-// A packet that is truncated within its header. Its channel may have lost any number of packets before it.
-struct UnnumberedPacket {
-  std::uint64_t min_sequence = 0;        // The end of its channel when it was captured.
-  std::uint64_t heartbeat_sequence = 0;  // The greatest of the other channels' later heartbeats.
+// Of the packets to one destination that are truncated within their header.
+struct TruncatedHeaders {
+  std::set<std::string> session_prefixes;
+  UnnumberedPackets packets;
 };
 
 struct CapturedChannel {
@@ -48,7 +50,7 @@ struct CapturedChannel {
   std::uint32_t feed_index = 0;  // Equal for channels that have carried the same message.
   ChannelProtocol protocol = ChannelProtocol::kUnknown;
   std::uint64_t end_sequence = 1;
-  std::optional<UnnumberedPacket> unnumbered_packet;  // Until a later header of this channel bounds its messages.
+  std::uint64_t incomplete_end_sequence = 0;  // Of its packets that have a header, but not all messages.
   bool has_end_of_session = false;
   BlocksBySequence unclassified_packets;
 };
@@ -93,12 +95,7 @@ class CaptureSource final : public ByteSource {
 
   void add_datagram(const CapturedDatagram& datagram) {
     const std::optional<moldudp64::Header> header = moldudp64::parse_header(datagram.payload);
-    if (!header && datagram.original_size > moldudp64::kHeaderSize) {
-      for (CapturedChannel* channel : itch_channels_) {
-        if (channel->key.destination == datagram.destination)
-          channel->unnumbered_packet = UnnumberedPacket{channel->end_sequence};
-      }
-    }
+    if (!header && datagram.original_size > moldudp64::kHeaderSize) add_truncated_header(datagram);
     if (!header || header->sequence == 0) return;
     const std::optional<moldudp64::Packet> packet = moldudp64::parse_packet(datagram.payload);
     if (!packet && datagram.original_size == moldudp64::kHeaderSize) {
@@ -106,25 +103,53 @@ class CaptureSource final : public ByteSource {
       return;
     }
     const ChannelKey key{datagram.destination, header->session};
-    if (!packet && !channel_indices_.contains(key)) return;
+    const bool is_truncated = datagram.payload.size() < datagram.original_size;
+    if (!packet && !channel_indices_.contains(key) &&
+        !(is_truncated && may_be_itch_session(get_session_prefix(datagram))))
+      return;
     const auto [entry, is_new] = channel_indices_.try_emplace(key, channels_.size());
     if (is_new) channels_.push_back({key, entry->second});
     CapturedChannel& channel = channels_[entry->second];
     channel.has_end_of_session |= header->is_end_of_session();
+    if (packet && !packet->blocks.empty()) add_blocks(entry->second, header->sequence, packet->blocks);
     if (channel.protocol == ChannelProtocol::kItch) bound_unnumbered_packets(channel, *header);
     // Heartbeats and incomplete packets also show which messages exist.
-    channel.end_sequence = std::max(channel.end_sequence, header->sequence + header->get_message_count());
-    if (packet && !packet->blocks.empty()) add_blocks(entry->second, header->sequence, packet->blocks);
+    const std::uint64_t end_sequence = header->sequence + header->get_message_count();
+    channel.end_sequence = std::max(channel.end_sequence, end_sequence);
+    if (!packet) channel.incomplete_end_sequence = std::max(channel.incomplete_end_sequence, end_sequence);
+  }
+
+  static std::string_view get_session_prefix(const CapturedDatagram& datagram) {
+    return to_text(datagram.payload).substr(0, sizeof(moldudp64::Session));
+  }
+
+  bool may_be_itch_session(std::string_view prefix) const {
+    if (itch_channels_.empty()) return true;
+    const moldudp64::Session& session = itch_channels_.front()->key.session;
+    return std::string_view(session.data(), session.size()).starts_with(prefix);
+  }
+
+  // Returns the channel of the ITCH session to `destination`, or nullptr.
+  const CapturedChannel* find_channel(const CapturedEndpoint& destination) const {
+    if (itch_channels_.empty()) return nullptr;
+    const auto entry = channel_indices_.find({destination, itch_channels_.front()->key.session});
+    return entry == channel_indices_.end() ? nullptr : &channels_[entry->second];
+  }
+
+  void add_truncated_header(const CapturedDatagram& datagram) {
+    if (!may_be_itch_session(get_session_prefix(datagram))) return;
+    TruncatedHeaders& headers = truncated_headers_[datagram.destination];
+    headers.session_prefixes.emplace(get_session_prefix(datagram));
+    const CapturedChannel* channel = find_channel(datagram.destination);
+    headers.packets.add_packet(channel == nullptr ? 1 : channel->end_sequence);
   }
 
   void bound_unnumbered_packets(const CapturedChannel& sender, const moldudp64::Header& header) {
-    const bool states_end = header.count == moldudp64::kHeartbeatCount && header.sequence >= sender.end_sequence;
-    for (CapturedChannel* channel : itch_channels_) {
-      std::optional<UnnumberedPacket>& packet = channel->unnumbered_packet;
-      if (!packet) continue;
-      if (states_end) packet->heartbeat_sequence = std::max(packet->heartbeat_sequence, header.sequence);
-      if (channel == &sender && (states_end || header.sequence > packet->min_sequence)) packet.reset();
-    }
+    if (const auto entry = truncated_headers_.find(sender.key.destination); entry != truncated_headers_.end())
+      entry->second.packets.add_header(header.sequence, header.get_message_count(), sender.end_sequence);
+    if (header.count != moldudp64::kHeartbeatCount || header.sequence < sender.end_sequence) return;
+    for (auto& [destination, headers] : truncated_headers_)
+      headers.packets.add_heartbeat(header.sequence, destination == sender.key.destination);
   }
 
   void add_blocks(std::uint32_t channel_index, std::uint64_t sequence, ByteSpan blocks) {
@@ -173,13 +198,25 @@ class CaptureSource final : public ByteSource {
     std::uint64_t sequence = 0;
     for (const CapturedChannel* channel : itch_channels_) sequence = std::max(sequence, channel->end_sequence);
     if (std::ranges::any_of(itch_channels_, &CapturedChannel::has_end_of_session)) return sequence;
-    const auto may_have_next_message = [&](const CapturedChannel* channel) {
-      const std::optional<UnnumberedPacket>& packet = channel->unnumbered_packet;
-      if (!packet) return false;
-      return packet->min_sequence == sequence ||
-             (packet->heartbeat_sequence < sequence && !has_end_of_messages_ && !is_retransmission(*channel));
-    };
-    return std::ranges::any_of(itch_channels_, may_have_next_message) ? sequence + 1 : sequence;
+    return !itch_channels_.empty() && may_lack_messages_from(sequence) ? sequence + 1 : sequence;
+  }
+
+  // Returns whether a truncated packet may hold messages from end_sequence on, which is the end of the ITCH channels.
+  bool may_lack_messages_from(std::uint64_t end_sequence) const {
+    for (const auto& [destination, headers] : truncated_headers_) {
+      const CapturedChannel* channel = find_channel(destination);
+      const ChannelProtocol protocol = channel == nullptr ? ChannelProtocol::kUnknown : channel->protocol;
+      // A retransmission repeats messages that another packet has shown to exist.
+      const bool is_end_expected =
+          has_end_of_messages_ || (protocol == ChannelProtocol::kItch && is_retransmission(*channel));
+      if (protocol != ChannelProtocol::kOther && headers.packets.may_exceed(end_sequence, is_end_expected) &&
+          std::ranges::any_of(headers.session_prefixes, std::bind_front(&CaptureSource::may_be_itch_session, this)))
+        return true;
+    }
+    return !has_end_of_messages_ && std::ranges::any_of(channels_, [&](const CapturedChannel& channel) {
+      return channel.protocol == ChannelProtocol::kUnknown && channel.incomplete_end_sequence > end_sequence &&
+             channel.key.session == itch_channels_.front()->key.session;
+    });
   }
 
   void add_itch_channel(CapturedChannel& channel) {
@@ -265,6 +302,7 @@ class CaptureSource final : public ByteSource {
   std::deque<CapturedChannel> channels_;
   std::map<ChannelKey, std::uint32_t> channel_indices_;
   std::vector<CapturedChannel*> itch_channels_;
+  std::map<CapturedEndpoint, TruncatedHeaders> truncated_headers_;
   std::set<ChannelKey> requesters_;  // The sources of re-requests.
   std::uint64_t next_sequence_ = 1;
   bool has_end_of_messages_ = false;                 // The last delivered message is the last of a day.

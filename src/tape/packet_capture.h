@@ -19,7 +19,7 @@ struct CapturedDatagram {
   CapturedEndpoint source;
   CapturedEndpoint destination;
   ByteSpan payload;               // Its captured part.
-  std::size_t original_size = 0;  // Of the payload.
+  std::size_t original_size = 0;  // Of the payload. SIZE_MAX, with zero endpoints, if the UDP length is not captured.
 };
 
 // Failures throw Error.
@@ -33,6 +33,8 @@ class PacketCapture {
   std::string describe_omissions() const;
 
  private:
+  std::optional<ByteSpan> find_ip_packet(const CapturedFrame& frame);
+
   CaptureFile file_;
   bool has_truncated_packet_ = false;
   std::optional<std::uint16_t> unsupported_link_type_;

@@ -59,6 +59,17 @@ def write_capture(path, payloads, link_layer="ethernet", **file_options):
     return write_frames(path, encode_frames(payloads, link_layer=link_layer), link_layer, **file_options)
 
 
+def write_records(directory, packets, records):
+    """A record is a channel, an index in `packets`, and `t` or `b` for a truncated header or body, or `h` for a
+    heartbeat."""
+    frames = []
+    for channel, index, *suffix in records.split():
+        payload = packets[int(index)][:18] + bytes(2) if "h" in suffix else packets[int(index)]
+        frame = encode_frame(payload, {"A": FEED_A, "B": FEED_B, "R": CLIENT}[channel])
+        frames.append(frame[:{"t": 54, "b": 70}.get("".join(suffix))])
+    return write_frames(directory / "day.pcap", frames)
+
+
 def encode_pcapng_section(payloads, packet_block_type, byte_order):
     def encode_block(block_type, body):
         body += bytes(-len(body) % 4)
@@ -121,16 +132,31 @@ def test_truncated_duplicate_before_a_stated_end_is_no_gap(tmp_path, tape, packe
 
 @pytest.mark.parametrize("records, has_gap", [
     ("A0 B0 B1 A2t", True), ("A0 B0 A2t B1", True), ("A0 A2t A1", True), ("A0 A2t R1", True),
-    ("A0 B0 A1t B1 A2", False), ("A0 B0 A1t B1 B2h", False), ("A0 A2 R1 R1t", False), ("A0 A0t A1 A2", False)])
+    ("A0 B0 A1t B1 A2", False), ("A0 B0 A1t B1 B2h", False), ("A0 A2 R1 R1t", False), ("A0 A0t A1 A2 A3h", False),
+    ("A0 A3t A1", True), ("A0 A2t A1h A1", True), ("A2t A0 A1", True), ("A0 A1 B2t", True), ("B2t A0 A1", True),
+    ("A2b A0 A1", True), ("A0 A1 B2b", True), ("A0 A1 B1b", False), ("A0 B0t B1 A1", False), ("A0 A1 B1t A2h", False)])
 def test_truncated_header_is_a_gap_unless_a_later_packet_bounds_it(tmp_path, packets, records, has_gap):
-    """A record is a channel, an index in `packets`, and `t` for a truncated header or `h` for a heartbeat."""
-    frames = []
-    for channel, index, *suffix in records.split():
-        payload = packets[int(index)][:18] + bytes(2) if "h" in suffix else packets[int(index)]
-        frame = encode_frame(payload, {"A": FEED_A, "B": FEED_B, "R": CLIENT}[channel])
-        frames.append(frame[:54] if "t" in suffix else frame)
-    result = run_program("tape", "info", write_frames(tmp_path / "day.pcap", frames), expected_status=2 * has_gap)
+    result = run_program("tape", "info", write_records(tmp_path, packets, records), expected_status=2 * has_gap)
     assert not has_gap or "sequence numbers 21 to" in result.stderr
+
+
+@pytest.mark.parametrize("records", ["A0 A3t A1 A2", "A0 A3t A2 A1", "A0 B0 A3t A2 B1 A1"])
+def test_truncated_header_before_reordered_packets_is_a_gap(tmp_path, packets, records):
+    assert "sequence numbers 31 to" in get_error(write_records(tmp_path, packets, records))
+
+
+@pytest.mark.parametrize("frame_size", [4, 14, 30, 36, 40])
+def test_last_frame_that_is_truncated_before_its_payload_is_a_gap(tmp_path, packets, frame_size):
+    frames = encode_frames(packets[:3])
+    frames[-1] = frames[-1][:frame_size]
+    assert "sequence numbers 21 to" in get_error(write_frames(tmp_path / "day.pcap", frames))
+
+
+def test_truncated_packets_of_other_traffic_are_no_gap_in_an_excerpt(tmp_path, packets):
+    other_frame, tcp_frame = encode_frame(b"other" * 10, OTHER_PORT), encode_frame(packets[2])
+    other_frames = [other_frame[:54], other_frame[:70], tcp_frame[:23] + b"\6" + tcp_frame[24:30]]
+    path = write_frames(tmp_path / "day.pcap", other_frames + encode_frames(packets[:2]) + other_frames)
+    assert summarize_tape(path) == summarize_tape(write_capture(tmp_path / "intact.pcap", packets[:2]))
 
 
 def test_truncated_header_of_a_redundant_channel_is_no_gap_in_a_whole_day(tmp_path, tape, packets):
