@@ -40,8 +40,9 @@ class FeedServer::Implementation final : PublisherOutput {
             derive_server_key(config_.key, ServerKind::kEngineFeed, config_.engine_index),
             std::bind_front(&Implementation::handle_frame, this),
             std::bind_front(&FeedPublisher::remove_subscriber, &publisher_))),
-        glimpse_(loop, std::move(sockets.glimpse), config_.network.run_tag, partitions_, config_.check_credentials,
-                 std::bind_front(&Implementation::take_snapshot, this), config_.open_journal) {
+        glimpse_(loop, std::move(sockets.glimpse), config_.network.run_tag, partitions_, config_.usernames,
+                 config_.check_credentials, std::bind_front(&Implementation::take_snapshot, this),
+                 config_.open_journal) {
     if (config_.network.multicast) {
       socket_.configure_multicast_output(config_.network.interface_address, config_.network.multicast->ttl);
     }

@@ -17,6 +17,7 @@ struct FeedServerConfig {
   FeedNetwork network;
   std::uint32_t engine_index = 0;
   SecretKey key{};
+  std::vector<std::string> usernames;  // Of the outside clients.
   CredentialCheck check_credentials;
   // Returns the snapshot chunk of `partition` after all messages with a timestamp <= `time`. `slice` is the slice to
   // which `time` belongs, and is published and not released. The partition has had a message by then.

@@ -136,7 +136,8 @@ class GlimpseServer::Session {
 };
 
 GlimpseServer::GlimpseServer(EventLoop& loop, FileDescriptor listening_socket, std::string run_tag,
-                             PartitionSet partitions, CredentialCheck check_credentials, SnapshotProvider take_snapshot,
+                             PartitionSet partitions, const std::vector<std::string>& usernames,
+                             CredentialCheck check_credentials, SnapshotProvider take_snapshot,
                              JournalOpener open_journal)
     : loop_(loop),
       run_tag_(std::move(run_tag)),
@@ -144,6 +145,7 @@ GlimpseServer::GlimpseServer(EventLoop& loop, FileDescriptor listening_socket, s
       check_credentials_(std::move(check_credentials)),
       take_snapshot_(std::move(take_snapshot)),
       open_journal_(std::move(open_journal)),
+      login_throttle_(usernames),
       listener_(loop, std::move(listening_socket), [this](FileDescriptor socket) {
         if (sessions_.size() < kMaxSessionCount)
           sessions_.push_back(std::make_unique<Session>(*this, std::move(socket)));

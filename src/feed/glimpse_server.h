@@ -31,7 +31,8 @@ class GlimpseServer {
 
   // With open_journal, which another thread calls, snapshots include SnapshotDetails.
   GlimpseServer(EventLoop& loop, FileDescriptor listening_socket, std::string run_tag, PartitionSet partitions,
-                CredentialCheck check_credentials, SnapshotProvider take_snapshot, JournalOpener open_journal);
+                const std::vector<std::string>& usernames, CredentialCheck check_credentials,
+                SnapshotProvider take_snapshot, JournalOpener open_journal);
   ~GlimpseServer();
 
   bool has_login_from(std::uint32_t address) const;

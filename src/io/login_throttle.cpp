@@ -21,6 +21,15 @@ std::uint32_t read_peer_address(int socket) {
 
 }  // namespace
 
+LoginThrottle::LoginThrottle(const std::vector<std::string>& usernames) {
+  for (const std::string& username : usernames) usernames_.insert(to_uppercase(username));
+}
+
+std::string LoginThrottle::get_queue_name(const std::string& username) const {
+  const std::string name = to_uppercase(username);
+  return usernames_.empty() || usernames_.contains(name) ? name : "";
+}
+
 Duration LoginThrottle::get_delay(std::uint32_t address, Timestamp now) const {
   const auto entry = full_times_.find(address);
   if (entry == full_times_.end()) return 0;
@@ -50,7 +59,7 @@ ThrottledLogin::ThrottledLogin(EventLoop& loop, LoginThrottle& throttle, int soc
 bool ThrottledLogin::admit_login(const std::string& username, std::size_t input_size) {
   const bool is_new = !queue_position_;
   if (is_new) {
-    username_ = to_uppercase(username);
+    username_ = throttle_.get_queue_name(username);
     queue_position_ = throttle_.enqueue_login({peer_address_, username_});
   }
   const Duration delay = throttle_.get_delay(peer_address_, get_monotonic_time());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "io/connection.h"
 
@@ -18,6 +19,13 @@ class LoginThrottle {
   };
   using QueuePosition = std::list<QueuedLogin>::const_iterator;
 
+  LoginThrottle() = default;
+  // Other usernames than these share one turn in the queue.
+  explicit LoginThrottle(const std::vector<std::string>& usernames);
+
+  // Returns the name by which the queue groups a login.
+  std::string get_queue_name(const std::string& username) const;
+
   // Returns the time until credentials from `address` may be checked, or 0.
   Duration get_delay(std::uint32_t address, Timestamp now) const;
   void record_failure(std::uint32_t address, Timestamp now);
@@ -29,6 +37,7 @@ class LoginThrottle {
   void demote_logins(const std::string& username);
 
  private:
+  std::set<std::string> usernames_;                // In upper case.
   std::map<std::uint32_t, Timestamp> full_times_;  // When each address's bucket is full again.
   std::list<QueuedLogin> queue_;
 };

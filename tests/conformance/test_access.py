@@ -86,10 +86,23 @@ def test_retried_wrong_logins_do_not_starve_a_valid_one(venue, username, is_same
         assert len(select.select([connection.socket for connection in connections], [], [], 0)[0]) < len(connections)
 
 
+@pytest.mark.parametrize("service", ["order_entry", "glimpse"])
+def test_unknown_usernames_share_one_turn(venue, username, service):
+    feed, order_entry = venue.endpoints["symbols"]["BUSY"], venue.endpoints["order_entry"][username]
+    endpoint = feed["glimpse"] if service == "glimpse" else order_entry["endpoint"]
+    connections = [SoupClient(endpoint, "127.0.0.6") for _ in range(50)]
+    for index, connection in enumerate(connections):
+        connection.send_login(f"Old{index}", "wrong")
+    SoupClient(endpoint, "127.0.0.6").log_in(username, venue.read_password(username)).close()
+    assert len(select.select([connection.socket for connection in connections], [], [], 0)[0]) < len(connections)
+    for connection in connections:
+        connection.close()
+
+
 def test_login_does_not_time_out_while_it_waits_for_its_turn(venue, username):
     """The gateway and the engine each check 32 of the wrong logins at one a second."""
     feed, connections = venue.endpoints["symbols"]["BUSY"], []
-    for credentials in [*((f"Old{index}", "wrong") for index in range(42)), (username, venue.read_password(username))]:
+    for credentials in [*[(username, "wrong")] * 42, (username, venue.read_password(username))]:
         for endpoint in (venue.endpoints["order_entry"][username]["endpoint"], feed["glimpse"]):
             connections.append(SoupClient(endpoint, "127.0.0.5"))
             connections[-1].send_login(*credentials)
@@ -201,4 +214,6 @@ def test_invalid_password_file_is_refused_without_quoting_it(tmp_path):
     )
     errors = run_program("serve", spec, "--output", output_directory, expected_status=2).stderr
     assert "password.txt must hold a password of 1 to 10" in errors and "longer-than-ten" not in errors
+    (tmp_path / "password.txt").write_text("secret", "utf-16-le")
+    assert "password.txt: " in run_program("serve", spec, "--output", output_directory, expected_status=2).stderr
     assert not output_directory.exists()

@@ -27,8 +27,21 @@ std::string apply_key_stream(const SecretKey& key, const SecretKey& login_digest
 
 }  // namespace
 
+std::vector<std::string> list_usernames(const RunSpec& spec) {
+  std::vector<std::string> usernames;
+  usernames.reserve(spec.sessions.size());
+  for (const OutsideSession& session : spec.sessions) usernames.push_back(session.username);
+  return usernames;
+}
+
 std::string read_password(const Path& path) {
-  std::string password(trim_whitespace(decode_text_file(read_file(path))));
+  const std::string content = read_file(path);
+  std::string password;
+  try {
+    password = trim_whitespace(decode_text_file(content));
+  } catch (const InputError& error) {
+    throw InputError("{}: {}", path.string(), error.what());
+  }
   const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
   if (password.empty() || password.size() > kMaxPasswordLength || !std::ranges::all_of(password, is_printable)) {
     throw InputError("{} must hold a password of 1 to {} printable ASCII characters", path.string(),

@@ -10,6 +10,8 @@ inline std::uint32_t get_client_gateway(const RunSpec& spec, std::size_t session
   return session_index % spec.cluster.gateways;
 }
 
+std::vector<std::string> list_usernames(const RunSpec& spec);
+
 // Throws InputError unless the file holds a valid SoupBinTCP password.
 std::string read_password(const Path& path);
 // The spec's file, or the one for a generated password.

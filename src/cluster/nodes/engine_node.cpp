@@ -58,6 +58,7 @@ class SlicePublisher {
       retained_slice_ = 0;
       retention_timer_.schedule_periodic(kFeedSampleInterval);
     }
+    config.usernames = list_usernames(context_.get_spec());
     config.check_credentials = [this](const std::string& username, const std::string& password) {
       return can_fetch_snapshots(context_.get_launch(), username, password);
     };

@@ -19,6 +19,7 @@ ClientGateway::ClientGateway(EventLoop& loop, NodeContext& context, EngineRouter
       journal_(loop),
       input_monitor_(loop, clock, context.get_spec().venue),
       services_{loop, context.get_launch(), router, clock, journal_, input_monitor_},
+      login_throttle_(list_usernames(context.get_spec())),
       poll_timer_(loop, [this] { poll_sessions(); }) {
   const RunSpec& spec = context.get_spec();
   for (std::size_t index = 0; index < spec.sessions.size(); ++index) {
