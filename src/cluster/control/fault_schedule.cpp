@@ -26,7 +26,7 @@ std::optional<Role> get_required_role(FaultAction action) {
   return action >= FaultAction::kWipeDisk ? std::optional(Role::kJournal) : std::nullopt;
 }
 
-std::vector<FaultEvent> draw_events(std::uint32_t event_count, Random& random) {
+std::vector<FaultEvent> draw_events(std::uint32_t event_count, const std::vector<NodeSpec>& topology, Random& random) {
   std::vector<FaultEvent> events;
   bool has_lost_disk = false;
   while (events.size() < event_count) {
@@ -36,6 +36,8 @@ std::vector<FaultEvent> draw_events(std::uint32_t event_count, Random& random) {
     if (loses_disk && std::exchange(has_lost_disk, true)) continue;
     const Role role =
         get_required_role(action).value_or(static_cast<Role>(random.draw_below(kMachineRoleNames.size())));
+    // `serve` has no hosts.
+    if (std::ranges::count(topology, role, &NodeSpec::role) == 0) continue;
     events.push_back({.action = action,
                       .node = std::string(get_name(role)),
                       .progress = 0.9 * random.draw_fraction(),
@@ -67,7 +69,7 @@ NodeIndex select_node(const FaultEvent& event, const std::vector<NodeSpec>& topo
 
 FaultSchedule::FaultSchedule(const FaultConfig& config, const std::vector<NodeSpec>& topology) {
   Random random(config.seed);
-  for (const auto& events : {config.events, draw_events(config.random_events, random)}) {
+  for (const auto& events : {config.events, draw_events(config.random_events, topology, random)}) {
     for (const FaultEvent& event : events) pending_.push_back({event, select_node(event, topology, random)});
   }
 }

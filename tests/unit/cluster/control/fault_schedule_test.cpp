@@ -35,6 +35,14 @@ TEST(FaultSchedule, RefusesAnUnknownNodeAndAnActionForAnotherRole) {
   EXPECT_THROW(schedule_fault({FaultAction::kKillWorker, "journal"}), InputError);
 }
 
+TEST(FaultSchedule, RandomEventsOmitARoleThatTheClusterLacks) {
+  std::vector<NodeSpec> nodes = make_one_node_per_role();
+  std::erase_if(nodes, [](const NodeSpec& node) { return node.role == Role::kHost; });
+  FaultSchedule schedule({.random_events = 200}, nodes);
+  EXPECT_TRUE(schedule.take_due_faults(1, 0, 0).empty());
+  EXPECT_EQ(schedule.take_due_faults(1, 0, kSecond).size(), 200U);
+}
+
 TEST(FaultSchedule, RandomEventsLoseOnlyOneDisk) {
   FaultSchedule schedule({.random_events = 200}, make_one_node_per_role());
   EXPECT_TRUE(schedule.take_due_faults(1, 0, 0).empty());
