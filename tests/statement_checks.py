@@ -95,6 +95,11 @@ class StatementChecker:
         totals = {path: session.compute_totals() for path, session in self.sessions.items()}
         for path, expected in totals.items():
             for key in expected.keys() & self.summary[path].keys():
+                if key == "peak_open_orders" and "live_vs_audit" in self.summary:
+                    # No export shows which reports had committed when the gateway read an order.
+                    submission_count = sum(row["type"] == "submit" for row in self.sessions[path].orders)
+                    yield f"total {key}", expected[key] <= self.summary[path][key] <= submission_count
+                    continue
                 yield f"total {key}", abs(self.summary[path][key] - expected[key]) < MONEY_TOLERANCE
         for measure in self.summary.get("deviation", {}).get("measures", []):
             if (name := measure["name"]) in totals["sim"]:

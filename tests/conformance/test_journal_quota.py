@@ -1,6 +1,5 @@
 """A client that floods the venue cannot fill its disks."""
 
-import pytest
 from harness import export_stream, read_summary, run_program
 from nasdaq_client import decode_report, encode_cancel, encode_enter, split_frames
 from served_venue import ASK, PASSIVE_PRICE, ServedVenue
@@ -9,10 +8,11 @@ SPEC_TEXT = '[[session]]\nusername = "FLOOD"\n[[session]]\nusername = "OTHER"\n'
 
 
 def read_answer(client):
-    """Reads one sequenced message and returns None, or reads to End of Session and returns the halt's reason."""
+    """Reads to an Accepted message and returns None, or reads to End of Session and returns the halt's reason."""
     while (packet := client.read_packet())[:1] != b"+":
         if packet[:1] == b"S":
             client.messages.append(packet[1:])
+        assert packet[:2] != b"SJ" or decode_report(packet[1:]).reason == "h", packet
         if packet == b"H":
             client.send_packet(b"R")
         if packet[:2] == b"SA":
@@ -21,20 +21,22 @@ def read_answer(client):
     return packet[1:].decode()
 
 
-@pytest.mark.xfail(raises=TypeError, reason="the connection sometimes closes before an answer; the cause is unknown")
 def test_session_beyond_its_quota_halts_alone_with_final_states(tmp_path):
-    # A batch takes about half of the planted quota of 1 MiB, so no gateway process receives more than the quota.
-    unanswered_messages = [encode_cancel("0", 100)] * 20_000
+    # Two batches take about half of the planted quota of 1 MiB, so no gateway process receives more than the quota.
+    # An order behind 16,384 waiting messages would be rejected.
+    unanswered_messages = [encode_cancel("0", 100)] * 10_000
     with ServedVenue(tmp_path, SPEC_TEXT, planted_bug="small_session_quota") as venue:
         messages, halt_reason = [], None
-        for index in range(5):
-            client = venue.log_in("FLOOD", sequence=len(messages) + 1)
+        client = venue.log_in("FLOOD")
+        for index in range(9):
             client.send_messages(*unanswered_messages * (index > 0), encode_enter(str(index), PASSIVE_PRICE))
-            halt_reason = read_answer(client)
-            messages += client.messages
-            if halt_reason:
+            if halt_reason := read_answer(client):
                 break
-            venue.kill_nodes("gateway")
+            if index % 2 == 0:
+                messages += client.messages
+                venue.kill_nodes("gateway")
+                client = venue.log_in("FLOOD", sequence=len(messages) + 1)
+        messages += client.messages
         assert halt_reason == "flood: the session exceeds its journal quota of 1 MiB"
         other_client = venue.start_session("OTHER")
         other_client.send_messages(encode_enter("take", ASK))

@@ -67,11 +67,13 @@ def test_venue_waits_for_a_client_that_has_not_received_its_reports(tmp_path):
 
 def test_order_of_a_client_that_reconnects_after_the_end_of_the_day_is_rejected(tmp_path):
     spec_text = '[[session]]\nusername = "TRADER"\n[[session]]\nusername = "ABSENT"\n'
-    with ServedVenue(tmp_path, "gateways = 1\n" + spec_text, duration_seconds=4) as venue:
+    # The planted window for the login is 30 s instead of 2 s. The connected client's session ends after 250 ms.
+    with ServedVenue(tmp_path, "gateways = 1\n" + spec_text, duration_seconds=4,
+                     planted_bug="long_login_window") as venue:
         client, late_client = venue.start_session(), venue.open_connection("ABSENT")
         password = venue.read_password("ABSENT")
         assert client.read_reports(1)[0].event == "E" and client.read_message() is None
-        time.sleep(0.1)
+        time.sleep(0.5)
         late_client.send_login("ABSENT", password, sequence=2)
         late_client.send_messages(encode_enter("resent", PASSIVE_PRICE))
         assert late_client.read_packet()[:1] == b"A"

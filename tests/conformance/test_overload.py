@@ -108,3 +108,23 @@ def test_client_that_stops_reading_affects_no_other(venue, client, unused_userna
         assert [report.type for report in other.read_reports(2)] == ["A", "E"]
         assert read_gateway_memory(venue) - previous_memory < 64 << 20
         read_answers(client, order_count)
+
+
+def test_overload_is_no_difference_of_order_messages(tmp_path):
+    orders, batch_size = encode_orders(60_000), 10_000
+    with ServedVenue(tmp_path / "idle", SPEC_TEXT) as venue:
+        client = venue.start_session()
+        for start in range(0, len(orders), batch_size):
+            client.send_messages(*orders[start:start + batch_size])
+            assert OVERLOAD_REASON not in count_outcomes(client.read_reports(batch_size))
+        venue.interrupt_venue()
+    with ServedVenue(tmp_path / "overloaded", 'failure_timeout = "60s"\n' + SPEC_TEXT) as venue:
+        client = venue.start_session()
+        with ThreadPoolExecutor() as pool, venue.pause_nodes("journal"):
+            sender = pool.submit(client.send_messages, *orders)
+            wait_until(lambda: venue.read_counter("overload_rejects") > 0)
+        sender.result()
+        assert OVERLOAD_REASON in count_outcomes(client.read_reports(len(orders)))
+        venue.interrupt_venue()
+    result = run_program("diff", f"{tmp_path}/idle/run:live", f"{tmp_path}/overloaded/run:live", "--orders")
+    assert b"Nor were the display options" in result.stdout

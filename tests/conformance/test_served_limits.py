@@ -2,11 +2,11 @@
 
 import signal
 
-from harness import export_rows, finish_program, read_summary
+from harness import export_rows, finish_program, read_summary, run_program, wait_until
 from nasdaq_client import encode_enter
 from report_checks import check_report
 from report_page import evaluate_script
-from served_venue import ASK, ServedVenue
+from served_venue import ASK, PASSIVE_PRICE, ServedVenue
 
 SPEC = """[limits]
 max_peak_position = 100
@@ -44,3 +44,19 @@ def test_order_beyond_a_limit_has_its_arrival_time(tmp_path):
     [order] = export_rows(venue.output_directory, "live", "outputs")
     assert breach["first_event"]["send_timestamp"] == order["arrival_timestamp"]
     check_report(venue.output_directory)
+
+
+def test_order_is_open_until_its_final_report_has_committed(tmp_path):
+    with ServedVenue(tmp_path, 'failure_timeout = "60s"\n[limits]\nmax_peak_open_orders = 2\n') as venue:
+        client = venue.start_session()
+        with venue.pause_nodes("journal"):
+            for index in range(3):
+                client.send_messages(encode_enter(str(index), PASSIVE_PRICE, time_in_force=0))
+                wait_until(lambda: venue.read_counter("order_messages") > index)
+        assert [report.type for report in client.read_reports(6)] == ["A", "C"] * 3
+        client.send_messages(encode_enter("after the answers", PASSIVE_PRICE))
+        client.read_reports(1)
+        venue.process.send_signal(signal.SIGINT)
+        finish_program(venue.process, 1)
+    assert read_summary(venue.output_directory)["strategies"][0]["live"]["peak_open_orders"] == 3
+    run_program("verify", venue.output_directory, expected_status=3)

@@ -37,11 +37,12 @@ void ClientSession::receive_message(ByteSpan message, Timestamp read_time) {
   const bool is_overload = get_queued_count() >= kMaxAdmittedCount || order.token > ClientTokens::kMaxIndexedToken ||
                            (order.action == OrderAction::kEnter && open_orders_.size() >= max_open_order_count_);
   if (is_overload && order.has_new_token() && order.token != ClientTokens::kInvalidToken) ++overload_count;
-  if (!deferred_messages_.empty() || !queue_order(order, message, read_time, is_overload))
-    deferred_messages_.push_back({{message.begin(), message.end()}, read_time, is_overload});
+  if (!deferred_messages_.empty() || !queue_order(order, message, read_time, is_overload, committed_count_))
+    deferred_messages_.push_back({{message.begin(), message.end()}, read_time, is_overload, committed_count_});
 }
 
-bool ClientSession::queue_order(OrderMessage order, ByteSpan message, Timestamp read_time, bool is_overload) {
+bool ClientSession::queue_order(OrderMessage order, ByteSpan message, Timestamp read_time, bool is_overload,
+                                std::uint64_t committed_count) {
   static Counter& ignored_count = get_counter("client_messages_ignored");
   if (order.has_new_token() && order.token == ClientTokens::kInvalidToken) {
     const Token token = tokens_.find_earlier_use();
@@ -56,14 +57,15 @@ bool ClientSession::queue_order(OrderMessage order, ByteSpan message, Timestamp 
     tokens_.add_token(order, tokens_.describe_token(order, message));
     if (is_overload || order.token > ClientTokens::kMaxIndexedToken) ouch::mark_as_overload(order);
   }
-  queue_.push_back({order, read_time, pacer_.assign_arrival_time(read_time, order.action != OrderAction::kCancel)});
+  queue_.push_back(
+      {order, read_time, pacer_.assign_arrival_time(read_time, order.action != OrderAction::kCancel), committed_count});
   return true;
 }
 
 void ClientSession::queue_deferred_messages() {
   for (; !deferred_messages_.empty(); deferred_messages_.pop_front()) {
-    const auto& [message, read_time, is_overload] = deferred_messages_.front();
-    if (!queue_order(ouch::parse_order(message, tokens_), message, read_time, is_overload)) return;
+    const auto& [message, read_time, is_overload, committed_count] = deferred_messages_.front();
+    if (!queue_order(ouch::parse_order(message, tokens_), message, read_time, is_overload, committed_count)) return;
   }
 }
 
@@ -80,7 +82,7 @@ VenueExchange& ClientSession::begin_exchange(Timestamp now, Timestamp end_time) 
   time_ = std::max(time_, get_last_delivery_time()) + 1;
   for (; get_next_arrival_time(now) <= end_time; queue_.pop_front()) {
     time_ = std::max(time_, get_next_arrival_time(now));
-    write_order(queue_.front().message);
+    write_order(queue_.front());
     encode_session_entry(ArrivalStamp{time_}, stamp_entries_);
     log_.stamp_next_order(time_);
   }
@@ -113,7 +115,7 @@ Bytes ClientSession::end_session() {
 
 Bytes ClientSession::halt_session(const std::string& reason, HaltCause cause) {
   do {
-    for (const QueuedOrder& order : std::exchange(queue_, {})) write_order(order.message);
+    for (const QueuedOrder& order : std::exchange(queue_, {})) write_order(order);
     write_entry(Frontier{messages_.size()});
     queue_deferred_messages();
   } while (!queue_.empty());
@@ -126,8 +128,11 @@ void ClientSession::append_message(Bytes& output, std::uint64_t sequence) const 
   append_packet(output, soupbintcp::PacketType::kSequencedData, {message.bytes.data(), message.size});
 }
 
-void ClientSession::write_order(const OrderMessage& order) {
+void ClientSession::write_order(const QueuedOrder& queued_order) {
   static Counter& order_count = get_counter("order_messages");
+  const OrderMessage& order = queued_order.message;
+  if (order.action == OrderAction::kEnter && queued_order.committed_count < messages_.size())
+    write_entry(DeliveredReports{queued_order.committed_count});
   const ClientTokens::Record record = tokens_.get_record(order.token);
   if (order.has_new_token()) write_entry(record.token);
   // The stream attributes an order to the last report before it.

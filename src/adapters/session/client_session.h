@@ -31,6 +31,8 @@ class ClientSession {
 
   // Queues an inbound message, unless OUCH ignores it for its token. Throws Error if it is malformed.
   void receive_message(ByteSpan message, Timestamp read_time);
+  // The client can have received only this many messages, because the later ones have not committed.
+  void set_committed_count(std::uint64_t message_count) { committed_count_ = message_count; }
   // The gateway may have read no socket from start_time to end_time.
   void record_stall(Timestamp start_time, Timestamp end_time) { pacer_.record_stall(start_time, end_time); }
   std::size_t get_queued_count() const { return queue_.size() + deferred_messages_.size(); }
@@ -70,6 +72,7 @@ class ClientSession {
     OrderMessage message;
     Timestamp read_time = 0;
     Timestamp arrival_time = 0;
+    std::uint64_t committed_count = 0;  // At read_time.
 
     // An order does not wait for a real clock that has stepped back.
     Timestamp get_arrival_time(Timestamp now) const { return read_time > now ? now : arrival_time; }
@@ -79,6 +82,7 @@ class ClientSession {
     Bytes bytes;
     Timestamp read_time = 0;
     bool is_overload = false;
+    std::uint64_t committed_count = 0;
   };
 
   struct OpenOrder {
@@ -88,9 +92,10 @@ class ClientSession {
 
   // `order` was parsed last, from `message`. Returns false, and changes nothing, if it reuses the token of a replace
   // that has no answer yet.
-  bool queue_order(OrderMessage order, ByteSpan message, Timestamp read_time, bool is_overload);
+  bool queue_order(OrderMessage order, ByteSpan message, Timestamp read_time, bool is_overload,
+                   std::uint64_t committed_count);
   void queue_deferred_messages();
-  void write_order(const OrderMessage& order);
+  void write_order(const QueuedOrder& queued_order);
   void write_report(const Report& report);
   void write_entry(const SessionEntry& entry);
   // The state change of an entry, whether it is new or recovered.
@@ -113,6 +118,7 @@ class ClientSession {
   std::deque<DeferredMessage> deferred_messages_;  // They follow queue_. queue_order has refused the first.
   VenueLog log_;
   std::set<Token> unanswered_replacements_;  // Of the current record.
+  std::uint64_t committed_count_ = UINT64_MAX;
   Token last_written_token_ = 0;
   Token last_answered_token_ = 0;
   std::map<ClientOrderId, OpenOrder> open_orders_;

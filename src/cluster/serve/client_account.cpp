@@ -63,6 +63,7 @@ void ClientAccount::receive_message(ByteSpan message) {
   if (is_ended() || is_input_closed_) return;
   const Timestamp now = services_.clock.get_time();
   session_.record_stall(services_.input_monitor.get_read_time(), now);
+  session_.set_committed_count(commit_point_.message_count);
   session_.receive_message(message, now);
   if (session_.get_queued_count() == 1) schedule_exchange();
 }
@@ -76,8 +77,9 @@ void ClientAccount::attach_connection(EventLoop::Callback observer, std::functio
 void ClientAccount::close_drained_input() {
   seal_delay_ += kSealDelay;
   // A disconnected client may still log in and resend its unanswered messages.
+  const Duration login_window = is_bug_planted("long_login_window") ? 15 * kLingerTime : kLingerTime;
   const bool expects_input = std::exchange(has_new_connection_, false) || session_.get_queued_count() > 0 ||
-                             (observer_ ? has_unread_input_() : seal_delay_ < kLingerTime);
+                             (observer_ ? has_unread_input_() : seal_delay_ < login_window);
   if (expects_input && seal_delay_ < kMaxSealDelay) return seal_timer_.schedule_once(kSealDelay);
   is_input_closed_ = true;
   schedule_exchange();

@@ -39,8 +39,9 @@ OrderComparison compare_orders(const SessionPair& sessions) {
   if (!are_both_whole) comparison.explanation = (*partial_session)->explain_incompleteness();
   if (!sessions[0]->header || !sessions[1]->header) return comparison;
   TradingDifference& trading = comparison.trading;
+  bool has_overload = false;
   try {
-    match_orders(sessions, are_both_whole, trading);
+    has_overload = match_orders(sessions, are_both_whole, trading);
   } catch (const Error& error) {
     comparison.explanation = fmt::format("A session cannot be read: {}.", error.what());
     return comparison;
@@ -55,6 +56,7 @@ OrderComparison compare_orders(const SessionPair& sessions) {
   } else if (are_both_whole) {
     comparison.result = OrderComparison::Result::kSame;
     comparison.explanation = "All order messages and the fills of each order are equal. Times were not compared.";
+    if (has_overload) comparison.explanation += " Nor were the display options of orders refused for overload.";
   }
   return comparison;
 }

@@ -3,9 +3,16 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "parity/source/trading_reader.h"
+#include "protocol/ouch.h"
 
 namespace lomond {
 namespace {
+
+bool is_marked_as_overload(const OrderMessage& message) {
+  OrderMessage marked_message = message;
+  ouch::mark_as_overload(marked_message);
+  return message.has_new_token() && marked_message == message;
+}
 
 // The gateway journals an amendment of an unanswered Replace only if it reads it before that Replace is matched. One of
 // two equal clients may therefore lack such a message, and then has lower token numbers.
@@ -35,12 +42,15 @@ class OrderSequence {
     return token - static_cast<Token>(next - skipped_tokens_.begin());
   }
 
-  SessionEvent renumber_order() const {
+  bool is_order_overload() const { return is_marked_as_overload(order_->get_order()->message); }
+
+  SessionEvent normalize_order(bool omits_display) const {
     SessionEvent event = *order_;
     auto& order = std::get<OrderOutput>(std::get<Output>(event.content).command);
     order.client_order_id = renumber_token(order.client_order_id);  // It is the token of a client's Enter.
     order.message.token = renumber_token(order.message.token);
     order.message.existing_token = renumber_token(order.message.existing_token);
+    if (omits_display) order.message.display = 0;
     return event;
   }
 
@@ -65,13 +75,16 @@ class OrderSequence {
   std::vector<Token> skipped_tokens_;  // Ascending.
 };
 
-std::optional<UnequalPair> find_unmatched_order(const SessionPair& sessions, Sides<OrderSequence>& sequences) {
+std::optional<UnequalPair> find_unmatched_order(const SessionPair& sessions, Sides<OrderSequence>& sequences,
+                                                bool& has_overload) {
   OrderSequence& left = sequences[0];
   OrderSequence& right = sequences[1];
   UnequalPair pair;
   while (left.get_order() != nullptr || right.get_order() != nullptr) {
-    if (left.get_order() != nullptr && right.get_order() != nullptr &&
-        have_same_message(left.renumber_order(), right.renumber_order())) {
+    const bool has_both = left.get_order() != nullptr && right.get_order() != nullptr;
+    const bool is_overload = has_both && (left.is_order_overload() || right.is_order_overload());
+    if (has_both && have_same_message(left.normalize_order(is_overload), right.normalize_order(is_overload))) {
+      has_overload |= is_overload;
       left.read_order();
       right.read_order();
       ++pair.index;
@@ -115,11 +128,13 @@ std::optional<UnequalPair> find_unmatched_fill(const SessionPair& sessions, cons
 
 }  // namespace
 
-void match_orders(const SessionPair& sessions, bool are_both_whole, TradingDifference& trading) {
+bool match_orders(const SessionPair& sessions, bool are_both_whole, TradingDifference& trading) {
   const bool are_clients = !sessions[0]->coverage.is_replayable && !sessions[1]->coverage.is_replayable;
   Sides<OrderSequence> sequences{OrderSequence(*sessions[0], are_clients), OrderSequence(*sessions[1], are_clients)};
-  trading.first_order = find_unmatched_order(sessions, sequences);
+  bool has_overload = false;
+  trading.first_order = find_unmatched_order(sessions, sequences, has_overload);
   if (are_both_whole) trading.first_fill = find_unmatched_fill(sessions, sequences);
+  return has_overload;
 }
 
 }  // namespace lomond

@@ -6,7 +6,8 @@
 namespace lomond {
 
 // Sets first_order and, if are_both_whole, first_fill. Fills are listed by order, so the
-// interleaving of different orders' fills is no difference. Throws Error for a damaged stream.
-void match_orders(const SessionPair& sessions, bool are_both_whole, TradingDifference& trading);
+// interleaving of different orders' fills is no difference. Returns whether a matched order was refused for overload,
+// which overwrites its display option. Throws Error for a damaged stream.
+bool match_orders(const SessionPair& sessions, bool are_both_whole, TradingDifference& trading);
 
 }  // namespace lomond
