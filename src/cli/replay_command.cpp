@@ -35,11 +35,15 @@ void print_recorded_divergence(const RunReader& run, const std::string& name) {
   const auto skip_replay = [](const auto&...) -> CheckResult { return CheckAborted{}; };
   const SessionScan live = scan_session(run, "live", name);
   for (const char* path : {"sim", "replay"}) {
-    const SessionScan other = scan_session(run, path, name);
-    const Comparison comparison = compare_sessions({&other, &live}, {skip_replay});
-    if (comparison.verdict != Verdict::kStrategy) continue;
-    return fmt::print("This replay did not repeat the divergence that the run recorded:\n{}",
-                      format_comparison(name, comparison, true));
+    try {
+      const SessionScan other = scan_session(run, path, name);
+      const Comparison comparison = compare_sessions({&other, &live}, {skip_replay});
+      if (comparison.verdict != Verdict::kStrategy) continue;
+      return fmt::print("This replay did not repeat the divergence that the run recorded:\n{}",
+                        format_comparison(name, comparison, true));
+    } catch (const Error& error) {
+      fmt::print(stderr, "The recorded {} and live sessions cannot be compared: {}\n", path, error.what());
+    }
   }
 }
 

@@ -167,6 +167,14 @@ void VenueClient::handle_reply(const ExchangeReply& reply) {
   }
   if (is_bug_planted("host_omits_fill") && reports->size() > 1 && reports->front().type == ReportType::kFilled)
     reports = reports->subspan(1);
+  std::vector<Report> altered_reports;
+  if (is_bug_planted("host_omits_report")) reports = reports->subspan(1);
+  if (is_bug_planted("host_repeats_report") || is_bug_planted("host_reorders_reports")) {
+    altered_reports.assign(reports->begin(), reports->end());
+    if (is_bug_planted("host_repeats_report")) altered_reports.insert(altered_reports.begin(), reports->front());
+    std::swap(altered_reports.at(0), altered_reports.at(1));
+    reports = altered_reports;
+  }
   const std::size_t saved_count = count_saved_reports(*reports);
   for (std::size_t index = 0; index < saved_count; ++index) add_saved_report();
   for (const Report& report : reports->subspan(saved_count)) {

@@ -7,7 +7,8 @@
 namespace lomond {
 
 // Returns the journal's event with an index from first_index to last_index that the strategy did not receive in that
-// form. Returns nullopt unless the session's checksums prove that it is the only one between two of them.
+// form. Returns nullopt unless the session's checksums prove that, between two of them, it is the only such event or
+// the first of a run of lost ones.
 std::optional<SessionEvent> find_misdelivered_event(const SessionScan& session, std::uint64_t first_index,
                                                     std::uint64_t last_index);
 

@@ -24,8 +24,10 @@ struct ReportWindow {
 
 ReportWindow read_window(const SessionScan& session, std::uint64_t report_count) {
   ReportWindow window;
-  if (const Halt* halt = session.get_halt())
-    window.is_altered_by_host = halt->reason == kAlteredReplyReason && halt->report_count <= report_count;
+  if (const Halt* halt = session.get_halt()) {
+    window.is_altered_by_host =
+        halt->cause == HaltCause::kAdapter && halt->reason == kAlteredReplyReason && halt->report_count <= report_count;
+  }
   const auto source = session.open_records();
   SessionReader reader(*source);
   const std::uint64_t end_count = std::min(session.report_count, report_count + kSearchDistance);

@@ -207,7 +207,7 @@ def run_small_spec(directory, text, **options):
 
 
 @pytest.fixture(scope="module")
-def halt_views(tmp_path_factory):
+def halted_run(tmp_path_factory):
     directory = tmp_path_factory.mktemp("halts")
     text = "".join(map(format_failing_strategy, ["constructor", *FAILING_CALLS]))
     text += format_failing_strategy("nondeterminism", directory / "marker")
@@ -220,7 +220,12 @@ def halt_views(tmp_path_factory):
                     start, end = (int(address, 16) for address in line.split()[0].split("-"))
                     ctypes.CDLL(None).mprotect(ctypes.c_void_p(start), ctypes.c_size_t(end - start), 0)
         """})
-    return read_views(run_small_spec(directory, text, expected_status=1), directory)
+    return run_small_spec(directory, text, expected_status=1)
+
+
+@pytest.fixture(scope="module")
+def halt_views(halted_run):
+    return read_views(halted_run, halted_run.parent)
 
 
 @pytest.mark.parametrize("call", FAILING_CALLS)
@@ -243,6 +248,17 @@ def test_halt_shows_an_input_only_if_it_was_being_handled(halt_views):
         view = halt_views[name]
         assert (view["verdict"], "Input " in view["text"]) == (verdict, has_input)
         assert re.search(f"Halted in .*: {heading}", view["text"])
+
+
+def test_worker_failure_of_an_earlier_release_shows_its_input(halted_run, tmp_path):
+    """Earlier releases sealed this halt for repeated kills in a callback. Now they suspend the session."""
+    text = evaluate_script(halted_run, tmp_path, """
+        const data = readData("strategy-on_trade");
+        for (const path of ["sim", "live", "replay"]) data.summary[path].halt.cause = "worker_failure";
+        getElement("strategy-on_trade").textContent = JSON.stringify(data);
+        selectStrategy("on_trade", "sim_vs_live");
+        return detail.innerText;""")
+    assert re.search("Halted in .*: The strategy's process kept ending", text) and "Input " in text
 
 
 @pytest.mark.parametrize("bug, expected_verdict, expected_halt", [

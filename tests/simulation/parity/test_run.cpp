@@ -68,14 +68,18 @@ class RunStore final : public JournalStore {
 class DefectiveVenue final : public VenueLink {
  public:
   DefectiveVenue(VenueLink& venue, Plant plant) : venue_(venue), plant_(plant) {}
+  ~DefectiveVenue() override {
+    if (has_planted_host_bug_) unsetenv("LOMOND_PLANTED_BUG");
+  }
 
   const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
     reply_ = *venue_.exchange_orders(request);
     // The session would otherwise take the correct report from the forecast.
-    if (plant_.defect >= kFillPrice && plant_.defect <= kReorderedReports) reply_.forecast.reports.clear();
+    if (plant_.defect >= kFillPrice && plant_.defect <= kHostReordersReports) reply_.forecast.reports.clear();
     for (auto report = reply_.reports.begin(); report != reply_.reports.end(); ++report) {
       if (report_count_++ < plant_.ordinal || !plant_defect(report)) continue;
-      const bool is_duplicate = plant_.defect == kDuplicatedFill || plant_.defect == kDuplicatedReport;
+      const bool is_duplicate =
+          plant_.defect == kDuplicatedFill || plant_.defect == kDuplicatedReport || plant_.defect == kHostRepeatsReport;
       changed_sequence_ = report_count_ + (is_duplicate ? 1 : 0);
       plant_.defect = kNone;
       break;
@@ -97,6 +101,13 @@ class DefectiveVenue final : public VenueLink {
       reply_.reports.insert(report, *report);
     } else if (plant_.defect == kReorderedReports && report + 1 != reply_.reports.end()) {
       std::iter_swap(report, report + 1);
+    } else if (plant_.defect >= kHostOmitsReport && plant_.defect <= kHostReordersReports &&
+               report == reply_.reports.begin() && reply_.reports.size() > 1) {
+      // The reply is correct. The session alters its first reports when it saves them, and then halts.
+      const char* name = plant_.defect == kHostOmitsReport     ? "host_omits_report"
+                         : plant_.defect == kHostRepeatsReport ? "host_repeats_report"
+                                                               : "host_reorders_reports";
+      has_planted_host_bug_ = setenv("LOMOND_PLANTED_BUG", name, 1) == 0;
     } else {
       return false;
     }
@@ -108,6 +119,7 @@ class DefectiveVenue final : public VenueLink {
   std::uint64_t report_count_ = 0;
   std::optional<std::uint64_t> changed_sequence_;
   ExchangeReply reply_;
+  bool has_planted_host_bug_ = false;
 };
 
 // Changes the feed after its hashes were verified.
@@ -142,6 +154,10 @@ class DefectiveSlices final : public SliceSource {
     }
     if (defect_ == kReorderedFeedEvents) std::swap(event[0], event[1]);
     if (defect_ == kDroppedFeedEvent) std::shift_left(event, events.end(), 1)->key = kMaxTapeKey;
+    if (defect_ == kDroppedFeedEvents) {
+      for (MarketEvent& unused : std::span(std::shift_left(event, events.end(), 5), events.end()))
+        unused.key = kMaxTapeKey;
+    }
     defect_ = kNone;
   }
 
