@@ -11,16 +11,17 @@ namespace {
 // The greatest order delay plus the greatest report delay.
 constexpr Duration kMaxAnswerDelay = 120 * kSecond;
 
-// Until the orders differ, a token names the same order in both sessions. A fill has its order's ID instead, because it
-// can precede a replace in one session and follow it in the other.
-using ReportIdentity = std::tuple<std::uint64_t, ReportType, Price, Quantity, char>;
+// Once the orders differ, a token alone can name another order in each session. A fill's identity omits the token,
+// because it can precede a replace in one session and follow it in the other.
+using ReportIdentity = std::tuple<ClientOrderId, Token, std::uint64_t, Side, ReportType, Price, Quantity, char>;
 using OneSidedReports = std::multimap<ReportIdentity, OneSidedReport>;
 
 ReportIdentity get_report_identity(const SessionEvent& event) {
-  const Report& report = event.get_report()->report;
-  const std::uint64_t order_key =
-      report.type == ReportType::kFilled ? event.get_report()->client_order_id : report.token;
-  return {order_key, report.type, report.price, report.shares, report.code};
+  const ReportInput& input = *event.get_report();
+  const Report& report = input.report;
+  const Token token = report.type == ReportType::kFilled ? 0 : report.token;
+  const std::uint64_t symbol_bits = input.symbol.get_bits();
+  return {input.client_order_id, token, symbol_bits, input.side, report.type, report.price, report.shares, report.code};
 }
 
 // Reports with one identity are all of one side, because each cancels the other side's oldest.

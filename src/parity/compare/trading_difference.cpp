@@ -59,6 +59,19 @@ class EventPairer {
            std::ranges::max(find_later_counterparts(events, index, kMaxCandidateFillCount)) <= mutual;
   }
 
+  // Whether the other session has a fill with the terms of `fill`, within a second, that is no later fill of `side`.
+  bool has_unpaired_counterpart(const SessionEvent& fill, std::size_t side, std::uint64_t index) const {
+    CounterpartFinder own_fills(*sessions_[side], is_listed_, order_split_time_);
+    DeliveredTradingReader reader(*sessions_[1 - side]);
+    for (std::uint64_t count = 0; const SessionEvent* other = reader.find_event(is_listed_); ++count) {
+      if (!are_close_in_time(fill, *other) && get_origin_time(*other) > get_origin_time(fill)) break;
+      if (count > index && are_close_in_time(fill, *other) && have_same_terms(fill, *other) &&
+          own_fills.find_correspondence(*other, index + 1, SIZE_MAX) < Correspondence::kSameOrder)
+        return true;
+    }
+    return false;
+  }
+
   // Returns the side whose event has no counterpart, or nullopt if that is not certain of exactly one.
   std::optional<std::size_t> find_extra_side(const Events& events, const UnequalPair& pair) {
     const auto [left, right] = events;
@@ -70,8 +83,15 @@ class EventPairer {
     const bool are_alike = have_same_kind(*left, *right) && are_close_in_time(*left, *right);
     if (are_alike && !left->is_fill() && std::ranges::max(later) != Correspondence::kExact) return std::nullopt;
     if (std::ranges::max(later) > mutual) {
-      const bool is_reordered = later[0] == later[1] || std::ranges::min(later) >= Correspondence::kSameOrder;
-      return is_reordered ? std::nullopt : std::optional<std::size_t>(later[0] < later[1] ? 0 : 1);
+      if (later[0] == later[1] || std::ranges::min(later) >= Correspondence::kSameOrder) return std::nullopt;
+      const std::size_t side = later[0] < later[1] ? 0 : 1;
+      if (left->is_fill())
+        return has_unpaired_counterpart(*events[side], side, pair.index) ? std::nullopt : std::optional(side);
+      // An earlier order is omitted only if the other session sends it next. A more distant one can be a coincidence.
+      const bool hides_earlier_order =
+          !is_simultaneous && side != pair.get_earlier_side() &&
+          find_later_counterparts(events, pair.index, 1)[1 - side] == Correspondence::kNone;
+      return hides_earlier_order ? std::nullopt : std::optional(side);
     }
     const bool are_related = mutual != Correspondence::kNone || is_simultaneous || are_alike;
     return are_related ? std::nullopt : std::optional(pair.get_earlier_side());

@@ -32,6 +32,15 @@ def test_extra_fill_is_not_paired_with_a_later_fill_of_equal_terms(tmp_path):
     assert pair["race"].startswith("The cancel of order 1 arrived")
 
 
+def test_fills_in_another_order_are_shown_on_both_paths_after_the_orders_differ(tmp_path):
+    statements = {"10:00:00": BID,
+                  "10:00:00.001": "context.submit_order(0, BUY, 90_000, 1 + context.get_order(1).is_pending)",
+                  "10:00:01": "context.cancel_all_orders(0)", "10:00:02": BID,
+                  "10:00:03": "context.submit_order(0, BUY, 100_500, 7)"}
+    pair = find_first_pair(tmp_path, "fill", statements, LATE_ORDERS, encode_trades("10:00:03.002"))
+    assert [pair[side].get("client_order_id") for side in ("left", "right")] == [4, 3]
+
+
 def test_fill_that_is_split_on_one_path_is_shown_on_both(tmp_path):
     pair = find_first_pair(tmp_path, "fill", {"10:00:00": TAKE(23), "10:00:00.5": TAKE(12)}, LATE_ORDERS,
                            SHORT_LIVED_OFFER)
@@ -54,6 +63,25 @@ def test_order_with_another_price_is_not_paired_with_a_later_order_at_that_price
 """
     pair = run_strategy(tmp_path, source, LATE_REPORTS)["sim_vs_live"]["first_differing_order"]
     assert [pair[side].get("client_order_id") for side in ("left", "right")] == [2, 2]
+
+
+def find_pair_of_delayed_bid(directory, statements):
+    """`sim` bids at once. `live` sends an offer at the same price first, and that bid after 0.5 s."""
+    bid, offer = (f"context.submit_order(0, {side}, 100_200, 100)" for side in ("BUY", "SELL"))
+    statements = {"10:00:00": BID,
+                  "10:00:00.001": f"self.is_late = context.get_order(1).is_pending; self.is_late or {bid}",
+                  "10:00:00.1": f"self.is_late and {offer}", "10:00:00.5": f"self.is_late and {bid}", **statements}
+    return find_first_pair(directory, "order", statements, LATE_REPORTS, b"")
+
+
+def test_earlier_order_is_not_hidden_by_a_distant_order_of_equal_terms(tmp_path):
+    pair = find_pair_of_delayed_bid(tmp_path, {"10:00:00.2": "context.cancel_order(1)"})
+    assert [pair[side].get("side") for side in ("left", "right")] == ["buy", "sell"]
+    assert pair["race"].startswith("When sim decided on")
+
+
+def test_report_is_not_paired_with_that_of_another_order_with_its_token(tmp_path):
+    assert 'only sim had received the report "accepted order 2: buy' in find_pair_of_delayed_bid(tmp_path, {})["race"]
 
 
 def test_bundle_has_the_checks_of_an_environment_verdict(tmp_path):
