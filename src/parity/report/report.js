@@ -72,8 +72,9 @@ function createHeading(column) {
   return heading;
 }
 
-function showSelectedStrategy() {
-  const [name, key] = location.hash.slice(1).split("/");
+// Browsers ignore history changes above a rate that a held arrow key reaches, so `hash` can differ from location.hash.
+function showSelectedStrategy(hash) {
+  const [name, key] = hash.slice(1).split("/");
   const strategy = name ? run.strategies.find((strategy) => strategy.name === name) : run.strategies[0];
   document.querySelector("[aria-current]")?.removeAttribute("aria-current");
   strategyRows.get(strategy)?.setAttribute("aria-current", "true");
@@ -86,8 +87,9 @@ function showSelectedStrategy() {
 }
 
 function selectStrategy(name, key) {
-  history.pushState(null, "", `#${name}/${key}`);
-  showSelectedStrategy();
+  const hash = `#${name}/${key}`;
+  showSelectedStrategy(hash);
+  history.pushState(null, "", hash);
 }
 
 function selectTab(name, key) {
@@ -115,9 +117,9 @@ function moveSelection(event) {
   const row = rows[{ ArrowDown: index + 1, ArrowUp: index - 1, Home: 0, End: rows.length - 1 }[event.key]];
   if (!row) return;
   event.preventDefault();
-  history.replaceState(null, "", row.hash);
-  showSelectedStrategy();
+  showSelectedStrategy(row.hash);
   row.focus();
+  history.replaceState(null, "", row.hash);
 }
 
 function applyFilters() {
@@ -200,5 +202,5 @@ document.body.classList.toggle("served", isServed);
 fillElement(getElement("search"), { placeholder: `Search ${ROW_NOUN_PLURAL}`, "aria-label": `Search ${ROW_NOUN_PLURAL}` }, []);
 getElement("rows").onkeydown = moveSelection;
 getElement("search").oninput = applyFilters;
-window.onhashchange = showSelectedStrategy;
-showSelectedStrategy();
+window.onhashchange = () => showSelectedStrategy(location.hash);
+showSelectedStrategy(location.hash);

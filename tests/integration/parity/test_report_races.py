@@ -130,6 +130,15 @@ def test_keyboard_sorting_and_run_details(run, tmp_path):
     assert read_summary(run)["run"]["tape_hash"] in details
 
 
+def test_view_follows_a_held_arrow_key(run, tmp_path):
+    """Chromium ignores history changes beyond 200 in 10 s."""
+    focused_name, shown_name = evaluate_script(run, tmp_path, """
+        for (let index = 0; index < 300; ++index) history.replaceState(null, "", `#/${index}`);
+        rows.firstChild.dispatchEvent(new KeyboardEvent("keydown", { key: "ArrowDown", bubbles: true }));
+        return [document.activeElement.title, detail.querySelector("h2").firstChild.textContent];""")
+    assert focused_name == shown_name == "limited"
+
+
 def test_page_fits_a_phone(run, tmp_path):
     """Chromium's windows are at least 500 pixels wide, so the page is copied into a frame."""
     page_width, name_widths = evaluate_script(run, tmp_path, """
