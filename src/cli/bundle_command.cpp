@@ -14,6 +14,7 @@ ExitStatus run_bundle(const Arguments& arguments) {
           : !std::filesystem::is_directory(std::filesystem::absolute(output_path).parent_path())) {
     throw InputError("--output {} must name a regular file in an existing directory", output_path.string());
   }
+  run->check_tape_hash();
   std::vector<std::string> paths = run->get_contents().paths;
   paths.insert(paths.end(), {get_second_simulation_path("live"), get_second_simulation_path("sim")});
   write_bundle(*run, read_config(*run, paths[0], name).strategy, paths, output_path);

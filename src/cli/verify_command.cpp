@@ -2,7 +2,6 @@
 #include "cli/finished_run.h"
 #include "cli/run_argument.h"
 #include "cluster/control/remote_journal.h"
-#include "feed/feed_writer.h"
 #include "journal/directory/collected_copy.h"
 #include "journal/directory/directory_store.h"
 #include "parity/report/comparison_output.h"
@@ -44,19 +43,6 @@ std::vector<VerificationMessage> verify_replicas(const RunLocation& location) {
   return messages;
 }
 
-// Runs of earlier releases and bundles have no journalled hash.
-void verify_tape_hash(const RunReader& run, std::vector<VerificationMessage>& messages) {
-  if (!std::filesystem::is_directory(run.get_location().path)) return;
-  try {
-    const std::optional<std::uint64_t> expected_hash = RunArchive(run.get_location().path).get_record().tape_hash;
-    const std::optional<std::uint64_t> hash = read_journalled_tape_hash(run.get_store());
-    if (hash && expected_hash && hash != expected_hash)
-      throw Error("the sequencer read a tape with hash {:016x}; expected {:016x}", *hash, *expected_hash);
-  } catch (const Error& error) {
-    messages.push_back({kViolation, fmt::format("feed: {}", error.what())});
-  }
-}
-
 ExitStatus run_verify(const Arguments& arguments) {
   struct Outcome {
     const char* label;
@@ -77,7 +63,6 @@ ExitStatus run_verify(const Arguments& arguments) {
     return ExitStatus::kIncomplete;
   }
   std::vector<VerificationMessage> messages = verify_replicas(run->get_location());
-  verify_tape_hash(*run, messages);
   const Verification verification = verify_run(*run);
   fmt::print("Checked {} feed messages and {} sessions.\n", verification.feed_message_count,
              verification.session_count);

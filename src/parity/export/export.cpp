@@ -236,6 +236,7 @@ void export_raw_feed(const RunReader& run, const SymbolSelection& selection, Ord
 
 void export_stream(const RunReader& run, const ExportRequest& request, int output_descriptor) {
   using Part = OrderedOutput::Part;
+  run.check_tape_hash();
   OrderedOutput output(output_descriptor);
   output.write_part(0, [&](Part& part) { Exporter(run, request, part).write_header(); });
   std::vector<std::string> names =

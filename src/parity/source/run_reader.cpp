@@ -43,7 +43,10 @@ RunReader::RunReader(RunContents contents, RunLocation location, RunArchive::Sto
 
 RunReader::RunReader(const RunArchive& archive)
     : RunReader(describe_archive(archive),
-                {archive.get_directory(), archive.get_builds_directory(), archive.is_journal_remote()},
+                {.path = archive.get_directory(),
+                 .builds_directory = archive.get_builds_directory(),
+                 .is_journal_remote = archive.is_journal_remote(),
+                 .tape_hash = archive.get_record().tape_hash},
                 [archive] { return archive.open_store(); }) {
   for (const StrategySpec& strategy : archive.get_spec().strategies) {
     if (!strategy.base_name.empty()) base_names_[strategy.sim.strategy.name] = strategy.base_name;
@@ -79,6 +82,7 @@ std::unique_ptr<SliceSource> RunReader::open_slices(const SymbolSelection& selec
 bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {
   if (location_.is_feed_checked_by_caller) return true;
   if (!check_feed_stream(manifest_check_, kManifestStream)) return false;
+  check_tape_hash();
   PartitionSet selected_partitions;
   selected_partitions.set(get_partition(Listing().locate));
   ListingFilter filter(selection);
@@ -124,6 +128,12 @@ std::optional<std::uint64_t> RunReader::read_tape_hash() const {
   const std::scoped_lock lock(tape_hash_mutex_);
   if (!tape_hash_) tape_hash_ = read_journalled_tape_hash(*lease_store());
   return tape_hash_;
+}
+
+void RunReader::check_tape_hash() const {
+  if (!location_.tape_hash) return;
+  if (const std::optional<std::uint64_t> hash = read_tape_hash(); hash && hash != location_.tape_hash)
+    throw Error("the sequencer read a tape with hash {:016x}; expected {:016x}", *hash, *location_.tape_hash);
 }
 
 void RunReader::add_manifest(const SliceManifest& manifest) const {

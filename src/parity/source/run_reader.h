@@ -23,6 +23,7 @@ struct RunLocation {
   Path builds_directory;
   bool is_journal_remote = false;
   bool is_feed_checked_by_caller = false;  // is_feed_sealed then reads nothing.
+  std::optional<std::uint64_t> tape_hash;  // That of run.bin. A bundle has none.
 };
 
 // A bundle stores it; see bundle_schema.h.
@@ -66,7 +67,8 @@ class RunReader {
   std::unique_ptr<JournalStore> open_store() const { return open_store_(); }
   // The result belongs to the calling thread.
   std::unique_ptr<SliceSource> open_slices(const SymbolSelection& selection, bool has_book_index = false) const;
-  // Reads the feed of these symbols to its end, each stream only once. Throws Error if it is damaged.
+  // Reads the feed of these symbols to its end, each stream only once. Throws Error if it is damaged, and as
+  // check_tape_hash.
   bool is_feed_sealed(const SymbolSelection& selection) const;
   // Both read the manifests only once, and throw Error if they are damaged.
   const Catalog& get_catalog() const;
@@ -76,6 +78,8 @@ class RunReader {
   std::uint64_t get_feed_digest() const;
   // As read_journalled_tape_hash, but a hash that was found is not read again.
   std::optional<std::uint64_t> read_tape_hash() const;
+  // Throws Error if the sequencer read another tape than run.bin names. Earlier releases journalled no hash.
+  void check_tape_hash() const;
 
  private:
   struct FeedCheck {

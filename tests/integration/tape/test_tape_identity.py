@@ -83,6 +83,11 @@ def test_sequencer_with_another_large_tape_gives_no_verdict(network):
         assert not (output_directory / "summary.json").exists()
         assert not (output_directory / "verdicts.jsonl").read_text()
     assert b"read a tape with hash" in run_program("verify", output_directory, expected_status=1).stdout
+    for arguments in (("diff", f"{output_directory}:sim", f"{output_directory}:live"),
+                      ("export", f"{output_directory}:live", "--stream", "feed", "--format", "csv"),
+                      ("bundle", output_directory, "--strategy", "observer", "--output", network.directory / "bundle")):
+        result = run_program(*arguments, expected_status=3)
+        assert "read a tape with hash" in result.stdout.decode() + result.stderr
 
 
 def test_run_resumes_on_a_tape_with_another_extension(tmp_path):
