@@ -23,8 +23,8 @@ step_pid=$!
 sleep infinity &
 sentinel_pid=$!
 trap 'kill $step_pid $sentinel_pid 2>/dev/null || true' EXIT
-is_signalled=false
-trap is_signalled=true TERM
+is_signalled=false collect_deadline=60
+trap 'is_signalled=true collect_deadline=0' TERM
 
 # A finished run with status 1 or 3 also has a journal to examine, and the nodes end with the job. A stopped run cannot
 # be collected; submit it to the same nodes again.
@@ -37,5 +37,13 @@ while $is_signalled; do
   if sleep 1 && kill -0 $sentinel_pid 2>/dev/null; then kill $run_pid 2>/dev/null || true; fi
   wait $run_pid || status=$?
 done
-if ((status != 2)) && ! lomond collect "$output_directory" && ((status == 0)); then status=3; fi
+
+# A run that had already finished has not waited for its nodes, so they get the same 60 s from the start of the job here.
+collect_status=0
+while ((status != 2)); do
+  lomond collect "$output_directory" && collect_status=0 || collect_status=$?
+  ((collect_status == 3 && SECONDS < collect_deadline)) || break
+  sleep 1 || break
+done
+if ((collect_status != 0 && status == 0)); then status=3; fi
 exit $status

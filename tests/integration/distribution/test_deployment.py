@@ -123,6 +123,16 @@ def test_slurm_job_waits_for_the_summary_of_a_stopped_run(tmp_path):
     assert result.returncode == 3
 
 
+def test_slurm_job_repeats_the_collection_until_its_nodes_have_started(tmp_path):
+    stub = f'test "$1" = run || ! mkdir {tmp_path}/first-collection || exit 3'
+    for name, command in (("srun", "true"), ("lomond", stub)):
+        (tmp_path / name).write_text(f"#!/bin/sh\n{command}\n")
+        (tmp_path / name).chmod(0o755)
+    result = subprocess.run(["bash", JOB_SCRIPT, "cluster.toml", "run.toml", "run"], timeout=TIMEOUT_SECONDS,
+                            env={"PATH": f"{tmp_path}:{os.defpath}"})
+    assert result.returncode == 0 and (tmp_path / "first-collection").exists()
+
+
 @pytest.mark.parametrize("receiver", ["$PPID", "0"], ids=["shell", "all"])
 def test_run_of_a_slurm_job_gets_one_signal(tmp_path, receiver):
     """The stub of `lomond run` signals the shell or the process group, and exits with 10 plus its signal count."""
