@@ -14,6 +14,7 @@ void write_run_identity(JsonWriter& json, const RunArchive& archive) {
   json.write_value("seed", record.spec.seed);
   json.write_value("clock", record.spec.clock == ClockMode::kWall ? "wall" : "virtual");
   json.write_value("build", fmt::format("{:016x}", record.program_hash));
+  if (record.has_mixed_builds) json.write_value("has_mixed_builds", true);
   if (record.start_time != 0) json.write_value("start_time", fmt::format("{:%FT%TZ}", fmt::gmtime(record.start_time)));
   std::vector<Annotation> failures = archive.read_annotations();
   std::erase_if(failures, [](const Annotation& annotation) { return annotation.get_failed_node().empty(); });

@@ -80,7 +80,8 @@ StoredOutcome read_stored_outcome(const Path& directory) {
     // A run can be incomplete although none of its strategies is. The oldest summaries have only the strategies.
     if (summary.contains("result")) outcome.result = parse_result(summary.at("result"));
     const nlohmann::json run = summary.value("run", nlohmann::json::object());
-    outcome.program_build = run.value("build", "");
+    // The build that started such a run need not be the one that gave its results.
+    if (!run.value("has_mixed_builds", false)) outcome.program_build = run.value("build", "");
     if (run.contains("is_final")) outcome.is_final = run.at("is_final").get<bool>();
   } catch (const std::exception& error) {
     throw InputError("cannot read {}: {}", path.string(), error.what());
