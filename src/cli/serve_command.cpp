@@ -49,7 +49,7 @@ ExitStatus serve_venue(const Arguments& arguments) {
         open_run(archive.get_directory()), {.counters = status.counters, .is_final = status.state == "finished"});
     fmt::print("{}", format_verdict_table(outcome));
     result = outcome.result;
-    is_audit_pending = status.state == "finished" && !outcome.is_final;
+    is_audit_pending = outcome.has_damaged_session || (status.state == "finished" && !outcome.is_final);
   }
   print_report_path(arguments);
   if (result == RunResult::kFailed) return ExitStatus::kDivergence;

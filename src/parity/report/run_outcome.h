@@ -130,8 +130,9 @@ struct RunOutcome {
   std::vector<StrategyOutcome> strategies;  // The most important first.
   const StoredOutcome* previous = nullptr;
   TapeEnd tape_end;
-  std::string stop_reason;  // Why the run stopped before every strategy had its verdicts; otherwise empty.
-  bool is_final = true;     // False if repeating the command could complete the result.
+  std::string stop_reason;           // Why the run stopped before every strategy had its verdicts; otherwise empty.
+  bool is_final = true;              // False if repeating the command could complete the result.
+  bool has_damaged_session = false;  // Set only for `serve`.
 };
 
 // Throws InputError if the directory has no readable summary.json.

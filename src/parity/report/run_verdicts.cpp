@@ -12,6 +12,7 @@
 #include "parity/report/deviation.h"
 #include "parity/report/html_report.h"
 #include "parity/report/run_description.h"
+#include "parity/report/saved_results.h"
 #include "parity/source/trading_reader.h"
 
 namespace lomond {
@@ -279,19 +280,32 @@ RunOutcome write_served_results(const RunArchive& archive, RunOutcome outcome) {
   const RunReader run(archive);
   const std::vector<OutsideSession>& clients = archive.get_spec().sessions;
   const DivergenceLimits& limits = archive.get_spec().session_limits;
+  const SavedResults saved_results(archive);
+  std::atomic<bool> has_damaged_session = false;
   std::vector<StrategyResult> results(clients.size());
   run_in_parallel(clients.size(), get_core_count(), [&](std::size_t index) {
     StrategyVerdicts verdicts;
     verdicts.sessions.push_back(scan_session(run, "live", clients[index].username, &limits));
+    if (!verdicts.sessions[0].damage.empty()) has_damaged_session = true;
     verdicts.comparisons.push_back(audit_client(verdicts.sessions[0]));
     verdicts.limits.add_session(verdicts.sessions[0], limits);
     verdicts.limits.add_contexts(verdicts.sessions);
     verdicts.spec_limits = limits;
     set_outcome(verdicts, std::array{kLiveVsAudit});
-    results[index] = format_result(verdicts);
+    StrategyResult& result = results[index] = format_result(verdicts);
+    // A failure stays true as the session grows, so an earlier command's counts if less is readable now.
+    if (result.outcome.get_result() == RunResult::kFailed) {
+      saved_results.write_result(index, result);
+    } else if (auto saved = saved_results.read_result(index)) {
+      result = std::move(*saved);
+      result.has_read_error = true;
+    }
   });
+  outcome.has_damaged_session = has_damaged_session;
   if (outcome.is_final) outcome.tape_end = read_tape_end(archive);
-  return write_run_results(archive, results, std::move(outcome));
+  outcome = write_run_results(archive, results, std::move(outcome));
+  if (outcome.is_final) saved_results.remove_results();
+  return outcome;
 }
 
 std::string format_verdict_table(const RunOutcome& outcome) {

@@ -17,7 +17,8 @@ std::string format_results_header(ByteSpan body, std::uint64_t seed) {
 
 SavedResults::SavedResults(const RunArchive& archive)
     : directory_(archive.get_directory() / "pending-results"),
-      checksum_seed_(hash_bytes(encode_value(archive.get_record().run_id, get_program_hash()))) {
+      checksum_seed_(hash_bytes(
+          encode_value(archive.get_record().run_id, get_program_hash(), archive.get_spec().session_limits))) {
   for (const StrategySpec& strategy : archive.get_spec().strategies)
     checksum_seed_ = hash_bytes(encode_value(strategy.limits), checksum_seed_);
 }
