@@ -206,7 +206,8 @@ void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
 void StrategyRunner::dispatch_timer(TimerId timer_id, bool is_periodic) {
   context_.apply_timer_event(timer_id, is_periodic);
   strategy_->on_timer(context_, timer_id);
-  timer_chains_.check_timer_outputs(timer_id, context_.get_time(), context_.get_outputs());
+  timer_chains_.check_timer_outputs(timer_id, context_.get_time(), context_.get_outputs(),
+                                    context_.get_overdue_input_count());
 }
 
 void StrategyRunner::start_strategy() {

@@ -5,7 +5,8 @@
 
 namespace lomond {
 
-void TimerChainLimit::check_timer_outputs(TimerId timer_id, Timestamp time, const std::vector<Output>& outputs) {
+void TimerChainLimit::check_timer_outputs(TimerId timer_id, Timestamp time, const std::vector<Output>& outputs,
+                                          std::uint64_t overdue_input_count) {
   const auto parent = links_.extract(timer_id);
   remove_expired_links(time);
   for (const Output& output : outputs) {
@@ -18,12 +19,12 @@ void TimerChainLimit::check_timer_outputs(TimerId timer_id, Timestamp time, cons
     link.zero_step_count = step <= 0 ? parent.mapped().zero_step_count + 1 : 0;
     const Duration min_step = timer->deadline == time ? kMinDelayStep : kMinStep;
     link.short_step_count = step < min_step ? parent.mapped().short_step_count + 1 : 0;
-    if (link.zero_step_count > kMaxZeroStepCount) {
+    if (link.zero_step_count > kMaxZeroStepCount + overdue_input_count) {
       throw HaltError(HaltCause::kStrategyFailure,
                       "flood: on_timer rearmed a timer more than {} times in a row without advancing its deadline",
                       kMaxZeroStepCount);
     }
-    if (link.short_step_count > kMaxShortStepCount) {
+    if (link.short_step_count > kMaxShortStepCount + overdue_input_count) {
       throw HaltError(
           HaltCause::kStrategyFailure,
           "flood: on_timer rearmed a timer more than {} times in a row for less than {} after the current time",

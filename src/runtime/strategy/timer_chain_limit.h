@@ -18,7 +18,9 @@ class TimerChainLimit {
   static constexpr Duration kMinDelayStep = 100 * kMicrosecond;
 
   // `outputs` are those of the on_timer call for timer_id, at `time` on the strategy's clock. Throws HaltError.
-  void check_timer_outputs(TimerId timer_id, Timestamp time, const std::vector<Output>& outputs);
+  // Overdue inputs share delivery times, and so do the deadlines that they queue. Each therefore allows one more step.
+  void check_timer_outputs(TimerId timer_id, Timestamp time, const std::vector<Output>& outputs,
+                           std::uint64_t overdue_input_count = 0);
   // Returns whether a later check depends on earlier ones. A checkpoint does not hold that state.
   bool has_open_chain(Timestamp time);
 

@@ -13,8 +13,6 @@ namespace lomond {
 namespace {
 constexpr std::size_t kMaxSignalNameSize = 64;
 constexpr Duration kMaxTimerValue = kNever / 4;
-// A shorter delay of inputs raises the rate of their timers' outputs by at most a tenth.
-constexpr Duration kMinRecordedLateness = 100 * kMillisecond;
 
 struct LateTimer {
   TimerId timer_id = 0;
@@ -117,6 +115,7 @@ OrderEvent TradingContext::apply_report(const ReportInput& input) {
 }
 
 void TradingContext::apply_timer_event(TimerId timer_id, bool is_periodic) {
+  if (is_input_overdue()) --overdue_input_count_;  // begin_input does not know the source.
   // Those that the inputs of an outage have set can share one due time, so their outputs count as if it had not
   // occurred. Each one-shot timer has already counted as an output.
   if (const auto late_timer = timer_lateness_.extract(timer_id)) origin_time_ -= late_timer.mapped();
@@ -132,7 +131,7 @@ void TradingContext::check_output_rate() const {
 Bytes TradingContext::save_state() const {
   std::vector<LateTimer> late_timers;
   for (const auto& [timer_id, lateness] : timer_lateness_) late_timers.push_back({timer_id, lateness});
-  return encode_value(state_, orders_.save_state(), depth_.save_state(), late_timers);
+  return encode_value(state_, orders_.save_state(), depth_.save_state(), late_timers, overdue_input_count_);
 }
 
 void TradingContext::restore_state(ByteSpan state) {
@@ -141,7 +140,7 @@ void TradingContext::restore_state(ByteSpan state) {
   orders_.restore_state(decoder.read<ByteSpan>());
   depth_.restore_state(decoder.read<ByteSpan>());
   std::vector<LateTimer> late_timers;
-  if (!decoder.is_at_end()) decoder.read_into(late_timers);  // Checkpoints before version 7 lack them.
+  if (!decoder.is_at_end()) decoder.read_into(late_timers, overdue_input_count_);  // Since checkpoint version 7.
   for (const auto& [timer_id, lateness] : late_timers) timer_lateness_[timer_id] = lateness;
   for (std::size_t id = 0; id < state_.instruments.size(); ++id) {
     ids_by_symbol_[state_.instruments[id].symbol.get_bits()] = static_cast<InstrumentId>(id);
@@ -229,9 +228,8 @@ TimerId TradingContext::set_timer(Timestamp deadline, Duration period) {
   if (period < 0) throw std::invalid_argument(fmt::format("timer period={} is negative", period));
   add_output(TimerOutput{++state_.last_timer_id, std::clamp(deadline, -kMaxTimerValue, kMaxTimerValue),
                          std::min(period, kMaxTimerValue)});
-  const Duration lateness = state_.time - origin_time_;
-  if (has_stamps_ && period == 0 && state_.input_count > 0 && lateness >= kMinRecordedLateness)
-    timer_lateness_[state_.last_timer_id] = lateness;
+  if (period == 0 && state_.input_count > 0 && is_input_overdue())
+    timer_lateness_[state_.last_timer_id] = state_.time - origin_time_;
   return state_.last_timer_id;
 }
 

@@ -39,6 +39,8 @@ class TradingContext final : public StrategyContext {
     ++state_.input_count;
     state_.time = delivery_time;
     origin_time_ = origin_time;
+    if (is_input_overdue()) [[unlikely]]
+      ++overdue_input_count_;
   }
   // Replaces the event's stock locate with the strategy's instrument id.
   const Instrument& apply_market_event(MarketEvent& event);
@@ -70,6 +72,8 @@ class TradingContext final : public StrategyContext {
   // `handler` receives the session's first failed check before the strategy continues.
   void set_failed_check_handler(std::function<void(const Output&)> handler) { on_failed_check_ = std::move(handler); }
   std::uint64_t get_input_count() const { return state_.input_count; }
+  // Wall clock: the feed events and reports that an outage or a stall has delayed.
+  std::uint64_t get_overdue_input_count() const { return overdue_input_count_; }
   Timestamp get_delivery_time() const { return state_.time; }
   Bytes save_state() const;
   void restore_state(ByteSpan state);
@@ -103,6 +107,11 @@ class TradingContext final : public StrategyContext {
   void check_invariant(bool condition, std::string_view name) override;
 
  private:
+  // A shorter delay of inputs raises the rate of their timers' outputs by at most a tenth.
+  static constexpr Duration kMinRecordedLateness = 100 * kMillisecond;
+
+  bool is_input_overdue() const { return has_stamps_ && state_.time - origin_time_ >= kMinRecordedLateness; }
+
   struct RateWindow {
     Timestamp end_time = 0;
     std::uint64_t count = 0;
@@ -155,6 +164,7 @@ class TradingContext final : public StrategyContext {
   Timestamp origin_time_ = 0;
   // Wall clock: for each pending one-shot timer that an overdue input has set, by how much that input was overdue.
   std::map<TimerId, Duration> timer_lateness_;
+  std::uint64_t overdue_input_count_ = 0;
   std::uint64_t random_key_;
   State state_;
   Instrument market_wide_{.is_book_subscribed = false, .is_trade_subscribed = false};

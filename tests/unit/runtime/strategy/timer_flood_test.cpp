@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "runtime/strategy/timer_chain_limit.h"
 #include "runtime/strategy/trading_context.h"
 #include "runtime/stream/halt_error.h"
 
@@ -49,6 +50,34 @@ TEST(TimerFloodTest, CountsTheOutputsOfTimersFromAnOutageAtTheirOriginalTimes) {
   EXPECT_NO_THROW(handle_late_timers(ClockMode::kWall, kSecond));
   EXPECT_THROW(handle_late_timers(ClockMode::kWall, kSecond / 2), HaltError);
   EXPECT_THROW(handle_late_timers(ClockMode::kVirtual, kSecond), HaltError);
+}
+
+// After an outage has delayed input_count inputs, step_count timers each set the next one with the same deadline.
+void handle_timeout_queue(ClockMode clock, std::uint32_t input_count, std::uint32_t step_count) {
+  constexpr Timestamp kDeadline = 100 * kSecond;
+  SessionHeader header;
+  header.config.clock = clock;
+  TradingContext earlier_context(header.config, header.rules);
+  for (std::uint32_t count = 0; count < input_count; ++count) earlier_context.begin_input(kDeadline, kSecond);
+  TradingContext context(header.config, header.rules);
+  context.restore_state(earlier_context.save_state());
+  TimerChainLimit limit;
+  TimerId timer_id = context.set_timer(kDeadline, 0);
+  for (std::uint32_t count = 0; count <= step_count; ++count) {
+    context.get_outputs().clear();
+    context.begin_input(kDeadline + kSecond, kDeadline);
+    context.apply_timer_event(timer_id, false);
+    const TimerId parent_id = std::exchange(timer_id, context.set_timer(kDeadline, 0));
+    limit.check_timer_outputs(parent_id, context.get_time(), context.get_outputs(), context.get_overdue_input_count());
+  }
+}
+
+TEST(TimerFloodTest, AllowsOneTimerOfAChainForEachOverdueInput) {
+  constexpr std::uint32_t kInputCount = 500;
+  constexpr std::uint32_t kMaxStepCount = TimerChainLimit::kMaxZeroStepCount + kInputCount;
+  EXPECT_NO_THROW(handle_timeout_queue(ClockMode::kWall, kInputCount, kMaxStepCount));
+  EXPECT_THROW(handle_timeout_queue(ClockMode::kWall, kInputCount, kMaxStepCount + 1), HaltError);
+  EXPECT_THROW(handle_timeout_queue(ClockMode::kVirtual, kInputCount, kMaxStepCount), HaltError);
 }
 
 }  // namespace
