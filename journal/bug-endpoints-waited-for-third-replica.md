@@ -6,8 +6,9 @@ Found by the tester of outside clients, a model.
 
 **Cause.** The launcher published the endpoints only when no node was starting.
 
-**Fix.** A replica that has restarted, moved or stalled is not awaited while both peers are ready.
+**Fix.** A replica that has restarted, moved or stalled is not awaited while both peers are ready. That missed a replica that copies the whole journal at a resume,
+which could hide the file until the tape ended. Any replica is now awaited for at most 1 s after both peers.
 
 **Cost.** None.
 
-**Tests.** `test_endpoints_follow_a_gateway_while_one_replica_is_starting` in `tests/integration/cluster/test_launch_faults.py`.
+**Tests.** `RunTrackerTest.AwaitsTheThirdReplicaOnlyBriefly`, and `test_endpoints_follow_a_gateway_while_one_replica_is_starting` in `tests/integration/cluster/test_launch_faults.py`.

@@ -12,6 +12,7 @@ std::span<const MachineNote> RunTracker::add_progress(MachineIndex machine, cons
                         progress.has_stopped};
   for (const NodeProgress& node : progress.nodes) {
     nodes_[{node.health.index, node.health.assignment}] = node;
+    if (node.health.state == NodeState::kReady) first_ready_times_.try_emplace(node.health.index, now);
     measure_stalls(node, now);
   }
   Totals& totals = totals_[progress.incarnation];
@@ -58,13 +59,17 @@ bool RunTracker::is_lost(NodeIndex index) const {
 }
 
 bool RunTracker::are_nodes_ready() const {
-  // Two replicas are a quorum, so the third is awaited only during an undisturbed start.
+  // Two replicas are a quorum, so the third is awaited only during an undisturbed start, and only briefly,
+  // because it may be copying the whole journal.
+  constexpr Duration kMaxReplicaDelay = kSecond;
   const auto is_dispensable = [this](NodeIndex replica) {
     const auto is_ready = [this](NodeIndex peer) { return get_node(peer).health.state == NodeState::kReady; };
     const bool is_disturbed = configuration_.nodes[replica].number % kAssignmentsPerLaunch != 0 ||
                               get_node(replica).restart_count > 0 ||
                               get_node(replica).health.disk_wait >= plan_.setup.timeouts.get_silence_timeout();
-    return is_disturbed && std::ranges::all_of(get_peers(replica), is_ready);
+    const auto is_far_ahead = [this](NodeIndex peer) { return now_ - first_ready_times_.at(peer) >= kMaxReplicaDelay; };
+    return std::ranges::all_of(get_peers(replica), is_ready) &&
+           (is_disturbed || std::ranges::all_of(get_peers(replica), is_far_ahead));
   };
   const std::size_t replica_count = count_replicas(plan_.setup);
   for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {

@@ -61,6 +61,7 @@ class RunTracker {
   std::map<MachineIncarnation, Totals> totals_;
   std::map<MachineIndex, MachineState> machines_;
   std::map<std::pair<SessionPath, std::uint32_t>, SessionPace> paces_;
+  std::map<NodeIndex, Timestamp> first_ready_times_;
   Timestamp now_ = 0;
 };
 

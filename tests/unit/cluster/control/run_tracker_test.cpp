@@ -22,6 +22,24 @@ std::uint64_t measure_longest_stall_ms(const std::vector<std::pair<int, Reported
   return tracker.list_session_timings().at(0).counters.at(0).value;
 }
 
+TEST(RunTrackerTest, AwaitsTheThirdReplicaOnlyBriefly) {
+  LaunchPlan plan;
+  Configuration configuration;
+  configuration.machines.emplace_back();
+  MachineProgress progress;
+  for (NodeIndex index = 0; index < 3; ++index) {
+    plan.setup.topology.push_back({fmt::format("journal-{}", index), Role::kJournal});
+    configuration.nodes.push_back({.machine = 0, .ports = NodePorts{}});
+    progress.nodes.emplace_back().health = {.index = index,
+                                            .state = index < 2 ? NodeState::kReady : NodeState::kStarting};
+  }
+  RunTracker tracker(plan, configuration);
+  tracker.add_progress(0, progress, 5 * kSecond);
+  EXPECT_FALSE(tracker.are_nodes_ready());
+  tracker.add_progress(0, progress, 6 * kSecond);
+  EXPECT_TRUE(tracker.are_nodes_ready());
+}
+
 TEST(RunTrackerTest, MeasuresAStallAfterTheFirstPosition) {
   EXPECT_EQ(measure_longest_stall_ms({{1, 0}, {5, 30}}), 4000U);
 }
