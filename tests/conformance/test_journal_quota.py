@@ -1,6 +1,6 @@
 """A client that floods the venue cannot fill its disks."""
 
-from harness import export_stream, read_summary, run_program
+from harness import export_stream, read_status, read_summary, run_program, wait_until
 from nasdaq_client import decode_report, encode_cancel, encode_enter, split_frames
 from served_venue import ASK, PASSIVE_PRICE, ServedVenue
 
@@ -48,6 +48,18 @@ def test_session_beyond_its_quota_halts_alone_with_final_states(tmp_path):
     assert split_frames(export_stream(venue.output_directory, "live", "reports", "FLOOD")) == messages
     run_program("verify", venue.output_directory, expected_status=3)
     assert "quota" in read_summary(venue.output_directory)["strategies"][0]["live_vs_audit"]["explanation"]
+
+
+def test_checkpoints_of_an_idle_session_do_not_count_for_its_quota(tmp_path):
+    # A slice spans 2 s of the tape. The checkpoints of 20 slices exceed the planted quota of 1 MiB.
+    with ServedVenue(tmp_path, "[wall]\nspeed = 10\n", duration_seconds=1800,
+                     planted_bug="small_session_quota") as venue:
+        client = venue.start_session()
+        client.send_messages(*(encode_enter(str(index), PASSIVE_PRICE) for index in range(3000)))
+        end_time = client.read_reports(3000)[-1].timestamp + 40 * 10**9
+        wait_until(lambda: client.send_packet(b"R") or read_status(venue.output_directory)["tape_time"] > end_time)
+        client.send_messages(encode_enter("last", PASSIVE_PRICE))
+        assert client.read_reports(1)[0].type == "A"
 
 
 def test_log_omits_the_logins_of_a_reconnect_loop(tmp_path):

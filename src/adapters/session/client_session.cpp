@@ -156,7 +156,10 @@ void ClientSession::apply_entry(const SessionEntry& entry) {
   std::visit(Overloaded{[&](const Output& output) { apply_order(output); },
                         [&](const ReportInput& input) { apply_report(input); },
                         [&](const ArrivalStamp& stamp) { log_.stamp_next_order(stamp.time); },
-                        [&](const VenueCheckpoint& checkpoint) { log_.set_checkpoint(checkpoint); },
+                        [&](const VenueCheckpoint& checkpoint) {
+                          checkpoint_size_ += checkpoint.state.size();
+                          log_.set_checkpoint(checkpoint);
+                        },
                         [&](const Frontier&) { apply_frontier(); }, [&](const SessionEnd& end) { apply_end(end); },
                         [](const auto&) {}},
              entry);

@@ -56,6 +56,8 @@ class ClientSession {
   Timestamp get_next_report_time() const { return next_report_time_; }
   // A recovery from the records so far needs no earlier slice.
   SliceIndex get_checkpoint_slice() const { return log_.get_checkpoint().slice_index; }
+  // Of the venue states in the records so far.
+  std::uint64_t get_checkpoint_size() const { return checkpoint_size_; }
   bool has_day_ended() const { return has_day_ended_; }
   bool is_ended() const { return is_ended_; }
   std::uint64_t get_message_count() const { return messages_.size(); }
@@ -119,6 +121,7 @@ class ClientSession {
   VenueLog log_;
   std::set<Token> unanswered_replacements_;  // Of the current record.
   std::uint64_t committed_count_ = UINT64_MAX;
+  std::uint64_t checkpoint_size_ = 0;
   Token last_written_token_ = 0;
   Token last_answered_token_ = 0;
   std::map<ClientOrderId, OpenOrder> open_orders_;

@@ -12,6 +12,7 @@ namespace {
 // Exchanges overlap commits up to this many bytes. Beyond it, a slow journal fills the session's queue.
 constexpr std::size_t kMaxUncommittedSize = 1 << 20;
 // A session whose records exceed this halts, so that one client cannot fill the disks that all sessions share.
+// The venue's checkpoints do not count, because they accumulate while a client is idle.
 constexpr std::uint64_t kJournalQuotaMib = 8192;
 
 SessionConfig make_session_config(const RunSpec& spec, const std::string& username) {
@@ -119,7 +120,7 @@ void ClientAccount::handle_reply(const ExchangeReply& reply) {
   is_idle_ = true;
   if (Bytes record = session_.finish_exchange(reply); !record.empty()) submit_record(std::move(record));
   const std::uint64_t quota_mib = is_bug_planted("small_session_quota") ? 1 : kJournalQuotaMib;
-  if (journal_size_ > quota_mib << 20 && !session_.has_day_ended()) {
+  if (journal_size_ - session_.get_checkpoint_size() > quota_mib << 20 && !session_.has_day_ended()) {
     return halt_session(fmt::format("flood: the session exceeds its journal quota of {} MiB", quota_mib),
                         HaltCause::kStrategyFailure);
   }
