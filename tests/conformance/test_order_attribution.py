@@ -19,6 +19,7 @@ def test_orders_with_another_firm_or_capacity_differ(tmp_path):
     for name, fields in (("firm", {"firm": "OTHR"}), ("capacity", {"firm": "ACME", "capacity": "P"})):
         result = run_program("diff", session, record_session(tmp_path / name, **fields), "--orders", expected_status=1)
         assert b"firm and capacity are 'ACME' and 'A' against" in result.stdout
+        assert result.stdout.count(b"  09:3") == 2, "each order has its arrival time"
 
 
 def test_order_of_a_strategy_equals_that_of_any_firm(tmp_path):

@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "adapters/session/venue_log.h"
 #include "runtime/strategy/call_monitor.h"
 
 namespace lomond {
@@ -52,6 +53,10 @@ bool is_halt_in_common_call(const Halt& halt) {
 
 }  // namespace
 
+bool has_altered_reply(const Halt& halt) {
+  return halt.cause == HaltCause::kAdapter && halt.reason == kAlteredReplyReason;
+}
+
 bool has_diverged_in_recovery(const SessionScan& session) {
   const Halt* halt = session.get_halt();
   if (halt == nullptr) return false;
@@ -65,7 +70,8 @@ std::optional<Finding> explain_halt(const SessionPair& sessions, std::size_t sid
   const SessionScan& session = *sessions[side];
   const Halt* halt = session.get_halt();
   if (halt == nullptr) return std::nullopt;
-  const bool is_misdelivered = halt->cause == HaltCause::kFeedOrder || halt->cause == HaltCause::kMisdelivery;
+  const bool is_misdelivered =
+      halt->cause == HaltCause::kFeedOrder || halt->cause == HaltCause::kMisdelivery || has_altered_reply(*halt);
   if (!is_misdelivered && !has_diverged_in_recovery(session)) return std::nullopt;
   const bool has_failed = halt->cause == HaltCause::kStrategyFailure;
   return Finding{.verdict = is_misdelivered ? Verdict::kAdapter : Verdict::kStrategy,

@@ -6,6 +6,8 @@
 
 namespace lomond {
 
+// Returns whether the session halted because its host saved other reports than the venue sent.
+bool has_altered_reply(const Halt& halt);
 // Returns whether the session halted because, after a restart, its strategy did not repeat what the stream holds.
 bool has_diverged_in_recovery(const SessionScan& session);
 

@@ -95,6 +95,11 @@ std::optional<UnequalPair> find_unmatched_order(const SessionPair& sessions, Sid
         if (const SessionEvent* order = sequences[side].get_order()) pair.events[side] = *order;
         if (!pair.events[side] && !sessions[side]->has_all_trading()) return std::nullopt;
       }
+      // A client's stream gives an order the time of the preceding report.
+      for (const std::size_t side : {0, 1}) {
+        std::optional<SessionEvent>& order = pair.events[side];
+        if (order && !sessions[side]->coverage.is_replayable) order->time = order->arrival_time.value_or(order->time);
+      }
       return pair;
     }
   }

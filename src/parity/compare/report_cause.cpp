@@ -1,8 +1,8 @@
 #include "parity/compare/report_cause.h"
 
-#include "adapters/session/venue_log.h"
 #include "base/units.h"
 #include "parity/compare/changed_settings.h"
+#include "parity/compare/halt_cause.h"
 #include "parity/source/trading_reader.h"
 #include "runtime/stream/session_reader.h"
 
@@ -25,8 +25,7 @@ struct ReportWindow {
 ReportWindow read_window(const SessionScan& session, std::uint64_t report_count) {
   ReportWindow window;
   if (const Halt* halt = session.get_halt()) {
-    window.is_altered_by_host =
-        halt->cause == HaltCause::kAdapter && halt->reason == kAlteredReplyReason && halt->report_count <= report_count;
+    window.is_altered_by_host = has_altered_reply(*halt) && halt->report_count <= report_count;
   }
   const auto source = session.open_records();
   SessionReader reader(*source);

@@ -252,6 +252,21 @@ TEST(Corpus, NamesOneMisdeliveredFeedEvent) {
   check_pair(29, {kDroppedFeedEvent, "", kAdapter}, kNoNoise);  // This tape spans several marks.
 }
 
+TEST(Corpus, NamesTheFirstOfSeveralLostFeedEvents) {
+  for (const Noise noise : {kNoNoise, kAllNoise, kWallClock})
+    check_pair(1 + noise, {kDroppedFeedEvents, "", kAdapter}, noise);
+}
+
+TEST(Corpus, BlamesTheAdapterForReportsThatAHostAlters) {
+  for (std::uint8_t noise = 0; noise < kNoiseCount; ++noise) {
+    std::uint64_t seed = 17 + 32 * noise;
+    for (const Defect defect : {kHostOmitsReport, kHostRepeatsReport, kHostReordersReports}) {
+      SCOPED_TRACE(fmt::format("seed={}", seed));
+      EXPECT_EQ(check_pair(seed++, {defect, "", kAdapter}, Noise{noise}), kAdapter);
+    }
+  }
+}
+
 TEST(Corpus, ReportsEachPlantedCauseAtItsEvent) {
   std::array<std::array<int, kVerdictNames.size()>, kCauses.size()> counts{};
   for (const std::uint64_t seed : get_test_seeds(kCauses.size() * kNoiseCount)) {
