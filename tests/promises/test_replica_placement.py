@@ -1,5 +1,6 @@
 """No launch gives up a disk that may have the only copy of an execution, and no reader takes a part for the whole."""
 
+import fcntl
 import os
 import shutil
 from pathlib import Path
@@ -253,6 +254,26 @@ def test_machines_with_exchanged_data_directories_start_no_empty_journal(network
         for target, source in zip(paths, paths[1:] + paths[:1]):
             source.rename(target)
         assert "have both lost files" in read_refusal(venue, 3)
+
+
+def test_resume_needs_no_empty_directory(network):
+    with serve_on_machines(network) as venue:
+        buy_shares(venue, "first")
+        venue.interrupt_venue()
+        for directory in list(network.directory.glob("data*/run-*/*")):
+            if directory.is_dir() and not any(directory.iterdir()):
+                directory.rmdir()
+        venue.start_venue()
+        assert buy_shares(venue, "second") == ["first", "second"]
+
+
+def test_resume_ends_while_one_replica_waits_for_its_disk(tmp_path):
+    with ServedVenue(tmp_path, SPEC, duration_seconds=120) as venue:
+        venue.interrupt_venue()
+        with (venue.output_directory / "journal/journal-1/lock").open("w") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            assert "journal-1 has failed: it waits for its disk" in finish_program(
+                start_program(*venue.command), 3).stderr
 
 
 def test_stopped_run_resumes_without_a_lost_machine(network):

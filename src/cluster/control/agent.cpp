@@ -170,7 +170,10 @@ class Agent {
     stored.is_number_stored = stored.last_number >= joined_number;
     stored.last_number = std::max(stored.last_number, joined_number);
     stored.last_closed_number = get_last_closed_launch(request.run_id);
-    stored.has_run_files = std::filesystem::exists(get_run_directory(request.run_id) / "builds");
+    // A backup may omit `builds` if it is empty.
+    stored.has_run_files = std::ranges::any_of(std::array{"builds", "journal"}, [&](const char* name) {
+      return std::filesystem::exists(get_run_directory(request.run_id) / name);
+    });
     send_reply(id, stored);
   }
 

@@ -120,6 +120,7 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
     if (needs_other_machine(draft, replica) && try_moving_replica(draft, replica)) continue;
     if (is_replica_lost(draft, replica) || draft.get_health(replica).has_failed()) check_peers(draft, replica);
+    if (find_replica_outage(draft, replica) != nullptr) check_blocked_peers(draft, replica);
     check_quorum(draft, replica);
     const std::optional<NodeIndex> peer = find_peer_without_placement(draft, replica);
     if (peer &&
@@ -163,17 +164,28 @@ void ReplicaPolicy::check_peers(ConfigurationDraft& draft, NodeIndex failed_repl
     }
     if (health.state == NodeState::kFailed && draft.get_health(peer).has_failed())
       draft.end_run(RunPhase::kFailed, fmt::format("{} keeps failing: {}", name, health.failure));
-    // A recovery needs both peers.
-    if (is_replica_recovering(draft, peer) &&
-        blocked_replicas_.observe_condition(peer, draft.view.now) > draft.setup.timeouts.failure &&
-        (is_lost || health.state == NodeState::kFailed)) {
-      draft.end_run(
-          RunPhase::kFailed,
-          fmt::format("{} cannot recover, because {} has failed: {}. Repair it and repeat the command, or repeat the "
-                      "command with --abandon-disk {}",
-                      peer_name, name, is_lost ? fmt::format("machine {} does not answer", machine) : health.failure,
-                      draft.setup.is_local ? name : machine));
-    }
+  }
+}
+
+// A recovery needs both peers.
+void ReplicaPolicy::check_blocked_peers(ConfigurationDraft& draft, NodeIndex failed_replica) {
+  const std::string& name = draft.get_spec(failed_replica).name;
+  const std::string& machine = draft.get_machine_name(failed_replica);
+  const NodeHealth& health = draft.get_health(failed_replica);
+  const bool is_lost = is_replica_lost(draft, failed_replica);
+  const bool is_stalled = !is_lost && !health.has_failed();
+  const Duration timeout = is_stalled ? draft.setup.timeouts.get_return_timeout() : draft.setup.timeouts.failure;
+  for (const NodeIndex peer : get_peers(failed_replica)) {
+    if (!is_replica_recovering(draft, peer) || blocked_replicas_.observe_condition(peer, draft.view.now) <= timeout)
+      continue;
+    if (!is_lost && !is_stalled && health.state != NodeState::kFailed) continue;
+    const std::string reason = is_lost      ? fmt::format("machine {} does not answer", machine)
+                               : is_stalled ? "it waits for its disk"
+                                            : health.failure;
+    draft.end_run(RunPhase::kFailed,
+                  fmt::format("{} cannot recover, because {} has failed: {}. Repair it and repeat the command, or "
+                              "repeat the command with --abandon-disk {}",
+                              draft.get_spec(peer).name, name, reason, draft.setup.is_local ? name : machine));
   }
 }
 

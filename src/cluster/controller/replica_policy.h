@@ -26,6 +26,7 @@ class ReplicaPolicy {
 
  private:
   void check_peers(ConfigurationDraft& draft, NodeIndex failed_replica);
+  void check_blocked_peers(ConfigurationDraft& draft, NodeIndex failed_replica);
   void check_quorum(ConfigurationDraft& draft, NodeIndex replica);
 
   ConditionTimer<NodeIndex> awaited_replicas_;
