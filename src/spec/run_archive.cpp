@@ -81,8 +81,14 @@ void archive_builds(const Path& directory, const RunSpec& spec) {
   for (const StrategySpec& strategy : spec.strategies) {
     const Path target = directory / strategy.sim.strategy.build;
     if (strategy.build_path.empty() || !targets.insert(target).second) continue;
-    if (!std::filesystem::exists(target) || !has_named_hash(target, read_file(target)))
-      replace_file_durably(target, read_strategy_build(strategy));
+    if (std::filesystem::exists(target) && has_named_hash(target, read_file(target))) continue;
+    // The strategies that share the build can each write other files.
+    StrategySpec combined = strategy;
+    for (const StrategySpec& other : spec.strategies) {
+      if (other.sim.strategy.build == strategy.sim.strategy.build)
+        std::ranges::copy_if(other.loaded_paths, std::back_inserter(combined.loaded_paths), is_write_entry);
+    }
+    replace_file_durably(target, read_strategy_build(combined));
   }
 }
 

@@ -149,11 +149,15 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   using enum ProcessExit::Kind;
   record_usage(process_->read_usage());
   process_.reset();
-  std::string reason = "the worker ended with " + describe_wait_status(wait_status);
+  const int recorded_error = monitor_.has_infrastructure_error.exchange(0);
+  // That depends on the machine, so is_exception_or_crash must not match its reason.
+  const bool is_file_missing = recorded_error == kMissingFileError && is_error_status(wait_status);
+  std::string reason =
+      is_file_missing ? "the build lacks a file" : "the worker ended with " + describe_wait_status(wait_status);
   ProcessExit::Kind kind = is_termination_request(wait_status) ? kOutsideKill : kOwnExit;
   if (const std::string error = log_.flush_output(); !error.empty()) reason += ": " + error;
   // Only Lomond's code runs before the first call, which is the constructor's.
-  const bool is_lomond_error = monitor_.has_infrastructure_error.exchange(0) != 0 || monitor_.other_call_count == 0;
+  const bool is_lomond_error = (recorded_error != 0 && !is_file_missing) || monitor_.other_call_count == 0;
   if (is_lomond_error && is_error_status(wait_status)) kind = kInfrastructureError;
   const bool is_lomond_crash = monitor_.has_internal_error.exchange(0) != 0 || monitor_.other_call_count == 0;
   if (is_lomond_crash && kind == kOwnExit && WIFSIGNALED(wait_status)) {

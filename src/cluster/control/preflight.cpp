@@ -10,6 +10,7 @@
 #include "base/diagnostic.h"
 #include "base/parallel.h"
 #include "cluster/control/strategy_limits.h"
+#include "runtime/loading/build_change.h"
 #include "runtime/loading/build_collector.h"
 #include "runtime/loading/package_data.h"
 #include "runtime/loading/strategy_loader.h"
@@ -159,8 +160,9 @@ bool can_build_grow(StrategySpec strategy, const ConstructorResult& result) {
 void name_build(StrategySpec& strategy, std::map<Bytes, std::string>& names) {
   std::vector<Parameter> files = strategy.sim.strategy.parameters;
   std::erase_if(files, [](const Parameter& parameter) { return !read_parameter_file(parameter); });
-  std::string& name =
-      names[encode_value(strategy.build_path, strategy.sim.strategy.kind, strategy.loaded_paths, files)];
+  LoadTrace trace = strategy.loaded_paths;
+  std::erase_if(trace, is_write_entry);
+  std::string& name = names[encode_value(strategy.build_path, strategy.sim.strategy.kind, trace, files)];
   if (name.empty()) name = collect_strategy_build(strategy).name;
   strategy.sim.strategy.build = strategy.live.strategy.build = name;
 }
@@ -208,6 +210,39 @@ std::string complete_strategy(StrategySpec& strategy, const ConstructorResult& r
   return stored->rejection;
 }
 
+using BuildChanges = std::map<std::pair<std::string, std::string>, BuildChange>;  // By the stored and the new name.
+
+// Keeps the stored build if only the run's own writes have changed it. Otherwise says why the command will be refused.
+void compare_with_stored_build(StrategySpec& strategy, const StrategySpec& stored, const Path& output_directory,
+                               BuildChanges& changes) {
+  const StrategyConfig& stored_config = stored.sim.strategy;
+  if (strategy.build_path.empty() || strategy.sim.strategy.build == stored_config.build) return;
+  const auto [entry, is_new] = changes.try_emplace({stored_config.build, strategy.sim.strategy.build});
+  BuildChange& change = entry->second;
+  if (is_new) {
+    change = find_build_change(output_directory, stored_config.build, collect_strategy_build(strategy));
+    if (change.is_own_write) {
+      print_diagnostic(
+          "The strategy '{}' keeps the build with which the run started, although the run has written {}.\n",
+          stored_config.name, change.path.string());
+    } else {
+      print_diagnostic(
+          "The strategy '{}' has another build than when the run started: {} is new, changed or no longer loaded.\n",
+          stored_config.name,
+          change.path.empty() ? strategy.build_path + " or one of its files" : change.path.string());
+    }
+  }
+  if (!change.is_own_write) return;
+  strategy.sim.strategy.build = strategy.live.strategy.build = stored_config.build;
+  strategy.loaded_paths = stored.loaded_paths;
+  // Reading a cache can import further packages.
+  std::vector<InstalledPackage> packages = strategy.sim.strategy.installed_packages;
+  std::erase_if(packages, [&](const InstalledPackage& package) {
+    return std::ranges::count(stored_config.installed_packages, package.name, &InstalledPackage::name) == 0;
+  });
+  set_installed_packages(strategy, packages);
+}
+
 }  // namespace
 
 void check_strategies(RunSpec& spec, const Path& output_directory) {
@@ -231,6 +266,7 @@ void check_strategies(RunSpec& spec, const Path& output_directory) {
   if (const std::string change = describe_changed_package_data(output_directory); !change.empty())
     throw InputError("{}", change);
   std::map<Bytes, std::string> build_names;
+  BuildChanges build_changes;
   StrategyErrors errors;
   bool has_valid_strategy = false;
   for (StrategySpec& strategy : spec.strategies) {
@@ -239,7 +275,10 @@ void check_strategies(RunSpec& spec, const Path& output_directory) {
       print_diagnostic("warning: the build of '{}' may lack files, because its constructor did not finish: {}\n",
                        strategy.sim.strategy.name, result.interruption->reason);
     }
-    errors.push_back(complete_strategy(strategy, result, find_stored_strategy(strategy), build_names));
+    const StrategySpec* stored = find_stored_strategy(strategy);
+    errors.push_back(complete_strategy(strategy, result, stored, build_names));
+    if (stored != nullptr && errors.back().empty())
+      compare_with_stored_build(strategy, *stored, output_directory, build_changes);
     has_valid_strategy |= !result.interruption && errors.back().empty();
   }
   for (const std::string& error : errors) {

@@ -13,7 +13,8 @@
 namespace lomond {
 namespace {
 
-constexpr std::string_view kArchiveHeader = "lomond build, version 3\n";
+constexpr std::string_view kArchiveHeader = "lomond build, version 4\n";
+constexpr std::string_view kArchiveHeaderVersion3 = "lomond build, version 3\n";
 constexpr std::string_view kArchiveHeaderVersion2 = "lomond build, version 2\n";
 constexpr std::string_view kArchiveHeaderVersion1 = "lomond python build, version 1\n";
 
@@ -72,9 +73,16 @@ BuildArchive decode_archive_entries(const ArchiveEntries& entries, const Path& p
   BuildArchive archive;
   Path directory = "/";
   Path file_path;
+  Path subject_path;
   for (const auto& [key, value] : entries) {
     if (key == "content" && !file_path.empty()) {
       archive.files[file_path] = value;
+      continue;
+    }
+    if (key == "status") {
+      const std::optional<FileStatus> status = decode_file_status(value);
+      if (!status) throw InputError("{} is damaged: it has the invalid status {:?}", path.string(), value);
+      archive.statuses[subject_path] = *status;
       continue;
     }
     const Path value_path = normalize_path(directory / value);
@@ -86,6 +94,12 @@ BuildArchive decode_archive_entries(const ArchiveEntries& entries, const Path& p
     } else if (key == "omitted_directory") {
       archive.omitted_paths.insert(value_path);
       archive.omitted_directories.insert(value_path);
+    } else if (key == "output") {
+      archive.output_paths.insert(value_path);
+    } else if (key == "path") {
+      subject_path = value_path;
+    } else if (key == "alias_of") {
+      archive.aliases[subject_path] = value_path;
     } else if (key == "entry") {
       archive.entry_path = value_path;
     } else if (key == "import_root") {
@@ -100,6 +114,11 @@ BuildArchive decode_archive_entries(const ArchiveEntries& entries, const Path& p
 }
 
 }  // namespace
+
+bool BuildArchive::has_output_within(const Path& path) const {
+  const auto output = output_paths.lower_bound(path);
+  return output != output_paths.end() && is_within(*output, path);
+}
 
 bool is_build_archive(const Path& path) {
   return path.extension() == kPythonArchiveExtension || path.extension() == kLibraryArchiveExtension;
@@ -116,9 +135,19 @@ std::string encode_build_archive(const BuildArchive& archive) {
   std::string content(kArchiveHeader);
   const auto append_text = [&](std::string_view text) { content += text; };
   write_archive_entry(append_text, archive.is_location_dependent ? "location" : "directory", directory.native());
-  for (const Path& path : archive.omitted_paths) {
-    write_archive_entry(append_text, archive.omitted_directories.contains(path) ? "omitted_directory" : "omitted",
-                        path.lexically_relative(directory).native());
+  const auto append_path = [&](std::string_view key, const Path& path) {
+    write_archive_entry(append_text, key, path.lexically_relative(directory).native());
+  };
+  for (const Path& path : archive.omitted_paths)
+    append_path(archive.omitted_directories.contains(path) ? "omitted_directory" : "omitted", path);
+  for (const Path& path : archive.output_paths) append_path("output", path);
+  for (const auto& [path, status] : archive.statuses) {
+    append_path("path", path);
+    write_archive_entry(append_text, "status", encode_file_status(status));
+  }
+  for (const auto& [alias, path] : archive.aliases) {
+    append_path("path", alias);
+    append_path("alias_of", path);
   }
   write_hashed_entries(append_text, archive);
   return content;
@@ -126,8 +155,9 @@ std::string encode_build_archive(const BuildArchive& archive) {
 
 BuildArchive decode_build_archive(std::string_view content, const Path& path) {
   const bool is_version_1 = is_build_archive_version_1(content);
-  if (!is_version_1 && !content.starts_with(kArchiveHeaderVersion2) && !content.starts_with(kArchiveHeader)) {
-    throw InputError("{} is not a build of format version 1 to 3", path.string());
+  if (!is_version_1 && !content.starts_with(kArchiveHeaderVersion2) && !content.starts_with(kArchiveHeaderVersion3) &&
+      !content.starts_with(kArchiveHeader)) {
+    throw InputError("{} is not a build of format version 1 to 4", path.string());
   }
   const ArchiveEntries entries = split_archive_entries(content.substr(content.find('\n') + 1), path);
   BuildArchive archive =

@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "io/file.h"
+#include "runtime/loading/file_status.h"
 
 namespace lomond {
 
@@ -21,6 +21,14 @@ struct BuildArchive {
   bool is_location_dependent = false;
   std::set<Path> omitted_paths;        // If so, the other files and directories beside it.
   std::set<Path> omitted_directories;  // Those of omitted_paths that are directories and not symbolic links.
+  std::set<Path> output_paths;         // The nearby paths that the constructor creates, or writes without reading them.
+  // Of the files, the directories that have them, and those omitted paths that the constructor neither reads nor
+  // writes.
+  std::map<Path, FileStatus> statuses;
+  std::map<Path, Path> aliases;  // The files that were opened through a symbolic link, by their canonical paths.
+
+  // Whether `path` is an output, or a directory above one.
+  bool has_output_within(const Path& path) const;
 };
 
 bool is_build_archive(const Path& path);
@@ -33,7 +41,7 @@ BuildArchive decode_build_archive(std::string_view content, const Path& path);
 // In version 1, the standard library precedes the build's modules.
 bool is_build_archive_version_1(std::string_view content);
 
-// Does not cover omitted_paths, or the build's location unless the build depends on it.
+// Covers the entry path, the import roots and the files, and the build's location only if the build depends on it.
 std::uint64_t hash_build_archive(const BuildArchive& archive);
 // Returns whether the build `path` with this content has the hash in its name.
 bool has_named_hash(const Path& path, std::string_view content);

@@ -99,8 +99,12 @@ class BuildCollector {
         installed_files_(archive_.entry_path.parent_path()) {
     add_code_file(archive_.entry_path);
     std::vector<Path> data_paths;
-    for (const Path path : sources.trace) {
-      if (!path.has_filename()) {
+    std::vector<Path> output_paths;
+    std::vector<Path> updated_paths;
+    for (const std::string& entry : sources.trace) {
+      if (is_write_entry(entry)) {
+        (entry.front() == kOutputPrefix ? output_paths : updated_paths).emplace_back(entry.substr(1));
+      } else if (const Path path = entry; !path.has_filename()) {
         add_import_root(path.parent_path());
       } else if (const auto signature = read_file_signature(path)) {
         const bool is_code = is_elf_image(*signature) || path.extension() == ".py" || path.extension() == ".pyc";
@@ -115,7 +119,10 @@ class BuildCollector {
     // Scanning a file can add more.
     for (std::size_t index = 0; index < code_paths_.size(); ++index) scan_code_file(Path(code_paths_[index]));
     if (is_python_) store_import_roots();
-    if (archive_.is_location_dependent) add_surroundings(data_paths);
+    if (archive_.is_location_dependent) add_surroundings(data_paths, output_paths);
+    // A strategy that uses the content of an omitted file needs the real one, with its real status.
+    for (const Path& path : data_paths) erase_omitted_status(path);
+    for (const Path& path : updated_paths) erase_omitted_status(path);
   }
 
   const BuildArchive& get_archive() const { return archive_; }
@@ -126,6 +133,19 @@ class BuildCollector {
   void add_file(const Path& path) {
     archive_.files[path] = contents_[path] = read_file(path);
     total_size_ += contents_[path].size();
+    add_status(path);
+    if (const Path canonical_path = std::filesystem::weakly_canonical(path); canonical_path != path) {
+      archive_.aliases.emplace(canonical_path, path);
+      add_status(canonical_path);
+    }
+  }
+
+  void add_status(const Path& path) {
+    if (const std::optional<FileStatus> status = read_file_status(path)) archive_.statuses.emplace(path, *status);
+  }
+
+  void erase_omitted_status(const Path& path) {
+    if (archive_.omitted_paths.contains(path) && !archive_.aliases.contains(path)) archive_.statuses.erase(path);
   }
 
   void add_code_file(const Path& path) {
@@ -194,7 +214,7 @@ class BuildCollector {
 
   // Adds those of data_paths that are near the code, and the names of the files that are left out. Hidden files stay
   // out unless they are beside the code, because the parent directory can be a home directory with credentials.
-  void add_surroundings(const std::vector<Path>& data_paths) {
+  void add_surroundings(const std::vector<Path>& data_paths, const std::vector<Path>& output_paths) {
     std::set<Path> code_directories;
     for (const Path& path : code_paths_) code_directories.insert(path.parent_path());
     std::set<Path> directories = code_directories;
@@ -215,13 +235,16 @@ class BuildCollector {
       if (std::filesystem::file_size(path) <= kMaxDataFileSize && has_space_for(path)) add_file(path);
       directories.insert(path.parent_path());
     }
+    std::ranges::copy_if(output_paths, std::inserter(archive_.output_paths, archive_.output_paths.end()), is_near_code);
     // A subdirectory sorts after its parent, so the loop reaches those that it inserts.
     for (const Path& directory : directories) {
+      add_status(directory);
       for (const Path& path : list_paths(directory)) {
         if (has_file_within(path)) {
           directories.insert(path);
         } else if (is_near_code(path) && has_path(path)) {
           archive_.omitted_paths.insert(path);
+          if (!archive_.has_output_within(path)) add_status(path);
           if (std::filesystem::is_directory(std::filesystem::symlink_status(path)))
             archive_.omitted_directories.insert(path);
         }

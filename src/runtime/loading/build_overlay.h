@@ -24,11 +24,14 @@ class BuildOverlay final : public PathHook {
   void finish_construction() { is_constructed_ = true; }
 
   std::optional<Path> redirect_path(const Path& path, PathUse use) override;
+  const FileStatus* find_status(const Path& path) const override;
 
  private:
   std::optional<Path> find_copy(const Path& path, PathUse use) const;
+  std::optional<Path> find_placeholder(const Path& path);
+  void create_parent_directory(const Path& path) const;
   void restore_copy(const Path& copy_path) const;
-  void record_write(const Path& path);
+  void record_write(const Path& path, PathUse use);
   bool is_managed_by_strategy(const Path& omitted_path) const;
   void check_omitted_path(const Path& path) const;
   void check_unarchived_code(const Path& path);
@@ -37,6 +40,7 @@ class BuildOverlay final : public PathHook {
   PackageDataRecorder* package_data_;
   InstalledFiles installed_files_;
   std::set<Path> written_paths_;
+  std::set<Path> placeholder_paths_;  // Missing paths that the strategy has seen as existing.
   std::set<Path> constructor_code_paths_;
   std::atomic<bool> is_constructed_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <sstream>
+#include <unordered_set>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -42,9 +43,24 @@ std::uint64_t hash_data_digests(const std::map<std::string, std::string>& distri
   return hash;
 }
 
+// prefix_hashes[n] is the hash of the files with the n oldest write times. Generated files are newer than the original
+// ones, but older than those that have been restored since. So this omits the newest files and one range of the others.
+bool has_original_files(const std::vector<std::uint64_t>& prefix_hashes, std::uint64_t expected_hash) {
+  constexpr std::size_t kMaxLaterTimeCount = 64;  // Of the files that are generated after a restoration.
+  const std::unordered_set<std::uint64_t> hashes(prefix_hashes.begin(), prefix_hashes.end());
+  if (hashes.contains(expected_hash)) return true;
+  const std::size_t count = prefix_hashes.size();
+  for (std::size_t end = count - std::min(count, kMaxLaterTimeCount); end < count; ++end) {
+    for (std::size_t start = 0; start < end; ++start) {
+      if (hashes.contains(expected_hash - (prefix_hashes[end] - prefix_hashes[start]))) return true;
+    }
+  }
+  return false;
+}
+
 // The result depends neither on the package's location nor on which of its modules have been imported. A package can
-// generate code in its directory, such as a parser's tables. A RECORD excludes those files. Without one they are the
-// newest, so the result is expected_hash if that is the hash of the older files. expected_hash is 0 if it is unknown.
+// generate code in its directory, such as a parser's tables. A RECORD excludes those files. Without one, the
+// result is expected_hash if that is the hash of the other files. expected_hash is 0 if it is unknown.
 std::uint64_t hash_package(const Path& path, std::uint64_t expected_hash) {
   if (!std::filesystem::is_directory(path)) return has_path(path) ? hash_package_file(path) : 0;
   const auto distributed_files = list_distributed_files(normalize_path(path));
@@ -57,11 +73,12 @@ std::uint64_t hash_package(const Path& path, std::uint64_t expected_hash) {
     if (distributed_files.empty() || distributed_files.contains(name))
       hashes_by_write_time[entry.last_write_time()] += hash_bytes(to_bytes(name), hash_package_file(file_path));
   }
-  std::uint64_t hash = 0;
-  for (const auto& [write_time, files_hash] : hashes_by_write_time) {
-    hash += files_hash;
-    if (distributed_files.empty() && hash == expected_hash) break;
-  }
+  std::vector<std::uint64_t> prefix_hashes{0};
+  for (const auto& [write_time, files_hash] : hashes_by_write_time)
+    prefix_hashes.push_back(prefix_hashes.back() + files_hash);
+  if (distributed_files.empty() && expected_hash != 0 && has_original_files(prefix_hashes, expected_hash))
+    return expected_hash;
+  const std::uint64_t hash = prefix_hashes.back();
   // Earlier builds stored the hash of the code alone.
   return hash == expected_hash ? hash : hash + hash_data_digests(distributed_files);
 }

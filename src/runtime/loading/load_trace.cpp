@@ -57,13 +57,15 @@ void LoadRecorder::record_packages(const std::vector<InstalledPackage>& packages
 }
 
 std::optional<Path> LoadRecorder::redirect_path(const Path& path, PathUse use) {
-  if (auto replacement = use != PathUse::kWrite ? hide_unpacked_build(path) : std::nullopt) return replacement;
+  if (use == PathUse::kLocateDirectory) return std::nullopt;
+  if (auto replacement = !is_modification(use) ? hide_unpacked_build(path) : std::nullopt) return replacement;
   if (use == PathUse::kList || use == PathUse::kLoad || use == PathUse::kLocate || installed_files_.contains(path))
     return std::nullopt;
   if (!has_path(path)) write_record(kMissingRecord, path);
-  if (use == PathUse::kInspect) return std::nullopt;
+  if (use == PathUse::kInspect || use == PathUse::kMakeDirectory) return std::nullopt;
   std::optional<Path> replacement = hide_cached_bytecode(path);
-  if (!replacement) write_record(use == PathUse::kRead ? kReadRecord : kWriteRecord, path);
+  if (!replacement && use != PathUse::kWrite) write_record(kReadRecord, path);
+  if (!replacement && use != PathUse::kRead) write_record(kWriteRecord, path);
   return replacement;
 }
 
@@ -93,6 +95,12 @@ ConstructorTrace decode_constructor_trace(std::string_view records, const Path& 
   std::ranges::set_difference(read_paths, written_paths, std::back_inserter(trace.loaded_paths));
   std::ranges::move(import_roots, std::back_inserter(trace.loaded_paths));
   std::ranges::copy_if(missing_paths, std::back_inserter(trace.created_paths), has_path);
+  written_paths.insert(trace.created_paths.begin(), trace.created_paths.end());
+  for (const std::string& path : written_paths) {
+    if (!has_path(path)) continue;
+    const bool is_update = read_paths.contains(path) && !missing_paths.contains(path) && !has_path(Path(path) / "");
+    trace.loaded_paths.push_back((is_update ? kUpdatePrefix : kOutputPrefix) + path);
+  }
   return trace;
 }
 

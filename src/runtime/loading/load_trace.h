@@ -10,8 +10,17 @@
 namespace lomond {
 
 // Paths of the libraries and other files that were read, sorted. Then the directories of sys.path in their order, each
-// with a trailing separator. Installed files, and files that the strategy wrote, are left out.
+// with a trailing separator. Then the paths that the strategy wrote, each after one of the prefixes below. Installed
+// files are left out.
 using LoadTrace = std::vector<std::string>;
+
+inline constexpr char kOutputPrefix = '>';  // It has created the path, or has not read it.
+inline constexpr char kUpdatePrefix = '+';  // It can depend on the earlier content.
+
+// These entries of a LoadTrace have no effect on a build's hash.
+inline bool is_write_entry(std::string_view entry) {
+  return entry.starts_with(kOutputPrefix) || entry.starts_with(kUpdatePrefix);
+}
 
 struct ConstructorTrace {
   LoadTrace loaded_paths;

@@ -30,32 +30,66 @@ Path resolve_path(const char* path, int directory) {
   return normalize_path((error ? link : base) / path);
 }
 
+constinit thread_local bool is_in_path_hook = false;
+
+// Passes the hook to `function`, unless there is none or the hook itself has made the call.
+void call_path_hook(const char* path, const auto& function) noexcept {
+  if (path_hook == nullptr || is_in_path_hook || path == nullptr || *path == 0) return;
+  const std::scoped_lock lock(path_hook_mutex);
+  if (path_hook == nullptr) return;
+  is_in_path_hook = true;
+  function(*path_hook.load());
+  is_in_path_hook = false;
+}
+
 // The result is valid until the thread's next call.
 [[maybe_unused, gnu::noinline]] const char* apply_path_hook(const char* path, PathUse use,
                                                             int directory = AT_FDCWD) noexcept {
-  constinit thread_local bool is_in_hook = false;
-  if (path_hook == nullptr || is_in_hook || path == nullptr || *path == 0) return path;
-  const std::scoped_lock lock(path_hook_mutex);
-  if (path_hook == nullptr) return path;
-  is_in_hook = true;
-  const bool is_searched = use == PathUse::kLoad && (*path == '$' || std::strchr(path, '/') == nullptr);
-  const auto replacement =
-      path_hook.load()->redirect_path(is_searched ? Path(path) : resolve_path(path, directory), use);
-  is_in_hook = false;
+  std::optional<Path> replacement;
+  call_path_hook(path, [&](PathHook& hook) {
+    const bool is_searched = use == PathUse::kLoad && (*path == '$' || std::strchr(path, '/') == nullptr);
+    replacement = hook.redirect_path(is_searched ? Path(path) : resolve_path(path, directory), use);
+  });
   constinit thread_local std::array<char, PATH_MAX> buffer{};
   if (!replacement) return path;
   buffer[replacement->native().copy(buffer.data(), buffer.size() - 1)] = 0;
   return buffer.data();
 }
 
+[[maybe_unused]] std::optional<FileStatus> find_hook_status(const char* path, int directory) {
+  std::optional<FileStatus> result;
+  call_path_hook(path, [&](const PathHook& hook) {
+    if (const FileStatus* status = hook.find_status(resolve_path(path, directory))) result = *status;
+  });
+  return result;
+}
+
+// Calls read_status with the redirected path, and replaces the fields of `result` that a FileStatus has.
+int read_hooked_status(const char* path, int directory, int flags, auto* result, const auto& read_status) {
+  const std::optional<FileStatus> status = find_hook_status(path, directory);
+  const int error = read_status(apply_path_hook(path, PathUse::kInspect, directory));
+  if (error != 0 || !status) return error;
+  const std::string_view name = path;
+  const bool is_link = (flags & AT_SYMLINK_NOFOLLOW) != 0 && !status->link_target.empty() && !name.ends_with('/') &&
+                       !name.ends_with("/.") && name != ".";
+  result->st_mode = is_link ? S_IFLNK | ACCESSPERMS : status->mode;
+  result->st_size = is_link ? std::ssize(status->link_target) : status->size;
+  result->st_atim = result->st_mtim = status->modification_time;
+  result->st_ctim = status->change_time;
+  return 0;
+}
+
 [[maybe_unused]] const char* apply_open_hook(const char* path, int flags, int directory = AT_FDCWD) {
+  if ((flags & O_ACCMODE) != O_WRONLY && (flags & (O_RDWR | O_CREAT)) != 0 && (flags & O_TRUNC) == 0)
+    return apply_path_hook(path, PathUse::kUpdate, directory);
   if ((flags & O_ACCMODE) != O_RDONLY || (flags & O_CREAT) != 0)
     return apply_path_hook(path, PathUse::kWrite, directory);
   return apply_path_hook(path, (flags & O_DIRECTORY) != 0 ? PathUse::kList : PathUse::kRead, directory);
 }
 
 [[maybe_unused]] const char* apply_open_hook(const char* path, const char* mode) {
-  return apply_path_hook(path, std::strpbrk(mode, "wa+") != nullptr ? PathUse::kWrite : PathUse::kRead);
+  if (*mode != 'w' && std::strchr(mode, '+') != nullptr) return apply_path_hook(path, PathUse::kUpdate);
+  return apply_path_hook(path, *mode == 'r' ? PathUse::kRead : PathUse::kWrite);
 }
 
 // Returns a copy, which the hook's call for the second path does not overwrite.
@@ -114,14 +148,18 @@ std::optional<Path> hide_cached_bytecode(const Path& path) {
     return LOMOND_NEXT_DEFINITION(fopen)(lomond::apply_open_hook(path, mode), mode);                                \
   }                                                                                                                 \
   int stat(const char* path, struct stat* status) noexcept {                                                        \
-    return LOMOND_NEXT_DEFINITION(stat)(lomond::apply_path_hook(path, lomond::PathUse::kInspect), status);          \
+    const auto read_status = [&](const char* target) { return LOMOND_NEXT_DEFINITION(stat)(target, status); };      \
+    return lomond::read_hooked_status(path, AT_FDCWD, 0, status, read_status);                                      \
   }                                                                                                                 \
   int lstat(const char* path, struct stat* status) noexcept {                                                       \
-    return LOMOND_NEXT_DEFINITION(lstat)(lomond::apply_path_hook(path, lomond::PathUse::kInspect), status);         \
+    const auto read_status = [&](const char* target) { return LOMOND_NEXT_DEFINITION(lstat)(target, status); };     \
+    return lomond::read_hooked_status(path, AT_FDCWD, AT_SYMLINK_NOFOLLOW, status, read_status);                    \
   }                                                                                                                 \
   int fstatat(int directory, const char* path, struct stat* status, int flags) noexcept {                           \
-    path = lomond::apply_path_hook(path, lomond::PathUse::kInspect, directory);                                     \
-    return LOMOND_NEXT_DEFINITION(fstatat)(directory, path, status, flags);                                         \
+    const auto read_status = [&](const char* target) {                                                              \
+      return LOMOND_NEXT_DEFINITION(fstatat)(directory, target, status, flags);                                     \
+    };                                                                                                              \
+    return lomond::read_hooked_status(path, directory, flags, status, read_status);                                 \
   }
 // NOLINTEND(bugprone-macro-parentheses)
 
@@ -132,6 +170,16 @@ LOMOND_WRAP_FILE_FUNCTIONS(open64, openat64, fopen64, stat64, lstat64, fstatat64
 
 int access(const char* path, int mode) noexcept {
   return LOMOND_NEXT_DEFINITION(access)(lomond::apply_path_hook(path, lomond::PathUse::kInspect), mode);
+}
+
+ssize_t readlink(const char* path, char* buffer, std::size_t size) noexcept {
+  if (const auto status = lomond::find_hook_status(path, AT_FDCWD); status && !status->link_target.empty())
+    return static_cast<ssize_t>(status->link_target.copy(buffer, size));
+  return LOMOND_NEXT_DEFINITION(readlink)(lomond::apply_path_hook(path, lomond::PathUse::kInspect), buffer, size);
+}
+
+int mkdir(const char* path, mode_t mode) noexcept {
+  return LOMOND_NEXT_DEFINITION(mkdir)(lomond::apply_path_hook(path, lomond::PathUse::kMakeDirectory), mode);
 }
 
 DIR* opendir(const char* path) {
@@ -166,11 +214,22 @@ int rmdir(const char* path) noexcept {
   return LOMOND_NEXT_DEFINITION(rmdir)(lomond::apply_path_hook(path, lomond::PathUse::kWrite));
 }
 
+int chdir(const char* path) noexcept {
+  return LOMOND_NEXT_DEFINITION(chdir)(lomond::apply_path_hook(path, lomond::PathUse::kInspect));
+}
+
+char* getcwd(char* buffer, std::size_t size) noexcept {
+  char* const directory = LOMOND_NEXT_DEFINITION(getcwd)(buffer, size);
+  // An original path is a suffix of its copy's, so it fits.
+  const char* location = lomond::apply_path_hook(directory, lomond::PathUse::kLocateDirectory);
+  return location == directory ? directory : std::strcpy(directory, location);
+}
+
 // `directory` can be a redirected listing, in which a child process would find only empty files.
 int fchdir(int directory) noexcept {
   const char* const relative_path = ".";
   const char* path = lomond::apply_path_hook(relative_path, lomond::PathUse::kInspect, directory);
-  return path == relative_path ? LOMOND_NEXT_DEFINITION(fchdir)(directory) : chdir(path);
+  return path == relative_path ? LOMOND_NEXT_DEFINITION(fchdir)(directory) : LOMOND_NEXT_DEFINITION(chdir)(path);
 }
 
 int dladdr(const void* address, Dl_info* library) noexcept {

@@ -1,8 +1,10 @@
 #include "runtime/loading/unpacked_build.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/hash.h"
 #include "io/temporary_directory.h"
@@ -21,6 +23,15 @@ Path locate_stub(const Path& directory, const Path& library_path) {
   return directory / fmt::format("stub-{:016x}.so", hash_bytes(to_bytes(library_path.native())));
 }
 
+// For fstat and for other programs, which bypass the overlay. A failure affects only those.
+void restore_modification_time(const Path& path, const timespec& time) {
+  const std::optional<FileStatus> status = read_file_status(path);
+  if (status && status->modification_time.tv_sec == time.tv_sec && status->modification_time.tv_nsec == time.tv_nsec)
+    return;
+  const std::array times{time, time};
+  utimensat(AT_FDCWD, path.c_str(), times.data(), 0);
+}
+
 }  // namespace
 
 UnpackedBuild::UnpackedBuild(BuildArchive archive, Path directory)
@@ -31,6 +42,9 @@ UnpackedBuild::UnpackedBuild(BuildArchive archive, Path directory)
   };
   for (const auto& [path, content] : archive_.files) add_ancestors(path);
   std::ranges::for_each(archive_.omitted_paths, add_ancestors);
+  for (const auto& [alias, path] : archive_.aliases) {
+    for (Path parent = alias.parent_path(); alias_directories_.insert(parent).second;) parent = parent.parent_path();
+  }
   restore_files();
 }
 
@@ -38,12 +52,15 @@ UnpackedBuild::UnpackedBuild(BuildArchive archive, Path directory)
 void UnpackedBuild::restore_files() const {
   std::filesystem::create_directories(directory_ / kEmptyDirectoryName);
   for (const Path& directory : directories_) std::filesystem::create_directories(get_copy_path(directory));
+  for (const Path& directory : alias_directories_) std::filesystem::create_directories(get_copy_path(directory));
   for (const auto& [path, content] : archive_.files) {
     if (is_elf_image(content)) {
       restore_file(get_copy_path(path), remove_needed_directories(content));
     } else {
       restore_file(get_copy_path(path), content);
     }
+    if (const auto status = archive_.statuses.find(path); status != archive_.statuses.end())
+      restore_modification_time(get_copy_path(path), status->second.modification_time);
     if (needs_stub(path)) restore_file(locate_stub(directory_, path), make_stub(path));
   }
   if (archive_.is_location_dependent) restore_listings();

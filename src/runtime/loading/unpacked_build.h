@@ -16,8 +16,11 @@ class UnpackedBuild {
   void restore_files() const;
 
   const BuildArchive& get_archive() const { return archive_; }
+  const Path& get_directory() const { return directory_; }
   // Whether the archive has a file or an omitted path below `directory`.
   bool has_directory(const Path& directory) const { return directories_.contains(directory); }
+  // Whether one of the archive's aliases is below `directory`.
+  bool has_alias_directory(const Path& directory) const { return alias_directories_.contains(directory); }
   // Whether the archive has all the names that `directory` had.
   bool has_listing(const Path& directory) const { return listed_directories_.contains(directory); }
 
@@ -46,6 +49,7 @@ class UnpackedBuild {
   Path directory_;
   std::set<Path> directories_;
   std::set<Path> listed_directories_;
+  std::set<Path> alias_directories_;
 };
 
 // A recursive listing can reach the output directory of a run, where it must not find the strategy's files again.

@@ -35,10 +35,10 @@ void record_internal_error() {
 }
 
 // A strategy's child shares the monitor, but neither the descriptors nor the exit.
-template <std::atomic<int> CallMonitor::* kFlag>
+template <std::atomic<int> CallMonitor::* kFlag, int kValue = 1>
 void set_process_flag() {
   CallMonitor* monitor = recording_monitor;
-  if (monitor != nullptr && getpid() == recording_pid) monitor->*kFlag = 1;
+  if (monitor != nullptr && getpid() == recording_pid) monitor->*kFlag = kValue;
 }
 
 bool set_check_protection(int protection) {
@@ -92,6 +92,8 @@ void record_infrastructure_error(const std::exception& error) {
   if (monitor != nullptr && !is_descriptor_error(error.what()) && !has_closed_descriptor(getpid(), *monitor))
     monitor->has_infrastructure_error = 1;
 }
+
+void record_missing_file() { set_process_flag<&CallMonitor::has_infrastructure_error, kMissingFileError>(); }
 
 bool has_closed_descriptor(pid_t pid, const CallMonitor& monitor) {
   if (monitor.has_lost_descriptor != 0) return true;

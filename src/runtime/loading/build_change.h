@@ -1,0 +1,19 @@
+// Tells the files that a run's strategies have written from edits, when a resume collects another build than the run's.
+#pragma once
+
+#include "runtime/loading/build_collector.h"
+
+namespace lomond {
+
+// Appends `path` to the run's list in unpacked_directory. A failure only leaves it unrecorded.
+void record_written_path(const Path& unpacked_directory, const Path& path);
+
+struct BuildChange {
+  Path path;                  // A file that differs, or that only one build has. Empty if none is known.
+  bool is_own_write = false;  // The run's strategies have written it, and every other file that is new or differs.
+};
+
+// Compares the build stored_name of the run in run_directory with the one that its original files give now.
+BuildChange find_build_change(const Path& run_directory, const std::string& stored_name, const CollectedBuild& current);
+
+}  // namespace lomond

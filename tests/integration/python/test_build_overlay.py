@@ -1,0 +1,134 @@
+"""A strategy sees its files as a script does, also on a machine that has only the build."""
+
+import json
+import os
+import shutil
+
+import pytest
+from harness import read_summary, run_program, run_spec
+from test_python_modules import make_entries, make_script, read_signals, write_files
+
+SPEC = make_entries("a").replace("a/", "home/a/")
+HEADER = "import os, pathlib\nDIRECTORY = pathlib.Path(__file__).parent\n"
+
+
+def run_backtest(directory, tape, name="run", text=SPEC, **options):
+    return run_spec(directory, tape, text, name=name, command="backtest", **options)
+
+
+def write_subject(directory, constructor, expression, files=None):
+    """Returns the script's directory."""
+    write_files(directory / "home/a", {"subject.py": make_script(HEADER + constructor, expression), **(files or {})})
+    return directory / "home/a"
+
+
+def replay_without_originals(run):
+    shutil.rmtree(run.parent / "home")
+    shutil.rmtree(run / "unpacked")
+    run_program("replay", f"{run}:sim", "--strategy", "a")
+
+
+@pytest.mark.parametrize("selection", ["[path.read_text() for path in PATHS][-1]", "PATHS[-1].read_text()"])
+def test_files_keep_their_order_by_modification_time(tmp_path, small_tape, selection):
+    constructor = f"PATHS = sorted(DIRECTORY.glob('lots/*'), key=os.path.getmtime)\nX = int({selection})"
+    project = write_subject(tmp_path, constructor, "X", {f"lots/{lot}": str(lot) for lot in (1, 2, 3)})
+    for name, time in {"1": 1000, "2": 3000, "3": 2000}.items():
+        os.utime(project / "lots" / name, (time, time))
+    run = run_backtest(tmp_path, small_tape)
+    assert read_signals(run) == {"a": 2}
+    replay_without_originals(run)
+
+
+def test_callback_sees_the_status_of_the_original_file(tmp_path, small_tape):
+    project = write_subject(tmp_path, "", "0", {"lot": "7"})
+    os.utime(project / "lot", ns=(1, 1_000_000_007))
+    status = (project / "lot").stat()
+    write_subject(tmp_path, "FILE = open(DIRECTORY / 'lot')\nPATH = DIRECTORY / 'lot'",
+                  f"int((PATH.stat().st_ctime_ns, PATH.stat().st_mode, os.fstat(FILE.fileno()).st_mtime_ns) == "
+                  f"{(status.st_ctime_ns, status.st_mode, status.st_mtime_ns)})")
+    run = run_backtest(tmp_path, small_tape)
+    assert read_signals(run) == {"a": 1}
+    replay_without_originals(run)
+
+
+@pytest.mark.parametrize("link, target, name", [("lot", "v7/lot", "lot"), ("current", "v7", "current/lot")])
+def test_symbolic_link_resolves_to_its_archived_target(tmp_path, small_tape, link, target, name):
+    expression = "int(PATH.resolve().parent.name == 'v7') * int(PATH.resolve().read_text())"
+    project = write_subject(tmp_path, f"PATH = DIRECTORY / '{name}'\nPATH.read_text()", expression, {"v7/lot": "7"})
+    (project / link).symlink_to(target)
+    run = run_backtest(tmp_path, small_tape)
+    assert read_signals(run) == {"a": 7}
+    replay_without_originals(run)
+
+
+CREATE_LOGS = "LOGS = DIRECTORY / 'logs'\nif not LOGS.exists():\n    os.mkdir(LOGS)\n"
+
+
+@pytest.mark.parametrize("constructor, files", [
+    (CREATE_LOGS, {}),
+    (CREATE_LOGS, {"logs/old.log": ""}),
+    (CREATE_LOGS + "if (LOGS / 'a.csv').exists():\n    os.remove(LOGS / 'a.csv')\nopen(LOGS / 'a.csv', 'w')", {}),
+    ("LOGS = DIRECTORY\nIS_NEW = not (LOGS / 'a.csv').exists()\nopen(LOGS / 'a.csv', 'a')", {"a.csv": ""})
+], ids=["created", "existing", "replaced_file", "appended_file"])
+def test_output_paths_are_not_required(tmp_path, small_tape, constructor, files):
+    write_subject(tmp_path, constructor, "(LOGS / 'a.log').write_text('started')", files)
+    replay_without_originals(run_backtest(tmp_path, small_tape))
+
+
+def test_database_that_the_constructor_updates_is_required(tmp_path, small_tape):
+    constructor = "PATH = DIRECTORY / 'lots.db'\nX = int(open(PATH, 'r+').read()) if PATH.exists() else 1"
+    project = write_subject(tmp_path, constructor, "X", {"lots.db": "7"})
+    run = run_backtest(tmp_path, small_tape)
+    (project / "lots.db").unlink()
+    assert "lots.db existed" in run_program("replay", f"{run}:sim", "--strategy", "a", expected_status=3).stderr
+
+
+def test_missing_file_is_no_crash_of_the_strategy(tmp_path, small_tape):
+    project = write_subject(tmp_path, "", "int((DIRECTORY / 'lot').read_text())", {"lot": "7"})
+    with open(project / "subject.py", "a") as script:
+        script.write("    def on_book_update(self, context, event):\n"
+                     "        context.submit_order(event.instrument_id, lomond.Side.BUY, 10_000, 1)\n")
+    runs = [run_backtest(tmp_path, small_tape, f"run{delay}", f'{SPEC}environment.report_delay = "{delay}ms"')
+            for delay in (1, 200)]
+    (project / "lot").unlink()
+    result = run_program("diff", f"{runs[0]}:sim", f"{runs[1]}:sim", "--json", expected_status=None)
+    assert [strategy["verdict"] for strategy in json.loads(result.stdout)["strategies"]] == ["incomplete"]
+    assert b"lot existed when the run started" in result.stdout
+
+
+def test_working_directory_can_be_a_missing_directory_of_the_build(tmp_path, small_tape):
+    constructor = ("import sys\nos.chdir(DIRECTORY)\nsys.path.append('lib')\nimport sizes\n"
+                   "X = int(open('lot').read()) * sizes.X")
+    expression = ("os.makedirs('logs', exist_ok=True) or "
+                  "open('logs/a', 'w').write('.') * X * (DIRECTORY == pathlib.Path.cwd())")
+    project = write_subject(tmp_path, constructor, expression, {"lot": "7", "lib/sizes.py": "X = 2"})
+    run = run_backtest(tmp_path, small_tape)
+    assert read_signals(run) == {"a": 14}
+    replay_without_originals(run)
+    assert (project / "logs/a").exists()
+
+
+@pytest.mark.parametrize("files", [{}, {"state": "1"}], ids=["cache", "state"])
+def test_only_the_strategys_own_writes_keep_the_stored_build(tmp_path, small_tape, files):
+    constructor = "X = [path.read_text() for path in map(DIRECTORY.joinpath, ['state', 'lot', 'new']) if path.exists()]"
+    project = write_subject(tmp_path, constructor, "(DIRECTORY / 'state').write_text('2')", {"lot": "7", **files})
+    summary = read_summary(run_backtest(tmp_path, small_tape))
+    assert read_summary(run_backtest(tmp_path, small_tape)) == summary
+    for name in ("new", "lot"):
+        (project / name).write_text("8")
+        result = run_program("backtest", tmp_path / "run.toml", "--output", tmp_path / "run", expected_status=2)
+        assert f"'a' has another build than when the run started: {project / name} " in result.stderr
+
+
+def test_restored_package_with_generated_code_allows_the_command(tmp_path, small_tape, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
+    package = tmp_path / "site-packages/grammar"
+    write_files(package, {"__init__.py": "", "rules.py": "X = 1"})
+    write_subject(tmp_path, "import grammar", "1")
+    run_backtest(tmp_path, small_tape)
+    write_files(package, {"table.py": "", "later_table.py": ""})
+    for time, name in enumerate(["__init__.py", "table.py", "rules.py", "later_table.py"]):
+        os.utime(package / name, (time, time))
+    run_backtest(tmp_path, small_tape)
+    (package / "rules.py").write_text("X = 2")
+    run_backtest(tmp_path, small_tape, expected_status=2)
