@@ -14,5 +14,7 @@ the replica ready, which covers machines that restart with empty disks during a 
 new file at its next resume.
 
 **Limit.** Two damaged logs are still repaired from each other. If both have lost the last update of one stream, and the third replica lacks it, nothing shows that.
+No fix is possible if their last frames are overwritten, because all files then equal those of a crash before these frames. It takes two disks that lose flushed data, which P2 excludes.
+`test_commit_that_two_logs_have_lost_is_reported` is expected to fail.
 
 **Tests.** `test_emptied_replica_does_not_recover_beside_a_damaged_log` and `test_group_without_any_files_does_not_start_empty`.

@@ -3,7 +3,9 @@
 import shutil
 
 from expected_failure import check_setup, expect_failure
-from harness import finish_program
+from harness import finish_program, run_program
+from promises.test_replica_placement import commit_without_third_replica
+from served_venue import ServedVenue
 
 
 @expect_failure("after a crash, an intact replica cannot be told from a backup")
@@ -24,3 +26,17 @@ def test_crashed_run_resumes_on_two_intact_replicas(run):
         result = finish_program(run.launcher, None)
         assert result.returncode == 0 or "cannot recover, because journal-0 has failed" in result.stderr
     assert result.returncode == 0
+
+
+@expect_failure("two logs whose last frames are overwritten equal those of a crash before these frames")
+def test_commit_that_two_logs_have_lost_is_reported(tmp_path):
+    with check_setup(), ServedVenue(tmp_path, 'failure_timeout = "10min"\n', duration_seconds=120) as venue:
+        commit_without_third_replica(venue)
+        logs = [log for log in venue.output_directory.glob("journal/*/wal-0") if b"first" in log.read_bytes()]
+        assert len(logs) == 2
+        for log in logs:
+            content = log.read_bytes()
+            log.write_bytes(content[:content.index(b"first") // 4096 * 4096].ljust(len(content), b"\0"))
+    result = run_program("export", f"{venue.output_directory}:live", "--stream", "reports", "--format", "jsonl",
+                         expected_status=None)
+    assert result.returncode == 3 or b'"filled"' in result.stdout
