@@ -32,12 +32,23 @@ class FileLock {
   int descriptor_;
 };
 
+// A backtest's strategy shares the process. At the file system's highest offset, its stray write(2) to the descriptor
+// fails instead of overwriting the streams of all strategies.
+FileDescriptor open_for_positioned_writes(const Path& path) {
+  FileDescriptor file = open_file(path, O_WRONLY | O_CREAT);
+  off_t offset = 0;
+  for (off_t step = off_t{1} << 62; step > 0; step /= 2) {
+    if (lseek(file.get(), offset + step, SEEK_SET) >= 0) offset += step;
+  }
+  return file;
+}
+
 class LocalStore final : public JournalStore {
  public:
   LocalStore(const Path& journal_directory, Compression compression)
       : compression_(compression),
         path_(journal_directory / kLocalDirectoryName / kFileNames[kSegmentFile]),
-        file_(open_file(path_, O_WRONLY | O_CREAT)),
+        file_(open_for_positioned_writes(path_)),
         disk_(path_.parent_path()),
         reader_(open_journal_directory(journal_directory)) {}
 

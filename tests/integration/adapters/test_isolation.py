@@ -268,6 +268,17 @@ def test_overwritten_shared_memory_halts_only_that_strategy(tmp_path, tape, comm
         assert status["sessions"]["live/correct"]["dependent_commits"] > 0
 
 
+def test_stray_write_to_the_descriptor_of_the_journal_fails(tmp_path, tape):
+    halts, _ = run_strategies(tmp_path, tape, "backtest", {"writing": """
+        def on_start(self, context):
+            for descriptor in range(3, 64):
+                path = f"/proc/self/fd/{descriptor}"
+                if os.path.realpath(path).endswith("/segments") and os.lstat(path).st_mode & 0o200:
+                    os.write(descriptor, b"09:30:01 order 12 filled at 113.10")
+        """})
+    assert "OSError" in halts["writing"]["reason"]
+
+
 @each_command
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_descendants_end_with_the_run(tmp_path, tape, command, is_killed):

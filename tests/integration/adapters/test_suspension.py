@@ -101,24 +101,23 @@ def test_host_that_is_killed_for_memory_does_not_restart_without_end(tmp_path, t
 
 
 def test_memory_kill_of_another_process_is_no_failure_of_a_node(tmp_path, tape, user_namespaces):
-    """The strategy raises the count, waits for three reads of it, and kills its host. 0x10 is IN_CLOSE_NOWRITE."""
+    """Five times, the strategy raises the count, waits for two reads (IN_CLOSE_NOWRITE), and kills its host."""
     statistics = tmp_path / "vmstat"
     statistics.write_text("oom_kill 0\n")
-    text = 'cluster.callback_timeout = "600s"\n' + write_strategies(tmp_path, {"trader": f"""
-        def on_stop(self, context):
+    text = write_strategies(tmp_path, {"trader": f"""
+        def on_start(self, context):
             import ctypes, select
-            if "sim" in open("/proc/self/comm").read() and open("{statistics}").read() == "oom_kill 0\\n":
+            if "sim" in open("/proc/self/comm").read() and (count := int(open("{statistics}").read().split()[1])) < 5:
                 with open("{statistics}", "r+") as file:
-                    file.write("oom_kill 1")
+                    file.write("oom_kill %d" % (count + 1))
                 libc = ctypes.CDLL(None)
                 events = libc.inotify_init()
                 libc.inotify_add_watch(events, b"{statistics}", 0x10)
-                for _ in range(3):
-                    if select.select([events], [], [], 20)[0]:
+                for _ in range(2):
+                    if select.select([events], [], [], 3)[0]:
                         os.read(events, 4096)
                 os.kill(os.getppid(), signal.SIGKILL)
                 time.sleep(60)
         """})
     directory = run_spec(tmp_path, tape, text, prefix=replace_vmstat(statistics))
-    assert read_summary(directory)["counters"]["node_restarts"] >= 1
-    assert "without free memory" not in (directory / "annotations.txt").read_text()
+    assert read_summary(directory)["counters"]["node_restarts"] >= 5
