@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include "cluster/control/strategy_limits.h"
+#include "cluster/control/supervised_node.h"
 #include "runtime/stream/session_reader.h"
 
 namespace lomond {

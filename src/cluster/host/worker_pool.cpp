@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/parallel.h"
 #include "cluster/control/staged_record_file.h"
+#include "cluster/control/supervised_node.h"
 #include "cluster/host/machine_relays.h"
 #include "runtime/loading/archive_file.h"
 #include "runtime/loading/package_data.h"

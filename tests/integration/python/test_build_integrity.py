@@ -189,7 +189,9 @@ def test_package_may_update_its_own_data(tmp_path, small_tape, monkeypatch):
     write_files(tmp_path, {"a/subject.py": script})
     write_data_package(tmp_path, "100", "old")
     for _ in range(2):
-        run_backtest(tmp_path, small_tape)
+        run = run_backtest(tmp_path, small_tape)
+    run_program("runs", tmp_path, "--delete-older-than", 0)
+    assert not run.exists()
 
 
 def test_host_that_restarts_with_changed_package_data_seals_nothing(tmp_path, small_tape, monkeypatch):
