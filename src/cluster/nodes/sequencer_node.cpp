@@ -4,6 +4,7 @@
 #include "cluster/nodes/node_intervals.h"
 #include "cluster/nodes/prediction_import.h"
 #include "cluster/nodes/window_client.h"
+#include "feed/journal_chunk_source.h"
 #include "feed/sequencer.h"
 #include "journal/stream_seal.h"
 #include "spec/tape_identity.h"

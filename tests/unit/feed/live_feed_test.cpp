@@ -34,6 +34,7 @@ class TestEngine {
       : config_{network,
                 index,
                 {},
+                {},
                 [](const auto&, const auto& password) { return password == "secret"; },
                 make_snapshot},
         slices_(slices) {
