@@ -10,10 +10,9 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 
 | Fault | Test | Most promising fix |
 |---|---|---|
-| A staged record is lost with its host | `test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_host` | A file would survive the host, but not its machine. See [the bug](bug-predicted-restart-replaces-fills.md) |
-| Retention deletes user files in a run's subdirectories | `test_user_file_among_the_logs_is_kept` | Delete only the names that Lomond gives in each subdirectory |
-| Several misdelivered feed events get a range | `test_first_of_many_altered_feed_events_is_named` | A saved hash for each event, which is the cost that [digests](feed-by-reference.md) avoid. See [the bug](bug-misdelivered-event-got-a-range.md) |
-| A package's changed data is not noticed | `test_changed_package_data_refuses_the_command` | [Hashing it failed](bug-unrecorded-package-change.md). Exempt the files that the run's own workers write |
+| A staged record is lost with its machine | `test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_machine` | Only a commit before each input, which forecasts and predictions exist to avoid. See [the bug](bug-predicted-restart-replaces-fills.md) |
+| Two overwritten logs lose a commit silently | `test_commit_that_two_logs_have_lost_is_reported` | [No evidence of that commit remains](bug-group-recovered-without-evidence.md) |
+| Several altered feed events get a range | `test_first_of_many_altered_feed_events_is_named` | A saved hash for each event, which is the cost that [digests](feed-by-reference.md) avoid. See [the bug](bug-misdelivered-event-got-a-range.md) |
 | After a crash, two intact replicas need `--abandon-disk` | `test_crashed_run_resumes_on_two_intact_replicas` | [No safe fix exists](bug-lost-disk-needed-consent.md) |
 
 ## Without a test
