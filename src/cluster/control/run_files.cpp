@@ -15,7 +15,8 @@ constexpr std::string_view kSubdirectoryPattern =
     R"(builds|inputs|journal(\.partial)?|logs|old-disks|pending-results|served-replicas|unpacked(/package-data)?)";
 constexpr std::string_view kSubdirectoryFilePattern =
     R"(inputs/[0-9a-f]{16}|logs/(journal|coordinator|sequencer|engine|gateway|host|publisher)-\d+\.log|)"
-    R"(pending-results/\d+|served-replicas/journal-\d+|unpacked/package-data/[0-9a-f]{16}(\.written)?)";
+    R"(pending-results/\d+|served-replicas/journal-\d+|)"
+    R"(unpacked/(written-paths|package-data/[0-9a-f]{16}(\.written)?))";
 constexpr std::string_view kBuildPattern = R"([^/]*-[0-9a-f]{16}(\.\w+)?)";
 constexpr std::string_view kReplicaPattern =
     R"((journal(\.partial)?|old-disks)/(local|journal-\d+(\.(abandoned-)?\d+)?))";
