@@ -215,7 +215,7 @@ void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
   if (drop_unflushed_writes_) sleep_for(flush_delay);
   write_at_offset(write_descriptors_[file], paths_[file], offset, bytes);
   if (is_log_file(file)) {
-    log_sizes_->raise_size(file, offset + bytes.size());
+    log_sizes_->record_write(file, offset, bytes);
   } else {
     flush_data(write_descriptors_[file], paths_[file]);
   }

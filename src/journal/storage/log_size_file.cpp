@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <cstring>
+#include <fstream>
 #include <sstream>
 
 #include "base/hash.h"
@@ -13,21 +15,28 @@ namespace {
 constexpr std::string_view kLogSizeFileName = "log-sizes";
 constexpr int kLogSizeFormatVersion = 1;
 
-using LogSizes = std::array<std::uint64_t, kLogFiles.size()>;
-
 // The line has a constant size, so it is overwritten in place, within one sector.
-std::string format_log_sizes(const LogSizes& sizes) {
-  const std::string text = fmt::format("{} {:016x} {:016x}", kLogSizeFormatVersion, sizes[0], sizes[1]);
+std::string format_log_extents(const LogExtents& extents) {
+  std::string text = std::to_string(kLogSizeFormatVersion);
+  for (const LogExtent& extent : extents) text += fmt::format(" {:016x} {:016x}", extent.size, extent.first_checksum);
   return fmt::format("{} {:016x}\n", text, hash_bytes(to_bytes(text)));
 }
 
-LogSizes read_log_sizes(const Path& directory) {
+LogExtents read_log_extents(const Path& directory) {
   if (!std::filesystem::exists(directory / kLogSizeFileName)) return {};
   const std::string content = read_file(directory / kLogSizeFileName);
-  LogSizes sizes{};
+  std::istringstream line(content);
   int version = 0;
-  std::istringstream(content) >> version >> std::hex >> sizes[0] >> sizes[1];
-  return content.starts_with(format_log_sizes(sizes)) ? sizes : LogSizes{};
+  line >> version >> std::hex;
+  LogExtents extents{};
+  for (LogExtent& extent : extents) line >> extent.size >> extent.first_checksum;
+  return content.starts_with(format_log_extents(extents)) ? extents : LogExtents{};
+}
+
+bool has_other_first_frame(const Path& log_path, const LogExtent& extent) {
+  std::uint64_t checksum = 0;
+  return std::ifstream(log_path, std::ios::binary).read(reinterpret_cast<char*>(&checksum), sizeof(checksum)) &&
+         extent.size > 0 && checksum != extent.first_checksum;
 }
 
 }  // namespace
@@ -35,27 +44,34 @@ LogSizes read_log_sizes(const Path& directory) {
 LogSizeFile::LogSizeFile(const Path& directory)
     : path_(directory / kLogSizeFileName), file_(open_file(path_, O_WRONLY | O_CREAT | O_DSYNC)) {}
 
-void LogSizeFile::raise_size(FileId log_file, std::uint64_t size) {
-  if (size <= sizes_.at(log_file)) return;
-  sizes_[log_file] = size;
+void LogSizeFile::record_write(FileId log_file, std::uint64_t offset, ByteSpan bytes) {
+  LogExtent& extent = extents_.at(log_file);
+  if (offset > 0 && offset + bytes.size() <= extent.size) return;
+  extent.size = std::max<std::uint64_t>(extent.size, offset + bytes.size());
+  if (offset == 0)
+    std::memcpy(&extent.first_checksum, bytes.data(), std::min(bytes.size(), sizeof(extent.first_checksum)));
   write_sizes();
 }
 
 void LogSizeFile::clear_sizes() {
-  sizes_ = {};
+  extents_ = {};
   write_sizes();
 }
 
-void LogSizeFile::write_sizes() { write_at_offset(file_, path_, 0, to_bytes(format_log_sizes(sizes_))); }
+void LogSizeFile::write_sizes() { write_at_offset(file_, path_, 0, to_bytes(format_log_extents(extents_))); }
 
 bool is_log_shorter_than_recorded(const Path& directory) {
-  const LogSizes sizes = read_log_sizes(directory);
-  return std::ranges::any_of(kLogFiles, [&](FileId file) {
+  const LogExtents extents = read_log_extents(directory);
+  const auto is_shorter = [&](FileId file) {
     std::error_code error;
     const std::uint64_t size = file_size(directory / kFileNames[file], error);
     // A replica may have started meanwhile, and emptied the log.
-    return !error && size < sizes[file] && size < read_log_sizes(directory)[file];
-  });
+    return !error && size < extents[file].size && size < read_log_extents(directory)[file].size;
+  };
+  const auto is_rewritten = [&](FileId file) {
+    return has_other_first_frame(directory / kFileNames[file], extents[file]);
+  };
+  return std::ranges::any_of(kLogFiles, is_shorter) && std::ranges::none_of(kLogFiles, is_rewritten);
 }
 
 }  // namespace lomond::journal

@@ -211,6 +211,17 @@ TEST_F(FileDiskTest, SealsNoLocalStreamAfterAFailedFlush) {
   EXPECT_THROW(second_sink->seal_stream(), Error);
 }
 
+TEST_F(FileDiskTest, RecordedSizeAppliesOnlyToTheSameLog) {
+  write_log_frames();
+  EXPECT_FALSE(is_log_shorter_than_recorded(root_));
+  for (const std::size_t size : {kLogAlignment, std::size_t{0}}) {
+    std::filesystem::resize_file(root_ / "wal-0", size);
+    EXPECT_TRUE(is_log_shorter_than_recorded(root_)) << "size=" << size;
+  }
+  replace_file(root_ / "wal-0", std::string(kLogAlignment, 'x'));
+  EXPECT_FALSE(is_log_shorter_than_recorded(root_));
+}
+
 TEST_F(FileDiskTest, AlignsLogWritesTo4096Bytes) {
   model_.direct_alignment = 4096;
   write_log_frames();
