@@ -11,7 +11,8 @@ an archived symbolic link.
 `lstat` and `readlink`. Setting the copy's time would not have been enough: `getctime` is as common a sort key, and no call sets it. A constructor usually reads only the newest
 file, so it also gets the stored status of omitted ones. A link's target is an alias of the archived file, because a machine may lack it.
 
-**Not covered.** The hash excludes these values, or every checkout would give another build. Two runs whose results differ only by their files' times therefore get `strategy`.
+**Not covered.** The hash excludes these values, or every checkout would give another build. If two runs give their data files another order by time, `diff` lists that as a changed setting
+instead of calling the strategy nondeterministic.
 `fstat` gives only the original modification time, and `statx` and `realpath` of the C library bypass the overlay.
 
-**Tests.** `test_files_keep_their_order_by_modification_time`, `test_callback_sees_the_status_of_the_original_file` and `test_symbolic_link_resolves_to_its_archived_target`.
+**Tests.** `test_diff_names_another_order_of_modification_times`, `test_files_keep_their_order_by_modification_time`, `test_callback_sees_the_status_of_the_original_file` and `test_symbolic_link_resolves_to_its_archived_target`.

@@ -9,7 +9,13 @@
 **Fix.** Workers list the paths that they write in `unpacked/written-paths`. The run keeps its stored build if that list has every new or changed file. Otherwise the command names
 the strategy and a file. Keeping the build whenever its own files are unchanged was rejected: a restarted worker would read a configuration file that the user has added, and diverge.
 
+**Failed attempt.** A written directory first counted for all of its files, to cover a renamed cache directory. The tester of this fix, a model, found that `tempfile.TemporaryFile`
+opens its directory for writing, which hid every edit. Only a file's own path counts now, and never the script. That tester also found that a stale cache which the
+constructor refreshes blocked the resume. The check is now repeated after such an update, and the constructor's outputs count as written.
+
 **Not covered.** The launcher does not see the list of a cluster's machine, which matters only on a shared file system, or the writes of another program. The refusal then names the file.
+Fetching the lists would need a new request to the agents, before the launcher has contacted them.
 An edit of a file that the run has also written is not noticed.
 
-**Test.** `test_only_the_strategys_own_writes_keep_the_stored_build`.
+**Tests.** `test_only_the_strategys_own_writes_keep_the_stored_build`, `test_unnamed_temporary_file_hides_no_edit` and `test_refreshed_cache_allows_the_command`.
+`test_cache_on_a_shared_file_system_allows_the_command` is expected to fail.

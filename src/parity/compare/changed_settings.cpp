@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "runtime/loading/build_change.h"
 #include "runtime/loading/installed_packages.h"
 
 namespace lomond {
@@ -46,6 +47,12 @@ std::string list_strategy_changes(const SessionPair& sessions) {
   const StrategyConfig& right = sessions[1]->get_config().strategy;
   std::string keys;
   append_key_if(left.kind != right.kind || left.build != right.build, "build", keys);
+  const auto locate_build = [&](std::size_t side) {
+    return sessions[side]->run->get_location().builds_directory / left.build;
+  };
+  append_key_if(left.build == right.build && sessions[0]->run != sessions[1]->run &&
+                    has_reordered_data_files(locate_build(0), locate_build(1)),
+                "the times of the build's data files", keys);
   append_key_if(!have_same_program(sessions), "build of lomond", keys);
   for (const std::string& name : list_changed_packages(left, right))
     append_key_if(true, "installed package '" + name + "'", keys);

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "runtime/loading/build_archive.h"
+#include "runtime/loading/elf_library.h"
 #include "runtime/loading/mapped_file.h"
 #include "runtime/loading/search_paths.h"
 
@@ -22,10 +23,18 @@ std::set<Path> read_written_paths(const Path& unpacked_directory) {
   return paths;
 }
 
-// Renaming a directory writes all of its files.
-bool has_path_or_ancestor(const std::set<Path>& paths, Path path) {
-  while (path.has_filename() && !paths.contains(path)) path = path.parent_path();
-  return path.has_filename();
+// Returns the data files in the order of one of their times, or none if the archive has no statuses.
+std::vector<Path> sort_data_files(const BuildArchive& archive, timespec FileStatus::* member) {
+  std::vector<Path> paths;
+  for (const auto& [path, status] : archive.statuses) {
+    if (archive.files.contains(path) && path.extension() != ".py" && !is_elf_image(archive.files.at(path)))
+      paths.push_back(path);
+  }
+  std::ranges::stable_sort(paths, {}, [&](const Path& path) {
+    const timespec& time = archive.statuses.at(path).*member;
+    return std::pair(time.tv_sec, time.tv_nsec);
+  });
+  return paths;
 }
 
 BuildChange compare_archives(const BuildArchive& stored, const BuildArchive& current,
@@ -45,7 +54,8 @@ BuildChange compare_archives(const BuildArchive& stored, const BuildArchive& cur
     if (!stored.files.contains(path)) changed_paths.push_back(path);
   }
   for (const Path& path : changed_paths) {
-    if (!has_path_or_ancestor(written_paths, path)) return {path};
+    if (path == stored.entry_path || (!written_paths.contains(path) && !stored.output_paths.contains(path)))
+      return {path};
   }
   return changed_paths.empty() ? BuildChange{unused_path} : BuildChange{changed_paths.front(), true};
 }
@@ -58,6 +68,23 @@ void record_written_path(const Path& unpacked_directory, const Path& path) {
     write_all(file.get(), to_bytes(path.native() + '\0'));
   } catch (const std::exception&) {
     // The disk is full, or the cache has been deleted.
+  }
+}
+
+bool has_reordered_data_files(const Path& left_path, const Path& right_path) {
+  if (left_path == right_path || !is_build_archive(left_path)) return false;
+  try {
+    const MappedFile left_file(left_path);
+    const MappedFile right_file(right_path);
+    const BuildArchive left = decode_build_archive(left_file.get_content(), left_path);
+    const BuildArchive right = decode_build_archive(right_file.get_content(), right_path);
+    const auto is_reordered = [&](timespec FileStatus::* member) {
+      return sort_data_files(left, member) != sort_data_files(right, member);
+    };
+    return left.is_location_dependent && !left.statuses.empty() && !right.statuses.empty() &&
+           (is_reordered(&FileStatus::modification_time) || is_reordered(&FileStatus::change_time));
+  } catch (const std::exception&) {
+    return false;  // A replay reports a missing or damaged build.
   }
 }
 

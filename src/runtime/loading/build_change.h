@@ -1,4 +1,4 @@
-// Tells the files that a run's strategies have written from edits, when a resume collects another build than the run's.
+// Compares two builds of a strategy, and tells the files that a run's strategies have written from edits.
 #pragma once
 
 #include "runtime/loading/build_collector.h"
@@ -7,6 +7,9 @@ namespace lomond {
 
 // Appends `path` to the run's list in unpacked_directory. A failure only leaves it unrecorded.
 void record_written_path(const Path& unpacked_directory, const Path& path);
+
+// Returns whether two builds with the same hash give their data files another order by time, which no hash covers.
+bool has_reordered_data_files(const Path& left_path, const Path& right_path);
 
 struct BuildChange {
   Path path;                  // A file that differs, or that only one build has. Empty if none is known.

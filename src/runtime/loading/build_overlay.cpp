@@ -115,7 +115,9 @@ void BuildOverlay::record_write(const Path& path, PathUse use) {
   if (use == PathUse::kWrite && build_->get_archive().omitted_paths.contains(path) &&
       !has_path(build_->get_modification_marker(path)))
     std::ofstream(build_->get_modification_marker(path)).close();
-  if (is_first_write && build_->get_archive().is_location_dependent && !installed_files_.contains(path))
+  // An update may only read, and would then hide a later edit from a resume.
+  if (is_first_write && use == PathUse::kWrite && build_->get_archive().is_location_dependent &&
+      !installed_files_.contains(path))
     record_written_path(build_->get_directory().parent_path(), path);
 }
 

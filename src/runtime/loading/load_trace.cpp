@@ -100,6 +100,8 @@ ConstructorTrace decode_constructor_trace(std::string_view records, const Path& 
     if (!has_path(path)) continue;
     const bool is_update = read_paths.contains(path) && !missing_paths.contains(path) && !has_path(Path(path) / "");
     trace.loaded_paths.push_back((is_update ? kUpdatePrefix : kOutputPrefix) + path);
+    // Like a new cache, a refreshed one is only read by the next constructor.
+    if (is_update) trace.created_paths.push_back(path);
   }
   return trace;
 }

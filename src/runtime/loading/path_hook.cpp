@@ -80,6 +80,8 @@ int read_hooked_status(const char* path, int directory, int flags, auto* result,
 }
 
 [[maybe_unused]] const char* apply_open_hook(const char* path, int flags, int directory = AT_FDCWD) {
+  // The path of an unnamed file is its directory, which does not change.
+  if ((flags & O_TMPFILE) == O_TMPFILE) return apply_path_hook(path, PathUse::kInspect, directory);
   if ((flags & O_ACCMODE) != O_WRONLY && (flags & (O_RDWR | O_CREAT)) != 0 && (flags & O_TRUNC) == 0)
     return apply_path_hook(path, PathUse::kUpdate, directory);
   if ((flags & O_ACCMODE) != O_RDONLY || (flags & O_CREAT) != 0)

@@ -120,6 +120,39 @@ def test_only_the_strategys_own_writes_keep_the_stored_build(tmp_path, small_tap
         assert f"'a' has another build than when the run started: {project / name} " in result.stderr
 
 
+def test_unnamed_temporary_file_hides_no_edit(tmp_path, small_tape):
+    project = write_subject(tmp_path, "import tempfile\nX = (DIRECTORY / 'lot').read_text()",
+                            "tempfile.TemporaryFile(dir=DIRECTORY).write(b'.')", {"lot": "7"})
+    run_backtest(tmp_path, small_tape)
+    (project / "lot").write_text("8")
+    run_backtest(tmp_path, small_tape, expected_status=2)
+
+
+@pytest.mark.parametrize("last_line", ["X = CACHE.read_text()", "else: X = CACHE.read_text()"])
+def test_refreshed_cache_allows_the_command(tmp_path, small_tape, last_line):
+    constructor = ("CACHE, SOURCE = DIRECTORY / 'cache', DIRECTORY / 'lot'\n"
+                   "if CACHE.stat().st_mtime < SOURCE.stat().st_mtime: CACHE.write_text(SOURCE.read_text())\n")
+    project = write_subject(tmp_path, constructor + last_line, "1", {"lot": "7", "cache": "1"})
+    for time, name in enumerate(["cache", "lot"]):
+        os.utime(project / name, (time, time))
+    for _ in range(2):
+        run_backtest(tmp_path, small_tape)
+    (project / "lot").write_text("8")
+    os.utime(project / "cache", (0, 0))
+    run_backtest(tmp_path, small_tape, expected_status=2)
+
+
+def test_diff_names_another_order_of_modification_times(tmp_path, small_tape):
+    constructor = "X = [int(path.read_text()) for path in sorted(DIRECTORY.glob('lots/*'), key=os.path.getmtime)][0]"
+    project = write_subject(tmp_path, constructor, "X", {"lots/1": "1", "lots/2": "2"})
+    runs = []
+    for time, name in ((2000, "1"), (1000, "2")):
+        os.utime(project / "lots" / name, (time, time))
+        runs.append(run_backtest(tmp_path, small_tape, f"run{name}"))
+    output = run_program("diff", f"{runs[0]}:sim", f"{runs[1]}:sim", "--json", expected_status=1).stdout
+    assert b"the times of the build's data files" in output and b"nondeterministic" not in output
+
+
 def test_restored_package_with_generated_code_allows_the_command(tmp_path, small_tape, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
     package = tmp_path / "site-packages/grammar"
