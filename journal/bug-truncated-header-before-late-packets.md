@@ -9,6 +9,7 @@ Found by a tester of the fixes, a model.
 - **Fix.** The evidence is kept by destination, for each packet whose captured bytes fit the session's name. Only a gap at its position accounts
   for such a packet, and only if no late packet of the same channel fills it. A heartbeat counts only if it states the final end.
   A packet with a truncated body shows its sequence numbers even if it is its channel's first.
+  The first version of the fix also counted an IPv6 frame of another protocol that ended with its IP header.
 - **Cost.** An excerpt without a stated end gets status 2 for a truncated duplicate in its middle. Its captured payloads equal those of the incomplete capture.
 - **Not fixable.** One channel loses packet 2 and has a truncated packet 4 in its position, and the other has only packets 1 and 2. With packets of equal length, that
   capture equals a complete one with a truncated packet 2. It is read as an excerpt, like one that never captured packet 4.

@@ -35,7 +35,7 @@ Field load_header_field(ByteSpan packet, std::size_t offset) {
 std::optional<ByteSpan> skip_ipv6_headers(ByteSpan packet) {
   constexpr std::size_t kExtensionUnitSize = 8;
   auto type = load_header_field<std::uint8_t>(packet, offsetof(ip6_hdr, ip6_nxt));
-  for (packet = skip_header(packet, sizeof(ip6_hdr)); type != IPPROTO_UDP && !packet.empty();) {
+  for (packet = skip_header(packet, sizeof(ip6_hdr)); type != IPPROTO_UDP;) {
     const std::size_t length = load_header_field<std::uint8_t>(packet, offsetof(ip6_ext, ip6e_len));
     std::size_t size = (length + 1) * kExtensionUnitSize;
     if (type == IPPROTO_FRAGMENT) {
@@ -47,6 +47,7 @@ std::optional<ByteSpan> skip_ipv6_headers(ByteSpan packet) {
     } else if (type != IPPROTO_HOPOPTS && type != IPPROTO_ROUTING && type != IPPROTO_DSTOPTS) {
       return std::nullopt;
     }
+    if (packet.empty()) break;
     type = load_header_field<std::uint8_t>(packet, offsetof(ip6_ext, ip6e_nxt));
     packet = skip_header(packet, size);
   }

@@ -140,7 +140,7 @@ def test_truncated_header_is_a_gap_unless_a_later_packet_bounds_it(tmp_path, pac
     assert not has_gap or "sequence numbers 21 to" in result.stderr
 
 
-@pytest.mark.parametrize("records", ["A0 A3t A1 A2", "A0 A3t A2 A1", "A0 B0 A3t A2 B1 A1"])
+@pytest.mark.parametrize("records", ["A0 A3t A1 A2", "A0 A0t A1 A2", "A0 A3t A2 A1", "A0 B0 A3t A2 B1 A1"])
 def test_truncated_header_before_reordered_packets_is_a_gap(tmp_path, packets, records):
     assert "sequence numbers 31 to" in get_error(write_records(tmp_path, packets, records))
 
@@ -154,7 +154,9 @@ def test_last_frame_that_is_truncated_before_its_payload_is_a_gap(tmp_path, pack
 
 def test_truncated_packets_of_other_traffic_are_no_gap_in_an_excerpt(tmp_path, packets):
     other_frame, tcp_frame = encode_frame(b"other" * 10, OTHER_PORT), encode_frame(packets[2])
-    other_frames = [other_frame[:54], other_frame[:70], tcp_frame[:23] + b"\6" + tcp_frame[24:30]]
+    ipv6_frame = encode_frame(packets[2], link_layer="ipv6")
+    other_frames = [other_frame[:54], other_frame[:70], tcp_frame[:23] + b"\6" + tcp_frame[24:30],
+                    ipv6_frame[:20] + b"\6" + ipv6_frame[21:54]]
     path = write_frames(tmp_path / "day.pcap", other_frames + encode_frames(packets[:2]) + other_frames)
     assert summarize_tape(path) == summarize_tape(write_capture(tmp_path / "intact.pcap", packets[:2]))
 
