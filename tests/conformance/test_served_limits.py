@@ -2,8 +2,9 @@
 
 import signal
 
+import pytest
 from harness import export_rows, finish_program, read_summary, run_program, wait_until
-from nasdaq_client import encode_enter
+from nasdaq_client import encode_cancel, encode_enter
 from report_checks import check_report
 from report_page import evaluate_script
 from served_venue import ASK, PASSIVE_PRICE, ServedVenue
@@ -46,12 +47,17 @@ def test_order_beyond_a_limit_has_its_arrival_time(tmp_path):
     check_report(venue.output_directory)
 
 
-def test_order_is_open_until_its_final_report_has_committed(tmp_path):
+@pytest.mark.parametrize("has_cancels", [False, True])
+def test_order_is_open_until_its_final_report_has_committed(tmp_path, has_cancels):
     with ServedVenue(tmp_path, 'failure_timeout = "60s"\n[limits]\nmax_peak_open_orders = 2\n') as venue:
         client = venue.start_session()
         with venue.pause_nodes("journal"):
-            for index in range(3):
-                client.send_messages(encode_enter(str(index), PASSIVE_PRICE, time_in_force=0))
+            messages = []
+            for token in "123":
+                messages += ([encode_enter(token, PASSIVE_PRICE), encode_cancel(token)] if has_cancels
+                             else [encode_enter(token, PASSIVE_PRICE, time_in_force=0)])
+            for index, message in enumerate(messages):
+                client.send_messages(message)
                 wait_until(lambda: venue.read_counter("order_messages") > index)
         assert [report.type for report in client.read_reports(6)] == ["A", "C"] * 3
         client.send_messages(encode_enter("after the answers", PASSIVE_PRICE))
@@ -60,3 +66,13 @@ def test_order_is_open_until_its_final_report_has_committed(tmp_path):
         finish_program(venue.process, 1)
     assert read_summary(venue.output_directory)["strategies"][0]["live"]["peak_open_orders"] == 3
     run_program("verify", venue.output_directory, expected_status=3)
+
+
+def test_client_that_awaits_each_final_report_has_one_open_order(tmp_path):
+    with ServedVenue(tmp_path) as venue:
+        client = venue.start_session()
+        for index in range(20):
+            client.send_messages(encode_enter(str(index), PASSIVE_PRICE), encode_cancel(str(index)))
+            client.read_reports(2)
+        venue.interrupt_venue()
+    assert read_summary(venue.output_directory)["strategies"][0]["live"]["peak_open_orders"] == 1

@@ -131,8 +131,7 @@ void ClientSession::append_message(Bytes& output, std::uint64_t sequence) const 
 void ClientSession::write_order(const QueuedOrder& queued_order) {
   static Counter& order_count = get_counter("order_messages");
   const OrderMessage& order = queued_order.message;
-  if (order.action == OrderAction::kEnter && queued_order.committed_count < messages_.size())
-    write_entry(DeliveredReports{queued_order.committed_count});
+  if (queued_order.committed_count < messages_.size()) write_entry(DeliveredReports{queued_order.committed_count});
   const ClientTokens::Record record = tokens_.get_record(order.token);
   if (order.has_new_token()) write_entry(record.token);
   // The stream attributes an order to the last report before it.

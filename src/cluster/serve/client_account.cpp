@@ -78,7 +78,7 @@ void ClientAccount::attach_connection(EventLoop::Callback observer, std::functio
 void ClientAccount::close_drained_input() {
   seal_delay_ += kSealDelay;
   // A disconnected client may still log in and resend its unanswered messages.
-  const Duration login_window = is_bug_planted("long_login_window") ? 15 * kLingerTime : kLingerTime;
+  const Duration login_window = kLingerTime * (is_bug_planted("long_login_window") ? 15 : 1);
   const bool expects_input = std::exchange(has_new_connection_, false) || session_.get_queued_count() > 0 ||
                              (observer_ ? has_unread_input_() : seal_delay_ < login_window);
   if (expects_input && seal_delay_ < kMaxSealDelay) return seal_timer_.schedule_once(kSealDelay);
