@@ -13,5 +13,6 @@ peers, and a group without two working machines ends the run with status 3. Comp
 A cluster file whose journal machines all have one address keeps working, since its machines are told apart by index.
 
 **Cost.** `--abandon-disk` gives status 2 if only one machine is left. A failed replica no longer moves to a spare that has a peer's address.
+A cluster file with journal machines at two addresses gives status 3 while only one of these answers, even if the other is a spare, because that host would commit alone.
 
 **Tests.** `test_resumes_never_put_a_whole_group_on_one_machine`, `ResumptionTest.EndsWhenOnlyTwoReplicasWithOneAddressRemain` and `PlacementTest.SeparatesReplicasByAddress`.

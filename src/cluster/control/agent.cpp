@@ -199,7 +199,9 @@ class Agent {
   }
 
   void release_run(ChannelId id, const ReleaseRun& request) {
-    if (release_claims(get_run_directory(request.run_id), request.directory))
+    const Path directory = get_run_directory(request.run_id);
+    // A machine without a replica may have missed the latest launch.
+    if (release_claims(directory, request.directory) && std::filesystem::exists(directory / "journal"))
       throw Error("a launcher has used run-{:016x} {}", request.run_id, kClaimedRunRefusal);
     send_reply(id, NodesStopped{});
   }
