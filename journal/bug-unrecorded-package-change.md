@@ -17,6 +17,8 @@ which only an upgrade changes. For edits in place, the first worker that reads a
 writing exempts it. The launcher compares those hashes before it resumes or repeats a run, and each host when it starts.
 
 **Cost.** A cache that another program rewrites, such as a subprocess or another run, refuses the resume until its entry is deleted. The message names that entry.
+So does a cache that expires and that the resume's own check refreshes. Exempting it was rejected, because the sessions would continue with other data than they have read.
+A package with data files has another hash than in earlier builds, so a `diff` of two builds' runs says only that it has possibly changed. The tester of this fix, a model, found both.
 A package that is only named [matters once it is imported](bug-unexecuted-import-stopped-run.md).
 
 **Not covered.** A file that is edited in place while its sessions run, or that differs between machines from the start, is external state like any other file.

@@ -54,8 +54,10 @@ std::string list_strategy_changes(const SessionPair& sessions) {
                     has_reordered_data_files(locate_build(0), locate_build(1)),
                 "the times of the build's data files", keys);
   append_key_if(!have_same_program(sessions), "build of lomond", keys);
+  // Earlier builds of lomond hashed only a package's code, so their hashes can differ for an unchanged package.
   for (const std::string& name : list_changed_packages(left, right))
-    append_key_if(true, "installed package '" + name + "'", keys);
+    append_key_if(true, fmt::format("{}installed package '{}'", have_same_program(sessions) ? "" : "possibly ", name),
+                  keys);
   for (const Parameter& parameter : left.parameters) {
     append_key_if(std::ranges::count(right.parameters, parameter) == 0, "parameter '" + parameter.name + "'", keys);
   }

@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -163,12 +164,25 @@ std::optional<Path> hide_cached_bytecode(const Path& path) {
     };                                                                                                              \
     return lomond::read_hooked_status(path, directory, flags, status, read_status);                                 \
   }
+
+// Each of these has a second form, which does not follow a symbolic link.
+#define LOMOND_WRAP_ATTRIBUTE_FUNCTIONS(listxattr, getxattr)                                     \
+  ssize_t listxattr(const char* path, char* names, std::size_t size) noexcept {                  \
+    path = lomond::apply_path_hook(path, lomond::PathUse::kInspect);                             \
+    return LOMOND_NEXT_DEFINITION(listxattr)(path, names, size);                                 \
+  }                                                                                              \
+  ssize_t getxattr(const char* path, const char* name, void* value, std::size_t size) noexcept { \
+    path = lomond::apply_path_hook(path, lomond::PathUse::kInspect);                             \
+    return LOMOND_NEXT_DEFINITION(getxattr)(path, name, value, size);                            \
+  }
 // NOLINTEND(bugprone-macro-parentheses)
 
 extern "C" {
 
 LOMOND_WRAP_FILE_FUNCTIONS(open, openat, fopen, stat, lstat, fstatat)
 LOMOND_WRAP_FILE_FUNCTIONS(open64, openat64, fopen64, stat64, lstat64, fstatat64)
+LOMOND_WRAP_ATTRIBUTE_FUNCTIONS(listxattr, getxattr)
+LOMOND_WRAP_ATTRIBUTE_FUNCTIONS(llistxattr, lgetxattr)
 
 int access(const char* path, int mode) noexcept {
   return LOMOND_NEXT_DEFINITION(access)(lomond::apply_path_hook(path, lomond::PathUse::kInspect), mode);

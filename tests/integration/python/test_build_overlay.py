@@ -61,6 +61,12 @@ def test_symbolic_link_resolves_to_its_archived_target(tmp_path, small_tape, lin
     replay_without_originals(run)
 
 
+def test_archived_file_can_be_copied_with_its_metadata(tmp_path, small_tape):
+    expression = f"int(open(shutil.copy2(DIRECTORY / 'lot', '{tmp_path}/copy')).read())"
+    write_subject(tmp_path, "import shutil\n(DIRECTORY / 'lot').read_text()", expression, {"lot": "7"})
+    replay_without_originals(run_backtest(tmp_path, small_tape))
+
+
 CREATE_LOGS = "LOGS = DIRECTORY / 'logs'\nif not LOGS.exists():\n    os.mkdir(LOGS)\n"
 
 
@@ -151,6 +157,17 @@ def test_diff_names_another_order_of_modification_times(tmp_path, small_tape):
         runs.append(run_backtest(tmp_path, small_tape, f"run{name}"))
     output = run_program("diff", f"{runs[0]}:sim", f"{runs[1]}:sim", "--json", expected_status=1).stdout
     assert b"the times of the build's data files" in output and b"nondeterministic" not in output
+
+
+def test_diff_with_another_program_does_not_assert_a_changed_package(tmp_path, small_tape, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
+    write_subject(tmp_path, "import desk", "desk.X")
+    runs = []
+    for size, planted_bug in enumerate((None, "wrong_fill_price")):  # It only selects the other program.
+        write_files(tmp_path, {"site-packages/desk.py": f"X = {size}"})
+        runs.append(run_backtest(tmp_path, small_tape, f"run{size}", planted_bug=planted_bug))
+    output = run_program("diff", f"{runs[0]}:sim", f"{runs[1]}:sim", "--json", expected_status=None).stdout
+    assert b"possibly installed package 'desk'" in output
 
 
 def test_restored_package_with_generated_code_allows_the_command(tmp_path, small_tape, monkeypatch):
