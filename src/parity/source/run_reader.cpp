@@ -81,8 +81,8 @@ std::unique_ptr<SliceSource> RunReader::open_slices(const SymbolSelection& selec
 
 bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {
   if (location_.is_feed_checked_by_caller) return true;
-  if (!check_feed_stream(manifest_check_, kManifestStream)) return false;
   check_tape_hash();
+  if (!check_feed_stream(manifest_check_, kManifestStream)) return false;
   PartitionSet selected_partitions;
   selected_partitions.set(get_partition(Listing().locate));
   ListingFilter filter(selection);
