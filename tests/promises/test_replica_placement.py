@@ -340,9 +340,11 @@ def test_session_is_whole_only_if_two_stopped_replicas_prove_its_end(tmp_path):
     with ServedVenue(tmp_path, duration_seconds=120) as venue:
         buy_shares(venue, "first")
         check_readers(3)
-        # A record that only one replica has leaves the end unproven.
         kill_local_venue(venue)
-        while len(set(sorted(map(count_records, venue.output_directory.glob("journal/*")))[1:])) > 1:
+        for _ in range(10):
+            if len(set(sorted(map(count_records, venue.output_directory.glob("journal/*")))[1:])) == 1:
+                break
+            check_readers(3)  # Only one replica had the last record at the kill.
             venue.start_venue()
             wait_for_replicas(venue)
             kill_local_venue(venue)
