@@ -31,11 +31,7 @@ Bytes make_snapshot(PartitionId partition, SliceIndex slice, Timestamp time) {
 class TestEngine {
  public:
   TestEngine(const FeedNetwork& network, std::uint32_t index, const std::vector<TestSlice>& slices)
-      : config_{network,
-                index,
-                {},
-                {},
-                [](const auto&, const auto& password) { return password == "secret"; },
+      : config_{network,      index, {}, {}, [](const auto&, const auto& password) { return password == "secret"; },
                 make_snapshot},
         slices_(slices) {
     restart_server(0);
