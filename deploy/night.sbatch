@@ -31,12 +31,14 @@ trap 'is_signalled=true collect_deadline=0' TERM
 status=0
 lomond run "$spec" --cluster "$cluster_file" --output "$output_directory" &
 run_pid=$!
-$is_signalled || wait $run_pid || status=$?
-while $is_signalled; do
-  is_signalled=false status=0
+# It polls, because Bash can lose a child's exit if a signal interrupts `wait` at that moment.
+while kill -0 $run_pid 2>/dev/null; do
+  sleep 0.5 || true
+  $is_signalled || continue
+  is_signalled=false
   if sleep 1 && kill -0 $sentinel_pid 2>/dev/null; then kill $run_pid 2>/dev/null || true; fi
-  wait $run_pid || status=$?
 done
+wait $run_pid || status=$?
 
 # A run that had already finished has not waited for its nodes, so they get the same 60 s from the start of the job here.
 collect_status=0
