@@ -144,15 +144,17 @@ class ParityJob {
 
 ExitStatus run_parity_job(const Arguments& arguments) {
   const Timestamp deadline = compute_deadline(arguments);
+  const Path cluster_file = get_cluster_file(arguments);
+  // The check of the spec starts threads, and its strategies may use the machine's network.
+  const auto private_network = cluster_file.empty() ? std::make_optional<PrivateNetwork>() : std::nullopt;
   RunSpec spec = load_checked_spec(arguments, RunKind::kParity);
   if (arguments.has_option("--predict-from")) {
     spec.cluster.prediction_directory = find_prediction_directory(arguments.get_text("--predict-from"));
   }
   const std::optional<StoredOutcome> previous = read_previous_outcome(arguments);
   const ClusterLayout layout = prepare_run_layout(arguments, RunKind::kParity, spec);
-  const Path cluster_file = get_cluster_file(arguments);
   // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
-  if (cluster_file.empty()) enter_private_network();
+  if (private_network) private_network->enter();
   auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file, layout.tape);
   defer_stop_requests(deadline);
   const std::optional<RunStatus> finished_status = report_earlier_run(archive);

@@ -17,30 +17,30 @@ void write_setting(const Path& path, std::string_view value) {
   write_all(open_file(path, O_WRONLY).get(), to_bytes(value));
 }
 
-void create_namespace() {
+void enter_user_namespace() {
   const uid_t user = geteuid();
   const gid_t group = getegid();
-  if (unshare(CLONE_NEWNET) != 0) {
-    check_system_call(unshare(CLONE_NEWUSER | CLONE_NEWNET), "unshare");
-    write_setting("/proc/self/setgroups", "deny");
-    write_setting("/proc/self/uid_map", fmt::format("{0} {0} 1", user));
-    write_setting("/proc/self/gid_map", fmt::format("{0} {0} 1", group));
-  }
+  check_system_call(unshare(CLONE_NEWUSER), "unshare");
+  write_setting("/proc/self/setgroups", "deny");
+  write_setting("/proc/self/uid_map", fmt::format("{0} {0} 1", user));
+  write_setting("/proc/self/gid_map", fmt::format("{0} {0} 1", group));
+}
+
+void enter_network_namespace() {
+  check_system_call(unshare(CLONE_NEWNET), "unshare");
   const FileDescriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifreq request{{"lo"}, {}};
   request.ifr_flags = IFF_UP | IFF_MULTICAST;
   check_system_call(ioctl(control.get(), SIOCSIFFLAGS, &request), "cannot enable the loopback interface");
 }
 
-}  // namespace
-
-bool enter_private_network() {
-  // Some security modules allow the namespace and then refuse to configure it, and it cannot be left. A child tries
-  // first.
+// Some security modules allow a namespace and then refuse to configure it, and it cannot be left, so a child tries.
+bool probe_namespaces(bool has_user_namespace) {
   const pid_t probe = check_system_call(fork(), "fork");
   if (probe == 0) {
     try {
-      create_namespace();
+      if (has_user_namespace) enter_user_namespace();
+      enter_network_namespace();
     } catch (const Error&) {
       _exit(1);
     }
@@ -48,8 +48,19 @@ bool enter_private_network() {
   }
   int status = 0;
   waitpid(probe, &status, 0);
-  if (status == 0) create_namespace();
   return status == 0;
+}
+
+}  // namespace
+
+PrivateNetwork::PrivateNetwork() : is_permitted_(probe_namespaces(false)) {
+  if (is_permitted_ || !probe_namespaces(true)) return;
+  enter_user_namespace();
+  is_permitted_ = true;
+}
+
+void PrivateNetwork::enter() const {
+  if (is_permitted_) enter_network_namespace();
 }
 
 }  // namespace lomond

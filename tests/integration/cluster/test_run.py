@@ -8,9 +8,10 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import (NOISY_ENVIRONMENT, PROGRAM, digest_exports, export_rows, export_stream, finish_program,
-                     generate_tape, get_plugin_path, read_status, read_summary, read_verdicts, run_program, run_spec,
-                     start_program, wait_for_progress, wait_until, write_spec)
+from harness import (BUILD_DIRECTORY, NOISY_ENVIRONMENT, PROGRAM, digest_exports, export_rows, export_stream,
+                     finish_program, generate_tape, get_plugin_path, read_status, read_summary, read_verdicts,
+                     run_program, run_spec, start_program, wait_for_progress, wait_until, write_spec)
+from python_strategies import write_strategies
 
 from promises.cluster import list_process_names
 
@@ -205,10 +206,13 @@ def test_runs_without_root(tape):
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         directory.chmod(0o777)
-        spec, output_directory = write_spec(directory, shutil.copy(tape, directory), '[[strategy]]\ntype = "twap"')
-        subprocess.run([shutil.copy(PROGRAM, directory), "run", spec, "--output", output_directory], user=65534,
+        subprocess.run(["cmake", "--install", BUILD_DIRECTORY, "--prefix", directory], check=True)
+        strategies = '[[strategy]]\ntype = "twap"\n' + write_strategies(
+            directory, {"own": "def on_start(self, context): assert os.getuid() == 65534"})
+        spec, output_directory = write_spec(directory, shutil.copy(tape, directory), strategies)
+        subprocess.run([directory / "bin/lomond", "run", spec, "--output", output_directory], user=65534,
                        group=65534, cwd=directory, check=True)
-        assert read_verdicts(output_directory) == {"twap": IDENTICAL}
+        assert read_verdicts(output_directory) == {"twap": IDENTICAL, "own": IDENTICAL}
 
 
 def test_old_runs_are_deleted(tmp_path, reference_run):
