@@ -180,6 +180,25 @@ def test_refusal_ends_when_the_lost_files_are_copied_back(tmp_path):
         assert buy_shares(venue, "second") == ["first", "second"]
 
 
+@pytest.mark.parametrize("is_earlier_release", [False, True], ids=["this_release", "earlier_release"])
+def test_interrupted_restore_does_not_end_the_refusal(tmp_path, is_earlier_release):
+    with ServedVenue(tmp_path, SPEC.replace('"2s"', '"10min"'), duration_seconds=120) as venue:
+        commit_without_third_replica(venue)
+        spec = venue.command[1]
+        spec.write_text(spec.read_text().replace('"10min"', '"2s"'))
+        disk = venue.output_directory / "journal/journal-1"
+        backup = disk.rename(tmp_path / "backup")
+        shutil.rmtree(disk.with_name("journal-0"))
+        if is_earlier_release:
+            (backup / "log-sizes").unlink()
+        for pattern in ("identity-*", "*"):
+            assert "have both lost files" in read_refusal(venue, 3)
+            for path in backup.glob(pattern):
+                shutil.copy(path, disk)
+        venue.start_venue()
+        assert buy_shares(venue, "second") == ["first", "second"]
+
+
 def test_emptied_replica_does_not_recover_beside_a_damaged_log(tmp_path):
     tokens = ["first", "damaged", "third"]
     with ServedVenue(tmp_path, SPEC.replace('"2s"', '"10min"'), duration_seconds=120) as venue:
@@ -190,7 +209,7 @@ def test_emptied_replica_does_not_recover_beside_a_damaged_log(tmp_path):
         log.write_bytes(log.read_bytes().replace(b"damaged", b"Damaged", 1))
         spec = venue.command[1]
         spec.write_text(spec.read_text().replace('"10min"', '"2s"'))
-        for _ in ("before the repair of the log", "after it"):
+        for _ in ("first attempt", "second attempt"):
             assert "have both lost records" in read_refusal(venue, 3)
         shutil.copytree(tmp_path / "detached", disk, dirs_exist_ok=True)
         venue.start_venue()

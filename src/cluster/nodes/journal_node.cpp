@@ -55,17 +55,24 @@ void run_journal_node(NodeContext& context) {
   disk_wait.begin_wait();
   get_replica_identity(context).claim_directory(directory);
   const FileDescriptor lock = lock_replica_directory(directory);
-  if (is_replica_unrecovered(directory)) mark_replica_unrecovered(directory);
+  const bool has_lost_files = has_replica_lost_files(directory);
+  if (!has_lost_files && is_replica_unrecovered(directory)) mark_replica_unrecovered(directory);
   remove_shutdown_marker(directory);
   const NodeSpec& node = context.get_node();
   const Path run_directory = context.get_launch().directory;
-  const bool has_lost_files = has_replica_lost_files(directory);
   const bool has_damaged_log = has_replica_damaged_log(directory);
   const bool has_run_records =
       has_lost_files && (has_replica_served(run_directory, node.name) || has_replica_records(directory.parent_path()));
   disk_wait.end_wait();
   const auto is_colocated = [&](int peer_index) {
     return context.get_directory().is_node_colocated(node.role_index / 3 * 3 + peer_index);
+  };
+  const auto record_damage = [&](bool is_in_log) {
+    const ScopedWait wait(disk_wait);
+    // The repair would truncate the restored files.
+    if (has_lost_files && !has_replica_lost_files(directory))
+      throw Error("{} was restored while its replica ran", directory.string());
+    mark_replica_unrecovered(directory, is_in_log);
   };
   EventLoop loop;
   ReplicaServer server(loop, NodeContext::take_socket(Service::kInternal),
@@ -75,7 +82,7 @@ void run_journal_node(NodeContext& context) {
                         .replicas = context.get_directory().get_replica_resolvers(node.role_index / 3),
                         .key = context.get_launch().key,
                         .drop_unflushed_writes = can_lose_power(context.get_spec().faults),
-                        .on_damage = [&](bool is_in_log) { mark_replica_unrecovered(directory, is_in_log); },
+                        .on_damage = record_damage,
                         .is_colocated = is_colocated,
                         .has_lost_files = has_lost_files,
                         .has_damaged_log = has_damaged_log,

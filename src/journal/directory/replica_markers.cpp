@@ -15,8 +15,10 @@ constexpr std::string_view kUnrecoveredMarker = "unrecovered";
 constexpr std::string_view kLostFilesMarker = "lost-files";
 constexpr std::string_view kDamagedLogMarker = "damaged-log";
 constexpr std::string_view kShutdownMarker = "shutdown";
-// The content of the first three markers, and of the identity file while they apply. A restore overwrites the latter.
+// The content of a marker that a restore ends by overwriting the identity file, which has this text meanwhile.
 constexpr std::string_view kMarkerText = "This replica has not recovered from a loss of data.\n";
+// No restore ends a marker with this content: the files of a recovery would hide those that the restore has omitted.
+constexpr std::string_view kLossMarkerText = "This replica may lack records that it has acknowledged.\n";
 
 Path get_segment_path(const Path& directory) { return directory / journal::kFileNames[journal::kSegmentFile]; }
 
@@ -52,7 +54,7 @@ bool has_content(const Path& path, std::string_view content) try {
   return false;
 }
 
-// A marker with other content is damaged, or from a release that did not change the identity file.
+// A marker with other content than kMarkerText applies until it is removed.
 bool has_marker(const Path& directory, std::string_view marker) {
   if (!std::filesystem::exists(directory / marker)) return false;
   const std::optional<Path> identity_file = find_identity_file(directory);
@@ -109,8 +111,8 @@ void mark_replica_unrecovered(const Path& directory, bool has_damaged_log) {
     if (!has_marker(directory, marker)) remove_marker(directory, marker);
   }
   set_identity_text(directory, kMarkerText);
-  if (lacks_replica_files(directory)) replace_file_durably(directory / kLostFilesMarker, kMarkerText);
-  if (has_damaged_log) replace_file_durably(directory / kDamagedLogMarker, kMarkerText);
+  if (lacks_replica_files(directory)) replace_file_durably(directory / kLostFilesMarker, kLossMarkerText);
+  if (has_damaged_log) replace_file_durably(directory / kDamagedLogMarker, kLossMarkerText);
   replace_file_durably(directory / kUnrecoveredMarker, kMarkerText);
 }
 

@@ -11,7 +11,7 @@ namespace lomond {
 void create_empty_replica(const Path& directory);
 
 // Returns whether the segment file, a log or a log's end is missing, or the replica found it so and has not recovered
-// since. A copy of a whole directory over this one ends each such condition, although it removes no marker.
+// since.
 bool has_replica_lost_files(const Path& directory);
 // Returns whether the replica has found a log damaged, and has not recovered since.
 bool has_replica_damaged_log(const Path& directory);

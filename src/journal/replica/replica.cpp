@@ -56,6 +56,10 @@ void Replica::handle_disconnect(ConnectionId connection_id) {
 }
 
 void Replica::finish_batch() {
+  if (!storage_.is_repaired()) {
+    if (!has_both_reports()) return;
+    repair_storage();
+  }
   if (!is_serving_) restore_salvaged_updates();
   if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes();
   send_flush_replies();

@@ -40,7 +40,8 @@ class SupersededError : public std::runtime_error {
 // The message handlers throw Error for an invalid message. Any other exception must stop the replica.
 class Replica {
  public:
-  // `incarnation` differs from that of every earlier start. A higher one saves a round trip.
+  // `incarnation` differs from that of every earlier start. A higher one saves a round trip. If `storage` is not
+  // repaired yet, the replica repairs it once the reports of both peers permit a recovery.
   Replica(int replica_index, std::uint64_t incarnation, Storage& storage, ReplicaNetwork& network,
           FileLoss file_loss = {});
 
@@ -172,6 +173,7 @@ class Replica {
   bool has_restorable_update(const Stream& stream) const;
   bool is_repair_pending(const Stream& stream) const;
   void check_lost_files() const;
+  void repair_storage();
   void finish_recovery();
 
   int replica_index_;

@@ -128,7 +128,7 @@ void Replica::handle_gossip(int peer_index, const GossipReply& gossip) {
       peer.recovery_position = report.state.get_position();
       peer.recovery_fence = report.state.fence_epoch;
     }
-    raise_fence(stream, report.state.fence_epoch, report.state.is_bulk);
+    if (storage_.is_repaired()) raise_fence(stream, report.state.fence_epoch, report.state.is_bulk);
     peers_[peer_index].streams[report.stream_index] = &stream;
     compare_with_peer(stream, peer_index);
   }
@@ -332,8 +332,18 @@ void Replica::check_lost_files() const {
       continue;
     throw Error(
         "recovering could lose commits, because replicas {} and {} of the group have both lost {}; give each machine "
-        "its former data directory, restore all files of one of the two replicas, or choose another --output",
+        "its former data directory, replace the directory of one of the two with a complete copy, or choose another "
+        "--output",
         replica_index_, peer_index, have_both_lost_files ? "files" : "records");
+  }
+}
+
+// A refused replica must create no file, or a restore that had omitted that file would look complete.
+void Replica::repair_storage() {
+  check_lost_files();
+  storage_.repair_files();
+  for (Stream& stream : streams_) {
+    for (const PeerStream& peer : stream.peers) raise_fence(stream, peer.state.fence_epoch, peer.state.is_bulk);
   }
 }
 

@@ -25,8 +25,11 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
         tasks_(loop, [this] { schedule_batch(); }) {
     // Verifying a large disk takes seconds, during which the loop's other users must keep running.
     tasks_.start_task(kWriteQueue, [this] {
-      disk_.open_for_writing(config_.drop_unflushed_writes);
-      storage_.emplace(disk_, tasks_, StorageLimits(), config_.on_damage);
+      disk_.evict_cached_logs();
+      storage_.emplace(disk_, tasks_, StorageLimits(), [this] { prepare_repair(); });
+      config_.has_damaged_log |= storage_->has_damaged_log();
+      // After either loss, the peers' reports can refuse the recovery.
+      if (!config_.has_lost_files && !config_.has_damaged_log) storage_->repair_files();
       return [this] { start_replica(); };
     });
   }
@@ -40,7 +43,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   void shut_down() {
     if (std::exchange(is_shut_down_, true)) return;
     tasks_.finish_tasks();
-    storage_.value().shut_down();
+    if (storage_.value().is_repaired()) storage_->shut_down();
   }
 
  private:
@@ -55,11 +58,16 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     return derive_server_key(config_.key, ServerKind::kReplica, config_.group_index * kReplicaCount + replica_index);
   }
 
+  void prepare_repair() {
+    if (config_.on_damage && (config_.has_lost_files || storage_->get_damage()))
+      config_.on_damage(storage_->has_damaged_log());
+    disk_.open_for_writing(config_.drop_unflushed_writes);
+  }
+
   void start_replica() {
     if (const auto& damage = storage_->get_damage()) log_error("{}; recovering from the peers", *damage);
     replica_.emplace(config_.replica_index, choose_epoch_number(), *storage_, static_cast<ReplicaNetwork&>(*this),
-                     FileLoss{config_.has_lost_files, config_.has_damaged_log || storage_->has_damaged_log(),
-                              config_.has_run_records});
+                     FileLoss{config_.has_lost_files, config_.has_damaged_log, config_.has_run_records});
     server_.emplace(
         loop_, std::move(listening_socket_), derive_replica_key(config_.replica_index),
         [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },

@@ -15,7 +15,7 @@ struct ReplicaConfig {
   // This switch keeps them there during an injected flush delay too; otherwise that delay follows the write. It
   // matters only to fault tests (journal/journal-storage.md).
   bool drop_unflushed_writes = false;
-  // Optional. Called on another thread, before damaged files are repaired.
+  // Optional. Called on any thread, before damaged files are repaired or lost ones are created.
   std::function<void(bool is_in_log)> on_damage;
   // Optional. Whether the peer is on this replica's machine, so that the two are no quorum.
   std::function<bool(int peer_index)> is_colocated;

@@ -130,6 +130,12 @@ ScopedWait FileDisk::report_wait(FileId file) {
   return ScopedWait(*wait_monitors_[file]);
 }
 
+void FileDisk::evict_cached_logs() const {
+  for (const FileId file : kLogFiles) {
+    if (read_descriptors_[file].is_open()) evict_clean_pages(read_descriptors_[file]);
+  }
+}
+
 void FileDisk::open_for_writing(bool drop_unflushed_writes) {
   const ScopedWait wait = report_wait(kSegmentFile);
   drop_unflushed_writes_ = drop_unflushed_writes;
@@ -137,9 +143,8 @@ void FileDisk::open_for_writing(bool drop_unflushed_writes) {
   for (const FileId file : {kSegmentFile, kEvenLogFile, kOddLogFile}) {
     write_descriptors_[file] = open_file(paths_[file], O_WRONLY | O_CREAT | (file == kSegmentFile ? 0 : O_DSYNC));
     if (file != kSegmentFile) try_direct_io(write_descriptors_[file]);
-    open_for_reading(file);
+    if (!read_descriptors_[file].is_open()) open_for_reading(file);  // Another thread may be using an open one.
   }
-  for (const FileId file : kLogFiles) evict_clean_pages(read_descriptors_[file]);
   log_sizes_.emplace(directory_);
   // Storage truncates only a log that is not empty.
   if (get_size(kEvenLogFile) + get_size(kOddLogFile) == 0) log_sizes_->clear_sizes();

@@ -27,6 +27,8 @@ class FileDisk final : public Disk {
   // Opens the files that exist, for reading.
   explicit FileDisk(const Path& directory);
 
+  // Must precede a replica's scan. After a failed write, the page cache may hold log frames that the device lacks.
+  void evict_cached_logs() const;
   // Creates the directory and the files. See ReplicaConfig for drop_unflushed_writes.
   void open_for_writing(bool drop_unflushed_writes);
   // Flushes what any process has written to the segment file.

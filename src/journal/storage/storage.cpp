@@ -13,11 +13,11 @@ constexpr std::size_t kCheckpointSizeFactor = 4;
 constexpr std::size_t kFastCompressionFactor = 8;
 }  // namespace
 
-Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits,
-                 const std::function<void(bool is_in_log)>& on_damage)
+Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits, std::function<void()> before_repair)
     : disk_(disk),
       tasks_(tasks),
       limits_(limits),
+      before_repair_(std::move(before_repair)),
       log_(disk, tasks, limits.max_blocking_write_size, [this](std::span<const FlushedState> states) {
         for (const FlushedState& state : states) report_flush(state);
       }) {
@@ -28,20 +28,25 @@ Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits,
   load_streams(scanner);
   if (!damage_ && !salvage_file_.get_streams().empty())
     damage_ = fmt::format("{} holds updates that follow a damaged one", disk.get_path(kSalvageFile));
-  if (damage_ && on_damage) on_damage(has_damaged_log_);
   segment_file_size_ = scanner.get_segment_file_size();
   last_segment_checksum_ = scanner.get_last_segment_checksum();
   if (damage_) ++get_counter("journal_damaged_disks");
-  if (disk.get_size(kSegmentFile) > segment_file_size_) {
+  if (!before_repair_) repair_files();
+}
+
+void Storage::repair_files() {
+  if (before_repair_) before_repair_();
+  if (disk_.get_size(kSegmentFile) > segment_file_size_) {
     ++get_counter("journal_segment_file_truncations");
-    disk.truncate_file(kSegmentFile, segment_file_size_);
+    disk_.truncate_file(kSegmentFile, segment_file_size_);
   }
   // A reader takes a manifest with an index for the whole journal, even if it lists no stream.
-  if (!streams_.empty() || disk.get_size(kManifestFile) > 0) write_checkpoint(false);
+  if (!streams_.empty() || disk_.get_size(kManifestFile) > 0) write_checkpoint(false);
   // Updates that follow a damaged frame must not reappear when their sequence numbers are used again.
   for (const FileId file : kLogFiles) {
-    if (disk.get_size(file) > 0) disk.truncate_file(file, 0);
+    if (disk_.get_size(file) > 0) disk_.truncate_file(file, 0);
   }
+  is_repaired_ = true;
 }
 
 void Storage::load_streams(const DiskScanner& scanner) {

@@ -40,9 +40,13 @@ class Storage {
   using ReadHandler = std::function<void(const RecordBatch&)>;
 
   // Verifies every checksum, loads what precedes the first damage, and moves intact later updates to the salvage file.
-  // If it finds damage, it calls on_damage before it truncates a file. Starts no task.
-  Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits,
-          const std::function<void(bool is_in_log)>& on_damage = {});
+  // Without before_repair, it also calls repair_files. Starts no task.
+  Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits, std::function<void()> before_repair = {});
+
+  // Calls before_repair, truncates damaged segments, and moves the logs into a checkpoint. Until then, only the salvage
+  // file is written, and save_stream, flush_changes and shut_down must not be called.
+  void repair_files();
+  bool is_repaired() const { return is_repaired_; }
 
   // Describes the damage that the constructor found.
   const std::optional<std::string>& get_damage() const { return damage_; }
@@ -97,6 +101,8 @@ class Storage {
   Disk& disk_;
   TaskRunner& tasks_;
   StorageLimits limits_;
+  std::function<void()> before_repair_;
+  bool is_repaired_ = false;
   FlushHandler on_flush_;
   std::optional<std::string> damage_;
   bool has_damaged_log_ = false;
