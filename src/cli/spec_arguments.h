@@ -71,16 +71,28 @@ inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind
   }
   const Path cluster_file = get_cluster_file(arguments);
   RunSpec running_spec = spec;
-  std::optional<ClusterLayout> layout;
+  LaunchSearch search;
   // This also restores a missing output directory.
-  if (!cluster_file.empty()) layout = find_running_layout(running_spec, kind, cluster_file, directory);
+  if (!cluster_file.empty()) search = find_running_layout(running_spec, kind, cluster_file, directory);
+  std::optional<ClusterLayout> new_layout;
+  RunSpec new_spec = spec;
+  // A new layout waits for late machines, and those may have the launch.
+  if (!search.has_majority) {
+    new_layout = prepare_layout(new_spec, kind, cluster_file, directory);
+    const std::size_t present_count = std::ranges::count(new_layout->cluster.machines, false, &MachineSpec::is_absent);
+    if (present_count > 0) search = find_running_layout(running_spec, kind, cluster_file, directory, present_count);
+  }
   const bool abandons_disk = !arguments.values.at("--abandon-disk").empty();
   if (abandons_disk && !std::filesystem::exists(directory / kRunRecordFile))
     throw InputError("--abandon-disk applies only to a run that is resumed, and {} holds none", directory.string());
-  if (!layout || abandons_disk) return prepare_layout(spec, kind, cluster_file, directory);
+  if (new_layout && !search.has_found_launch) {
+    spec = std::move(new_spec);
+    return *new_layout;
+  }
+  if (!search.layout || abandons_disk) return prepare_layout(spec, kind, cluster_file, directory);
   spec = std::move(running_spec);
   print_diagnostic("Attaching to the run, which has continued on the cluster.\n");
-  return *layout;
+  return *search.layout;
 }
 
 inline RunArchive create_or_resume_run(const Arguments& arguments, RunKind kind, const RunSpec& spec,

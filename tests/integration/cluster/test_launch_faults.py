@@ -12,6 +12,7 @@ import pytest
 from harness import (finish_program, generate_tape, read_status, read_summary, read_verdicts, run_program,
                      start_program, wait_until, write_spec)
 from machine_network import run_shell
+from promises.cluster import pause_processes
 from served_venue import ServedVenue
 
 MACHINES = """feed = "unicast"
@@ -158,6 +159,21 @@ def test_run_does_not_start_again_after_its_replicas_were_deleted(network, comma
     run_program("collect", other_command[-1], "--delete-replicas")
     for _ in range(2):
         assert "no longer have the run's files" in run_program(*command, expected_status=3).stderr
+
+
+@pytest.mark.parametrize("has_directory", [False, True], ids=["new_directory", "same_directory"])
+def test_command_attaches_although_the_machines_answer_late(network, command, has_directory):
+    network.start_machines(5, MACHINES)
+    command[1].write_text(command[1].read_text().replace('"3s"', '"10min"'))
+    end_launcher(start_run(command), signal.SIGKILL)
+    pause_processes([agent.pid for agent in network.agents.values()])
+    launcher = start_program(*(command if has_directory else use_other_directory(network, command)))
+    assert any(line.startswith(b"Waiting up to") for line in launcher.stderr)
+    for agent in network.agents.values():
+        agent.send_signal(signal.SIGCONT)
+    (network.directory / "hold").unlink()
+    assert "Attaching" in finish_program(launcher).stderr
+    assert len(list(network.directory.glob("data1/run-*"))) == 1
 
 
 def test_paused_launcher_does_not_restart_a_run_that_another_has_stopped(network, command):
