@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "base/diagnostic.h"
 #include "cli/command.h"
 #include "cluster/control/remote_journal.h"
 #include "cluster/control/run_deletion.h"
@@ -106,6 +107,21 @@ void check_earlier_copy(const RunArchive& archive) {
       *defect, journal_directory.string());
 }
 
+void delete_replicas(const RunArchive& archive) {
+  const RemoteRun run = RemoteRun::from_record(archive.get_record());
+  const auto failures = RemoteRunDeleter().delete_files(run);
+  if (!failures.empty())
+    throw Error("cannot delete the run's journal on machine {}: {}", failures.begin()->first, failures.begin()->second);
+  const Path parent_directory = std::filesystem::canonical(archive.get_directory()).parent_path();
+  const std::vector<std::string> names =
+      record_remaining_machines(parent_directory, run,
+                                read_replica_machines(parent_directory, run.run_id)
+                                    .value_or(read_replica_machine_names(archive.get_directory())));
+  for (const std::string& name : names)
+    print_diagnostic("warning: machine {} keeps a replica, because {} does not name it\n", name, run.cluster_file);
+  if (names.empty()) fmt::print("Deleted the run's files on the machines.\n");
+}
+
 ExitStatus collect_run(const Arguments& arguments) {
   const std::string& directory = arguments.get_text("DIR");
   const RunArchive archive(directory);
@@ -124,13 +140,7 @@ ExitStatus collect_run(const Arguments& arguments) {
     if (deletes_replicas) check_earlier_copy(archive);
     fmt::print("Nothing was copied: {} already holds its journal.\n", directory);
   }
-  if (deletes_replicas) {
-    const auto failures = RemoteRunDeleter().delete_files(RemoteRun::from_record(archive.get_record()));
-    if (!failures.empty())
-      throw Error("cannot delete the run's journal on machine {}: {}", failures.begin()->first,
-                  failures.begin()->second);
-    fmt::print("Deleted the run's files on the machines.\n");
-  }
+  if (deletes_replicas) delete_replicas(archive);
   return ExitStatus::kSuccess;
 }
 

@@ -123,13 +123,24 @@ class RunLister {
                                   entry.string());
         }
         auto failures = deleter_.delete_files(run, !deletes_orphans_);
-        if (failures.empty()) std::filesystem::remove(entry);
+        if (failures.empty()) finish_deletion(entry, run);
         all_failures.merge(failures);
       });
     }
     for (const auto& [name, reason] : all_failures)
       print_diagnostic("warning: machine {} keeps files of deleted runs until the next such command: {}\n", name,
                        reason);
+  }
+
+  // The entry stays for any machine with a replica that the cluster file no longer names.
+  void finish_deletion(const Path& entry, const RemoteRun& run) const {
+    const std::vector<std::string> names = record_remaining_machines(
+        parent_, run, read_replica_machines(parent_, run.run_id).value_or(std::vector<std::string>()));
+    if (names.empty()) remove_entry(entry);
+    for (const std::string& name : names) {
+      print_diagnostic("warning: machine {} keeps a replica until {} names it again; delete {} if it is retired\n",
+                       name, run.cluster_file, entry.string());
+    }
   }
 
   Path parent_;

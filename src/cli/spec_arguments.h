@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/finished_run.h"
 #include "cluster/control/attachment.h"
+#include "cluster/control/cluster_file_change.h"
 #include "cluster/control/preflight.h"
 #include "cluster/control/remote_tape.h"
 #include "io/directory_guard.h"
@@ -103,6 +104,8 @@ inline RunArchive create_or_resume_run(const Arguments& arguments, RunKind kind,
   RunArchive archive = RunArchive::create_or_resume(arguments.get_text("--output"), kind, spec, tape, cluster_file,
                                                     arguments.has_option("--allow-different-build"), is_run_finished);
   guard_directory(archive.get_directory() / kRunLockFile);
+  if (!cluster_file.empty() && is_run_finished(archive.get_directory()))
+    update_cluster_file_path(archive, cluster_file);
   return archive;
 }
 

@@ -8,6 +8,8 @@ namespace {
 constexpr std::uint32_t kRemoteRunFormatVersion = 2;
 constexpr std::string_view kIndexDirectoryName = ".lomond-remote-runs";
 constexpr std::string_view kDeletionRequestExtension = ".deleted";
+constexpr std::uint32_t kMachineListFormatVersion = 1;
+constexpr std::string_view kMachineListExtension = ".machines";
 
 Path get_entry_path(const Path& parent_directory, std::uint64_t run_id, std::string_view extension = "") {
   return parent_directory / kIndexDirectoryName / fmt::format("run-{:016x}{}", run_id, extension);
@@ -44,6 +46,14 @@ void add_remote_run(const Path& run_directory, RemoteRun run) {
   std::filesystem::create_hard_link(directory / kRemoteRunFile, get_entry_path(directory.parent_path(), run.run_id));
 }
 
+void update_remote_run(const Path& run_directory, const RemoteRun& run) {
+  const Path directory = std::filesystem::canonical(run_directory);
+  std::error_code error;
+  if (directory == read_launch_directory(directory) &&
+      equivalent(directory / kRemoteRunFile, get_entry_path(directory.parent_path(), run.run_id), error))
+    add_remote_run(directory, run);
+}
+
 void record_directory_deletion(const Path& run_directory, RemoteRun run, bool is_finished) {
   const Path parent_directory = std::filesystem::canonical(run_directory).parent_path();
   const Path entry = get_entry_path(parent_directory, run.run_id);
@@ -59,8 +69,33 @@ void record_directory_deletion(const Path& run_directory, RemoteRun run, bool is
 }
 
 void remove_remote_run(const Path& parent_directory, std::uint64_t run_id) {
-  std::filesystem::remove(get_entry_path(parent_directory, run_id));
-  std::filesystem::remove(get_entry_path(parent_directory, run_id, kDeletionRequestExtension));
+  remove_entry(get_entry_path(parent_directory, run_id));
+  remove_entry(get_entry_path(parent_directory, run_id, kDeletionRequestExtension));
+}
+
+void store_replica_machines(const Path& parent_directory, std::uint64_t run_id, const std::vector<std::string>& names) {
+  const Path path = get_entry_path(parent_directory, run_id, kMachineListExtension);
+  try {
+    create_index_directory(parent_directory);
+    replace_file_durably(path, to_text(encode_value(kMachineListFormatVersion, names)));
+  } catch (const std::exception&) {
+    std::error_code error;
+    std::filesystem::remove(path.string() + ".tmp", error);
+  }
+}
+
+std::optional<std::vector<std::string>> read_replica_machines(const Path& parent_directory, std::uint64_t run_id) try {
+  const std::string content = read_file(get_entry_path(parent_directory, run_id, kMachineListExtension));
+  Decoder decoder(to_bytes(content));
+  if (decoder.read<std::uint32_t>() != kMachineListFormatVersion) return std::nullopt;
+  return decoder.read_last<std::vector<std::string>>();
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+void remove_entry(const Path& entry) {
+  std::filesystem::remove(Path(entry).replace_extension(kMachineListExtension));
+  std::filesystem::remove(entry);
 }
 
 std::vector<Path> list_orphaned_entries(const Path& parent_directory) {
@@ -68,7 +103,7 @@ std::vector<Path> list_orphaned_entries(const Path& parent_directory) {
   std::vector<Path> entries;
   if (!std::filesystem::exists(index_directory)) return entries;
   for (const auto& entry : std::filesystem::directory_iterator(index_directory)) {
-    if (entry.path().extension() == ".tmp") continue;
+    if (entry.path().extension() == ".tmp" || entry.path().extension() == kMachineListExtension) continue;
     if (std::error_code error; entry.hard_link_count(error) == 1) entries.push_back(entry.path());
   }
   return entries;

@@ -1,6 +1,7 @@
 #include "cluster/control/cluster_layout.h"
 
 #include "base/log.h"
+#include "cluster/control/cluster_file_change.h"
 #include "cluster/control/fault_schedule.h"
 #include "cluster/control/remote_machine.h"
 #include "cluster/control/remote_tape.h"
@@ -18,30 +19,6 @@ ClusterLayout prepare_local_layout(RunSpec& spec, RunKind kind) {
   return layout;
 }
 
-// A resume stores the path cluster_file before it launches, and readers and retention then look for the run there.
-void check_cluster_has_run(const RunRecord& record, const Path& cluster_file, const ClusterFile& cluster,
-                           const Path& run_directory, Duration timeout) {
-  std::error_code error;
-  if (record.cluster_file.empty() || std::filesystem::equivalent(record.cluster_file, cluster_file, error)) return;
-  const std::size_t replica_count = std::size_t{record.spec.cluster.journal_groups} * kGroupSize;
-  PlacementSurvey survey{read_launch_files(run_directory, cluster.machines, replica_count),
-                         std::vector<std::optional<StoredLaunch>>(cluster.machines.size())};
-  survey_machines(
-      cluster, FetchPlacement{record.run_id, cluster.machines, replica_count},
-      [&](MachineIndex machine, const AgentReply& reply) {
-        if (const auto* stored = std::get_if<StoredLaunch>(&reply)) survey.answers[machine] = *stored;
-      },
-      [&](Duration elapsed) {
-        return survey.has_quorums_with_files() || elapsed >= std::max(timeout, kSurveyTimeout);
-      });
-  if (survey.has_quorums_with_files()) return;
-  throw InputError(
-      "the run was launched with the cluster file {}, and {} does not lead to two machines of each journal group with "
-      "its files, so resuming could lose commits; check --cluster, "
-      "the secret, and that `lomond node` of this build runs",
-      record.cluster_file, cluster_file.string());
-}
-
 ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory) {
   ClusterFile cluster = load_cluster_file(cluster_file);
   const StoredPlacement stored =
@@ -57,8 +34,7 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
   fetch_core_counts(cluster, {spec.cluster.failure_timeout}, !stored.machines.empty());
   resolve_shared_addresses(cluster.machines);
   if (!stored.machines.empty() && std::filesystem::exists(run_directory / kRunRecordFile))
-    check_cluster_has_run(RunArchive(run_directory).get_record(), cluster_file, cluster, run_directory,
-                          spec.cluster.failure_timeout);
+    check_cluster_has_run(RunArchive(run_directory), cluster_file, cluster, spec.cluster.failure_timeout);
   TapeProfile profile;
   if (is_tape_remote(spec, cluster_file)) {
     TapeSurvey survey = RemoteTape(spec, cluster).survey_tape(spec);

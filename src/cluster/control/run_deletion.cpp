@@ -8,6 +8,26 @@
 #include "spec/run_lock.h"
 
 namespace lomond {
+namespace {
+
+bool has_named_machine(const ClusterFile& cluster, const std::string& name) {
+  return std::ranges::count(cluster.machines, name, &MachineSpec::name) > 0;
+}
+
+// Whether the file is missing, or lacks two machines of a journal group, as after it was written for other machines.
+bool lacks_run_machines(const Path& cluster_file, const std::vector<std::string>& replica_machines) {
+  if (!std::filesystem::exists(cluster_file)) return true;
+  const ClusterFile cluster = load_cluster_file(cluster_file);
+  const auto is_missing = [&](NodeIndex replica) {
+    return replica < replica_machines.size() && !has_named_machine(cluster, replica_machines[replica]);
+  };
+  for (NodeIndex replica = 0; replica < replica_machines.size(); ++replica) {
+    if (is_missing(replica) && is_missing(get_peers(replica)[0])) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 std::map<std::string, std::string> RemoteRunDeleter::delete_files(const RemoteRun& run, bool keeps_claimed_run) {
   if (keeps_claimed_run) {
@@ -55,6 +75,16 @@ std::map<std::string, std::string> RemoteRunDeleter::query_machines(const Remote
   return failures;
 }
 
+std::vector<std::string> record_remaining_machines(const Path& parent_directory, const RemoteRun& run,
+                                                   const std::vector<std::string>& names) {
+  const ClusterFile cluster = load_cluster_file(run.cluster_file);
+  std::set<std::string> missing_names(names.begin(), names.end());
+  std::erase_if(missing_names, [&](const std::string& name) { return has_named_machine(cluster, name); });
+  std::vector<std::string> remaining_names(missing_names.begin(), missing_names.end());
+  store_replica_machines(parent_directory, run.run_id, remaining_names);
+  return remaining_names;
+}
+
 bool delete_run_directory(const Path& directory, RemoteRunDeleter& deleter) {
   FileDescriptor lock = lock_run_directory(directory);
   if (!lock.is_open()) return false;
@@ -62,10 +92,12 @@ bool delete_run_directory(const Path& directory, RemoteRunDeleter& deleter) {
   const RunRecord& record = archive.get_record();
   const bool is_remote = !record.cluster_file.empty();
   const bool may_have_continued = is_remote && read_run_status(directory).state != "finished";
-  if (may_have_continued && !std::filesystem::exists(record.cluster_file) && was_running_at_last_status(directory)) {
+  const std::vector<std::string> replica_machines = read_replica_machine_names(directory);
+  if (may_have_continued && was_running_at_last_status(directory) &&
+      lacks_run_machines(record.cluster_file, replica_machines)) {
     throw Error(
-        "its launcher died, and the run may be running: its cluster file {} is missing. Restore that file, or delete "
-        "the directory if that cluster is retired",
+        "its launcher died, and the run may be running: its cluster file {} is missing or lacks its machines. Restore "
+        "that file, or delete the directory if that cluster is retired",
         record.cluster_file);
   }
   if (may_have_continued && is_running_on_cluster(record)) return false;
@@ -77,6 +109,9 @@ bool delete_run_directory(const Path& directory, RemoteRunDeleter& deleter) {
     deleter.release_files(run);
   }
   if (is_remote) record_directory_deletion(directory, RemoteRun::from_record(record), !may_have_continued);
+  const Path parent_directory = std::filesystem::canonical(directory).parent_path();
+  if (is_remote && !read_replica_machines(parent_directory, record.run_id))
+    store_replica_machines(parent_directory, record.run_id, replica_machines);
   // run.bin goes late, so that a deletion which fails can be repeated.
   for (const std::string_view name : {kRemoteRunFile, kRunRecordFile, kRunLockFile}) {
     std::filesystem::remove(directory / name += ".tmp");

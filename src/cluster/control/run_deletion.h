@@ -25,6 +25,11 @@ class RemoteRunDeleter {
   std::set<std::pair<std::string, std::string>> silent_machines_;
 };
 
+// Must follow a deletion on all machines of the run's cluster file. Stores and returns those of `names`, the machines
+// with replicas, that this file lacks.
+std::vector<std::string> record_remaining_machines(const Path& parent_directory, const RemoteRun& run,
+                                                   const std::vector<std::string>& names);
+
 // Deletes the run's own files in the output directory, and the directory if nothing else is in it. Leaves an orphaned
 // entry for any files on a cluster. Returns false if the run is running, and throws Error if that is unknown.
 bool delete_run_directory(const Path& directory, RemoteRunDeleter& deleter);

@@ -16,6 +16,15 @@ std::ptrdiff_t count_colocated_peers(const std::vector<MachineSpec>& machines,
                                [&](NodeIndex peer) { return is_same_machine(machines, placement[peer], machine); });
 }
 
+std::uint32_t read_placement_version(Decoder& decoder, const Path& path) {
+  const auto version = decoder.read<std::uint32_t>();
+  if (version == 0 || version > kPlacementFormatVersion) {
+    throw Error("{} has format version {}; this program reads 1 to {}", path.string(), version,
+                kPlacementFormatVersion);
+  }
+  return version;
+}
+
 }  // namespace
 
 bool is_same_machine(const std::vector<MachineSpec>& machines, MachineIndex first, MachineIndex second) {
@@ -117,11 +126,7 @@ std::optional<StoredPlacement> read_placement(const Path& run_directory, const s
   if (!std::filesystem::exists(path)) return std::nullopt;
   const std::string content = read_file(path);
   Decoder decoder(to_bytes(content));
-  const auto version = decoder.read<std::uint32_t>();
-  if (version == 0 || version > kPlacementFormatVersion) {
-    throw Error("{} has format version {}; this program reads 1 to {}", path.string(), version,
-                kPlacementFormatVersion);
-  }
+  const std::uint32_t version = read_placement_version(decoder, path);
   StoredPlacement placement;
   for (const std::string& name : decoder.read<std::vector<std::string>>()) {
     const auto machine = std::ranges::find(machines, name, &MachineSpec::name);
@@ -132,6 +137,15 @@ std::optional<StoredPlacement> read_placement(const Path& run_directory, const s
     throw Error("{} is damaged: it does not describe exactly {} replicas", path.string(), replica_count);
   }
   return placement;
+}
+
+std::vector<std::string> read_replica_machine_names(const Path& run_directory) try {
+  const std::string content = read_file(run_directory / kPlacementFile);
+  Decoder decoder(to_bytes(content));
+  read_placement_version(decoder, run_directory / kPlacementFile);
+  return decoder.read<std::vector<std::string>>();
+} catch (const Error&) {
+  return {};
 }
 
 }  // namespace lomond

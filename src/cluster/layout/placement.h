@@ -55,5 +55,7 @@ void write_placement(const Path& run_directory, const std::vector<MachineSpec>& 
 // Returns nullopt if the run has no placement file.
 std::optional<StoredPlacement> read_placement(const Path& run_directory, const std::vector<MachineSpec>& machines,
                                               std::size_t replica_count);
+// Returns the name of each replica's machine, or nothing if the placement file is missing or unreadable.
+std::vector<std::string> read_replica_machine_names(const Path& run_directory);
 
 }  // namespace lomond

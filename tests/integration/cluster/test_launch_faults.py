@@ -357,6 +357,15 @@ def test_retention_keeps_a_detached_run_whose_cluster_file_is_missing(network, c
     assert (command[-1] / "run.bin").exists()
 
 
+def test_retention_keeps_a_detached_run_whose_cluster_file_has_other_machines(network, command):
+    network.start_machines(6, TWO_WORKERS)
+    network.cluster_file.write_text(f'secret_file = "secret"\n{MACHINES}')
+    end_launcher(start_run(command), signal.SIGKILL)
+    network.cluster_file.write_text('secret_file = "secret"\nmachine = [{ name = "machine6", address = "192.0.2.6" }]')
+    run_program("runs", network.directory, "--delete-older-than", 0, expected_status=3)
+    assert (command[-1] / "run.bin").exists()
+
+
 def test_resume_without_the_journal_machines_changes_no_stored_path(network, command):
     network.start_machines(5, MACHINES)
     end_launcher(start_run(command), signal.SIGINT)

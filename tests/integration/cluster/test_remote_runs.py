@@ -107,6 +107,37 @@ def test_retention_deletes_only_the_replicas_of_launch_directories_unless_asked(
     assert "another copy of the output directory" in result.stderr
 
 
+def test_retention_deletes_replicas_once_the_cluster_file_names_their_machines_again(tmp_path, network, start_run):
+    runs = tmp_path / "runs"
+    finish_program(start_run(runs / "run"))
+    text = network.cluster_file.read_text()
+    for numbers, expected_count in (("[2-3]", 1), ("1", 0)):
+        network.cluster_file.write_text(text.replace("[1-3]", numbers))
+        errors = run_program("runs", runs, "--delete-older-than", 0).stderr
+        assert len(list(tmp_path.glob("data*/run-*"))) == errors.count("keeps a replica") == expected_count
+    assert not list(runs.glob(".lomond-remote-runs/*"))
+
+
+def test_finished_run_stores_a_new_cluster_path_only_if_the_old_one_fails(tmp_path, network, start_run):
+    run = tmp_path / "runs/run"
+    finish_program(start_run(run))
+    os.utime(run / "run.bin", (0, 0))
+    expected_record = (run / "run.bin").read_bytes()
+    old_file, text = network.cluster_file, network.cluster_file.read_text()
+    network.cluster_file = shutil.copy(old_file, tmp_path / "new.toml")
+    finish_program(start_run(run))
+    assert (run / "run.bin").read_bytes() == expected_record
+    old_file.unlink()
+    network.cluster_file.write_text(text.replace("machine[1-3]", "other[1-3]"))
+    finish_program(start_run(run))
+    assert (run / "run.bin").read_bytes() == expected_record
+    network.cluster_file.write_text(text)
+    finish_program(start_run(run))
+    run_program("verify", run)
+    run_program("runs", run.parent, "--delete-older-than", 1)
+    assert not list(tmp_path.glob("data*/run-*"))
+
+
 def test_retention_keeps_a_run_that_continues_without_its_launcher(tmp_path, network):
     tape = generate_tape(tmp_path / "day.itch", 10_000, 2)
     network.start_machines(4, MACHINES)

@@ -6,7 +6,6 @@
 #include "io/temporary_directory.h"
 #include "journal/directory/journal_identity.h"
 
-
 namespace lomond {
 namespace {
 
