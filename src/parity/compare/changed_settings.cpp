@@ -4,8 +4,10 @@
 #include <map>
 #include <set>
 
+#include "runtime/loading/build_archive.h"
 #include "runtime/loading/build_change.h"
 #include "runtime/loading/installed_packages.h"
+#include "runtime/loading/mapped_file.h"
 
 namespace lomond {
 namespace {
@@ -40,6 +42,10 @@ bool have_same_starting_values(const SessionPair& sessions, std::int64_t Startin
   return collect_values(sessions[0]) == collect_values(sessions[1]);
 }
 
+Path locate_build(const SessionScan& session) {
+  return session.run->get_location().builds_directory / session.get_config().strategy.build;
+}
+
 }  // namespace
 
 std::string list_strategy_changes(const SessionPair& sessions) {
@@ -47,11 +53,8 @@ std::string list_strategy_changes(const SessionPair& sessions) {
   const StrategyConfig& right = sessions[1]->get_config().strategy;
   std::string keys;
   append_key_if(left.kind != right.kind || left.build != right.build, "build", keys);
-  const auto locate_build = [&](std::size_t side) {
-    return sessions[side]->run->get_location().builds_directory / left.build;
-  };
   append_key_if(left.build == right.build && sessions[0]->run != sessions[1]->run &&
-                    has_reordered_data_files(locate_build(0), locate_build(1)),
+                    has_reordered_data_files(locate_build(*sessions[0]), locate_build(*sessions[1])),
                 "the times of the build's data files", keys);
   append_key_if(!have_same_program(sessions), "build of lomond", keys);
   // Earlier builds of lomond hashed only a package's code, so their hashes can differ for an unchanged package.
@@ -130,6 +133,17 @@ bool have_same_starting_positions(const SessionPair& sessions) {
 bool has_upgraded_random_key(const SessionPair& sessions) {
   return !have_same_program(sessions) && sessions[0]->get_config().strategy.random_name.empty() !=
                                              sessions[1]->get_config().strategy.random_name.empty();
+}
+
+bool have_different_build_copies(const SessionPair& sessions) {
+  const Path left = locate_build(*sessions[0]);
+  const Path right = locate_build(*sessions[1]);
+  if (left == right || left.filename() != right.filename() || !is_build_archive(left)) return false;
+  try {
+    return MappedFile(left).get_content() != MappedFile(right).get_content();
+  } catch (const std::exception&) {
+    return false;
+  }
 }
 
 bool have_same_environment(const SessionPair& sessions) { return list_environment_changes(sessions).empty(); }

@@ -108,6 +108,10 @@ Finding explain_outputs(const SessionPair& sessions, Difference difference) {
 Finding explain_strategy(const SessionPair& sessions, Difference difference, std::string observation) {
   if (const std::string keys = list_strategy_changes(sessions); !keys.empty()) {
     observation += fmt::format(". These settings differ: {}.", keys);
+  } else if (have_different_build_copies(sessions)) {
+    observation +=
+        " with the same build and parameters. The strategy is nondeterministic, or it depends on the names or times of "
+        "its nearby files, which differ.";
   } else {
     observation += " with the same build and parameters, so the strategy is nondeterministic.";
   }

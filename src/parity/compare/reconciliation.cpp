@@ -86,10 +86,10 @@ class SessionChecker {
       evidence_.add_finding(std::move(finding));
       check_valuation(own_profit);
     }
-    if (is_same_settings) return;
+    if (is_same_settings && (kind == CheckKind::kAudit || !have_different_build_copies(sessions_))) return;
     CheckResult result = run_check(kind, other_);
     std::optional<Finding> finding = explain_result(kind, other_, result);
-    if (kind == CheckKind::kAudit) return evidence_.add_pair_finding(sessions_, std::move(finding));
+    if (kind == CheckKind::kAudit || is_same_settings) return evidence_.add_pair_finding(sessions_, std::move(finding));
     if (finding && has_upgraded_random_key(sessions_)) {
       // Only a difference that remains with this session's random numbers is the strategy's.
       evidence_.add_undecided_difference(finding->difference, kRandomKeyRule);

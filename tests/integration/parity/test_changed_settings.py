@@ -100,3 +100,19 @@ def test_defect_that_only_one_environment_triggers_is_a_divergence(base_run):
     changes = {"strategy.python": '"defective.py"'}
     check_both_orders(base_run, "not-triggered", changes, "identical", "are equal")
     check_both_orders(base_run, "triggered", changes | NOISE, "strategy", "differ: build.")
+
+
+@pytest.mark.parametrize("noise", [{}, NOISE], ids=["quiet", "noisy"])
+def test_listing_that_the_hash_omits_is_a_divergence(tmp_path, base_run, noise):
+    project = tmp_path / "home" / "project"
+    project.mkdir(parents=True)
+    quantity = '100 * len(list(pathlib.Path(__file__).parent.glob("*.lot")))'
+    (project / "quoter.py").write_text(
+        "import pathlib\n" + STRATEGY.replace('parameters.get_integer("quantity", 100)', quantity))
+    settings = {"tape": str(base_run.parent / "day.itch"), "strategy.python": '"home/project/quoter.py"'}
+    (project / "first.lot").touch()
+    first_run = run_backtest(tmp_path, "first", settings)
+    (project / "unused.txt").touch()
+    check_both_orders(first_run, "unused", settings | noise, "environment" if noise else "identical", "")
+    (project / "second.lot").touch()
+    check_both_orders(first_run, "second", settings | noise, "strategy", "names or times of its nearby files")
