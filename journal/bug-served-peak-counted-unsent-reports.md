@@ -8,4 +8,5 @@ Found by the tester of outside clients, a model.
   A first fix covered only Enter Orders, and a tester of the fixes, a model, showed that a cancel then hid the peak.
   The peak is still a lower bound, because the gateway cannot know when a client reads.
 - **Cost.** A few bytes for each such order. A served peak no longer follows from the exports, which give only a lower bound of it.
+  `tests/statement_checks.py` therefore reads these entries from the replicas.
 - **Test.** `test_order_is_open_until_its_final_report_has_committed`.

@@ -5,14 +5,24 @@ import json
 from collections import Counter, defaultdict
 
 from harness import run_program
+from promises.replica_disks import read_saved_records
+from promises.stream_formats import decode_session
 
 
 def get_position_change(fill):
     return fill["quantity"] if fill["side"] == "buy" else -fill["quantity"]
 
 
+def read_committed_report_counts(run, username):
+    """Returns the reports that had committed when the gateway read an outside client's order message, by the index
+    of each message that preceded a commit. No export has these counts, so they come from the run's local replicas."""
+    stream = f"live/{username}"
+    return decode_session(read_saved_records(run / "journal", [stream], 2)[stream]).delivered_report_counts
+
+
 class ExportedSession:
-    def __init__(self, run, path, name, starting_positions, may_be_unfinished=False, may_be_misdelivered=False):
+    def __init__(self, run, path, name, starting_positions, may_be_unfinished=False, may_be_misdelivered=False,
+                 is_served=False):
         inputs, outputs, reports = (
             run_program("export", f"{run}:{path}", "--strategy", name, "--stream", stream, "--format", "jsonl",
                         expected_status=None) for stream in ("inputs", "outputs", "reports"))
@@ -21,6 +31,7 @@ class ExportedSession:
             assert export.returncode in (0, 3 if may_be_unfinished or is_misdelivered else 0), (
                 export.args, export.returncode, export.stderr)
         self.starting_positions = starting_positions
+        self.committed_report_counts = read_committed_report_counts(run, name) if is_served else {}
         self.input_lines, self.input_error = inputs.stdout.splitlines(), inputs.stderr if inputs.returncode else ""
         self.outputs = list(map(json.loads, outputs.stdout.splitlines()))
         # Only `inputs` has event indices, and only `reports` adds the order's terms to a rejection or cancellation.
@@ -54,7 +65,9 @@ class ExportedSession:
 
     def count_open_orders_and_races(self):
         open_shares, canceled_ids, peak, race_count = {}, set(), 0, 0
-        for row in sorted(self.reports + self.orders, key=lambda row: row["event_index"]):
+        orders = [row | {"event_index": self.committed_report_counts.get(index, row["event_index"] + 1) - 1}
+                  for index, row in enumerate(self.orders)]
+        for row in sorted(self.reports + orders, key=lambda row: row["event_index"]):
             order_id, kind = row["client_order_id"], row["type"]
             if kind == "cancel" and not row["quantity"]:
                 canceled_ids.add(order_id)

@@ -95,11 +95,6 @@ class StatementChecker:
         totals = {path: session.compute_totals() for path, session in self.sessions.items()}
         for path, expected in totals.items():
             for key in expected.keys() & self.summary[path].keys():
-                if key == "peak_open_orders" and "live_vs_audit" in self.summary:
-                    # No export shows which reports had committed when the gateway read an order.
-                    submission_count = sum(row["type"] == "submit" for row in self.sessions[path].orders)
-                    yield f"total {key}", expected[key] <= self.summary[path][key] <= submission_count
-                    continue
                 yield f"total {key}", abs(self.summary[path][key] - expected[key]) < MONEY_TOLERANCE
         for measure in self.summary.get("deviation", {}).get("measures", []):
             if (name := measure["name"]) in totals["sim"]:
@@ -256,7 +251,7 @@ def create_checkers(run):
         yield StatementChecker(summary, {
             path: ExportedSession(run, path, name, entry.get("starting_positions", {}),
                                   may_be_unfinished=not is_final and "incomplete" in verdicts,
-                                  may_be_misdelivered="adapter" in verdicts)
+                                  may_be_misdelivered="adapter" in verdicts, is_served="live_vs_audit" in summary)
             for path in OTHER_PATH if path in summary})
 
 

@@ -47,7 +47,10 @@ def test_session_beyond_its_quota_halts_alone_with_final_states(tmp_path):
         (report.token, "h") for report in reports if report.type == "A"] != []
     assert split_frames(export_stream(venue.output_directory, "live", "reports", "FLOOD")) == messages
     run_program("verify", venue.output_directory, expected_status=3)
-    assert "quota" in read_summary(venue.output_directory)["strategies"][0]["live_vs_audit"]["explanation"]
+    summary = read_summary(venue.output_directory)["strategies"][0]
+    assert "quota" in summary["live_vs_audit"]["explanation"]
+    orders = split_frames(export_stream(venue.output_directory, "live", "outputs", "FLOOD"))
+    assert summary["live"]["order_messages"] == len(orders) > 10_000
 
 
 def test_checkpoints_of_an_idle_session_do_not_count_for_its_quota(tmp_path):

@@ -1,5 +1,6 @@
 """[limits] apply to each outside client."""
 
+import re
 import signal
 
 import pytest
@@ -8,6 +9,7 @@ from nasdaq_client import encode_cancel, encode_enter
 from report_checks import check_report
 from report_page import evaluate_script
 from served_venue import ASK, PASSIVE_PRICE, ServedVenue
+from statement_checks import create_checkers, list_false_statements
 
 SPEC = """[limits]
 max_peak_position = 100
@@ -47,6 +49,20 @@ def test_order_beyond_a_limit_has_its_arrival_time(tmp_path):
     check_report(venue.output_directory)
 
 
+def test_context_of_a_breach_states_no_send_time(tmp_path):
+    with ServedVenue(tmp_path, "[limits]\nmax_peak_position = 50\n") as venue:
+        client = venue.start_session()
+        client.send_messages(encode_enter("1", ASK), encode_cancel("1"), encode_enter("2", PASSIVE_PRICE))
+        client.read_reports(3)
+        venue.process.send_signal(signal.SIGINT)
+        finish_program(venue.process, 1)
+    [breach] = read_summary(venue.output_directory)["strategies"][0]["limit_breaches"]
+    assert "race" not in breach
+    page = (venue.output_directory / "report.html").read_text()
+    assert list(map(int, re.findall(r'"kind": ?"order", ?"strategy_time": ?(\d+)', page))) == [
+        row["arrival_timestamp"] for row in export_rows(venue.output_directory, "live", "outputs")]
+
+
 @pytest.mark.parametrize("has_cancels", [False, True])
 def test_order_is_open_until_its_final_report_has_committed(tmp_path, has_cancels):
     with ServedVenue(tmp_path, 'failure_timeout = "60s"\n[limits]\nmax_peak_open_orders = 2\n') as venue:
@@ -66,6 +82,11 @@ def test_order_is_open_until_its_final_report_has_committed(tmp_path, has_cancel
         finish_program(venue.process, 1)
     assert read_summary(venue.output_directory)["strategies"][0]["live"]["peak_open_orders"] == 3
     run_program("verify", venue.output_directory, expected_status=3)
+    [checker] = create_checkers(venue.output_directory)
+    assert list_false_statements([checker]) == []
+    for false_peak in (2, 4):
+        checker.summary["live"]["peak_open_orders"] = false_peak
+        assert list_false_statements([checker]) == [("TRADER", "total peak_open_orders")]
 
 
 def test_client_that_awaits_each_final_report_has_one_open_order(tmp_path):
@@ -76,3 +97,14 @@ def test_client_that_awaits_each_final_report_has_one_open_order(tmp_path):
             client.read_reports(2)
         venue.interrupt_venue()
     assert read_summary(venue.output_directory)["strategies"][0]["live"]["peak_open_orders"] == 1
+
+
+def test_fill_after_a_cancel_is_counted(tmp_path):
+    with ServedVenue(tmp_path, duration_seconds=4) as venue:
+        client = venue.start_session()
+        client.send_messages(encode_enter("1", ASK), encode_cancel("1"))
+        assert [report.type for report in client.read_reports(2)] == ["A", "E"]
+        finish_program(venue.process)
+    [checker] = create_checkers(venue.output_directory)
+    assert checker.summary["live"]["cancel_fill_races"] == 1
+    assert list_false_statements([checker]) == []

@@ -11,6 +11,7 @@ from promises.encoding import Decoder, hash_bytes
  SAVED_PREDICTION, DELIVERED_REPORTS, PREDICTION_MODE) = range(17)
 ORDER_COMMAND, TIMER_COMMAND, SIGNAL_COMMAND = range(3)
 CHUNK_INFO_LAYOUT = "uuuuu"
+CLIENT_TOKEN_LAYOUT = "7741"  # The text has 14 bytes.
 ORDER_LAYOUT = "u1uu81uuu1"
 TIMER_LAYOUT = "uss1"
 TAPE_HASH_TAG = 9
@@ -35,6 +36,7 @@ class SavedSession:
     timers: dict[int, tuple[int, int]] = field(default_factory=dict)  # Deadline and period by timer id.
     predicted_timers: set[tuple[int, int, int]] = field(default_factory=set)  # Timer id, deadline and period.
     order_count: int = 0
+    delivered_report_counts: dict[int, int] = field(default_factory=dict)  # By the index of the next order.
     delivery_stamps: dict[int, int] = field(default_factory=dict)  # The end of the feed by delivery time.
     frontiers: dict[int, int] = field(default_factory=dict)  # The inputs delivered before each record, by its index.
 
@@ -130,7 +132,11 @@ def decode_session(records: list[bytes]) -> SavedSession:
             elif entry == VENUE_CHECKPOINT:
                 decoder.read_fields("usssuu")
                 decoder.read_string()
-            elif entry in (FRONTIER_DIGEST, ARRIVAL_STAMP, DELIVERED_REPORTS, PREDICTION_MODE):
+            elif entry == DELIVERED_REPORTS:
+                session.delivered_report_counts[session.order_count] = decoder.read_unsigned()
+            elif entry == CLIENT_TOKEN:
+                decoder.read_fields(CLIENT_TOKEN_LAYOUT)
+            elif entry in (FRONTIER_DIGEST, ARRIVAL_STAMP, PREDICTION_MODE):
                 decoder.read_unsigned()
             else:
                 raise ValueError(f"unexpected session entry index={entry}")

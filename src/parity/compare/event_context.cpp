@@ -9,7 +9,8 @@ EventContext read_event_context(const SessionScan& session, const SessionEvent& 
   try {
     // A fill that a strategy has missed leaves its position wrong until the next check, however late that is.
     const bool is_position_check = event.get_failed_check() != nullptr && event.get_failed_check()->is_position_check();
-    context.race = find_preceding_race(session, symbol, event, is_position_check);
+    // A race needs the times at which orders were sent, which an outside client does not tell.
+    if (session.coverage.is_replayable) context.race = find_preceding_race(session, symbol, event, is_position_check);
     context.timeline = read_timeline(session, event.time);
     if (!event.event_index) return context;
     Difference position = locate_input({session}, *event.event_index);

@@ -168,8 +168,10 @@ std::vector<SessionEvent> read_timeline(const SessionScan& session, Timestamp ti
   for (std::size_t later_count = 0; later_count < kTimelineEventsPerDirection;) {
     const SessionEvent* event = reader.find_event(is_listed);
     if (event == nullptr) break;
-    events.push_back(*event);
-    if (event->time >= time) ++later_count;
+    SessionEvent& listed = events.emplace_back(*event);
+    // An outside client's send times are unknown.
+    if (!session.coverage.is_replayable) listed.time = listed.arrival_time.value_or(listed.time);
+    if (listed.time >= time) ++later_count;
     if (events.size() - later_count > kTimelineEventsPerDirection) events.pop_front();
   }
   return {events.begin(), events.end()};

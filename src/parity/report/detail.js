@@ -153,7 +153,7 @@ function createTimelines(timelines, labels, markerLabel = "split") {
   const note = `around ${formatTime(timelines.split_time)}; orders go down, reports go up, fills are bold`;
   return createSection("wide", "Order timelines", note, drawTimelines(timelines, labels, markerLabel),
     createHtml("details", {}, createHtml("summary", {}, "Messages"),
-      createTable(["Sent or delivered", ...createSideLabels(labels)],
+      createTable([isServed ? "At the venue" : "Sent or delivered", ...createSideLabels(labels)],
         rows.map((row) => createRow([createTime(row.time), ...row.cells])), { class: "timeline" })));
 }
 

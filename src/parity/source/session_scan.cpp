@@ -86,7 +86,9 @@ class SessionScanner {
     const Halt* halt = scan_.get_halt();
     deliver_reports(halt != nullptr ? halt->report_count.value_or(UINT64_MAX) : UINT64_MAX);
     // The worker's totals include the unsent orders of the failed call, and lack whatever it had yet to recover.
-    if (halt != nullptr && limits_ != nullptr && scan_.coverage.is_replayable) scan_.end->totals = ledger_.get_totals();
+    // A gateway counts no races, and stores no totals at a halt.
+    if (scan_.end && limits_ != nullptr && (halt != nullptr || !scan_.coverage.is_replayable))
+      scan_.end->totals = ledger_.get_totals();
   }
 
   bool read_header() {

@@ -39,7 +39,7 @@ struct SessionScan {
   std::vector<ScannedMark> marks;  // Includes that of the SessionEnd, unless it is a halt.
   std::uint64_t input_count = 0;   // The last frontier.
   std::uint64_t report_count = 0;  // Includes reports that were not delivered.
-  std::optional<SessionEnd> end;   // A scan with limits recounts the totals of a halted strategy from its stream.
+  std::optional<SessionEnd> end;   // A scan with limits recounts the totals of a halted or outside session.
   bool is_sealed = false;          // The stream and its feed are sealed and intact.
   bool is_end_proven = false;      // See RecordSource.
   std::string damage;              // Why the rest of the stream, or its feed, is unreadable.

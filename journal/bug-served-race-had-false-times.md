@@ -1,0 +1,10 @@
+# The race before an outside client's breach had a false delay
+
+Found by the tester of outside clients, a model.
+
+- **Symptom.** After 3 s without messages, a fill was said to be delivered 3.02 s after a cancel that had been sent 19 ms earlier. Another race
+  named an order that followed the breach.
+- **Cause.** A client's stream gives an order the time of the preceding report, and the race took that for its send time. The breach's timeline did the same.
+- **Fix.** A client's breach has no race, and its timeline has the arrival times. Arrival times cannot replace the send times in a race: a report that the venue
+  made before an order arrived may or may not have reached the client before it sent that order.
+- **Test.** `test_context_of_a_breach_states_no_send_time`.
