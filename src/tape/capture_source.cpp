@@ -102,6 +102,9 @@ class CaptureSource final : public ByteSource {
       requesters_.insert({datagram.source, header->session});
       return;
     }
+    // A request for 65,535 messages has the bytes of an end of session, but not the destination of the feed.
+    if (packet && header->is_end_of_session() && !is_itch_destination(datagram.destination))
+      requesters_.insert({datagram.source, header->session});
     const ChannelKey key{datagram.destination, header->session};
     const bool is_truncated = datagram.payload.size() < datagram.original_size;
     if (!packet && !channel_indices_.contains(key) &&
@@ -134,6 +137,11 @@ class CaptureSource final : public ByteSource {
     if (itch_channels_.empty()) return nullptr;
     const auto entry = channel_indices_.find({destination, itch_channels_.front()->key.session});
     return entry == channel_indices_.end() ? nullptr : &channels_[entry->second];
+  }
+
+  bool is_itch_destination(const CapturedEndpoint& destination) const {
+    const CapturedChannel* channel = find_channel(destination);
+    return channel != nullptr && channel->protocol == ChannelProtocol::kItch;
   }
 
   void add_truncated_header(const CapturedDatagram& datagram) {

@@ -1,22 +1,16 @@
 """Packet captures of MoldUDP64 as tapes."""
 
 import gzip
-import socket
 import struct
 import subprocess
 
 import pytest
+from handmade_capture import (CLIENT, CLIENT_REQUESTS, FEED_A, FEED_B, LINK_LAYERS, OTHER_PORT, SERVER, encode_frame,
+                              encode_frames, encode_packet, write_capture, write_frames, write_records)
 from harness import export_stream, generate_tape, run_program, run_spec
-from nasdaq_client import add_length_prefix, split_frames
+from nasdaq_client import add_length_prefix
 
 MESSAGE_COUNT, MESSAGES_PER_PACKET = 1000, 10
-# The link type and the bytes before the IP header.
-LINK_LAYERS = {"ethernet": (1, bytes(12) + b"\x08\0"), "vlan": (1, bytes(12) + b"\x88\xa8\0\1\x81\0\0\2\x08\0"),
-               "cooked": (113, bytes(14) + b"\x08\0"), "cooked2": (276, b"\x08\0" + bytes(18)), "raw": (101, b""),
-               "ipv6": (1, bytes(12) + b"\x86\xdd"), "wireless": (105, b""),
-               "legacy_vlan": (1, bytes(12) + b"\x91\0\0\1\x81\0\0\2\x08\0")}
-FEED_A, FEED_B, OTHER_PORT = ("233.252.0.1", 26_400), ("233.252.0.2", 26_400), ("233.252.0.1", 26_401)
-SERVER, CLIENT, CLIENT_REQUESTS = ("192.0.2.1", 26_400), ("192.0.2.2", 26_400), ("192.0.2.2", 40_000)
 
 
 @pytest.fixture(scope="module")
@@ -24,50 +18,9 @@ def tape(tmp_path_factory):
     return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", MESSAGE_COUNT, 2)
 
 
-def encode_packet(tape, sequence, count, session=b"SESSION001"):
-    messages = split_frames(tape.read_bytes())[sequence - 1:][:count]
-    return struct.pack(">10sQH", session, sequence, count) + b"".join(map(add_length_prefix, messages))
-
-
 @pytest.fixture(scope="module")
 def packets(tape):
     return [encode_packet(tape, first, MESSAGES_PER_PACKET) for first in range(1, MESSAGE_COUNT, MESSAGES_PER_PACKET)]
-
-
-def encode_frame(payload, destination=FEED_A, link_layer="ethernet", source=SERVER):
-    datagram = struct.pack(">HHH2x", source[1], destination[1], 8 + len(payload)) + payload
-    addresses = socket.inet_aton(source[0]) + socket.inet_aton(destination[0])
-    ip_header = (struct.pack(">B3xHB33x", 0x60, len(datagram), 17) if link_layer == "ipv6"
-                 else struct.pack(">BxH5xB2x", 0x45, 20 + len(datagram), 17) + addresses)
-    return LINK_LAYERS[link_layer][1] + ip_header + datagram + b"trailer"
-
-
-def encode_frames(payloads, destination=FEED_A, link_layer="ethernet"):
-    return [encode_frame(payload, destination, link_layer) for payload in payloads]
-
-
-def write_frames(path, frames, link_layer="ethernet", snapshot_length=65_535, byte_order="<"):
-    content = struct.pack(byte_order + "IHH8xII", 0xA1B2C3D4, 2, 4, snapshot_length, LINK_LAYERS[link_layer][0])
-    for frame in frames:
-        captured = frame[:snapshot_length]
-        content += struct.pack(byte_order + "8xII", len(captured), len(frame)) + captured
-    path.write_bytes(content)
-    return path
-
-
-def write_capture(path, payloads, link_layer="ethernet", **file_options):
-    return write_frames(path, encode_frames(payloads, link_layer=link_layer), link_layer, **file_options)
-
-
-def write_records(directory, packets, records):
-    """A record is a channel, an index in `packets`, and `t` or `b` for a truncated header or body, or `h` for a
-    heartbeat."""
-    frames = []
-    for channel, index, *suffix in records.split():
-        payload = packets[int(index)][:18] + bytes(2) if "h" in suffix else packets[int(index)]
-        frame = encode_frame(payload, {"A": FEED_A, "B": FEED_B, "R": CLIENT}[channel])
-        frames.append(frame[:{"t": 54, "b": 70}.get("".join(suffix))])
-    return write_frames(directory / "day.pcap", frames)
 
 
 def encode_pcapng_section(payloads, packet_block_type, byte_order):
@@ -245,10 +198,12 @@ def test_other_protocols_with_the_same_session_name_are_ignored(tmp_path, tape, 
 def test_redundant_channels_and_retransmissions_fill_gaps(tmp_path, tape, packets):
     incomplete = packets[:5] + packets[6:]
     request = encode_frame(packets[5][:20], SERVER, source=CLIENT_REQUESTS)
+    largest_request = encode_frame(packets[5][:18] + b"\xff\xff", SERVER, source=CLIENT_REQUESTS)
     retransmission = encode_frame(packets[5], CLIENT_REQUESTS)
     for frames in (encode_frames(incomplete) + encode_frames([encode_packet(tape, 45, 20)], FEED_B),
                    encode_frames(incomplete) + [retransmission],
-                   encode_frames(incomplete, CLIENT) + [request, retransmission]):
+                   encode_frames(incomplete, CLIENT) + [request, retransmission],
+                   encode_frames(incomplete, CLIENT) + [largest_request, retransmission]):
         assert summarize_tape(write_frames(tmp_path / "day.pcap", frames)) == summarize_tape(tape)
 
 
