@@ -55,7 +55,7 @@ const COLUMNS = [
 ];
 
 const strategyRows = new Map(run.strategies.map((strategy) => [strategy,
-  createHtml("a", { class: "row", href: `#${strategy.name}/${getSeverestKey(strategy)}`, title: strategy.name, onclick: revealDetail },
+  createHtml("a", { class: "row", href: `#${strategy.name}/${getSeverestKey(strategy)}`, title: strategy.name, onclick: handleRowClick },
     COLUMNS.map((column) => column.createCell(strategy)))]));
 
 // A second click reverses the order, and a third restores the order of importance.
@@ -97,8 +97,11 @@ function selectTab(name, key) {
   getElement("detail").querySelector("[aria-pressed=true]").focus();
 }
 
-// On a narrow screen, the view is below the list.
-function revealDetail() {
+function handleRowClick(event) {
+  if (event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return; // The browser opens the link elsewhere.
+  // No hashchange event follows if location.hash is stale and equals the row's.
+  showSelectedStrategy(event.currentTarget.hash);
+  // On a narrow screen, the view is below the list.
   setTimeout(() => getElement("detail").scrollIntoView());
 }
 

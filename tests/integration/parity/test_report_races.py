@@ -139,6 +139,19 @@ def test_view_follows_a_held_arrow_key(run, tmp_path):
     assert focused_name == shown_name == "limited"
 
 
+def test_click_opens_the_row_of_a_stale_address(run, tmp_path):
+    """The address keeps an earlier row if the browser ignores history changes, so its link causes no hashchange."""
+    clicked_name, shown_names = evaluate_script(run, tmp_path, """
+        const row = rows.firstChild, getShownName = () => detail.querySelector("h2").firstChild.textContent;
+        history.replaceState(null, "", row.hash);
+        history.replaceState = () => {};
+        row.dispatchEvent(new KeyboardEvent("keydown", { key: "ArrowDown", bubbles: true }));
+        const nameBeforeClick = getShownName();
+        row.click();
+        return [row.title, [nameBeforeClick, getShownName()]];""")
+    assert shown_names == ["limited", clicked_name] and clicked_name != "limited"
+
+
 def test_page_fits_a_phone(run, tmp_path):
     """Chromium's windows are at least 500 pixels wide, so the page is copied into a frame."""
     page_width, name_widths = evaluate_script(run, tmp_path, """
