@@ -13,5 +13,6 @@ Found by a tester of the fixes, a model.
 - **Cost.** An excerpt without a stated end gets status 2 for a truncated duplicate in its middle. Its captured payloads equal those of the incomplete capture.
 - **Not fixable.** One channel loses packet 2 and has a truncated packet 4 in its position, and the other has only packets 1 and 2. With packets of equal length, that
   capture equals a complete one with a truncated packet 2. It is read as an excerpt, like one that never captured packet 4.
+  `test_truncated_last_packet_at_a_gap_that_another_channel_fills_is_reported` is expected to fail.
 - **Tests.** `test_truncated_header_before_reordered_packets_is_a_gap`, `test_truncated_header_is_a_gap_unless_a_later_packet_bounds_it` and
   `test_last_frame_that_is_truncated_before_its_payload_is_a_gap`.

@@ -9,3 +9,11 @@ def write_strategies(directory, class_bodies):
         (directory / f"{name}.py").write_text("import os, signal, time\nimport lomond\nclass Tested(lomond.Strategy):\n"
                                               + textwrap.indent(textwrap.dedent(body), "    "))
     return "".join(f'[[strategy]]\npython = "{name}.py"\n' for name in class_bodies)
+
+
+def format_random_bit_strategy(path):
+    """Returns a class body whose signal stands for a random bit: only the worker of `path` draws 1."""
+    return f"""
+        def on_start(self, context):
+            context.record_signal("bit", open("/proc/self/comm").read().strip() == "lomond-{path}")
+    """

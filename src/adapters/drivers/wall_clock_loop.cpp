@@ -1,5 +1,10 @@
 #include "adapters/drivers/wall_clock_loop.h"
 
+#include <chrono>
+#include <thread>
+
+#include "base/planted_bug.h"
+
 namespace lomond {
 namespace {
 
@@ -53,8 +58,9 @@ void WallClockLoop::drive_session() {
   }
 }
 
-Timestamp WallClockLoop::get_delivery_time(std::uint64_t /*sequence*/, Timestamp venue_time,
+Timestamp WallClockLoop::get_delivery_time(std::uint64_t sequence, Timestamp venue_time,
                                            Timestamp previous_delivery_time) const {
+  if (is_bug_planted("late_report") && sequence == 5) std::this_thread::sleep_for(std::chrono::milliseconds(50));
   return std::max({read_clock(), venue_time + 1, previous_delivery_time});
 }
 

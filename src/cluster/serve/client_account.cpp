@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/planted_bug.h"
-#include "cluster/nodes/feed_retention.h"
 #include "cluster/serve/serve_intervals.h"
 #include "runtime/stream/session_reader.h"
 
@@ -33,6 +32,7 @@ ClientAccount::ClientAccount(const ClientServices& services, JournalStore& store
       sink_(store.open_sink(stream_, StreamClass::kDependent)),
       exchange_timer_(services.loop, [this] { begin_exchange(); }),
       seal_timer_(services.loop, [this] { close_drained_input(); }) {
+  if (is_bug_planted("long_login_window")) seal_policy_ = SealPolicy(kMaxSealDelay);
   if (sink_->get_record_count() == 0) {
     sink_->append_record(encode_session_header({make_session_config(services.launch.plan.record.spec, username)}));
     return;
@@ -72,16 +72,13 @@ void ClientAccount::receive_message(ByteSpan message) {
 void ClientAccount::attach_connection(EventLoop::Callback observer, std::function<bool()> has_unread_input) {
   observer_ = std::move(observer);
   has_unread_input_ = std::move(has_unread_input);
-  has_new_connection_ = seal_timer_.is_scheduled();
+  if (seal_timer_.is_scheduled()) seal_policy_.record_login();
 }
 
 void ClientAccount::close_drained_input() {
-  seal_delay_ += kSealDelay;
-  // A disconnected client may still log in and resend its unanswered messages.
-  const Duration login_window = kLingerTime * (is_bug_planted("long_login_window") ? 15 : 1);
-  const bool expects_input = std::exchange(has_new_connection_, false) || session_.get_queued_count() > 0 ||
-                             (observer_ ? has_unread_input_() : seal_delay_ < login_window);
-  if (expects_input && seal_delay_ < kMaxSealDelay) return seal_timer_.schedule_once(kSealDelay);
+  const bool is_connected = static_cast<bool>(observer_);
+  const bool has_pending_input = session_.get_queued_count() > 0 || (is_connected && has_unread_input_());
+  if (!seal_policy_.check_input({is_connected, has_pending_input})) return seal_timer_.schedule_once(kSealDelay);
   is_input_closed_ = true;
   schedule_exchange();
 }

@@ -5,6 +5,7 @@
 #include "cluster/matching/engine_router.h"
 #include "cluster/serve/client_journal.h"
 #include "cluster/serve/input_monitor.h"
+#include "cluster/serve/seal_policy.h"
 #include "feed/tape_clock.h"
 
 namespace lomond {
@@ -73,8 +74,7 @@ class ClientAccount {
   std::size_t uncommitted_size_ = 0;
   std::uint64_t journal_size_ = 0;  // Of the stream's records after its header.
   std::uint64_t login_count_ = 0;
-  Duration seal_delay_ = 0;
-  bool has_new_connection_ = false;  // Since seal_timer_ was scheduled.
+  SealPolicy seal_policy_;
   bool is_input_closed_ = false;
   bool is_idle_ = false;  // It has started, and no exchange is running.
 };

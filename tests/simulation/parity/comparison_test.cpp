@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "adapters/session/venue_log.h"
 #include "base/counters.h"
 #include "io/temporary_directory.h"
 #include "parity/source/bundle.h"
@@ -334,6 +335,33 @@ TEST_F(ComparisonTest, ReplayThatMiscopiesAFillIsNotBlamedOnAVenue) {
   for (const char* path : {"sim", "live"}) run_.run_path(path, kConfig);
   run_.copy_records(miscopied_run, "replay");
   EXPECT_EQ(compare_paths("sim", "replay").verdict, Verdict::kAdapter);
+}
+
+TEST_F(ComparisonTest, OnlyAnAdapterHaltForAnAlteredReplyIsADivergence) {
+  for (const char* path : {"sim", "live"}) run_.run_path(path, kConfig, {Defect::kException, 100});
+  const SessionScan sim = run_.scan_path("sim");
+  const auto get_verdict = [&](HaltCause cause, std::string_view reason) {
+    SessionScan live = run_.scan_path("live");
+    Halt& halt = live.end.value().halt.value();
+    halt.cause = cause;
+    halt.reason = reason;
+    return compare_sessions({&sim, &live}, {make_replayer()}).verdict;
+  };
+  EXPECT_EQ(get_verdict(HaltCause::kAdapter, kAlteredReplyReason), Verdict::kAdapter);
+  EXPECT_EQ(get_verdict(HaltCause::kAdapter, "lost feed packets cannot be recovered"), Verdict::kIncomplete);
+  EXPECT_EQ(get_verdict(HaltCause::kVenue, kAlteredReplyReason), Verdict::kIncomplete);
+}
+
+TEST_F(ComparisonTest, WrongFillBeforeAnAlteredReplyIsBlamedOnTheVenue) {
+  run_.run_path("sim", kConfig);
+  run_.run_path("live", kConfig, {Defect::kFillPrice, 100});
+  const SessionScan sim = run_.scan_path("sim");
+  SessionScan live = run_.scan_path("live");
+  live.end.value().halt = {.cause = HaltCause::kAdapter,
+                           .event_index = live.input_count,
+                           .reason = std::string(kAlteredReplyReason),
+                           .report_count = live.report_count};
+  EXPECT_EQ(compare_sessions({&sim, &live}, {make_replayer()}).verdict, Verdict::kVenue);
 }
 
 TEST_F(ComparisonTest, ChangedParameterIsFoundBesideAnUpgradedRandomKey) {
