@@ -358,10 +358,11 @@ def test_retention_keeps_a_detached_run_whose_cluster_file_is_missing(network, c
 
 
 def test_retention_keeps_a_detached_run_whose_cluster_file_has_other_machines(network, command):
-    network.start_machines(6, TWO_WORKERS)
-    network.cluster_file.write_text(f'secret_file = "secret"\n{MACHINES}')
+    network.start_machines(5, MACHINES)
     end_launcher(start_run(command), signal.SIGKILL)
     network.cluster_file.write_text('secret_file = "secret"\nmachine = [{ name = "machine6", address = "192.0.2.6" }]')
+    network.start_machine(6)
+    wait_until(lambda: run_shell("ss -Hltn sport 7400", network.get_prefix(6)))
     run_program("runs", network.directory, "--delete-older-than", 0, expected_status=3)
     assert (command[-1] / "run.bin").exists()
 
