@@ -5,6 +5,7 @@
 #include "journal/directory/collected_copy.h"
 #include "journal/directory/directory_store.h"
 #include "parity/report/comparison_output.h"
+#include "parity/source/bundle.h"
 #include "parity/verify/verification.h"
 
 namespace lomond {
@@ -19,8 +20,17 @@ bool is_run_unstarted(const RunLocation& location) {
   return status.progress == 0 && status.tape_time == 0 && !is_run_finished(location.path);
 }
 
+std::vector<VerificationMessage> verify_bundle(const Path& bundle_path) {
+  try {
+    check_bundle_blocks(bundle_path);
+    return {};
+  } catch (const Error& error) {
+    return {{kViolation, error.what()}};
+  }
+}
+
 std::vector<VerificationMessage> verify_replicas(const RunLocation& location) {
-  if (!std::filesystem::is_directory(location.path)) return {};
+  if (!std::filesystem::is_directory(location.path)) return verify_bundle(location.path);
   const RunArchive archive(location.path);
   const Path directory = archive.get_journal_directory();
   JournalVerification journal;

@@ -257,4 +257,12 @@ std::unique_ptr<RunReader> open_bundle(const Path& bundle_path) {
                                      [file] { return std::make_unique<BundleStore>(file); });
 }
 
+void check_bundle_blocks(const Path& bundle_path) {
+  const BundleFile file(bundle_path);
+  Bytes content;
+  for (const BundleStream& stream : file.get_index().streams) {
+    for (const RecordBlock& block : stream.blocks) file.read_block(block.extent, content);
+  }
+}
+
 }  // namespace lomond

@@ -16,4 +16,7 @@ void write_bundle(const RunReader& run, const StrategyConfig& strategy, std::spa
 // Throws InputError unless the file is a bundle of this version, and Error if its index is damaged.
 std::unique_ptr<RunReader> open_bundle(const Path& bundle_path);
 
+// Throws Error if a block is damaged, including one that no reader needs.
+void check_bundle_blocks(const Path& bundle_path);
+
 }  // namespace lomond

@@ -249,6 +249,19 @@ def test_bundle_replaces_the_run_directory(tmp_path, tape, noisy_run):
     assert "format version 127" in run_program("verify", bundle, expected_status=2).stderr
 
 
+def test_verify_checks_the_blocks_of_idle_partitions(tmp_path, noisy_run):
+    bundle = tmp_path / "recorder.bundle"
+    run_program("bundle", noisy_run, "--strategy", "recorder", "--output", bundle)
+    run_program("verify", bundle)
+    content = bundle.read_bytes()
+    block_offsets = [match.start() for match in re.finditer(re.escape(b"\x28\xb5\x2f\xfd"), content)]
+    # Most blocks belong to partitions without the strategy's instrument.
+    offset = block_offsets[len(block_offsets) // 2]
+    bundle.write_bytes(content[:offset] + b"\0" + content[offset + 1:])
+    run_program("diff", f"{bundle}:live", f"{bundle}:replay")
+    assert f"damaged block at byte {offset}".encode() in run_program("verify", bundle, expected_status=1).stdout
+
+
 def test_usage_errors_name_the_fix(noisy_run, tape):
     live = f"{noisy_run}:live"
     for arguments, expected_words in [
