@@ -92,7 +92,8 @@ class TapeRequirements {
                          suggestion.empty() ? "; `lomond tape info` shows its symbols" : suggestion);
     }
     if (latest_time_ <= tape.end_time) return "";
-    return fmt::format("{} is {}, but the tape ends at {}", latest_time_origin_, format_time_of_day(latest_time_),
+    return fmt::format("{} is {}, but {} at {}", latest_time_origin_, format_time_of_day(latest_time_),
+                       end_time_ == kNever ? "the tape ends" : "the tape's last message before [wall] 'end_time' is",
                        format_time_of_day(tape.end_time));
   }
 
