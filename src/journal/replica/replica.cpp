@@ -15,6 +15,7 @@ Replica::Replica(int replica_index, std::uint64_t incarnation, Storage& storage,
       network_(network),
       file_loss_(file_loss) {
   if (is_bug_planted("vote_before_recovery")) is_serving_ = true;
+  if (is_serving_ && !storage.is_repaired()) storage.repair_files();
   incarnations_.at(replica_index) = incarnation;
   view_ = incarnations_;
   for (StoredStream& stored : storage.get_streams()) register_stream(stored);
