@@ -2,6 +2,10 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <iterator>
+
+#include "base/codec.h"
 #include "base/diagnostic.h"
 #include "cli/command.h"
 #include "cluster/control/remote_journal.h"
@@ -18,6 +22,23 @@
 namespace lomond {
 namespace {
 
+// Some runs with session format 3, and all earlier ones, have no check streams.
+constexpr std::uint32_t kFirstSessionVersionWithChecks = 4;
+
+// Returns the streams of the strategy's checks, which end after its sessions.
+std::vector<std::string> list_check_streams(JournalStore& store, const StrategySpec& strategy) {
+  const std::string& name = strategy.sim.strategy.name;
+  const auto source = store.open_source(get_session_stream("live", name), 0, ReadMode::kCommitted);
+  const auto header = source->read_record();
+  if (strategy.sim == strategy.live || !header ||
+      Decoder(*header).read<std::uint32_t>() < kFirstSessionVersionWithChecks)
+    return {};
+  std::vector<std::string> streams;
+  streams.reserve(kCheckPathNames.size());
+  for (const char* path : kCheckPathNames) streams.push_back(get_session_stream(path, name));
+  return streams;
+}
+
 // The copy replaces the replicas for every reader, so it must not be damaged or that of a replica which fell behind.
 std::optional<std::string> find_journal_defect(RunArchive archive, const Path& journal_directory) {
   const JournalIdentity identity = archive.get_record().get_journal_identity();
@@ -25,14 +46,19 @@ std::optional<std::string> find_journal_defect(RunArchive archive, const Path& j
   archive.set_store_opener([&] { return open_journal_directory(journal_directory, identity); });
   const RunReader run(archive);
   const auto store = run.lease_store();
+  std::vector<std::string> streams;
   for (const std::string& path : run.get_contents().paths) {
-    for (const std::string& name : run.get_contents().strategy_names) {
-      const std::string stream = get_session_stream(path, name);
-      const auto source = store->open_source(stream, 0, ReadMode::kCommitted);
-      while (source->read_record()) {
-      }
-      if (!source->is_sealed()) return fmt::format("stream {} is not sealed", stream);
+    for (const std::string& name : run.get_contents().strategy_names) streams.push_back(get_session_stream(path, name));
+  }
+  if (archive.get_record().kind == RunKind::kParity) {
+    for (const StrategySpec& strategy : archive.get_spec().strategies)
+      std::ranges::move(list_check_streams(*store, strategy), std::back_inserter(streams));
+  }
+  for (const std::string& stream : streams) {
+    const auto source = store->open_source(stream, 0, ReadMode::kCommitted);
+    while (source->read_record()) {
     }
+    if (!source->is_sealed()) return fmt::format("stream {} is not sealed", stream);
   }
   if (!run.is_feed_sealed({.is_all = true})) return "the feed is not sealed";
   return std::nullopt;

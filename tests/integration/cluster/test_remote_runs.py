@@ -10,6 +10,7 @@ import pytest
 from harness import (finish_program, generate_tape, get_plugin_path, read_status, read_verdicts, run_program, run_spec,
                      start_program, write_spec)
 from machine_network import run_shell, start_held_run
+from promises.replica_disks import FRAME_HEADER
 
 SPEC = '[cluster]\nfailure_timeout = "4s"\n[environment.live]\nreport_delay = "1ms"\n[[strategy]]\ntype = "twap"\n'
 MACHINES = """feed = "unicast"
@@ -212,6 +213,23 @@ def test_replicas_are_deleted_only_after_a_complete_copy_is_flushed(tmp_path, st
     assert all(f"<{path}>" in trace for path in (segments, segments.parent, run / "run.bin", run, tmp_path))
     assert not list(tmp_path.glob("data*/run-*/journal"))
     run_program("verify", run)
+
+
+def test_collection_refuses_replicas_that_lack_a_check(tmp_path, start_run):
+    run = tmp_path / "run"
+    finish_program(start_run(run))
+    for segments in tmp_path.glob("data*/run-*/journal/*/segments"):
+        content, offset, frames = segments.read_bytes(), 0, []
+        while offset < len(content):
+            size = FRAME_HEADER.size + sum(FRAME_HEADER.unpack_from(content, offset)[3:5])
+            frames.append(content[offset:offset + size])
+            offset += size
+        # As on a replica that stopped before the audit had a result.
+        segments.write_bytes(b"".join(
+            frame for frame in frames if not frame.startswith(b"audit-live/", FRAME_HEADER.size + 1)))
+        segments.with_name("manifest").unlink()
+    assert "audit-live/twap is not sealed" in run_program("collect", run, "--delete-replicas", expected_status=3).stderr
+    assert len(list(tmp_path.glob("data*/run-*/journal"))) == 3
 
 
 def test_first_collection_flushes_the_whole_directory_before_it_deletes_replicas(tmp_path, start_run):
