@@ -12,4 +12,4 @@ An attachment records both directories with their host names. The launch's own r
 
 **Cost.** Retention makes two requests for each run. If the other directory was removed by hand, or renamed before the attachment, it needs `--delete-orphaned-replicas`.
 
-**Tests.** `test_retention_deletes_replicas_only_with_the_last_directory_that_needs_them` and `test_retention_ignores_a_machine_without_a_replica_that_missed_the_last_launch` in `test_launch_faults.py`.
+**Tests.** `test_retention_deletes_replicas_only_with_the_last_directory_that_needs_them` and `test_retention_ignores_a_machine_that_missed_the_last_launch` in `test_launch_faults.py`.

@@ -200,9 +200,12 @@ class Agent {
 
   void release_run(ChannelId id, const ReleaseRun& request) {
     const Path directory = get_run_directory(request.run_id);
+    const LaunchNumber joined_number = read_joined_launch(directory);
+    if (joined_number != 0 && joined_number < request.last_number) remove_launch_claims(directory);
     // A machine without a replica may have missed the latest launch.
     if (release_claims(directory, request.directory) && std::filesystem::exists(directory / "journal"))
       throw Error("a launcher has used run-{:016x} {}", request.run_id, kClaimedRunRefusal);
+    send_reply(id, StoredLaunch{.last_number = joined_number});
     send_reply(id, NodesStopped{});
   }
 

@@ -90,10 +90,12 @@ struct DeleteRun {
   std::uint64_t run_id = 0;
 };
 
-// The output directory no longer needs the run. Answered by NodesStopped, or by a refusal if another one does.
+// The output directory no longer needs the run. Answered by a StoredLaunch with only last_number and then NodesStopped,
+// or by a refusal if another directory does.
 struct ReleaseRun {
   std::uint64_t run_id = 0;
   DirectoryId directory;
+  LaunchNumber last_number = 0;  // A machine that has missed this launch drops the claim that it would have replaced.
 };
 
 // Answered by a TaskResult; see remote_task.h.

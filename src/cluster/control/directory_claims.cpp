@@ -55,6 +55,10 @@ void add_attachment_claim(const Path& run_directory, DirectoryId directory) {
 
 bool has_launch_claim(const Path& run_directory) { return !list_claims(run_directory, kLaunchClaimPrefix).empty(); }
 
+void remove_launch_claims(const Path& run_directory) {
+  for (const Path& claim : list_claims(run_directory, kLaunchClaimPrefix)) std::filesystem::remove(claim);
+}
+
 bool release_claims(const Path& run_directory, DirectoryId directory) {
   std::filesystem::remove(get_claim_path(run_directory, kLaunchClaimPrefix, directory.path));
   std::filesystem::remove(get_claim_path(run_directory, kAttachmentClaimPrefix, directory.host_and_path));

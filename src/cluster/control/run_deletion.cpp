@@ -10,6 +10,11 @@
 namespace lomond {
 namespace {
 
+bool has_claim_refusal(const std::map<std::string, std::string>& failures) {
+  return std::ranges::any_of(failures,
+                             [](const auto& failure) { return failure.second.ends_with(kClaimedRunRefusal); });
+}
+
 bool has_named_machine(const ClusterFile& cluster, const std::string& name) {
   return std::ranges::count(cluster.machines, name, &MachineSpec::name) > 0;
 }
@@ -31,17 +36,25 @@ bool lacks_run_machines(const Path& cluster_file, const std::vector<std::string>
 
 std::map<std::string, std::string> RemoteRunDeleter::delete_files(const RemoteRun& run, bool keeps_claimed_run) {
   if (keeps_claimed_run) {
-    const auto is_refusal = [](const auto& failure) { return failure.second.ends_with(kClaimedRunRefusal); };
-    if (auto failures = release_files(run); std::ranges::any_of(failures, is_refusal)) return failures;
+    if (auto failures = release_files(run); has_claim_refusal(failures)) return failures;
   }
   return query_machines(run, DeleteRun{run.run_id});
 }
 
 std::map<std::string, std::string> RemoteRunDeleter::release_files(const RemoteRun& run) {
-  return query_machines(run, ReleaseRun{run.run_id, identify_directory(run.launch_directory)});
+  ReleaseRun request{run.run_id, identify_directory(run.launch_directory)};
+  LaunchNumber last_number = 0;
+  auto failures = query_machines(run, request, [&](const AgentReply& reply) {
+    if (const auto* stored = std::get_if<StoredLaunch>(&reply))
+      last_number = std::max(last_number, stored->last_number);
+  });
+  // A machine that refuses may have missed the last launch, in which its replica has moved.
+  request.last_number = last_number;
+  return has_claim_refusal(failures) && last_number > 1 ? query_machines(run, request) : failures;
 }
 
-std::map<std::string, std::string> RemoteRunDeleter::query_machines(const RemoteRun& run, const AgentRequest& request) {
+std::map<std::string, std::string> RemoteRunDeleter::query_machines(
+    const RemoteRun& run, const AgentRequest& request, const std::function<void(const AgentReply&)>& on_reply) {
   const ClusterFile cluster = load_cluster_file(run.cluster_file);
   EventLoop loop;
   std::set<std::string> pending_names;
@@ -63,7 +76,8 @@ std::map<std::string, std::string> RemoteRunDeleter::query_machines(const Remote
                                          [&] {
                                            if (pending_names.erase(spec.name) > 0)
                                              silent_machines_.emplace(run.cluster_file, spec.name);
-                                         }};
+                                         },
+                                     .on_reply = on_reply};
     try {
       machines.emplace_back(loop, spec, cluster.secret, request, run.failure_timeout, std::move(handlers));
       pending_names.insert(spec.name);

@@ -1,6 +1,7 @@
 // Deletes runs, in their output directories and on the machines of their clusters.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -19,7 +20,8 @@ class RemoteRunDeleter {
   std::map<std::string, std::string> release_files(const RemoteRun& run);
 
  private:
-  std::map<std::string, std::string> query_machines(const RemoteRun& run, const AgentRequest& request);
+  std::map<std::string, std::string> query_machines(const RemoteRun& run, const AgentRequest& request,
+                                                    const std::function<void(const AgentReply&)>& on_reply = {});
 
   // The cluster file and name of each machine that has not answered. It gets no second timeout.
   std::set<std::pair<std::string, std::string>> silent_machines_;

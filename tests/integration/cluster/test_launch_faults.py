@@ -338,13 +338,15 @@ def test_retention_deletes_replicas_only_with_the_last_directory_that_needs_them
     assert not list(network.directory.glob("data*/run-*"))
 
 
-def test_retention_ignores_a_machine_without_a_replica_that_missed_the_last_launch(network, command):
+@pytest.mark.parametrize("number, arguments", [(4, []), (1, ["--abandon-disk", "machine1"])],
+                         ids=["without_a_replica", "with_an_abandoned_replica"])
+def test_retention_ignores_a_machine_that_missed_the_last_launch(network, command, number, arguments):
     network.start_machines(5, MACHINES)
     end_launcher(start_run(command), signal.SIGINT)
-    network.power_off_machine(4)
-    finish_run(network, [*command[:-1], command[-1].rename(network.directory / "renamed")])
-    network.start_machine(4)
-    wait_until(lambda: run_shell("ss -Hltn sport 7400", network.get_prefix(4)))
+    network.power_off_machine(number)
+    finish_run(network, [*command[:-1], command[-1].rename(network.directory / "renamed"), *arguments])
+    network.start_machine(number)
+    wait_until(lambda: run_shell("ss -Hltn sport 7400", network.get_prefix(number)))
     run_program("runs", network.directory, "--delete-older-than", 0)
     assert not list(network.directory.glob("data*/run-*"))
 
