@@ -11,6 +11,6 @@ A fingerprint of the data files was rejected, because the replica keeps writing 
 
 **Cost.** One more flushed file at the start and at the end of a repair. Restoring single files leaves the markers in effect.
 
-**Limit.** A restore that is interrupted after the identity file ends the refusal too. The directory then counts as an old backup, so repeat the copy before the resume.
+**Limit.** A restore that was interrupted after the identity file ended the refusal too. [A later fix](bug-interrupted-restore-ended-refusal.md) writes no marker at a refusal.
 
 **Test.** `test_refusal_ends_when_the_lost_files_are_copied_back` in `test_replica_placement.py`.
