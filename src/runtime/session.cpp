@@ -8,7 +8,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kCheckpointFormatVersion = 7;
+constexpr std::uint32_t kCheckpointFormatVersion = 8;
 constexpr std::uint32_t kCheckpointVersionWithoutChecksums = 5;
 
 // A record of the session's checkpoint stream, after kCheckpointFormatVersion. The queue's delivery stamps and the

@@ -118,20 +118,25 @@ void TradingContext::apply_timer_event(TimerId timer_id, bool is_periodic) {
   if (is_input_overdue()) --overdue_input_count_;  // begin_input does not know the source.
   // Those that the inputs of an outage have set can share one due time, so their outputs count as if it had not
   // occurred. Each one-shot timer has already counted as an output.
-  if (const auto late_timer = timer_lateness_.extract(timer_id)) origin_time_ -= late_timer.mapped();
+  if (const auto late_timer = timer_lateness_.extract(timer_id)) {
+    origin_time_ -= late_timer.mapped();
+    late_input_count_ = state_.input_count;
+  }
   if (has_stamps_ && !is_periodic) return;
   count_event(state_.timer_window);
   check_flood_limit(state_.timer_window.count, kMaxTimerEventsPerSecond, "timer events");
 }
 
 void TradingContext::check_output_rate() const {
-  check_flood_limit(state_.output_window.count, kMaxOutputsPerSecond, "orders, timer commands and signals");
+  const RateWindow& window = is_in_late_timer() ? late_output_window_ : state_.output_window;
+  check_flood_limit(window.count, kMaxOutputsPerSecond, "orders, timer commands and signals");
 }
 
 Bytes TradingContext::save_state() const {
   std::vector<LateTimer> late_timers;
   for (const auto& [timer_id, lateness] : timer_lateness_) late_timers.push_back({timer_id, lateness});
-  return encode_value(state_, orders_.save_state(), depth_.save_state(), late_timers, overdue_input_count_);
+  return encode_value(state_, orders_.save_state(), depth_.save_state(), late_timers, overdue_input_count_,
+                      late_output_window_, late_input_count_);
 }
 
 void TradingContext::restore_state(ByteSpan state) {
@@ -140,7 +145,8 @@ void TradingContext::restore_state(ByteSpan state) {
   orders_.restore_state(decoder.read<ByteSpan>());
   depth_.restore_state(decoder.read<ByteSpan>());
   std::vector<LateTimer> late_timers;
-  if (!decoder.is_at_end()) decoder.read_into(late_timers, overdue_input_count_);  // Since checkpoint version 7.
+  if (!decoder.is_at_end()) decoder.read_into(late_timers, overdue_input_count_);       // Since checkpoint version 7.
+  if (!decoder.is_at_end()) decoder.read_into(late_output_window_, late_input_count_);  // Since version 8.
   for (const auto& [timer_id, lateness] : late_timers) timer_lateness_[timer_id] = lateness;
   for (std::size_t id = 0; id < state_.instruments.size(); ++id) {
     ids_by_symbol_[state_.instruments[id].symbol.get_bits()] = static_cast<InstrumentId>(id);
@@ -319,9 +325,10 @@ bool TradingContext::add_order_output(const std::optional<OrderOutput>& order) {
 }
 
 void TradingContext::add_output(decltype(Output::command) command) {
-  count_event(state_.output_window);
+  RateWindow& window = is_in_late_timer() ? late_output_window_ : state_.output_window;
+  count_event(window);
   // The first output of a flood is kept, because the runner checks only calls that have outputs.
-  if (state_.output_window.count <= kMaxOutputsPerSecond + 1 || std::holds_alternative<FailedCheck>(command))
+  if (window.count <= kMaxOutputsPerSecond + 1 || std::holds_alternative<FailedCheck>(command))
     outputs_.push_back({state_.input_count, state_.time, std::move(command)});
   check_output_rate();
 }

@@ -154,6 +154,7 @@ class TradingContext final : public StrategyContext {
   void apply_listing(const MarketEvent& event);
   InstrumentId check_instrument(InstrumentId instrument_id) const;
   const DepthBook& get_depth() const;
+  bool is_in_late_timer() const { return state_.input_count == late_input_count_; }
   void count_event(RateWindow& window) const;
   bool add_order_output(const std::optional<OrderOutput>& order);
   void add_output(decltype(Output::command) command);
@@ -165,6 +166,9 @@ class TradingContext final : public StrategyContext {
   // Wall clock: for each pending one-shot timer that an overdue input has set, by how much that input was overdue.
   std::map<TimerId, Duration> timer_lateness_;
   std::uint64_t overdue_input_count_ = 0;
+  // The outputs of those timers have earlier times than other outputs, so they would keep resetting a common window.
+  RateWindow late_output_window_;
+  std::uint64_t late_input_count_ = UINT64_MAX;  // The input count in the callback of the last such timer.
   std::uint64_t random_key_;
   State state_;
   Instrument market_wide_{.is_book_subscribed = false, .is_trade_subscribed = false};

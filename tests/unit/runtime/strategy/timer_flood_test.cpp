@@ -52,6 +52,27 @@ TEST(TimerFloodTest, CountsTheOutputsOfTimersFromAnOutageAtTheirOriginalTimes) {
   EXPECT_THROW(handle_late_timers(ClockMode::kVirtual, kSecond), HaltError);
 }
 
+TEST(TimerFloodTest, TimerFromAnOutageHidesNoFloodOfOtherCallbacks) {
+  constexpr Timestamp kTime = 100 * kSecond;
+  SessionHeader header;
+  header.config.clock = ClockMode::kWall;
+  TradingContext context(header.config, header.rules);
+  const auto handle_current_input = [&] {
+    context.begin_input(kTime, kTime);
+    for (std::uint64_t count = 0; count <= kMaxOutputsPerSecond / 2; ++count) {
+      context.record_signal("", 0);
+      context.get_outputs().clear();
+    }
+  };
+  context.begin_input(kTime, kSecond);
+  const TimerId timer_id = context.set_timer(kTime, 0);
+  handle_current_input();
+  context.begin_input(kTime, kTime);
+  context.apply_timer_event(timer_id, false);
+  context.set_timer(kTime + kMillisecond, 0);
+  EXPECT_THROW(handle_current_input(), HaltError);
+}
+
 // After an outage has delayed input_count inputs, step_count timers each set the next one with the same deadline.
 void handle_timeout_queue(ClockMode clock, std::uint32_t input_count, std::uint32_t step_count) {
   constexpr Timestamp kDeadline = 100 * kSecond;
