@@ -12,4 +12,7 @@ The real clock would not do for the child, which often receives deadlines from i
 **Second fix.** `multiprocessing.Pool` replaces a process from its own thread, whose clock is real, so the processes of one pool had different clocks. Once a call has forked,
 every later child of the process has the shift. Shifting all children was rejected, because a strategy may fork from a thread to get the real time.
 
-**Tests.** `test_clock_of_a_forked_child_does_not_jump` and `test_standard_library_works_on_every_path[replaced_pool_process]`.
+**Third fix.** A model that read the second fix suspected that it reached too far, and a test confirmed it: the child of an unrelated thread was 400 days behind that thread.
+Now only a thread that the forking call starts after its fork, and that thread's own threads, pass the shift on. `multiprocessing` and `concurrent.futures` start theirs in that order.
+
+**Tests.** `test_clock_of_a_forked_child_does_not_jump` and `test_standard_library_works_on_every_path`, with `replaced_pool_process` and `child_of_an_earlier_thread`.

@@ -12,6 +12,6 @@ of the strategy.
 when the directory exists. Any other missing directory is therefore reported as existing, and created at the first write. A file that the constructor opens for reading and
 writing, such as a database, is still required, now also on a machine that has opened it before. The exit for a missing file is recorded in the call monitor and has its own reason, which gives `incomplete`.
 
-**Not covered.** Looking for a file in a missing directory still halts the strategy unless the constructor writes that file, because the build does not have the directory's names.
+[Looking for a file in a missing directory](bug-lookup-in-a-missing-directory-halted.md) has its own fix.
 
 **Tests.** `test_output_paths_are_not_required`, `test_database_that_the_constructor_updates_is_required` and `test_missing_file_is_no_crash_of_the_strategy`.

@@ -13,9 +13,12 @@ the strategy and a file. Keeping the build whenever its own files are unchanged 
 opens its directory for writing, which hid every edit. Only a file's own path counts now, and never the script. That tester also found that a stale cache which the
 constructor refreshes blocked the resume. The check is now repeated after such an update, and the constructor's outputs count as written.
 
-**Not covered.** The launcher does not see the list of a cluster's machine, which matters only on a shared file system, or the writes of another program. The refusal then names the file.
-Fetching the lists would need a new request to the agents, before the launcher has contacted them.
-An edit of a file that the run has also written is not noticed.
+**Second fix.** On a cluster with a shared file system, the launcher did not see the machines' lists. Before it refuses, it now fetches them with a task, which needed no new request
+to the agents. A record counts only if its directory has the same inode number on both machines, so that a private copy at the same path hides no edit.
+
+**Cost.** A refusal on a cluster waits up to 10 s for a machine that does not answer.
+
+**Not covered.** The writes of another program, and those of a machine that is down. The refusal then names the file. [Edits of a written file](bug-edit-of-a-written-file-was-resumed.md) have their own fix.
 
 **Tests.** `test_only_the_strategys_own_writes_keep_the_stored_build`, `test_unnamed_temporary_file_hides_no_edit` and `test_refreshed_cache_allows_the_command`.
-`test_cache_on_a_shared_file_system_allows_the_command` is expected to fail.
+`test_cache_on_a_shared_file_system_allows_the_command` shows the second fix.

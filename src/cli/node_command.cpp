@@ -5,6 +5,7 @@
 #include "cluster/control/agent.h"
 #include "cluster/control/preflight.h"
 #include "cluster/control/remote_tape.h"
+#include "cluster/control/remote_writes.h"
 #include "cluster/nodes/node_context.h"
 #include "io/descendant_reaper.h"
 
@@ -40,6 +41,7 @@ CommandRegistration register_process(const char* name, void (*run_process)()) {
                                              register_process("internal-predictor", run_predictor_process),
                                              register_process("internal-check", run_strategy_check_process),
                                              register_process(kTapeTaskCommand, run_tape_task),
+                                             register_process(kWrittenFilesTaskCommand, run_written_files_task),
                                              register_process(kVerdictTaskCommand, run_verdict_task),
                                              register_process("internal-backtest", run_backtest_process)};
 

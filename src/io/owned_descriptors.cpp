@@ -1,5 +1,8 @@
 #include "io/owned_descriptors.h"
 
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,6 +18,18 @@ namespace {
 // A strategy's process has far fewer descriptors of Lomond.
 constinit std::array<std::atomic<bool>, 4096> is_descriptor_owned{};
 constinit std::atomic<void (*)()> foreign_close_handler = nullptr;
+constinit std::atomic<void (*)(int)> close_observer = nullptr;
+constinit std::array<std::atomic<bool>, is_descriptor_owned.size()> is_disabled_in_children{};
+
+// It bypasses the wrappers, whose locks the forking thread may still hold.
+void disable_inherited_descriptors() {
+  const long placeholder = syscall(SYS_openat, AT_FDCWD, "/", O_PATH | O_CLOEXEC);
+  for (std::size_t index = 0; index < is_disabled_in_children.size(); ++index) {
+    if (is_disabled_in_children[index] && syscall(SYS_dup3, placeholder, index, O_CLOEXEC) < 0)
+      syscall(SYS_close, index);
+  }
+  syscall(SYS_close, placeholder);
+}
 
 [[maybe_unused]] void check_closed_range(unsigned first, unsigned last) {
   const auto handler = foreign_close_handler.load();
@@ -27,10 +42,19 @@ constinit std::atomic<void (*)()> foreign_close_handler = nullptr;
 }  // namespace
 
 void set_descriptor_owned(int descriptor, bool is_owned) {
-  if (descriptor >= 0 && descriptor < std::ssize(is_descriptor_owned)) is_descriptor_owned[descriptor] = is_owned;
+  if (descriptor < 0 || descriptor >= std::ssize(is_descriptor_owned)) return;
+  is_descriptor_owned[descriptor] = is_owned;
+  is_disabled_in_children[descriptor] = false;
 }
 
 void set_foreign_close_handler(void (*handler)()) { foreign_close_handler = handler; }
+
+void set_close_observer(void (*observer)(int descriptor)) { close_observer = observer; }
+
+void disable_descriptor_in_children(int descriptor) {
+  [[maybe_unused]] static const int status = pthread_atfork(nullptr, nullptr, disable_inherited_descriptors);
+  if (descriptor < std::ssize(is_disabled_in_children)) is_disabled_in_children[descriptor] = true;
+}
 
 }  // namespace lomond
 
@@ -39,6 +63,7 @@ extern "C" {
 
 int close(int descriptor) {
   lomond::check_closed_range(descriptor, descriptor);
+  if (const auto observer = lomond::close_observer.load()) observer(descriptor);
   return LOMOND_NEXT_DEFINITION(close)(descriptor);
 }
 

@@ -11,6 +11,8 @@
 #include "journal/directory/directory_store.h"
 #include "runtime/loading/build_archive.h"
 #include "runtime/loading/installed_packages.h"
+#include "runtime/loading/load_trace.h"
+#include "runtime/loading/written_files.h"
 #include "spec/remote_run_index.h"
 #include "spec/run_lock.h"
 #include "spec/strategy_spec.h"
@@ -90,6 +92,17 @@ void archive_builds(const Path& directory, const RunSpec& spec) {
     }
     replace_file_durably(target, read_strategy_build(combined));
   }
+}
+
+// A resume then tells an edit of these files from what the check before the run has left in them.
+void record_constructor_outputs(const Path& directory, const RunSpec& spec) {
+  std::set<Path> paths;
+  for (const StrategySpec& strategy : spec.strategies) {
+    for (const std::string& entry : strategy.loaded_paths) {
+      if (is_change_entry(entry)) paths.insert(entry.substr(1));
+    }
+  }
+  for (const Path& path : paths) record_written_file(directory / "unpacked", path);
 }
 
 // A rejection would halt the strategy's sessions for good.
@@ -263,6 +276,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   replace_file_durably(directory / "spec.toml", spec.text);
   RunArchive archive = open_locked_archive();
   archive_builds(archive.get_builds_directory(), spec);
+  if (!is_resumed) record_constructor_outputs(directory, spec);
   write_shared_inputs(list_shared_inputs(spec), directory);
   if (!record.tape_hash) archive.tape_hasher_ = std::make_shared<TapeHasher>(archive.directory_, record, tape);
   return archive;

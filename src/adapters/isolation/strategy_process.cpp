@@ -8,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "base/units.h"
+#include "runtime/loading/path_hook.h"
 #include "runtime/strategy/error_recording.h"
 
 namespace lomond {
@@ -17,7 +18,8 @@ namespace {
 constexpr std::uint64_t kChecksPerFullCheck = 10;
 
 bool is_termination_request(int wait_status) {
-  constexpr std::array kSignals{SIGKILL, SIGTERM, SIGINT, SIGHUP, SIGQUIT};
+  // The kernel sends SIGXCPU at `ulimit -t`, and batch schedulers send the last two before they end a job.
+  constexpr std::array kSignals{SIGKILL, SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGXCPU, SIGUSR1, SIGUSR2};
   return WIFSIGNALED(wait_status) && std::ranges::count(kSignals, WTERMSIG(wait_status)) > 0;
 }
 
@@ -41,6 +43,7 @@ void configure_strategy_process() {
 void exit_strategy_process(CallMonitor& monitor) {
   monitor.begin_call(make_call_id(CallKind::kDestructor, 0));  // A write to one of the strategy's files can block.
   fcloseall();  // fflush(nullptr) would wait for the lock of a stream that another thread is reading.
+  end_all_file_changes();
   monitor.end_call();
   _exit(0);
 }
@@ -151,10 +154,11 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   process_.reset();
   const int recorded_error = monitor_.has_infrastructure_error.exchange(0);
   // That depends on the machine, so is_exception_or_crash must not match its reason.
-  const bool is_file_missing = recorded_error == kMissingFileError && is_error_status(wait_status);
+  const bool is_file_missing =
+      recorded_error == kMissingFileError && (is_error_status(wait_status) || is_termination_request(wait_status));
   std::string reason =
       is_file_missing ? "the build lacks a file" : "the worker ended with " + describe_wait_status(wait_status);
-  ProcessExit::Kind kind = is_termination_request(wait_status) ? kOutsideKill : kOwnExit;
+  ProcessExit::Kind kind = is_termination_request(wait_status) && !is_file_missing ? kOutsideKill : kOwnExit;
   if (const std::string error = log_.flush_output(); !error.empty()) reason += ": " + error;
   // Only Lomond's code runs before the first call, which is the constructor's.
   const bool is_lomond_error = (recorded_error != 0 && !is_file_missing) || monitor_.other_call_count == 0;
@@ -176,7 +180,10 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   result.failed_check = *failed_check_->get_data<CallMonitor::CheckRecord>();
   result.is_injected = std::exchange(has_injected_kill_, false);
   // The destructor follows the seal, so no verdict reports its failure.
-  if (result.kind != kOutsideKill && get_call_kind(result.call) == CallKind::kDestructor) {
+  const bool is_in_destructor = get_call_kind(result.call) == CallKind::kDestructor;
+  // Nor does one report a crash that the next process does not repeat.
+  const bool is_crash = result.kind == kOwnExit && (WIFSIGNALED(wait_status) || result.call != CallMonitor::kNoCall);
+  if (is_in_destructor ? result.kind != kOutsideKill : is_crash && !std::exchange(has_reported_crash_, true)) {
     on_warning_(fmt::format("{}, in {}", result.reason, describe_call(result.call)));
   }
   monitor_.end_call();

@@ -84,6 +84,7 @@ class StrategyProcess {
   CallMonitor& monitor_;
   StrategyLimits limits_;
   WarningHandler on_warning_;
+  bool has_reported_crash_ = false;
   std::function<bool()> is_memory_intact_ = [] { return true; };
   HangDetector hang_detector_;
   BoundedLog log_;

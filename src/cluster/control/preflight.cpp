@@ -9,8 +9,8 @@
 #include "base/codec.h"
 #include "base/diagnostic.h"
 #include "base/parallel.h"
+#include "cluster/control/stored_builds.h"
 #include "cluster/control/strategy_limits.h"
-#include "runtime/loading/build_change.h"
 #include "runtime/loading/build_collector.h"
 #include "runtime/loading/package_data.h"
 #include "runtime/loading/strategy_loader.h"
@@ -167,20 +167,6 @@ void name_build(StrategySpec& strategy, std::map<Bytes, std::string>& names) {
   strategy.sim.strategy.build = strategy.live.strategy.build = name;
 }
 
-// Returns the strategies of the run in output_directory by name, or none.
-std::map<std::string, StrategySpec> read_stored_strategies(const Path& output_directory) {
-  std::map<std::string, StrategySpec> strategies;
-  try {
-    const Path path = output_directory / kRunRecordFile;
-    const RunRecord record = decode_run_record(to_bytes(read_file(path)), path);
-    for (const StrategySpec& strategy : record.spec.strategies)
-      strategies.emplace(strategy.sim.strategy.name, strategy);
-  } catch (const Error&) {
-    // There is no run, or the resume reports its damage.
-  }
-  return strategies;
-}
-
 // A run keeps the outcome of its first check, although a complete one now finds more files and packages.
 void restore_trace(const StrategySpec& stored, StrategySpec& strategy) {
   strategy.loaded_paths = stored.loaded_paths;
@@ -210,63 +196,28 @@ std::string complete_strategy(StrategySpec& strategy, const ConstructorResult& r
   return stored->rejection;
 }
 
-using BuildChanges = std::map<std::pair<std::string, std::string>, BuildChange>;  // By the stored and the new name.
-
-// Keeps the stored build if only the run's own writes have changed it. Otherwise says why the command will be refused.
-void compare_with_stored_build(StrategySpec& strategy, const StrategySpec& stored, const Path& output_directory,
-                               BuildChanges& changes) {
-  const StrategyConfig& stored_config = stored.sim.strategy;
-  if (strategy.build_path.empty() || strategy.sim.strategy.build == stored_config.build) return;
-  const auto [entry, is_new] = changes.try_emplace({stored_config.build, strategy.sim.strategy.build});
-  BuildChange& change = entry->second;
-  if (is_new) {
-    change = find_build_change(output_directory, stored_config.build, collect_strategy_build(strategy));
-    if (change.is_own_write) {
-      print_diagnostic(
-          "The strategy '{}' keeps the build with which the run started, although the run has written {}.\n",
-          stored_config.name, change.path.string());
-    } else {
-      print_diagnostic(
-          "The strategy '{}' has another build than when the run started: {} is new, changed or no longer loaded.\n",
-          stored_config.name,
-          change.path.empty() ? strategy.build_path + " or one of its files" : change.path.string());
-    }
-  }
-  if (!change.is_own_write) return;
-  strategy.sim.strategy.build = strategy.live.strategy.build = stored_config.build;
-  strategy.loaded_paths = stored.loaded_paths;
-  // Reading a cache can import further packages.
-  std::vector<InstalledPackage> packages = strategy.sim.strategy.installed_packages;
-  std::erase_if(packages, [&](const InstalledPackage& package) {
-    return std::ranges::count(stored_config.installed_packages, package.name, &InstalledPackage::name) == 0;
-  });
-  set_installed_packages(strategy, packages);
-}
-
 }  // namespace
 
-void check_strategies(RunSpec& spec, const Path& output_directory) {
+void check_strategies(RunSpec& spec, const Path& output_directory, const Path& cluster_file) {
   raise_descriptor_limit();
-  const auto stored_strategies = read_stored_strategies(output_directory);
-  const auto find_stored_strategy = [&](const StrategySpec& strategy) {
-    const auto stored = stored_strategies.find(strategy.sim.strategy.name);
-    return stored != stored_strategies.end() ? &stored->second : nullptr;
-  };
+  StoredBuilds stored_builds(output_directory, cluster_file);
+  stored_builds.check_unarchived_files();
   // Each check then recognizes the packages with which the run started; see list_installed_packages.
   for (StrategySpec& strategy : spec.strategies) {
-    if (const StrategySpec* stored = find_stored_strategy(strategy))
+    if (const StrategySpec* stored = stored_builds.find_strategy(strategy))
       set_installed_packages(strategy, stored->sim.strategy.installed_packages);
   }
   std::vector<ConstructorResult> results(spec.strategies.size());
   std::vector<std::size_t> indices(results.size());
   std::iota(indices.begin(), indices.end(), 0);
   run_constructors_to_end(spec, indices, results);
+  stored_builds.record_constructor_writes(spec);
   std::erase_if(indices, [&](std::size_t index) { return !can_build_grow(spec.strategies[index], results[index]); });
   run_constructors_to_end(spec, indices, results);
+  if (!indices.empty()) stored_builds.record_constructor_writes(spec);
   if (const std::string change = describe_changed_package_data(output_directory); !change.empty())
     throw InputError("{}", change);
   std::map<Bytes, std::string> build_names;
-  BuildChanges build_changes;
   StrategyErrors errors;
   bool has_valid_strategy = false;
   for (StrategySpec& strategy : spec.strategies) {
@@ -275,10 +226,8 @@ void check_strategies(RunSpec& spec, const Path& output_directory) {
       print_diagnostic("warning: the build of '{}' may lack files, because its constructor did not finish: {}\n",
                        strategy.sim.strategy.name, result.interruption->reason);
     }
-    const StrategySpec* stored = find_stored_strategy(strategy);
-    errors.push_back(complete_strategy(strategy, result, stored, build_names));
-    if (stored != nullptr && errors.back().empty())
-      compare_with_stored_build(strategy, *stored, output_directory, build_changes);
+    errors.push_back(complete_strategy(strategy, result, stored_builds.find_strategy(strategy), build_names));
+    if (errors.back().empty()) stored_builds.compare_build(strategy);
     has_valid_strategy |= !result.interruption && errors.back().empty();
   }
   for (const std::string& error : errors) {

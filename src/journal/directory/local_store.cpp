@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "io/owned_descriptors.h"
 #include "journal/directory/directory_store.h"
 #include "journal/directory/journal_directory.h"
 #include "journal/storage/file_disk.h"
@@ -50,7 +51,10 @@ class LocalStore final : public JournalStore {
         path_(journal_directory / kLocalDirectoryName / kFileNames[kSegmentFile]),
         file_(open_for_positioned_writes(path_)),
         disk_(path_.parent_path()),
-        reader_(open_journal_directory(journal_directory)) {}
+        reader_(open_journal_directory(journal_directory)) {
+    // A strategy's child would keep the lock of a process that was killed during an append.
+    disable_descriptor_in_children(file_.get());
+  }
 
   std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
                                             ReadMode mode) override;

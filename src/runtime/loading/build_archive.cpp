@@ -13,7 +13,8 @@
 namespace lomond {
 namespace {
 
-constexpr std::string_view kArchiveHeader = "lomond build, version 4\n";
+constexpr std::string_view kArchiveHeader = "lomond build, version 5\n";
+constexpr std::string_view kArchiveHeaderVersion4 = "lomond build, version 4\n";
 constexpr std::string_view kArchiveHeaderVersion3 = "lomond build, version 3\n";
 constexpr std::string_view kArchiveHeaderVersion2 = "lomond build, version 2\n";
 constexpr std::string_view kArchiveHeaderVersion1 = "lomond python build, version 1\n";
@@ -85,6 +86,18 @@ BuildArchive decode_archive_entries(const ArchiveEntries& entries, const Path& p
       archive.statuses[subject_path] = *status;
       continue;
     }
+    if (key == "fingerprint") {
+      const std::optional<FileFingerprint> fingerprint = decode_file_fingerprint(value);
+      if (!fingerprint) throw InputError("{} is damaged: it has the invalid fingerprint {:?}", path.string(), value);
+      archive.fingerprints[subject_path] = *fingerprint;
+      continue;
+    }
+    if (key == "omitted_trees") {
+      std::optional<DirectoryIndex> index = DirectoryIndex::decode_hashes(value);
+      if (!index) throw InputError("{} is damaged: its entry omitted_trees is invalid", path.string());
+      archive.omitted_trees = std::move(*index);
+      continue;
+    }
     const Path value_path = normalize_path(directory / value);
     if (key == "directory" || key == "location") {
       directory = value_path;
@@ -149,6 +162,12 @@ std::string encode_build_archive(const BuildArchive& archive) {
     append_path("path", alias);
     append_path("alias_of", path);
   }
+  for (const auto& [path, fingerprint] : archive.fingerprints) {
+    append_path("path", path);
+    write_archive_entry(append_text, "fingerprint", encode_file_fingerprint(fingerprint));
+  }
+  if (!archive.omitted_trees.empty())
+    write_archive_entry(append_text, "omitted_trees", archive.omitted_trees.encode_hashes());
   write_hashed_entries(append_text, archive);
   return content;
 }
@@ -156,8 +175,8 @@ std::string encode_build_archive(const BuildArchive& archive) {
 BuildArchive decode_build_archive(std::string_view content, const Path& path) {
   const bool is_version_1 = is_build_archive_version_1(content);
   if (!is_version_1 && !content.starts_with(kArchiveHeaderVersion2) && !content.starts_with(kArchiveHeaderVersion3) &&
-      !content.starts_with(kArchiveHeader)) {
-    throw InputError("{} is not a build of format version 1 to 4", path.string());
+      !content.starts_with(kArchiveHeaderVersion4) && !content.starts_with(kArchiveHeader)) {
+    throw InputError("{} is not a build of format version 1 to 5", path.string());
   }
   const ArchiveEntries entries = split_archive_entries(content.substr(content.find('\n') + 1), path);
   BuildArchive archive =

@@ -5,6 +5,8 @@
 #include <set>
 #include <vector>
 
+#include "runtime/loading/directory_index.h"
+#include "runtime/loading/file_fingerprint.h"
 #include "runtime/loading/file_status.h"
 
 namespace lomond {
@@ -26,6 +28,9 @@ struct BuildArchive {
   // writes.
   std::map<Path, FileStatus> statuses;
   std::map<Path, Path> aliases;  // The files that were opened through a symbolic link, by their canonical paths.
+  // The nearby files that the constructor opens for reading and writing, and leaves unchanged.
+  std::map<Path, FileFingerprint> fingerprints;
+  DirectoryIndex omitted_trees;  // Of omitted_paths.
 
   // Whether `path` is an output, or a directory above one.
   bool has_output_within(const Path& path) const;

@@ -1,27 +1,15 @@
 #include "runtime/loading/build_change.h"
 
-#include <fcntl.h>
+#include <fmt/core.h>
 
 #include <algorithm>
-#include <fstream>
 
-#include "runtime/loading/build_archive.h"
 #include "runtime/loading/elf_library.h"
 #include "runtime/loading/mapped_file.h"
 #include "runtime/loading/search_paths.h"
 
 namespace lomond {
 namespace {
-
-// Each of its paths ends with a null byte.
-constexpr std::string_view kWrittenPathsFile = "written-paths";
-
-std::set<Path> read_written_paths(const Path& unpacked_directory) {
-  std::set<Path> paths;
-  std::ifstream file(unpacked_directory / kWrittenPathsFile);
-  for (std::string path; std::getline(file, path, '\0').good();) paths.insert(path);
-  return paths;
-}
 
 // Returns the data files in the order of one of their times, or none if the archive has no statuses.
 std::vector<Path> sort_data_files(const BuildArchive& archive, timespec FileStatus::* member) {
@@ -37,14 +25,25 @@ std::vector<Path> sort_data_files(const BuildArchive& archive, timespec FileStat
   return paths;
 }
 
+// `current` was collected before written_files was read.
+bool is_own_write(const Path& path, const BuildArchive& stored, const BuildArchive& current,
+                  const WrittenFiles& written_files) {
+  if (path == stored.entry_path) return false;
+  // Earlier releases did not record the constructor's outputs.
+  if (!written_files.contains(path)) return stored.output_paths.contains(path);
+  if (has_written_content(written_files, path)) return true;
+  // The run continues on a cluster, and has rewritten the file meanwhile.
+  return current.files.contains(path) && (!has_path(path) || read_file(path) != current.files.at(path));
+}
+
 BuildChange compare_archives(const BuildArchive& stored, const BuildArchive& current,
-                             const std::set<Path>& written_paths) {
+                             const WrittenFiles& written_files) {
   if (stored.entry_path != current.entry_path) return {current.entry_path};
   std::vector<Path> changed_paths;
   Path unused_path;
   for (const auto& [path, content] : stored.files) {
     // A constructor that finds its cache may not read the cache's sources.
-    if (!has_path(path) || MappedFile(path).get_content() != content) {
+    if (!has_path(path) || read_file(path) != content) {
       changed_paths.push_back(path);
     } else if (!current.files.contains(path)) {
       unused_path = path;
@@ -54,21 +53,33 @@ BuildChange compare_archives(const BuildArchive& stored, const BuildArchive& cur
     if (!stored.files.contains(path)) changed_paths.push_back(path);
   }
   for (const Path& path : changed_paths) {
-    if (path == stored.entry_path || (!written_paths.contains(path) && !stored.output_paths.contains(path)))
-      return {path};
+    if (!is_own_write(path, stored, current, written_files)) return {path};
   }
   return changed_paths.empty() ? BuildChange{unused_path} : BuildChange{changed_paths.front(), true};
 }
 
 }  // namespace
 
-void record_written_path(const Path& unpacked_directory, const Path& path) {
-  try {
-    const FileDescriptor file = open_file(unpacked_directory / kWrittenPathsFile, O_WRONLY | O_CREAT | O_APPEND);
-    write_all(file.get(), to_bytes(path.native() + '\0'));
-  } catch (const std::exception&) {
-    // The disk is full, or the cache has been deleted.
+std::set<Path> list_edited_files(const BuildArchive& archive, const WrittenFiles& written_files) {
+  std::set<Path> paths;
+  for (const auto& [path, fingerprint] : archive.fingerprints) {
+    if (has_foreign_change(written_files, path, fingerprint)) paths.insert(path);
   }
+  return paths;
+}
+
+std::set<Path> list_edited_files(const Path& run_directory, const std::string& stored_name,
+                                 const WrittenFiles& written_files) {
+  const Path stored_path = run_directory / "builds" / stored_name;
+  try {
+    return list_edited_files(decode_build_archive(MappedFile(stored_path).get_content(), stored_path), written_files);
+  } catch (const std::exception&) {
+    return {};
+  }
+}
+
+std::string describe_edited_file(const Path& path) {
+  return fmt::format("{}, which the constructor reads, has changed since the run started", path.string());
 }
 
 bool has_reordered_data_files(const Path& left_path, const Path& right_path) {
@@ -88,16 +99,15 @@ bool has_reordered_data_files(const Path& left_path, const Path& right_path) {
   }
 }
 
-BuildChange find_build_change(const Path& run_directory, const std::string& stored_name,
-                              const CollectedBuild& current) {
+BuildChange find_build_change(const Path& run_directory, const std::string& stored_name, const CollectedBuild& current,
+                              const WrittenFiles& written_files) {
   const Path stored_path = run_directory / "builds" / stored_name;
   if (!is_build_archive(stored_path) || !is_build_archive(current.name)) return {};
   try {
     const MappedFile stored_file(stored_path);
     if (!has_named_hash(stored_path, stored_file.get_content())) return {};
     return compare_archives(decode_build_archive(stored_file.get_content(), stored_path),
-                            decode_build_archive(current.content, current.name),
-                            read_written_paths(run_directory / "unpacked"));
+                            decode_build_archive(current.content, current.name), written_files);
   } catch (const std::exception&) {
     return {};  // The stored build is missing, or an original file is unreadable.
   }

@@ -19,6 +19,9 @@ namespace {
 constexpr std::size_t kMaxDataFileSize = 64 << 20;
 // A parent directory with more entries, such as /tmp, is not taken for part of a project.
 constexpr std::size_t kMaxParentEntryCount = 1000;
+// Of the entries in omitted directories: those that a script names, and all others. Each build of a run reads them.
+constexpr std::size_t kMaxNamedTreeEntryCount = 20'000;
+constexpr std::size_t kMaxOtherTreeEntryCount = 2'000;
 
 std::string format_build_name(const Path& path, std::uint64_t hash, std::string_view extension) {
   return fmt::format("{}-{:016x}{}", path.stem().string(), hash, extension);
@@ -101,9 +104,11 @@ class BuildCollector {
     std::vector<Path> data_paths;
     std::vector<Path> output_paths;
     std::vector<Path> updated_paths;
+    std::vector<Path> unchanged_paths;
     for (const std::string& entry : sources.trace) {
       if (is_write_entry(entry)) {
         (entry.front() == kOutputPrefix ? output_paths : updated_paths).emplace_back(entry.substr(1));
+        if (entry.front() == kUnchangedPrefix) unchanged_paths.push_back(updated_paths.back());
       } else if (const Path path = entry; !path.has_filename()) {
         add_import_root(path.parent_path());
       } else if (const auto signature = read_file_signature(path)) {
@@ -119,7 +124,8 @@ class BuildCollector {
     // Scanning a file can add more.
     for (std::size_t index = 0; index < code_paths_.size(); ++index) scan_code_file(Path(code_paths_[index]));
     if (is_python_) store_import_roots();
-    if (archive_.is_location_dependent) add_surroundings(data_paths, output_paths);
+    if (archive_.is_location_dependent) add_surroundings(data_paths, output_paths, unchanged_paths);
+    index_omitted_directories();
     // A strategy that uses the content of an omitted file needs the real one, with its real status.
     for (const Path& path : data_paths) erase_omitted_status(path);
     for (const Path& path : updated_paths) erase_omitted_status(path);
@@ -181,6 +187,7 @@ class BuildCollector {
         for (const Path& directory : library_directories) add_named_library(normalize_path(directory / text));
       }
       if (!is_source) continue;
+      for (const Path& name : Path(text)) constant_names_.insert(name);
       const Path named_path = normalize_path(path.parent_path() / text);
       if (is_pickle(read_file_signature(named_path).value_or("")) && has_space_for(named_path)) {
         modules_.find_pickle_imports(read_file(named_path));
@@ -214,7 +221,8 @@ class BuildCollector {
 
   // Adds those of data_paths that are near the code, and the names of the files that are left out. Hidden files stay
   // out unless they are beside the code, because the parent directory can be a home directory with credentials.
-  void add_surroundings(const std::vector<Path>& data_paths, const std::vector<Path>& output_paths) {
+  void add_surroundings(const std::vector<Path>& data_paths, const std::vector<Path>& output_paths,
+                        const std::vector<Path>& unchanged_paths) {
     std::set<Path> code_directories;
     for (const Path& path : code_paths_) code_directories.insert(path.parent_path());
     std::set<Path> directories = code_directories;
@@ -236,6 +244,11 @@ class BuildCollector {
       directories.insert(path.parent_path());
     }
     std::ranges::copy_if(output_paths, std::inserter(archive_.output_paths, archive_.output_paths.end()), is_near_code);
+    for (const Path& path : unchanged_paths) {
+      // An empty file is a lock or a log.
+      if (const auto status = read_file_status(path); status && status->size > 0 && is_near_code(path))
+        archive_.fingerprints.emplace(path, read_file_fingerprint(path));
+    }
     // A subdirectory sorts after its parent, so the loop reaches those that it inserts.
     for (const Path& directory : directories) {
       add_status(directory);
@@ -252,12 +265,26 @@ class BuildCollector {
     }
   }
 
+  void index_omitted_directories() {
+    std::vector<Path> named_directories;
+    std::vector<Path> other_directories;
+    for (const Path& path : archive_.omitted_paths) {
+      if (has_path(path / ""))
+        (constant_names_.contains(path.filename()) ? named_directories : other_directories).push_back(path);
+    }
+    std::ranges::stable_partition(other_directories,
+                                  [&](const Path& path) { return is_within(path, archive_.entry_path.parent_path()); });
+    archive_.omitted_trees.add_trees(named_directories, kMaxNamedTreeEntryCount);
+    archive_.omitted_trees.add_trees(other_directories, kMaxOtherTreeEntryCount);
+  }
+
   bool is_python_;
   BuildArchive archive_;
   InstalledFiles installed_files_;
   ModuleFinder modules_{[this](const Path& path) { add_code_file(path); }};
   std::map<Path, std::string> contents_;
   std::vector<Path> code_paths_;
+  std::set<Path> constant_names_;  // The components of the scripts' string constants.
   std::size_t total_size_ = 0;
 };
 

@@ -3,22 +3,47 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <cstdlib>
 #include <fstream>
 #include <utility>
 
+#include "base/diagnostic.h"
 #include "base/error.h"
 #include "runtime/loading/build_change.h"
+#include "runtime/loading/descriptor_changes.h"
 #include "runtime/strategy/error_recording.h"
 
 namespace lomond {
 namespace {
 
 [[noreturn]] void exit_for_missing_file(std::string_view message) {
+  std::fflush(stdout);
+  print_diagnostic("lomond: {}\n", message);
   record_missing_file();
-  exit_with_error(message);
+  abandon_path_hook_call();
+  std::_Exit(3);
+}
+
+void create_marker(const Path& path) {
+  if (!has_path(path)) std::ofstream(path).close();
 }
 
 }  // namespace
+
+BuildOverlay::BuildOverlay(const Path& entry_path, const UnpackedBuild* build, PackageDataRecorder* package_data)
+    : build_(build),
+      package_data_(package_data),
+      installed_files_(entry_path.parent_path()),
+      writes_(build != nullptr ? build->get_directory().parent_path() : Path()) {
+  if (build != nullptr && build->get_archive().is_location_dependent) observe_descriptor_changes();
+}
+
+std::string BuildOverlay::find_edited_file() {
+  if (build_ == nullptr || build_->get_archive().fingerprints.empty()) return "";
+  edited_paths_ = list_edited_files(build_->get_archive(), read_written_files(build_->get_directory().parent_path()));
+  return edited_paths_.empty() ? "" : describe_edited_file(*edited_paths_.begin());
+}
 
 std::optional<Path> BuildOverlay::redirect_path(const Path& path, PathUse use) {
   if (use == PathUse::kLocateDirectory)
@@ -33,6 +58,7 @@ std::optional<Path> BuildOverlay::redirect_path(const Path& path, PathUse use) {
   // Other programs can reach the files beside a library only through its original directory.
   if (use == PathUse::kLocate)
     return original_path != path && has_path(original_path) ? std::optional(original_path) : std::nullopt;
+  if (!is_constructed_ && !is_modification(use)) constructor_paths_.insert(original_path);
   if (is_modification(use) && build_ != nullptr) create_parent_directory(original_path);
   if (use == PathUse::kWrite || use == PathUse::kUpdate)
     record_write(original_path, std::exchange(use, PathUse::kWrite));
@@ -43,11 +69,13 @@ std::optional<Path> BuildOverlay::redirect_path(const Path& path, PathUse use) {
     if (build_ != nullptr) {
       std::optional<Path> copy_path = find_copy(original_path, use);
       if (!copy_path && use == PathUse::kInspect) copy_path = find_placeholder(original_path);
+      if (!copy_path) copy_path = find_nested_placeholder(original_path, use);
       if (copy_path) {
         restore_copy(*copy_path);
         return copy_path;
       }
       check_omitted_path(original_path);
+      if (is_in_unreachable_directory(original_path)) return Path();
     }
     const bool is_python_code = use == PathUse::kRead && (path.extension() == ".py" || path.extension() == ".pyc");
     if ((is_python_code || use == PathUse::kLoad) && !installed_files_.contains(original_path)) {
@@ -90,11 +118,27 @@ std::optional<Path> BuildOverlay::find_placeholder(const Path& path) {
   return is_alias_directory ? build_->get_copy_path(path) : build_->get_listing_path(path);
 }
 
-// A strategy that sees a directory as existing does not create it. The write itself reports a failure.
+// The same for a directory below an omitted one that this machine lacks. Only an empty one can be listed.
+std::optional<Path> BuildOverlay::find_nested_placeholder(const Path& path, PathUse use) {
+  const BuildArchive& archive = build_->get_archive();
+  const DirectoryIndex& index = archive.omitted_trees;
+  const bool is_known = use == PathUse::kList
+                            ? index.is_empty_directory(path)
+                            : use == PathUse::kInspect && index.has_directory(path) && index.has_entry(path);
+  if (!is_known || has_path(path) || archive.has_output_within(path) || !find_absent_directory(path))
+    return std::nullopt;
+  placeholder_paths_.insert(path);
+  std::error_code ignored;
+  std::filesystem::create_directories(build_->get_copy_path(path), ignored);
+  return build_->get_copy_path(path);
+}
+
+// A strategy does not create a directory that it sees, or that its own machine has. The write itself reports a failure.
 void BuildOverlay::create_parent_directory(const Path& path) const {
   const Path parent = path.parent_path();
-  if ((!build_->has_directory(parent) && !placeholder_paths_.contains(parent)) || written_paths_.contains(parent))
-    return;
+  if (written_paths_.contains(parent) || has_path(parent)) return;
+  const bool is_indexed = build_->get_archive().omitted_trees.has_directory(parent) && find_absent_directory(parent);
+  if (!is_indexed && !build_->has_directory(parent) && !placeholder_paths_.contains(parent)) return;
   std::error_code ignored;
   std::filesystem::create_directories(parent, ignored);
 }
@@ -109,16 +153,14 @@ void BuildOverlay::restore_copy(const Path& copy_path) const {
 }
 
 void BuildOverlay::record_write(const Path& path, PathUse use) {
-  const bool is_first_write = written_paths_.insert(path).second;
+  written_paths_.insert(path);
   if (build_ == nullptr) return;
+  const BuildArchive& archive = build_->get_archive();
   // An update does not explain a file's absence.
-  if (use == PathUse::kWrite && build_->get_archive().omitted_paths.contains(path) &&
-      !has_path(build_->get_modification_marker(path)))
-    std::ofstream(build_->get_modification_marker(path)).close();
-  // An update may only read, and would then hide a later edit from a resume.
-  if (is_first_write && use == PathUse::kWrite && build_->get_archive().is_location_dependent &&
-      !installed_files_.contains(path))
-    record_written_path(build_->get_directory().parent_path(), path);
+  if (use == PathUse::kWrite && (archive.omitted_paths.contains(path) || archive.omitted_trees.has_entry(path)))
+    create_marker(build_->get_modification_marker(path));
+  if (archive.is_location_dependent && !installed_files_.contains(path) && !edited_paths_.contains(path))
+    writes_.add_path(path, archive.files.contains(path) || constructor_paths_.contains(path));
 }
 
 // A name that extends the name of a file which the strategy writes, such as quoter.log.1, is a rotated copy of it.
@@ -129,17 +171,47 @@ bool BuildOverlay::is_managed_by_strategy(const Path& omitted_path) const {
   return true;
 }
 
-void BuildOverlay::check_omitted_path(const Path& path) const {
-  if (std::ranges::count(path, "__pycache__") > 0 || build_->get_archive().has_output_within(path)) return;
+// Returns the indexed directory at or above `path` that this machine lacks, or lacked until a write created it.
+std::optional<Path> BuildOverlay::find_absent_directory(const Path& path) const {
+  const BuildArchive& archive = build_->get_archive();
   for (Path ancestor = path; ancestor.has_filename(); ancestor = ancestor.parent_path()) {
-    if (!build_->get_archive().omitted_paths.contains(ancestor) || has_path(ancestor) ||
-        is_managed_by_strategy(ancestor))
-      continue;
-    exit_for_missing_file(
-        fmt::format("{} existed when the run started, and is missing here; copy it to this machine, or read the "
-                    "files in the constructor, which adds them to the build",
-                    ancestor.string()));
+    if (!archive.omitted_paths.contains(ancestor) || !archive.omitted_trees.has_directory(ancestor)) continue;
+    if (has_path(ancestor) && !has_path(build_->get_absence_marker(ancestor))) break;
+    if (is_managed_by_strategy(ancestor)) break;
+    create_marker(build_->get_absence_marker(ancestor));
+    return ancestor;
   }
+  return std::nullopt;
+}
+
+// The strategy sees such a directory as the build has it, so another name there must give ENOENT instead of EACCES.
+bool BuildOverlay::is_in_unreachable_directory(const Path& path) const {
+  Path directory = path.parent_path();
+  while (directory.has_filename() && !build_->has_directory(directory)) directory = directory.parent_path();
+  struct stat status{};
+  return build_->has_listing(directory) && stat((directory / ".").c_str(), &status) != 0 && errno == EACCES;
+}
+
+bool BuildOverlay::is_missing_here(const Path& omitted_path) const {
+  return !has_path(omitted_path) && !is_managed_by_strategy(omitted_path);
+}
+
+void BuildOverlay::check_omitted_path(const Path& path) const {
+  const BuildArchive& archive = build_->get_archive();
+  if (std::ranges::count(path, "__pycache__") > 0 || archive.has_output_within(path)) return;
+  const bool is_in_absent_directory = find_absent_directory(path).has_value();
+  if (is_in_absent_directory && archive.omitted_trees.was_absent(path)) return;
+  std::optional<Path> missing_path;
+  for (Path ancestor = path; ancestor.has_filename(); ancestor = ancestor.parent_path()) {
+    const bool is_omitted = archive.omitted_paths.contains(ancestor) ||
+                            (is_in_absent_directory && archive.omitted_trees.has_entry(ancestor));
+    if (is_omitted && is_missing_here(ancestor)) missing_path = ancestor;
+  }
+  if (!missing_path) return;
+  exit_for_missing_file(
+      fmt::format("{} existed when the run started, and is missing here; copy it to this machine, or read the "
+                  "files in the constructor, which adds them to the build",
+                  missing_path->string()));
 }
 
 void BuildOverlay::check_unarchived_code(const Path& path) {

@@ -3,8 +3,10 @@
 #include <link.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
+#include "runtime/loading/file_fingerprint.h"
 #include "runtime/loading/unpacked_build.h"
 
 namespace lomond {
@@ -16,6 +18,7 @@ constexpr char kWriteRecord = 'W';
 constexpr char kImportRootRecord = 'I';
 constexpr char kMissingRecord = 'M';
 constexpr char kPackageRecord = 'P';  // Its path is NAME/HASH.
+constexpr char kUpdateRecord = 'U';   // The file's fingerprint precedes its path.
 
 std::set<Path> list_loaded_libraries() {
   std::set<Path> libraries;
@@ -65,7 +68,9 @@ std::optional<Path> LoadRecorder::redirect_path(const Path& path, PathUse use) {
   if (use == PathUse::kInspect || use == PathUse::kMakeDirectory) return std::nullopt;
   std::optional<Path> replacement = hide_cached_bytecode(path);
   if (!replacement && use != PathUse::kWrite) write_record(kReadRecord, path);
-  if (!replacement && use != PathUse::kRead) write_record(kWriteRecord, path);
+  if (!replacement && use == PathUse::kWrite) write_record(kWriteRecord, path);
+  if (!replacement && use == PathUse::kUpdate)
+    write_record(kUpdateRecord, encode_file_fingerprint(read_file_fingerprint(path, 0)) + path.native());
   return replacement;
 }
 
@@ -78,19 +83,29 @@ ConstructorTrace decode_constructor_trace(std::string_view records, const Path& 
   std::set<std::string> read_paths;
   std::set<std::string> written_paths;
   std::set<std::string> missing_paths;
+  std::map<std::string, FileFingerprint> updated_files;  // Before their first update.
   LoadTrace import_roots;
   ConstructorTrace trace;
   for (const auto record : std::views::split(records, '\0')) {
     if (record.empty()) continue;
-    const Path value(record.begin() + 1, record.end());
+    const std::string_view text(record.begin() + 1, record.end());
+    const std::size_t path_offset = record.front() == kUpdateRecord ? std::min(text.find('/'), text.size()) : 0;
+    const Path value = text.substr(path_offset);
     if (record.front() == kPackageRecord)
       trace.installed_packages.push_back({value.parent_path(), std::strtoull(value.filename().c_str(), nullptr, 10)});
     const Path path = normalize_path(value);
     if (installed_files.contains(path)) continue;
     if (record.front() == kReadRecord) read_paths.insert(path);
     if (record.front() == kWriteRecord) written_paths.insert(path);
+    if (const auto fingerprint = decode_file_fingerprint(text.substr(0, path_offset)))
+      updated_files.emplace(path, *fingerprint);
     if (record.front() == kMissingRecord) missing_paths.insert(path);
     if (record.front() == kImportRootRecord) import_roots.push_back(path / "");
+  }
+  std::set<std::string> unchanged_paths;
+  for (const auto& [path, fingerprint] : updated_files) {
+    if (written_paths.insert(path).second && fingerprint.matches(read_file_fingerprint(path, 0)))
+      unchanged_paths.insert(path);
   }
   std::ranges::set_difference(read_paths, written_paths, std::back_inserter(trace.loaded_paths));
   std::ranges::move(import_roots, std::back_inserter(trace.loaded_paths));
@@ -99,7 +114,8 @@ ConstructorTrace decode_constructor_trace(std::string_view records, const Path& 
   for (const std::string& path : written_paths) {
     if (!has_path(path)) continue;
     const bool is_update = read_paths.contains(path) && !missing_paths.contains(path) && !has_path(Path(path) / "");
-    trace.loaded_paths.push_back((is_update ? kUpdatePrefix : kOutputPrefix) + path);
+    const char update_prefix = unchanged_paths.contains(path) ? kUnchangedPrefix : kUpdatePrefix;
+    trace.loaded_paths.push_back((is_update ? update_prefix : kOutputPrefix) + path);
     // Like a new cache, a refreshed one is only read by the next constructor.
     if (is_update) trace.created_paths.push_back(path);
   }

@@ -14,12 +14,17 @@ namespace lomond {
 // files are left out.
 using LoadTrace = std::vector<std::string>;
 
-inline constexpr char kOutputPrefix = '>';  // It has created the path, or has not read it.
-inline constexpr char kUpdatePrefix = '+';  // It can depend on the earlier content.
+inline constexpr char kOutputPrefix = '>';     // It has created the path, or has not read it.
+inline constexpr char kUpdatePrefix = '+';     // It can depend on the earlier content.
+inline constexpr char kUnchangedPrefix = '=';  // It has opened the file for an update, and has only read it.
+
+inline bool is_change_entry(std::string_view entry) {
+  return entry.starts_with(kOutputPrefix) || entry.starts_with(kUpdatePrefix);
+}
 
 // These entries of a LoadTrace have no effect on a build's hash.
 inline bool is_write_entry(std::string_view entry) {
-  return entry.starts_with(kOutputPrefix) || entry.starts_with(kUpdatePrefix);
+  return is_change_entry(entry) || entry.starts_with(kUnchangedPrefix);
 }
 
 struct ConstructorTrace {

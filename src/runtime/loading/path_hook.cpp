@@ -6,14 +6,18 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
+#include <cerrno>
 #include <climits>
 #include <cstdarg>
 #include <cstring>
 #include <mutex>
 #include <set>
+#include <utility>
 
 #include "base/next_definition.h"
+#include "runtime/loading/descriptor_changes.h"
 #include "runtime/loading/search_paths.h"
 
 namespace lomond {
@@ -38,8 +42,10 @@ void call_path_hook(const char* path, const auto& function) noexcept {
   if (path_hook == nullptr || is_in_path_hook || path == nullptr || *path == 0) return;
   const std::scoped_lock lock(path_hook_mutex);
   if (path_hook == nullptr) return;
+  const int saved_errno = errno;
   is_in_path_hook = true;
   function(*path_hook.load());
+  errno = saved_errno;
   is_in_path_hook = false;
 }
 
@@ -80,26 +86,41 @@ int read_hooked_status(const char* path, int directory, int flags, auto* result,
   return 0;
 }
 
-[[maybe_unused]] const char* apply_open_hook(const char* path, int flags, int directory = AT_FDCWD) {
+[[maybe_unused]] PathUse get_open_use(int flags) {
   // The path of an unnamed file is its directory, which does not change.
-  if ((flags & O_TMPFILE) == O_TMPFILE) return apply_path_hook(path, PathUse::kInspect, directory);
+  if ((flags & O_TMPFILE) == O_TMPFILE) return PathUse::kInspect;
   if ((flags & O_ACCMODE) != O_WRONLY && (flags & (O_RDWR | O_CREAT)) != 0 && (flags & O_TRUNC) == 0)
-    return apply_path_hook(path, PathUse::kUpdate, directory);
-  if ((flags & O_ACCMODE) != O_RDONLY || (flags & O_CREAT) != 0)
-    return apply_path_hook(path, PathUse::kWrite, directory);
-  return apply_path_hook(path, (flags & O_DIRECTORY) != 0 ? PathUse::kList : PathUse::kRead, directory);
+    return PathUse::kUpdate;
+  if ((flags & O_ACCMODE) != O_RDONLY || (flags & O_CREAT) != 0) return PathUse::kWrite;
+  return (flags & O_DIRECTORY) != 0 ? PathUse::kList : PathUse::kRead;
 }
 
-[[maybe_unused]] const char* apply_open_hook(const char* path, const char* mode) {
-  if (*mode != 'w' && std::strchr(mode, '+') != nullptr) return apply_path_hook(path, PathUse::kUpdate);
-  return apply_path_hook(path, *mode == 'r' ? PathUse::kRead : PathUse::kWrite);
+[[maybe_unused]] PathUse get_open_use(const char* mode) {
+  if (*mode != 'w' && std::strchr(mode, '+') != nullptr) return PathUse::kUpdate;
+  return *mode == 'r' ? PathUse::kRead : PathUse::kWrite;
 }
 
-// Returns a copy, which the hook's call for the second path does not overwrite.
-[[maybe_unused]] std::array<char, PATH_MAX + 1> apply_rename_hook(const char* path, int directory) {
-  std::array<char, PATH_MAX + 1> result{};
-  std::string_view(apply_path_hook(path, PathUse::kWrite, directory)).copy(result.data(), PATH_MAX);
+// Passes the redirected path to `operation`. With kWrite, that is a change of the file.
+auto call_with_hooked_path(const char* path, int directory, PathUse use, const auto& operation) {
+  const char* target = apply_path_hook(path, use, directory);
+  if (use != PathUse::kWrite) return operation(target);
+  begin_file_change(target, directory);
+  const auto result = operation(target);
+  end_file_change(target, directory, false);
   return result;
+}
+
+// `rename_file` receives the two redirected paths.
+int rename_hooked_path(const char* old_path, int old_directory, const char* new_path, int new_directory,
+                       const auto& rename_file) {
+  // The hook's call for the second path overwrites its first result.
+  std::array<char, PATH_MAX + 1> source{};
+  std::string_view(apply_path_hook(old_path, PathUse::kWrite, old_directory)).copy(source.data(), PATH_MAX);
+  begin_file_change(source.data(), old_directory);
+  const int status = call_with_hooked_path(new_path, new_directory, PathUse::kWrite,
+                                           [&](const char* target) { return rename_file(source.data(), target); });
+  end_file_change(source.data(), old_directory, false);
+  return status;
 }
 
 // The result stays valid until the process ends.
@@ -121,6 +142,26 @@ void set_path_hook(PathHook* hook) {
   path_hook = hook;
 }
 
+bool is_inside_path_hook() { return is_in_path_hook; }
+
+void abandon_path_hook_call() {
+  if (std::exchange(is_in_path_hook, false)) path_hook_mutex.unlock();
+}
+
+ChangeScope begin_file_change(const char* path, int directory) {
+  ChangeScope scope = ChangeScope::kNone;
+  call_path_hook(path, [&](PathHook& hook) { scope = hook.begin_change(resolve_path(path, directory)); });
+  return scope;
+}
+
+void end_file_change(const char* path, int directory, bool is_closing) {
+  call_path_hook(path, [&](PathHook& hook) { hook.end_change(resolve_path(path, directory), is_closing); });
+}
+
+void end_all_file_changes() {
+  call_path_hook("/", [](PathHook& hook) { hook.end_all_changes(); });
+}
+
 std::optional<Path> hide_cached_bytecode(const Path& path) {
   if (path.extension() != ".pyc" || path.parent_path().filename() != "__pycache__") return std::nullopt;
   return Path();
@@ -138,31 +179,37 @@ std::optional<Path> hide_cached_bytecode(const Path& path) {
   va_end(arguments)
 
 // Each of these functions has a second name, for code that was compiled with _FILE_OFFSET_BITS=64.
-#define LOMOND_WRAP_FILE_FUNCTIONS(open, openat, fopen, stat, lstat, fstatat)                                       \
-  int open(const char* path, int flags, ...) {                                                                      \
-    LOMOND_READ_OPEN_MODE;                                                                                          \
-    return LOMOND_NEXT_DEFINITION(open)(lomond::apply_open_hook(path, flags), flags, mode);                         \
-  }                                                                                                                 \
-  int openat(int directory, const char* path, int flags, ...) {                                                     \
-    LOMOND_READ_OPEN_MODE;                                                                                          \
-    return LOMOND_NEXT_DEFINITION(openat)(directory, lomond::apply_open_hook(path, flags, directory), flags, mode); \
-  }                                                                                                                 \
-  FILE* fopen(const char* path, const char* mode) {                                                                 \
-    return LOMOND_NEXT_DEFINITION(fopen)(lomond::apply_open_hook(path, mode), mode);                                \
-  }                                                                                                                 \
-  int stat(const char* path, struct stat* status) noexcept {                                                        \
-    const auto read_status = [&](const char* target) { return LOMOND_NEXT_DEFINITION(stat)(target, status); };      \
-    return lomond::read_hooked_status(path, AT_FDCWD, 0, status, read_status);                                      \
-  }                                                                                                                 \
-  int lstat(const char* path, struct stat* status) noexcept {                                                       \
-    const auto read_status = [&](const char* target) { return LOMOND_NEXT_DEFINITION(lstat)(target, status); };     \
-    return lomond::read_hooked_status(path, AT_FDCWD, AT_SYMLINK_NOFOLLOW, status, read_status);                    \
-  }                                                                                                                 \
-  int fstatat(int directory, const char* path, struct stat* status, int flags) noexcept {                           \
-    const auto read_status = [&](const char* target) {                                                              \
-      return LOMOND_NEXT_DEFINITION(fstatat)(directory, target, status, flags);                                     \
-    };                                                                                                              \
-    return lomond::read_hooked_status(path, directory, flags, status, read_status);                                 \
+#define LOMOND_WRAP_FILE_FUNCTIONS(open, openat, fopen, stat, lstat, fstatat)                                    \
+  int open(const char* path, int flags, ...) {                                                                   \
+    LOMOND_READ_OPEN_MODE;                                                                                       \
+    return lomond::call_with_hooked_path(path, AT_FDCWD, lomond::get_open_use(flags), [&](const char* target) {  \
+      return lomond::register_descriptor(LOMOND_NEXT_DEFINITION(open)(target, flags, mode));                     \
+    });                                                                                                          \
+  }                                                                                                              \
+  int openat(int directory, const char* path, int flags, ...) {                                                  \
+    LOMOND_READ_OPEN_MODE;                                                                                       \
+    return lomond::call_with_hooked_path(path, directory, lomond::get_open_use(flags), [&](const char* target) { \
+      return lomond::register_descriptor(LOMOND_NEXT_DEFINITION(openat)(directory, target, flags, mode));        \
+    });                                                                                                          \
+  }                                                                                                              \
+  FILE* fopen(const char* path, const char* mode) {                                                              \
+    return lomond::call_with_hooked_path(path, AT_FDCWD, lomond::get_open_use(mode), [&](const char* target) {   \
+      return lomond::register_stream(LOMOND_NEXT_DEFINITION(fopen)(target, mode));                               \
+    });                                                                                                          \
+  }                                                                                                              \
+  int stat(const char* path, struct stat* status) noexcept {                                                     \
+    const auto read_status = [&](const char* target) { return LOMOND_NEXT_DEFINITION(stat)(target, status); };   \
+    return lomond::read_hooked_status(path, AT_FDCWD, 0, status, read_status);                                   \
+  }                                                                                                              \
+  int lstat(const char* path, struct stat* status) noexcept {                                                    \
+    const auto read_status = [&](const char* target) { return LOMOND_NEXT_DEFINITION(lstat)(target, status); };  \
+    return lomond::read_hooked_status(path, AT_FDCWD, AT_SYMLINK_NOFOLLOW, status, read_status);                 \
+  }                                                                                                              \
+  int fstatat(int directory, const char* path, struct stat* status, int flags) noexcept {                        \
+    const auto read_status = [&](const char* target) {                                                           \
+      return LOMOND_NEXT_DEFINITION(fstatat)(directory, target, status, flags);                                  \
+    };                                                                                                           \
+    return lomond::read_hooked_status(path, directory, flags, status, read_status);                              \
   }
 
 // Each of these has a second form, which does not follow a symbolic link.
@@ -203,31 +250,32 @@ DIR* opendir(const char* path) {
 }
 
 int renameat(int old_directory, const char* old_path, int new_directory, const char* new_path) noexcept {
-  const auto source_path = lomond::apply_rename_hook(old_path, old_directory);
-  new_path = lomond::apply_path_hook(new_path, lomond::PathUse::kWrite, new_directory);
-  return LOMOND_NEXT_DEFINITION(renameat)(old_directory, source_path.data(), new_directory, new_path);
+  const auto rename_file = [&](const char* source, const char* target) {
+    return LOMOND_NEXT_DEFINITION(renameat)(old_directory, source, new_directory, target);
+  };
+  return lomond::rename_hooked_path(old_path, old_directory, new_path, new_directory, rename_file);
 }
 
 int rename(const char* old_path, const char* new_path) noexcept {
-  const auto source_path = lomond::apply_rename_hook(old_path, AT_FDCWD);
-  return LOMOND_NEXT_DEFINITION(rename)(source_path.data(), lomond::apply_path_hook(new_path, lomond::PathUse::kWrite));
+  return lomond::rename_hooked_path(old_path, AT_FDCWD, new_path, AT_FDCWD, LOMOND_NEXT_DEFINITION(rename));
 }
 
 int unlinkat(int directory, const char* path, int flags) noexcept {
-  return LOMOND_NEXT_DEFINITION(unlinkat)(directory, lomond::apply_path_hook(path, lomond::PathUse::kWrite, directory),
-                                          flags);
+  return lomond::call_with_hooked_path(path, directory, lomond::PathUse::kWrite, [&](const char* target) {
+    return LOMOND_NEXT_DEFINITION(unlinkat)(directory, target, flags);
+  });
 }
 
 int unlink(const char* path) noexcept {
-  return LOMOND_NEXT_DEFINITION(unlink)(lomond::apply_path_hook(path, lomond::PathUse::kWrite));
+  return lomond::call_with_hooked_path(path, AT_FDCWD, lomond::PathUse::kWrite, LOMOND_NEXT_DEFINITION(unlink));
 }
 
 int remove(const char* path) noexcept {
-  return LOMOND_NEXT_DEFINITION(remove)(lomond::apply_path_hook(path, lomond::PathUse::kWrite));
+  return lomond::call_with_hooked_path(path, AT_FDCWD, lomond::PathUse::kWrite, LOMOND_NEXT_DEFINITION(remove));
 }
 
 int rmdir(const char* path) noexcept {
-  return LOMOND_NEXT_DEFINITION(rmdir)(lomond::apply_path_hook(path, lomond::PathUse::kWrite));
+  return lomond::call_with_hooked_path(path, AT_FDCWD, lomond::PathUse::kWrite, LOMOND_NEXT_DEFINITION(rmdir));
 }
 
 int chdir(const char* path) noexcept {

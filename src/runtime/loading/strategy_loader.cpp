@@ -160,7 +160,7 @@ class ProcessBuild {
     try {
       const bool records_data = options.package_change == nullptr && !config.installed_packages.empty();
       open_build(std::filesystem::absolute(builds_directory / config.build), config.kind == StrategyKind::kPython,
-                 records_data);
+                 records_data, options.package_change);
     } catch (const std::exception& error) {
       if (!is_run_build_) throw;
       throw InfrastructureError("{}", error.what());
@@ -192,14 +192,16 @@ class ProcessBuild {
   }
 
  private:
-  void open_build(const Path& path, bool is_python, bool records_package_data) {
+  void open_build(const Path& path, bool is_python, bool records_package_data, std::string* package_change) {
     if (is_python) create_python_strategy_ = load_python_plugin();
     if (is_run_build_) check_run_build(path);
     const UnpackedBuild* build = is_build_archive(path) ? &archive_file_.emplace(path).get_build() : nullptr;
     entry_path_ = build != nullptr ? build->get_archive().entry_path : get_entry_path(path, is_python);
     if (is_run_build_ && records_package_data) package_data_.emplace(path.parent_path().parent_path());
-    if (build != nullptr || is_run_build_)
-      set_path_hook(&overlay_.emplace(entry_path_, build, package_data_ ? &*package_data_ : nullptr));
+    if (build == nullptr && !is_run_build_) return;
+    overlay_.emplace(entry_path_, build, package_data_ ? &*package_data_ : nullptr);
+    if (package_change != nullptr) *package_change = overlay_->find_edited_file();
+    set_path_hook(&*overlay_);
   }
 
   Strategy* call_constructor(const std::function<Strategy*()>& constructor) const {

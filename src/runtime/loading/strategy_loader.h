@@ -18,7 +18,8 @@ std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path
                                         std::string_view rejection = {});
 
 // For the replay of a stored session, which can still match after an installed package has changed. Instead of
-// ending the process, an import then stores the message in package_change, which must outlive the strategy. `is_legacy`
+// ending the process, an import then stores the message in package_change, which must outlive the strategy. It also
+// receives that of an edited database. `is_legacy`
 // selects the behaviour of the releases that looked up Python callbacks once and let a callback load any code.
 std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, const Path& builds_directory,
                                                bool is_legacy, std::string& package_change);

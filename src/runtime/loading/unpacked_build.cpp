@@ -74,6 +74,10 @@ Path UnpackedBuild::get_modification_marker(const Path& omitted_path) const {
   return directory_ / fmt::format("modified-{:016x}", hash_bytes(to_bytes(omitted_path.native())));
 }
 
+Path UnpackedBuild::get_absence_marker(const Path& omitted_directory) const {
+  return directory_ / fmt::format("absent-{:016x}", hash_bytes(to_bytes(omitted_directory.native())));
+}
+
 Path UnpackedBuild::get_original_path(const Path& path) const {
   for (const Path& root : {get_copy_path({}), get_listing_path({})}) {
     if (is_within(path, root)) return normalize_path("/" / path.lexically_relative(root));

@@ -30,6 +30,8 @@ class UnpackedBuild {
   Path get_listing_path(const Path& directory) const;
   // Returns the path of a file by which this machine's processes note that one of them writes or deletes omitted_path.
   Path get_modification_marker(const Path& omitted_path) const;
+  // The same for a file by which they note that this machine lacked an omitted directory, before a write created it.
+  Path get_absence_marker(const Path& omitted_directory) const;
   // The inverse of get_copy_path and get_listing_path. Returns any other path unchanged.
   Path get_original_path(const Path& path) const;
   // Returns the argument with which dlopen loads the copies of a library and of the libraries that it needs.

@@ -8,20 +8,25 @@
 #include <cstdlib>
 
 #include "base/next_definition.h"
+#include "runtime/strategy/clock_shift.h"
 
 namespace lomond {
 namespace {
 
 constinit std::atomic<std::atomic<int>*> allocation_failure_flag = nullptr;
+constinit std::atomic<void (*)(int)> file_mapping_observer = nullptr;
 
-[[maybe_unused]] void* check_mapping(void* address) {
-  if (address == MAP_FAILED && errno == ENOMEM) record_allocation_failure();
+// Allocators probe for reserved huge pages, which most machines lack, and then use ordinary ones.
+[[maybe_unused]] void* check_mapping(void* address, int flags) {
+  if (address == MAP_FAILED && errno == ENOMEM && (flags & MAP_HUGETLB) == 0) record_allocation_failure();
   return address;
 }
 
 }  // namespace
 
 void set_allocation_failure_flag(std::atomic<int>* flag) { allocation_failure_flag = flag; }
+
+void set_file_mapping_observer(void (*observer)(int descriptor)) { file_mapping_observer = observer; }
 
 void record_allocation_failure() {
   if (std::atomic<int>* flag = allocation_failure_flag) *flag = 1;
@@ -38,7 +43,10 @@ void* calloc(std::size_t count, std::size_t size) noexcept {
 }
 
 void* mmap(void* address, std::size_t size, int protection, int flags, int descriptor, off_t offset) noexcept {
-  return lomond::check_mapping(LOMOND_NEXT_DEFINITION(mmap)(address, size, protection, flags, descriptor, offset));
+  const auto observer = lomond::file_mapping_observer.load();
+  if (observer != nullptr && (protection & PROT_WRITE) != 0 && (flags & MAP_SHARED) != 0) observer(descriptor);
+  return lomond::check_mapping(LOMOND_NEXT_DEFINITION(mmap)(address, size, protection, flags, descriptor, offset),
+                               flags);
 }
 
 void* mmap64(void* address, std::size_t size, int protection, int flags, int descriptor, off64_t offset) noexcept {
@@ -47,7 +55,7 @@ void* mmap64(void* address, std::size_t size, int protection, int flags, int des
 
 int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*start)(void*),
                    void* argument) noexcept {
-  const int error = LOMOND_NEXT_DEFINITION(pthread_create)(thread, attributes, start, argument);
+  const int error = lomond::create_thread_with_fork_clock(thread, attributes, start, argument);
   if (error == EAGAIN) lomond::record_allocation_failure();
   return error;
 }

@@ -8,7 +8,11 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <ctime>
+#include <new>
+#include <optional>
+#include <utility>
 
 #include "base/next_definition.h"
 #include "base/planted_bug.h"
@@ -28,7 +32,9 @@ constinit thread_local const CallMonitor* shifted_monitor = nullptr;
 // A forked child shares the monitor, which goes on showing its parent's calls.
 constinit thread_local bool is_forked_thread = false;
 constinit thread_local bool was_shifted_at_fork = false;
-constinit std::atomic<bool> has_shifted_child = false;
+constinit thread_local bool is_pool_thread = false;
+// The last call in which this thread has forked.
+constinit thread_local std::optional<std::pair<CallId, std::uint64_t>> forking_call;
 // Any thread can wait for a deadline that a callback has computed.
 constinit std::atomic<std::time_t> clock_lag_seconds = 0;
 
@@ -43,10 +49,27 @@ bool is_clock_shifted() {
          shifted_monitor->current_call.load(std::memory_order_relaxed) != CallMonitor::kNoCall;
 }
 
-// A pool that a call has started replaces its processes from another thread, and they must all have one clock.
+// All calls of a forked child count as one.
+std::pair<CallId, std::uint64_t> identify_current_call() {
+  if (is_forked_thread) return {CallMonitor::kNoCall, 0};
+  return {shifted_monitor->current_call.load(), shifted_monitor->other_call_count.load()};
+}
+
 void prepare_fork() {
-  if (is_clock_shifted()) has_shifted_child = true;
-  was_shifted_at_fork = has_shifted_child;
+  if (is_clock_shifted()) forking_call = identify_current_call();
+  was_shifted_at_fork = is_clock_shifted() || is_pool_thread;
+}
+
+struct PoolThreadStart {
+  void* (*start)(void*);
+  void* argument;
+};
+
+void* run_pool_thread(void* argument) {
+  const PoolThreadStart thread = *static_cast<PoolThreadStart*>(argument);
+  delete static_cast<PoolThreadStart*>(argument);
+  is_pool_thread = true;
+  return thread.start(thread.argument);
 }
 
 [[maybe_unused]] void shift_system_time(std::time_t& seconds, void* caller_address) {
@@ -87,6 +110,17 @@ ClockShift::ClockShift(const CallMonitor& monitor, std::string_view path) {
 }
 
 ClockShift::~ClockShift() { shifted_monitor = nullptr; }
+
+int create_thread_with_fork_clock(pthread_t* thread, const pthread_attr_t* attributes, void* (*start)(void*),
+                                  void* argument) {
+  const auto create_thread = LOMOND_NEXT_DEFINITION(pthread_create);
+  if (!is_pool_thread && (!is_clock_shifted() || forking_call != identify_current_call()))
+    return create_thread(thread, attributes, start, argument);
+  auto* const pool_thread = new (std::nothrow) PoolThreadStart{start, argument};
+  const int error = pool_thread != nullptr ? create_thread(thread, attributes, run_pool_thread, pool_thread) : EAGAIN;
+  if (error != 0) delete pool_thread;
+  return error;
+}
 
 }  // namespace lomond
 

@@ -1,6 +1,8 @@
 // Gives each path its own system time, because the paths start within a second and would seed a generator alike.
 #pragma once
 
+#include <pthread.h>
+
 #include <string_view>
 
 #include "runtime/strategy/call_monitor.h"
@@ -16,5 +18,10 @@ class ClockShift {
   ClockShift& operator=(const ClockShift&) = delete;
   ~ClockShift();
 };
+
+// Calls pthread_create. A pool replaces its processes from a thread that it starts after its first fork, so such a
+// thread's children get the clock of that first child.
+int create_thread_with_fork_clock(pthread_t* thread, const pthread_attr_t* attributes, void* (*start)(void*),
+                                  void* argument);
 
 }  // namespace lomond

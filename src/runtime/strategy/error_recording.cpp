@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <csignal>
 #include <system_error>
 
 #include "base/abort_handler.h"
@@ -35,10 +36,10 @@ void record_internal_error() {
 }
 
 // A strategy's child shares the monitor, but neither the descriptors nor the exit.
-template <std::atomic<int> CallMonitor::* kFlag, int kValue = 1>
+template <std::atomic<int> CallMonitor::* kFlag>
 void set_process_flag() {
   CallMonitor* monitor = recording_monitor;
-  if (monitor != nullptr && getpid() == recording_pid) monitor->*kFlag = kValue;
+  if (monitor != nullptr && getpid() == recording_pid) monitor->*kFlag = 1;
 }
 
 bool set_check_protection(int protection) {
@@ -93,7 +94,13 @@ void record_infrastructure_error(const std::exception& error) {
     monitor->has_infrastructure_error = 1;
 }
 
-void record_missing_file() { set_process_flag<&CallMonitor::has_infrastructure_error, kMissingFileError>(); }
+void record_missing_file() {
+  CallMonitor* monitor = recording_monitor;
+  const bool is_child = getppid() == recording_pid;
+  if (monitor == nullptr || (getpid() != recording_pid && !is_child)) return;
+  monitor->has_infrastructure_error = kMissingFileError;
+  if (is_child) kill(recording_pid, SIGKILL);
+}
 
 bool has_closed_descriptor(pid_t pid, const CallMonitor& monitor) {
   if (monitor.has_lost_descriptor != 0) return true;

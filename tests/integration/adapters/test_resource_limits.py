@@ -62,6 +62,58 @@ def test_consequences_of_a_failed_allocation_are_no_divergence(tmp_path, tape):
     assert all("alloca" in strategy["live"]["halt"]["reason"] for strategy in read_summary(directory)["strategies"])
 
 
+def test_probe_for_huge_pages_hides_no_divergence(tmp_path, tape):
+    directory = run_spec(tmp_path, tape, write_strategies(tmp_path, {"probing": """
+        def on_start(self, context):
+            import contextlib, mmap
+            with contextlib.suppress(OSError):
+                mmap.mmap(-1, 1 << 40, mmap.MAP_PRIVATE | 0x40000)  # MAP_HUGETLB
+        def on_trade(self, context, event):
+            assert open("/proc/self/comm").read() != "lomond-live\\n"
+        """}), expected_status=1)
+    assert read_verdicts(directory)["probing"][0] == "strategy"
+
+
+def test_crash_that_does_not_repeat_is_reported(tmp_path, tape):
+    spec, directory = write_spec(tmp_path, tape, write_strategies(tmp_path, {"racing": f"""
+        def on_start(self, context):
+            if open("/proc/self/comm").read() == "lomond-live\\n" and not os.path.exists("{tmp_path}/crashed"):
+                os.mkdir("{tmp_path}/crashed")
+                os.abort()
+        """}))
+    errors = run_program("run", spec, "--output", directory).stderr
+    for text in (errors, (directory / "annotations.txt").read_text()):
+        assert "live/racing: the worker ended with signal 6" in text
+
+
+def test_signal_of_a_scheduler_is_no_crash(tmp_path, tape):
+    """Two crashes in one call would halt the session."""
+    names = ("SIGXCPU", "SIGUSR1", "SIGUSR2")
+    run_spec(tmp_path, tape, write_strategies(tmp_path, {name.lower(): f"""
+        def on_start(self, context):
+            with open("{tmp_path}/{name}.count", "a") as file:
+                count = file.write(".") and file.tell()
+            if count <= 2:
+                os.kill(os.getpid(), signal.{name})
+        """ for name in names}), command="backtest")
+    assert [(tmp_path / f"{name}.count").read_text() for name in names] == ["..."] * 3
+
+
+def test_child_of_a_backtest_cannot_hold_the_journal_lock(tmp_path, tape):
+    """flock belongs to the open file description, so a kill during an append would leave the lock to the child."""
+    run_spec(tmp_path, tape, write_strategies(tmp_path, {"forking": """
+        def count_journal_writers(self):
+            paths = [f"/proc/self/fd/{name}" for name in os.listdir("/proc/self/fd")]
+            return sum(os.readlink(path).endswith("/segments") and os.lstat(path).st_mode & 0o600 == 0o200
+                       for path in paths if os.path.islink(path))
+        def on_stop(self, context):
+            assert self.count_journal_writers() == 1
+            if os.fork() == 0:
+                os._exit(self.count_journal_writers())
+            assert os.wait()[1] == 0
+        """}), command="backtest")
+
+
 def test_constructor_exception_on_one_path_diverges_despite_a_clock_offset(tmp_path, tape):
     text = 'environment.live.clock_offset = "1ms"\n' + write_strategies(tmp_path, {"throwing": """
         def __init__(self, parameters):

@@ -81,6 +81,50 @@ def test_output_paths_are_not_required(tmp_path, small_tape, constructor, files)
     replay_without_originals(run_backtest(tmp_path, small_tape))
 
 
+@pytest.mark.parametrize("expression", [
+    "(LOGS / 'new.log').exists() or (LOGS / 'new.log').write_text('started')",
+    "os.path.exists(LOGS / 'old/new/a.log') + os.path.isdir(LOGS / 'old') + len(os.listdir(LOGS / 'empty'))",
+    "os.makedirs(LOGS / 'old/new', exist_ok=True) or (LOGS / 'old/new/a.log').write_text('started')",
+], ids=["new_file", "subdirectories", "new_directory"])
+def test_path_that_never_existed_is_not_required(tmp_path, small_tape, expression):
+    project = write_subject(tmp_path, "LOGS = DIRECTORY / 'logs'", expression, {"logs/old/secret_name.log": ""})
+    (project / "logs/empty").mkdir()
+    run = run_backtest(tmp_path, small_tape)
+    assert b"secret_name" not in next(run.glob("builds/*")).read_bytes()
+    replay_without_originals(run)
+
+
+def test_optional_file_in_an_unreachable_directory_is_missing(tmp_path, small_tape):
+    write_subject(tmp_path, "X = 7 + (DIRECTORY / 'override.json').exists()", "X")
+    run = run_backtest(tmp_path, small_tape)
+    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+    (tmp_path / "home").chmod(0)
+    result = run_program("replay", f"{run}:sim", "--strategy", "a", prefix=prefix, expected_status=None)
+    (tmp_path / "home").chmod(0o755)
+    assert result.returncode == 0, result
+
+
+def test_created_directory_hides_no_missing_file(tmp_path, small_tape):
+    expression = "(DIRECTORY / 'data/a.log').write_text('.') + (DIRECTORY / 'data/lot').exists()"
+    project = write_subject(tmp_path, "", expression, {"data/lot": "7"})
+    run = run_backtest(tmp_path, small_tape)
+    shutil.rmtree(project / "data")
+    for _ in range(2):
+        assert "data/lot existed" in run_program("replay", f"{run}:sim", "--strategy", "a", expected_status=3).stderr
+
+
+def test_missing_directory_of_a_child_halts_the_strategy(tmp_path, small_tape):
+    """subprocess changes the directory in a child of vfork."""
+    constructor = """import shutil, subprocess
+def run_child():
+    subprocess.run(['rm', '-rf', DIRECTORY / 'tools'])
+    return subprocess.run(['true'], cwd=DIRECTORY / 'tools/current').returncode + os.path.exists(__file__)"""
+    project = write_subject(tmp_path, constructor, "run_child()", {"tools/v1/lot": ""})
+    (project / "tools/current").symlink_to("v1")
+    run = run_backtest(tmp_path, small_tape, expected_status=3)
+    assert "tools existed when the run started" in json.dumps(read_summary(run))
+
+
 def test_database_that_the_constructor_updates_is_required(tmp_path, small_tape):
     constructor = "PATH = DIRECTORY / 'lots.db'\nX = int(open(PATH, 'r+').read()) if PATH.exists() else 1"
     project = write_subject(tmp_path, constructor, "X", {"lots.db": "7"})

@@ -37,6 +37,14 @@ def get_size():
 def get_size():
     with multiprocessing.Pool(1, maxtasksperchild=1) as pool:
         return sum(abs(pool.apply(time.time) - time.time()) < 86_400 for _ in range(2)) + 5""",
+    "child_of_an_earlier_thread": """import concurrent.futures, multiprocessing, time
+THREAD = concurrent.futures.ThreadPoolExecutor(1)
+THREAD.submit(int).result()
+def has_own_clock():
+    with multiprocessing.Pool(1) as pool:
+        return abs(pool.apply(time.time) - time.time()) < 86_400
+def get_size():
+    return has_own_clock() + THREAD.submit(has_own_clock).result() + 5""",
     "broken_pipe": """import os
 def get_size():
     reader, writer = os.pipe()
