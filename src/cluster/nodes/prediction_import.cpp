@@ -3,6 +3,7 @@
 #include "adapters/prediction/prediction_blocks.h"
 #include "base/parallel.h"
 #include "cluster/control/open_run.h"
+#include "runtime/loading/build_copies.h"
 #include "runtime/stream/session_reader.h"
 
 namespace lomond {
@@ -52,6 +53,11 @@ class PredictionImporter {
            !earlier.has_mixed_builds && spec_.get_clock_config().end_time == earlier.spec.get_clock_config().end_time;
   }
 
+  bool has_same_surroundings(const StrategyConfig& strategy) const {
+    return !have_different_surroundings(Path(context_.get_launch().directory) / "builds" / strategy.build,
+                                        earlier_run_->get_builds_directory() / strategy.build);
+  }
+
   void copy_orders(JournalStore& earlier_journal, const std::string& stream, const SessionConfig& config,
                    RecordSink& sink) const {
     const auto source = earlier_journal.open_source(stream, 0, ReadMode::kCommitted);
@@ -59,7 +65,8 @@ class PredictionImporter {
     const std::uint64_t saved_count = sink.get_record_count();
     std::uint64_t block_count = 0;
     // The saved blocks may come from another directory, with which the run started.
-    const bool is_reproducible = saved_count == 0 && header && header->config == config && has_same_feed_and_program();
+    const bool is_reproducible = saved_count == 0 && header && header->config == config &&
+                                 has_same_feed_and_program() && has_same_surroundings(config.strategy);
     PredictionWriter writer(is_reproducible, [&](ByteSpan block) {
       if (++block_count > saved_count) sink.append_record(block);
     });

@@ -4,10 +4,9 @@
 #include <map>
 #include <set>
 
-#include "runtime/loading/build_archive.h"
 #include "runtime/loading/build_change.h"
+#include "runtime/loading/build_copies.h"
 #include "runtime/loading/installed_packages.h"
-#include "runtime/loading/mapped_file.h"
 
 namespace lomond {
 namespace {
@@ -138,9 +137,8 @@ bool has_upgraded_random_key(const SessionPair& sessions) {
 bool have_different_build_copies(const SessionPair& sessions) {
   const Path left = locate_build(*sessions[0]);
   const Path right = locate_build(*sessions[1]);
-  if (left == right || left.filename() != right.filename() || !is_build_archive(left)) return false;
   try {
-    return MappedFile(left).get_content() != MappedFile(right).get_content();
+    return left.filename() == right.filename() && have_different_surroundings(left, right);
   } catch (const std::exception&) {
     return false;
   }

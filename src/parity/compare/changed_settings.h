@@ -16,8 +16,8 @@ bool have_same_starting_positions(const SessionPair& sessions);
 
 bool have_same_environment(const SessionPair& sessions);
 
-// Returns whether two runs store one build with different bytes. Its hash omits the names of the nearby files and the
-// status of each file, which a strategy can read. Returns false if a copy is unreadable, which a replay reports.
+// Returns whether two runs store one build with different nearby files. Returns false if a copy is unreadable, which a
+// replay reports.
 bool have_different_build_copies(const SessionPair& sessions);
 
 // Returns whether an upgrade of lomond may have given the strategy other random numbers: earlier builds keyed them by

@@ -5,6 +5,7 @@ import shutil
 import pytest
 from harness import (NOISY_ENVIRONMENT, digest_exports, generate_tape, read_status, read_summary, read_verdicts,
                      run_program, run_spec, write_spec)
+from python_strategies import write_strategies
 
 PREDICTOR = "cluster.predictor = true\n"
 SETTINGS = "cluster.slice_messages = 4000\n" + NOISY_ENVIRONMENT + '[environment.sim]\nreport_delay = "4ms"\n'
@@ -171,3 +172,32 @@ def test_planted_bug_is_found_at_the_same_event(tmp_path, tape, plain_run, bug, 
     expected = find_bug("plain", SPEC)
     assert expected[0] in ("venue", "adapter", "incomplete")
     assert find_bug("predicted", *make_arguments(has_predictor, plain_run)) == expected
+
+
+LISTING_BUYER = """
+    def __init__(self, parameters):
+        self.is_changed = "changed" in os.listdir(os.path.dirname(__file__))
+        self.trade_count = 0
+    def on_trade(self, context, event):
+        self.trade_count += 1
+        if self.trade_count == 3 and open("/proc/self/comm").read().strip() == "lomond-live":
+            if not os.path.exists(marker := os.environ["KILL_MARKER"]):
+                open(marker, "w").close()
+                os.kill(os.getpid(), signal.SIGKILL)
+        if self.trade_count <= 4:
+            quantity = 200 if self.is_changed and self.trade_count == 3 else 100
+            context.submit_order(0, lomond.Side.BUY, event.price, quantity)
+"""
+
+
+def test_prediction_from_a_build_with_another_listing_halts_no_restarted_worker(tmp_path, monkeypatch):
+    project = tmp_path / "home" / "project"
+    project.mkdir(parents=True)
+    monkeypatch.setenv("KILL_MARKER", str(tmp_path / "killed"))
+    tape = generate_tape(tmp_path / "day.itch", 2000, 1)
+    text = write_strategies(project, {"buyer": LISTING_BUYER}).replace("buyer.py", "home/project/buyer.py")
+    earlier_run = run_spec(tmp_path, tape, text, name="earlier", command="backtest")
+    (project / "changed").touch()
+    run = run_spec(tmp_path, tape, text, "--predict-from", earlier_run)
+    assert (tmp_path / "killed").exists() and read_summary(run)["counters"]["predicted_steps"] > 0
+    assert read_verdicts(run) == {"buyer": ("identical", "identical")}
