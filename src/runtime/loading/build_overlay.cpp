@@ -163,6 +163,11 @@ void BuildOverlay::record_write(const Path& path, PathUse use) {
     writes_.add_path(path, archive.files.contains(path) || constructor_paths_.contains(path));
 }
 
+void BuildOverlay::record_implicit_write(const Path& path) {
+  record_write(path, PathUse::kWrite);
+  writes_.end_change(path, false);
+}
+
 // A name that extends the name of a file which the strategy writes, such as quoter.log.1, is a rotated copy of it.
 bool BuildOverlay::is_managed_by_strategy(const Path& omitted_path) const {
   for (Path path = omitted_path; !written_paths_.contains(path); path.replace_extension()) {

@@ -32,6 +32,7 @@ class BuildOverlay final : public PathHook {
   ChangeScope begin_change(const Path& path) override { return writes_.begin_change(path); }
   void end_change(const Path& path, bool is_closing) override { writes_.end_change(path, is_closing); }
   void end_all_changes() override { writes_.end_all_changes(); }
+  void record_implicit_write(const Path& path) override;
 
  private:
   std::optional<Path> find_copy(const Path& path, PathUse use) const;

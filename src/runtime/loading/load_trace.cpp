@@ -17,6 +17,7 @@ constexpr char kReadRecord = 'R';
 constexpr char kWriteRecord = 'W';
 constexpr char kImportRootRecord = 'I';
 constexpr char kMissingRecord = 'M';
+constexpr char kInspectRecord = 'S';
 constexpr char kPackageRecord = 'P';  // Its path is NAME/HASH.
 constexpr char kUpdateRecord = 'U';   // The file's fingerprint precedes its path.
 
@@ -65,6 +66,7 @@ std::optional<Path> LoadRecorder::redirect_path(const Path& path, PathUse use) {
   if (use == PathUse::kList || use == PathUse::kLoad || use == PathUse::kLocate || installed_files_.contains(path))
     return std::nullopt;
   if (!has_path(path)) write_record(kMissingRecord, path);
+  if (use == PathUse::kInspect) write_record(kInspectRecord, path);
   if (use == PathUse::kInspect || use == PathUse::kMakeDirectory) return std::nullopt;
   std::optional<Path> replacement = hide_cached_bytecode(path);
   if (!replacement && use != PathUse::kWrite) write_record(kReadRecord, path);
@@ -83,6 +85,7 @@ ConstructorTrace decode_constructor_trace(std::string_view records, const Path& 
   std::set<std::string> read_paths;
   std::set<std::string> written_paths;
   std::set<std::string> missing_paths;
+  std::set<std::string> inspected_paths;
   std::map<std::string, FileFingerprint> updated_files;  // Before their first update.
   LoadTrace import_roots;
   ConstructorTrace trace;
@@ -100,6 +103,7 @@ ConstructorTrace decode_constructor_trace(std::string_view records, const Path& 
     if (const auto fingerprint = decode_file_fingerprint(text.substr(0, path_offset)))
       updated_files.emplace(path, *fingerprint);
     if (record.front() == kMissingRecord) missing_paths.insert(path);
+    if (record.front() == kInspectRecord) inspected_paths.insert(path);
     if (record.front() == kImportRootRecord) import_roots.push_back(path / "");
   }
   std::set<std::string> unchanged_paths;
@@ -113,11 +117,12 @@ ConstructorTrace decode_constructor_trace(std::string_view records, const Path& 
   written_paths.insert(trace.created_paths.begin(), trace.created_paths.end());
   for (const std::string& path : written_paths) {
     if (!has_path(path)) continue;
-    const bool is_update = read_paths.contains(path) && !missing_paths.contains(path) && !has_path(Path(path) / "");
+    const bool is_existing_file = !missing_paths.contains(path) && !has_path(Path(path) / "");
+    const bool is_update = is_existing_file && read_paths.contains(path);
     const char update_prefix = unchanged_paths.contains(path) ? kUnchangedPrefix : kUpdatePrefix;
     trace.loaded_paths.push_back((is_update ? update_prefix : kOutputPrefix) + path);
-    // Like a new cache, a refreshed one is only read by the next constructor.
-    if (is_update) trace.created_paths.push_back(path);
+    // Like a new cache, a refreshed one is only read by the next constructor. Its time can have made it stale.
+    if (is_update || (is_existing_file && inspected_paths.contains(path))) trace.created_paths.push_back(path);
   }
   return trace;
 }

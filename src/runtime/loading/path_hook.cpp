@@ -110,6 +110,19 @@ auto call_with_hooked_path(const char* path, int directory, PathUse use, const a
   return result;
 }
 
+// Renaming a directory changes the old and the new path of each file below it.
+[[maybe_unused]] void report_renamed_files(PathHook& hook, const Path& source, const Path& target) {
+  std::error_code error;
+  if (!std::filesystem::is_directory(std::filesystem::symlink_status(target, error))) return;
+  for (std::filesystem::recursive_directory_iterator entry(target, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    if (std::error_code ignored; entry->is_directory(ignored)) continue;
+    for (const Path& directory : {source, target}) {
+      hook.record_implicit_write(directory / entry->path().lexically_relative(target));
+    }
+  }
+}
+
 // `rename_file` receives the two redirected paths.
 int rename_hooked_path(const char* old_path, int old_directory, const char* new_path, int new_directory,
                        const auto& rename_file) {
@@ -117,8 +130,13 @@ int rename_hooked_path(const char* old_path, int old_directory, const char* new_
   std::array<char, PATH_MAX + 1> source{};
   std::string_view(apply_path_hook(old_path, PathUse::kWrite, old_directory)).copy(source.data(), PATH_MAX);
   begin_file_change(source.data(), old_directory);
-  const int status = call_with_hooked_path(new_path, new_directory, PathUse::kWrite,
-                                           [&](const char* target) { return rename_file(source.data(), target); });
+  const int status = call_with_hooked_path(new_path, new_directory, PathUse::kWrite, [&](const char* target) {
+    if (rename_file(source.data(), target) != 0) return -1;
+    call_path_hook(target, [&](PathHook& hook) {
+      report_renamed_files(hook, resolve_path(source.data(), old_directory), resolve_path(target, new_directory));
+    });
+    return 0;
+  });
   end_file_change(source.data(), old_directory, false);
   return status;
 }

@@ -40,6 +40,8 @@ class PathHook {
   virtual ChangeScope begin_change(const Path& /*path*/) { return ChangeScope::kNone; }
   virtual void end_change(const Path& /*path*/, bool /*is_closing*/) {}
   virtual void end_all_changes() {}
+  // The file has moved with its directory.
+  virtual void record_implicit_write(const Path& /*path*/) {}
 };
 
 // A null `hook` removes the current one. In a build with sanitizers, which wrap the same functions, no hook is called.

@@ -192,6 +192,18 @@ def test_refreshed_cache_allows_the_command(tmp_path, small_tape, last_line):
     run_backtest(tmp_path, small_tape, expected_status=2)
 
 
+def test_cache_that_its_time_made_stale_is_in_the_build(tmp_path, small_tape):
+    constructor = ("CACHE, SOURCE = DIRECTORY / 'cache', DIRECTORY / 'lot'\n"
+                   "if CACHE.stat().st_mtime >= SOURCE.stat().st_mtime: X = int(CACHE.read_text())\n"
+                   "else: X = int(SOURCE.read_text()); CACHE.write_text(str(X))")
+    project = write_subject(tmp_path, constructor, "X", {"lot": "7", "cache": "1"})
+    for time, name in enumerate(["cache", "lot"]):
+        os.utime(project / name, (time, time))
+    run = run_backtest(tmp_path, small_tape)
+    (project / "cache").write_text("8")
+    run_program("replay", f"{run}:sim", "--strategy", "a")
+
+
 def test_diff_names_another_order_of_modification_times(tmp_path, small_tape):
     constructor = "X = [int(path.read_text()) for path in sorted(DIRECTORY.glob('lots/*'), key=os.path.getmtime)][0]"
     project = write_subject(tmp_path, constructor, "X", {"lots/1": "1", "lots/2": "2"})

@@ -24,6 +24,7 @@ def write_state():
         os.replace(file.name, STATE)""",
     "left_open": "def write_state(): os.write(os.open(STATE, os.O_WRONLY | os.O_CREAT), b'2')",
     "updated": "def write_state(): os.pwrite(os.open(STATE, os.O_RDWR | os.O_CREAT), b'2', 0)",
+    "updated_and_replaced": "def write_state(): open(STATE, 'a+').close(), STATE.write_text('2')",
     "child_output": """import subprocess
 def write_state():
     with open(STATE, 'w') as file: subprocess.run(['printf', '2'], stdout=file)""",
@@ -108,12 +109,25 @@ def test_invisible_write_before_a_kill_is_no_edit(tmp_path, small_tape, writer):
     repeat_backtest(tmp_path, 0)
 
 
-def test_edit_of_a_cache_that_the_constructor_wrote_refuses_the_command(tmp_path, small_tape):
-    constructor = ("CACHE = DIRECTORY / 'cache'\nif CACHE.stat().st_mtime == 0: CACHE.write_text('7')\n"
+def test_renamed_cache_directory_is_no_edit(tmp_path, small_tape):
+    constructor = READ_STATE.replace("'state'", "'cache/day/state'") + """def write_state():
+    os.makedirs(DIRECTORY / 'next/day')
+    (DIRECTORY / 'next/day/state').write_text('2')
+    os.rename(DIRECTORY / 'next', DIRECTORY / 'cache')"""
+    project = write_subject(tmp_path, constructor, "write_state() or 1")
+    run_backtest(tmp_path, small_tape)
+    repeat_backtest(tmp_path, 0)
+    (project / "cache/day/state").write_text("33")
+    repeat_backtest(tmp_path, 2)
+
+
+def test_edit_of_a_cache_that_the_constructor_wrote_refuses_the_command(tmp_path, small_tape, monkeypatch):
+    constructor = ("CACHE = DIRECTORY / 'cache'\nif 'REFRESH' in os.environ: CACHE.write_text('7')\n"
                    "else: X = CACHE.read_text()")
     cache = write_subject(tmp_path, constructor, "1", {"cache": "1"}) / "cache"
-    os.utime(cache, (0, 0))
+    monkeypatch.setenv("REFRESH", "1")
     run_backtest(tmp_path, small_tape)
+    monkeypatch.delenv("REFRESH")
     repeat_backtest(tmp_path, 0)
     cache.write_text("8")
     repeat_backtest(tmp_path, 2)

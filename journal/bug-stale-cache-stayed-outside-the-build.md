@@ -1,0 +1,12 @@
+# A cache that its time had made stale stayed outside the build
+
+**Found by** the tester of the core, a model.
+
+**Symptom.** The constructor rewrote its cache if the source was newer. After a later run had done that again, `replay` of the earlier run differed, and `diff` gave `strategy` (S15, P4).
+
+**Cause.** The check before the run was repeated only for a file that the constructor had created, or had both read and written. This one was only inspected and written, so the build
+had the source, while the workers read the real cache.
+
+**Fix.** A file that the constructor inspects and writes repeats the check too. Repeating it for every written file was rejected, since that would construct each strategy with a log twice.
+
+**Test.** `test_cache_that_its_time_made_stale_is_in_the_build`.
