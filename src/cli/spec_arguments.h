@@ -79,7 +79,15 @@ inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind
   RunSpec new_spec = spec;
   // A new layout waits for late machines, and those may have the launch.
   if (!search.has_majority) {
-    new_layout = prepare_layout(new_spec, kind, cluster_file, directory);
+    try {
+      new_layout = prepare_layout(new_spec, kind, cluster_file, directory);
+    } catch (const Error&) {
+      // An attachment needs less than a new launch, for example no tape.
+      search = find_running_layout(running_spec, kind, cluster_file, directory);
+      if (!search.has_found_launch) throw;
+    }
+  }
+  if (new_layout) {
     const std::size_t present_count = std::ranges::count(new_layout->cluster.machines, false, &MachineSpec::is_absent);
     if (present_count > 0) search = find_running_layout(running_spec, kind, cluster_file, directory, present_count);
   }

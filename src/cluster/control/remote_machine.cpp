@@ -95,8 +95,12 @@ void survey_machines(const ClusterFile& cluster, const AgentRequest& request,
         RemoteMachine::Handlers{
             .on_connect = [] {}, .on_refusal = [](const std::string&) {}, .on_loss = [] {}, .on_reply = handle_reply});
   }
-  const Timestamp start_time = get_monotonic_time();
-  while (answering_machines.size() < machines.size() && !is_done(get_monotonic_time() - start_time)) loop.run_once();
+  for (Duration elapsed = 0; answering_machines.size() < machines.size() && !is_done(elapsed);) {
+    const Timestamp start_time = get_monotonic_time();
+    loop.run_once();
+    // Heartbeats wake the loop, so a longer pass is a stall of this process, as when it first hashes its program.
+    elapsed += std::min(get_monotonic_time() - start_time, kMaxMachineHeartbeatInterval + kMaxClockStep);
+  }
 }
 
 void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_journal) {

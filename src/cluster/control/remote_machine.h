@@ -47,6 +47,7 @@ std::optional<Endpoint> find_agent(const MachineSpec& machine);
 inline constexpr Duration kSurveyTimeout = 2 * kSecond;
 
 // Passes each machine's first reply to `request` to on_reply. Returns when all have answered or is_done returns true.
+// A stall of this process does not count in `elapsed`.
 void survey_machines(const ClusterFile& cluster, const AgentRequest& request,
                      const std::function<void(MachineIndex, const AgentReply&)>& on_reply,
                      const std::function<bool(Duration elapsed)>& is_done);

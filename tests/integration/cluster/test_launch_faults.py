@@ -161,11 +161,14 @@ def test_run_does_not_start_again_after_its_replicas_were_deleted(network, comma
         assert "no longer have the run's files" in run_program(*command, expected_status=3).stderr
 
 
-@pytest.mark.parametrize("has_directory", [False, True], ids=["new_directory", "same_directory"])
-def test_command_attaches_although_the_machines_answer_late(network, command, has_directory):
+@pytest.mark.parametrize("has_directory, has_tape", [(False, True), (True, True), (False, False)],
+                         ids=["new_directory", "same_directory", "without_the_tape"])
+def test_command_attaches_although_the_machines_answer_late(network, command, has_directory, has_tape):
     network.start_machines(5, MACHINES)
     command[1].write_text(command[1].read_text().replace('"3s"', '"10min"'))
     end_launcher(start_run(command), signal.SIGKILL)
+    if not has_tape:
+        (network.directory / "day.itch").unlink()
     pause_processes([agent.pid for agent in network.agents.values()])
     launcher = start_program(*(command if has_directory else use_other_directory(network, command)))
     assert any(line.startswith(b"Waiting up to") for line in launcher.stderr)
