@@ -168,6 +168,14 @@ void BuildOverlay::record_implicit_write(const Path& path) {
   writes_.end_change(path, false);
 }
 
+// Every process finds the file in its listing, although an earlier one has deleted it.
+bool BuildOverlay::record_deletion(const Path& path) {
+  if (build_ == nullptr) return false;
+  const BuildArchive& archive = build_->get_archive();
+  return archive.omitted_paths.contains(path) && !archive.omitted_directories.contains(path) &&
+         deleted_paths_.insert(path).second;
+}
+
 // A name that extends the name of a file which the strategy writes, such as quoter.log.1, is a rotated copy of it.
 bool BuildOverlay::is_managed_by_strategy(const Path& omitted_path) const {
   for (Path path = omitted_path; !written_paths_.contains(path); path.replace_extension()) {

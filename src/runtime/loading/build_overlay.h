@@ -33,6 +33,7 @@ class BuildOverlay final : public PathHook {
   void end_change(const Path& path, bool is_closing) override { writes_.end_change(path, is_closing); }
   void end_all_changes() override { writes_.end_all_changes(); }
   void record_implicit_write(const Path& path) override;
+  bool record_deletion(const Path& path) override;
 
  private:
   std::optional<Path> find_copy(const Path& path, PathUse use) const;
@@ -53,6 +54,7 @@ class BuildOverlay final : public PathHook {
   InstalledFiles installed_files_;
   WriteRecorder writes_;
   std::set<Path> written_paths_;
+  std::set<Path> deleted_paths_;
   std::set<Path> edited_paths_;
   std::set<std::string> constructor_paths_;  // Those that it has read or looked for.
   std::set<Path> placeholder_paths_;         // Missing paths that the strategy has seen as existing.

@@ -110,6 +110,16 @@ auto call_with_hooked_path(const char* path, int directory, PathUse use, const a
   return result;
 }
 
+int delete_hooked_path(const char* path, int directory, const auto& delete_file) {
+  return call_with_hooked_path(path, directory, PathUse::kWrite, [&](const char* target) {
+    const int status = delete_file(target);
+    if (status != 0 && errno != ENOENT) return status;
+    bool is_listed = false;
+    call_path_hook(target, [&](PathHook& hook) { is_listed = hook.record_deletion(resolve_path(target, directory)); });
+    return is_listed ? 0 : status;
+  });
+}
+
 // Renaming a directory changes the old and the new path of each file below it.
 [[maybe_unused]] void report_renamed_files(PathHook& hook, const Path& source, const Path& target) {
   std::error_code error;
@@ -279,17 +289,16 @@ int rename(const char* old_path, const char* new_path) noexcept {
 }
 
 int unlinkat(int directory, const char* path, int flags) noexcept {
-  return lomond::call_with_hooked_path(path, directory, lomond::PathUse::kWrite, [&](const char* target) {
-    return LOMOND_NEXT_DEFINITION(unlinkat)(directory, target, flags);
-  });
+  return lomond::delete_hooked_path(
+      path, directory, [&](const char* target) { return LOMOND_NEXT_DEFINITION(unlinkat)(directory, target, flags); });
 }
 
 int unlink(const char* path) noexcept {
-  return lomond::call_with_hooked_path(path, AT_FDCWD, lomond::PathUse::kWrite, LOMOND_NEXT_DEFINITION(unlink));
+  return lomond::delete_hooked_path(path, AT_FDCWD, LOMOND_NEXT_DEFINITION(unlink));
 }
 
 int remove(const char* path) noexcept {
-  return lomond::call_with_hooked_path(path, AT_FDCWD, lomond::PathUse::kWrite, LOMOND_NEXT_DEFINITION(remove));
+  return lomond::delete_hooked_path(path, AT_FDCWD, LOMOND_NEXT_DEFINITION(remove));
 }
 
 int rmdir(const char* path) noexcept {

@@ -42,6 +42,8 @@ class PathHook {
   virtual void end_all_changes() {}
   // The file has moved with its directory.
   virtual void record_implicit_write(const Path& /*path*/) {}
+  // Follows an attempt to delete a file. Returns whether it succeeds even if the file was missing.
+  virtual bool record_deletion(const Path& /*path*/) { return false; }
 };
 
 // A null `hook` removes the current one. In a build with sanitizers, which wrap the same functions, no hook is called.

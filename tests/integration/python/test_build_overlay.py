@@ -104,6 +104,13 @@ def test_optional_file_in_an_unreachable_directory_is_missing(tmp_path, small_ta
     assert result.returncode == 0, result
 
 
+def test_every_process_can_delete_a_listed_file(tmp_path, small_tape):
+    constructor = ("import time\nfor path in DIRECTORY.glob('*.log'): path.unlink()\n"
+                   "open(DIRECTORY / f'{time.monotonic_ns()}.log', 'w')")
+    write_subject(tmp_path, constructor, "1")
+    run_program("replay", f"{run_backtest(tmp_path, small_tape)}:sim", "--strategy", "a")
+
+
 def test_created_directory_hides_no_missing_file(tmp_path, small_tape):
     expression = "(DIRECTORY / 'data/a.log').write_text('.') + (DIRECTORY / 'data/lot').exists()"
     project = write_subject(tmp_path, "", expression, {"data/lot": "7"})
