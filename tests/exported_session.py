@@ -64,12 +64,14 @@ class ExportedSession:
         return any(all(row[key] == event[key] for key in row.keys() & event.keys()) for row in rows)
 
     def count_open_orders_and_races(self):
-        open_shares, canceled_ids, peak, race_count = {}, set(), 0, 0
+        open_shares, last_tokens, canceled_ids, peak, race_count = {}, {}, set(), 0, 0
         orders = [row | {"event_index": self.committed_report_counts.get(index, row["event_index"] + 1) - 1}
                   for index, row in enumerate(self.orders)]
         for row in sorted(self.reports + orders, key=lambda row: row["event_index"]):
             order_id, kind = row["client_order_id"], row["type"]
-            if kind == "cancel" and not row["quantity"]:
+            if kind == "submit" or (kind == "modify" and row["previous_token"] == last_tokens[order_id]):
+                last_tokens[order_id] = row["token"]
+            if kind == "cancel" and not row["quantity"] and row["token"] == last_tokens[order_id]:
                 canceled_ids.add(order_id)
             elif kind in ("filled", "canceled"):
                 open_shares[order_id] = open_shares.get(order_id, 0) - row["quantity"]

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from harness import export_rows, finish_program, read_summary, run_program, wait_until
-from nasdaq_client import encode_cancel, encode_enter
+from nasdaq_client import encode_cancel, encode_enter, encode_replace
 from report_checks import check_report
 from report_page import evaluate_script
 from served_venue import ASK, PASSIVE_PRICE, ServedVenue
@@ -102,8 +102,11 @@ def test_client_that_awaits_each_final_report_has_one_open_order(tmp_path):
 def test_fill_after_a_cancel_is_counted(tmp_path):
     with ServedVenue(tmp_path, duration_seconds=4) as venue:
         client = venue.start_session()
-        client.send_messages(encode_enter("1", ASK), encode_cancel("1"))
-        assert [report.type for report in client.read_reports(2)] == ["A", "E"]
+        client.send_messages(encode_enter("1", ASK), encode_cancel("1"),
+                             # The venue ignores the cancel of a replaced token, so no fill crosses it.
+                             encode_enter("2", PASSIVE_PRICE), encode_replace("2", "3", PASSIVE_PRICE, 100),
+                             encode_cancel("2"), encode_replace("3", "4", ASK, 100))
+        assert [report.type for report in client.read_reports(6)] == ["A", "E", "A", "U", "U", "E"]
         finish_program(venue.process)
     [checker] = create_checkers(venue.output_directory)
     assert checker.summary["live"]["cancel_fill_races"] == 1

@@ -17,7 +17,8 @@ std::optional<OrderTerms> OrderLedger::apply_order(const OrderOutput& order) {
   if (message.action == OrderAction::kEnter) {
     const OrderTerms terms{message.symbol, message.side == 'B' ? Side::kBuy : Side::kSell, message.price,
                            message.shares};
-    const auto [entry, is_new] = orders_.try_emplace(id, OpenOrder{terms, terms.quantity, message.token});
+    const auto [entry, is_new] =
+        orders_.try_emplace(id, OpenOrder{terms, terms.quantity, message.token, message.token});
     check_order(is_new, id, "was submitted twice");
     set_working(entry->second, message.time_in_force != kImmediateOrCancel);
     count_in_flight_message(entry->second);
@@ -31,6 +32,7 @@ std::optional<OrderTerms> OrderLedger::apply_order(const OrderOutput& order) {
   OpenOrder& open_order = found->second;
   const OrderTerms previous = open_order.terms;
   if (message.action == OrderAction::kReplace) {
+    if (message.existing_token == open_order.last_sent_token) open_order.last_sent_token = message.token;
     open_order.terms.price = message.price;
     count_in_flight_message(open_order);
   }
@@ -38,7 +40,7 @@ std::optional<OrderTerms> OrderLedger::apply_order(const OrderOutput& order) {
     open_order.terms.quantity = message.shares;
     open_order.max_quantity = std::max(open_order.max_quantity, open_order.terms.quantity);
   }
-  if (message.action == OrderAction::kCancel && message.shares == 0) {
+  if (message.action == OrderAction::kCancel && message.shares == 0 && message.token == open_order.last_sent_token) {
     open_order.is_cancel_sent = true;
     set_working(open_order, false);
   }

@@ -29,6 +29,7 @@ class OrderLedger {
     OrderTerms terms;
     Quantity max_quantity = 0;  // The greatest that was requested.
     Token token = 0;            // Of the submission or the last acknowledged replace.
+    Token last_sent_token = 0;  // The venue ignores a message that names another token of the order.
     Quantity filled_quantity = 0;
     Quantity leaves_quantity = 0;       // 0 until the order is accepted.
     std::uint32_t in_flight_count = 0;  // Its unanswered submission and replaces.
