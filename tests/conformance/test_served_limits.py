@@ -63,6 +63,17 @@ def test_context_of_a_breach_states_no_send_time(tmp_path):
         row["arrival_timestamp"] for row in export_rows(venue.output_directory, "live", "outputs")]
 
 
+def test_timeline_has_the_fill_of_a_breach_before_a_burst_of_orders(tmp_path):
+    with ServedVenue(tmp_path, "[limits]\nmax_peak_position = 50\n") as venue:
+        client = venue.start_session()
+        client.send_messages(encode_enter("take", ASK),
+                             *(encode_enter(str(index), PASSIVE_PRICE) for index in range(50)))
+        client.read_reports(52)
+        venue.process.send_signal(signal.SIGINT)
+        finish_program(venue.process, 1)
+    assert re.search(r'"kind": ?"fill", ?"strategy_time"', (venue.output_directory / "report.html").read_text())
+
+
 @pytest.mark.parametrize("has_cancels", [False, True])
 def test_order_is_open_until_its_final_report_has_committed(tmp_path, has_cancels):
     with ServedVenue(tmp_path, 'failure_timeout = "60s"\n[limits]\nmax_peak_open_orders = 2\n') as venue:

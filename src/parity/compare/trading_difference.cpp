@@ -1,5 +1,6 @@
 #include "parity/compare/trading_difference.h"
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "parity/source/event_reader.h"
@@ -168,11 +169,15 @@ std::vector<SessionEvent> read_timeline(const SessionScan& session, Timestamp ti
   for (std::size_t later_count = 0; later_count < kTimelineEventsPerDirection;) {
     const SessionEvent* event = reader.find_event(is_listed);
     if (event == nullptr) break;
-    SessionEvent& listed = events.emplace_back(*event);
-    // An outside client's send times are unknown.
+    if (event->time >= time) ++later_count;
+    // An outside client's send times are unknown. Its orders can arrive after reports that follow them in the stream.
+    SessionEvent listed = *event;
     if (!session.coverage.is_replayable) listed.time = listed.arrival_time.value_or(listed.time);
-    if (listed.time >= time) ++later_count;
-    if (events.size() - later_count > kTimelineEventsPerDirection) events.pop_front();
+    events.insert(std::ranges::upper_bound(events, listed.time, {}, &SessionEvent::time), listed);
+    const auto earlier_count =
+        static_cast<std::size_t>(std::ranges::lower_bound(events, time, {}, &SessionEvent::time) - events.begin());
+    if (events.size() - earlier_count > kTimelineEventsPerDirection) events.pop_back();
+    if (earlier_count > kTimelineEventsPerDirection) events.pop_front();
   }
   return {events.begin(), events.end()};
 }
