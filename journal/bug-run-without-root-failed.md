@@ -12,4 +12,7 @@ strategy leaves a thread behind. The probe was a fork, which has one thread, so 
 **Rejected.** Entering both at the start would take the network from a constructor that fills a cache during the check. Joining the thread first is a race: the kernel counts
 a thread for a moment after `pthread_join` has returned.
 
-**Test.** `test_runs_without_root`, which now has a Python strategy too.
+**Second fix.** The tester of this fix, a model, found that root without `CAP_SYS_ADMIN` could no longer read another user's private spec, because a user namespace maps no other owner.
+Root now enters none. Such a run has no private network, and uses the machine's loopback interface.
+
+**Tests.** `test_runs_without_root`, which now has a Python strategy too, and `test_root_of_a_container_reads_the_spec_of_another_user`.

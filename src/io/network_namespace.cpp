@@ -54,7 +54,8 @@ bool probe_namespaces(bool has_user_namespace) {
 }  // namespace
 
 PrivateNetwork::PrivateNetwork() : is_permitted_(probe_namespaces(false)) {
-  if (is_permitted_ || !probe_namespaces(true)) return;
+  // In a user namespace, root would lose its access to other users' files.
+  if (is_permitted_ || geteuid() == 0 || !probe_namespaces(true)) return;
   enter_user_namespace();
   is_permitted_ = true;
 }

@@ -208,11 +208,21 @@ def test_runs_without_root(tape):
         directory.chmod(0o777)
         subprocess.run(["cmake", "--install", BUILD_DIRECTORY, "--prefix", directory], check=True)
         strategies = '[[strategy]]\ntype = "twap"\n' + write_strategies(
-            directory, {"own": "def on_start(self, context): assert os.getuid() == 65534"})
+            directory, {"own": "def on_start(self, context): assert os.getuid() == 1234"})
         spec, output_directory = write_spec(directory, shutil.copy(tape, directory), strategies)
-        subprocess.run([directory / "bin/lomond", "run", spec, "--output", output_directory], user=65534,
-                       group=65534, cwd=directory, check=True)
+        subprocess.run([directory / "bin/lomond", "run", spec, "--output", output_directory], user=1234,
+                       group=1234, cwd=directory, check=True)
         assert read_verdicts(output_directory) == {"twap": IDENTICAL, "own": IDENTICAL}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")
+def test_root_of_a_container_reads_the_spec_of_another_user(tmp_path, tape):
+    spec, output_directory = write_spec(tmp_path, tape, '[[strategy]]\ntype = "twap"')
+    spec.chmod(0o600)
+    os.chown(spec, 1234, 1234)
+    prefix = ["setpriv", "--bounding-set", "-sys_admin", "--inh-caps", "-sys_admin"]
+    run_program("run", spec, "--output", output_directory, prefix=prefix)
+    assert read_verdicts(output_directory) == {"twap": IDENTICAL}
 
 
 def test_old_runs_are_deleted(tmp_path, reference_run):

@@ -11,7 +11,7 @@ namespace {
 
 TEST(ReplicaMarkersTest, RestoredIdentityFileDoesNotEndTheLossOfAnInterruptedRecovery) {
   const TemporaryDirectory root;
-  const Path directory = root.get_path();
+  const Path& directory = root.get_path();
   const Path identity_file = directory / "identity-v2-run-0000000000000001-group-0";
   replace_file(identity_file, kIdentityFileText);
   mark_replica_unrecovered(directory, true);
