@@ -1,6 +1,7 @@
 """An outside session survives crashes, and its journal can be exported and compared."""
 
 import json
+import re
 import time
 from collections import Counter
 
@@ -112,6 +113,8 @@ def test_finished_sessions_are_verified_exported_and_compared(tmp_path):
     [comparison] = json.loads(result.stdout)["strategies"]
     assert (comparison["name"], comparison["verdict"]) == ("TRADER", "incomplete")
     assert "quantity" in comparison["first_divergence"]["fields"]
+    text = run_program("diff", f"{left}:live", f"{right}:live", "--strategy", "TRADER", expected_status=3).stdout
+    assert re.findall(rb"(\S*) \d\d:\S+  submit", text) == [b"after"] * 4, text
 
     repeated = trade_to_end_of_tape(tmp_path / "repeated", 100)
     assert b"same_orders" in run_program("diff", f"{left}:live", f"{repeated}:live", "--orders").stdout

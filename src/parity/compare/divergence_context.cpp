@@ -81,6 +81,7 @@ void add_divergence_context(const SessionPair& sessions, Comparison& comparison)
   const Difference& divergence = *comparison.divergence;
   comparison.annotations = select_annotations(sessions, divergence.time);
   if (!sessions[0]->header || !sessions[1]->header) return;
+  comparison.trading.lacks_send_times = !sessions[0]->coverage.is_replayable || !sessions[1]->coverage.is_replayable;
   try {
     comparison.book = read_book_at(*sessions[0]->run, divergence);
     TradingDifference& trading = comparison.trading;

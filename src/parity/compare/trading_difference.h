@@ -33,6 +33,7 @@ struct TradingDifference {
   std::string race;            // Of first_fill if messages raced for it, and otherwise of first_order.
   Timestamp split_time = 0;    // For `environment`, of the earlier of the two; otherwise of the divergence.
   Sides<std::vector<SessionEvent>> timelines;  // Orders and reports around split_time.
+  bool lacks_send_times = false;               // The orders of an outside client have the time of the preceding report.
 
   const std::optional<UnequalPair>& get_leading_pair() const { return is_fill_first ? first_fill : first_order; }
 };

@@ -118,14 +118,16 @@ std::string format_cell(const Cell& cell) {
   return text;
 }
 
-std::string format_event(const std::optional<SessionEvent>& event) {
-  return event ? fmt::format("{}  {}", format_time_of_day(event->time), describe_event(*event)) : "nothing";
+std::string format_event(const std::optional<SessionEvent>& event, bool lacks_send_times) {
+  if (!event) return "nothing";
+  const char* prefix = lacks_send_times && event->get_output() != nullptr ? "after " : "";
+  return fmt::format("{}{}  {}", prefix, format_time_of_day(event->time), describe_event(*event));
 }
 
-std::string format_event_pair(const Sides<std::string>& labels, const EventPair& events) {
+std::string format_event_pair(const Sides<std::string>& labels, const EventPair& events, bool lacks_send_times) {
   const std::size_t width = std::max(labels[0].size(), labels[1].size());
-  return fmt::format("    {:{}}  {}\n    {:{}}  {}\n", labels[0], width, format_event(events[0]), labels[1], width,
-                     format_event(events[1]));
+  return fmt::format("    {:{}}  {}\n    {:{}}  {}\n", labels[0], width, format_event(events[0], lacks_send_times),
+                     labels[1], width, format_event(events[1], lacks_send_times));
 }
 
 std::string format_book(const BookSnapshot& book) {
@@ -147,7 +149,9 @@ bool leads_with_trading(const Comparison& comparison) {
 
 std::string format_unequal_pairs(const Sides<std::string>& labels, const TradingDifference& trading) {
   const auto format_pair = [&](std::string_view kind, const std::optional<UnequalPair>& pair) {
-    return pair ? fmt::format("  First differing {}:\n{}", kind, format_event_pair(labels, pair->events)) : "";
+    return pair ? fmt::format("  First differing {}:\n{}", kind,
+                              format_event_pair(labels, pair->events, trading.lacks_send_times))
+                : "";
   };
   const std::string order = format_pair("order", trading.first_order);
   const std::string fill = format_pair("fill", trading.first_fill);
@@ -170,9 +174,10 @@ std::string format_trading_lead(const Comparison& comparison) {
 
 std::string format_details(const Comparison& comparison) {
   const Difference& divergence = *comparison.divergence;
+  const bool lacks_send_times = comparison.trading.lacks_send_times;
   std::string text = leads_with_trading(comparison) ? format_trading_lead(comparison) : "";
   if (divergence.events[0] || divergence.events[1]) {
-    text += "  First divergent event:\n" + format_event_pair(divergence.labels, divergence.events);
+    text += "  First divergent event:\n" + format_event_pair(divergence.labels, divergence.events, lacks_send_times);
   }
   const Sides<EventRow> rows = make_rows(divergence.events);
   for (const Column column : find_differing_columns(rows)) {
@@ -181,7 +186,7 @@ std::string format_details(const Comparison& comparison) {
   }
   if (!divergence.preceding_events.empty()) text += "  Before it:\n";
   for (const SessionEvent& event : divergence.preceding_events) {
-    text += fmt::format("    {:>10}  {}\n", *event.event_index, format_event(event));
+    text += fmt::format("    {:>10}  {}\n", *event.event_index, format_event(event, lacks_send_times));
   }
   if (comparison.book) text += format_book(*comparison.book);
   if (!leads_with_trading(comparison)) text += format_unequal_pairs(comparison.labels, comparison.trading);
