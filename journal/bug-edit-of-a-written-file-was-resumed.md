@@ -7,7 +7,7 @@ strategy could get the verdict `strategy`. A finished run was reported as the re
 
 **Cause.** The list had only paths, so any content counted as the run's own.
 
-**Fix.** Each process keeps a record of what it has left in each file. The record says "unknown" from before an open, write, rename or deletion until after it, so a kill never
+**Fix.** Each process keeps a record of what it has left in each file. The record says "unknown" from an open for writing until the close, and during a rename or deletion, so a kill never
 makes the run's own write look like an edit. The file must match the last record of one process. The outputs of the check before the run are recorded too.
 
 | Rejected option | Reason |
@@ -17,10 +17,13 @@ makes the run's own write look like an edit. The file must match the last record
 | Hide the run's files from a restarted constructor | `if not log.exists(): write_header()` would truncate the user's log |
 | Hash after each write | Closing any descriptor of a file releases the process's POSIX locks on it, on which SQLite relies. Only a close hashes the content |
 
-**Cost.** A few more system calls for each open and close of a written file, and for each write to one that the constructor has used. A second run that leaves other content in the
-file refuses the first run's command.
+**Failed attempt.** The first version also wrapped `write`, to know the state of an open file. The tester of this fix, a model, found that a write in a signal handler then corrupted
+the heap, and that writes were six times slower. Those wrappers are gone. That tester also found own writes that refused the resume: by a child, through `dup2` and by `truncate`.
+A close now leaves the record unknown if the process has a child or the file is a standard stream, and `truncate` and `symlink` are wrapped.
 
-**Not covered.** The C library writes a stream, and the kernel a mapping, without a call that Lomond can wrap. If the process is killed with one open, its last write and a later
-edit with the same bytes leave the same state. A refusal would break J9 for each such strategy, so the resume is accepted.
+**Cost.** A few more system calls for each open and close. A second run or a helper program that leaves other content in a closed file refuses the command.
+
+**Not covered.** If the process is killed with the file open or mapped, its last write and a later edit with the same bytes leave the same state. A refusal would break J9 for each
+such strategy, so the resume is accepted.
 
 **Tests.** `test_written_files.py`. `test_edit_after_a_kill_with_an_open_stream_refuses_the_resume` is expected to fail.

@@ -11,6 +11,8 @@ the file, another content refuses the resume, and `diff` and `replay` name it as
 
 Archiving the file was rejected. The constructor of a strategy that logs to a database also leaves it unchanged, and its callbacks' rows must reach the real file.
 
-**Cost.** A replay after an edit still differs. `mode=ro` puts the database in the build.
+**Not covered.** A connection that is open at a kill leaves the content unknown, so that resume is accepted.
+
+**Cost.** A helper program's write to a database that the strategy has closed refuses the resume. A replay after an edit still differs. `mode=ro` puts the database in the build.
 
 **Tests.** `test_edit_of_a_queried_database_refuses_the_resume`, `test_edit_of_a_queried_database_is_no_nondeterminism` and `test_database_that_a_callback_writes_is_external_state`.

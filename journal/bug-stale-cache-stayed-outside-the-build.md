@@ -9,4 +9,9 @@ had the source, while the workers read the real cache.
 
 **Fix.** A file that the constructor inspects and writes repeats the check too. Repeating it for every written file was rejected, since that would construct each strategy with a log twice.
 
-**Test.** `test_cache_that_its_time_made_stale_is_in_the_build`.
+**Second fix.** The source then left the build, and the tester of this fix, a model, found that its edit was accepted if a callback also saved the cache. What the repeated command's
+check derives from a file outside the stored build no longer counts as the run's write.
+
+**Cost.** Touching the source refuses the command if the rebuilt cache has other bytes, as it already did for a cache that was missing at the start.
+
+**Tests.** `test_cache_that_its_time_made_stale_is_in_the_build` and `test_edit_of_the_source_of_a_written_cache_refuses_the_command`.

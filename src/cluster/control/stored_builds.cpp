@@ -49,8 +49,13 @@ void StoredBuilds::record_constructor_writes(const RunSpec& spec) {
   std::set<Path> paths;
   for (const StrategySpec& strategy : spec.strategies) {
     const StrategySpec* stored = find_strategy(strategy);
+    // What it has derived from a file that the stored build lacks can hold an edit too.
+    const auto is_new_source = [&](const std::string& entry) {
+      return !is_write_entry(entry) && std::ranges::count(stored->loaded_paths, entry) == 0;
+    };
+    if (stored == nullptr || std::ranges::any_of(strategy.loaded_paths, is_new_source)) continue;
     for (const std::string& entry : strategy.loaded_paths) {
-      if (stored == nullptr || !is_change_entry(entry)) continue;
+      if (!is_change_entry(entry)) continue;
       const std::string path = entry.substr(1);
       if (written_files_.contains(path) || std::ranges::count(stored->loaded_paths, kUnchangedPrefix + path) > 0)
         paths.insert(path);

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -18,7 +18,7 @@
 namespace lomond {
 namespace {
 
-enum class DescriptorState : std::uint8_t { kIdle, kIgnored, kChanging };
+enum class DescriptorState : std::uint8_t { kIdle, kChanging };
 
 constinit std::array<std::atomic<DescriptorState>, 4096> descriptor_states{};
 constinit std::atomic<pid_t> observed_pid = 0;
@@ -35,7 +35,6 @@ std::atomic<DescriptorState>* find_descriptor_state(int descriptor) {
 // A child of vfork shares the states, but has its own descriptors.
 bool is_observed_process() { return getpid() == observed_pid; }
 
-// It calls no hook for a pipe or a socket, which a signal handler can use.
 ChangeScope begin_descriptor_change(int descriptor) {
   const int flags = fcntl(descriptor, F_GETFL);
   struct stat status{};
@@ -44,28 +43,26 @@ ChangeScope begin_descriptor_change(int descriptor) {
   return begin_file_change(kDescriptorPath, descriptor);
 }
 
-[[maybe_unused]] auto write_descriptor(int descriptor, const auto& call) {
-  std::atomic<DescriptorState>* state = find_descriptor_state(descriptor);
-  if (state == nullptr || *state != DescriptorState::kIdle || !is_observed_process()) return call();
-  const ChangeScope scope = begin_descriptor_change(descriptor);
-  if (scope != ChangeScope::kCall) {
-    *state = scope == ChangeScope::kNone ? DescriptorState::kIgnored : DescriptorState::kChanging;
-    return call();
+// A child, or a redirected standard stream, can write to the file after `descriptor` is closed.
+bool may_have_other_writer(int descriptor) {
+  siginfo_t child{};
+  if (waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0) return true;
+  struct stat status{};
+  struct stat other_status{};
+  for (const int other : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (fstat(descriptor, &status) == 0 && fstat(other, &other_status) == 0 && status.st_dev == other_status.st_dev &&
+        status.st_ino == other_status.st_ino)
+      return true;
   }
-  const auto result = call();
-  end_file_change(kDescriptorPath, descriptor, false);
-  return result;
+  return false;
 }
 
-// An idle descriptor counts too, because the kernel or a child process may have written to it.
 void close_observed_descriptor(int descriptor) {
   std::atomic<DescriptorState>* state = find_descriptor_state(descriptor);
-  if (state == nullptr || !is_observed_process()) return;
+  if (state == nullptr || *state != DescriptorState::kChanging || !is_observed_process()) return;
   const int saved_errno = errno;
-  const DescriptorState earlier_state = state->exchange(DescriptorState::kIdle);
-  if (earlier_state == DescriptorState::kChanging ||
-      (earlier_state == DescriptorState::kIdle && begin_descriptor_change(descriptor) != ChangeScope::kNone))
-    end_file_change(kDescriptorPath, descriptor, true);
+  *state = DescriptorState::kIdle;
+  if (!may_have_other_writer(descriptor)) end_file_change(kDescriptorPath, descriptor, true);
   errno = saved_errno;
 }
 
@@ -102,18 +99,17 @@ void observe_descriptor_changes() {
   set_file_mapping_observer(register_file_mapping);
 }
 
+// The change lasts until the close. A wrapper of `write` could not call the hook, because a signal handler may write.
 int register_descriptor(int descriptor) {
-  if (auto* state = find_descriptor_state(descriptor); state != nullptr && is_observed_process())
-    *state = DescriptorState::kIdle;
+  if (auto* state = find_descriptor_state(descriptor); state != nullptr && is_observed_process()) {
+    const bool is_changing = begin_descriptor_change(descriptor) != ChangeScope::kNone;
+    *state = is_changing ? DescriptorState::kChanging : DescriptorState::kIdle;
+  }
   return descriptor;
 }
 
-// The C library writes a stream without calling `write`.
 FILE* register_stream(FILE* stream) {
-  if (auto* state = find_descriptor_state(stream != nullptr ? fileno(stream) : -1)) {
-    const bool is_changing = begin_descriptor_change(fileno(stream)) != ChangeScope::kNone;
-    *state = is_changing ? DescriptorState::kChanging : DescriptorState::kIgnored;
-  }
+  if (stream != nullptr) register_descriptor(fileno(stream));
   return stream;
 }
 
@@ -121,33 +117,6 @@ FILE* register_stream(FILE* stream) {
 
 #ifndef LOMOND_HAS_SANITIZER
 extern "C" {
-
-ssize_t write(int descriptor, const void* data, std::size_t size) {
-  return lomond::write_descriptor(descriptor, [&] { return LOMOND_NEXT_DEFINITION(write)(descriptor, data, size); });
-}
-
-ssize_t writev(int descriptor, const iovec* buffers, int count) {
-  return lomond::write_descriptor(descriptor,
-                                  [&] { return LOMOND_NEXT_DEFINITION(writev)(descriptor, buffers, count); });
-}
-
-ssize_t pwrite(int descriptor, const void* data, std::size_t size, off_t offset) {
-  return lomond::write_descriptor(descriptor,
-                                  [&] { return LOMOND_NEXT_DEFINITION(pwrite)(descriptor, data, size, offset); });
-}
-
-ssize_t pwrite64(int descriptor, const void* data, std::size_t size, off64_t offset) {
-  return lomond::write_descriptor(descriptor,
-                                  [&] { return LOMOND_NEXT_DEFINITION(pwrite64)(descriptor, data, size, offset); });
-}
-
-int ftruncate(int descriptor, off_t size) noexcept {
-  return lomond::write_descriptor(descriptor, [&] { return LOMOND_NEXT_DEFINITION(ftruncate)(descriptor, size); });
-}
-
-int ftruncate64(int descriptor, off64_t size) noexcept {
-  return lomond::write_descriptor(descriptor, [&] { return LOMOND_NEXT_DEFINITION(ftruncate64)(descriptor, size); });
-}
 
 int fclose(FILE* stream) {
   return lomond::close_observed_stream(stream, [&] { return LOMOND_NEXT_DEFINITION(fclose)(stream); });

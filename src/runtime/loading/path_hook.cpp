@@ -305,6 +305,20 @@ int rmdir(const char* path) noexcept {
   return lomond::call_with_hooked_path(path, AT_FDCWD, lomond::PathUse::kWrite, LOMOND_NEXT_DEFINITION(rmdir));
 }
 
+int truncate(const char* path, off_t size) noexcept {
+  return lomond::call_with_hooked_path(path, AT_FDCWD, lomond::PathUse::kWrite, [&](const char* target) {
+    return LOMOND_NEXT_DEFINITION(truncate)(target, size);
+  });
+}
+
+int truncate64(const char* path, off64_t size) noexcept { return truncate(path, size); }
+
+int symlink(const char* content, const char* path) noexcept {
+  return lomond::call_with_hooked_path(path, AT_FDCWD, lomond::PathUse::kWrite, [&](const char* target) {
+    return LOMOND_NEXT_DEFINITION(symlink)(content, target);
+  });
+}
+
 int chdir(const char* path) noexcept {
   return LOMOND_NEXT_DEFINITION(chdir)(lomond::apply_path_hook(path, lomond::PathUse::kInspect));
 }

@@ -22,8 +22,7 @@ def write_state():
     with tempfile.NamedTemporaryFile('w', dir=DIRECTORY, delete=False) as file:
         file.write('2')
         os.replace(file.name, STATE)""",
-    "left_open": "def write_state(): os.write(os.open(STATE, os.O_WRONLY | os.O_CREAT), b'2')",
-    "updated": "def write_state(): os.pwrite(os.open(STATE, os.O_RDWR | os.O_CREAT), b'2', 0)",
+    "truncated": "def write_state(): STATE.write_text('23'), os.truncate(STATE, 1)",
     "updated_and_replaced": "def write_state(): open(STATE, 'a+').close(), STATE.write_text('2')",
     "child_output": """import subprocess
 def write_state():
@@ -37,6 +36,16 @@ def write_state():
 }
 # The changes of these are invisible until the process ends.
 INVISIBLE_WRITERS = {
+    "left_open": "def write_state(): os.write(os.open(STATE, os.O_WRONLY | os.O_CREAT), b'2')",
+    "updated": "def write_state(): os.pwrite(os.open(STATE, os.O_RDWR | os.O_CREAT), b'2', 0)",
+    "late_child": """import subprocess
+def write_state():
+    with open(STATE, 'w') as file:
+        child = subprocess.Popen(['cat'], stdin=subprocess.PIPE, stdout=file)
+    child.communicate(b'2')""",
+    "redirected_output": """def write_state():
+    with open(STATE, 'w') as file: os.dup2(file.fileno(), 1)
+    os.write(1, b'2')""",
     "open_stream": WRITERS["closed_stream"].replace("fclose", "fflush"),
     "mapping": """import mmap
 def write_state():
@@ -133,6 +142,30 @@ def test_edit_of_a_cache_that_the_constructor_wrote_refuses_the_command(tmp_path
     repeat_backtest(tmp_path, 2)
 
 
+def test_edit_of_the_source_of_a_written_cache_refuses_the_command(tmp_path, small_tape):
+    constructor = ("CACHE, SOURCE = DIRECTORY / 'cache', DIRECTORY / 'lot'\n"
+                   "if CACHE.stat().st_mtime >= SOURCE.stat().st_mtime: X = CACHE.read_text()\n"
+                   "else: X = SOURCE.read_text(); CACHE.write_text(X)")
+    project = write_subject(tmp_path, constructor, "CACHE.write_text(X)", {"lot": "7", "cache": "1"})
+    os.utime(project / "cache", (0, 0))
+    run_backtest(tmp_path, small_tape)
+    (project / "lot").write_text("8")
+    os.utime(project / "cache", (0, 0))
+    repeat_backtest(tmp_path, 2)
+
+
+def test_write_to_an_open_file_calls_no_hook(tmp_path, small_tape):
+    """A signal handler may write while it has interrupted malloc. The hook would rewrite the list."""
+    constructor = READ_STATE + f"""def write_state():
+    descriptor = os.open(STATE, os.O_WRONLY | os.O_CREAT)
+    records = pathlib.Path('{tmp_path}/run/unpacked/written-paths')
+    earlier_records = records.read_bytes()
+    os.write(descriptor, b'2')
+    assert records.read_bytes() == earlier_records"""
+    write_subject(tmp_path, constructor, "write_state() or 1")
+    run_backtest(tmp_path, small_tape)
+
+
 def test_list_of_an_earlier_release_allows_the_command(tmp_path, small_tape):
     project = write_subject(tmp_path, READ_STATE, "STATE.write_text('2')")
     (run_backtest(tmp_path, small_tape) / "unpacked/written-paths").write_text(f"{project}/state\0")
@@ -142,7 +175,7 @@ def test_list_of_an_earlier_release_allows_the_command(tmp_path, small_tape):
 @pytest.mark.parametrize("journal_mode", ["delete", "wal"])
 def test_edit_of_a_queried_database_refuses_the_resume(tmp_path, small_tape, journal_mode):
     store_lot(tmp_path, 7, journal_mode)
-    database = kill_backtest(tmp_path, small_tape, OPEN_DATABASE, "X") / "lots.db"
+    database = kill_backtest(tmp_path, small_tape, OPEN_DATABASE + "\nDATABASE.close()", "X") / "lots.db"
     content = database.read_bytes()
     store_lot(tmp_path, 8, journal_mode)
     assert f"{database}, which the constructor reads, has changed" in repeat_backtest(tmp_path, 2)
