@@ -17,6 +17,8 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 | An exception after a caught allocation failure gets `incomplete` | `test_exception_after_a_caught_allocation_failure_is_a_divergence` | [None: it can be that failure's consequence](bug-caught-allocation-failure-hid-a-divergence.md) |
 | The command that reproduces a random strategy's divergence can match by chance | `test_reproducing_command_repeats_the_divergence_of_a_random_strategy` | None while a strategy can read randomness that Lomond does not record. The verdict and its event are right |
 | An edit after a kill with a file open for writing is not noticed | `test_edit_after_a_kill_with_an_open_stream_refuses_the_resume` | [Wrapping `write` failed](bug-edit-of-a-written-file-was-resumed.md). For a database, an async-signal-safe wrapper could append one prepared record. Nothing covers streams and mappings |
+| A helper program's write to a closed data file refuses the resume | `test_write_of_a_helper_program_allows_the_command` | Trace that program. Otherwise its write equals a user's edit, and the refusal is the safe answer |
+| A cache that is rebuilt with other bytes refuses the resume | `test_cache_with_a_new_timestamp_allows_the_command` | Store fingerprints of the sources that only the first check read. See [the bug](bug-stale-cache-stayed-outside-the-build.md) |
 | A truncated packet at a gap that another channel fills is taken for that copy | `test_truncated_last_packet_at_a_gap_that_another_channel_fills_is_reported` | [None: the capture can equal a complete one](bug-truncated-header-before-late-packets.md) |
 | An order that arrives after the seal has no report | `test_order_that_arrives_after_the_seal_is_rejected` | [None: the venue has to end](bug-orders-unanswered-at-the-seal.md). The order has no effect |
 | After a crash, two intact replicas need `--abandon-disk` | `test_crashed_run_resumes_on_two_intact_replicas` | [No safe fix exists](bug-lost-disk-needed-consent.md) |
@@ -27,7 +29,6 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 |---|---|---|
 | A restore that stops inside its last file counts as an old backup | No fix is possible: [it can equal a complete one](bug-interrupted-restore-ended-refusal.md) | |
 | Retention leaves replicas if their machines' names now mean other hosts | It costs only disk space. See [the bug](bug-rewritten-cluster-file-hid-replicas.md) | Store an identity for each data directory |
-| A helper program's write to a closed data file refuses the resume | No fix is possible without tracing that program: its write equals a user's edit, and the refusal is the safe answer | |
 | A predictor acts on unsaved inputs | No fix is possible, since running ahead of the commits is its purpose. It is off by default, and the paths check each order that it predicts | |
 | `backtest` acts on unsaved inputs | Scope: it has one copy, and says that it is outside P2. Each session is flushed with its seal, before its result is reported. The `sim` path of `run` keeps P2 | |
 | Three local replicas share a disk | Scope: one output directory has one disk. A cluster file separates them | |
