@@ -12,6 +12,8 @@ had the source, while the workers read the real cache.
 **Second fix.** The source then left the build, and the tester of this fix, a model, found that its edit was accepted if a callback also saved the cache. What the repeated command's
 check derives from a file outside the stored build no longer counts as the run's write.
 
+**Third fix.** That also refused a cache that the constructor derives from a file which the run itself has written, as another tester, a model, found. Such a file is no new source, and neither is a device or a directory, which SQLite opens for a commit.
+
 **Cost.** Touching the source refuses the command if the rebuilt cache has other bytes, as it already did for a cache that was missing at the start.
 
-**Tests.** `test_cache_that_its_time_made_stale_is_in_the_build` and `test_edit_of_the_source_of_a_written_cache_refuses_the_command`.
+**Tests.** `test_cache_that_its_time_made_stale_is_in_the_build`, `test_edit_of_the_source_of_a_written_cache_refuses_the_command` and `test_cache_that_derives_from_the_runs_own_file_is_no_edit`.

@@ -38,3 +38,20 @@ def test_cache_with_a_new_timestamp_allows_the_command(tmp_path):
         run_spec(*arguments, command="backtest")
         os.utime(tmp_path / "cached.py.cache", (0, 0))
     run_spec(*arguments, command="backtest")
+
+
+@expect_failure("`link` is not wrapped, so the record says that the file was deleted")
+def test_file_that_a_link_has_replaced_allows_the_command(tmp_path):
+    with check_setup():
+        text = write_strategies(tmp_path, {"linking": """
+            open(__file__ + ".lot").close()
+            def on_start(self, context):
+                with open(__file__ + ".next", "w") as file:
+                    file.write("8")
+                os.unlink(__file__ + ".lot")
+                os.link(__file__ + ".next", __file__ + ".lot")
+            """})
+        (tmp_path / "linking.py.lot").write_text("7")
+        arguments = (tmp_path, generate_tape(tmp_path / "day.itch", 300, 1), text)
+        run_spec(*arguments, command="backtest")
+    run_spec(*arguments, command="backtest")

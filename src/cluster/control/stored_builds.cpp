@@ -49,9 +49,11 @@ void StoredBuilds::record_constructor_writes(const RunSpec& spec) {
   std::set<Path> paths;
   for (const StrategySpec& strategy : spec.strategies) {
     const StrategySpec* stored = find_strategy(strategy);
-    // What it has derived from a file that the stored build lacks can hold an edit too.
+    // What it has derived from a file that is neither in the stored build nor the run's own can hold an edit too.
     const auto is_new_source = [&](const std::string& entry) {
-      return !is_write_entry(entry) && std::ranges::count(stored->loaded_paths, entry) == 0;
+      std::error_code ignored;
+      return !is_write_entry(entry) && std::filesystem::is_regular_file(entry, ignored) &&
+             std::ranges::count(stored->loaded_paths, entry) == 0 && !has_written_content(written_files_, entry);
     };
     if (stored == nullptr || std::ranges::any_of(strategy.loaded_paths, is_new_source)) continue;
     for (const std::string& entry : strategy.loaded_paths) {

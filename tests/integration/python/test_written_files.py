@@ -154,6 +154,16 @@ def test_edit_of_the_source_of_a_written_cache_refuses_the_command(tmp_path, sma
     repeat_backtest(tmp_path, 2)
 
 
+def test_cache_that_derives_from_the_runs_own_file_is_no_edit(tmp_path, small_tape):
+    constructor = READ_STATE + """CACHE = DIRECTORY / 'cache'
+if X and CACHE.read_text() != X * 2: open('/dev/urandom').close(), CACHE.write_text(X * 2)
+CACHE.read_text()"""
+    write_subject(tmp_path, constructor, "CACHE.write_text('1') + STATE.write_text('5')", {"cache": "0"})
+    run_backtest(tmp_path, small_tape)
+    for _ in range(2):
+        repeat_backtest(tmp_path, 0)
+
+
 def test_write_to_an_open_file_calls_no_hook(tmp_path, small_tape):
     """A signal handler may write while it has interrupted malloc. The hook would rewrite the list."""
     constructor = READ_STATE + f"""def write_state():
