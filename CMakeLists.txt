@@ -19,14 +19,20 @@ lomond_add_module(feed lomond_journal lomond_book lomond_tape)
 lomond_add_module(venue lomond_book)
 lomond_add_library(strategies strategies lomond_base)
 lomond_add_module(runtime lomond_format lomond_venue lomond_journal lomond_strategies ${CMAKE_DL_LIBS})
-lomond_add_module(adapters lomond_runtime lomond_feed)
-lomond_add_module(spec lomond_runtime lomond_feed)
+lomond_add_module(strategy_package lomond_runtime)
+lomond_add_module(adapters lomond_strategy_package lomond_feed)
+lomond_add_module(spec lomond_strategy_package lomond_feed)
 lomond_add_module(parity lomond_adapters lomond_spec)
-lomond_add_module(cluster lomond_adapters lomond_spec)
-# As one optimized unit, this module alone would take most of the time of `make test-quick`.
-if(CMAKE_BUILD_TYPE STREQUAL Release)
-  set_target_properties(lomond_cluster PROPERTIES UNITY_BUILD_BATCH_SIZE 24)
-endif()
+lomond_add_module(cluster/placement lomond_adapters lomond_spec)
+lomond_add_module(cluster/controller lomond_placement)
+lomond_add_module(cluster/supervisor lomond_controller)
+lomond_add_module(telemetry lomond_supervisor)
+lomond_add_module(cluster/agent lomond_telemetry)
+lomond_add_module(run_store lomond_agent)
+lomond_add_module(cluster/launcher lomond_run_store)
+lomond_add_module(roles lomond_launcher)
+# What tests/*/cluster/ links.
+add_library(lomond_cluster_with_bugs ALIAS lomond_launcher_with_bugs)
 # These configure or instantiate a library, which must precede any other use of its headers.
 set_source_files_properties(src/base/fmt_library.cpp src/base/hash_avx2.cpp src/spec/toml_file.cpp
                             src/parity/report/stored_outcome.cpp
@@ -40,7 +46,7 @@ lomond_embed_files(src/parity/report/template.cpp src/parity/report/report.html 
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_library(lomond_cli OBJECT ${cli_sources})
-target_link_libraries(lomond_cli PUBLIC lomond_cluster lomond_parity)
+target_link_libraries(lomond_cli PUBLIC lomond_roles lomond_parity)
 target_precompile_headers(lomond_cli REUSE_FROM library_headers)
 target_compile_definitions(lomond_cli PRIVATE LOMOND_VERSION="${PROJECT_VERSION}")
 lomond_embed_files(src/cli/init_command.cpp examples/starter/CMakeLists.txt examples/starter/quoter.cpp
@@ -56,7 +62,7 @@ target_link_options(lomond PRIVATE ${huge_page_alignment})
 # The program's hash covers the Python plugin through a digest of its sources.
 file(GLOB python_plugin_sources CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} python/*.cpp python/*.h python/*.py
      include/lomond/*.h)
-lomond_embed_files(src/runtime/loading/strategy_loader.cpp ${python_plugin_sources})
+lomond_embed_files(src/strategy_package/strategy_loader.cpp ${python_plugin_sources})
 add_subdirectory(python)
 include(cmake/Install.cmake)
 

@@ -3,7 +3,7 @@
 
 #include "adapters/drivers/simulation.h"
 #include "bench/retained_slices.h"
-#include "runtime/loading/strategy_loader.h"
+#include "strategy_package/strategy_loader.h"
 #include "tests/support/memory_store.h"
 
 namespace lomond {

@@ -10,7 +10,7 @@
 #include "bench/retained_slices.h"
 #include "io/huge_code_pages.h"
 #include "io/process.h"
-#include "runtime/loading/strategy_loader.h"
+#include "strategy_package/strategy_loader.h"
 
 namespace lomond {
 namespace {

@@ -5,8 +5,8 @@
 #include "base/allocator.h"
 #include "base/compression.h"
 #include "book/partition_normalizer.h"
-#include "feed/chunk_codec.h"
-#include "feed/slice_cutter.h"
+#include "feed/sequencer/slice_cutter.h"
+#include "feed/storage/chunk_codec.h"
 
 namespace lomond {
 namespace {

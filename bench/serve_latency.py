@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures the acknowledgement latency of `lomond serve` under open-loop load, optionally across a node's crash.
 
-Build the targets lomond and cluster_order_latency first. All traffic stays on loopback.
+Build the targets lomond and roles_order_latency first. All traffic stays on loopback.
 """
 
 import argparse
@@ -72,7 +72,7 @@ def run_clients(program: Path, output_directory: Path, options: argparse.Namespa
     clients = [
         subprocess.Popen(
             [
-                options.build_directory / "cluster_order_latency",
+                options.build_directory / "roles_order_latency",
                 entry["endpoint"].split(":")[1],
                 username,
                 entry["password_file"],

@@ -5,7 +5,7 @@ Feed latency runs from a message's tape timestamp to its delivery stamp, and ack
 which an order was due to the delivery stamp of its `accepted` report, so both are open-loop. A callback runs one commit
 after its stamp. A rate is sustained if the feed latency of the last second has not grown.
 
-The hosts request the packets that they lose. `build/cluster_rerequest_load` adds an open-loop load of gap requests.
+The hosts request the packets that they lose. `build/roles_rerequest_load` adds an open-loop load of gap requests.
 """
 
 import argparse
@@ -119,7 +119,7 @@ def run_under_load(arguments: argparse.Namespace, spec: Path, output_directory: 
         namespaces = [f"--{name}" for name in ("user", "net")
                       if not os.path.samefile(f"/proc/{run.pid}/ns/{name}", f"/proc/self/ns/{name}")]
         with subprocess.Popen(["nsenter", f"--target={run.pid}", *namespaces, "--preserve-credentials",
-                               PROGRAM.with_name("cluster_rerequest_load"), output_directory, str(MARKET_OPEN_SECONDS),
+                               PROGRAM.with_name("roles_rerequest_load"), output_directory, str(MARKET_OPEN_SECONDS),
                                str(arguments.gap_requests), str(arguments.seconds)],
                               stdout=subprocess.PIPE, text=True) as load:
             run.wait()

@@ -96,8 +96,10 @@ function(lomond_add_library name directory)
   endif()
 endfunction()
 
-function(lomond_add_module name)
-  lomond_add_library(${name} src/${name} ${ARGN})
+# Defines lomond_<last component of `directory`> from src/<directory>.
+function(lomond_add_module directory)
+  cmake_path(GET directory FILENAME name)
+  lomond_add_library(${name} src/${directory} ${ARGN})
 endfunction()
 
 # Lets `source` use LOMOND_EMBED_FILE on the files that the further arguments name. Their digest is a compile

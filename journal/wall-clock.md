@@ -70,7 +70,7 @@ Each row removes something from the final design. At most 0.4 cores were stolen.
 
 ## Measuring
 
-A loss of 0.1% causes only 130 gap requests/s. `bench/cluster_rerequest_load.cpp` adds 20,000/s as an outside listener: it requests
+A loss of 0.1% causes only 130 gap requests/s. `bench/roles_rerequest_load.cpp` adds 20,000/s as an outside listener: it requests
 recent multicast packets on a fixed schedule, retries after 50 ms, and compares each reply with the original. The hosts count their
 own recoveries, from detection, in a histogram with power-of-two bounds.
 
@@ -80,7 +80,7 @@ the next quotes, plus the delay of its timer event.
 ## Result
 
 `bench/wall_clock.py --seed N [--kill NODE]` at 08e3d08: 30 s, 300 strategies, the probe and default settings. It needs the build
-target `cluster_rerequest_load`. The middle burst triggers the kill, which follows within about 25 ms; the burst lasts 16 ms. Each cell
+target `roles_rerequest_load`. The middle burst triggers the kill, which follows within about 25 ms; the burst lasts 16 ms. Each cell
 is p50, p99, p99.9 and the maximum in ms. No verdict and no reply was wrong. A callback runs one commit after its stamp, which took
 1.2 to 1.5 ms on average.
 

@@ -8,7 +8,7 @@ add_library(memory_store STATIC support/memory_store.cpp)
 target_link_libraries(memory_store PRIVATE lomond_journal)
 target_link_libraries(lomond_journal_with_bugs INTERFACE memory_store)
 add_executable(lomond_with_bugs)
-target_link_libraries(lomond_with_bugs PRIVATE lomond_cli lomond_cluster_with_bugs lomond_parity_with_bugs)
+target_link_libraries(lomond_with_bugs PRIVATE lomond_cli lomond_roles_with_bugs lomond_parity_with_bugs)
 add_custom_target(cpp_tests)
 add_custom_target(unit_tests)
 add_custom_target(test_programs)
@@ -46,7 +46,8 @@ foreach(function read write pread pwrite fsync fdatasync statx)
 endforeach()
 
 # The tests that start threads, which also run under ThreadSanitizer.
-set(threaded_test_names adapters_unit_test base_unit_test cluster_unit_test feed_unit_test journal_unit_test tape_unit_test)
+set(threaded_test_names adapters_unit_test base_unit_test cluster_unit_test feed_unit_test journal_unit_test
+    roles_unit_test tape_unit_test)
 add_custom_target(threaded_tests)
 add_dependencies(threaded_tests ${threaded_test_names})
 set_tests_properties(${threaded_test_names} PROPERTIES LABELS threaded)

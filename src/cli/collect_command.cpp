@@ -8,16 +8,16 @@
 #include "base/codec.h"
 #include "base/diagnostic.h"
 #include "cli/command.h"
-#include "cluster/control/remote_journal.h"
-#include "cluster/control/run_deletion.h"
-#include "cluster/control/run_status.h"
 #include "io/directory_guard.h"
 #include "journal/directory/collected_copy.h"
 #include "journal/directory/directory_store.h"
 #include "journal/storage/file_disk.h"
 #include "parity/source/run_reader.h"
+#include "run_store/remote_journal.h"
+#include "run_store/run_deletion.h"
 #include "runtime/stream/session_reader.h"
 #include "spec/run_lock.h"
+#include "telemetry/run_status.h"
 
 namespace lomond {
 namespace {

@@ -1,8 +1,8 @@
 // How `run`, `backtest` and `serve` end a run, and what they do when its command is repeated.
 #pragma once
 
-#include "cluster/control/run_status.h"
 #include "parity/report/run_outcome.h"
+#include "telemetry/run_status.h"
 
 namespace lomond {
 

@@ -1,13 +1,13 @@
 // `lomond node`, and the internal commands with which the program starts its own processes.
 #include "cli/command.h"
 #include "cli/remote_evaluator.h"
-#include "cluster/backtest.h"
-#include "cluster/control/agent.h"
-#include "cluster/control/preflight.h"
-#include "cluster/control/remote_tape.h"
-#include "cluster/control/remote_writes.h"
-#include "cluster/nodes/node_context.h"
+#include "cluster/agent/agent.h"
+#include "cluster/launcher/preflight/preflight.h"
+#include "cluster/launcher/preflight/remote_tape.h"
+#include "cluster/launcher/preflight/remote_writes.h"
 #include "io/descendant_reaper.h"
+#include "roles/backtest/backtest.h"
+#include "roles/node/node_context.h"
 
 namespace lomond {
 namespace {

@@ -3,7 +3,7 @@
 #include <future>
 
 #include "base/log.h"
-#include "cluster/control/remote_task.h"
+#include "cluster/agent/remote_task.h"
 #include "io/scheduling.h"
 
 namespace lomond {

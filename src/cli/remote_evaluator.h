@@ -1,8 +1,8 @@
 // Computes each strategy's verdicts on a machine of the cluster, so that the launcher need not read the journal.
 #pragma once
 
-#include "cluster/control/remote_journal.h"
 #include "parity/report/run_verdicts.h"
+#include "run_store/remote_journal.h"
 
 namespace lomond {
 

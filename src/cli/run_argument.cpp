@@ -1,9 +1,9 @@
 #include "cli/run_argument.h"
 
 #include "base/suggestion.h"
-#include "cluster/control/open_run.h"
 #include "parity/report/html_report.h"
 #include "parity/source/bundle.h"
+#include "run_store/open_run.h"
 
 namespace lomond {
 namespace {

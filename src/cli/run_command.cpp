@@ -4,12 +4,12 @@
 #include "cli/remote_evaluator.h"
 #include "cli/spec_arguments.h"
 #include "cli/stop_request.h"
-#include "cluster/backtest.h"
-#include "cluster/control/launcher.h"
-#include "cluster/control/open_run.h"
-#include "feed/feed_writer.h"
+#include "cluster/launcher/launcher.h"
+#include "feed/sequencer/feed_writer.h"
 #include "io/network_namespace.h"
 #include "parity/report/run_evaluator.h"
+#include "roles/backtest/backtest.h"
+#include "run_store/open_run.h"
 #include "spec/tape_check.h"
 
 namespace lomond {

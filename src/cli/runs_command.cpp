@@ -1,9 +1,9 @@
 // `lomond runs`.
 #include "base/diagnostic.h"
 #include "cli/command.h"
-#include "cluster/control/detached_run.h"
-#include "cluster/control/run_deletion.h"
 #include "parity/report/run_outcome.h"
+#include "run_store/detached_run.h"
+#include "run_store/run_deletion.h"
 
 namespace lomond {
 namespace {

@@ -1,11 +1,11 @@
 // `lomond serve`.
 #include "cli/spec_arguments.h"
-#include "cluster/control/credentials.h"
-#include "cluster/control/launcher.h"
-#include "cluster/control/open_run.h"
-#include "cluster/serve/client_endpoints.h"
-#include "feed/feed_writer.h"
+#include "cluster/agent/credentials.h"
+#include "cluster/launcher/launcher.h"
+#include "feed/sequencer/feed_writer.h"
 #include "parity/report/run_verdicts.h"
+#include "roles/gateway/serve/client_endpoints.h"
+#include "run_store/open_run.h"
 #include "spec/tape_check.h"
 
 namespace lomond {

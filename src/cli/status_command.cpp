@@ -1,6 +1,6 @@
 // `lomond status`.
 #include "cli/command.h"
-#include "cluster/control/detached_run.h"
+#include "run_store/detached_run.h"
 #include "spec/run_archive.h"
 
 namespace lomond {

@@ -1,12 +1,12 @@
 #include "base/allocator.h"
 #include "cli/finished_run.h"
 #include "cli/run_argument.h"
-#include "cluster/control/remote_journal.h"
 #include "journal/directory/collected_copy.h"
 #include "journal/directory/directory_store.h"
 #include "parity/report/comparison_output.h"
 #include "parity/source/bundle.h"
 #include "parity/verify/verification.h"
+#include "run_store/remote_journal.h"
 
 namespace lomond {
 namespace {

@@ -1,7 +1,7 @@
 // Settings of the live feed.
 #pragma once
 
-#include "feed/manifest.h"
+#include "feed/storage/manifest.h"
 #include "io/socket.h"
 
 namespace lomond {

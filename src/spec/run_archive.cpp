@@ -9,14 +9,14 @@
 #include "base/parallel.h"
 #include "io/channel.h"
 #include "journal/directory/directory_store.h"
-#include "runtime/loading/build_archive.h"
-#include "runtime/loading/installed_packages.h"
-#include "runtime/loading/load_trace.h"
-#include "runtime/loading/written_files.h"
 #include "spec/remote_run_index.h"
 #include "spec/run_lock.h"
 #include "spec/strategy_spec.h"
 #include "spec/tape_identity.h"
+#include "strategy_package/build_archive.h"
+#include "strategy_package/installed_packages.h"
+#include "strategy_package/load_trace.h"
+#include "strategy_package/written_files.h"
 
 namespace lomond {
 namespace {

@@ -1,9 +1,9 @@
 // The [[strategy]] entries of a run spec.
 #pragma once
 
-#include "runtime/loading/build_collector.h"
 #include "spec/environment_spec.h"
 #include "spec/run_spec.h"
+#include "strategy_package/build_collector.h"
 
 namespace lomond {
 

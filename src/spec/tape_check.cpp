@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "base/suggestion.h"
 #include "base/units.h"
-#include "feed/journal_chunk_source.h"
+#include "feed/storage/journal_chunk_source.h"
 #include "protocol/itch.h"
 #include "strategies/order_script.h"
 #include "tape/tape_reader.h"

@@ -8,8 +8,8 @@
 
 #include "base/parallel.h"
 #include "base/units.h"
-#include "runtime/loading/path_hook.h"
 #include "runtime/strategy/error_recording.h"
+#include "strategy_package/path_hook.h"
 
 namespace lomond {
 namespace {

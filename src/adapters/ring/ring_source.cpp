@@ -6,7 +6,7 @@
 #include "base/counters.h"
 #include "book/image_format.h"
 #include "book/partition_normalizer.h"
-#include "feed/chunk_source.h"
+#include "feed/storage/chunk_source.h"
 #include "io/event_loop.h"
 #include "runtime/stream/halt_error.h"
 

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "adapters/ring/slice_ring.h"
-#include "feed/slice_builder.h"
+#include "feed/storage/slice_builder.h"
 #include "io/process.h"
 
 namespace lomond {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "cluster/controller/control_timeouts.h"
-#include "cluster/layout/placement.h"
-#include "cluster/layout/suspension.h"
+#include "cluster/placement/placement.h"
+#include "cluster/placement/suspension.h"
 #include "journal/writer_epoch.h"
 
 namespace lomond {

@@ -3,8 +3,8 @@
 #include <sys/socket.h>
 
 #include "base/hash.h"
-#include "feed/chunk_tasks.h"
-#include "feed/journal_chunk_source.h"
+#include "feed/storage/chunk_tasks.h"
+#include "feed/storage/journal_chunk_source.h"
 #include "io/server_key.h"
 
 namespace lomond {

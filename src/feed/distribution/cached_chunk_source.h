@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "feed/distribution/cache_client.h"
-#include "feed/journal_chunk_source.h"
+#include "feed/storage/journal_chunk_source.h"
 
 namespace lomond {
 

@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "feed/feed_messages.h"
+#include "feed/moldudp64/feed_messages.h"
 
 namespace lomond {
 

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "base/counters.h"
-#include "feed/datagram_socket.h"
 #include "feed/distribution/cache_client.h"
 #include "feed/distribution/host_publisher.h"
+#include "feed/moldudp64/datagram_socket.h"
 
 namespace lomond {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "feed/distribution/chunk_messages.h"
-#include "feed/feed_publisher.h"
+#include "feed/moldudp64/feed_publisher.h"
 
 namespace lomond {
 

@@ -4,9 +4,9 @@
 #include <map>
 #include <set>
 
-#include "runtime/loading/build_change.h"
-#include "runtime/loading/build_copies.h"
-#include "runtime/loading/installed_packages.h"
+#include "strategy_package/build_change.h"
+#include "strategy_package/build_copies.h"
+#include "strategy_package/installed_packages.h"
 
 namespace lomond {
 namespace {

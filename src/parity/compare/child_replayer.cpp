@@ -11,10 +11,10 @@
 #include "io/temporary_directory.h"
 #include "parity/compare/replay.h"
 #include "parity/source/bundle.h"
-#include "runtime/loading/strategy_loader.h"
 #include "runtime/strategy/error_recording.h"
 #include "runtime/strategy/heap_fill.h"
 #include "runtime/stream/shared_inputs.h"
+#include "strategy_package/strategy_loader.h"
 
 namespace lomond {
 namespace {

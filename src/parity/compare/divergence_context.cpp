@@ -1,7 +1,7 @@
 #include "parity/compare/divergence_context.h"
 
 #include "book/partition_normalizer.h"
-#include "feed/book_restore.h"
+#include "feed/storage/book_restore.h"
 #include "parity/compare/race.h"
 #include "runtime/strategy/depth_book.h"
 

@@ -7,10 +7,10 @@
 #include "base/diagnostic.h"
 #include "base/units.h"
 #include "parity/source/event_reader.h"
-#include "runtime/loading/build_archive.h"
-#include "runtime/loading/strategy_loader.h"
 #include "runtime/strategy/heap_fill.h"
 #include "runtime/stream/halt_error.h"
+#include "strategy_package/build_archive.h"
+#include "strategy_package/strategy_loader.h"
 
 namespace lomond {
 namespace {

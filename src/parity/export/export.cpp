@@ -3,7 +3,7 @@
 #include "adapters/session/client_tokens.h"
 #include "base/parallel.h"
 #include "book/selection_union.h"
-#include "feed/sequenced_tape_reader.h"
+#include "feed/storage/sequenced_tape_reader.h"
 #include "parity/export/ordered_output.h"
 #include "parity/source/event_reader.h"
 #include "parity/source/selected_feed.h"

@@ -7,15 +7,15 @@
 
 #include "base/compression.h"
 #include "base/hash.h"
-#include "feed/chunk_codec.h"
+#include "feed/storage/chunk_codec.h"
 #include "format/tagged_codec.h"
 #include "io/temporary_directory.h"
 #include "parity/source/bundle_schema.h"
 #include "parity/source/selected_feed.h"
 #include "parity/source/session_coverage.h"
 #include "protocol/wire.h"
-#include "runtime/loading/archive_file.h"
 #include "runtime/stream/session_reader.h"
+#include "strategy_package/archive_file.h"
 
 namespace lomond {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "base/hash.h"
 #include "base/parallel.h"
-#include "feed/feed_writer.h"
-#include "feed/journal_slice_source.h"
+#include "feed/sequencer/feed_writer.h"
+#include "feed/storage/journal_slice_source.h"
 #include "io/process.h"
 #include "runtime/delivery/listing_filter.h"
 

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <thread>
 
-#include "feed/manifest.h"
+#include "feed/storage/manifest.h"
 #include "parity/source/earlier_rules.h"
 #include "parity/source/record_cache.h"
 #include "spec/run_archive.h"

@@ -1,7 +1,7 @@
 // The journalled ITCH messages of some instruments, slice by slice.
 #pragma once
 
-#include "feed/journal_chunk_source.h"
+#include "feed/storage/journal_chunk_source.h"
 #include "parity/source/run_reader.h"
 #include "runtime/delivery/listing_filter.h"
 

@@ -6,7 +6,7 @@
 
 #include "base/parallel.h"
 #include "book/selection_union.h"
-#include "feed/journal_slice_source.h"
+#include "feed/storage/journal_slice_source.h"
 #include "parity/source/earlier_rules.h"
 #include "parity/source/store_pool.h"
 

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/units.h"
-#include "feed/journal_chunk_source.h"
+#include "feed/storage/journal_chunk_source.h"
 #include "protocol/itch.h"
 
 namespace lomond {

@@ -3,11 +3,11 @@
 #include "adapters/checks/check_stream.h"
 #include "base/parallel.h"
 #include "book/partition_normalizer.h"
-#include "feed/journal_chunk_source.h"
+#include "feed/storage/journal_chunk_source.h"
 #include "parity/source/shared_feed.h"
 #include "parity/source/trading_reader.h"
 #include "parity/verify/session_audit.h"
-#include "runtime/loading/archive_file.h"
+#include "strategy_package/archive_file.h"
 
 namespace lomond {
 namespace {

@@ -3,8 +3,8 @@
 
 #include "adapters/drivers/order_loop.h"
 #include "adapters/drivers/replay_driver.h"
-#include "feed/journal_slice_source.h"
-#include "feed/sequencer.h"
+#include "feed/sequencer/sequencer.h"
+#include "feed/storage/journal_slice_source.h"
 #include "io/process.h"
 #include "tape/generator/tape_generator.h"
 #include "tests/simulation/adapters/altered_predictions.h"

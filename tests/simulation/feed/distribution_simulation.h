@@ -1,12 +1,12 @@
 // Machines that each have a publisher, a live host and another consumer, on a simulated network driven by one seed.
 #pragma once
 
-#include "feed/chunk_codec.h"
 #include "feed/distribution/cached_chunk_source.h"
 #include "feed/distribution/chunk_cache.h"
 #include "feed/distribution/host_publisher.h"
-#include "feed/feed_receiver.h"
-#include "feed/packet_fault_injector.h"
+#include "feed/moldudp64/feed_receiver.h"
+#include "feed/moldudp64/packet_fault_injector.h"
+#include "feed/storage/chunk_codec.h"
 #include "tests/simulation/feed/event_queue.h"
 #include "tests/unit/feed/test_tape.h"
 

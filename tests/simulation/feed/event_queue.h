@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/hash.h"
-#include "feed/feed_messages.h"
+#include "feed/moldudp64/feed_messages.h"
 
 namespace lomond {
 

@@ -1,9 +1,9 @@
 // One engine and several hosts on a simulated network, driven by one seed.
 #pragma once
 
-#include "feed/feed_publisher.h"
-#include "feed/feed_receiver.h"
-#include "feed/packet_fault_injector.h"
+#include "feed/moldudp64/feed_publisher.h"
+#include "feed/moldudp64/feed_receiver.h"
+#include "feed/moldudp64/packet_fault_injector.h"
 #include "protocol/itch.h"
 #include "tests/simulation/feed/event_queue.h"
 #include "tests/unit/feed/test_tape.h"

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "feed/feed_writer.h"
-#include "feed/sequencer.h"
-#include "feed/slice_cutter.h"
+#include "feed/sequencer/feed_writer.h"
+#include "feed/sequencer/sequencer.h"
+#include "feed/sequencer/slice_cutter.h"
 #include "io/temporary_directory.h"
 #include "parity/report/limit_breach.h"
 #include "parity/verify/verification.h"

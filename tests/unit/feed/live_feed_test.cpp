@@ -7,12 +7,12 @@
 #include <numeric>
 
 #include "base/counters.h"
-#include "feed/feed_client.h"
-#include "feed/feed_server.h"
-#include "feed/glimpse_client.h"
-#include "feed/sequenced_tape_reader.h"
-#include "feed/sequencer.h"
-#include "feed/slice_builder.h"
+#include "feed/glimpse/glimpse_client.h"
+#include "feed/moldudp64/feed_client.h"
+#include "feed/moldudp64/feed_server.h"
+#include "feed/sequencer/sequencer.h"
+#include "feed/storage/sequenced_tape_reader.h"
+#include "feed/storage/slice_builder.h"
 #include "protocol/itch.h"
 #include "test_tape.h"
 #include "tests/support/memory_store.h"

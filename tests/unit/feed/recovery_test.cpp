@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "feed/feed_intervals.h"
-#include "feed/feed_publisher.h"
-#include "feed/feed_receiver.h"
+#include "feed/moldudp64/feed_publisher.h"
+#include "feed/moldudp64/feed_receiver.h"
 #include "protocol/itch.h"
 #include "test_tape.h"
 

@@ -5,7 +5,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
-#include "feed/slice_cutter.h"
+#include "feed/sequencer/slice_cutter.h"
 #include "tape/generator/tape_generator.h"
 
 namespace lomond {

@@ -1,0 +1,140 @@
+// `lomond node`: takes part in launches, and serves journal readers and tasks.
+#pragma once
+
+#include "cluster/agent/launch_files.h"
+#include "cluster/agent/launch_plan.h"
+#include "cluster/agent/machine_progress.h"
+#include "cluster/controller/peer_messages.h"
+
+namespace lomond {
+
+struct ArchivedFile {
+  std::string name;
+  std::string content;
+};
+
+// For a reader of the journal, until its connection closes or is silent.
+struct OpenRun {
+  ClusterPlan plan;
+};
+
+// From a launcher or a controller. It ends an earlier launch of the run.
+struct JoinLaunch {
+  LaunchPlan plan;
+  MachineIndex machine = 0;
+  std::vector<ArchivedFile> builds;
+  std::vector<ArchivedFile> inputs;
+};
+
+JoinLaunch make_join_request(const LaunchPlan& plan, MachineIndex machine, const Path& run_directory);
+
+// Answered by a StoredLaunch.
+struct FetchPlacement {
+  std::uint64_t run_id = 0;
+  std::vector<MachineSpec> machines;
+  std::size_t replica_count = 0;
+};
+
+// Answered as `query`, and then by the MachineProgress of any launch of the run. LaunchCommand, SetTapeHash and
+// CloseLaunch on the same connection apply to this run.
+struct WatchRun {
+  FetchPlacement query;
+  std::optional<DirectoryId> attached_directory;  // Of a launcher that attaches.
+};
+
+struct SetTapeHash {
+  std::uint64_t hash = 0;
+};
+
+struct CloseLaunch {
+  LaunchNumber number = 0;
+};
+
+// Answered by a PeerMessage, a LaunchAbsent or nothing.
+struct PeerRequest {
+  std::uint64_t run_id = 0;
+  LaunchNumber launch = 0;
+  MachineIndex sender = 0;
+  MachineIndex receiver = 0;
+  PeerMessage message;
+  std::optional<MachineIndex> forwarder;
+};
+
+struct LaunchAbsent {
+  bool is_closed = false;  // Otherwise the machine can join it.
+};
+
+// Answered by a vector of LaunchSummary.
+struct ListLaunches {};
+
+struct LaunchSummary {
+  std::uint64_t run_id = 0;
+  LaunchNumber number = 0;
+  RunPhase phase = RunPhase::kRunning;
+  bool has_launcher = false;
+  std::string output_directory;
+};
+
+// Answered by a LaunchState.
+struct FetchLaunch {
+  std::uint64_t run_id = 0;
+};
+
+struct LaunchState {
+  LaunchPlan plan;
+  Configuration configuration;
+};
+
+// Answered by NodesStopped.
+struct DeleteRun {
+  std::uint64_t run_id = 0;
+};
+
+// The output directory no longer needs the run. Answered by a StoredLaunch with only last_number and then NodesStopped,
+// or by a refusal if another directory does.
+struct ReleaseRun {
+  std::uint64_t run_id = 0;
+  DirectoryId directory;
+  LaunchNumber last_number = 0;  // A machine that has missed this launch drops the claim that it would have replaced.
+};
+
+// Answered by a TaskResult; see remote_task.h.
+struct StartTask {
+  std::string command;
+  std::uint64_t run_id = 0;
+  Bytes input;
+};
+
+struct TaskResult {
+  std::optional<Bytes> output;  // Absent after an error.
+  std::string error;
+  bool is_input_error = false;
+};
+
+struct Heartbeat {
+  std::uint32_t core_count = 0;  // Replies only.
+};
+
+using AgentRequest =
+    std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun, StartTask, JoinLaunch, WatchRun, LaunchCommand,
+                 SetTapeHash, CloseLaunch, PeerRequest, ListLaunches, FetchLaunch, FetchPlacement, ReleaseRun>;
+// A string is the reason for a refusal.
+using AgentReply = std::variant<std::string, Heartbeat, MachineEvent, TaskResult, StoredLaunch, MachineProgress,
+                                PeerMessage, LaunchAbsent, std::vector<LaunchSummary>, LaunchState>;
+
+inline constexpr std::string_view kDifferentBuildRefusal = "it runs a different build of lomond";
+inline constexpr std::string_view kOtherLauncherRefusal = "another command has resumed the run";
+inline constexpr std::string_view kClaimedRunRefusal =
+    "from another output directory; if that is gone, add --delete-orphaned-replicas";
+
+// The codecs of the two variants are large, so only one file instantiates them.
+void send_agent_request(Channel& channel, const AgentRequest& request);
+void send_agent_reply(Channel& channel, const AgentReply& reply);
+// Throws Error if the sender is another build.
+AgentRequest decode_agent_request(ByteSpan frame);
+AgentReply decode_agent_reply(ByteSpan frame);
+
+// Returns after SIGINT or SIGTERM.
+void run_agent(const ClusterFile& cluster, const std::string& machine_name, const Path& data_directory);
+
+}  // namespace lomond

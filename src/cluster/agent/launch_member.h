@@ -1,0 +1,80 @@
+// This machine's part in one launch: it makes its nodes match the configuration, and reports their health and progress.
+#pragma once
+
+#include "cluster/agent/launch_plan.h"
+#include "cluster/agent/load_meter.h"
+#include "cluster/agent/node_ledger.h"
+#include "cluster/controller/control_peer.h"
+#include "cluster/supervisor/supervisor.h"
+#include "io/tcp_monitor.h"
+
+namespace lomond {
+
+class LaunchMember final : PeerEnvironment {
+ public:
+  struct Handlers {
+    std::function<void(MachineIndex, const PeerMessage&)> send_to_peer;
+    EventLoop::Callback on_news = [] {};  // The launcher should not wait for the next progress interval.
+  };
+
+  // What one launcher has received.
+  struct Cursor {
+    MachineIncarnation incarnation = 0;
+    AssignmentNumber version = 0;
+    NodeLedger::Cursor ledger;
+  };
+
+  // Nodes listen from first_endpoint on; see Supervisor.
+  LaunchMember(EventLoop& loop, const LaunchPlan& plan, MachineIndex machine, const SecretKey& key,
+               const Path& directory, Endpoint first_endpoint, Handlers handlers);
+
+  void handle_command(const LaunchCommand& command);
+  void handle_message(MachineIndex sender, const PeerMessage& message);
+  MachineProgress collect_progress(Cursor& cursor) const;
+  void note_uncounted_work() { load_meter_->note_uncounted_work(); }
+
+  const ControlPeer& get_peer() const { return peer_; }
+  const NodeLedger& get_ledger() const { return ledger_; }
+  const MachineLoad& get_load() const { return load_meter_->get_load(); }
+  bool is_stopping() const { return is_stopping_; }
+  bool has_stopped() const { return has_stopped_; }
+
+ private:
+  void send_message(MachineIndex machine, const PeerMessage& message) override;
+  void apply_configuration(const Configuration& configuration) override;
+  MachineHealth get_health() override;
+
+  void advance_peer();
+  void handle_event(const MachineEvent& event);
+  void save_placement(const Configuration& configuration);
+  void prepare_replica_directory(const NodeSpec& spec, const NodeAssignment& node) const;
+  void stop_nodes();
+  void update_dependencies();
+  void disconnect_isolated_clients();
+
+  const LaunchPlan& plan_;
+  const MachineIndex machine_;
+  const MachineIncarnation incarnation_;
+  const Path directory_;
+  const Handlers handlers_;
+  const bool has_tape_;
+  NodeLedger ledger_;
+  Supervisor supervisor_;
+  ControlPeer peer_;
+  std::vector<PeerMessage> own_messages_;
+  Timestamp advance_time_ = get_monotonic_time();
+  Timer peer_timer_;
+  Timer health_timer_;
+  Timer dependency_timer_;
+  Timer placement_retry_timer_;
+  std::optional<LoadMeter> load_meter_;  // Absent in a local run.
+  TcpMonitor tcp_monitor_;
+  std::vector<BrokenLink> broken_links_;
+  std::vector<NodeIndex> awaited_nodes_;
+  AssignmentNumber saved_placement_version_ = 0;
+  bool is_isolated_ = false;
+  bool is_stopping_ = false;
+  bool has_stopped_ = false;
+};
+
+}  // namespace lomond

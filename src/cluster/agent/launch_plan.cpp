@@ -1,0 +1,19 @@
+#include "cluster/agent/launch_plan.h"
+
+namespace lomond {
+
+NodeAddress LaunchPlan::get_address(const NodeAssignment& node) const {
+  NodeAddress address;
+  for (std::size_t service = 0; service < kServiceCount && node.machine != kNoMachine; ++service)
+    address[service] = {agents[node.machine].address, node.ports.value_or(NodePorts{})[service]};
+  return address;
+}
+
+std::optional<NodeIndex> LaunchPlan::find_node(const Configuration& configuration, Endpoint endpoint) const {
+  for (NodeIndex index = 0; index < configuration.nodes.size() && endpoint.port != 0; ++index) {
+    if (std::ranges::count(get_address(configuration.nodes[index]), endpoint) > 0) return index;
+  }
+  return std::nullopt;
+}
+
+}  // namespace lomond

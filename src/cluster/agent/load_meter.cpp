@@ -1,0 +1,76 @@
+#include "cluster/agent/load_meter.h"
+
+#include <fstream>
+
+#include "base/parallel.h"
+#include "cluster/supervisor/control_intervals.h"
+
+namespace lomond {
+namespace {
+
+// The least of a few attempts omits interrupts and a core's wake-up.
+Duration measure_probe_time() {
+  constexpr int kAttemptCount = 4;
+  constexpr int kIterationCount = 20'000;
+  Duration min_time = kNever;
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    const Timestamp start_time = get_thread_cpu_time();
+    volatile std::uint64_t state = 1;
+    for (int iteration = 0; iteration < kIterationCount; ++iteration) state = mix_bits(state);
+    min_time = std::min(min_time, get_thread_cpu_time() - start_time);
+  }
+  return std::max<Duration>(min_time, 1);
+}
+
+double read_packet_count() {
+  constexpr double kBytesPerPacketCost = 4096;  // Copying this much costs about as much as handling a packet.
+  std::ifstream interfaces("/proc/net/dev");
+  double count = 0;
+  for (std::string line; std::getline(interfaces, line);) {
+    double received_size = 0, received_count = 0, sent_size = 0, sent_count = 0;
+    std::sscanf(line.c_str(), "%*[^:]: %lf %lf %*f %*f %*f %*f %*f %*f %lf %lf", &received_size, &received_count,
+                &sent_size, &sent_count);
+    if (line.find(" lo:") == std::string::npos)
+      count += received_count + sent_count + (received_size + sent_size) / kBytesPerPacketCost;
+  }
+  return count;
+}
+
+}  // namespace
+
+LoadMeter::LoadMeter(EventLoop& loop, std::function<Duration()> read_own_cpu_time)
+    : read_own_cpu_time_(std::move(read_own_cpu_time)),
+      core_count_(static_cast<double>(get_core_count())),
+      load_{.probe_time = measure_probe_time()},
+      packet_count_(read_packet_count()),
+      sample_timer_(loop, [this] { take_sample(); }) {
+  idle_meter_.measure_idle_share(read_core_times(cores_));
+  take_sample();
+}
+
+void LoadMeter::take_sample() {
+  const Timestamp now = get_monotonic_time();
+  ++sample_count_;
+  if (now - sample_due_time_ <= kMaxPunctualDelay) ++punctual_sample_count_;
+  if (now - period_start_time_ >= kLoadPeriod) finish_period(now);
+  const Duration interval =
+      kMinLoadSampleInterval + static_cast<Duration>(random_.draw_below(kLoadSampleIntervalRange));
+  sample_due_time_ = get_monotonic_time() + interval;
+  sample_timer_.schedule_once(interval);
+}
+
+// A core looks idle while a quota holds the run back. This process is then late too, which measures that time.
+void LoadMeter::finish_period(Timestamp now) {
+  const auto elapsed = static_cast<double>(now - std::exchange(period_start_time_, now));
+  const double previous_packet_count = std::exchange(packet_count_, read_packet_count());
+  load_.packet_rate = (packet_count_ - previous_packet_count) * kSecond / elapsed;
+  const Duration previous_cpu_time = std::exchange(own_cpu_time_, read_own_cpu_time_());
+  const double own_share = static_cast<double>(own_cpu_time_ - previous_cpu_time) / (core_count_ * elapsed);
+  const double punctual_share =
+      static_cast<double>(std::exchange(punctual_sample_count_, 0)) / std::exchange(sample_count_, 0);
+  load_.idle_share = std::max(0.0, idle_meter_.measure_idle_share(read_core_times(cores_)) - (1 - punctual_share));
+  if (!std::exchange(has_uncounted_work_, false)) load_.available_share = std::min(1.0, own_share + load_.idle_share);
+  load_.probe_time = measure_probe_time();
+}
+
+}  // namespace lomond

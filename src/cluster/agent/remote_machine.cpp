@@ -1,0 +1,140 @@
+#include "cluster/agent/remote_machine.h"
+
+#include <list>
+#include <set>
+
+#include "base/diagnostic.h"
+#include "base/log.h"
+#include "cluster/supervisor/control_intervals.h"
+#include "io/process.h"
+
+namespace lomond {
+namespace {
+constexpr int kMinHeartbeatsPerTimeout = 16;
+// A run starts at once without one machine, or without one in this many.
+constexpr std::size_t kMachinesPerAbsentMachine = 10;
+
+bool are_enough_machines_present(const std::vector<MachineSpec>& machines, bool has_journal) {
+  const std::size_t absent_count = std::ranges::count_if(
+      machines, [](const MachineSpec& machine) { return machine.is_absent && !machine.is_spare; });
+  if (absent_count > std::max<std::size_t>(1, machines.size() / kMachinesPerAbsentMachine)) return false;
+  for (const Role role : {Role::kSequencer, Role::kEngine, Role::kGateway, Role::kHost}) {
+    if (role == Role::kSequencer && has_journal) continue;  // The journal may have the whole tape.
+    if (std::ranges::none_of(machines,
+                             [&](const MachineSpec& machine) { return machine.has_role(role) && !machine.is_absent; }))
+      return absent_count == 0;
+  }
+  return has_journal || std::ranges::count(machines, false, &MachineSpec::is_absent) >= kGroupSize;
+}
+
+}  // namespace
+
+RemoteMachine::RemoteMachine(EventLoop& loop, const MachineSpec& spec, const SecretKey& secret,
+                             const AgentRequest& first_request, Duration loss_timeout, Handlers handlers)
+    : handlers_(std::move(handlers)),
+      loss_timeout_(loss_timeout),
+      heartbeat_interval_(std::min(loss_timeout / kMinHeartbeatsPerTimeout, kMaxMachineHeartbeatInterval)),
+      channel_(
+          loop, [endpoint = resolve_machine(spec)] { return endpoint; }, secret,
+          [this, &first_request] {
+            has_answered_ = false;
+            send_request(first_request);
+            handlers_.on_connect();
+          },
+          [this](ByteSpan frame) { handle_frame(frame); }),
+      heartbeat_timer_(loop, [this] { send_heartbeat(); }) {
+  heartbeat_timer_.schedule_periodic(heartbeat_interval_);
+}
+
+void RemoteMachine::send_request(const AgentRequest& request) {
+  if (Channel* channel = channel_.get_channel()) send_agent_request(*channel, request);
+}
+
+void RemoteMachine::handle_frame(ByteSpan frame) {
+  silence_ = 0;
+  has_answered_ = true;
+  const AgentReply reply = decode_agent_reply(frame);
+  if (handlers_.on_reply) handlers_.on_reply(reply);
+  std::visit(Overloaded{[&](const std::string& reason) { handlers_.on_refusal(reason); },
+                        [&](const MachineEvent& event) { handlers_.on_event(event); },
+                        [&](const TaskResult& result) { handlers_.on_task_result(result); }, [](const auto&) {}},
+             reply);
+}
+
+void RemoteMachine::send_heartbeat() {
+  send_request(Heartbeat{});
+  silence_ += heartbeat_interval_;
+  if (silence_ % loss_timeout_ >= heartbeat_interval_) return;
+  if (Channel* channel = channel_.get_channel()) channel->close("the machine does not answer");
+  EventLoop::Callback(handlers_.on_loss)();
+}
+
+std::optional<Endpoint> find_agent(const MachineSpec& machine) {
+  try {
+    return resolve_machine(machine);
+  } catch (const Error& error) {
+    log_error("{}", error.what());
+    return std::nullopt;
+  }
+}
+
+void survey_machines(const ClusterFile& cluster, const AgentRequest& request,
+                     const std::function<void(MachineIndex, const AgentReply&)>& on_reply,
+                     const std::function<bool(Duration elapsed)>& is_done) {
+  raise_descriptor_limit();
+  EventLoop loop;
+  std::set<MachineIndex> answering_machines;
+  std::list<RemoteMachine> machines;
+  for (MachineIndex machine = 0; machine < cluster.machines.size(); ++machine) {
+    if (!find_agent(cluster.machines[machine])) continue;
+    const auto handle_reply = [&, machine](const AgentReply& reply) {
+      if (answering_machines.insert(machine).second) on_reply(machine, reply);
+    };
+    machines.emplace_back(
+        loop, cluster.machines[machine], cluster.secret, request, ControlTimeouts().get_loss_timeout(),
+        RemoteMachine::Handlers{
+            .on_connect = [] {}, .on_refusal = [](const std::string&) {}, .on_loss = [] {}, .on_reply = handle_reply});
+  }
+  for (Duration elapsed = 0; answering_machines.size() < machines.size() && !is_done(elapsed);) {
+    const Timestamp start_time = get_monotonic_time();
+    loop.run_once();
+    // Heartbeats wake the loop, so a longer pass is a stall of this process, as when it first hashes its program.
+    elapsed += std::min(get_monotonic_time() - start_time, kMaxMachineHeartbeatInterval + kMaxClockStep);
+  }
+}
+
+void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_journal) {
+  std::vector<MachineSpec>& machines = cluster.machines;
+  for (MachineSpec& machine : machines) machine.is_absent = true;
+  std::optional<std::uint32_t> min_core_count;
+  Timestamp answer_time = get_monotonic_time();
+  bool has_announced_wait = false;
+  survey_machines(
+      cluster, Heartbeat{},
+      [&](MachineIndex machine, const AgentReply& reply) {
+        // The launch reports a refusal.
+        if (const auto* heartbeat = std::get_if<Heartbeat>(&reply))
+          machines[machine].core_count = heartbeat->core_count;
+        machines[machine].is_absent = false;
+        min_core_count = std::min(machines[machine].core_count, min_core_count.value_or(UINT32_MAX));
+        answer_time = get_monotonic_time();
+      },
+      [&](Duration elapsed) {
+        if (get_monotonic_time() - answer_time < kSurveyTimeout) return false;
+        if (are_enough_machines_present(machines, has_journal) || elapsed >= timeouts.get_long_timeout()) return true;
+        if (!std::exchange(has_announced_wait, true)) {
+          print_diagnostic("Waiting up to {} s for `lomond node` on {} of {} machines, such as {}.\n",
+                           timeouts.get_long_timeout() / kSecond,
+                           std::ranges::count(machines, true, &MachineSpec::is_absent), machines.size(),
+                           std::ranges::find(machines, true, &MachineSpec::is_absent)->name);
+        }
+        return false;
+      });
+  for (MachineSpec& machine : machines) {
+    if (!machine.is_absent) continue;
+    machine.core_count = min_core_count.value_or(1);
+    machine.is_spare = true;
+  }
+}
+
+}  // namespace lomond

@@ -1,0 +1,93 @@
+#include "cluster/launcher/abandonment.h"
+
+#include "journal/directory/replica_markers.h"
+#include "run_store/remote_journal.h"
+
+namespace lomond {
+namespace {
+
+std::optional<journal::ReplicaDirectory> scan_local_replica(const RunArchive& archive, NodeIndex replica) {
+  auto groups =
+      journal::find_replica_groups(archive.get_journal_directory(), archive.get_record().get_journal_identity());
+  if (groups.empty()) return std::nullopt;
+  journal::ReplicaDirectory& directory = groups.at(replica / kGroupSize).at(replica % kGroupSize);
+  directory.scan_files();
+  return std::move(directory);
+}
+
+class ReplicaFileChecker {
+ public:
+  ReplicaFileChecker(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement)
+      : archive_(archive) {
+    if (!setup.is_local) remote_journal_.emplace(archive, placement);
+  }
+
+  journal::FileCheck check_replica(NodeIndex replica) {
+    if (remote_journal_)
+      return std::get<journal::FileCheck>(
+          remote_journal_->open_store()->query_replica(replica, journal::FileCheckRequest{}));
+    const std::optional<journal::ReplicaDirectory> directory = scan_local_replica(archive_, replica);
+    return directory ? directory->check_files() : journal::FileCheck{.damage = "its directory is missing"};
+  }
+
+ private:
+  const RunArchive& archive_;
+  std::optional<RemoteJournal> remote_journal_;
+};
+
+}  // namespace
+
+void check_remaining_disks(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
+                           const std::set<NodeIndex>& abandoned_replicas) {
+  if (abandoned_replicas.empty()) return;
+  ReplicaFileChecker checker(archive, setup, placement);
+  for (const NodeIndex replica : abandoned_replicas) {
+    for (const NodeIndex peer : get_peers(replica)) {
+      const journal::FileCheck check = checker.check_replica(peer);
+      if (!check.damage && !check.is_unrecovered) continue;
+      throw InputError(
+          "abandoning the disk of {0} could lose commits, because {1} on {2} has not recovered from it: {3}. Restore "
+          "the disk of {0} and resume with it",
+          setup.topology[replica].name, setup.topology[peer].name, setup.machines[placement.machines[peer]].name,
+          check.damage.value_or("its directory was empty or damaged"));
+    }
+  }
+}
+
+// A replica serves only after both peers have learned its incarnation. If one peer's files were those of an earlier
+// stop, the other's would therefore have other incarnations. One backup can hold two replicas of a machine.
+bool are_peers_complete(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
+                        NodeIndex replica) {
+  const auto [first_peer, second_peer] = get_peers(replica);
+  if (setup.are_colocated(placement.machines[first_peer], placement.machines[second_peer])) return false;
+  ReplicaFileChecker checker(archive, setup, placement);
+  std::set<std::string> incarnations;
+  for (const NodeIndex peer : get_peers(replica)) {
+    if (std::ranges::count(placement.unrecovered_replicas, peer) > 0) return false;
+    const journal::FileCheck check = checker.check_replica(peer);
+    if (check.damage || check.is_unrecovered || check.shutdown_incarnations.empty()) return false;
+    incarnations.insert(check.shutdown_incarnations);
+  }
+  return incarnations.size() == 1;
+}
+
+std::set<NodeIndex> find_replaceable_directories(const RunArchive& archive, const LaunchSetup& setup,
+                                                 const StoredPlacement& placement) {
+  const auto get_path = [&](NodeIndex replica) {
+    return archive.get_journal_directory() / setup.topology[replica].name;
+  };
+  std::set<NodeIndex> replicas;
+  for (NodeIndex replica = 0; replica < placement.machines.size(); ++replica) {
+    // A replica creates a missing directory itself, and after a crash the scan would be long and useless.
+    if (!exists(symlink_status(get_path(replica))) ||
+        read_shutdown_incarnations(get_path(get_peers(replica)[0])).empty())
+      continue;
+    const std::optional<journal::ReplicaDirectory> directory = scan_local_replica(archive, replica);
+    if (directory && !directory->disk && !directory->is_foreign &&
+        are_peers_complete(archive, setup, placement, replica))
+      replicas.insert(replica);
+  }
+  return replicas;
+}
+
+}  // namespace lomond

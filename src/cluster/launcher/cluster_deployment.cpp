@@ -1,0 +1,361 @@
+// Starts a launch in three steps: ask each machine what it has of the run, let it join, and send the configuration.
+#include <deque>
+
+#include "base/log.h"
+#include "cluster/agent/remote_machine.h"
+#include "cluster/controller/first_configuration.h"
+#include "cluster/launcher/abandonment.h"
+#include "cluster/launcher/deployment.h"
+#include "cluster/supervisor/control_intervals.h"
+#include "io/process.h"
+
+namespace lomond {
+namespace {
+
+// Of launches whose controller never commits a configuration.
+constexpr int kMaxFailedLaunchCount = 2;
+
+class ClusterDeployment final : public Deployment {
+ public:
+  explicit ClusterDeployment(Arguments arguments)
+      : Deployment(std::move(arguments)),
+        watch_request_(make_watch_request()),
+        tape_hash_timer_(arguments_.loop, [this] { share_tape_hash(); }) {
+    raise_descriptor_limit();
+    for (MachineIndex machine = 0; machine < plan_.setup.machines.size(); ++machine) connect_machine(machine);
+    plan_.launcher_id = hash_bytes(generate_key());
+    plan_.launcher_directory = identify_output_directory();
+    plan_.number = arguments_.layout.running_launch;
+    if (plan_.number != 0) step_ = Step::kRunning;
+    if (!get_plan().record.tape_hash) tape_hash_timer_.schedule_periodic(kTapeHashPollInterval);
+  }
+
+  void advance_launch() override {
+    if (is_superseded_) throw Error("{}", kOtherLauncherRefusal);
+    if (step_ == Step::kSurvey && is_survey_complete()) invite_machines();
+    if (step_ == Step::kJoin && have_machines_joined()) start_launch();
+    if (step_ == Step::kRunning) check_controller();
+  }
+
+  void send_command(MachineIndex machine, const LaunchCommand& command) override { send_request(machine, command); }
+
+  bool is_reachable(MachineIndex machine) const override {
+    return machines_[machine].incarnation != 0 && is_answering(machine);
+  }
+
+  void stop_launching() override { step_ = Step::kStopping; }
+
+  void close_launch() override {
+    for (MachineIndex machine = 0; machine < machines_.size(); ++machine)
+      send_request(machine, CloseLaunch{plan_.number});
+    arguments_.loop.run_due_timers();
+  }
+
+ private:
+  enum class Step : std::uint8_t { kSurvey, kJoin, kRunning, kStopping };
+
+  struct MachineState {
+    std::optional<RemoteMachine> connection;
+    std::string refusal;
+    MachineIncarnation incarnation = 0;  // In this launch.
+  };
+
+  DirectoryId identify_output_directory() const {
+    return identify_directory(std::filesystem::canonical(arguments_.archive.get_directory()));
+  }
+
+  WatchRun make_watch_request() const {
+    WatchRun request{{get_plan().record.run_id, plan_.setup.machines, count_replicas(plan_.setup)}};
+    if (arguments_.layout.running_launch != 0) request.attached_directory = identify_output_directory();
+    return request;
+  }
+
+  const ControlTimeouts& get_timeouts() const { return plan_.setup.timeouts; }
+  Duration get_step_duration() const { return get_monotonic_time() - step_time_; }
+  void send_request(MachineIndex machine, const AgentRequest& request) {
+    if (machines_[machine].connection) machines_[machine].connection->send_request(request);
+  }
+
+  bool is_answering(MachineIndex machine) const {
+    const std::optional<RemoteMachine>& connection = machines_[machine].connection;
+    return connection && connection->get_silence().value_or(kNever) < get_timeouts().get_silence_timeout();
+  }
+
+  void start_step(Step step) {
+    step_ = step;
+    step_time_ = get_monotonic_time();
+  }
+
+  void connect_machine(MachineIndex machine) {
+    const MachineSpec& spec = plan_.setup.machines[machine];
+    plan_.agents.push_back(find_agent(spec).value_or(Endpoint{}));
+    MachineState& state = machines_.emplace_back();
+    if (plan_.agents.back().port == 0) return;
+    RemoteMachine::Handlers handlers{
+        .on_connect = [this, machine] { handle_connection(machine); },
+        .on_refusal =
+            [this, &state](const std::string& reason) {
+              state.refusal = reason;
+              is_superseded_ |= reason == kOtherLauncherRefusal;
+            },
+        .on_loss = [] {},
+        .on_reply = [this, machine](const AgentReply& reply) { handle_reply(machine, reply); }};
+    state.connection.emplace(arguments_.loop, spec, arguments_.layout.cluster.secret, watch_request_,
+                             get_timeouts().get_loss_timeout(), std::move(handlers));
+  }
+
+  // The machine may have restarted, or the previous connection may have lost the invitation.
+  void handle_connection(MachineIndex machine) {
+    machines_[machine].incarnation = 0;
+    if (step_ == Step::kJoin) invite_machine(machine);
+  }
+
+  void handle_reply(MachineIndex machine, const AgentReply& reply) {
+    if (const auto* stored = std::get_if<StoredLaunch>(&reply)) survey_.answers[machine] = *stored;
+    const auto* progress = std::get_if<MachineProgress>(&reply);
+    if (progress == nullptr || plan_.number == 0) return;
+    is_superseded_ |= progress->launch > plan_.number;
+    if (progress->launch != plan_.number) return;
+    machines_[machine].incarnation = progress->incarnation;
+    if (progress->controller_silence < get_timeouts().get_suspicion_timeout()) controller_silence_ = 0;
+    handle_progress(machine, *progress);
+  }
+
+  bool has_refused(MachineIndex machine) const { return !machines_[machine].refusal.empty(); }
+
+  bool has_joined(MachineIndex machine) const {
+    const std::optional<StoredLaunch>& answer = survey_.answers[machine];
+    return machines_[machine].incarnation != 0 && answer && answer->last_number == plan_.number;
+  }
+
+  std::set<NodeIndex> list_abandoned_replicas() const {
+    return find_abandoned_replicas(plan_.setup, survey_.find_latest_launch().placement, arguments_.abandoned_disks);
+  }
+
+  // A group cannot start without the machine of any of its replicas, so these machines get the long timeout.
+  bool is_required(MachineIndex machine, const std::optional<StoredPlacement>& placement) const {
+    return placement && std::ranges::count(placement->machines, machine) > 0 &&
+           std::ranges::count(arguments_.abandoned_disks, plan_.setup.machines[machine].name) == 0;
+  }
+
+  // The layout has waited for the machines already. Only a machine with a replica is worth a second wait.
+  bool is_survey_complete() {
+    const std::optional<StoredPlacement>& placement = survey_.find_latest_launch().placement;
+    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+      if (survey_.answers[machine] || has_refused(machine)) continue;
+      const MachineSpec& spec = plan_.setup.machines[machine];
+      if (get_step_duration() < (spec.is_absent ? 0 : get_timeouts().get_silence_timeout())) return false;
+      if (!is_required(machine, placement) || get_step_duration() >= get_timeouts().get_long_timeout()) continue;
+      if (!std::exchange(has_announced_wait_, true))
+        log_info("waiting up to {} s for {}, which has a replica", get_timeouts().get_long_timeout() / kSecond,
+                 spec.name);
+      return false;
+    }
+    return true;
+  }
+
+  void invite_machines() {
+    const auto has_closed_launch = [this](const auto& answer) {
+      return answer && answer->last_closed_number >= plan_.number;
+    };
+    if (plan_.number != 0 && std::ranges::any_of(survey_.answers, has_closed_launch))
+      throw Error("another command has ended or resumed the run");
+    request_ = {std::max(plan_.number, survey_.find_last_number()) + 1,
+                {},
+                plan_.planned_machines,
+                survey_.find_latest_launch().placement,
+                list_abandoned_replicas(),
+                get_configuration().is_tape_journalled};
+    // An invitation ends the launch that may be running, so these checks precede it.
+    abandon_dispensable_disks();
+    require_replicas();
+    if (request_.stored)
+      check_remaining_disks(arguments_.archive, plan_.setup, *request_.stored, request_.abandoned_replicas);
+    plan_.number = request_.launch;
+    invitation_ = make_join_request(plan_, 0, arguments_.archive.get_directory());
+    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+      machines_[machine].incarnation = 0;
+      if (survey_.answers[machine]) invite_machine(machine);
+    }
+    start_step(Step::kJoin);
+  }
+
+  void abandon_dispensable_disks() {
+    const std::vector<NodeIndex> missing_replicas = survey_.list_missing_replicas(request_.abandoned_replicas);
+    const auto is_absent = [&](NodeIndex peer) {
+      return request_.abandoned_replicas.contains(peer) || std::ranges::count(missing_replicas, peer) > 0;
+    };
+    const auto is_dispensable = [&](NodeIndex replica) {
+      return !has_refused(request_.stored->machines[replica]) && std::ranges::none_of(get_peers(replica), is_absent) &&
+             are_peers_complete(arguments_.archive, plan_.setup, *request_.stored, replica);
+    };
+    if (std::ranges::all_of(missing_replicas, is_dispensable))
+      request_.abandoned_replicas.insert(missing_replicas.begin(), missing_replicas.end());
+  }
+
+  // An earlier launch can move replicas until their peers' machines have left it, so the survey is repeated.
+  void invite_machine(MachineIndex machine) {
+    std::get<JoinLaunch>(invitation_).machine = machine;
+    invited_machines_.insert(machine);
+    send_request(machine, invitation_);
+    send_request(machine, watch_request_);
+  }
+
+  // Large inputs take long on all machines, and a stalled disk on one. A machine that joins late is like a spare.
+  bool have_machines_joined() {
+    const std::size_t joined_count = std::erase_if(
+        invited_machines_, [this](MachineIndex machine) { return has_joined(machine) || has_refused(machine); });
+    if (joined_count > 0) join_timeout_ = 2 * get_step_duration() + get_timeouts().failure;
+    const bool lacks_replica = std::ranges::any_of(
+        invited_machines_, [this](MachineIndex machine) { return is_required(machine, request_.stored); });
+    return invited_machines_.empty() ||
+           get_step_duration() >= std::max(join_timeout_, lacks_replica ? get_timeouts().get_long_timeout() : 0);
+  }
+
+  // Returns the last one, or an empty string.
+  std::string log_refusals() const {
+    std::string refusal;
+    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+      if (!has_refused(machine)) continue;
+      refusal =
+          fmt::format("machine {} refused the run: {}", plan_.setup.machines[machine].name, machines_[machine].refusal);
+      log_error("{}", refusal);
+    }
+    return refusal;
+  }
+
+  [[noreturn]] void fail_launch(const std::string& reason) {
+    if (step_ == Step::kJoin) close_launch();
+    const std::string refusal = log_refusals();
+    if (refusal.ends_with(kDifferentBuildRefusal)) throw InputError("{}", refusal);
+    throw Error("{}{}", refusal.empty() ? "" : refusal + ", and ", reason);
+  }
+
+  // Without them, a later placement could exist, which this launch would hide by storing its own under a higher
+  // version.
+  void require_replicas() {
+    if (const std::optional<NodeIndex> replica = survey_.find_deleted_quorum()) {
+      const auto get_machine_name = [this](NodeIndex index) {
+        return plan_.setup.machines[request_.stored->machines[index]].name;
+      };
+      fail_launch(
+          fmt::format("resuming could lose commits, because {} and {} no longer have the run's files. Restore their "
+                      "data directories, or choose another --output",
+                      get_machine_name(*replica), get_machine_name(get_peers(*replica)[0])));
+    }
+    const std::vector<NodeIndex> missing_replicas = survey_.list_missing_replicas(request_.abandoned_replicas);
+    if (!missing_replicas.empty()) fail_launch(explain_missing_replicas(plan_.setup, request_, missing_replicas));
+  }
+
+  void start_launch() {
+    invitation_ = {};
+    survey_.own = survey_.find_latest_launch();
+    if (encode_value(survey_.own.placement) != encode_value(request_.stored)) return repeat_survey();
+    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+      request_.incarnations.push_back(machines_[machine].incarnation);
+      if (!has_joined(machine)) survey_.answers[machine].reset();
+      if (!survey_.answers[machine] || survey_.answers[machine]->is_number_stored) continue;
+      // Later launches learn this one's number from the machines of its replicas.
+      request_.unwritable_machines.insert(machine);
+      survey_.answers[machine].reset();
+    }
+    require_replicas();
+    Configuration first;
+    try {
+      first = plan_first_configuration(plan_.setup, request_);
+    } catch (const InputError&) {
+      close_launch();
+      throw;
+    } catch (const Error& error) {
+      fail_launch(error.what());
+    }
+    log_refusals();
+    arguments_.abandoned_disks = {};
+    adopt_configuration(first);
+    const AgentRequest request = LaunchCommand(first);
+    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+      if (machines_[machine].incarnation != 0) send_request(machine, request);
+    }
+    controller_silence_ = 0;
+    start_step(Step::kRunning);
+  }
+
+  // Without a majority of its voters, a launch has no controller for good. A new one chooses other voters.
+  void check_controller() {
+    const Timestamp now = get_monotonic_time();
+    controller_silence_ += std::min(now - std::exchange(check_time_, now), kControlTickInterval);
+    const Duration timeout = std::max(get_timeouts().failure, 2 * get_timeouts().get_silence_timeout());
+    if (get_configuration().phase != RunPhase::kRunning || controller_silence_ < timeout) return;
+    // With fewer, it may be the launcher that is cut off.
+    std::size_t answering_count = 0;
+    for (MachineIndex machine = 0; machine < machines_.size(); ++machine)
+      answering_count += is_answering(machine) ? 1 : 0;
+    const std::size_t present_count = std::ranges::count(plan_.setup.machines, false, &MachineSpec::is_absent);
+    if (2 * answering_count <= present_count) step_time_ = now;
+    if (get_step_duration() >= get_timeouts().get_silence_timeout()) return launch_again();
+    if (controller_silence_ < get_timeouts().get_long_timeout()) return;
+    throw Error(
+        "only {} of {} machines answer, and none of them has a controller; the same command attaches to the run or "
+        "resumes it",
+        answering_count, machines_.size());
+  }
+
+  void launch_again() {
+    if (get_configuration().version == get_first_assignment(plan_.number) &&
+        ++failed_launch_count_ == kMaxFailedLaunchCount) {
+      close_launch();
+      throw Error(
+          "the machines cannot elect a controller; check that each reaches the port of the others' `lomond node`");
+    }
+    log_error("the machines cannot elect a controller, so the run starts again from its journal");
+    repeat_survey();
+  }
+
+  void repeat_survey() {
+    survey_ = make_survey();
+    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+      machines_[machine].refusal.clear();
+      send_request(machine, watch_request_);
+    }
+    invited_machines_.clear();
+    start_step(Step::kSurvey);
+  }
+
+  PlacementSurvey make_survey() const {
+    return {read_launch_files(arguments_.archive.get_directory(), plan_.setup.machines, count_replicas(plan_.setup)),
+            std::vector<std::optional<StoredLaunch>>(plan_.setup.machines.size())};
+  }
+
+  // A launcher that attaches on another machine compares its tape with this hash.
+  void share_tape_hash() {
+    const std::optional<std::uint64_t> hash = arguments_.archive.poll_tape_hash();
+    if (!hash || step_ != Step::kRunning) return;
+    tape_hash_timer_.cancel();
+    plan_.cluster.record.tape_hash = hash;
+    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) send_request(machine, SetTapeHash{*hash});
+  }
+
+  const AgentRequest watch_request_;
+  std::deque<MachineState> machines_;
+  PlacementSurvey survey_ = make_survey();
+  bool has_announced_wait_ = false;
+  Step step_ = Step::kSurvey;
+  Timestamp step_time_ = get_monotonic_time();
+  LaunchRequest request_;
+  AgentRequest invitation_;                  // During Step::kJoin.
+  std::set<MachineIndex> invited_machines_;  // That have not answered.
+  Duration join_timeout_ = get_timeouts().get_long_timeout();
+  Timestamp check_time_ = step_time_;
+  Duration controller_silence_ = 0;  // For how long no machine has reported a controller. A pause does not count.
+  int failed_launch_count_ = 0;
+  bool is_superseded_ = false;
+  Timer tape_hash_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Deployment> deploy_on_cluster(Deployment::Arguments arguments) {
+  return std::make_unique<ClusterDeployment>(std::move(arguments));
+}
+
+}  // namespace lomond

@@ -1,0 +1,27 @@
+// Derives a run's node counts and first placement from its machines and its strategies' instruments.
+#pragma once
+
+#include "cluster/placement/load_model.h"
+#include "cluster/placement/placement.h"
+#include "spec/tape_identity.h"
+
+namespace lomond {
+
+struct ClusterLayout {
+  ClusterFile cluster;
+  std::vector<NodeSpec> topology;
+  std::vector<MachineIndex> placement;  // By node.
+
+  // These are set if a launch has this layout already; see attachment.h.
+  std::uint32_t running_launch = 0;
+  std::shared_ptr<const TapeFile> tape;  // No machine needs to have its file.
+};
+
+// Sets previous_step_count of the strategies that the run in previous_directory has. A damaged run sets none.
+void read_previous_step_counts(const Path& previous_directory, std::span<StrategySpec> strategies);
+
+// Reads the inputs of plan_layout from the machines, the tape and run_directory, which need not exist. An empty
+// cluster_file selects this machine. Throws InputError if the fault schedule or the cluster file does not suit the run.
+ClusterLayout prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory);
+
+}  // namespace lomond

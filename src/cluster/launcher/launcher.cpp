@@ -1,0 +1,253 @@
+#include "cluster/launcher/launcher.h"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/diagnostic.h"
+#include "base/log.h"
+#include "cluster/launcher/fault_schedule.h"
+#include "cluster/launcher/progress/run_tracker.h"
+#include "cluster/launcher/progress/seal_tracker.h"
+#include "cluster/supervisor/control_intervals.h"
+#include "io/process.h"
+
+namespace lomond {
+namespace {
+
+class Launcher {
+ public:
+  Launcher(const RunArchive& archive, const ClusterLayout& layout, std::span<const std::string> abandoned_disks,
+           const RunObserver& observer)
+      : archive_(archive),
+        observer_(observer),
+        is_attached_(layout.running_launch != 0),
+        signals_(watch_signals(loop_, {SIGINT, SIGTERM}, [this] { is_interrupted_ = true; })),
+        deployment_((archive.get_record().cluster_file.empty() ? deploy_locally : deploy_on_cluster)(
+            {loop_, archive, layout, abandoned_disks, std::bind_front(&Launcher::handle_progress, this)})),
+        faults_(archive.get_spec().faults, layout.topology),
+        seals_(layout.topology) {
+    status_.launcher_pid = getpid();
+    for (const NodeSpec& node : layout.topology) status_.nodes.push_back({node.name, node.role});
+    if (layout.running_launch == 0) return;
+    for (const Annotation& annotation : archive.read_annotations())
+      stored_annotations_.emplace(annotation.time, annotation.text);
+  }
+
+  RunStatus run_to_end() {
+    Timer status_timer(loop_, [this] { publish_status(); });
+    status_timer.schedule_periodic(std::max(kMinStatusInterval, get_progress_interval(setup_.machines.size())));
+    publish_status();
+    poll_until([this] {
+      follow_run();
+      return configuration_.phase != RunPhase::kRunning || is_interrupted_;
+    });
+    stop_nodes();
+    follow_run();
+    const RunPhase phase = configuration_.phase;
+    status_.state = phase == RunPhase::kFinished ? "judging" : "interrupted";
+    if (phase == RunPhase::kFinished) status_.progress = 1;
+    status_.session_timings = tracker_.list_session_timings();
+    publish_status();
+    if (is_terminal_) print_diagnostic("\r\33[K");
+    if (phase == RunPhase::kRejected) throw InputError("{}", configuration_.failure);
+    if (phase == RunPhase::kFailed) throw Error("{}", configuration_.failure);
+    if (phase == RunPhase::kSuspended)
+      throw SuspensionError("{}; the same command resumes the run", configuration_.suspensions.front().reason);
+    if (phase != RunPhase::kFinished && archive_.get_record().kind != RunKind::kServe)
+      throw Error("interrupted; the same command resumes the run");
+    return status_;
+  }
+
+  void release_run() { deployment_->close_launch(); }
+
+ private:
+  void poll_until(const std::function<bool()>& is_done) {
+    bool has_ended = false;
+    Timer poll_timer(loop_, [&] {
+      deployment_->advance_launch();
+      has_ended = is_done();
+    });
+    poll_timer.schedule_periodic(kLauncherPollInterval);
+    while (!has_ended) loop_.run_once();
+  }
+
+  // The controller passes the request on to machines that the launcher cannot reach.
+  void stop_nodes() {
+    std::set<MachineIndex> requested_machines;
+    const Timestamp start_time = get_monotonic_time();
+    Duration timeout = setup_.timeouts.get_long_timeout();
+    deployment_->stop_launching();
+    poll_until([&] {
+      const std::set<MachineIndex> running_machines = list_running_machines();
+      for (const MachineIndex machine : running_machines) {
+        if (deployment_->is_reachable(machine) && requested_machines.insert(machine).second)
+          deployment_->send_command(machine, StopLaunch{deployment_->get_launch_plan().number});
+      }
+      const Duration elapsed = get_monotonic_time() - start_time;
+      if (!has_journal_quorum(running_machines))
+        timeout = std::min(timeout, 2 * elapsed + setup_.timeouts.get_silence_timeout());
+      return running_machines.empty() || elapsed >= timeout;
+    });
+    if (configuration_.phase != RunPhase::kFinished || !observer_.on_finish) release_run();
+  }
+
+  std::set<MachineIndex> list_running_machines() const {
+    // A launcher that has just attached has not heard from all machines yet.
+    const bool is_connecting = (is_attached_ || configuration_.version != 0) &&
+                               get_monotonic_time() - start_time_ < setup_.timeouts.get_suspicion_timeout();
+    std::set<MachineIndex> machines;
+    for (MachineIndex machine = 0; machine < setup_.machines.size(); ++machine) {
+      const bool is_expected = is_connecting && (configuration_.version == 0 ||
+                                                 configuration_.machines[machine].exclusion < Exclusion::kSilent);
+      if ((is_expected || deployment_->is_reachable(machine)) && !tracker_.has_machine_stopped(machine))
+        machines.insert(machine);
+    }
+    return machines;
+  }
+
+  // Returns whether `machines` have two replicas of some group. Otherwise, readers can do without them.
+  bool has_journal_quorum(const std::set<MachineIndex>& machines) const {
+    for (NodeIndex replica = 0; replica < std::min(count_replicas(setup_), configuration_.nodes.size()); ++replica) {
+      if (machines.contains(configuration_.nodes[replica].machine) &&
+          machines.contains(configuration_.nodes[get_peers(replica)[0]].machine))
+        return true;
+    }
+    return false;
+  }
+
+  void handle_progress(MachineIndex machine, const MachineProgress& progress) {
+    for (const NodeProgress& node : progress.nodes) {
+      const NodeHealth& health = node.health;
+      if (health.has_failed() && health.index < std::min(count_replicas(setup_), configuration_.nodes.size()) &&
+          !tracker_.get_node(health.index).health.has_failed())
+        log_error("{} has failed, and its group continues with two replicas: {}", setup_.topology[health.index].name,
+                  health.failure);
+    }
+    for (const MachineNote& note : tracker_.add_progress(machine, progress, get_monotonic_time())) {
+      std::visit(Overloaded{[&](const Annotation& annotation) { store_annotation(annotation); },
+                            [&](const Warning& warning) {
+                              print_diagnostic("{}warning: {}\n", is_terminal_ ? "\r\33[K" : "",
+                                               warning.annotation.text);
+                              store_annotation(warning.annotation);
+                            },
+                            [&](const SessionAssignment& session) {
+                              seals_.add_seal(session);
+                              sealing_machines_[session.strategy_index] = setup_.machines[machine].name;
+                            }},
+                 note);
+    }
+  }
+
+  void store_annotation(const Annotation& annotation) {
+    if (!stored_annotations_.extract({annotation.time, annotation.text})) archive_.append_annotation(annotation);
+  }
+
+  void follow_run() {
+    const LaunchNumber launch_number = get_launch_number(configuration_.version);
+    if (std::exchange(launch_number_, launch_number) != launch_number) incident_count_ = 0;
+    for (; incident_count_ < configuration_.incidents.size(); ++incident_count_) {
+      if (is_terminal_) print_diagnostic("\r\33[K");
+      log_info("{}", configuration_.incidents[incident_count_].text);
+      store_annotation(configuration_.incidents[incident_count_]);
+    }
+    if (configuration_.is_tape_journalled && observer_.on_strategy_sealed) {
+      for (const std::uint32_t index : seals_.take_sealed_strategies())
+        observer_.on_strategy_sealed(index, sealing_machines_.at(index));
+    }
+    if (configuration_.version == 0 || configuration_.phase != RunPhase::kRunning || is_interrupted_) return;
+    announce_readiness();
+    inject_due_faults();
+  }
+
+  void announce_readiness() {
+    if (ready_version_ == configuration_.version || !tracker_.are_nodes_ready()) return;
+    const AssignmentNumber previous_version = std::exchange(ready_version_, configuration_.version);
+    if (previous_version == 0) get_counter("startup_ms") = (get_monotonic_time() - start_time_) / kMillisecond;
+    const auto has_moved = [&](const NodeAssignment& node) { return node.number > previous_version; };
+    if (!observer_.on_ready || std::ranges::none_of(configuration_.nodes, has_moved)) return;
+    publish_status();
+    observer_.on_ready(*deployment_);
+  }
+
+  void inject_due_faults() {
+    for (; started_node_count_ < setup_.topology.size(); ++started_node_count_) {
+      const MachineIndex machine = configuration_.nodes[started_node_count_].machine;
+      if (machine != kNoMachine && deployment_->is_reachable(machine) &&
+          tracker_.get_node(started_node_count_).pid == 0)
+        return;
+    }
+    const NodeProgress& live = tracker_.find_slowest_node(true);
+    for (const InjectFault& fault : faults_.take_due_faults(live.progress, live.tape_time, get_monotonic_time())) {
+      const MachineIndex machine = configuration_.nodes[fault.node_index].machine;
+      if (machine == kNoMachine) continue;
+      ++get_counter("faults_injected");
+      archive_.append_annotation({live.tape_time, fmt::format("injected {} of {}", describe_fault(fault.action),
+                                                              setup_.topology[fault.node_index].name)});
+      deployment_->send_command(machine, fault);
+    }
+  }
+
+  void publish_status() {
+    const Timestamp now = get_monotonic_time();
+    status_.elapsed_seconds = static_cast<double>(now - start_time_ + 1) / kSecond;
+    tracker_.update_status(status_);
+    status_.remaining_seconds = status_.progress > 0 ? status_.elapsed_seconds * (1 / status_.progress - 1) : 0;
+    CounterTotals totals = tracker_.sum_counters();
+    add_counters(totals, read_counters());
+    status_.counters = list_counters(totals);
+    try {
+      write_run_status(archive_.get_directory(), status_);
+    } catch (const std::exception& error) {
+      if (!std::exchange(has_status_error_, true)) log_error("`lomond status` may be out of date: {}", error.what());
+    }
+
+    // Unlike fmt::print, std::fputs does not throw if the log's disk is full.
+    if (is_terminal_) {
+      std::fputs(fmt::format("\r{}\33[K", format_progress_line(status_)).c_str(), stderr);
+    } else if (now - last_logged_time_ >= kLoggedProgressInterval) {
+      last_logged_time_ = now;
+      std::fputs((format_progress_line(status_) + '\n').c_str(), stderr);
+    }
+  }
+
+  const RunArchive& archive_;
+  const RunObserver& observer_;
+  const bool is_attached_;
+  const Timestamp start_time_ = get_monotonic_time();
+  const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
+  EventLoop loop_;
+  FileDescriptor signals_;
+  const std::unique_ptr<Deployment> deployment_;
+  const LaunchSetup& setup_ = deployment_->get_launch_plan().setup;
+  const Configuration& configuration_ = deployment_->get_configuration();
+  RunTracker tracker_{deployment_->get_launch_plan(), configuration_};
+  FaultSchedule faults_;
+  SealTracker seals_;
+  std::map<std::uint32_t, std::string> sealing_machines_;  // By strategy.
+  // Those that an earlier launcher of the same launch has stored, and that the machines will repeat.
+  std::multiset<std::pair<Timestamp, std::string>> stored_annotations_;
+  RunStatus status_;
+  LaunchNumber launch_number_ = 0;
+  std::size_t incident_count_ = 0;
+  NodeIndex started_node_count_ = 0;
+  AssignmentNumber ready_version_ = 0;  // The last configuration whose nodes were all ready.
+  Timestamp last_logged_time_ = start_time_;
+  bool has_status_error_ = false;
+  bool is_interrupted_ = false;
+};
+
+}  // namespace
+
+RunStatus run_cluster(const RunArchive& archive, const ClusterLayout& layout,
+                      std::span<const std::string> abandoned_disks, const RunObserver& observer) {
+  sigset_t mask;
+  pthread_sigmask(SIG_SETMASK, nullptr, &mask);
+  const auto launcher = std::make_shared<Launcher>(archive, layout, abandoned_disks, observer);
+  RunStatus status = launcher->run_to_end();
+  if (observer.on_finish) observer.on_finish([launcher] { launcher->release_run(); });
+  pthread_sigmask(SIG_SETMASK, &mask, nullptr);
+  return status;
+}
+
+}  // namespace lomond

@@ -1,0 +1,256 @@
+#include "cluster/launcher/preflight/preflight.h"
+
+#include <unistd.h>
+
+#include <list>
+#include <numeric>
+
+#include "adapters/isolation/shared_page.h"
+#include "base/codec.h"
+#include "base/diagnostic.h"
+#include "base/parallel.h"
+#include "cluster/launcher/preflight/stored_builds.h"
+#include "cluster/supervisor/strategy_limits.h"
+#include "runtime/strategy/strategy_runner.h"
+#include "runtime/stream/halt_error.h"
+#include "spec/strategy_rejection.h"
+#include "spec/strategy_spec.h"
+#include "strategy_package/build_collector.h"
+#include "strategy_package/package_data.h"
+#include "strategy_package/strategy_loader.h"
+
+namespace lomond {
+namespace {
+
+constexpr int kCheckMonitorDescriptor = kFirstInheritedDescriptor;
+constexpr int kCheckErrorDescriptor = kFirstInheritedDescriptor + 1;
+constexpr int kCheckTraceDescriptor = kFirstInheritedDescriptor + 2;
+
+// Bounds the memory and descriptors of constructors that wait.
+constexpr std::size_t kMaxWaitingCheckCount = 64;
+// A check ends at the second crash or timeout, like a session, or after this many attempts.
+constexpr int kMaxCheckAttemptCount = 8;
+
+struct CheckRequest {
+  StrategyConfig config;  // Its build is the original file.
+  std::vector<Bytes> shared_inputs;
+};
+
+std::string read_from_start(const FileDescriptor& file) {
+  lseek(file.get(), 0, SEEK_SET);
+  return read_all(file.get());
+}
+
+struct ConstructorResult {
+  std::string error;
+  // Why the constructor neither returned nor threw. A crash or a hang is no error here: the run reports it with its
+  // call.
+  std::optional<ProcessExit> interruption;
+  std::vector<std::string> created_paths;
+};
+
+bool is_constructor_interrupted(const ProcessExit& process_exit) {
+  if (process_exit.call != CallMonitor::kNoCall) return get_call_kind(process_exit.call) == CallKind::kConstructor;
+  // A kill between the calls can precede the write of the constructor's error.
+  return process_exit.kind == ProcessExit::Kind::kOutsideKill || process_exit.last_call == CallMonitor::kNoCall;
+}
+
+void set_installed_packages(StrategySpec& strategy, const std::vector<InstalledPackage>& packages) {
+  strategy.sim.strategy.installed_packages = strategy.live.strategy.installed_packages = packages;
+}
+
+// Runs one constructor in a child process.
+class ConstructorCheck {
+ public:
+  ConstructorCheck(EventLoop& loop, StrategyLimits limits, StrategySpec& strategy, ConstructorResult& result)
+      : process_(loop, *monitor_, limits, [](const std::string&) {}) {
+    CheckRequest request{strategy.sim.strategy, export_shared_inputs(list_shared_inputs(strategy.sim.strategy))};
+    request.config.build = strategy.build_path;
+    const Path entry_path = get_entry_path(strategy.build_path, request.config.kind == StrategyKind::kPython);
+    const ChildOptions options{{"internal-check", request.config.name},
+                               encode_value(request),
+                               {monitor_.get_descriptor(), error_file_.get(), trace_file_.get()}};
+    process_.start_process(options, [this, &strategy, &result, entry_path](const ProcessExit& process_exit) {
+      result = {read_from_start(error_file_)};
+      strategy.is_trace_partial = is_constructor_interrupted(process_exit);
+      ConstructorTrace trace = decode_constructor_trace(read_from_start(trace_file_), entry_path);
+      strategy.loaded_paths = std::move(trace.loaded_paths);
+      if (strategy.is_trace_partial) {
+        result.interruption = process_exit;
+      } else {
+        set_installed_packages(strategy, trace.installed_packages);
+      }
+      result.created_paths = std::move(trace.created_paths);
+    });
+  }
+
+  StrategyProcess& get_process() { return process_; }
+
+ private:
+  FileDescriptor error_file_ = create_memory_file(0);
+  FileDescriptor trace_file_ = create_memory_file(0);
+  SharedPage<CallMonitor> monitor_;
+  StrategyProcess process_;
+};
+
+std::string find_input_error(const auto& action) {
+  try {
+    action();
+  } catch (const InputError& error) {
+    return error.what();
+  }
+  return "";
+}
+
+// Keeps every core busy: a constructor that waits, for a database for example, lets another one start.
+void run_constructors(RunSpec& spec, const std::vector<std::size_t>& indices, std::vector<ConstructorResult>& results) {
+  EventLoop loop;
+  std::list<ConstructorCheck> checks;
+  std::size_t waiting_count = 0;
+  Timer limit_check(loop, [&] {
+    waiting_count = 0;
+    for (ConstructorCheck& check : checks) {
+      StrategyProcess& process = check.get_process();
+      process.enforce_limits();
+      if (process.is_running() && !read_call_activity(process.get_pid()).is_runnable) ++waiting_count;
+    }
+  });
+  limit_check.schedule_periodic(HangDetector::kCheckInterval);
+  const auto handle_events = [&] {
+    loop.run_once();
+    checks.remove_if([](ConstructorCheck& check) { return !check.get_process().is_running(); });
+  };
+  for (const std::size_t index : indices) {
+    StrategySpec& strategy = spec.strategies[index];
+    if (strategy.build_path.empty()) {
+      results[index].error = find_input_error([&] { load_strategy(strategy.sim.strategy, {}); });
+      continue;
+    }
+    while (checks.size() >= get_core_count() + std::min(waiting_count, kMaxWaitingCheckCount)) handle_events();
+    checks.emplace_back(loop, get_strategy_limits(spec.cluster, strategy.sim.strategy), strategy, results[index]);
+  }
+  while (!checks.empty()) handle_events();
+}
+
+// The build of an interrupted constructor would lack the files that it had not yet loaded.
+void run_constructors_to_end(RunSpec& spec, std::vector<std::size_t> indices, std::vector<ConstructorResult>& results) {
+  std::vector<int> failure_counts(results.size());
+  for (int attempt = 0; attempt < kMaxCheckAttemptCount && !indices.empty(); ++attempt) {
+    run_constructors(spec, indices, results);
+    std::erase_if(indices, [&](std::size_t index) {
+      const std::optional<ProcessExit>& interruption = results[index].interruption;
+      return !interruption || (interruption->kind != ProcessExit::Kind::kOutsideKill && ++failure_counts[index] == 2);
+    });
+  }
+}
+
+// A constructor may read the cache that it has just written when it runs again, as it does for a resume.
+bool can_build_grow(StrategySpec strategy, const ConstructorResult& result) {
+  if (result.created_paths.empty() || !result.error.empty() || result.interruption) return false;
+  try {
+    const std::string name = collect_strategy_build(strategy).name;
+    std::ranges::copy(result.created_paths, std::back_inserter(strategy.loaded_paths));
+    return collect_strategy_build(strategy).name != name;
+  } catch (const InputError&) {
+    return false;  // name_build reports it.
+  }
+}
+
+// `names` has the earlier results by their sources, because the strategies of a sweep mostly share one build.
+void name_build(StrategySpec& strategy, std::map<Bytes, std::string>& names) {
+  std::vector<Parameter> files = strategy.sim.strategy.parameters;
+  std::erase_if(files, [](const Parameter& parameter) { return !read_parameter_file(parameter); });
+  LoadTrace trace = strategy.loaded_paths;
+  std::erase_if(trace, is_write_entry);
+  std::string& name = names[encode_value(strategy.build_path, strategy.sim.strategy.kind, trace, files)];
+  if (name.empty()) name = collect_strategy_build(strategy).name;
+  strategy.sim.strategy.build = strategy.live.strategy.build = name;
+}
+
+// A run keeps the outcome of its first check, although a complete one now finds more files and packages.
+void restore_trace(const StrategySpec& stored, StrategySpec& strategy) {
+  strategy.loaded_paths = stored.loaded_paths;
+  strategy.is_trace_partial = stored.is_trace_partial;
+  set_installed_packages(strategy, stored.sim.strategy.installed_packages);
+}
+
+// Returns the strategy's error, or an empty string. `stored` is null unless the run exists.
+std::string complete_strategy(StrategySpec& strategy, const ConstructorResult& result, const StrategySpec* stored,
+                              std::map<Bytes, std::string>& build_names) {
+  if (stored != nullptr && stored->is_trace_partial) restore_trace(*stored, strategy);
+  strategy.has_constructor_failed = !result.error.empty();
+  std::string error = result.error;
+  const StrategySpec unnamed_strategy = strategy;
+  if (error.empty() && !strategy.build_path.empty())
+    error = find_input_error([&] { name_build(strategy, build_names); });
+  if (!error.empty()) return fmt::format("{}: {}", strategy.location, error);
+  if (stored == nullptr || stored->rejection.empty() || stored->sim == strategy.sim) return "";
+
+  StrategySpec rejected_strategy = unnamed_strategy;
+  restore_trace(*stored, rejected_strategy);
+  if (rejected_strategy.sim != stored->sim) return "";
+  strategy = std::move(rejected_strategy);
+  strategy.has_constructor_failed = stored->has_constructor_failed;
+  print_diagnostic("The strategy '{}' loads now, but did not when the run started. Another --output would run it.\n",
+                   strategy.sim.strategy.name);
+  return stored->rejection;
+}
+
+}  // namespace
+
+void check_strategies(RunSpec& spec, const Path& output_directory, const Path& cluster_file) {
+  raise_descriptor_limit();
+  StoredBuilds stored_builds(output_directory, cluster_file);
+  stored_builds.check_unarchived_files();
+  // Each check then recognizes the packages with which the run started; see list_installed_packages.
+  for (StrategySpec& strategy : spec.strategies) {
+    if (const StrategySpec* stored = stored_builds.find_strategy(strategy))
+      set_installed_packages(strategy, stored->sim.strategy.installed_packages);
+  }
+  std::vector<ConstructorResult> results(spec.strategies.size());
+  std::vector<std::size_t> indices(results.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  run_constructors_to_end(spec, indices, results);
+  stored_builds.record_constructor_writes(spec);
+  std::erase_if(indices, [&](std::size_t index) { return !can_build_grow(spec.strategies[index], results[index]); });
+  run_constructors_to_end(spec, indices, results);
+  if (!indices.empty()) stored_builds.record_constructor_writes(spec);
+  if (const std::string change = describe_changed_package_data(output_directory); !change.empty())
+    throw InputError("{}", change);
+  std::map<Bytes, std::string> build_names;
+  StrategyErrors errors;
+  bool has_valid_strategy = false;
+  for (StrategySpec& strategy : spec.strategies) {
+    const ConstructorResult& result = results[errors.size()];
+    if (result.interruption) {
+      print_diagnostic("warning: the build of '{}' may lack files, because its constructor did not finish: {}\n",
+                       strategy.sim.strategy.name, result.interruption->reason);
+    }
+    errors.push_back(complete_strategy(strategy, result, stored_builds.find_strategy(strategy), build_names));
+    if (errors.back().empty()) stored_builds.compare_build(strategy);
+    has_valid_strategy |= !result.interruption && errors.back().empty();
+  }
+  for (const std::string& error : errors) {
+    if (!has_valid_strategy && !error.empty()) throw InputError("{}", error);
+  }
+  reject_strategies(spec, errors);
+}
+
+void run_strategy_check_process() {
+  configure_strategy_process();
+  const auto request = decode_value<CheckRequest>(to_bytes(read_all(STDIN_FILENO)));
+  import_shared_inputs(request.shared_inputs);
+  const SharedPage<CallMonitor> page{FileDescriptor(kCheckMonitorDescriptor)};
+  CallMonitor& monitor = *page;
+  std::unique_ptr<Strategy> strategy;
+  try {
+    strategy = construct_strategy([&] { return trace_strategy(request.config, kCheckTraceDescriptor); }, monitor);
+  } catch (const HaltError& error) {
+    write_all(kCheckErrorDescriptor, to_bytes(std::string_view(error.what())));
+  }
+  // Destroying a Python strategy would run its exit handlers, although it has seen no event.
+  if (request.config.kind != StrategyKind::kPython) destroy_strategy(std::move(strategy), 0, monitor);
+  exit_strategy_process(monitor);
+}
+
+}  // namespace lomond

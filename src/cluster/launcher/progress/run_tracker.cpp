@@ -1,0 +1,177 @@
+#include "cluster/launcher/progress/run_tracker.h"
+
+#include "cluster/launcher/progress/bottleneck.h"
+#include "runtime/stream/session_reader.h"
+
+namespace lomond {
+
+std::span<const MachineNote> RunTracker::add_progress(MachineIndex machine, const MachineProgress& progress,
+                                                      Timestamp now) {
+  now_ = now;
+  machines_[machine] = {progress.controller, now - progress.controller_silence, progress.broken_links,
+                        progress.has_stopped};
+  for (const NodeProgress& node : progress.nodes) {
+    nodes_[{node.health.index, node.health.assignment}] = node;
+    if (node.health.state == NodeState::kReady) first_ready_times_.try_emplace(node.health.index, now);
+    measure_stalls(node, now);
+  }
+  Totals& totals = totals_[progress.incarnation];
+  for (const auto& [name, value] : progress.counters) totals.counters[name] = value;
+  if (!progress.session_timings.empty()) totals.session_timings = progress.session_timings;
+  const std::size_t known_count = std::min(totals.note_count - progress.first_note_index, progress.notes.size());
+  totals.note_count = progress.first_note_index + progress.notes.size();
+  return std::span(progress.notes).subspan(known_count);
+}
+
+void RunTracker::measure_stalls(const NodeProgress& node, Timestamp now) {
+  if (node.health.index >= configuration_.nodes.size()) return;
+  const std::vector<SessionAssignment>& sessions = configuration_.get_spec(plan_.setup, node.health.index).sessions;
+  for (std::size_t index = 0; index < std::min(sessions.size(), node.session_positions.size()); ++index) {
+    SessionPace& pace = paces_[{sessions[index].path, sessions[index].strategy_index}];
+    if (node.session_positions[index] <= pace.position) continue;
+    if (pace.position) pace.longest_stall = std::max(pace.longest_stall, now - pace.advance_time);
+    pace.position = node.session_positions[index];
+    pace.advance_time = now;
+  }
+}
+
+const NodeProgress& RunTracker::get_node(NodeIndex index) const {
+  static const NodeProgress kUnknown;
+  const auto entry = nodes_.find({index, configuration_.nodes[index].number});
+  return entry == nodes_.end() ? kUnknown : entry->second;
+}
+
+const NodeProgress& RunTracker::find_slowest_node(bool is_live) const {
+  static const NodeProgress kNone;
+  const NodeProgress* slowest = &kNone;
+  for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
+    const NodeSpec& spec = configuration_.get_spec(plan_.setup, index);
+    if (configuration_.nodes[index].machine == kNoMachine ||
+        (!spec.holds_window && (is_live || spec.role != Role::kHost)))
+      continue;
+    if (slowest == &kNone || get_node(index).progress < slowest->progress) slowest = &get_node(index);
+  }
+  return *slowest;
+}
+
+bool RunTracker::is_lost(NodeIndex index) const {
+  return configuration_.machines[configuration_.nodes[index].machine].exclusion == Exclusion::kLost;
+}
+
+bool RunTracker::are_nodes_ready() const {
+  // Two replicas are a quorum, so the third is awaited only during an undisturbed start, and only briefly,
+  // because it may be copying the whole journal.
+  constexpr Duration kMaxReplicaDelay = kSecond;
+  const auto is_dispensable = [this](NodeIndex replica) {
+    const auto is_ready = [this](NodeIndex peer) { return get_node(peer).health.state == NodeState::kReady; };
+    const bool is_disturbed = configuration_.nodes[replica].number % kAssignmentsPerLaunch != 0 ||
+                              get_node(replica).restart_count > 0 ||
+                              get_node(replica).health.disk_wait >= plan_.setup.timeouts.get_silence_timeout();
+    const auto is_far_ahead = [this](NodeIndex peer) { return now_ - first_ready_times_.at(peer) >= kMaxReplicaDelay; };
+    return std::ranges::all_of(get_peers(replica), is_ready) &&
+           (is_disturbed || std::ranges::all_of(get_peers(replica), is_far_ahead));
+  };
+  const std::size_t replica_count = count_replicas(plan_.setup);
+  for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
+    const NodeAssignment& node = configuration_.nodes[index];
+    if (index < replica_count && is_dispensable(index)) continue;
+    if (node.machine != kNoMachine && !is_lost(index) &&
+        (!node.ports || get_node(index).health.state == NodeState::kStarting))
+      return false;
+  }
+  return !configuration_.nodes.empty();
+}
+
+bool RunTracker::has_machine_stopped(MachineIndex machine) const {
+  if (machines_.contains(machine) && machines_.at(machine).has_stopped) return true;
+  for (NodeIndex index = 0; index < std::min(count_replicas(plan_.setup), configuration_.nodes.size()); ++index) {
+    if (configuration_.nodes[index].machine == machine &&
+        get_node(index).health.disk_wait >= plan_.setup.timeouts.failure)
+      return true;
+  }
+  return false;
+}
+
+NodeSummary RunTracker::summarize_node(NodeIndex index) const {
+  const NodeSpec& spec = configuration_.get_spec(plan_.setup, index);
+  const NodeAssignment& assignment = configuration_.nodes[index];
+  const NodeProgress& node = get_node(index);
+  NodeSummary summary{spec.name, spec.role, plan_.setup.machines[assignment.machine].name,
+                      plan_.get_address(assignment)[0]};
+  for (auto entry = nodes_.lower_bound({index, 0}); entry != nodes_.end() && entry->first.first == index; ++entry) {
+    summary.restart_count += entry->second.restart_count;
+    summary.pid = entry->second.pid;
+  }
+  if (node.health.has_failed() || is_lost(index)) {
+    summary.state = "failed";
+  } else if (node.health.state == NodeState::kReady) {
+    summary.state = "running";
+  } else if (summary.restart_count > 0 || summary.pid != node.pid) {
+    summary.state = "restarting";
+  }
+  return summary;
+}
+
+void RunTracker::update_status(RunStatus& status) const {
+  RunSnapshot snapshot{plan_, configuration_};
+  if (configuration_.version != 0) status.nodes.clear();
+  for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
+    snapshot.nodes.push_back(&get_node(index));
+    if (configuration_.nodes[index].machine != kNoMachine) status.nodes.push_back(summarize_node(index));
+  }
+  // A host that has moved reports from 0 again.
+  if (const NodeProgress& slowest = find_slowest_node(false); slowest.progress >= status.progress) {
+    status.progress = slowest.progress;
+    status.tape_time = std::max(status.tape_time, slowest.tape_time);
+    status.slowest_strategy = slowest.slowest_strategy;
+    if (slowest.message_count > 0)
+      status.messages_per_second = static_cast<double>(slowest.message_count) / status.elapsed_seconds;
+  }
+  status.controller.clear();
+  Timestamp controller_time = now_ - plan_.setup.timeouts.get_suspicion_timeout();
+  for (const auto& [index, machine] : machines_) {
+    std::ranges::copy(machine.broken_links, std::back_inserter(snapshot.broken_links));
+    if (machine.controller_time <= controller_time || configuration_.version == 0) continue;
+    controller_time = machine.controller_time;
+    status.controller = plan_.setup.machines[machine.controller].name;
+  }
+  snapshot.slowest_strategy = status.slowest_strategy;
+  status.bottleneck = find_bottleneck(snapshot);
+}
+
+CounterTotals RunTracker::sum_counters() const {
+  CounterTotals sums{{"packets_dropped", 0}, {"gap_requests", 0}, {"node_restarts", 0}};
+  for (const auto& [incarnation, totals] : totals_) {
+    for (const auto& [name, value] : totals.counters) {
+      std::uint64_t& sum = sums[name];
+      sum = combine_counter(name, sum, value);
+    }
+  }
+  if (configuration_.is_tape_journalled) sums["tapes_journalled"] = 1;
+  const ControlCounters& control = configuration_.counters;
+  for (const CounterValue& counter : {CounterValue{"machines_lost", control.machines_lost},
+                                      {"machines_excluded", control.machines_excluded},
+                                      {"node_failovers", control.node_failovers},
+                                      {"sessions_moved", control.sessions_moved},
+                                      {"controller_changes", control.controller_changes}}) {
+    if (counter.value > 0) sums[counter.name] = counter.value;
+  }
+  return sums;
+}
+
+std::vector<SessionTiming> RunTracker::list_session_timings() const {
+  std::map<std::string, CounterTotals> sums;
+  for (const auto& [incarnation, totals] : totals_) {
+    for (const auto& [stream, counters] : totals.session_timings) add_counters(sums[stream], counters);
+  }
+  for (const auto& [session, pace] : paces_) {
+    const std::string& name = plan_.cluster.record.spec.strategies[session.second].sim.strategy.name;
+    sums[get_session_stream(get_name(session.first), name)][kLongestStallCounter] = pace.longest_stall / kMillisecond;
+  }
+  std::vector<SessionTiming> timings;
+  timings.reserve(sums.size());
+  for (const auto& [stream, counters] : sums) timings.push_back({stream, list_counters(counters)});
+  return timings;
+}
+
+}  // namespace lomond

@@ -1,0 +1,68 @@
+// Merges the machines' progress into the status of the whole run.
+#pragma once
+
+#include "cluster/agent/launch_plan.h"
+#include "cluster/agent/machine_progress.h"
+#include "cluster/supervisor/session_counters.h"
+#include "telemetry/run_status.h"
+
+namespace lomond {
+
+class RunTracker {
+ public:
+  // Both arguments outlive it, and may change.
+  RunTracker(const LaunchPlan& plan, const Configuration& configuration) : plan_(plan), configuration_(configuration) {}
+
+  // Returns the notes that it has not seen before.
+  std::span<const MachineNote> add_progress(MachineIndex machine, const MachineProgress& progress, Timestamp now);
+
+  // Returns what the node's current assignment has reported.
+  const NodeProgress& get_node(NodeIndex index) const;
+  // Returns the node with sessions that is furthest behind. With is_live, only those that hold the window count.
+  const NodeProgress& find_slowest_node(bool is_live) const;
+  // Whether each node is ready, or is a replica that the run does without.
+  bool are_nodes_ready() const;
+  // Whether the machine's nodes have ended, or one of them cannot because its disk has stalled.
+  bool has_machine_stopped(MachineIndex machine) const;
+
+  // Sets the nodes, the controller and the bottleneck, and advances the progress.
+  void update_status(RunStatus& status) const;
+  CounterTotals sum_counters() const;
+  std::vector<SessionTiming> list_session_timings() const;
+
+ private:
+  // Of one incarnation of a machine.
+  struct Totals {
+    std::uint64_t note_count = 0;
+    CounterTotals counters;
+    std::vector<SessionTiming> session_timings;
+  };
+
+  struct MachineState {
+    MachineIndex controller = 0;
+    Timestamp controller_time = 0;  // When it last heard from that controller.
+    std::vector<BrokenLink> broken_links;
+    bool has_stopped = false;
+  };
+
+  struct SessionPace {
+    ReportedPosition position;  // The furthest so far. Work that a restart repeats is part of a stall.
+    Timestamp advance_time = 0;
+    Duration longest_stall = 0;
+  };
+
+  void measure_stalls(const NodeProgress& node, Timestamp now);
+  bool is_lost(NodeIndex index) const;
+  NodeSummary summarize_node(NodeIndex index) const;
+
+  const LaunchPlan& plan_;
+  const Configuration& configuration_;
+  std::map<std::pair<NodeIndex, AssignmentNumber>, NodeProgress> nodes_;
+  std::map<MachineIncarnation, Totals> totals_;
+  std::map<MachineIndex, MachineState> machines_;
+  std::map<std::pair<SessionPath, std::uint32_t>, SessionPace> paces_;
+  std::map<NodeIndex, Timestamp> first_ready_times_;
+  Timestamp now_ = 0;
+};
+
+}  // namespace lomond

@@ -1,0 +1,64 @@
+// Memory that a supervisor writes and all processes of its machine read: addresses, assignments and injected faults.
+#pragma once
+
+#include "cluster/supervisor/control_messages.h"
+#include "feed/storage/chunk_source.h"
+#include "io/injected_faults.h"
+#include "io/process.h"
+#include "io/scheduler/task_table.h"
+#include "journal/journal_address.h"
+#include "journal/writer_epoch.h"
+#include "spec/strategy_count.h"
+
+namespace lomond {
+
+struct NodeTable {
+  std::array<std::array<std::atomic<Endpoint>, kServiceCount>, kMaxNodeCount> endpoints;
+  NodeIndex first_publisher;
+  std::uint32_t publisher_count;
+  std::array<InjectedFaults, kMaxNodeCount> faults;
+  std::array<WriterAssignment, kMaxNodeCount> assignments;  // Of this machine's nodes. Constant while the node runs.
+  std::array<std::atomic<bool>, kMaxStrategyCount> is_suspended;
+  std::array<std::atomic<bool>, kMaxNodeCount> is_colocated;  // With this machine; see LaunchSetup::are_colocated.
+  // Nodes write only these.
+  TaskTable tasks;
+  std::array<std::atomic<bool>, kMaxNodeCount> owns_relay;
+
+  void set_publishers(const std::vector<NodeSpec>& topology);
+};
+
+// Nodes and workers inherit the node table as this descriptor.
+inline constexpr int kNodeTableDescriptor = kFirstInheritedDescriptor;
+
+// How a node or a worker reaches the other nodes. Any thread may use it.
+class ClusterDirectory {
+ public:
+  // Also gives this process the assignment and the injected faults of node_index.
+  ClusterDirectory(const ClusterShape& shape, const SecretKey& key, NodeIndex node_index);
+
+  EndpointResolver get_resolver(Role role, std::uint32_t role_index, Service service = Service::kInternal) const;
+  std::array<EndpointResolver, 3> get_replica_resolvers(std::uint32_t group) const;
+  JournalAddress get_journal_address() const;
+  std::uint32_t get_publisher_count() const { return node_table_.get_data<NodeTable>()->publisher_count; }
+  // Returns the role index of a publisher on this machine.
+  std::optional<std::uint32_t> find_local_publisher() const;
+  // Follows the journalled feed through this machine's publisher, or in `store` if it has none.
+  std::unique_ptr<ChunkSource> open_feed(JournalStore& store, ReadMode mode, SliceIndex first_slice = 0,
+                                         std::size_t thread_count = 1) const;
+  std::unique_ptr<JournalStore> open_journal() const;
+  const TaskTable& get_tasks() const { return node_table_.get_data<NodeTable>()->tasks; }
+  bool is_strategy_suspended(std::uint32_t strategy_index) const {
+    return node_table_.get_data<NodeTable>()->is_suspended.at(strategy_index);
+  }
+  bool is_node_colocated(NodeIndex index) const { return node_table_.get_data<NodeTable>()->is_colocated.at(index); }
+  const SecretKey& get_key() const { return key_; }
+  const ClusterShape& get_shape() const { return shape_; }
+
+ private:
+  ClusterShape shape_;
+  SecretKey key_;
+  NodeIndex node_index_;
+  SharedMapping node_table_;
+};
+
+}  // namespace lomond

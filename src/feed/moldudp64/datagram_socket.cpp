@@ -1,0 +1,100 @@
+#include "feed/moldudp64/datagram_socket.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "base/error.h"
+#include "io/injected_faults.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::size_t kBatchSize = 64;
+constexpr std::size_t kMaxDatagramSize = moldudp64::kHeaderSize + kMaxBlocksSize;
+constexpr int kSocketBufferSize = 2 << 20;
+// The kernel charges about 2,300 bytes for a full packet. The rest is for retransmissions and heartbeats.
+constexpr int kBufferBytesPerPacket = 4096;
+constexpr int kMaxReceivedBatches = 64;
+constexpr int kSendTimeoutMs = 10;
+
+// The arguments of sendmmsg and recvmmsg.
+struct Batch {
+  std::array<mmsghdr, kBatchSize> headers;
+  std::array<iovec, kBatchSize> buffers;
+
+  void set_entry(std::size_t index, sockaddr_in& address, std::uint8_t* data, std::size_t size) {
+    buffers[index] = {data, size};
+    headers[index] = {
+        {.msg_name = &address, .msg_namelen = sizeof(address), .msg_iov = &buffers[index], .msg_iovlen = 1}};
+  }
+};
+
+}  // namespace
+
+DatagramSocket::DatagramSocket(FileDescriptor socket) : socket_(std::move(socket)) {
+  set_socket_option(socket_.get(), SOL_SOCKET, SO_RCVBUF, kSocketBufferSize);
+  set_socket_option(socket_.get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferSize);
+}
+
+std::uint32_t DatagramSocket::get_packet_capacity() const {
+  int buffer_size = 0;
+  socklen_t option_size = sizeof(buffer_size);
+  check_system_call(getsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &buffer_size, &option_size), "getsockopt");
+  return buffer_size / kBufferBytesPerPacket;
+}
+
+void DatagramSocket::join_group(std::uint32_t group_address, std::uint32_t interface_address) {
+  const ip_mreq membership{{htonl(group_address)}, {htonl(interface_address)}};
+  check_system_call(setsockopt(socket_.get(), IPPROTO_IP, IP_ADD_MEMBERSHIP, &membership, sizeof(membership)),
+                    "cannot join the feed's multicast group");
+}
+
+void DatagramSocket::configure_multicast_output(std::uint32_t interface_address, int ttl) {
+  const in_addr address{htonl(interface_address)};
+  check_system_call(setsockopt(socket_.get(), IPPROTO_IP, IP_MULTICAST_IF, &address, sizeof(address)),
+                    "cannot select the feed's multicast interface");
+  set_socket_option(socket_.get(), IPPROTO_IP, IP_MULTICAST_TTL, ttl);
+}
+
+void DatagramSocket::queue_packet(Endpoint destination, const moldudp64::Header& header, ByteSpan blocks) {
+  if (get_injected_faults().is_send_blocked) return;
+  moldudp64::append_header(queued_bytes_, header);
+  append_bytes(queued_bytes_, blocks);
+  queued_packets_.push_back({to_socket_address(destination), moldudp64::kHeaderSize + blocks.size()});
+  if (queued_packets_.size() == kBatchSize) flush_packets();
+}
+
+void DatagramSocket::flush_packets() {
+  Batch batch;
+  const std::size_t count = queued_packets_.size();
+  for (std::size_t index = 0, offset = 0; index < count; offset += queued_packets_[index++].size) {
+    batch.set_entry(index, queued_packets_[index].destination, &queued_bytes_[offset], queued_packets_[index].size);
+  }
+  for (std::size_t index = 0; index < count;) {
+    const int sent_count = sendmmsg(socket_.get(), &batch.headers[index], count - index, MSG_DONTWAIT);
+    // The send buffer fills when a burst outruns the network interface, and drains at line rate.
+    pollfd writability{socket_.get(), POLLOUT};
+    if (sent_count < 0 && errno == EAGAIN && poll(&writability, 1, kSendTimeoutMs) > 0) continue;
+    index += std::max(sent_count, 1);
+  }
+  queued_packets_.clear();
+  queued_bytes_.clear();
+}
+
+void DatagramSocket::receive_packets(const Handler& handler) {
+  Batch batch;
+  std::array<sockaddr_in, kBatchSize> sources;
+  std::array<std::array<std::uint8_t, kMaxDatagramSize>, kBatchSize> datagrams;
+  for (std::size_t index = 0; index < kBatchSize; ++index) {
+    batch.set_entry(index, sources[index], datagrams[index].data(), kMaxDatagramSize);
+  }
+  int count = kBatchSize;
+  for (int batch_count = 0; count == kBatchSize && batch_count < kMaxReceivedBatches; ++batch_count) {
+    count = recvmmsg(socket_.get(), batch.headers.data(), kBatchSize, MSG_DONTWAIT, nullptr);
+    for (int index = 0; index < count && !get_injected_faults().is_receive_blocked; ++index) {
+      handler(to_endpoint(sources[index]), {datagrams[index].data(), batch.headers[index].msg_len});
+    }
+  }
+}
+
+}  // namespace lomond

@@ -1,0 +1,101 @@
+#include "feed/sequencer/feed_writer.h"
+
+#include "base/codec.h"
+#include "feed/storage/chunk_codec.h"
+#include "feed/storage/journal_chunk_source.h"
+
+namespace lomond {
+namespace {
+
+constexpr char kTapeHashStream[] = "feed/tape-hash";
+
+bool have_equal_bytes(ByteSpan left, ByteSpan right) { return std::ranges::equal(left, right); }
+
+// Another build of the program may compress a chunk to other bytes.
+bool have_equal_chunks(ByteSpan stored_record, ByteSpan record) {
+  return !stored_record.empty() && decode_chunk(stored_record) == decode_chunk(record);
+}
+
+// Ticks only pace the messages, and an earlier build may have cut them differently. Checkpoints follow from the chunks.
+bool have_equal_slices(ByteSpan stored_record, ByteSpan record) {
+  SliceManifest manifest = decode_manifest(record);
+  SliceManifest stored_manifest = decode_manifest(stored_record);
+  manifest.ticks = std::move(stored_manifest.ticks);
+  manifest.checkpoint = std::move(stored_manifest.checkpoint);
+  return have_equal_bytes(stored_record, encode_manifest(manifest));
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> read_journalled_tape_hash(JournalStore& store) {
+  const auto source = store.open_source(kTapeHashStream, 0, ReadMode::kCommitted);
+  const std::optional<ByteSpan> record = source->read_record();
+  if (!record) return std::nullopt;
+  Decoder decoder(*record);
+  if (const auto version = decoder.read<std::uint8_t>(); version != kFeedFormatVersion) {
+    throw Error("{} has format version {}; expected {}", kTapeHashStream, version, kFeedFormatVersion);
+  }
+  return decoder.read_last<std::uint64_t>();
+}
+
+FeedWriter::FeedWriter(JournalStore& store)
+    : store_(store), inherited_slice_count_(get_sink(kManifestStream).get_record_count()) {}
+
+RecordSink& FeedWriter::get_sink(const std::string& stream) {
+  std::unique_ptr<RecordSink>& sink = sinks_[stream];
+  if (!sink) sink = store_.start_opening_sink(stream, StreamClass::kBulk);
+  return *sink;
+}
+
+// Pads the stream with empty records up to `index`, so an idle partition costs nothing until its next chunk.
+bool FeedWriter::write_record(const std::string& stream, std::uint64_t index, ByteSpan record,
+                              RecordComparator are_equal) {
+  RecordSink& sink = get_sink(stream);
+  if (index < sink.get_record_count()) {
+    const std::unique_ptr<RecordSource> source = store_.open_source(stream, index, ReadMode::kCommitted);
+    const std::optional<ByteSpan> stored_record = source->read_record();
+    if (!stored_record) throw Error("{}: record {} is missing", stream, index);
+    return are_equal(*stored_record, record);
+  }
+  while (sink.get_record_count() < index) sink.append_record({});
+  sink.append_record(record);
+  return true;
+}
+
+bool FeedWriter::write_tape_hash(std::uint64_t hash) {
+  const bool is_equal = write_record(kTapeHashStream, 0, encode_value(kFeedFormatVersion, hash), have_equal_bytes);
+  get_sink(kTapeHashStream).seal_stream();
+  return is_equal;
+}
+
+bool FeedWriter::write_slice(const EncodedSlice& slice) {
+  const SliceManifest& manifest = slice.manifest;
+  const SliceIndex index = manifest.info.index;
+  if (index >= inherited_slice_count_) {
+    // Opening every stream before the first append overlaps the round trips.
+    for (const ChunkInfo& chunk : manifest.chunks) get_sink(get_chunk_stream(chunk.partition));
+    for (const ChunkInfo& chunk : manifest.chunks) {
+      const Bytes& record = slice.chunk_records[chunk.partition];
+      if (!write_record(get_chunk_stream(chunk.partition), index, record, have_equal_chunks)) return false;
+    }
+    for (const auto& [partition, record_index, hash] : manifest.checkpoint) {
+      if (!write_record(kCheckpointStream, record_index, slice.snapshot_records[partition], have_equal_chunks)) {
+        return false;
+      }
+    }
+    for (const auto& [stream, sink] : sinks_) sink->wait_for_commit();
+  }
+  if (!write_record(kManifestStream, index, encode_manifest(manifest), have_equal_slices)) return false;
+  get_sink(kManifestStream).wait_for_commit();
+  return true;
+}
+
+void FeedWriter::seal_feed(const Catalog& catalog) {
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    if (catalog.get_next_sequence(partition) > 1) get_sink(get_chunk_stream(partition)).seal_stream();
+  }
+  if (catalog.find_checkpoint(catalog.get_slice_count())) get_sink(kCheckpointStream).seal_stream();
+  get_sink(kManifestStream).seal_stream();
+}
+
+}  // namespace lomond

@@ -1,0 +1,144 @@
+#include "feed/sequencer/sequencer.h"
+
+#include <future>
+
+#include "base/hash.h"
+#include "book/partition_normalizer.h"
+#include "feed/sequencer/feed_writer.h"
+#include "feed/sequencer/slice_cutter.h"
+#include "feed/storage/book_restore.h"
+#include "feed/storage/chunk_tasks.h"
+#include "feed/storage/journal_chunk_source.h"
+
+namespace lomond {
+namespace {
+
+// Starting a thread costs as much as processing a smaller slice.
+constexpr std::uint32_t kMinPipelinedMessages = 1024;
+
+// A pipeline of three stages: cutting, which is serial; validating and compressing, by partition; and writing.
+// It always cuts from the start and compares the inherited slices, so the whole feed follows from the bytes that it has
+// hashed.
+class Sequencer {
+ public:
+  Sequencer(JournalStore& store, const SequencerConfig& config)
+      : config_(config),
+        writer_(store),
+        cutter_({config.tape_path, config.slice_messages, config.end_time, config.tick_duration, config.tick_start_time,
+                 config.max_chunk_size, config.busy_tick_duration}) {
+    restore_checkpoint(store);
+  }
+
+  void write_feed() {
+    const bool is_pipelined = config_.thread_count > 1 && config_.slice_messages >= kMinPipelinedMessages;
+    const std::launch policy = is_pipelined ? std::launch::async : std::launch::deferred;
+    const auto cut_next = [this] { return cutter_.cut_slice(); };
+    std::future<CutSlice> cut_slice = std::async(policy, cut_next);
+    const auto encode_next = [&] {
+      const CutSlice slice = cut_slice.get();
+      if (!slice.manifest.info.is_last) cut_slice = std::async(policy, cut_next);
+      return encode_slice(slice);
+    };
+    std::future<EncodedSlice> encoded_slice = std::async(policy, encode_next);
+    while (!catalog_.is_complete()) {
+      const EncodedSlice slice = encoded_slice.get();
+      if (!slice.manifest.info.is_last) encoded_slice = std::async(policy, encode_next);
+      // A truncated file must not end the sessions. The data after end_time, however, must not delay a served venue.
+      if (slice.manifest.info.is_last && config_.end_time == kNever) write_tape_hash();
+      write_slice(slice);
+    }
+    if (config_.end_time != kNever) write_tape_hash();
+    writer_.seal_feed(catalog_);
+  }
+
+ private:
+  PartitionNormalizer& get_normalizer(PartitionId partition) {
+    std::optional<PartitionNormalizer>& normalizer = normalizers_[partition];
+    return normalizer ? *normalizer : normalizer.emplace(SymbolSelection{.is_all = true}, false);
+  }
+
+  void restore_checkpoint(JournalStore& store) {
+    const SliceIndex slice_count = writer_.get_inherited_slice_count();
+    const auto checkpoint = read_catalog(store, ReadMode::kCommitted, slice_count).find_checkpoint(slice_count);
+    if (!checkpoint) return;
+    restored_slice_count_ = *checkpoint + 1;
+    catalog_ = read_catalog(store, ReadMode::kCommitted, restored_slice_count_);
+    restore_books(store, catalog_, restored_slice_count_, PartitionSet().set(), config_.thread_count,
+                  [this](PartitionId partition, ByteSpan chunk) { get_normalizer(partition).apply_chunk(chunk); });
+    const SliceManifest manifest = JournalChunkSource(store, ReadMode::kCommitted, *checkpoint).require_manifest();
+    snapshot_count_ = manifest.checkpoint.back().record_index + 1;
+  }
+
+  EncodedSlice encode_slice(const CutSlice& slice) {
+    const SliceInfo& info = slice.manifest.info;
+    if (info.index < restored_slice_count_) return {slice.manifest};
+    const bool has_checkpoint =
+        config_.checkpoint_slices > 0 && !info.is_last && (info.index + 1) % config_.checkpoint_slices == 0;
+    const auto encode_record = [&](ByteSpan chunk) {
+      return info.index < writer_.get_inherited_slice_count() ? Bytes() : encode_chunk(chunk, config_.compression);
+    };
+    PartitionSet idle_partitions;
+    for (PartitionId partition = 0; has_checkpoint && partition < kPartitionCount; ++partition) {
+      idle_partitions[partition] = normalizers_[partition] && slice.chunks[partition].empty();
+    }
+
+    EncodedSlice encoded{slice.manifest};
+    std::mutex mutex;
+    std::optional<InconsistentMessageError> first_error;
+    run_chunk_tasks(slice.chunks, idle_partitions, config_.thread_count, [&](PartitionId partition) {
+      try {
+        get_normalizer(partition).apply_chunk(slice.chunks[partition]);
+      } catch (const InconsistentMessageError& error) {
+        const std::scoped_lock lock(mutex);
+        if (!first_error || error.get_key() < first_error->get_key()) first_error = error;
+        return;
+      }
+      encoded.chunk_records[partition] = encode_record(slice.chunks[partition]);
+      if (!has_checkpoint) return;
+      const Bytes snapshot = get_normalizer(partition).write_checkpoint();
+      encoded.snapshot_records[partition] = encode_record(snapshot);
+      const SnapshotInfo snapshot_info{.partition = partition, .hash = hash_bytes(snapshot)};
+      const std::scoped_lock lock(mutex);
+      encoded.manifest.checkpoint.push_back(snapshot_info);
+    });
+    if (first_error)
+      throw_tape_error(config_.tape_path, slice.find_position(first_error->get_key()), first_error->what());
+
+    std::ranges::sort(encoded.manifest.checkpoint, {}, &SnapshotInfo::partition);
+    for (SnapshotInfo& snapshot : encoded.manifest.checkpoint) snapshot.record_index = snapshot_count_++;
+    return encoded;
+  }
+
+  void write_slice(const EncodedSlice& slice) {
+    const SliceIndex index = slice.manifest.info.index;
+    if (config_.wait_for_window && index >= writer_.get_inherited_slice_count()) config_.wait_for_window(index);
+    if (!writer_.write_slice(slice)) {
+      throw InputError(
+          "{}: slice {} differs from the journal; the tape or its settings have changed since the run started",
+          config_.tape_path.string(), index);
+    }
+    // Only the stored manifests of restored slices have their checkpoints.
+    if (slice.manifest.info.index >= restored_slice_count_) catalog_.add_manifest(slice.manifest);
+  }
+
+  void write_tape_hash() {
+    const std::uint64_t hash = cutter_.finish_tape();
+    if (hash == config_.expected_tape_hash.value_or(hash) && writer_.write_tape_hash(hash)) return;
+    throw InputError("the tape {} changed during the run; restore it and choose another --output",
+                     config_.tape_path.string());
+  }
+
+  const SequencerConfig& config_;
+  FeedWriter writer_;
+  Catalog catalog_;  // Of the written slices.
+  SliceCutter cutter_;
+  SliceIndex restored_slice_count_ = 0;  // The restored books include these slices.
+  std::array<std::optional<PartitionNormalizer>, kPartitionCount> normalizers_;
+  std::uint64_t snapshot_count_ = 0;
+};
+
+}  // namespace
+
+void run_sequencer(JournalStore& store, const SequencerConfig& config) { Sequencer(store, config).write_feed(); }
+
+}  // namespace lomond

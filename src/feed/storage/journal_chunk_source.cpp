@@ -1,0 +1,119 @@
+#include "feed/storage/journal_chunk_source.h"
+
+#include "base/hash.h"
+#include "feed/storage/chunk_codec.h"
+
+namespace lomond {
+namespace {
+
+// A source has usually prefetched this many, and a new one costs two round trips.
+constexpr std::uint64_t kMaxSkippedSnapshots = 32;
+
+// Returns the record's verified chunk.
+Bytes decode_record(ByteSpan record, std::uint64_t hash, std::string_view stream, std::uint64_t record_index) {
+  try {
+    Bytes chunk = decode_chunk(record);
+    if (hash_bytes(chunk) != hash) throw Error("the chunk does not match its manifest");
+    return chunk;
+  } catch (const Error& error) {
+    throw Error("{}: record {}: {}", stream, record_index, error.what());
+  }
+}
+
+}  // namespace
+
+std::string get_chunk_stream(PartitionId partition) { return fmt::format("feed/partition-{:03}", partition); }
+
+ChunkArray decode_slice_records(SliceIndex index, const std::vector<ChunkInfo>& infos, const ChunkViews& records,
+                                std::size_t thread_count) {
+  ChunkArray chunks;
+  run_chunk_tasks(records, get_partitions(infos), thread_count, [&](PartitionId partition) {
+    const ChunkInfo& info = *std::ranges::find(infos, partition, &ChunkInfo::partition);
+    chunks[partition] = decode_record(records[partition], info.hash, get_chunk_stream(partition), index);
+  });
+  return chunks;
+}
+
+Catalog read_catalog(JournalStore& store, ReadMode mode, SliceIndex slice_count) {
+  Catalog catalog;
+  extend_catalog(catalog, store, mode, slice_count);
+  return catalog;
+}
+
+void extend_catalog(Catalog& catalog, JournalStore& store, ReadMode mode, SliceIndex slice_count) {
+  JournalChunkSource source(store, mode, catalog.get_slice_count());
+  while (catalog.get_slice_count() < slice_count) catalog.add_manifest(source.require_manifest());
+}
+
+JournalChunkSource::JournalChunkSource(JournalStore& store, ReadMode mode, SliceIndex first_slice,
+                                       std::size_t thread_count)
+    : store_(store), mode_(mode), next_slice_(first_slice), thread_count_(thread_count) {}
+
+const SliceManifest* JournalChunkSource::read_manifest() {
+  if (!manifest_source_) manifest_source_ = store_.open_source(kManifestStream, next_slice_, mode_);
+  const std::optional<ByteSpan> record = manifest_.info.is_last ? std::nullopt : manifest_source_->read_record();
+  if (!record) return nullptr;
+  manifest_ = decode_manifest(*record);
+  if (manifest_.info.index != next_slice_) {
+    throw Error("{}: record {} describes slice {}", kManifestStream, next_slice_, manifest_.info.index);
+  }
+  ++next_slice_;
+  return &manifest_;
+}
+
+const SliceManifest& JournalChunkSource::require_manifest() {
+  if (read_manifest() == nullptr) throw Error("the journalled feed ends before slice {}", next_slice_);
+  return manifest_;
+}
+
+SliceChunks JournalChunkSource::read_chunks(const PartitionSet& partitions) {
+  const std::vector<ChunkInfo> infos = manifest_.select_chunks(partitions);
+  // Opening every stream before the first read overlaps the round trips.
+  for (const ChunkInfo& info : infos) {
+    if (!streams_[info.partition].source) open_chunk_stream(info.partition);
+  }
+  ChunkViews records;
+  for (const ChunkInfo& info : infos) records[info.partition] = read_chunk_record(info.partition);
+  return {decode_slice_records(manifest_.info.index, infos, records, thread_count_)};
+}
+
+ChunkArray JournalChunkSource::read_checkpoint(const PartitionSet& partitions) {
+  ChunkArray snapshots;
+  ChunkStream stream;
+  for (const auto& [partition, record_index, hash] : manifest_.checkpoint) {
+    if (!partitions[partition]) continue;
+    if (!stream.source || record_index - stream.next_index > kMaxSkippedSnapshots) {
+      stream = {store_.open_source(kCheckpointStream, record_index, ReadMode::kCommitted), record_index};
+    }
+    std::optional<ByteSpan> record;
+    for (; stream.next_index <= record_index; ++stream.next_index) record = stream.source->read_record();
+    if (!record) throw Error("{}: record {} is missing", kCheckpointStream, record_index);
+    append_bytes(snapshots[partition], *record);
+  }
+  run_chunk_tasks(
+      snapshots, get_partitions(manifest_.checkpoint) & partitions, thread_count_, [&](PartitionId partition) {
+        const SnapshotInfo& info = *std::ranges::find(manifest_.checkpoint, partition, &SnapshotInfo::partition);
+        snapshots[partition] = decode_record(snapshots[partition], info.hash, kCheckpointStream, info.record_index);
+      });
+  return snapshots;
+}
+
+void JournalChunkSource::open_chunk_stream(PartitionId partition) {
+  const SliceIndex index = manifest_.info.index;
+  streams_[partition] = {store_.open_source(get_chunk_stream(partition), index, mode_), index};
+}
+
+// Skips the empty records of the slices in which the partition was idle.
+ByteSpan JournalChunkSource::read_chunk_record(PartitionId partition) {
+  ChunkStream& stream = streams_[partition];
+  for (bool is_reopened = false;; is_reopened = true) {
+    while (const std::optional<ByteSpan> record = stream.source->read_record()) {
+      if (stream.next_index++ == manifest_.info.index) return *record;
+    }
+    if (is_reopened) throw Error("{}: record {} is missing", get_chunk_stream(partition), manifest_.info.index);
+    // A kCommitted source that was opened before the manifest committed can end too early.
+    open_chunk_stream(partition);
+  }
+}
+
+}  // namespace lomond

@@ -1,0 +1,65 @@
+// Builds the slices of an engine's window for a changing set of other engines' partitions.
+#pragma once
+
+#include <condition_variable>
+#include <list>
+
+#include "book/partition_normalizer.h"
+#include "cluster/supervisor/node_table.h"
+
+namespace lomond {
+
+struct CopiedSlice {
+  SliceIndex index = 0;
+  bool is_current = false;  // These partitions have reached the end of the window.
+  std::map<PartitionId, ImageBuffer> images;
+};
+
+// All members are thread-safe.
+class CopyBuilder {
+ public:
+  struct Target {
+    PartitionSet partitions;
+    SliceIndex first_slice = 0;
+    SliceIndex end_slice = 0;
+
+    bool operator==(const Target&) const = default;
+  };
+  using SliceHandler = std::function<void(std::shared_ptr<const CopiedSlice>)>;
+
+  CopyBuilder(const ClusterDirectory& directory, SliceHandler on_slice)
+      : directory_(directory), on_slice_(std::move(on_slice)) {}
+
+  // A partition that joins gets every slice from target.first_slice on.
+  void set_target(const Target& target);
+  // Each needs its own thread, so that a restore does not delay the other copies. on_slice runs on the second.
+  [[noreturn]] void restore_partitions();
+  [[noreturn]] void build_slices();
+
+ private:
+  // Partitions whose books are at the same slice.
+  struct Group {
+    SliceIndex next_slice = 0;
+    std::map<PartitionId, PartitionNormalizer> normalizers;
+    std::unique_ptr<ChunkSource> source;
+  };
+
+  // Returns the group that is furthest ahead of those that need a slice, or nullptr. Requires the lock.
+  Group* select_group();
+  std::shared_ptr<CopiedSlice> build_slice(Group& group, const Target& target);
+
+  const ClusterDirectory& directory_;
+  const SliceHandler on_slice_;
+  // Of the thread that builds.
+  std::unique_ptr<JournalStore> store_;
+  SliceIndex slice_count_ = UINT64_MAX;  // Of the tape, once it is known.
+
+  std::mutex mutex_;
+  std::condition_variable restore_needed_;
+  std::condition_variable build_needed_;
+  Target target_;
+  PartitionSet started_partitions_;  // Being restored, or in groups_.
+  std::list<Group> groups_;          // Only the thread that builds changes or removes an element.
+};
+
+}  // namespace lomond

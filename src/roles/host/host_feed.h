@@ -1,0 +1,42 @@
+// A host's source of chunks: MoldUDP64 on the live path, and otherwise the journalled feed.
+#pragma once
+
+#include <condition_variable>
+
+#include "adapters/ring/slice_ring.h"
+#include "feed/moldudp64/feed_client.h"
+#include "roles/node/feed_network.h"
+#include "roles/node/flow_window.h"
+
+namespace lomond {
+
+// All members are thread-safe.
+class HostFeed {
+ public:
+  HostFeed(NodeContext& context, bool has_ticks) : context_(context), has_ticks_(has_ticks) {}
+
+  void set_window(const FlowWindow& window);
+  // On the live path, it must precede open_source.
+  void set_first_window_base(SliceIndex base) { first_window_base_ = base; }
+  SliceIndex get_first_window_base() const { return first_window_base_; }
+  // Sockets supply the live slices from first_live_slice on. The result belongs to the thread of `store`.
+  std::unique_ptr<ChunkSource> open_source(JournalStore& store, SliceIndex first_slice, SliceIndex first_live_slice,
+                                           WindowIndex window_index);
+  // Adds the packet gaps that the sources have recovered to the node's status.
+  void annotate_gaps(const SliceManifest& manifest);
+
+ private:
+  FeedClientConfig make_client_config();
+  void wait_for_engines(SliceIndex index);
+
+  NodeContext& context_;
+  const bool has_ticks_;
+  SharedClock clock_;
+  SliceIndex first_window_base_ = 0;
+  std::mutex mutex_;  // Guards the remaining members.
+  SliceIndex window_end_ = 0;
+  std::condition_variable window_changed_;
+  std::vector<RecoveredGap> gaps_;
+};
+
+}  // namespace lomond

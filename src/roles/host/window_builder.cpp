@@ -1,0 +1,157 @@
+#include "roles/host/window_builder.h"
+
+#include "base/planted_bug.h"
+#include "book/selection_union.h"
+#include "roles/host/host_intervals.h"
+#include "roles/host/slice_sharing.h"
+#include "runtime/delivery/rank_merger.h"
+
+namespace lomond {
+namespace {
+
+// Allocating a page of the ring stalls every shard for milliseconds, so this much per shard precedes the first tick.
+constexpr std::size_t kReservedTickMemorySize = 16 << 20;
+// With fewer sessions, few events have enough readers to repay a sort of the whole slice.
+constexpr std::size_t kMinRankingSessionCount = 32;
+
+// A tick is too short to be divided among threads that start for it. So each shard has threads of its own, which
+// receive and normalize the partitions of some engines.
+std::size_t choose_tick_shard_count(const ClusterShape& shape) {
+  return std::min<std::size_t>(shape.engines, std::max<std::size_t>(2, get_bulk_thread_count()));
+}
+
+void increase_level_quantities(const SliceView& slice) {
+  for (const Listing& listing : slice.listings) {
+    const ByteSpan image = slice.partitions[get_partition(listing.locate)];
+    for (const MarketEvent& event : get_instrument_events(image, listing.locate))
+      ++const_cast<MarketEvent&>(event).level_quantity;
+  }
+}
+
+class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
+ public:
+  explicit WindowBuilder(WindowBuilderConfig config) : config_(std::move(config)) {}
+
+  void start_shards() {
+    if (has_ticks_) {
+      config_.ring.reserve_memory(shard_count_ * kReservedTickMemorySize);
+    } else {
+      set_thread_class(ThreadClass::kBulk);
+    }
+    if (window_.get_index() == kMainWindow) start_sharing();
+    const SliceIndex first_slice =
+        config_.first_slice ? *config_.first_slice : window_.wait_for_first_slice(config_.feed.get_first_window_base());
+    if (first_slice == kNoSlice) return;
+    for (std::size_t shard_index = 0; shard_index < shard_count_; ++shard_index) {
+      start_thread([=, builder = shared_from_this()] { builder->run_shard(shard_index, first_slice); });
+    }
+  }
+
+ private:
+  // One shard's books, and the source of their chunks.
+  struct Books {
+    std::unique_ptr<ChunkSource> source;
+    std::optional<SliceBuilder> builder;
+  };
+
+  void start_sharing() {
+    const SecretKey& key = config_.context.get_launch().key;
+    const std::string name = get_sharing_socket_name(key, window_.get_sessions());
+    if (config_.context.get_node().path == SessionPath::kReplay) importer_.emplace(name, key, kSliceImportTimeout);
+    if (config_.context.get_node().path != SessionPath::kSim) return;
+    // The rest of the budget lets a trailing window open.
+    exporter_.emplace(export_loop_.emplace(), name, key, config_.ring, config_.ring.get_memory_budget() / 4 * 3);
+    start_thread([builder = shared_from_this()] { builder->export_loop_->run_forever(); });
+  }
+
+  void run_shard(std::size_t shard_index, SliceIndex first_slice) {
+    const auto store = config_.context.get_directory().open_journal();
+    while (first_slice != kNoSlice) first_slice = build_slices(*store, shard_index, first_slice);
+  }
+
+  // Returns the slice at which to restore the books next, or kNoSlice once the window is closed.
+  SliceIndex build_slices(JournalStore& store, std::size_t shard_index, SliceIndex first_slice) {
+    config_.on_advance();
+    std::optional<Books> books;
+    for (SliceIndex index = has_ticks_ ? 0 : first_slice;; ++index) {
+      if (const SliceIndex next_slice = window_.wait_for_space(index); next_slice != index) return next_slice;
+      const SliceAllocator allocate_image = [&](PartitionId, std::size_t size) {
+        return assembler_.allocate_memory(shard_index, size);
+      };
+      std::optional<BuiltSlice> part = import_slice(index, books.has_value(), allocate_image);
+      if (part) {
+        books.reset();
+      } else {
+        if (!books) open_books(books.emplace(), store, shard_index, has_ticks_ ? first_slice : index);
+        part = books->builder->build_slice(allocate_image);
+        if (part && !has_ticks_ && window_.get_sessions().size() >= kMinRankingSessionCount) rank_events(part->view);
+      }
+      if (!part) return window_.wait_for_space(kNoSlice - 1);
+      LOMOND_CHECK(part->view.info.index == index, "built slice {}; expected {}", part->view.info.index, index);
+      if (is_bug_planted("alter_live_books") && config_.context.get_node().path == SessionPath::kLive) {
+        increase_level_quantities(part->view);
+      }
+      std::optional<RingSlice> slice = assembler_.add_part(shard_index, *part);
+      if (!slice) continue;
+      if (exporter_) exporter_->add_slice(*slice, *part);
+      // No later slice completes without this shard, so slices are published in order.
+      window_.publish_slice(std::move(*slice), part->manifest);
+      config_.on_advance();
+      if (window_.get_index() == kMainWindow) config_.feed.annotate_gaps(part->manifest);
+      window_.throttle_slice();
+      if (part->view.info.is_last) return window_.wait_for_space(kNoSlice - 1);
+    }
+  }
+
+  // Books are given up only at a checkpoint, so that restoring them never costs more than the imports have saved.
+  std::optional<BuiltSlice> import_slice(SliceIndex index, bool has_books, const SliceAllocator& allocate_image) {
+    if (!importer_) return std::nullopt;
+    if (!has_books || index % spec_.cluster.checkpoint_slices == 0) {
+      return importer_->import_slice(index, !has_books, allocate_image);
+    }
+    importer_->skip_slice(index);
+    return std::nullopt;
+  }
+
+  void open_books(Books& books, JournalStore& store, std::size_t shard_index, SliceIndex first_slice) const {
+    books.source =
+        config_.feed.open_source(store, first_slice, config_.ring.get_header().first_live_slice, window_.get_index());
+    books.builder.emplace(store, *books.source, make_builder_config(shard_index, first_slice));
+  }
+
+  SliceBuilderConfig make_builder_config(std::size_t shard_index, SliceIndex first_slice) const {
+    PartitionSet partitions;
+    for (std::uint32_t engine_index = 0; engine_index < spec_.cluster.engines; ++engine_index) {
+      if (engine_index % shard_count_ == shard_index)
+        partitions |= get_engine_partitions(engine_index, spec_.cluster.engines);
+    }
+    const std::vector<SessionAssignment>& sessions = window_.get_sessions();
+    const auto get_symbols = [this](const SessionAssignment& session) {
+      return spec_.strategies[session.strategy_index].sim.strategy.symbols;
+    };
+    return {
+        .selection = unite_selections(sessions, get_symbols),
+        .excluded_partitions = ~partitions,
+        .build_book_index = !has_ticks_ && std::ranges::any_of(sessions, needs_book_index, &SessionAssignment::path),
+        .thread_count = has_ticks_ ? 1 : get_bulk_thread_count(),
+        .first_slice = first_slice};
+  }
+
+  const WindowBuilderConfig config_;
+  HostWindow& window_ = *config_.window;
+  const RunSpec& spec_ = config_.context.get_spec();
+  const bool has_ticks_ = config_.context.get_clock_policy().uses_ticks(config_.context.get_node().path);
+  const std::size_t shard_count_ = has_ticks_ ? choose_tick_shard_count(spec_.cluster) : 1;
+  SliceAssembler assembler_{config_.ring, shard_count_};
+  std::optional<SliceImporter> importer_;
+  std::optional<EventLoop> export_loop_;
+  std::optional<SliceExporter> exporter_;
+};
+
+}  // namespace
+
+void start_window_builder(WindowBuilderConfig config) {
+  start_thread([builder = std::make_shared<WindowBuilder>(std::move(config))] { builder->start_shards(); });
+}
+
+}  // namespace lomond

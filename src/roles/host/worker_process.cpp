@@ -1,0 +1,207 @@
+// A worker: one strategy on one path, or one check of such a session.
+#include <fcntl.h>
+#include <sys/prctl.h>
+
+#include "adapters/checks/session_replay.h"
+#include "adapters/checks/venue_audit.h"
+#include "adapters/drivers/order_loop.h"
+#include "adapters/drivers/replay_driver.h"
+#include "adapters/drivers/wall_clock_loop.h"
+#include "adapters/isolation/metered_slice_source.h"
+#include "adapters/isolation/shared_page.h"
+#include "adapters/isolation/strategy_process.h"
+#include "adapters/session/local_venue.h"
+#include "adapters/session/remote_venue.h"
+#include "base/log.h"
+#include "base/planted_bug.h"
+#include "cluster/supervisor/session_counters.h"
+#include "feed/glimpse/glimpse_client.h"
+#include "feed/storage/journal_slice_source.h"
+#include "io/process_template.h"
+#include "io/scheduling.h"
+#include "journal/relay/relayed_store.h"
+#include "roles/host/machine_relays.h"
+#include "roles/host/predictor.h"
+#include "roles/host/reload_client.h"
+#include "roles/host/worker_launch.h"
+#include "roles/node/feed_network.h"
+#include "roles/node/node_context.h"
+#include "runtime/strategy/error_recording.h"
+#include "runtime/strategy/heap_fill.h"
+#include "strategy_package/strategy_loader.h"
+
+namespace lomond {
+namespace {
+
+class Worker {
+ public:
+  explicit Worker(WorkerLaunch launch)
+      : launch_(std::move(launch)),
+        path_(launch_.assignment.path),
+        directory_(launch_.shape, launch_.key, launch_.host_index),
+        ring_(kRingDescriptor, false),
+        page_(FileDescriptor(kPageDescriptor)),
+        stream_(get_session_stream(get_name(path_), launch_.config.strategy.name)),
+        journal_(directory_.open_journal()),
+        store_(*journal_, make_relayed_stream()),
+        login_(make_strategy_login(launch_.key, launch_.assignment.strategy_index)),
+        journal_slices_(store_, ReadMode::kFollow, launch_.config.strategy.symbols,
+                        !launch_.has_ticks() && needs_book_index(path_),
+                        // A recovering worker holds the window of the whole live path.
+                        path_ == SessionPath::kLive ? get_bulk_thread_count() : 1),
+        slices_(*ring_.get_data<RingHeader>(), get_page(), kHostWakeupDescriptor, private_slices_,
+                make_ring_options()) {}
+
+  [[noreturn]] void run_to_end() {
+    const SessionConfig& config = launch_.config;
+    SessionSetup setup{
+        .header = {config, path_ == SessionPath::kReplay},
+        .stream = stream_,
+        .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory, launch_.rejection); },
+        .wait_for_commits = launch_.has_dependent_steps(),
+        // A replay always starts at on_start, so that it checks the checkpoints of the other paths.
+        .checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0,
+        .staged_record = launch_.has_dependent_steps() ? staged_record_.get_data<StagedRecord>() : nullptr};
+    if (is_bug_planted("change_recovered_delay") && store_.open_source(stream_, 0, ReadMode::kCommitted)->read_record())
+      setup.header.config.environment.feed_delay = DelayDistribution::make_constant(21 * kMicrosecond);
+    set_log_name(setup.stream);
+    const HeapFill heap_fill(get_page().monitor, get_name(path_));
+    prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());
+    set_thread_class(setup.wait_for_commits ? ThreadClass::kStep : ThreadClass::kBulk);
+    if (path_ == SessionPath::kLive) {
+      run_live_session(setup);
+    } else if (path_ == SessionPath::kReplay) {
+      ReplayDriver driver(store_, get_original_stream(), ReadMode::kFollowInBatches);
+      run_session(setup, store_, slices_, driver, get_page().monitor);
+    } else if (path_ == SessionPath::kSim) {
+      LocalVenue venue(config, slices_);
+      OrderLoop loop(config, venue);
+      loop.set_prediction_reader(open_predictions());
+      run_session(setup, store_, slices_, loop, get_page().monitor);
+    } else if (CheckWriter writer(store_, stream_); !writer.has_result()) {
+      run_check(setup, writer);
+    }
+    exit_strategy_process(get_page().monitor);
+  }
+
+  WorkerPage& get_page() const { return *page_; }
+
+ private:
+  RelayedStream make_relayed_stream() const {
+    RelayedStream relayed{launch_.relay_name, directory_.get_tasks(), stream_, launch_.host_index,
+                          launch_.has_dependent_steps()};
+    if (launch_.has_ticks()) {
+      relayed.read_progress = [] { return journal::kRealTimeProgress; };
+    } else if (launch_.has_dependent_steps()) {
+      // In half windows, which is the scheduler's unit of slack.
+      relayed.read_progress = [this] {
+        return 2 * read_session_position(*ring_.get_data<RingHeader>(), get_page()) / launch_.shape.window_slices;
+      };
+    }
+    return relayed;
+  }
+
+  RingSource::Options make_ring_options() {
+    RingSource::Options options{launch_.config.strategy.symbols, launch_.has_ticks()};
+    if (path_ == SessionPath::kLive) options.fetch_live_snapshot = std::bind_front(&Worker::fetch_live_snapshot, this);
+    return options;
+  }
+
+  // GLIMPSE serves only the engines' window, which a session can leave at any time.
+  Bytes fetch_live_snapshot(PartitionId partition, Timestamp time) const {
+    if (get_page().move_count == 0) {
+      try {
+        return fetch_glimpse_snapshot(
+                   directory_.get_resolver(Role::kEngine, partition % launch_.shape.engines, Service::kPublic),
+                   {login_.username, login_.password, get_run_tag(launch_.run_id), partition, time})
+            .chunk;
+      } catch (const Error& error) {
+        log_info("{}", error.what());
+      }
+    }
+    const FeedReloadRequest request{partition, find_journal_slice(*ring_.get_data<RingHeader>(), time), time};
+    return std::move(ReloadClient(directory_).fetch_chunks({request})[partition]);
+  }
+
+  void run_live_session(const SessionSetup& setup) {
+    const std::uint32_t gateway_index =
+        launch_.gateway_indices[launch_.assignment.strategy_index % launch_.gateway_indices.size()];
+    RemoteVenue venue(directory_.get_resolver(Role::kGateway, gateway_index), login_, get_run_tag(launch_.run_id));
+    if (launch_.has_ticks()) {
+      WallClockLoop loop(launch_.config, venue, slices_);
+      run_session(setup, store_, slices_.select_recovery_source(), loop, get_page().monitor);
+    } else {
+      OrderLoop loop(launch_.config, venue);
+      LocalVenue local_venue(launch_.config, slices_);
+      loop.set_local_venue(local_venue);
+      loop.set_prediction_reader(open_predictions());
+      run_session(setup, store_, slices_, loop, get_page().monitor);
+    }
+  }
+
+  // Returns null if the run predicts no orders.
+  std::unique_ptr<PredictionReader> open_predictions() {
+    std::unique_ptr<PredictionSource> source;
+    if (!launch_.shape.prediction_directory.empty()) {
+      source = open_prediction_stream(store_, stream_);
+    } else if (launch_.shape.has_predictors) {
+      const bool is_new = !store_.open_source(stream_, 1, ReadMode::kCommitted)->read_record();
+      source = start_predictor(
+          {launch_.config, path_, launch_.shape, launch_.key, launch_.builds_directory, launch_.host_index, is_new},
+          get_page(), std::move(predictor_page_file_));
+    }
+    return source ? std::make_unique<PredictionReader>(launch_.config, slices_, std::move(source)) : nullptr;
+  }
+
+  std::string get_original_stream() const {
+    return get_session_stream(get_name(get_original_path(path_)), launch_.config.strategy.name);
+  }
+
+  // A restarted replay begins at on_start again, so that it never depends on the strategy's on_save.
+  void run_check(const SessionSetup& setup, CheckWriter& writer) {
+    CallMonitor& monitor = get_page().monitor;
+    const auto save_result = [&](const CheckResult& result) { writer.write_result(result); };
+    const auto source = writer.open_session(get_original_stream(), ReadMode::kFollowInBatches);
+    if (monitor.fatal_call == CallMonitor::kFirstCall) {
+      save_result(CheckAborted{monitor.fatal_reason.data()});
+    } else if (is_audit(path_)) {
+      save_result(run_venue_audit({launch_.config, &writer, launch_.shape.checkpoint_slices}, *source, slices_));
+    } else {
+      run_replay_check({launch_.config.strategy, setup.create_strategy, save_result}, *source, slices_, monitor);
+    }
+  }
+
+  WorkerLaunch launch_;
+  SessionPath path_;
+  ClusterDirectory directory_;
+  SharedMapping ring_;
+  FileDescriptor predictor_page_file_{launch_.shape.has_predictors ? fcntl(kPageDescriptor, F_DUPFD_CLOEXEC, 0) : -1};
+  SharedPage<WorkerPage> page_;
+  SharedMapping staged_record_{FileDescriptor(kStagedRecordDescriptor).get(), true,
+                               launch_.staged_record_offset.value_or(0), sizeof(StagedRecord)};
+  std::string stream_;
+  std::unique_ptr<JournalStore> journal_;
+  RelayedStore store_;
+  soupbintcp::LoginRequest login_;
+  JournalSliceSource journal_slices_;
+  MeteredSliceSource private_slices_{journal_slices_, get_page().monitor};
+  RingSource slices_;
+};
+
+}  // namespace
+
+void run_worker_process() {
+  configure_strategy_process();
+  serve_process_template();
+  auto launch = decode_value<WorkerLaunch>(to_bytes(read_all(STDIN_FILENO)));
+  add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
+  check_shared_inputs(launch.config);  // In the constructor, the error would be attributed to the strategy.
+  const SessionCounterTable counters(FileDescriptor(kCountersDescriptor).get(), launch.session_index,
+                                     CounterWriter::kWorker);
+  use_counter_table(*counters);
+  Worker worker(std::move(launch));
+  run_with_error_recording(worker.get_page().monitor, [&] { worker.run_to_end(); });
+  __builtin_unreachable();
+}
+
+}  // namespace lomond

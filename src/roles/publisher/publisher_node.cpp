@@ -1,0 +1,32 @@
+// A publisher: gets the feed once for its machine, passes it on to other publishers, and sends it to live hosts.
+#include "feed/distribution/cache_server.h"
+#include "feed/distribution/host_feed_server.h"
+#include "roles/node/feed_network.h"
+
+namespace lomond {
+
+void run_publisher_node(NodeContext& context) {
+  // The feed runs ahead, so it must not preempt steps. Other machines wait for the cache, so that keeps its weight.
+  set_thread_class(ThreadClass::kNormal);
+  const ClusterDirectory& directory = context.get_directory();
+  const PublisherIndex own_index = context.get_node().role_index;
+  const auto get_resolver = [&](PublisherIndex index) { return directory.get_resolver(Role::kPublisher, index); };
+  EventLoop loop;
+  CacheServer cache(loop, NodeContext::take_socket(Service::kInternal),
+                    {{own_index, directory.get_publisher_count()}, directory.get_key(), get_resolver});
+  start_thread([&] { cache.follow_manifests(*directory.open_journal()); });
+  start_thread([&] { cache.serve_journal_reads(*directory.open_journal()); });
+  start_thread([&] {
+    set_thread_class(ThreadClass::kBulk);
+    EventLoop feed_loop;
+    const HostFeedServer server(feed_loop, NodeContext::take_socket(Service::kFeed),
+                                FileDescriptor(kPublisherRequestDescriptor),
+                                {get_run_tag(context.get_record().run_id), directory.get_key(), own_index,
+                                 get_resolver(own_index), get_bulk_thread_count()});
+    feed_loop.run_forever();
+  });
+  context.set_ready();
+  loop.run_forever();
+}
+
+}  // namespace lomond

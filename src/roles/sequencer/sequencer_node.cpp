@@ -1,0 +1,69 @@
+// The sequencer: journals the tape, a little ahead of the live path.
+#include <condition_variable>
+
+#include "feed/sequencer/sequencer.h"
+#include "feed/storage/journal_chunk_source.h"
+#include "journal/stream_seal.h"
+#include "roles/node/node_intervals.h"
+#include "roles/node/window_client.h"
+#include "roles/sequencer/prediction_import.h"
+#include "spec/tape_identity.h"
+
+namespace lomond {
+namespace {
+
+// Beyond this lead over the window, the sequencer slows down. Thus its writes do not delay dependent commits, and `sim`
+// stays within the slices that publishers hold for `live`. It never stops, because a long order delay can make a
+// gateway wait for any later slice.
+constexpr SliceIndex kLeadSlices = 20;
+
+}  // namespace
+
+void run_sequencer_node(NodeContext& context) {
+  std::mutex mutex;
+  std::condition_variable window_changed;
+  SliceIndex window_end = 0;
+  EventLoop loop;
+  WindowClient window_client(loop, context, [&](const FlowWindow& window) {
+    const std::scoped_lock lock(mutex);
+    window_end = window.is_final ? kNoSlice - kLeadSlices : window.end;
+    window_changed.notify_all();
+  });
+  std::atomic<int> task_count = 2;
+  const auto finish_task = [&] {
+    if (--task_count == 0) context.update_status([](NodeStatus& status) { status.is_done = true; });
+  };
+  start_thread([&] {
+    set_thread_class(ThreadClass::kBulk);
+    const auto store = context.get_directory().open_journal();
+    if (is_stream_sealed(*store, kManifestStream)) return finish_task();
+    const RunSpec& spec = context.get_spec();
+    SequencerConfig config{.tape_path = spec.tape_path,
+                           .slice_messages = spec.cluster.slice_messages,
+                           .checkpoint_slices = spec.cluster.checkpoint_slices,
+                           // A second thread works while the first waits for a commit.
+                           .thread_count = std::max<std::size_t>(2, get_bulk_thread_count()),
+                           .expected_tape_hash = context.get_record().tape_hash};
+    // On a cluster, the run may have started with another machine's copy of the tape.
+    if (TapeFile(config.tape_path).compare_with_run(context.get_record()) == TapeMatch::kDifferent) {
+      throw InputError("the sequencer's tape {} differs from the one with which the run started",
+                       config.tape_path.string());
+    }
+    const std::chrono::nanoseconds slow_interval(
+        std::max(kMinSlowSliceInterval, kSlowTimePerMessage * config.slice_messages));
+    context.get_clock_policy().configure_sequencer(config, [&](SliceIndex index) {
+      std::unique_lock lock(mutex);
+      window_changed.wait_for(lock, slow_interval, [&] { return index < window_end + kLeadSlices; });
+    });
+    run_sequencer(*store, config);
+    finish_task();
+  });
+  start_thread([&] {
+    if (!context.get_spec().cluster.prediction_directory.empty()) import_predictions(context);
+    finish_task();
+  });
+  context.set_ready();
+  loop.run_forever();
+}
+
+}  // namespace lomond

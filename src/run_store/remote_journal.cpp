@@ -1,0 +1,180 @@
+#include "run_store/remote_journal.h"
+
+#include "base/parallel.h"
+#include "cluster/placement/placement.h"
+#include "journal/directory/directory_store.h"
+#include "telemetry/run_status.h"
+
+namespace lomond {
+namespace {
+
+constexpr std::size_t kCopyThreadCount = 8;
+
+OpenRun make_read_request(const RunRecord& record) {
+  OpenRun request{{.record = record, .is_read_only = true}};
+  request.plan.record.spec.text.clear();
+  return request;
+}
+
+void copy_remote_stream(RemoteDirectoryStore& store, const std::string& stream, JournalStore& target) {
+  const auto source = store.open_source(stream, 0, ReadMode::kCommitted);
+  const auto sink = target.open_sink(stream, store.get_stream_class(stream));
+  while (const auto record = source->read_record()) sink->append_record(*record);
+  if (source->is_sealed()) sink->seal_stream();
+}
+
+// Of any two machines of a group that still have the run's files, one has flushed the next placement, if there is one.
+bool has_quorum_of_answers(const PlacementSurvey& survey) {
+  const std::optional<StoredPlacement>& placement = survey.find_latest_launch().placement;
+  const auto has_answered = [&](NodeIndex replica) {
+    const MachineIndex machine = placement->machines[replica];
+    return machine != kNoMachine && survey.answers[machine] && survey.answers[machine]->last_number != 0;
+  };
+  for (NodeIndex replica = 0; placement && replica < placement->machines.size(); ++replica) {
+    if (!has_answered(replica) && !has_answered(get_peers(replica)[0])) return false;
+  }
+  return placement.has_value();
+}
+
+}  // namespace
+
+RemoteJournal::RemoteJournal(const RunArchive& archive, const std::optional<StoredPlacement>& placement)
+    : cluster_(load_cluster_file(archive.get_record().cluster_file)),
+      key_(derive_run_key(cluster_.secret, archive.get_record().run_id)),
+      failure_timeout_(archive.get_spec().cluster.failure_timeout),
+      groups_(archive.get_spec().cluster.get_stream_groups()),
+      first_request_(make_read_request(archive.get_record())),
+      placement_request_{archive.get_record().run_id, cluster_.machines, groups_.group_count * kGroupSize},
+      launch_(placement ? StoredLaunch{.placement = placement} : find_latest_launch(archive.get_directory())),
+      statuses_(placement_request_.replica_count, {.failure = "the replica's machine is not in the cluster file"}) {
+  if (!launch_.placement)
+    throw Error("{} has no {}, which locates its journal", archive.get_directory().string(), kPlacementFile);
+  std::map<MachineIndex, std::vector<NodeIndex>> replicas;
+  for (NodeIndex replica = 0; replica < statuses_.size(); ++replica)
+    replicas[launch_.placement->machines.at(replica)].push_back(replica);
+  replicas.erase(kNoMachine);
+  for (const auto& [machine, nodes] : replicas) connect_machine(cluster_.machines[machine], nodes);
+  thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    const std::stop_callback wake_loop(stop_token, [this] { loop_.post_callback([] {}); });
+    while (!stop_token.stop_requested()) loop_.run_once();
+  });
+}
+
+void RemoteJournal::wait_for_groups() const {
+  for (std::size_t index = 0; index < statuses_.size() / kGroupSize; ++index) wait_for_group(index);
+}
+
+std::unique_ptr<RemoteDirectoryStore> RemoteJournal::open_store() const {
+  wait_for_groups();
+  return std::make_unique<RemoteDirectoryStore>(groups_, key_, std::bind_front(&RemoteJournal::get_status, this),
+                                                DirectoryTimeouts{failure_timeout_});
+}
+
+std::vector<DirectoryServerStatus> RemoteJournal::get_statuses() const {
+  const std::scoped_lock lock(mutex_);
+  return statuses_;
+}
+
+void RemoteJournal::copy_streams(const Path& journal_directory) const {
+  const std::set<std::string> names = open_store()->list_streams("checkpoint/");
+  const std::vector<std::string> streams(names.begin(), names.end());
+  std::atomic<std::size_t> next_index = 0;
+  run_in_parallel(kCopyThreadCount, kCopyThreadCount, [&](std::size_t) {
+    const auto store = open_store();
+    const auto target = create_local_journal(journal_directory);
+    for (std::size_t index = next_index++; index < streams.size(); index = next_index++) {
+      copy_remote_stream(*store, streams[index], *target);
+    }
+  });
+}
+
+StoredLaunch RemoteJournal::find_latest_launch(const Path& directory) const {
+  PlacementSurvey survey{read_launch_files(directory, cluster_.machines, placement_request_.replica_count)};
+  // The launcher that saw the run finish has stored the last placement.
+  if (const std::string state = read_run_status(directory).state; state == "finished" || state == "judging")
+    return survey.own;
+  survey.answers.resize(cluster_.machines.size());
+  survey_machines(
+      cluster_, placement_request_,
+      [&](MachineIndex machine, const AgentReply& reply) {
+        if (const auto* stored = std::get_if<StoredLaunch>(&reply)) survey.answers[machine] = *stored;
+      },
+      [&](Duration elapsed) { return elapsed >= kSurveyTimeout || has_quorum_of_answers(survey); });
+  return survey.find_latest_launch();
+}
+
+void RemoteJournal::connect_machine(const MachineSpec& machine, const std::vector<NodeIndex>& replicas) {
+  std::optional<RemoteMachine>& remote = machines_.emplace_back();
+  const auto set_failure = [this, &machine, replicas](const std::string& reason) {
+    set_status(replicas, {.failure = fmt::format("machine {}: {}", machine.name, reason)});
+  };
+  RemoteMachine::Handlers handlers{
+      .on_connect =
+          [this, &remote, replicas] {
+            remote->send_request(placement_request_);
+            remote->handle_command(BindNodes{replicas});
+          },
+      .on_event = [this, &remote](const MachineEvent& event) { handle_event(*remote, event); },
+      .on_refusal = set_failure,
+      .on_loss = [set_failure] { set_failure("it does not answer"); },
+      .on_reply =
+          [this, replicas](const AgentReply& reply) {
+            if (const auto* stored = std::get_if<StoredLaunch>(&reply)) compare_placement(replicas, *stored);
+          }};
+  set_status(replicas, {});
+  try {
+    remote.emplace(loop_, machine, cluster_.secret, first_request_, failure_timeout_, std::move(handlers));
+  } catch (const Error& error) {
+    set_failure(error.what());  // The name of a retired machine no longer resolves.
+  }
+}
+
+// The survey may have ended without this machine's answer.
+void RemoteJournal::compare_placement(const std::vector<NodeIndex>& replicas, const StoredLaunch& stored) {
+  const StoredPlacement& latest =
+      stored.version > launch_.version && stored.placement ? *stored.placement : *launch_.placement;
+  const auto has_moved = [&](NodeIndex index) { return latest.machines[index] != launch_.placement->machines[index]; };
+  for (const NodeIndex replica : replicas) {
+    current_replicas_.erase(replica);
+    // An unrecovered replica may have returned to a machine that has an old directory of it.
+    if (!has_moved(replica) && std::ranges::none_of(get_peers(replica), has_moved) &&
+        std::ranges::count(latest.unrecovered_replicas, replica) == 0)
+      current_replicas_.insert(replica);
+  }
+}
+
+void RemoteJournal::handle_event(Machine& machine, const MachineEvent& event) {
+  if (const auto* bound = std::get_if<NodesBound>(&event)) {
+    machine.handle_command(SetAddresses{bound->bindings});
+    for (const NodeBinding& binding : bound->bindings)
+      set_status({&binding.node_index, 1},
+                 {.endpoint = binding.address[0], .is_current = current_replicas_.contains(binding.node_index)});
+  } else if (const auto* exited = std::get_if<NodeExited>(&event); exited != nullptr && exited->is_final) {
+    set_status({&exited->node_index, 1}, {.failure = "a replica's file server keeps failing: " + exited->reason});
+  }
+}
+
+void RemoteJournal::set_status(std::span<const NodeIndex> replicas, const DirectoryServerStatus& status) {
+  const std::scoped_lock lock(mutex_);
+  for (const NodeIndex replica : replicas) statuses_.at(replica) = status;
+  status_changed_.notify_all();
+}
+
+DirectoryServerStatus RemoteJournal::get_status(std::size_t replica) const {
+  const std::scoped_lock lock(mutex_);
+  return statuses_[replica];
+}
+
+void RemoteJournal::wait_for_group(std::size_t group_index) const {
+  const auto group = std::span(statuses_).subspan(group_index * kGroupSize, kGroupSize);
+  const auto is_serving = [](const DirectoryServerStatus& status) { return status.endpoint.has_value(); };
+  const auto has_failed = [](const DirectoryServerStatus& status) { return !status.failure.empty(); };
+  std::unique_lock lock(mutex_);
+  status_changed_.wait(
+      lock, [&] { return std::ranges::any_of(group, is_serving) || std::ranges::all_of(group, has_failed); });
+  if (std::ranges::any_of(group, is_serving)) return;
+  throw Error("no replica of journal group {} is reachable ({}; {}; {}); check that `lomond node` runs, and the secret",
+              group_index, group[0].failure, group[1].failure, group[2].failure);
+}
+
+}  // namespace lomond

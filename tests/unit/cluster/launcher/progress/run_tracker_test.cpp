@@ -1,0 +1,56 @@
+#include "cluster/launcher/progress/run_tracker.h"
+
+#include <gtest/gtest.h>
+
+namespace lomond {
+namespace {
+
+// Each sample is a time in seconds and the position of the only session.
+std::uint64_t measure_longest_stall_ms(const std::vector<std::pair<int, ReportedPosition>>& samples) {
+  LaunchPlan plan;
+  plan.cluster.record.spec.strategies.emplace_back().sim.strategy.name = "quoter";
+  plan.setup.topology.push_back({"host-0", Role::kHost});
+  plan.setup.topology[0].sessions.emplace_back();
+  Configuration configuration;
+  configuration.nodes.emplace_back();
+  RunTracker tracker(plan, configuration);
+  for (const auto& [seconds, position] : samples) {
+    MachineProgress progress;
+    progress.nodes.emplace_back().session_positions.push_back(position);
+    tracker.add_progress(0, progress, seconds * kSecond);
+  }
+  return tracker.list_session_timings().at(0).counters.at(0).value;
+}
+
+TEST(RunTrackerTest, AwaitsTheThirdReplicaOnlyBriefly) {
+  LaunchPlan plan;
+  Configuration configuration;
+  configuration.machines.emplace_back();
+  MachineProgress progress;
+  for (NodeIndex index = 0; index < 3; ++index) {
+    plan.setup.topology.push_back({fmt::format("journal-{}", index), Role::kJournal});
+    configuration.nodes.push_back({.machine = 0, .ports = NodePorts{}});
+    progress.nodes.emplace_back().health = {.index = index,
+                                            .state = index < 2 ? NodeState::kReady : NodeState::kStarting};
+  }
+  RunTracker tracker(plan, configuration);
+  tracker.add_progress(0, progress, 5 * kSecond);
+  EXPECT_FALSE(tracker.are_nodes_ready());
+  tracker.add_progress(0, progress, 6 * kSecond);
+  EXPECT_TRUE(tracker.are_nodes_ready());
+}
+
+TEST(RunTrackerTest, MeasuresAStallAfterTheFirstPosition) {
+  EXPECT_EQ(measure_longest_stall_ms({{1, 0}, {5, 30}}), 4000U);
+}
+
+TEST(RunTrackerTest, IgnoresTheWaitForALateStartTime) {
+  EXPECT_EQ(measure_longest_stall_ms({{1, std::nullopt}, {2, std::nullopt}, {9, 20}, {10, 21}}), 1000U);
+}
+
+TEST(RunTrackerTest, CountsWorkThatARestartRepeatsAsPartOfTheStall) {
+  EXPECT_EQ(measure_longest_stall_ms({{1, 8}, {3, std::nullopt}, {4, 6}, {5, 8}, {6, 9}}), 5000U);
+}
+
+}  // namespace
+}  // namespace lomond

@@ -1,0 +1,57 @@
+#include "roles/node/flow_window.h"
+
+#include <gtest/gtest.h>
+
+namespace lomond {
+namespace {
+
+TEST(FlowWindowTest, FollowsOnlyTheSlowestConsumerAndNeverMovesBack) {
+  SliceDemand demand{kNoSlice};
+  for (const SliceDemand consumer : {SliceDemand{12, 40}, {10, 11}, {10, 19}}) demand.merge_demand(consumer);
+  const FlowWindow window = advance_window({}, demand, 4);
+  EXPECT_EQ(window, (FlowWindow{10, 19}));
+  EXPECT_EQ(advance_window(window, {0, 1}, 4), window);
+}
+
+TEST(FlowWindow, MergedDemandIsThatOfTheSlowestConsumersInAnyOrder) {
+  std::vector<SliceDemand> demands{{kNoSlice, 0}, {3, 4}, {3, 9}, {5, 50}};
+  do {
+    SliceDemand merged{kNoSlice};
+    for (const SliceDemand& demand : demands) merged.merge_demand(demand);
+    ASSERT_EQ(merged.low, 3U);
+    ASSERT_EQ(merged.end, 9U);
+  } while (std::ranges::next_permutation(demands, {}, &SliceDemand::end).found);
+}
+
+TEST(FlowWindow, GrowsForASlowestConsumerThatWaitsBeyondIt) {
+  EXPECT_EQ(advance_window({}, {3, 4}, 8), (FlowWindow{3, 11}));
+  EXPECT_EQ(advance_window({}, {3, 40}, 8), (FlowWindow{3, 40}));
+}
+
+TEST(FlowWindow, StaysWhenAConsumerRestartsOrAllHaveFinished) {
+  const FlowWindow window{10, 30};
+  EXPECT_EQ(advance_window(window, {0, 1}, 8), window);
+  EXPECT_EQ(advance_window(window, {kNoSlice}, 8), window);
+}
+
+TEST(FlowWindow, ReportIsUrgentOnlyIfTheWindowMayDependOnIt) {
+  const WindowReport sent_report{.demand = {12, 13}};
+  EXPECT_FALSE(is_report_urgent(sent_report, {.demand = {14, 17}, .is_waiting = true}, {10, 16}));
+  EXPECT_TRUE(is_report_urgent(sent_report, {.demand = {14, 17}}, {12, 18}));
+  EXPECT_TRUE(is_report_urgent(sent_report, {.demand = {11, 13}}, {10, 16}));
+  EXPECT_TRUE(is_report_urgent(sent_report, {.demand = {kNoSlice}}, {10, 16}));
+  EXPECT_TRUE(is_report_urgent(sent_report, {.demand = {14, 15}, .trailing_low = 12}, {10, 16}));
+}
+
+TEST(FlowWindow, MoveReachesOnlyEnginesAndTheSlowestHostsAtOnce) {
+  const NodeSpec host{.role = Role::kHost, .holds_window = true};
+  const NodeSpec gateway{.role = Role::kGateway};
+  EXPECT_EQ(get_window_delay({.role = Role::kEngine}, {}, {10, 16}, {11, 17}), 0);
+  EXPECT_EQ(get_window_delay(host, {.demand = {11, 12}}, {10, 16}, {11, 17}), 0);
+  EXPECT_EQ(get_window_delay(host, {.demand = {12, 13}}, {10, 16}, {11, 17}), kWindowCoalescingDelay);
+  EXPECT_EQ(get_window_delay(gateway, {}, {10, 16}, {11, 17}), kNever);
+  EXPECT_EQ(get_window_delay(gateway, {}, {10, 16}, {10, 16, {.epoch = 1}}), 0);
+}
+
+}  // namespace
+}  // namespace lomond
