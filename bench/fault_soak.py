@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs random fault schedules and holds each run against the promises of docs/guarantees.md.
+"""Runs random fault schedules and holds each run against the promises of docs/reference/guarantees.md.
 
 Build first: cmake --build build --target lomond recording_strategy
 """

@@ -4,114 +4,114 @@ Each entry records one decision, with its options, measurements and wrong guesse
 conditions. [Performance](../docs/performance.md) has the current ones.
 
 Each file `bug-*.md` records one bug: who found it, how it showed, its cause, its fix and its test. [open-limits](open-limits.md) has the open ones,
-[deletion-audit](deletion-audit.md) lists every deletion with its evidence, and [restored-fault-tests](restored-fault-tests.md) reviews changed fault tests.
+[deletion-audit](measurements/deletion-audit.md) lists every deletion with its evidence, and [restored-fault-tests](measurements/restored-fault-tests.md) reviews changed fault tests.
 
 ## Time, orders and the venue
 
 | Entry | Question | Answer | Main figure |
 |---|---|---|---|
-| [virtual-time](virtual-time.md) | How can runs over sockets repeat exactly? | Seeded delivery times | Lockstep would take 45 h |
-| [order-loop](order-loop.md) | Who saves the venue's state? | Only the worker | Two serial commits are 35% slower |
-| [overlapped-commit](overlapped-commit.md) | Must a commit follow the exchange? | No, a saved forecast overlaps them | Before: 325 + 877 us |
-| [predicted-orders](predicted-orders.md) | Can a session avoid a commit per step? | Yes, with predicted orders | Before: 40 minutes for 5 M steps |
-| [step-cost](step-cost.md) | Can steps be fewer? | Longer forecasts | 3.9% fewer |
-| [private-overlays](private-overlays.md) | How do sessions share a book? | An immutable book with overlays | 430-440 ns per exchange |
-| [multi-version-book](multi-version-book.md) | How is a past book read? | An indexed image per slice | 91-124 ns against 888-934 |
-| [venue-scaling](venue-scaling.md) | What grows faster than the work? | Deep queues and many orders did | Take at depth 10,000: 274 to 4 us |
-| [engine-routing](engine-routing.md) | Which engine matches a request? | Engines copy the most requested partitions | Gateway CPU 3.9 to 2.7 s |
-| [crosses-and-valuation](crosses-and-valuation.md) | When does a day order start? | At its cross, or after 5 s | |
-| [outside-clients](outside-clients.md) | When are outside orders committed? | Once, after matching | 6.4-8.1 us of CPU per order |
+| [virtual-time](decisions/virtual-time.md) | How can runs over sockets repeat exactly? | Seeded delivery times | Lockstep would take 45 h |
+| [order-loop](decisions/order-loop.md) | Who saves the venue's state? | Only the worker | Two serial commits are 35% slower |
+| [overlapped-commit](decisions/overlapped-commit.md) | Must a commit follow the exchange? | No, a saved forecast overlaps them | Before: 325 + 877 us |
+| [predicted-orders](decisions/predicted-orders.md) | Can a session avoid a commit per step? | Yes, with predicted orders | Before: 40 minutes for 5 M steps |
+| [step-cost](decisions/step-cost.md) | Can steps be fewer? | Longer forecasts | 3.9% fewer |
+| [private-overlays](decisions/private-overlays.md) | How do sessions share a book? | An immutable book with overlays | 430-440 ns per exchange |
+| [multi-version-book](decisions/multi-version-book.md) | How is a past book read? | An indexed image per slice | 91-124 ns against 888-934 |
+| [venue-scaling](decisions/venue-scaling.md) | What grows faster than the work? | Deep queues and many orders did | Take at depth 10,000: 274 to 4 us |
+| [engine-routing](decisions/engine-routing.md) | Which engine matches a request? | Engines copy the most requested partitions | Gateway CPU 3.9 to 2.7 s |
+| [crosses-and-valuation](decisions/crosses-and-valuation.md) | When does a day order start? | At its cross, or after 5 s | |
+| [outside-clients](decisions/outside-clients.md) | When are outside orders committed? | Once, after matching | 6.4-8.1 us of CPU per order |
 
 ## Feed and books
 
 | Entry | Question | Answer | Main figure |
 |---|---|---|---|
-| [protocol-choice](protocol-choice.md) | Which protocols? | ITCH, MoldUDP64, GLIMPSE, OUCH | |
-| [feed-by-reference](feed-by-reference.md) | How is the feed saved? | Once, by partition | Copies would take 1.2 TB per path |
-| [feed-compression](feed-compression.md) | Which codec? | Columnar | 6.2 GB against 9.8 |
-| [feed-recovery](feed-recovery.md) | How are gaps detected? | Progress reports over TCP | |
-| [feed-distribution](feed-distribution.md) | How do many machines get the feed? | Publishers forward along a tree | 4.5 GB instead of 17, calculated |
-| [book-building](book-building.md) | How are books built? | One instrument at a time | 220 to 111 ns per message |
-| [shared-books](shared-books.md) | Can paths share books? | `replay` copies `sim`'s slices | 23 to 6 CPU seconds |
-| [event-delivery](event-delivery.md) | How are events merged? | Sorted batches | 169 to 75 ns on 2,000 instruments |
-| [trailing-windows](trailing-windows.md) | Must a slow strategy delay others? | Several windows per host. **Partly superseded** by [feed-distribution](feed-distribution.md) and [shared-books](shared-books.md) | |
-| [tape-generator](tape-generator.md) | How is a tape generated in parallel? | Schedule first | 340 ns per message |
+| [protocol-choice](decisions/protocol-choice.md) | Which protocols? | ITCH, MoldUDP64, GLIMPSE, OUCH | |
+| [feed-by-reference](decisions/feed-by-reference.md) | How is the feed saved? | Once, by partition | Copies would take 1.2 TB per path |
+| [feed-compression](decisions/feed-compression.md) | Which codec? | Columnar | 6.2 GB against 9.8 |
+| [feed-recovery](decisions/feed-recovery.md) | How are gaps detected? | Progress reports over TCP | |
+| [feed-distribution](decisions/feed-distribution.md) | How do many machines get the feed? | Publishers forward along a tree | 4.5 GB instead of 17, calculated |
+| [book-building](decisions/book-building.md) | How are books built? | One instrument at a time | 220 to 111 ns per message |
+| [shared-books](decisions/shared-books.md) | Can paths share books? | `replay` copies `sim`'s slices | 23 to 6 CPU seconds |
+| [event-delivery](decisions/event-delivery.md) | How are events merged? | Sorted batches | 169 to 75 ns on 2,000 instruments |
+| [trailing-windows](decisions/trailing-windows.md) | Must a slow strategy delay others? | Several windows per host. **Partly superseded** by [feed-distribution](decisions/feed-distribution.md) and [shared-books](decisions/shared-books.md) | |
+| [tape-generator](decisions/tape-generator.md) | How is a tape generated in parallel? | Schedule first | 340 ns per message |
 
 ## Replicated journal
 
 | Entry | Question | Answer | Main figure |
 |---|---|---|---|
-| [replication-protocol](replication-protocol.md) | Who orders a stream? | Its writer | 2 message delays, not 4 |
-| [journal-storage](journal-storage.md) | How are records flushed? | A recycled log, then segments | 0.29-0.42 ms against 0.56-0.62 |
-| [journal-latency](journal-latency.md) | Which flush method? | `O_DIRECT` with `O_DSYNC` | About 0.3 ms per write |
-| [journal-throughput](journal-throughput.md) | What sets the tail latency? | Segment writes and compression | 3.23 M records/s, p99 1.8 ms |
-| [rounds](rounds.md) | When are commits sent? | In one round per machine | 136,648 to 67,720 packets |
-| [commit-relay](commit-relay.md) | Connections per worker or host? | Per host. **Superseded** by [rounds](rounds.md) | 121 to 50 us of CPU per commit |
-| [flush-timing](flush-timing.md) | Should the slowest session time flushes? | No. **Superseded** by [rounds](rounds.md) | At most 4% faster |
-| [shared-disk](shared-disk.md) | How do replicas share a disk? | One trails. **Superseded** by [rounds](rounds.md) | Commit 908 to 639 us |
-| [failed-flushes](failed-flushes.md) | What is trusted after a failed flush? | What direct reads confirm | |
-| [two-replicas](two-replicas.md) | How is a run read without a replica? | A read-only server per directory | |
+| [replication-protocol](decisions/replication-protocol.md) | Who orders a stream? | Its writer | 2 message delays, not 4 |
+| [journal-storage](decisions/journal-storage.md) | How are records flushed? | A recycled log, then segments | 0.29-0.42 ms against 0.56-0.62 |
+| [journal-latency](decisions/journal-latency.md) | Which flush method? | `O_DIRECT` with `O_DSYNC` | About 0.3 ms per write |
+| [journal-throughput](decisions/journal-throughput.md) | What sets the tail latency? | Segment writes and compression | 3.23 M records/s, p99 1.8 ms |
+| [rounds](decisions/rounds.md) | When are commits sent? | In one round per machine | 136,648 to 67,720 packets |
+| [commit-relay](decisions/commit-relay.md) | Connections per worker or host? | Per host. **Superseded** by [rounds](decisions/rounds.md) | 121 to 50 us of CPU per commit |
+| [flush-timing](decisions/flush-timing.md) | Should the slowest session time flushes? | No. **Superseded** by [rounds](decisions/rounds.md) | At most 4% faster |
+| [shared-disk](decisions/shared-disk.md) | How do replicas share a disk? | One trails. **Superseded** by [rounds](decisions/rounds.md) | Commit 908 to 639 us |
+| [failed-flushes](decisions/failed-flushes.md) | What is trusted after a failed flush? | What direct reads confirm | |
+| [two-replicas](decisions/two-replicas.md) | How is a run read without a replica? | A read-only server per directory | |
 
 ## Cluster and stored runs
 
 | Entry | Question | Answer | Main figure |
 |---|---|---|---|
-| [control-plane](control-plane.md) | Who places nodes? | The launcher. **Partly superseded** by [controller](controller.md) | |
-| [controller](controller.md) | Where is the configuration kept? | Paxos in memory | Exclusion after 1.9 s |
-| [assignment-epochs](assignment-epochs.md) | How is an old writer fenced? | The epoch includes the assignment | |
-| [gray-failures](gray-failures.md) | What shows a broken link? | Retransmission timeouts | Exclusion after 2.5 s |
-| [recovery-time](recovery-time.md) | How long does a kill stall a night? | Longest for a host | 2.4-3.4 s |
-| [event-loop](event-loop.md) | Why not Boost.Asio? | A replacement would gain nothing | 6 system calls per round trip against 8 |
-| [scheduler](scheduler.md) | Which thread runs where? | One scheduler per machine | |
-| [lanes](lanes.md) | How are wake-ups kept local? | Polling lanes. **Superseded** by [scheduler](scheduler.md) | 9 us per remote wake-up |
-| [core-layout](core-layout.md) | Should threads be pinned? | Yes. **Superseded** by [scheduler](scheduler.md) | 15.1 to 11.3 s |
-| [run-directories](run-directories.md) | How is another run's replica detected? | A file named by run and group | |
-| [stored-formats](stored-formats.md) | How can formats change? | Tagged member lists | Decoding 19-20 to 34-37 ns |
+| [control-plane](decisions/control-plane.md) | Who places nodes? | The launcher. **Partly superseded** by [controller](decisions/controller.md) | |
+| [controller](decisions/controller.md) | Where is the configuration kept? | Paxos in memory | Exclusion after 1.9 s |
+| [assignment-epochs](decisions/assignment-epochs.md) | How is an old writer fenced? | The epoch includes the assignment | |
+| [gray-failures](decisions/gray-failures.md) | What shows a broken link? | Retransmission timeouts | Exclusion after 2.5 s |
+| [recovery-time](measurements/recovery-time.md) | How long does a kill stall a night? | Longest for a host | 2.4-3.4 s |
+| [event-loop](decisions/event-loop.md) | Why not Boost.Asio? | A replacement would gain nothing | 6 system calls per round trip against 8 |
+| [scheduler](decisions/scheduler.md) | Which thread runs where? | One scheduler per machine | |
+| [lanes](decisions/lanes.md) | How are wake-ups kept local? | Polling lanes. **Superseded** by [scheduler](decisions/scheduler.md) | 9 us per remote wake-up |
+| [core-layout](decisions/core-layout.md) | Should threads be pinned? | Yes. **Superseded** by [scheduler](decisions/scheduler.md) | 15.1 to 11.3 s |
+| [run-directories](decisions/run-directories.md) | How is another run's replica detected? | A file named by run and group | |
+| [stored-formats](decisions/stored-formats.md) | How can formats change? | Tagged member lists | Decoding 19-20 to 34-37 ns |
 
 ## Speed of whole runs
 
 | Entry | Question | Answer | Main figure |
 |---|---|---|---|
-| [night-speed](night-speed.md) | What limits a night? | Dependent commits | 541-621 s at 56cc7ec |
-| [backtest-speed](backtest-speed.md) | What limits a backtest? | Books and copying | 2.9 to 5.4 M messages/s at 6254d13 |
-| [wall-clock](wall-clock.md) | How does `live` sustain 4 M messages/s? | Feed shards and several relays | Feed p50 5.8 ms, p99 17 ms |
-| [many-machines](many-machines.md) | How are nodes placed? | All paths on each worker. **Partly superseded** by [feed-distribution](feed-distribution.md) | |
-| [small-machines](small-machines.md) | Is a night faster on 132 machines than on 36? | No; the slowest link of a busy session sets the pace | 78 to 94 s against 81 to 87 s |
-| [one-machine-6e18345](one-machine-6e18345.md) | Is one machine faster than at 25c739a? | Only with few cores or few steps. Its figures are superseded | Full nights of 465 to 513 s |
-| [commit-hops](commit-hops.md) | Where does a commit wait? | Half of its time for the cores of relays and replicas | Six cores instead of four: 2 to 19% less time |
-| [night-profile](night-profile.md) | Where does a small night's CPU time go? | Half is in the kernel; the rest is flat | Switches and wake-ups 15%, delivery 4.8% |
-| [performance-25c739a](performance-25c739a.md) | How fast was release 25c739a? | Superseded for nights; the last figures of the parts | A full night in 427 to 521 s |
+| [night-speed](measurements/night-speed.md) | What limits a night? | Dependent commits | 541-621 s at 56cc7ec |
+| [backtest-speed](measurements/backtest-speed.md) | What limits a backtest? | Books and copying | 2.9 to 5.4 M messages/s at 6254d13 |
+| [wall-clock](decisions/wall-clock.md) | How does `live` sustain 4 M messages/s? | Feed shards and several relays | Feed p50 5.8 ms, p99 17 ms |
+| [many-machines](decisions/many-machines.md) | How are nodes placed? | All paths on each worker. **Partly superseded** by [feed-distribution](decisions/feed-distribution.md) | |
+| [small-machines](measurements/small-machines.md) | Is a night faster on 132 machines than on 36? | No; the slowest link of a busy session sets the pace | 78 to 94 s against 81 to 87 s |
+| [one-machine-6e18345](measurements/one-machine-6e18345.md) | Is one machine faster than at 25c739a? | Only with few cores or few steps. Its figures are superseded | Full nights of 465 to 513 s |
+| [commit-hops](measurements/commit-hops.md) | Where does a commit wait? | Half of its time for the cores of relays and replicas | Six cores instead of four: 2 to 19% less time |
+| [night-profile](measurements/night-profile.md) | Where does a small night's CPU time go? | Half is in the kernel; the rest is flat | Switches and wake-ups 15%, delivery 4.8% |
+| [performance-25c739a](measurements/performance-25c739a.md) | How fast was release 25c739a? | Superseded for nights; the last figures of the parts | A full night in 427 to 521 s |
 
 ## Strategies
 
 | Entry | Question | Answer | Main figure |
 |---|---|---|---|
-| [python-strategies](python-strategies.md) | How does Python run? | Embedded in an optional library | 1.56 M empty callbacks/s |
-| [strategy-builds](strategy-builds.md) | Which files are in a build? | Traced and scanned ones | |
-| [strategy-isolation](strategy-isolation.md) | Whose failure is it? | Attributed per call | |
-| [strategy-checks](strategy-checks.md) | How is a failed check stored? | The first is an output | 4-10 ns per passing C++ check |
-| [worker-template](worker-template.md) | How do workers start? | Forked from a template | 1.0-1.1 to 0.4-0.6 s |
-| [input-checks](input-checks.md) | When are times checked against the tape? | Before the run, up to 256 MiB | |
+| [python-strategies](decisions/python-strategies.md) | How does Python run? | Embedded in an optional library | 1.56 M empty callbacks/s |
+| [strategy-builds](decisions/strategy-builds.md) | Which files are in a build? | Traced and scanned ones | |
+| [strategy-isolation](decisions/strategy-isolation.md) | Whose failure is it? | Attributed per call | |
+| [strategy-checks](decisions/strategy-checks.md) | How is a failed check stored? | The first is an output | 4-10 ns per passing C++ check |
+| [worker-template](decisions/worker-template.md) | How do workers start? | Forked from a template | 1.0-1.1 to 0.4-0.6 s |
+| [input-checks](decisions/input-checks.md) | When are times checked against the tape? | Before the run, up to 256 MiB | |
 
 ## Verdicts
 
 | Entry | Question | Answer | Main figure |
 |---|---|---|---|
-| [verdicts](verdicts.md) | How is the first difference found? | By digests at marks | 36 core-seconds against 4,800, estimated |
-| [reconciliation](reconciliation.md) | What proves `environment`? | Replay and audit as followers | |
-| [wrong-verdicts](wrong-verdicts.md) | What may a verdict rely on? | Only the scanned records | Before: 32 of 84 wrong on a running run |
-| [actionable-verdicts](actionable-verdicts.md) | Which event does a verdict show? | The racing fill, with a command that stops there | |
-| [ranking](ranking.md) | How is `environment` ranked? | By ratios of `live` to `sim` | Blind: 11 of 15 defects in the first 10 of 300 |
-| [verdict-speed](verdict-speed.md) | What delays the last verdict? | The largest strategy | Longest thread 1.19 to 0.40 s |
-| [verify-speed](verify-speed.md) | Why was `verify` slow? | Each session built its books | 6.8-9.2 to 2.1-2.4 CPU seconds |
+| [verdicts](decisions/verdicts.md) | How is the first difference found? | By digests at marks | 36 core-seconds against 4,800, estimated |
+| [reconciliation](decisions/reconciliation.md) | What proves `environment`? | Replay and audit as followers | |
+| [wrong-verdicts](decisions/wrong-verdicts.md) | What may a verdict rely on? | Only the scanned records | Before: 32 of 84 wrong on a running run |
+| [actionable-verdicts](decisions/actionable-verdicts.md) | Which event does a verdict show? | The racing fill, with a command that stops there | |
+| [ranking](decisions/ranking.md) | How is `environment` ranked? | By ratios of `live` to `sim` | Blind: 11 of 15 defects in the first 10 of 300 |
+| [verdict-speed](measurements/verdict-speed.md) | What delays the last verdict? | The largest strategy | Longest thread 1.19 to 0.40 s |
+| [verify-speed](measurements/verify-speed.md) | Why was `verify` slow? | Each session built its books | 6.8-9.2 to 2.1-2.4 CPU seconds |
 
 ## Building and testing
 
 | Entry | Question | Answer | Main figure |
 |---|---|---|---|
-| [promise-check](promise-check.md) | How are promises checked independently? | A recording plugin and a checker | 3 wall-clock defects at first |
-| [scale](scale.md) | What do small tests miss? | A stale journal reader | 12 of 102,400 seeds |
-| [intermittent-failures](intermittent-failures.md) | Are rare failures product faults? | Some; others are test races | 13 failures in 42,100 C++ runs, then 0 |
-| [review](review.md) | What did a model's review find? | Defects in the ring and `verify` | 3 defects |
-| [test-build](test-build.md) | Where do planted bugs go? | Separately compiled objects | |
-| [system-libraries](system-libraries.md) | Use libraries that link only dynamically? | No | |
+| [promise-check](measurements/promise-check.md) | How are promises checked independently? | A recording plugin and a checker | 3 wall-clock defects at first |
+| [scale](measurements/scale.md) | What do small tests miss? | A stale journal reader | 12 of 102,400 seeds |
+| [intermittent-failures](measurements/intermittent-failures.md) | Are rare failures product faults? | Some; others are test races | 13 failures in 42,100 C++ runs, then 0 |
+| [review](measurements/review.md) | What did a model's review find? | Defects in the ring and `verify` | 3 defects |
+| [test-build](decisions/test-build.md) | Where do planted bugs go? | Separately compiled objects | |
+| [system-libraries](decisions/system-libraries.md) | Use libraries that link only dynamically? | No | |

@@ -10,32 +10,32 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 
 | Fault | Test | Most promising fix |
 |---|---|---|
-| A staged record is lost with its machine | `test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_machine` | Only a commit before each input, which forecasts and predictions exist to avoid. See [the bug](bug-predicted-restart-replaces-fills.md) |
-| Two overwritten logs lose a commit silently | `test_commit_that_two_logs_have_lost_is_reported` | [No evidence of that commit remains](bug-group-recovered-without-evidence.md) |
-| Several altered feed events get a range | `test_first_of_many_altered_feed_events_is_named` | A saved hash for each event, which is the cost that [digests](feed-by-reference.md) avoid. See [the bug](bug-misdelivered-event-got-a-range.md) |
+| A staged record is lost with its machine | `test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_machine` | Only a commit before each input, which forecasts and predictions exist to avoid. See [the bug](bugs/strategy-process/predicted-restart-replaces-fills.md) |
+| Two overwritten logs lose a commit silently | `test_commit_that_two_logs_have_lost_is_reported` | [No evidence of that commit remains](bugs/journal/group-recovered-without-evidence.md) |
+| Several altered feed events get a range | `test_first_of_many_altered_feed_events_is_named` | A saved hash for each event, which is the cost that [digests](decisions/feed-by-reference.md) avoid. See [the bug](bugs/verdicts/misdelivered-event-got-a-range.md) |
 | On the wall clock, a report that an adapter delays gets `environment` | `test_report_that_the_host_delays_on_the_wall_clock_is_blamed_on_the_adapter` | None: the same delay from the network or the scheduler gives the same journal, so `adapter` would be wrong for that run. A second stamp at the socket would show where the time went |
-| An exception after a caught allocation failure gets `incomplete` | `test_exception_after_a_caught_allocation_failure_is_a_divergence` | [None: it can be that failure's consequence](bug-caught-allocation-failure-hid-a-divergence.md) |
+| An exception after a caught allocation failure gets `incomplete` | `test_exception_after_a_caught_allocation_failure_is_a_divergence` | [None: it can be that failure's consequence](bugs/strategy-process/caught-allocation-failure-hid-a-divergence.md) |
 | The command that reproduces a random strategy's divergence can match by chance | `test_reproducing_command_repeats_the_divergence_of_a_random_strategy` | None while a strategy can read randomness that Lomond does not record. The verdict and its event are right |
-| An edit after a kill with a file open for writing is not noticed | `test_edit_after_a_kill_with_an_open_stream_refuses_the_resume` | [Wrapping `write` failed](bug-edit-of-a-written-file-was-resumed.md). For a database, an async-signal-safe wrapper could append one prepared record. Nothing covers streams and mappings |
-| An edit behind a link that the constructor recreates is not noticed | `test_edit_behind_a_recreated_link_refuses_the_command` | Trace the link's target at the time of the read. See [the bug](bug-edit-behind-a-recreated-link.md) |
+| An edit after a kill with a file open for writing is not noticed | `test_edit_after_a_kill_with_an_open_stream_refuses_the_resume` | [Wrapping `write` failed](bugs/strategy-package/edit-of-a-written-file-was-resumed.md). For a database, an async-signal-safe wrapper could append one prepared record. Nothing covers streams and mappings |
+| An edit behind a link that the constructor recreates is not noticed | `test_edit_behind_a_recreated_link_refuses_the_command` | Trace the link's target at the time of the read. See [the bug](bugs/strategy-package/edit-behind-a-recreated-link.md) |
 | A helper program's write to a closed data file refuses the resume | `test_write_of_a_helper_program_allows_the_command` | Trace that program. Otherwise its write equals a user's edit, and the refusal is the safe answer |
 | A write by `link`, or through a duplicate of a closed descriptor, refuses the resume | `test_file_that_a_link_has_replaced_allows_the_command` | Wrap `link`, `linkat`, `dup` and `fcntl` |
-| A cache that is rebuilt with other bytes refuses the resume | `test_cache_with_a_new_timestamp_allows_the_command` | Store fingerprints of the sources that only the first check read. See [the bug](bug-stale-cache-stayed-outside-the-build.md) |
-| A truncated packet at a gap that another channel fills is taken for that copy | `test_truncated_last_packet_at_a_gap_that_another_channel_fills_is_reported` | [None: the capture can equal a complete one](bug-truncated-header-before-late-packets.md) |
-| An order that arrives after the seal has no report | `test_order_that_arrives_after_the_seal_is_rejected` | [None: the venue has to end](bug-orders-unanswered-at-the-seal.md). The order has no effect |
-| After a crash, two intact replicas need `--abandon-disk` | `test_crashed_run_resumes_on_two_intact_replicas` | [No safe fix exists](bug-lost-disk-needed-consent.md) |
+| A cache that is rebuilt with other bytes refuses the resume | `test_cache_with_a_new_timestamp_allows_the_command` | Store fingerprints of the sources that only the first check read. See [the bug](bugs/strategy-package/stale-cache-stayed-outside-the-build.md) |
+| A truncated packet at a gap that another channel fills is taken for that copy | `test_truncated_last_packet_at_a_gap_that_another_channel_fills_is_reported` | [None: the capture can equal a complete one](bugs/tape/truncated-header-before-late-packets.md) |
+| An order that arrives after the seal has no report | `test_order_that_arrives_after_the_seal_is_rejected` | [None: the venue has to end](bugs/venue/orders-unanswered-at-the-seal.md). The order has no effect |
+| After a crash, two intact replicas need `--abandon-disk` | `test_crashed_run_resumes_on_two_intact_replicas` | [No safe fix exists](bugs/journal/lost-disk-needed-consent.md) |
 
 ## Without a test
 
 | Limit | Reason | Most promising fix |
 |---|---|---|
-| A restore that stops inside its last file counts as an old backup | No fix is possible: [it can equal a complete one](bug-interrupted-restore-ended-refusal.md) | |
-| Retention leaves replicas if their machines' names now mean other hosts | It costs only disk space. See [the bug](bug-rewritten-cluster-file-hid-replicas.md) | Store an identity for each data directory |
+| A restore that stops inside its last file counts as an old backup | No fix is possible: [it can equal a complete one](bugs/journal/interrupted-restore-ended-refusal.md) | |
+| Retention leaves replicas if their machines' names now mean other hosts | It costs only disk space. See [the bug](bugs/journal/rewritten-cluster-file-hid-replicas.md) | Store an identity for each data directory |
 | A predictor acts on unsaved inputs | No fix is possible, since running ahead of the commits is its purpose. It is off by default, and the paths check each order that it predicts | |
 | `backtest` acts on unsaved inputs | Scope: it has one copy, and says that it is outside P2. Each session is flushed with its seal, before its result is reported. The `sim` path of `run` keeps P2 | |
 | Three local replicas share a disk | Scope: one output directory has one disk. A cluster file separates them | |
 | Voters are fixed for a launch | It takes the loss of most voters, and costs only time: the launcher starts a new launch, or the same command resumes the run | Replace a lost voter, one for each committed configuration |
 | A slow machine goes unnoticed while most machines are busy | It costs only time, and machines that share two cores cannot show it deterministically | Compare the progress of sessions per CPU second between machines |
-| Traffic is neither encrypted nor signed | Scope: the brief asks for neither, and [the trust model](../docs/security.md) says so | TLS with the cluster secret as a pre-shared key. Outside clients' protocols need a tunnel |
+| Traffic is neither encrypted nor signed | Scope: the brief asks for neither, and [the trust model](../docs/reference/security.md) says so | TLS with the cluster secret as a pre-shared key. Outside clients' protocols need a tunnel |
 | A weak secret can be guessed offline | Scope: the manual requires a random secret | A password-authenticated key exchange |
 | `diff` and `replay` run a bundle's code | No fix is possible, since a replay runs the strategy | Confine that process with namespaces and seccomp |

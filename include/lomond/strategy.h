@@ -110,7 +110,8 @@ class StrategyContext {
   virtual Quantity get_position(InstrumentId instrument_id) const = 0;
   // Proceeds of sales, less purchases and fees.
   virtual Money get_cash() const = 0;
-  // Cash plus the value of the positions, less that of the starting positions. docs/matching.md gives the prices.
+  // Cash plus the value of the positions, less that of the starting positions. docs/reference/matching.md gives the
+  // prices.
   virtual Money get_profit() const = 0;
 
   // Fires at `deadline` on the strategy's clock, and then every `period` if that is positive.

@@ -27,7 +27,7 @@ constexpr CrossExecution make_cross_execution(const MarketEvent& event) {
           event.order_price, event.quantity,  static_cast<std::uint32_t>(event.side)};
 }
 
-// A book checkpoint stores the notes as messages whose types no tape can have; see docs/feed.md.
+// A book checkpoint stores the notes as messages whose types no tape can have; see docs/internals/feed.md.
 struct MatchingNotes {
   TapeKey half_cent_key = kMaxTapeKey;           // Of the first displayed order at a half cent.
   std::vector<CrossExecution> cross_executions;  // After the last cross, in key order.

@@ -33,7 +33,7 @@ std::uint32_t saturate_quantity(std::uint64_t quantity) {
 }
 
 // Loads `memory` into the cache if message_count messages would touch much of it, and returns whether it did.
-// It uses loads, because a burst of prefetch instructions has little effect; see journal/book-building.md.
+// It uses loads, because a burst of prefetch instructions has little effect; see journal/decisions/book-building.md.
 bool preload_memory(std::span<const std::byte> memory, std::size_t message_count) {
   constexpr std::size_t kCacheLineSize = 64;
   constexpr std::size_t kMaxSize = 128 << 10;

@@ -1,7 +1,7 @@
 // Starts children by forking a template: a process of this program that has one thread and runs nothing else.
 //
 // The children of one template skip exec and dynamic linking, and share their code's addresses, so that a core's branch
-// predictor serves them all. Each template has its own random addresses. See journal/worker-template.md.
+// predictor serves them all. Each template has its own random addresses. See journal/decisions/worker-template.md.
 #pragma once
 
 #include <deque>

@@ -7,7 +7,8 @@
 namespace lomond {
 namespace {
 
-// Regular expressions for paths in the output directory. docs/formats.md and docs/journal.md describe the files.
+// Regular expressions for paths in the output directory. docs/reference/formats.md and docs/internals/journal.md
+// describe the files.
 constexpr std::string_view kTopFilePattern =
     R"(annotations\.txt|endpoints\.json|(launch|placement|status)\.bin|report\.html|spec\.toml|summary\.json|)"
     R"(table\.txt|verdicts\.jsonl)";

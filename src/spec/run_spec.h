@@ -21,9 +21,9 @@ struct ClusterShape {
   Duration callback_timeout = 20 * kSecond;  // A strategy that spends this long in one call is halted.
   std::uint32_t strategy_memory_mib = 4096;
   std::uint32_t strategy_log_mib = 8;
-  // Predicted orders remove the commit from a step; see journal/predicted-orders.md. They suit a run that waits for
-  // its busiest strategies. They are off by default, because a restart then assumes that a strategy is deterministic,
-  // and because a predictor costs a backtest's CPU time and sees unsaved inputs.
+  // Predicted orders remove the commit from a step; see journal/decisions/predicted-orders.md. They suit a run that
+  // waits for its busiest strategies. They are off by default, because a restart then assumes that a strategy is
+  // deterministic, and because a predictor costs a backtest's CPU time and sees unsaved inputs.
   bool has_predictors = false;                       // predictor
   std::string prediction_directory;                  // --predict-from, as an absolute path. It takes precedence.
   std::vector<GroupAssignment> journal_assignments;  // Not in the spec: the planner sets them when the run is created.

@@ -1,4 +1,5 @@
-// A strategy's build as one file: its script or library, and the files that this loads. docs/formats.md has the format.
+// A strategy's build as one file: its script or library, and the files that this loads. docs/reference/formats.md has
+// the format.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// Selects the files of a strategy's build. journal/strategy-builds.md gives the reasons for the rules.
+// Selects the files of a strategy's build. journal/decisions/strategy-builds.md gives the reasons for the rules.
 #pragma once
 
 #include "strategy_package/load_trace.h"

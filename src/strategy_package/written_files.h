@@ -1,4 +1,4 @@
-// The files that a run's strategies have written, and what they left in them. docs/formats.md has the format.
+// The files that a run's strategies have written, and what they left in them. docs/reference/formats.md has the format.
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
 // Reads the link-layer frames of a pcap or pcapng file. libpcap refuses pcapng files whose interfaces differ in link
-// type or snapshot length, as merged ones do; see journal/system-libraries.md.
+// type or snapshot length, as merged ones do; see journal/decisions/system-libraries.md.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,5 @@
 // Requests and results pass only between processes of one build and are never stored, so their fields are copied as
-// they are in memory. See journal/venue-scaling.md.
+// they are in memory. See journal/decisions/venue-scaling.md.
 #include "base/codec.h"
 #include "venue/matcher.h"
 

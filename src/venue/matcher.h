@@ -1,4 +1,4 @@
-// Matches one session's orders in one instrument against one slice. docs/matching.md states the rules.
+// Matches one session's orders in one instrument against one slice. docs/reference/matching.md states the rules.
 #pragma once
 
 #include "book/matching_notes.h"

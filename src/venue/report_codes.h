@@ -1,4 +1,4 @@
-// The values of Report::code. docs/matching.md gives their conditions and precedence.
+// The values of Report::code. docs/reference/matching.md gives their conditions and precedence.
 #pragma once
 
 namespace lomond {

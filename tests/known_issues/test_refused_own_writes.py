@@ -1,4 +1,5 @@
-"""A repeated command takes these changes for edits. journal/bug-edit-of-a-written-file-was-resumed.md has the rule."""
+"""A repeated command takes these changes for edits. journal/bugs/strategy-package/edit-of-a-written-file-was-resumed.md
+has the rule."""
 
 import os
 

@@ -1,1 +1,1 @@
-"""The independent promise check; see docs/guarantees.md."""
+"""The independent promise check; see docs/reference/guarantees.md."""

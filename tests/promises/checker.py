@@ -1,4 +1,5 @@
-"""Holds a run's recording against the promises P1 to P5 of docs/guarantees.md. It shares no code with the product."""
+"""Holds a run's recording against the promises P1 to P5 of docs/reference/guarantees.md. It shares no code with the
+product."""
 
 import json
 from collections.abc import Iterable, Iterator, Sequence

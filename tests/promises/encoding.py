@@ -1,4 +1,4 @@
-"""The binary encoding of docs/formats.md, XXH3 and zstd."""
+"""The binary encoding of docs/reference/formats.md, XXH3 and zstd."""
 
 import ctypes
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""Reads the files of journal replicas, as docs/journal.md specifies them."""
+"""Reads the files of journal replicas, as docs/internals/journal.md specifies them."""
 
 import struct
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""Decodes run.bin, session streams (docs/formats.md) and feed manifests (docs/feed.md)."""
+"""Decodes run.bin, session streams (docs/reference/formats.md) and feed manifests (docs/internals/feed.md)."""
 
 from dataclasses import dataclass, field
 from pathlib import Path

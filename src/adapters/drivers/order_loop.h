@@ -1,4 +1,4 @@
-// The order loop in virtual time: a conservative protocol with exact lookahead. See docs/architecture.md.
+// The order loop in virtual time: a conservative protocol with exact lookahead. See docs/internals/architecture.md.
 #pragma once
 
 #include "adapters/session/venue_client.h"

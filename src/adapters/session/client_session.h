@@ -1,5 +1,5 @@
 // An outside client's order session, without sockets, clock or journal: OUCH messages and times go in, and venue
-// exchanges, journal records and sequenced messages come out (journal/outside-clients.md).
+// exchanges, journal records and sequenced messages come out (journal/decisions/outside-clients.md).
 #pragma once
 
 #include <deque>

@@ -1,5 +1,5 @@
 // How much of the venue's future a session saves. A saved report needs no step of its own, but the session's next order
-// voids it. No result depends on this policy. See journal/step-cost.md.
+// voids it. No result depends on this policy. See journal/decisions/step-cost.md.
 #pragma once
 
 #include <utility>

@@ -1,5 +1,6 @@
 // A strategy session's exchanges with the venue, as a state machine: begin_exchange and the handlers change the
-// pending step, and only complete_steps waits. See journal/overlapped-commit.md and journal/predicted-orders.md.
+// pending step, and only complete_steps waits. See journal/decisions/overlapped-commit.md and
+// journal/decisions/predicted-orders.md.
 #pragma once
 
 #include "adapters/prediction/prediction_reader.h"

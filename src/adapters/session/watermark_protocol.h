@@ -1,5 +1,5 @@
 // An exchange as SoupBinTCP packets. Orders and reports are standard OUCH; times and checkpoints travel as text in
-// debug packets, so the stream stays valid for standard decoders. docs/protocols.md lists them.
+// debug packets, so the stream stays valid for standard decoders. docs/reference/protocols.md lists them.
 #pragma once
 
 #include "adapters/session/venue_link.h"

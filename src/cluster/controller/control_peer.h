@@ -1,5 +1,5 @@
 // One machine's part in electing the controller and committing its configurations: Paxos on a single register, whose
-// voters keep their state in memory. It does no I/O. docs/controller.md has the safety argument.
+// voters keep their state in memory. It does no I/O. docs/internals/controller.md has the safety argument.
 #pragma once
 
 #include <set>

@@ -8,7 +8,7 @@ namespace {
 // These bound the connections of a gateway and of the sequencer, whatever the machine count.
 constexpr std::size_t kMaxDefaultEngineCount = 64;
 constexpr std::size_t kMaxDefaultGroupCount = 64;
-// A group's load follows the number of machines that send it rounds. See journal/small-machines.md.
+// A group's load follows the number of machines that send it rounds. See journal/measurements/small-machines.md.
 constexpr std::size_t kMachinesPerGroup = 12;
 constexpr std::size_t kMinHostsPerGroup = 4;
 constexpr std::size_t kCoresPerEngine = 4;

@@ -1,5 +1,5 @@
 // Estimates the CPU load of a run's nodes before it starts, and divides the strategies among hosts. A load is in
-// nanoseconds of CPU per tape message. journal/small-machines.md derives the constants.
+// nanoseconds of CPU per tape message. journal/measurements/small-machines.md derives the constants.
 #pragma once
 
 #include <map>

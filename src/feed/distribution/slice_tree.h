@@ -1,4 +1,4 @@
-// The tree along which one slice reaches all publishers. See journal/feed-distribution.md.
+// The tree along which one slice reaches all publishers. See journal/decisions/feed-distribution.md.
 #pragma once
 
 #include <optional>

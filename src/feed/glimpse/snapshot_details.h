@@ -1,4 +1,5 @@
-// The parts of a GLIMPSE snapshot that books and their checkpoints omit. journal/outside-clients.md has the reasons.
+// The parts of a GLIMPSE snapshot that books and their checkpoints omit. journal/decisions/outside-clients.md has the
+// reasons.
 #pragma once
 
 #include <map>

@@ -6,7 +6,7 @@
 namespace lomond {
 
 enum class ChunkCompression : std::uint8_t {
-  kNone,      // For a feed that is read once, on the same core; see journal/feed-compression.md.
+  kNone,      // For a feed that is read once, on the same core; see journal/decisions/feed-compression.md.
   kColumnar,  // Fields as deltas in columns, then zstd.
 };
 

@@ -1,4 +1,4 @@
-// Manifests describe the journalled slices. docs/feed.md specifies the stored format.
+// Manifests describe the journalled slices. docs/internals/feed.md specifies the stored format.
 #pragma once
 
 #include <bitset>

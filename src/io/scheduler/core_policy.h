@@ -1,4 +1,5 @@
-// Divides a machine's cores among the stages by their measured loads. It does no I/O. See journal/scheduler.md.
+// Divides a machine's cores among the stages by their measured loads. It does no I/O. See
+// journal/decisions/scheduler.md.
 #pragma once
 
 #include <span>

@@ -1,6 +1,6 @@
 // Lets the processes of one machine share their rounds to the journal, and follow each other's streams without a
 // replica. It has no durable state: if its process ends, another one takes the name and the writers reconnect. See
-// journal/rounds.md.
+// journal/decisions/rounds.md.
 #pragma once
 
 #include "io/scheduler/task_table.h"

@@ -1,5 +1,5 @@
 // Decides when the waiting records of one journal group leave as a round. It does no I/O, and its only unit of time is
-// the measured commit latency. See journal/rounds.md.
+// the measured commit latency. See journal/decisions/rounds.md.
 //
 // A record waits for the next round of a writer that is further behind, if that writer needs several more steps to
 // reach it. Any other record is on the critical path, and starts a round.

@@ -1,5 +1,5 @@
 // The state machine of one replica. replica.cpp serves writers and readers, and replica_peers.cpp implements gossip,
-// transfers and recovery. docs/journal.md describes the protocol.
+// transfers and recovery. docs/internals/journal.md describes the protocol.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

@@ -13,7 +13,7 @@ struct ReplicaConfig {
   SecretKey key{};
   // Changes stay in process memory until they are sent to the device, so SIGKILL resembles a power loss.
   // This switch keeps them there during an injected flush delay too; otherwise that delay follows the write. It
-  // matters only to fault tests (journal/journal-storage.md).
+  // matters only to fault tests (journal/decisions/journal-storage.md).
   bool drop_unflushed_writes = false;
   // Optional. Called on any thread, before damaged files are repaired or lost ones are created.
   std::function<void(bool is_in_log)> on_damage;

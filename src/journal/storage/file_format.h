@@ -1,4 +1,4 @@
-// The stored format, which docs/journal.md specifies.
+// The stored format, which docs/internals/journal.md specifies.
 #pragma once
 
 #include <memory>

@@ -18,7 +18,7 @@ struct StorageLimits {
   std::size_t max_backlog_size = 256 << 20;  // Of records that wait for the segment file, or for the log.
   std::size_t writeback_size = 128 << 10;  // Segments that no commit waits for reach the device in parts of this size.
   // Larger writes to the log run in the background, while the replica handles the next rounds. For a few records, that
-  // saves less than two wake-ups cost (journal/rounds.md).
+  // saves less than two wake-ups cost (journal/decisions/rounds.md).
   std::size_t max_blocking_write_size = 8 << 10;
 };
 

@@ -1,5 +1,5 @@
 // How unusual a strategy's `live` session is, against its own `sim` session and its previous night. It orders the
-// `environment` verdicts, and never decides one. journal/ranking.md has the reasons for the measures.
+// `environment` verdicts, and never decides one. journal/decisions/ranking.md has the reasons for the measures.
 #pragma once
 
 #include "parity/report/json_writer.h"

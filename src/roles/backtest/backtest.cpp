@@ -25,9 +25,9 @@
 namespace lomond {
 namespace {
 
-// A larger tape is worth the time that compressing its journal takes; see journal/feed-compression.md.
+// A larger tape is worth the time that compressing its journal takes; see journal/decisions/feed-compression.md.
 constexpr std::uintmax_t kMaxUncompressedTapeSize = std::uintmax_t{1} << 30;
-// Keeps the buffers of a tape with few instruments small; see journal/backtest-speed.md.
+// Keeps the buffers of a tape with few instruments small; see journal/measurements/backtest-speed.md.
 constexpr std::uint32_t kBacktestChunkSize = 4 << 20;
 
 struct BacktestLaunch {

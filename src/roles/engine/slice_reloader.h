@@ -1,5 +1,5 @@
 // Rebuilds single partitions of the slices outside an engine's window, from book checkpoints. It is only a cache, so
-// neither hosts nor the coordinator tell it what to keep. See journal/trailing-windows.md.
+// neither hosts nor the coordinator tell it what to keep. See journal/decisions/trailing-windows.md.
 #pragma once
 
 #include <condition_variable>

@@ -11,7 +11,7 @@
 namespace lomond {
 
 // It stores nothing. A session's state lives only while its connection does; the worker journals checkpoints of it
-// and restores the latest on each login (journal/order-loop.md).
+// and restores the latest on each login (journal/decisions/order-loop.md).
 class StrategyGateway {
  public:
   // `clock` is read for every exchange of a wall-clock run.

@@ -1,4 +1,4 @@
-// Decides which strategies leave a window because the others wait for them. See journal/trailing-windows.md.
+// Decides which strategies leave a window because the others wait for them. See journal/decisions/trailing-windows.md.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // Lets a `replay` host copy the slices of the `sim` host that has the same strategies on its machine, instead of
-// building the same books again. Neither host depends on the other. See journal/shared-books.md.
+// building the same books again. Neither host depends on the other. See journal/decisions/shared-books.md.
 #pragma once
 
 #include <deque>

@@ -12,7 +12,7 @@ constexpr Duration kChangeReportDelay = 10 * kMillisecond;
 
 // Lets every node learn the clock before it runs.
 constexpr Duration kClockStartDelay = 100 * kMillisecond;
-// Real time. At rates that make ticks busy, shorter ones increase the feed delay; see journal/wall-clock.md.
+// Real time. At rates that make ticks busy, shorter ones increase the feed delay; see journal/decisions/wall-clock.md.
 constexpr Duration kBusyTickDuration = 4 * kMillisecond;
 // Windows and reports that no other node waits for are coalesced for this long, so that the coordinator's packets per
 // slice do not grow with the number of hosts.

@@ -1,5 +1,5 @@
 // Merges per-instrument event arrays into tape order. It reads no event, so each is loaded only when it is delivered.
-// See journal/event-delivery.md.
+// See journal/decisions/event-delivery.md.
 #pragma once
 
 #include "runtime/delivery/key_merger.h"

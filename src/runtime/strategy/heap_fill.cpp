@@ -68,7 +68,7 @@ HeapFill::~HeapFill() { fill_state = {}; }
 }  // namespace lomond
 
 // These wrap the C library's functions for the whole process. Its own M_PERTURB skips blocks from the thread cache, and
-// would also fill the harness's slices; see journal/strategy-isolation.md.
+// would also fill the harness's slices; see journal/decisions/strategy-isolation.md.
 #ifndef LOMOND_HAS_SANITIZER
 extern "C" {
 

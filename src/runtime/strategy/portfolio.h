@@ -1,4 +1,4 @@
-// Positions, cash and profit. docs/matching.md states the valuation rules.
+// Positions, cash and profit. docs/reference/matching.md states the valuation rules.
 #pragma once
 
 #include <optional>

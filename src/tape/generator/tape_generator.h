@@ -1,4 +1,4 @@
-// Generates a synthetic ITCH 5.0 trading day. docs/tapes.md describes its statistics and its timetable.
+// Generates a synthetic ITCH 5.0 trading day. docs/reference/tapes.md describes its statistics and its timetable.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// The test oracle: docs/matching.md applied literally, one message at a time, with one full book per session.
+// The test oracle: docs/reference/matching.md applied literally, one message at a time, with one full book per session.
 // It shares only the ITCH field accessors and the message structs with the product.
 #pragma once
 

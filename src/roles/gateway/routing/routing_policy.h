@@ -1,5 +1,5 @@
-// Chooses the engine for each match request of a gateway, as a state machine without I/O. docs/architecture.md has the
-// rules, and journal/engine-routing.md the reasons.
+// Chooses the engine for each match request of a gateway, as a state machine without I/O.
+// docs/internals/architecture.md has the rules, and journal/decisions/engine-routing.md the reasons.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
