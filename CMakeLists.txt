@@ -7,6 +7,8 @@ include(cmake/Targets.cmake)
 set(CMAKE_INSTALL_RPATH "$ORIGIN;$ORIGIN/../lib/lomond")
 set(CMAKE_BUILD_WITH_INSTALL_RPATH ON)
 
+# A session's step runs in these modules, so each is one translation unit, in which the compiler inlines across files.
+set(LOMOND_UNSPLIT_MODULES base protocol book venue runtime adapters)
 # Each module may use only the modules that it names, so dependencies point down this list.
 lomond_add_module(base -l:libxxhash.a -l:libzstd.a)
 lomond_add_module(io lomond_base -l:libsodium.a)
@@ -46,6 +48,7 @@ lomond_embed_files(src/parity/report/template.cpp src/parity/report/report.html 
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_library(lomond_cli OBJECT ${cli_sources})
+lomond_split_units(lomond_cli)
 target_link_libraries(lomond_cli PUBLIC lomond_roles lomond_parity)
 target_precompile_headers(lomond_cli REUSE_FROM library_headers)
 target_compile_definitions(lomond_cli PRIVATE LOMOND_VERSION="${PROJECT_VERSION}")

@@ -7,7 +7,7 @@ PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 RESULT_DIRECTORY := $(CURDIR)/build/test-results
 SOURCE_DIRECTORIES := bench examples include python scripts src strategies tests
-BUILD_PACKAGES := g++ cmake ninja-build libboost1.81-dev libcli11-dev libfmt-dev libsodium-dev libtomlplusplus-dev \
+BUILD_PACKAGES := g++ ccache cmake ninja-build libboost1.81-dev libcli11-dev libfmt-dev libsodium-dev libtomlplusplus-dev \
   libprotozero-dev libxxhash-dev libzstd-dev nlohmann-json3-dev zlib1g-dev pybind11-dev python3-dev
 # Debian's npm conflicts with other distributions of Node.js, which include their own.
 TEST_PACKAGES := libgtest-dev clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19 flake8 mypy \
@@ -82,7 +82,7 @@ lint: test-dependencies
 	find $(SOURCE_DIRECTORIES) -name '*.cpp' -o -name '*.h' | xargs clang-format-19 --dry-run --Werror
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
-	$(CONFIGURE_WITH_CLANG) -B build-lint -DLOMOND_PRECOMPILE_HEADERS=OFF
+	$(CONFIGURE_WITH_CLANG) -B build-lint -DLOMOND_PRECOMPILE_HEADERS=OFF -DLOMOND_MAX_UNIT_SIZE=1000
 	nice -n 19 run-clang-tidy-19 -p build-lint -quiet -j $(CORE_COUNT) -extra-arg=-fdelayed-template-parsing \
 	  -extra-arg=-Wno-delayed-template-parsing-in-cxx20
 

@@ -12,7 +12,7 @@ add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 # clang 19 reports a deprecated call inside std::stable_sort of libstdc++ 12.
 add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 if(CMAKE_UNITY_BUILD)
-  # One translation unit per target, so that a name conflict does not depend on batch boundaries.
+  # One translation unit per target, unless lomond_split_units divides it.
   set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
   # g++ treats an included .cpp file as a header, in which an unnamed namespace would be an error.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
@@ -32,6 +32,29 @@ else()
   add_link_options(-static-libstdc++)
 endif()
 include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+
+# The base directory lets checkouts share the cache. ccache needs the other settings for precompiled headers.
+set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1
+    CCACHE_SLOPPINESS=pch_defines,time_macros,include_file_mtime,include_file_ctime ccache)
+add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}/= $<$<CXX_COMPILER_ID:GNU>:-fpch-preprocess>
+                    "$<$<CXX_COMPILER_ID:Clang>:SHELL:-Xclang -fno-pch-timestamp>")
+
+set(LOMOND_MAX_UNIT_SIZE 6 CACHE STRING "The most source files in a translation unit that lomond_split_units makes")
+# Gives each directory of a unity target its own translation units, so that they compile in parallel and an edit
+# recompiles little.
+function(lomond_split_units target)
+  get_target_property(sources ${target} SOURCES)
+  foreach(source ${sources})
+    cmake_path(GET source PARENT_PATH directory)
+    string(REPLACE ${PROJECT_SOURCE_DIR}/ "" directory ${directory})
+    string(MAKE_C_IDENTIFIER ${directory} directory)
+    list(APPEND sources_of_${directory} ${source})
+    list(LENGTH sources_of_${directory} source_count)
+    math(EXPR unit_index "(${source_count} - 1) / ${LOMOND_MAX_UNIT_SIZE}")
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${directory}_${unit_index})
+  endforeach()
+  set_target_properties(${target} PROPERTIES UNITY_BUILD_MODE GROUP)
+endfunction()
 
 option(LOMOND_PRECOMPILE_HEADERS "Parse the common library headers once; hides a missing #include" OFF)
 if(NOT LOMOND_PRECOMPILE_HEADERS)
@@ -76,6 +99,9 @@ function(lomond_add_library name directory)
     list(REMOVE_ITEM sources ${bug_sites})
   endif()
   add_library(${library} STATIC ${sources})
+  if(NOT name IN_LIST LOMOND_UNSPLIT_MODULES)
+    lomond_split_units(${library})
+  endif()
   target_link_libraries(${library} PUBLIC ${ARGN})
   target_precompile_headers(${library} REUSE_FROM library_headers)
 
