@@ -42,9 +42,8 @@ set_source_files_properties(src/base/fmt_library.cpp src/base/hash_avx2.cpp src/
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(src/base/hash_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
 endif()
-lomond_embed_files(src/parity/report/template.cpp src/parity/report/report.html src/parity/report/report.css
-                   src/parity/report/charts.js src/parity/report/elements.js src/parity/report/breaches.js
-                   src/parity/report/detail.js src/parity/report/report.js)
+file(GLOB report_page_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} src/parity/report/page/*)
+lomond_embed_files(src/parity/report/template.cpp ${report_page_files})
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_library(lomond_cli OBJECT ${cli_sources})

@@ -8,6 +8,8 @@
 #include "feed/sequencer/feed_writer.h"
 #include "io/network_namespace.h"
 #include "parity/report/run_evaluator.h"
+#include "parity/report/run_results.h"
+#include "parity/report/verdict_table.h"
 #include "roles/backtest/backtest.h"
 #include "run_store/open_run.h"
 #include "spec/tape_check.h"

@@ -1,19 +1,9 @@
 // report.html: one self-contained file. Its script parses a strategy's data only when that strategy is shown.
 #pragma once
 
-#include "parity/report/limit_breach.h"
-#include "parity/report/run_verdicts.h"
+#include "parity/report/strategy_result.h"
 
 namespace lomond {
-
-struct StrategyVerdicts {
-  std::vector<SessionScan> sessions;
-  std::vector<Comparison> comparisons;  // They correspond to outcome.verdicts.
-  DivergenceLimits spec_limits;
-  LimitResults limits;
-  StrategyOutcome outcome;
-  bool has_spec_error = false;  // The run rejected the strategy for a reason that a replay does not check.
-};
 
 // `summary` is the strategy's object in summary.json.
 std::string format_report_section(const StrategyVerdicts& strategy, std::string_view summary);

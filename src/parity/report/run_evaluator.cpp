@@ -8,6 +8,8 @@
 
 #include "base/log.h"
 #include "base/parallel.h"
+#include "parity/report/run_results.h"
+#include "parity/report/run_verdicts.h"
 #include "parity/report/saved_results.h"
 
 namespace lomond {

@@ -1,7 +1,7 @@
 // Evaluates each strategy of a run as soon as its sessions are sealed, while the other strategies still run.
 #pragma once
 
-#include "parity/report/run_verdicts.h"
+#include "parity/report/strategy_result.h"
 
 namespace lomond {
 

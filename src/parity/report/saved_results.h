@@ -2,7 +2,7 @@
 // because the journal is unreachable for example, still reports it.
 #pragma once
 
-#include "parity/report/run_verdicts.h"
+#include "parity/report/strategy_result.h"
 
 namespace lomond {
 

@@ -6,13 +6,13 @@
 
 namespace lomond {
 
-LOMOND_EMBED_FILE(kReportPage, "src/parity/report/report.html");
-LOMOND_EMBED_FILE(kReportStyle, "src/parity/report/report.css");
-LOMOND_EMBED_FILE(kReportCharts, "src/parity/report/charts.js");
-LOMOND_EMBED_FILE(kReportElements, "src/parity/report/elements.js");
-LOMOND_EMBED_FILE(kReportBreaches, "src/parity/report/breaches.js");
-LOMOND_EMBED_FILE(kReportDetail, "src/parity/report/detail.js");
-LOMOND_EMBED_FILE(kReportScript, "src/parity/report/report.js");
+LOMOND_EMBED_FILE(kReportPage, "src/parity/report/page/report.html");
+LOMOND_EMBED_FILE(kReportStyle, "src/parity/report/page/report.css");
+LOMOND_EMBED_FILE(kReportCharts, "src/parity/report/page/charts.js");
+LOMOND_EMBED_FILE(kReportElements, "src/parity/report/page/elements.js");
+LOMOND_EMBED_FILE(kReportBreaches, "src/parity/report/page/breaches.js");
+LOMOND_EMBED_FILE(kReportDetail, "src/parity/report/page/detail.js");
+LOMOND_EMBED_FILE(kReportScript, "src/parity/report/page/report.js");
 
 std::string fill_report_template(std::string_view data_elements) {
   return fmt::format(fmt::runtime(kReportPage), fmt::arg("style", kReportStyle), fmt::arg("data", data_elements),
