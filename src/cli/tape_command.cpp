@@ -75,6 +75,8 @@ void print_summary_json(const TapeSummary& summary) {
                       {"byte_count", summary.byte_count},
                       {"first_timestamp", summary.first_timestamp},
                       {"last_timestamp", summary.last_timestamp},
+                      {"raised_timestamp_count", summary.raised_timestamp_count},
+                      {"max_timestamp_regression", summary.max_timestamp_regression},
                       {"peak_second", convert_peak(summary.peak_second)},
                       {"peak_millisecond", convert_peak(summary.peak_millisecond)},
                       {"system_events", convert_codes(summary.system_events)},
@@ -92,6 +94,10 @@ void print_summary_text(const TapeSummary& summary) {
   fmt::print("Symbols           {}\n", summary.symbols.size());
   fmt::print("Time range        {} to {}\n", format_time_of_day(summary.first_timestamp),
              format_time_of_day(summary.last_timestamp));
+  fmt::print("Raised timestamps {}{}\n", summary.raised_timestamp_count,
+             summary.raised_timestamp_count == 0
+                 ? ""
+                 : fmt::format(", by at most {}", format_duration(summary.max_timestamp_regression)));
   fmt::print("Peak second       {} messages at {}\n", summary.peak_second.message_count,
              format_time_of_day(summary.peak_second.start_time));
   fmt::print("Peak millisecond  {} messages at {}\n", summary.peak_millisecond.message_count,
@@ -135,7 +141,7 @@ const CommandRegistration kGenerateCommand({
 
 const CommandRegistration kInfoCommand({
     .name = "tape info",
-    .description = "Validate a tape's framing and print its message counts and rates",
+    .description = "Validate a tape's framing and timestamps, and print its message counts and rates",
     .example = "lomond tape info day.itch.zst --json",
     .options = {{"FILE", OptionKind::kRequired, "FILE", "ITCH 5.0 BinaryFILE: plain, gzip or zstd"},
                 {"--json", OptionKind::kFlag, "", "Print JSON"}},

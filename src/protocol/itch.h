@@ -177,18 +177,25 @@ struct ValidPrefix {
   std::size_t message_count = 0;
 };
 
-// Returns the longest prefix of untrusted `input` that consists of whole framed messages with valid lengths.
-inline ValidPrefix find_valid_prefix(ByteSpan input) {
+// Returns the longest prefix of untrusted `input` that consists of whole framed messages with valid lengths, for each
+// of which accept_message(MessageView) has returned true.
+ValidPrefix find_valid_prefix(ByteSpan input, auto&& accept_message) {
   ValidPrefix prefix;
   while (true) {
     const ByteSpan remainder = input.subspan(prefix.byte_count);
     const std::size_t frame_size = wire::get_frame_size(remainder);
     if (frame_size <= wire::kLengthPrefixSize) return prefix;
     const auto type = static_cast<char>(remainder[wire::kLengthPrefixSize]);
-    if (!is_valid_length(type, frame_size - wire::kLengthPrefixSize)) return prefix;
+    const std::size_t length = frame_size - wire::kLengthPrefixSize;
+    if (!is_valid_length(type, length)) return prefix;
+    if (!accept_message(MessageView(remainder.subspan(wire::kLengthPrefixSize, length)))) return prefix;
     prefix.byte_count += frame_size;
     ++prefix.message_count;
   }
+}
+
+inline ValidPrefix find_valid_prefix(ByteSpan input) {
+  return find_valid_prefix(input, [](MessageView) { return true; });
 }
 
 // Each builder appends one message with its length prefix.

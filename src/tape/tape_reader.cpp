@@ -1,6 +1,7 @@
 #include "tape/tape_reader.h"
 
 #include "base/error.h"
+#include "base/units.h"
 #include "protocol/itch.h"
 
 namespace lomond {
@@ -50,20 +51,58 @@ std::optional<TapeBlock> TapeReader::read_block() {
       throw_tape_error(path_, position_,
                        fmt::format("{}the first byte is {:#04x}; expected 0x00", kWrongFormat, pending_[0]));
     }
-    const itch::ValidPrefix prefix = itch::find_valid_prefix(pending_);
-    if (prefix.message_count > 0) {
-      const TapeBlock block{position_, pending_.first(prefix.byte_count), prefix.message_count};
-      pending_ = pending_.subspan(prefix.byte_count);
-      position_.byte_offset += prefix.byte_count;
-      position_.message_index += prefix.message_count;
-      return block;
-    }
+    if (const std::optional<TapeBlock> block = take_block()) return block;
   } while (fill_buffer());
   check_end_of_tape();
   return std::nullopt;
 }
 
+// Returns nullopt unless pending_ starts with a whole valid message.
+std::optional<TapeBlock> TapeReader::take_block() {
+  Timestamp time = max_timestamp_;
+  Timestamp max_time = max_timestamp_;
+  std::uint64_t index = position_.message_index;
+  std::uint64_t max_index = max_timestamp_index_;
+  const itch::ValidPrefix prefix = itch::find_valid_prefix(pending_, [&](itch::MessageView message) {
+    time = message.get_timestamp();
+    if (time >= max_time) {
+      max_time = time;
+      max_index = index;
+    }
+    ++index;
+    // A message of an unknown type may lack a timestamp.
+    return max_time - time <= kMaxTimestampRegression || itch::get_expected_length(message.get_type()) == 0;
+  });
+  max_timestamp_ = max_time;
+  max_timestamp_index_ = max_index;
+  if (prefix.message_count == 0) {
+    if (max_time - time <= kMaxTimestampRegression) return std::nullopt;
+    throw_tape_error(
+        path_, position_,
+        fmt::format("the timestamp {} is {} before the timestamp {} of message index {}; timestamps may go "
+                    "back by at most {}, so correct the wrong one, or add 24 hours to those after midnight",
+                    format_time_of_day(time), format_duration(max_time - time), format_time_of_day(max_time), max_index,
+                    format_duration(kMaxTimestampRegression)));
+  }
+  const TapeBlock block{position_, pending_.first(prefix.byte_count), prefix.message_count};
+  pending_ = pending_.subspan(prefix.byte_count);
+  position_.byte_offset += prefix.byte_count;
+  position_.message_index += prefix.message_count;
+  return block;
+}
+
 void TapeReader::skip_to_end() {
+  // A packet that is missing from the rest of a capture ends the check of timestamps.
+  const auto fill_buffer_until_gap = [this] {
+    try {
+      return fill_buffer();
+    } catch (const InputError&) {
+      if (source_.messages.get() == source_.content) throw;
+      return false;
+    }
+  };
+  while (take_block() || fill_buffer_until_gap()) {
+  }
   try {
     while (source_.content->read_bytes(buffer_) > 0) {
     }

@@ -37,6 +37,9 @@ TapeSummary summarize_tape(const Path& path) {
       const char type = message.get_type();
       ++counts_by_type[type];
       summary.last_timestamp = std::max(summary.last_timestamp, message.get_timestamp());
+      const Duration regression = summary.last_timestamp - message.get_timestamp();
+      summary.raised_timestamp_count += regression > 0;
+      summary.max_timestamp_regression = std::max(summary.max_timestamp_regression, regression);
       seconds.count_message(summary.last_timestamp);
       milliseconds.count_message(summary.last_timestamp);
       SymbolSummary& entry = summary.symbols[message.get_stock_locate()];

@@ -27,6 +27,8 @@ struct TapeSummary {
   std::vector<SymbolSummary> symbols;            // One per stock locate that has an R, A or F message; busiest first.
   Timestamp first_timestamp = 0;
   Timestamp last_timestamp = 0;
+  std::uint64_t raised_timestamp_count = 0;  // Of the messages whose timestamp is below an earlier one.
+  Duration max_timestamp_regression = 0;
   std::map<char, Timestamp> system_events;  // The first occurrence of each event code.
   PeakInterval peak_second;
   PeakInterval peak_millisecond;

@@ -26,9 +26,10 @@ void write_run_identity(JsonWriter& json, const RunArchive& archive) {
 }
 
 void write_run_end(JsonWriter& json, const RunOutcome& outcome) {
-  const auto& [time, is_complete] = outcome.tape_end;
+  const auto& [time, is_complete, raised_timestamp_count] = outcome.tape_end;
   json.write_value("tape_end_time", time ? Cell(*time) : Cell());
   json.write_value("is_tape_complete", is_complete ? Cell(*is_complete) : Cell());
+  json.write_count("raised_timestamp_count", time ? std::optional(raised_timestamp_count) : std::nullopt);
   json.write_value("is_final", outcome.is_final);
   if (!outcome.stop_reason.empty()) json.write_value("stop_reason", outcome.stop_reason);
 }

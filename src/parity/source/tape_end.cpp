@@ -34,7 +34,8 @@ TapeEnd read_tape_end(const RunArchive& archive) {
           source.read_chunks(PartitionSet().set(kMarketWidePartition)).chunks[kMarketWidePartition]);
       if (!manifest->info.is_last) continue;
       const bool is_known = is_complete || archive.get_spec().get_clock_config().end_time == kNever;
-      return {get_key_time(manifest->last_key), is_known ? std::optional(is_complete) : std::nullopt};
+      return {get_key_time(manifest->last_key), is_known ? std::optional(is_complete) : std::nullopt,
+              manifest->raised_timestamp_count};
     }
   } catch (const Error& error) {
     log_error("the end of the tape is unknown: {}", error.what());

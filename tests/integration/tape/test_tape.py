@@ -55,6 +55,8 @@ def compute_summary(content):
         "byte_count": len(content),
         "first_timestamp": timestamps[0],
         "last_timestamp": timestamps[-1],
+        "raised_timestamp_count": 0,
+        "max_timestamp_regression": 0,
         "peak_second": find_peak(10**9),
         "peak_millisecond": find_peak(10**6),
         "system_events": {chr(message[11]): time for message, time in zip(messages, timestamps) if message[:1] == b"S"},

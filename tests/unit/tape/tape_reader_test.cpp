@@ -127,6 +127,23 @@ TEST_P(TapeReaderTest, ReturnsValidMessagesBeforeWrongLength) {
   EXPECT_EQ(result.messages.size(), 20'000 * kFrameSize);
 }
 
+TEST_P(TapeReaderTest, ReturnsValidMessagesBeforeTimestampThatGoesBackTooFar) {
+  Bytes tape = make_tape(40'000);
+  // The following message has the timestamp 20,001.
+  const auto set_timestamp = [&](Timestamp time) {
+    itch::set_key(&tape[20'000 * kFrameSize + wire::kLengthPrefixSize], static_cast<TapeKey>(time) << 16);
+  };
+  set_timestamp(20'001 + kMaxTimestampRegression);
+  EXPECT_EQ(read_tape(tape).error, "");
+  set_timestamp(20'002 + kMaxTimestampRegression);
+  const Result result = read_tape(tape);
+  EXPECT_TRUE(result.error.starts_with(format_error(20'001,
+                                                    "the timestamp 00:00:00.000020001 is 100.000001ms before the "
+                                                    "timestamp 00:00:00.100020002 of message index 20000;")))
+      << result.error;
+  EXPECT_EQ(result.messages.size(), 20'001 * kFrameSize);
+}
+
 TEST_P(TapeReaderTest, DetectsTruncationAtEveryOffset) {
   const Bytes first_member = compress_members(GetParam(), make_tape(2), SIZE_MAX);
   const Bytes file = compress_members(GetParam(), make_tape(3), 2 * kFrameSize);

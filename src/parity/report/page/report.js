@@ -163,6 +163,7 @@ function listNotices() {
   return [
     stopReason && `The run stopped early: ${stopReason}.`,
     isTapeComplete === false && `The tape ends${tapeEndTime == null ? "" : ` at ${formatTime(tapeEndTime)}`} without system event C, so it may be truncated.`,
+    run.run.raised_timestamp_count > 0 && `Timestamps that went back on the tape, and were raised to the highest before them: ${formatNumber(run.run.raised_timestamp_count)}.`,
   ];
 }
 
