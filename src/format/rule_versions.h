@@ -23,7 +23,7 @@ struct RuleVersions {
 // stored session's inputs with its normalization, delay and digest rules, so keep the older versions of those three and
 // select them by SessionHeader::rules.
 inline constexpr RuleVersions kCurrentRules{
-    .matching = 4,
+    .matching = 5,
     .normalization = 2,
     .delay = 1,
     .digest = 2,

@@ -30,7 +30,7 @@ class CommandMatcher : public TapeMatcher {
                  command.order.arrival_time, applied_time_, request_.target_time);
     advance_time(command.order.arrival_time);
     cause_ = {command.order.arrival_time, ReportPhase::kInbound, command.inbound_index};
-    is_before_open_ = command.is_before_open;
+    is_hold_active_ = command.is_before_open;
     const OrderMessage& message = command.order.message;
     switch (message.action) {
       case OrderAction::kEnter:
@@ -110,6 +110,7 @@ class CommandMatcher : public TapeMatcher {
     const auto [queue, resting_order] = find_order(message.existing_token);
     if (queue == nullptr) return;
     RestingOrder old_order = *resting_order;
+    is_hold_active_ |= queue == &get_held_orders(old_order.get_side());
     queue->erase(resting_order);
     RestingOrder order = create_order(message, old_order.side_code, old_order.filled_shares);
     if (is_cross_only(old_order.time_in_force)) order.time_in_force = old_order.time_in_force;
@@ -184,7 +185,7 @@ class CommandMatcher : public TapeMatcher {
         return cancel_shares(order, cancel_reason::kSelfMatch);
       }
     }
-    if (order.time_in_force == kDay && (is_before_open_ || cause_.time >= get_close_time())) {
+    if (order.time_in_force == kDay && (is_hold_active_ || cause_.time >= get_close_time())) {
       insert_order(get_held_orders(order.get_side()), order);
       min_deadline_ = find_next_deadline();
       return;
@@ -205,7 +206,7 @@ class CommandMatcher : public TapeMatcher {
     min_deadline_ = std::min(min_deadline_, limit_to_slice(request_, get_cross_time(request_, order) + kMaxCrossDelay));
   }
 
-  bool is_before_open_ = false;  // Of the current command.
+  bool is_hold_active_ = false;  // The current command arrives before the open, or replaces a held order.
 };
 
 void forecast_reports(const BookHistory& history, const MatchRequest& request, MatchResult& result) {

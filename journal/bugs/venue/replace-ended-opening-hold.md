@@ -1,9 +1,14 @@
-# The manual did not say that a Replace after `Q` ends the opening hold
+# A Replace after `Q` ended the opening hold
 
-Found by the tester of outside clients, a model. The behaviour is unchanged.
+**Found by** the tester of outside clients, a model.
 
-- **Symptom.** A held day order that was replaced between system event `Q` and its opening cross traded at once. The manual said that a held order can be changed, and trades only in its cross.
-- **Cause.** A Replace is a new order with a new arrival time, and only an order that arrives before `Q` is held. The naive venue of the tests has the same rule. The manual left it implicit.
-- **Decision.** The manual states the rule. Keeping the hold would let a Replace join a cross that an Enter at the same time cannot join. It would also be a new version
-  of the matching rules, with which no stopped run resumes.
-- **Test.** `test_replace_of_a_held_order_is_held_only_before_the_open`.
+**Symptom.** A held day order that was replaced between system event `Q` and its opening cross traded at once, at another price than the cross.
+
+**Cause.** The hold depended only on the arrival time, and a Replace has a new one. The naive venue of the tests had the same rule, so the oracle test agreed.
+
+**First decision, which was wrong.** The manual stated the rule and the behaviour stayed, because a Replace could otherwise join a cross that an Enter at the same time cannot join, and because a new
+matching version stops runs from resuming. But a strategy cannot know whether its Replace arrives just before or just after `Q`, so a few microseconds of delay decided between two prices.
+
+**Fix.** A day order that replaces a held order is held. Modify and Cancel already kept the hold, and so did a Replace before the closing cross. This is version 5 of the matching rules.
+
+**Tests.** `test_replace_of_a_held_order_keeps_its_hold_until_the_cross` replaces the test of the former rule. The oracle test covers the other cases with the corrected naive venue.

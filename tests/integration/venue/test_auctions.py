@@ -113,13 +113,12 @@ def test_documented_pandas_calls_keep_the_ticker_na(tmp_path, run, file_format):
     assert list(table["symbol"].dropna()) == ["NA"] * 7 and table["fee"].sum() == 0.10236
 
 
-@pytest.mark.parametrize("replace_time, expected_fill",
-                         [("09:29:59", (60, 10.02, "O")), ("09:30:00.4", (60, 10.01, "R"))])
-def test_replace_of_a_held_order_is_held_only_before_the_open(tmp_path, replace_time, expected_fill):
+@pytest.mark.parametrize("replace_time", ["09:29:59", "09:30:00", "09:30:00.4"])
+def test_replace_of_a_held_order_keeps_its_hold_until_the_cross(tmp_path, replace_time):
     (tmp_path / "day.itch").write_bytes(TAPE)
     (tmp_path / "orders.csv").write_text("time,action,client_order_id,symbol,side,price,quantity,time_in_force\n"
                                          f"09:20:00,submit,1,NA,buy,11,50,day\n{replace_time},modify,1,,,11,60,\n")
     run = run_spec(tmp_path, "day.itch", '[[strategy]]\ntype = "scripted"\nparameters.orders_file = "orders.csv"\n',
                    command="backtest")
     assert [(row["quantity"], row["price"], row["code"]) for row in export_rows(run, "sim", "reports")
-            if row["type"] == "filled"] == [expected_fill]
+            if row["type"] == "filled"] == [(60, 10.02, "O")]

@@ -498,7 +498,8 @@ class NaiveVenue {
         return report_cancel(order, order.open_shares, 'Q');
       }
     }
-    order.awaited_cross = message.time_in_force == 99'998 && has_seen('S') && !has_seen('Q') ? 'O' : 0;
+    const bool awaits_open = order.awaited_cross == 'O' || (has_seen('S') && !has_seen('Q'));
+    order.awaited_cross = message.time_in_force == 99'998 && awaits_open ? 'O' : 0;
     if (message.time_in_force == 99'998 && has_seen('M')) order.awaited_cross = 'C';
     order.was_above_bid = false;
     if (order.awaited_cross == 0 && order.only_cross == 0 && !stock.is_halted()) {
