@@ -89,6 +89,9 @@ def print_measurements(program: Path, output_directory: Path, counters: dict[str
               f"{session.get('feed_wait_ns', 0) / 1e9:.1f} s waiting for feed")
     for path, stalls in status.get("stalls", {}).items():
         print(f"longest stall of each {path} session:", format_counters(stalls, "", 1))
+    # A build that is compared with this one may not record a profile.
+    if (output_directory / "profile.json").exists():
+        print(subprocess.check_output([program, "profile", output_directory], text=True))
     size = sum(path.stat().st_size for path in (output_directory / "journal").rglob("*"))
     print(f"journal: {size / 3e9:.2f} GB per copy, sealed after {status['elapsed_seconds']:.1f} s")
 

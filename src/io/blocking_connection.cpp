@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/profiling/send_timer.h"
 #include "io/event_loop.h"
 #include "io/io_intervals.h"
 
@@ -24,7 +25,8 @@ BlockingConnection::BlockingConnection(Endpoint endpoint, Duration timeout)
 
 bool BlockingConnection::send_output() {
   if (!output_.empty() && can_transfer(faults_.is_send_blocked)) {
-    const std::size_t size = check_transfer(send(socket_.get(), output_.data(), output_.size(), MSG_NOSIGNAL));
+    const std::size_t size =
+        check_transfer(time_send([&] { return send(socket_.get(), output_.data(), output_.size(), MSG_NOSIGNAL); }));
     output_.erase(output_.begin(), output_.begin() + static_cast<std::ptrdiff_t>(size));
   }
   return output_.empty();

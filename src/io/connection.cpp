@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/profiling/send_timer.h"
 #include "io/io_intervals.h"
 
 namespace lomond {
@@ -56,7 +57,8 @@ void Connection::flush_output() {
   if (get_backlog_size() > 0 && faults_.is_send_blocked) {
     if (!fault_retry_.is_scheduled()) fault_retry_.schedule_once(kSocketRetryDelay);
   } else if (get_backlog_size() > 0) {
-    const ssize_t size = send(socket_.get(), &output_[sent_size_], get_backlog_size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    const ssize_t size = time_send(
+        [&] { return send(socket_.get(), &output_[sent_size_], get_backlog_size(), MSG_NOSIGNAL | MSG_DONTWAIT); });
     if (size < 0 && errno != EAGAIN && errno != EINTR) return close(std::generic_category().message(errno));
     sent_size_ += std::max<ssize_t>(size, 0);
     if (sent_size_ >= get_backlog_size()) {

@@ -11,8 +11,6 @@
 
 namespace lomond {
 
-Timestamp get_monotonic_time() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
-
 void sleep_for(Duration duration) { std::this_thread::sleep_for(std::chrono::nanoseconds(duration)); }
 
 EventLoop::EventLoop()

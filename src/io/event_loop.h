@@ -8,13 +8,12 @@
 #include <mutex>
 #include <vector>
 
+#include "base/clock.h"
 #include "io/file.h"
 #include "lomond/types.h"
 
 namespace lomond {
 
-// CLOCK_MONOTONIC in nanoseconds.
-Timestamp get_monotonic_time();
 void sleep_for(Duration duration);
 
 class Timer;

@@ -36,12 +36,6 @@ void set_thread_cores(const CoreList& cores, pid_t thread_id) {
   if (!cores.empty()) sched_setaffinity(thread_id, sizeof(set), &set);
 }
 
-std::int64_t get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * std::nano::den + time.tv_nsec;
-}
-
 void set_thread_class(ThreadClass thread_class, pid_t thread_id) {
   constexpr int kBulkNiceness = 5;
   const int niceness = getpriority(PRIO_PROCESS, thread_id);

@@ -23,7 +23,4 @@ CoreList get_thread_cores();
 void set_thread_cores(const CoreList& cores, pid_t thread_id = 0);
 void set_thread_class(ThreadClass thread_class, pid_t thread_id = 0);
 
-// In nanoseconds.
-std::int64_t get_thread_cpu_time();
-
 }  // namespace lomond

@@ -10,7 +10,7 @@ namespace {
 // Regular expressions for paths in the output directory. docs/reference/formats.md and docs/internals/journal.md
 // describe the files.
 constexpr std::string_view kTopFilePattern =
-    R"(annotations\.txt|endpoints\.json|(launch|placement|status)\.bin|report\.html|spec\.toml|summary\.json|)"
+    R"(annotations\.txt|(endpoints|profile)\.json|(launch|placement|status)\.bin|report\.html|spec\.toml|summary\.json|)"
     R"(table\.txt|verdicts\.jsonl)";
 constexpr std::string_view kSubdirectoryPattern =
     R"(builds|inputs|journal(\.partial)?|logs|old-disks|pending-results|served-replicas|unpacked(/package-data)?)";

@@ -1,6 +1,7 @@
 #include "runtime/session.h"
 
 #include "base/counters.h"
+#include "base/profiling/activity_timer.h"
 #include "io/event_loop.h"
 #include "journal/last_record.h"
 #include "runtime/stream/halt_error.h"
@@ -72,6 +73,8 @@ std::optional<SessionEnd> Session::read_end() {
 
 void Session::start_or_recover(SliceSource& slices) {
   is_recovering_ = sink_->get_record_count() > 1;
+  std::optional<ScopedActivity> activity;
+  if (is_recovering_) activity.emplace(Activity::kRecovery);
   runner_.emplace(setup_.header, construct_strategy(setup_.create_strategy, monitor_), monitor_);
   const std::uint64_t first_record_index = is_recovering_ ? restore_checkpoint(slices) : 1;
   if (!queue_) {

@@ -15,6 +15,11 @@ struct NodeSummary {
   std::uint32_t restart_count = 0;
 };
 
+struct SessionTiming {
+  std::string stream;
+  std::vector<CounterValue> counters;
+};
+
 // What the run is waiting for. Both members are empty while nothing is known, and after the run.
 struct Bottleneck {
   std::string kind;  // machine, link, disk or strategy.

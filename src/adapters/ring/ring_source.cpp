@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/counters.h"
+#include "base/profiling/activity_timer.h"
 #include "book/image_format.h"
 #include "book/partition_normalizer.h"
 #include "feed/storage/chunk_source.h"
@@ -118,12 +119,10 @@ const SliceDescriptor& RingSource::wait_for_slice(SliceIndex index) {
     const auto has_moved = [&] { return page_.move_count != move_count; };
     const RingWindow& window = ring_.windows[page_.window_index];
     if (window.published_end <= index) {
-      static Counter& wait_time = get_counter("feed_wait_ns");
-      const Timestamp start_time = get_monotonic_time();
+      const ScopedActivity activity(Activity::kFeed);
       end_ = index + 1;
       if (!options_.has_ticks) wake_host();
       window.slice_signal.wait_until([&] { return window.published_end > index || has_moved(); });
-      wait_time += get_monotonic_time() - start_time;
     }
     // The host keeps only the slices that a window had published when the worker left it.
     const Extent descriptor = window.descriptors[index % kMaxRetainedSlices];

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/profiling/activity_timer.h"
 #include "runtime/stream/halt_error.h"
 
 namespace lomond {
@@ -19,6 +20,7 @@ void RemoteVenue::start_exchange(const ExchangeRequest& request) {
 }
 
 const ExchangeReply* RemoteVenue::exchange_orders(const ExchangeRequest& request) {
+  const ScopedActivity activity(Activity::kGateway);
   const Timestamp start_time = get_monotonic_time();
   if (!is_request_sent_) start_exchange(request);
   is_request_sent_ = false;
@@ -29,7 +31,6 @@ const ExchangeReply* RemoteVenue::exchange_orders(const ExchangeRequest& request
   }
   const std::uint64_t duration = get_monotonic_time() - start_time;
   ++exchange_count_;
-  exchange_time_ += duration;
   if (duration > longest_time_) longest_time_ = duration;
   return &parser_.reply;
 }

@@ -31,7 +31,6 @@ class RemoteVenue final : public VenueLink {
   ReplyParser parser_;
   bool is_request_sent_ = false;
   Counter& exchange_count_ = get_counter("venue_exchanges");
-  Counter& exchange_time_ = get_counter("exchange_wait_ns");
   Counter& longest_time_ = get_counter("peak_exchange_wait_ns");
 };
 

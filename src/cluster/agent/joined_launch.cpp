@@ -72,7 +72,7 @@ void JoinedLaunch::send_progress() {
     const MachineProgress progress = member_.collect_progress(watcher.cursor);
     watcher.has_final_progress = progress.has_stopped;
     const bool has_news = progress.configuration || progress.has_stopped || !progress.nodes.empty() ||
-                          !progress.notes.empty() || !progress.counters.empty() || !progress.session_timings.empty();
+                          !progress.notes.empty() || !progress.counters.empty() || !progress.sessions.empty();
     if (!has_news && now - watcher.send_time < kControlHeartbeatInterval) continue;
     watcher.send_time = now;
     send_agent_reply(*agent_.server.find_channel(channel_id), progress);

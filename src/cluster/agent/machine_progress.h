@@ -3,6 +3,7 @@
 
 #include "cluster/controller/machine_health.h"
 #include "cluster/supervisor/control_messages.h"
+#include "telemetry/machine_usage.h"
 
 namespace lomond {
 
@@ -25,6 +26,13 @@ struct Warning {
 // A SessionAssignment means that the session is sealed.
 using MachineNote = std::variant<Annotation, Warning, SessionAssignment>;
 
+// Since the machine joined the launch.
+struct MachineMeasurement {
+  Duration elapsed = 0;
+  MachineUsage usage;
+  HopLatencies hop_latencies;
+};
+
 struct MachineProgress {
   LaunchNumber launch = 0;
   MachineIncarnation incarnation = 0;
@@ -39,7 +47,8 @@ struct MachineProgress {
   std::uint64_t first_note_index = 0;
   std::vector<MachineNote> notes;
   std::vector<CounterValue> counters;
-  std::vector<SessionTiming> session_timings;
+  std::vector<SessionMeasurement> sessions;
+  std::optional<MachineMeasurement> measurement;
 };
 
 // The launcher receives at most 500 messages a second, whatever the number of machines.

@@ -3,8 +3,10 @@
 namespace lomond {
 namespace {
 constexpr int kIntervalsPerCounterUpdate = 5;
-// Only the final status shows the sessions' counters. This limits what a lost machine takes with it.
+constexpr Duration kMinMeasurementInterval = 200 * kMillisecond;
+// It bounds the age of the profile's sessions, and what a lost machine takes with it.
 constexpr int kIntervalsPerSessionUpdate = 50;
+constexpr Duration kMinUpdateIntervalPerSession = kMillisecond;
 }  // namespace
 
 void NodeLedger::add_node(const NodeSpec& spec, const NodeHealth& health) {
@@ -66,7 +68,11 @@ void NodeLedger::record_status(Entry& entry, const NodeStatus& status) {
   notes_.insert(notes_.end(), status.annotations.begin(), status.annotations.end());
   for (const std::string& warning : status.warnings) notes_.emplace_back(Warning{{status.tape_time, warning}});
   notes_.insert(notes_.end(), status.sealed_sessions.begin(), status.sealed_sessions.end());
-  for (const auto& [stream, counters] : status.session_timings) add_counters(session_totals_[stream], counters);
+  for (const SessionMeasurement& session : status.sessions) {
+    session_totals_[session.stream].add_measurement(session);
+    hop_latencies_.add_latencies(session.hop_latencies);
+  }
+  hop_latencies_.add_latencies(status.hop_latencies);
   entry.counters = status.counters;
 
   NodeProgress& node = entry.progress;
@@ -128,10 +134,16 @@ void NodeLedger::collect_changes(Cursor& cursor, Duration interval, MachineProgr
       if (is_new || std::exchange(sent->second, value) != value) progress.counters.push_back({name, value});
     }
   }
+  if (progress.has_stopped || (!progress.counters.empty() && now >= cursor.next_measurement_time)) {
+    cursor.next_measurement_time = now + kMinMeasurementInterval;
+    progress.measurement = {now - start_time_, read_machine_usage(), hop_latencies_};
+    progress.measurement->usage.add_usage(start_usage_, -1);
+  }
   if (progress.has_stopped || now >= cursor.next_session_time) {
-    cursor.next_session_time = now + kIntervalsPerSessionUpdate * interval;
-    for (const auto& [stream, counters] : session_totals_)
-      progress.session_timings.push_back({stream, list_counters(counters)});
+    cursor.next_session_time = now + std::max(kIntervalsPerSessionUpdate * interval,
+                                              kMinUpdateIntervalPerSession * std::ssize(session_totals_));
+    for (const auto& [stream, totals] : session_totals_)
+      progress.sessions.push_back({stream, list_counters(totals.counters), totals.hop_latencies});
   }
 }
 

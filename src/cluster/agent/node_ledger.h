@@ -14,6 +14,7 @@ class NodeLedger {
     std::uint64_t note_count = 0;
     CounterTotals counters;
     Timestamp next_counter_time = 0;
+    Timestamp next_measurement_time = 0;
     Timestamp next_session_time = 0;
   };
 
@@ -50,7 +51,10 @@ class NodeLedger {
   std::uint64_t revision_ = 0;
   std::vector<MachineNote> notes_;
   CounterTotals ended_counters_;
-  std::map<std::string, CounterTotals> session_totals_;  // By stream.
+  std::map<std::string, SessionTotals> session_totals_;  // By stream.
+  HopLatencies hop_latencies_;
+  const Timestamp start_time_ = get_monotonic_time();
+  const MachineUsage start_usage_ = read_machine_usage();
 };
 
 }  // namespace lomond

@@ -7,6 +7,7 @@
 #include "base/diagnostic.h"
 #include "base/log.h"
 #include "cluster/launcher/fault_schedule.h"
+#include "cluster/launcher/progress/profile_recorder.h"
 #include "cluster/launcher/progress/run_tracker.h"
 #include "cluster/launcher/progress/seal_tracker.h"
 #include "cluster/supervisor/control_intervals.h"
@@ -133,6 +134,7 @@ class Launcher {
                             },
                             [&](const SessionAssignment& session) {
                               seals_.add_seal(session);
+                              profile_.add_seal(session, get_monotonic_time());
                               sealing_machines_[session.strategy_index] = setup_.machines[machine].name;
                             }},
                  note);
@@ -198,6 +200,7 @@ class Launcher {
     status_.counters = list_counters(totals);
     try {
       write_run_status(archive_.get_directory(), status_);
+      profile_.update_profile(status_, now);
     } catch (const std::exception& error) {
       if (!std::exchange(has_status_error_, true)) log_error("`lomond status` may be out of date: {}", error.what());
     }
@@ -222,6 +225,7 @@ class Launcher {
   const LaunchSetup& setup_ = deployment_->get_launch_plan().setup;
   const Configuration& configuration_ = deployment_->get_configuration();
   RunTracker tracker_{deployment_->get_launch_plan(), configuration_};
+  ProfileRecorder profile_{deployment_->get_launch_plan(), configuration_, tracker_, archive_.get_directory()};
   FaultSchedule faults_;
   SealTracker seals_;
   std::map<std::uint32_t, std::string> sealing_machines_;  // By strategy.

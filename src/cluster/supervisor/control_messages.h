@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/counters.h"
+#include "base/profiling/commit_hops.h"
 #include "cluster/controller/configuration.h"
 #include "cluster/placement/suspension.h"
 #include "io/channel.h"
@@ -43,9 +44,10 @@ constexpr std::uint64_t combine_counter(std::string_view name, std::uint64_t fir
 }
 
 // Physical measurements of a session.
-struct SessionTiming {
+struct SessionMeasurement {
   std::string stream;
   std::vector<CounterValue> counters;
+  HopLatencies hop_latencies;
 };
 
 // It limits the resolution of the stalls in a run's status.
@@ -67,7 +69,8 @@ struct NodeStatus {
   std::vector<ReportedPosition> session_positions;  // In the order of NodeSpec::sessions.
   std::vector<CounterValue> counters;               // Since the process started.
   std::vector<Annotation> annotations;              // Since the previous status.
-  std::vector<SessionTiming> session_timings;       // Likewise.
+  std::vector<SessionMeasurement> sessions;         // Likewise.
+  HopLatencies hop_latencies;                       // Likewise, without those of the sessions.
   std::vector<std::string> warnings;                // Likewise. The launcher prints them.
 
   std::vector<SessionAssignment> sealed_sessions;  // Since the previous status.

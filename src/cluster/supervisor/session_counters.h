@@ -15,6 +15,15 @@ using CounterTotals = std::map<std::string, std::uint64_t>;
 void add_counters(CounterTotals& totals, const std::vector<CounterValue>& counters);
 std::vector<CounterValue> list_counters(const CounterTotals& totals);
 
+// Of one session, over its processes.
+struct SessionTotals {
+  CounterTotals counters;
+  HopLatencies hop_latencies;
+  std::size_t machine_count = 0;  // Only the launcher counts them.
+
+  void add_measurement(const SessionMeasurement& measurement);
+};
+
 // Each has its own table for a session.
 enum class CounterWriter : std::uint8_t { kWorker, kHost };
 
@@ -25,6 +34,8 @@ class SessionCounterTable {
 
   CounterTable& operator*() const { return *mapping_.get_data<CounterTable>(); }
   CounterTable* operator->() const { return mapping_.get_data<CounterTable>(); }
+  // Only for CounterWriter::kWorker.
+  HopHistograms& get_hop_histograms() const;
 
  private:
   SharedMapping mapping_;
@@ -38,11 +49,11 @@ class SessionCounters {
   int get_descriptor() const { return file_.get(); }
   // Call it when the host's process starts, because a status has the totals since then.
   void reset_totals() { totals_.clear(); }
-  // Adds the sessions' totals to status.counters, and their unreported increments to status.session_timings.
+  // Adds the sessions' totals to status.counters, and their unreported increments to status.sessions.
   void complete_status(NodeStatus& status);
 
  private:
-  std::vector<SessionTiming> take_increments();
+  std::vector<SessionMeasurement> take_increments();
 
   FileDescriptor file_;
   SharedMapping tables_;

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
+#include "base/profiling/send_timer.h"
 #include "io/injected_faults.h"
 
 namespace lomond {
@@ -71,7 +72,8 @@ void DatagramSocket::flush_packets() {
     batch.set_entry(index, queued_packets_[index].destination, &queued_bytes_[offset], queued_packets_[index].size);
   }
   for (std::size_t index = 0; index < count;) {
-    const int sent_count = sendmmsg(socket_.get(), &batch.headers[index], count - index, MSG_DONTWAIT);
+    const int sent_count =
+        time_send([&] { return sendmmsg(socket_.get(), &batch.headers[index], count - index, MSG_DONTWAIT); });
     // The send buffer fills when a burst outruns the network interface, and drains at line rate.
     pollfd writability{socket_.get(), POLLOUT};
     if (sent_count < 0 && errno == EAGAIN && poll(&writability, 1, kSendTimeoutMs) > 0) continue;

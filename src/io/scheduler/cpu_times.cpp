@@ -28,12 +28,15 @@ CoreTimes read_core_times(const CoreList& cores) {
   std::getline(statistics, line);  // The sum of all cores.
   CoreTimes times;
   while (std::getline(statistics, line) && line.starts_with("cpu")) {
-    std::int64_t core = 0, user = 0, nice = 0, system = 0, idle = 0, io_wait = 0, interrupt = 0, soft_interrupt = 0;
+    std::int64_t core = 0, user = 0, nice = 0, system = 0, idle = 0, io_wait = 0, interrupt = 0, soft_interrupt = 0,
+                 steal = 0;
     std::istringstream(line.substr(3)) >> core >> user >> nice >> system >> idle >> io_wait >> interrupt >>
-        soft_interrupt;
+        soft_interrupt >> steal;
     if (std::ranges::count(cores, core) == 0) continue;
     times.busy += (user + nice + system + interrupt + soft_interrupt) * tick;
     times.idle += (idle + io_wait) * tick;
+    times.disk_wait += io_wait * tick;
+    times.stolen += steal * tick;
   }
   return times;
 }

@@ -12,10 +12,11 @@ namespace lomond {
 std::optional<Duration> read_process_cpu_time(pid_t process_id);
 std::optional<Duration> read_thread_cpu_time(pid_t thread_id);
 
-// Time that a hypervisor has withheld is in neither.
 struct CoreTimes {
   Duration busy = 0;
   Duration idle = 0;
+  Duration disk_wait = 0;  // Part of `idle`.
+  Duration stolen = 0;     // Withheld by a hypervisor.
 };
 
 // Returns the sums for `cores`.

@@ -126,6 +126,7 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
     auto& client = static_cast<Client&>(*writer);
     const ByteSpan payload = client.mailbox.get_payload();
     if (!accept_request(client, payload.size())) continue;
+    client.mailbox.round_time = now;
     if (client.record_parts.empty()) {
       client.writer->append_record(payload);
     } else {
@@ -153,6 +154,7 @@ void MailboxRelay::queue_reply(Client& client) {
 void MailboxRelay::send_reply(Client& client) {
   client.state = State::kIdle;
   client.mailbox.status = client.writer ? client.writer->get_status() : StreamWriter::Status();
+  client.mailbox.commit_time = client.commit_time;
   client.mailbox.request.store(RelayRequest::kNone, std::memory_order_release);
   const double slack = client.has_steps() ? client.progress - std::ranges::min(min_progress_) : client.progress;
   environment_.wake_writer(client.index, std::max(slack, 0.0));

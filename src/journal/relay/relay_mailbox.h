@@ -20,6 +20,8 @@ struct RelayMailbox {
   std::atomic<std::uint16_t> payload_size;
   std::atomic<double> progress;  // See RoundPolicy.
   StreamWriter::Status status;
+  Timestamp round_time;   // With a reply: when the record left the relay,
+  Timestamp commit_time;  // and when the relay learnt of its commit.
   std::array<std::uint8_t, UINT16_MAX> payload;
 
   ByteSpan get_payload() const { return ByteSpan(payload).first(payload_size); }

@@ -3,6 +3,8 @@
 #include <sys/eventfd.h>
 
 #include "base/planted_bug.h"
+#include "base/profiling/activity_timer.h"
+#include "base/profiling/commit_hops.h"
 #include "io/injected_faults.h"
 #include "io/local_socket.h"
 #include "journal/batch_source.h"
@@ -45,18 +47,23 @@ class MailboxClient {
   void send_request(RelayRequest request, ByteSpan payload, double progress) {
     // The relay may belong to a host that has no such fault.
     while (faults_.is_send_blocked || faults_.is_receive_blocked) sleep_for(kMaxRelayRetryDelay);
+    append_time_ =
+        request == RelayRequest::kRecordEnd && progress != kBackgroundProgress ? get_monotonic_time() : kNever;
     mailbox_.post_request(request, payload, progress);
     if (doorbell_.announce_request(welcome_.mailbox_index, progress)) eventfd_write(wakeup_.get(), 1);
   }
 
   // Returns nullopt if the relay has ended.
   std::optional<StreamWriter::Status> wait_for_reply() {
+    const ScopedActivity activity(Activity::kCommit);
+    const Timestamp wait_time = get_monotonic_time();
     const auto has_reply = [this] { return mailbox_.request == RelayRequest::kNone; };
     while (!turn_signal_.wait_for(kRelayCheckPeriod, has_reply)) {
       if (is_closed_by_peer(socket_)) return std::nullopt;
       doorbell_.announce_request(welcome_.mailbox_index, kRealTimeProgress);
       eventfd_write(wakeup_.get(), 1);
     }
+    record_commit({append_time_, mailbox_.round_time, mailbox_.commit_time, wait_time});
     return mailbox_.status;
   }
 
@@ -72,6 +79,7 @@ class MailboxClient {
   RelayMailbox& mailbox_ = *mailbox_mapping_.get_data<RelayMailbox>();
   RelayDoorbell& doorbell_ = *doorbell_mapping_.get_data<RelayDoorbell>();
   const InjectedFaults& faults_ = get_injected_faults();
+  Timestamp append_time_ = kNever;  // Of the requested record, if it is a dependent commit.
 };
 
 // Writes one record or the seal at a time, through whichever process has the relay.
@@ -101,6 +109,7 @@ class RelayedWriter {
   static constexpr std::size_t kPartSize = sizeof(RelayMailbox::payload);
 
   StreamWriter::Status open_mailbox() {
+    const ScopedActivity activity(Activity::kCommit);
     for (Duration delay = kMillisecond;; delay = std::min(2 * delay, kMaxRelayRetryDelay)) {
       mailbox_.reset();
       const WriterHello hello{relayed_.stream, choose_epoch_number(), relayed_.host_id, relayed_.has_steps};

@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "base/clock.h"
 #include "base/codec.h"
+#include "base/profiling/commit_hops.h"
 
 namespace lomond::journal {
 namespace {
@@ -74,7 +76,9 @@ TaskRunner::Completion WriteAheadLog::write_queued_updates() {
     file_sizes_[file] = end_offset + std::min(end_offset, kMaxLogGrowth);
     frame.resize(file_sizes_[file] - offset_);
   }
+  const Timestamp start_time = get_monotonic_time();
   disk_.write_bytes(file, std::exchange(offset_, end_offset), frame);
+  get_hop_histograms().add_sample(CommitHop::kFlush, get_monotonic_time() - start_time);
   ++write_count_;
   return [this, end_offset, generation = writing_.generation, size = writing_.update_size, states = writing_.states] {
     LOMOND_CHECK(size <= backlog_size_, "log write size={} exceeds backlog_size={}", size, backlog_size_);

@@ -14,6 +14,7 @@
 #include "adapters/session/remote_venue.h"
 #include "base/log.h"
 #include "base/planted_bug.h"
+#include "base/profiling/activity_timer.h"
 #include "cluster/supervisor/session_counters.h"
 #include "feed/glimpse/glimpse_client.h"
 #include "feed/storage/journal_slice_source.h"
@@ -81,6 +82,7 @@ class Worker {
     } else if (CheckWriter writer(store_, stream_); !writer.has_result()) {
       run_check(setup, writer);
     }
+    stop_activity_timer();
     exit_strategy_process(get_page().monitor);
   }
 
@@ -199,6 +201,8 @@ void run_worker_process() {
   const SessionCounterTable counters(FileDescriptor(kCountersDescriptor).get(), launch.session_index,
                                      CounterWriter::kWorker);
   use_counter_table(*counters);
+  use_hop_histograms(counters.get_hop_histograms());
+  start_activity_timer();
   Worker worker(std::move(launch));
   run_with_error_recording(worker.get_page().monitor, [&] { worker.run_to_end(); });
   __builtin_unreachable();

@@ -100,6 +100,7 @@ void NodeContext::send_status() {
                                                  : std::string(get_name(node.role)));
   const std::scoped_lock lock(status_mutex_);
   status_.counters = read_counters();
+  status_.hop_latencies = get_hop_histograms().take_latencies();
   is_log_write_pending() ? log_wait_.begin_wait() : log_wait_.end_wait();
   status_.waits = sample_waits(get_monotonic_time());
   supervisor_.send_message(status_);

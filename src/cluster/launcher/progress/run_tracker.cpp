@@ -1,9 +1,16 @@
 #include "cluster/launcher/progress/run_tracker.h"
 
+#include "base/profiling/send_timer.h"
 #include "cluster/launcher/progress/bottleneck.h"
 #include "runtime/stream/session_reader.h"
 
 namespace lomond {
+namespace {
+
+// The gateways of `lomond serve` hold the window.
+bool has_sessions(const NodeSpec& spec) { return spec.holds_window || spec.role == Role::kHost; }
+
+}  // namespace
 
 std::span<const MachineNote> RunTracker::add_progress(MachineIndex machine, const MachineProgress& progress,
                                                       Timestamp now) {
@@ -17,7 +24,12 @@ std::span<const MachineNote> RunTracker::add_progress(MachineIndex machine, cons
   }
   Totals& totals = totals_[progress.incarnation];
   for (const auto& [name, value] : progress.counters) totals.counters[name] = value;
-  if (!progress.session_timings.empty()) totals.session_timings = progress.session_timings;
+  totals.machine = machine;
+  if (!progress.sessions.empty()) totals.sessions = progress.sessions;
+  if (progress.measurement) {
+    totals.measurement = *progress.measurement;
+    launch_time_ = std::min(launch_time_, now - progress.measurement->elapsed);
+  }
   const std::size_t known_count = std::min(totals.note_count - progress.first_note_index, progress.notes.size());
   totals.note_count = progress.first_note_index + progress.notes.size();
   return std::span(progress.notes).subspan(known_count);
@@ -46,8 +58,7 @@ const NodeProgress& RunTracker::find_slowest_node(bool is_live) const {
   const NodeProgress* slowest = &kNone;
   for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
     const NodeSpec& spec = configuration_.get_spec(plan_.setup, index);
-    if (configuration_.nodes[index].machine == kNoMachine ||
-        (!spec.holds_window && (is_live || spec.role != Role::kHost)))
+    if (configuration_.nodes[index].machine == kNoMachine || !(is_live ? spec.holds_window : has_sessions(spec)))
       continue;
     if (slowest == &kNone || get_node(index).progress < slowest->progress) slowest = &get_node(index);
   }
@@ -160,18 +171,62 @@ CounterTotals RunTracker::sum_counters() const {
 }
 
 std::vector<SessionTiming> RunTracker::list_session_timings() const {
-  std::map<std::string, CounterTotals> sums;
-  for (const auto& [incarnation, totals] : totals_) {
-    for (const auto& [stream, counters] : totals.session_timings) add_counters(sums[stream], counters);
-  }
+  std::map<std::string, SessionTotals> sums = sum_session_totals();
   for (const auto& [session, pace] : paces_) {
     const std::string& name = plan_.cluster.record.spec.strategies[session.second].sim.strategy.name;
-    sums[get_session_stream(get_name(session.first), name)][kLongestStallCounter] = pace.longest_stall / kMillisecond;
+    sums[get_session_stream(get_name(session.first), name)].counters[kLongestStallCounter] =
+        pace.longest_stall / kMillisecond;
   }
   std::vector<SessionTiming> timings;
   timings.reserve(sums.size());
-  for (const auto& [stream, counters] : sums) timings.push_back({stream, list_counters(counters)});
+  for (const auto& [stream, totals] : sums) timings.push_back({stream, list_counters(totals.counters)});
   return timings;
+}
+
+std::map<std::string, SessionTotals> RunTracker::sum_session_totals() const {
+  std::map<std::string, SessionTotals> sums;
+  for (const auto& [incarnation, totals] : totals_) {
+    for (const SessionMeasurement& session : totals.sessions) {
+      SessionTotals& sum = sums[session.stream];
+      sum.add_measurement(session);
+      ++sum.machine_count;
+    }
+  }
+  return sums;
+}
+
+HopLatencies RunTracker::sum_hop_latencies() const {
+  HopLatencies sum;
+  for (const auto& [incarnation, totals] : totals_) sum.add_latencies(totals.measurement.hop_latencies);
+  return sum;
+}
+
+std::vector<MachineRecord> RunTracker::list_machine_usage() const {
+  std::vector<MachineRecord> machines(plan_.setup.machines.size());
+  for (const auto& [incarnation, totals] : totals_) {
+    MachineRecord& machine = machines.at(totals.machine);
+    machine.name = plan_.setup.machines[totals.machine].name;
+    machine.usage.add_usage(totals.measurement.usage);
+    if (const auto counter = totals.counters.find(kSendTimeCounter); counter != totals.counters.end())
+      machine.send_time += static_cast<Duration>(counter->second);
+  }
+  std::erase_if(machines, [](const MachineRecord& machine) { return machine.name.empty(); });
+  return machines;
+}
+
+double RunTracker::get_median_progress() const {
+  std::vector<double> shares;
+  for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
+    if (configuration_.nodes[index].machine != kNoMachine && has_sessions(configuration_.get_spec(plan_.setup, index)))
+      shares.push_back(get_node(index).progress);
+  }
+  std::ranges::sort(shares);
+  return shares.empty() ? 0 : shares[shares.size() / 2];
+}
+
+Timestamp RunTracker::get_first_ready_time(NodeIndex index) const {
+  const auto entry = first_ready_times_.find(index);
+  return entry == first_ready_times_.end() ? kNever : entry->second;
 }
 
 }  // namespace lomond

@@ -4,6 +4,7 @@
 #include "cluster/agent/launch_plan.h"
 #include "cluster/agent/machine_progress.h"
 #include "cluster/supervisor/session_counters.h"
+#include "telemetry/profile_analysis.h"
 #include "telemetry/run_status.h"
 
 namespace lomond {
@@ -30,12 +31,24 @@ class RunTracker {
   CounterTotals sum_counters() const;
   std::vector<SessionTiming> list_session_timings() const;
 
+  // By stream.
+  std::map<std::string, SessionTotals> sum_session_totals() const;
+  HopLatencies sum_hop_latencies() const;
+  std::vector<MachineRecord> list_machine_usage() const;
+  // Of the nodes with sessions.
+  double get_median_progress() const;
+  // Both are kNever before a machine has reported them.
+  Timestamp get_launch_time() const { return launch_time_; }
+  Timestamp get_first_ready_time(NodeIndex index) const;
+
  private:
   // Of one incarnation of a machine.
   struct Totals {
+    MachineIndex machine = 0;
     std::uint64_t note_count = 0;
     CounterTotals counters;
-    std::vector<SessionTiming> session_timings;
+    std::vector<SessionMeasurement> sessions;
+    MachineMeasurement measurement;
   };
 
   struct MachineState {
@@ -62,6 +75,7 @@ class RunTracker {
   std::map<MachineIndex, MachineState> machines_;
   std::map<std::pair<SessionPath, std::uint32_t>, SessionPace> paces_;
   std::map<NodeIndex, Timestamp> first_ready_times_;
+  Timestamp launch_time_ = kNever;
   Timestamp now_ = 0;
 };
 

@@ -1,0 +1,108 @@
+#include "telemetry/profile_text.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace lomond {
+namespace {
+
+using TextRow = std::vector<std::string>;
+
+// The first left_column_count columns are aligned left. A table without rows is empty.
+std::string format_table(const TextRow& headings, std::vector<TextRow> rows, std::size_t left_column_count = 1) {
+  if (rows.empty()) return "";
+  rows.insert(rows.begin(), headings);
+  std::vector<std::size_t> widths(headings.size());
+  for (const TextRow& row : rows) {
+    for (std::size_t index = 0; index < row.size(); ++index) widths[index] = std::max(widths[index], row[index].size());
+  }
+  std::string text = "\n";
+  for (const TextRow& row : rows) {
+    for (std::size_t index = 0; index < row.size(); ++index) {
+      const std::string padding(widths[index] - row[index].size(), ' ');
+      text += (index == 0 ? "" : "  ") + (index < left_column_count ? row[index] + padding : padding + row[index]);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+std::string format_seconds(double seconds) { return seconds < 0 ? "-" : fmt::format("{:.1f} s", seconds); }
+
+std::string format_phases(const RunProfile& profile) {
+  std::vector<TextRow> rows;
+  for (const ProfilePhase& phase : profile.phases) {
+    rows.push_back({phase.name, fmt::format("{} of {} {}", phase.finished_count, phase.count, phase.unit),
+                    phase.last_name, format_seconds(phase.p50_seconds), format_seconds(phase.p90_seconds),
+                    format_seconds(phase.last_seconds)});
+  }
+  return format_table({"PHASE", "FINISHED", "LAST ONE", "HALF", "90%", "LAST"}, rows, 3);
+}
+
+std::string format_usage(const RunProfile& profile) {
+  std::vector<TextRow> rows;
+  const auto add_row = [&](const std::string& name, const UsageShares& usage) {
+    TextRow& row = rows.emplace_back(TextRow{name});
+    for (const double share : {usage.computing, usage.sending, usage.disk, usage.waiting, usage.stolen})
+      row.push_back(fmt::format("{:.1f}%", 100 * share));
+  };
+  add_row("all, until " + format_seconds(profile.usage_end_seconds), profile.usage);
+  if (profile.machine_count > 1) {
+    for (const ProfileMachine& machine : profile.busiest_machines) add_row(machine.name, machine.usage);
+  }
+  std::string text = format_table({"MACHINES", "COMPUTING", "SENDING", "DISK", "WAITING", "STOLEN"}, rows);
+  for (const char* separator = "CPU seconds: "; const auto& [name, seconds] : profile.cpu_seconds)
+    text += fmt::format("{}{} {:.1f}", std::exchange(separator, ", "), name, seconds);
+  return profile.cpu_seconds.empty() ? text : text + '\n';
+}
+
+// The second pair of columns is of the slowest session that commits.
+std::string format_hops(const RunProfile& profile) {
+  const auto session = std::ranges::find_if(profile.slowest_sessions,
+                                            [](const ProfileSession& entry) { return !entry.commit_hops.empty(); });
+  TextRow headings{"COMMIT HOP", "COUNT", "P50", "P99"};
+  if (session != profile.slowest_sessions.end())
+    headings.insert(headings.end(), {fmt::format("{}/{} P50", session->path, session->strategy), "P99"});
+  std::vector<TextRow> rows;
+  const auto add_latencies = [&](const ProfileHop& hop) {
+    for (const double latency : {hop.p50_us, hop.p99_us}) rows.back().push_back(fmt::format("{:.0f} us", latency));
+  };
+  for (const ProfileHop& hop : profile.commit_hops) {
+    rows.push_back({hop.name, std::to_string(hop.count)});
+    add_latencies(hop);
+    if (session == profile.slowest_sessions.end()) continue;
+    const auto own_hop = std::ranges::find(session->commit_hops, hop.name, &ProfileHop::name);
+    if (own_hop != session->commit_hops.end()) add_latencies(*own_hop);
+  }
+  return format_table(headings, rows);
+}
+
+std::string format_sessions(const RunProfile& profile) {
+  std::vector<TextRow> rows;
+  const auto add_row = [&](TextRow row, const SessionSeconds& seconds) {
+    for (const double part : {seconds.compute, seconds.commit, seconds.gateway, seconds.feed, seconds.fault})
+      row.push_back(format_seconds(part));
+    rows.push_back(std::move(row));
+  };
+  for (const ProfileSession& session : profile.slowest_sessions) {
+    add_row(
+        {session.path + "/" + session.strategy, session.machine, session.reason, std::to_string(session.commit_count)},
+        session.seconds);
+  }
+  for (const auto& [path, seconds] : profile.session_seconds) add_row({"all of " + path, "", "", ""}, seconds);
+  return format_table(
+      {"SLOWEST SESSIONS", "MACHINE", "REASON", "COMMITS", "COMPUTE", "COMMIT", "GATEWAY", "FEED", "FAULT"}, rows, 3);
+}
+
+}  // namespace
+
+std::string format_profile_text(const RunProfile& profile) {
+  std::string text = fmt::format("{}: {} on {} machine{}\n", profile.state, format_seconds(profile.duration_seconds),
+                                 profile.machine_count, profile.machine_count == 1 ? "" : "s");
+  if (profile.limit.seconds > 0)
+    text += fmt::format("limit: {}, for {}\n", format_seconds(profile.limit.seconds), profile.limit.description);
+  return text + format_phases(profile) + format_usage(profile) + format_hops(profile) + format_sessions(profile);
+}
+
+}  // namespace lomond
