@@ -15,7 +15,8 @@ from harness import start_program, wait_for_progress, write_spec
 CLONE_NEWUSER, CLONE_NEWNET = 0x10000000, 0x40000000
 SIOCSIFFLAGS, IFF_UP, IFF_MULTICAST = 0x8914, 0x1, 0x1000
 # What a machine does with the packets of one sender, as nftables statements.
-LINK_FAULTS = {"drop": "drop", "reject": "reject", "small_mtu": "meta length > 300 drop"}
+LINK_FAULTS = {"drop": "drop", "reject": "reject", "small_mtu": "meta length > 300 drop",
+               "large_packets": "meta length > 1400 drop"}
 
 
 def enter_private_network():

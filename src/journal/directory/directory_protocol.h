@@ -7,6 +7,10 @@
 
 namespace lomond::journal {
 
+// A frame with only this ID precedes a large reply, in a packet of its own. It lets a reader distinguish a server that
+// is busy from a link that drops large packets. No request has this ID.
+inline constexpr std::uint64_t kReplyAnnouncementId = 0;
+
 struct CopyStateRequest {
   std::string stream;
 };

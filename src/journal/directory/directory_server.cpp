@@ -19,7 +19,15 @@ void DirectoryServer::handle_frame(ChannelServer::ChannelId channel_id, ByteSpan
   } catch (const Error& error) {
     reply = FailureReply{error.what()};
   }
-  server_.find_channel(channel_id)->send_message(request_id, reply);
+  // In bytes. A packet with this payload is far below any MTU.
+  constexpr std::size_t kMaxUnannouncedSize = 200;
+  Channel& channel = *server_.find_channel(channel_id);
+  if (std::holds_alternative<RecordBatch>(reply) ||
+      channel.get_backlog_size() + encode_value(reply).size() > kMaxUnannouncedSize) {
+    channel.send_message(kReplyAnnouncementId);
+    channel.flush_output();
+  }
+  channel.send_message(request_id, reply);
 }
 
 DirectoryReply DirectoryServer::answer_request(const DirectoryRequest& request) {

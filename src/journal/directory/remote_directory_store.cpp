@@ -221,8 +221,13 @@ std::optional<DirectoryReply> RemoteDirectoryStore::poll_server(std::size_t repl
   const Timestamp now = get_monotonic_time();
   link.silence += std::min(now - std::exchange(link.poll_time, now), 2 * kServerStatusPollPeriod);
   const bool is_unreachable = status.endpoint && link.channel->get_channel() == nullptr;
-  const Duration timeout = timeouts_.connection * (is_unreachable ? 1 : kBusyServerTimeoutFactor);
+  const Duration timeout =
+      timeouts_.connection * (is_unreachable || link.is_reply_announced ? 1 : kBusyServerTimeoutFactor);
   if (link.silence < last_reply_timeout.value_or(timeout)) return std::nullopt;
+  if (link.is_reply_announced) {
+    throw Error("a reply that journal-{} sent {} ms ago has not arrived, so its link may drop large packets",
+                replica_number, link.silence / kMillisecond);
+  }
   throw Error("journal-{} has not answered for {} ms", replica_number, link.silence / kMillisecond);
 }
 
@@ -234,7 +239,9 @@ void RemoteDirectoryStore::connect_server(std::size_t replica_number, Endpoint f
   const auto store_reply = [this, &link](ByteSpan frame) {
     link.silence = 0;
     Decoder decoder(frame);
-    if (decoder.read<std::uint64_t>() != request_id_) return;
+    const auto request_id = decoder.read<std::uint64_t>();
+    link.is_reply_announced = request_id == kReplyAnnouncementId;
+    if (request_id != request_id_) return;
     const ByteSpan reply = decoder.get_remainder();
     link.reply.emplace(reply.begin(), reply.end());
   };

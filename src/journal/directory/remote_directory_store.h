@@ -21,9 +21,10 @@ struct DirectoryServerStatus {
 };
 
 struct DirectoryTimeouts {
-  // A server that accepts no connection for this long has failed, until it answers again.
+  // A server that accepts no connection for this long has failed, until it answers again. So has one whose announced
+  // reply does not arrive.
   Duration connection = 10 * kSecond;
-  // So has one that is silent for this long, if the other two have answered.
+  // The limit on any silence of a server, if the other two have answered.
   Duration last_reply = connection;
 };
 
@@ -57,6 +58,7 @@ class RemoteDirectoryStore final : public JournalStore {
     std::optional<Bytes> reply;
     Duration silence = 0;  // The time spent waiting for the server since its last reply.
     Timestamp poll_time = 0;
+    bool is_reply_announced = false;  // The server has sent a reply that has not arrived.
   };
 
   struct RequestSchedule {

@@ -1,6 +1,7 @@
 #include "parity/report/run_evaluator.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -64,7 +65,12 @@ class RunEvaluator::Queue {
       try {
         const Delegate& delegate = delegates_[*index];
         StrategyResult result = delegate ? delegate(run) : compute_result(run, *index);
-        if (result.has_read_error) continue;
+        if (result.has_read_error) {
+          if (delegate)
+            log_info("the verdicts of {} are postponed, because their machine could not read the journal. {}",
+                     result.outcome.name, fmt::join(result.outcome.explanations, " "));
+          continue;
+        }
         archive_.confirm_journalled_tape(result.journalled_tape_hash);
         publish_result(*index, std::move(result));
       } catch (const std::exception& error) {

@@ -1,0 +1,33 @@
+"""The verdicts that a cluster's machines compute."""
+
+from harness import finish_program, generate_tape, read_verdicts, wait_until
+from machine_network import start_on_machines
+from python_strategies import write_strategies
+
+MACHINES = """feed = "unicast"
+machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]", roles = ["journal", "sequencer", "coordinator"] },
+           { name = "machine4", address = "192.0.2.4", roles = ["engine", "gateway", "host"] }]
+"""
+# `sim` and `live` wait in on_stop. Once their replays have started too, no session needs a large packet.
+WAITING_STRATEGY = """
+    def on_start(self, context):
+        open(f"{directory}/started-{{os.getpid()}}", "w").close()
+    def on_stop(self, context):
+        open(f"{directory}/stopped-{{os.getpid()}}", "w").close()
+        while not os.path.exists("{directory}/released"):
+            time.sleep(0.01)
+"""
+
+
+def test_verdict_moves_to_the_launcher_if_large_replies_miss_its_machine(network, tmp_path):
+    network.start_machines(4, MACHINES)
+    text = 'cluster.failure_timeout = "3s"\nenvironment.live.feed_delay = "1ms"\n' + write_strategies(
+        tmp_path, {"waiting": WAITING_STRATEGY.format(directory=tmp_path)})
+    launcher, run = start_on_machines(network, generate_tape(tmp_path / "day.itch", 5_000, 2), text)
+    wait_until(lambda: len(list(tmp_path.glob("stopped-*"))) >= 2 and len(list(tmp_path.glob("started-*"))) >= 4)
+    for sender in (1, 2, 3):
+        network.break_link(sender, 4, "large_packets")
+    (tmp_path / "released").touch()
+    errors = finish_program(launcher).stderr
+    assert "verdicts of waiting are postponed" in errors and "may drop large packets" in errors
+    assert read_verdicts(run) == {"waiting": ("environment", "identical")}
