@@ -7,6 +7,7 @@
 #include "cluster/launcher/launcher.h"
 #include "feed/sequencer/feed_writer.h"
 #include "io/network_namespace.h"
+#include "parity/report/previous_run.h"
 #include "parity/report/run_evaluator.h"
 #include "parity/report/run_results.h"
 #include "parity/report/verdict_table.h"
@@ -36,14 +37,21 @@ Timestamp compute_deadline(const Arguments& arguments) {
   }
 }
 
+struct PreviousRun {
+  std::optional<StoredOutcome> outcome;
+  std::string error;  // Why --previous is ignored.
+
+  const StoredOutcome* get_outcome() const { return outcome ? &*outcome : nullptr; }
+};
+
 // An earlier night that failed in any way must not cancel this one.
-std::optional<StoredOutcome> read_previous_outcome(const Arguments& arguments) {
-  if (!arguments.has_option("--previous")) return std::nullopt;
+PreviousRun read_previous_option(const Arguments& arguments) {
+  if (!arguments.has_option("--previous")) return {};
   try {
-    return read_available_outcome(arguments.get_text("--previous"));
+    return {read_previous_run(arguments.get_text("--previous"))};
   } catch (const std::exception& error) {
     print_diagnostic("warning: --previous is ignored: {}\n", error.what());
-    return std::nullopt;
+    return {.error = error.what()};
   }
 }
 
@@ -59,13 +67,13 @@ Path find_prediction_directory(const Path& directory) {
 // Runs the nodes of a parity run and evaluates its strategies.
 class ParityJob {
  public:
-  // `previous` may be null.
-  ParityJob(const Arguments& arguments, RunArchive& archive, const ClusterLayout& layout, const StoredOutcome* previous)
+  ParityJob(const Arguments& arguments, RunArchive& archive, const ClusterLayout& layout, const PreviousRun& previous)
       : arguments_(arguments),
         archive_(archive),
         layout_(layout),
-        remote_evaluator_(archive, layout.cluster, previous),
-        evaluator_(archive, previous, [&archive] { return open_run(archive.get_directory()); }) {}
+        previous_error_(previous.error),
+        remote_evaluator_(archive, layout.cluster, previous.get_outcome()),
+        evaluator_(archive, previous.get_outcome(), [&archive] { return open_run(archive.get_directory()); }) {}
 
   // With finished_status, it only evaluates.
   RunResult run_to_end(const std::optional<RunStatus>& finished_status) {
@@ -86,7 +94,8 @@ class ParityJob {
     const RunOutcome outcome =
         evaluator_.write_results({.result = tape_errors_.empty() ? RunResult::kPassed : RunResult::kIncomplete,
                                   .counters = status.counters,
-                                  .stop_reason = tape_errors_});
+                                  .stop_reason = tape_errors_,
+                                  .previous_error = previous_error_});
     status.state = "finished";
     write_run_status(archive_.get_directory(), status);
     fmt::print("{}", format_verdict_table(outcome));
@@ -123,7 +132,8 @@ class ParityJob {
           evaluator_.write_results({.result = RunResult::kIncomplete,
                                     .counters = read_run_status(archive_.get_directory()).counters,
                                     .stop_reason = reason,
-                                    .is_final = false});
+                                    .is_final = false,
+                                    .previous_error = previous_error_});
       fmt::print("{}", format_verdict_table(outcome));
       print_report_path(arguments_);
     } catch (const std::exception& error) {
@@ -137,6 +147,7 @@ class ParityJob {
   const Arguments& arguments_;
   RunArchive& archive_;
   const ClusterLayout& layout_;
+  const std::string previous_error_;
   RemoteEvaluator remote_evaluator_;
   RunEvaluator evaluator_;
   std::function<void()> release_run_ = [] {};
@@ -153,7 +164,7 @@ ExitStatus run_parity_job(const Arguments& arguments) {
   if (arguments.has_option("--predict-from")) {
     spec.cluster.prediction_directory = find_prediction_directory(arguments.get_text("--predict-from"));
   }
-  const std::optional<StoredOutcome> previous = read_previous_outcome(arguments);
+  const PreviousRun previous = read_previous_option(arguments);
   const ClusterLayout layout = prepare_run_layout(arguments, RunKind::kParity, spec);
   // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
   if (private_network) private_network->enter();
@@ -161,8 +172,9 @@ ExitStatus run_parity_job(const Arguments& arguments) {
   defer_stop_requests(deadline);
   const std::optional<RunStatus> finished_status = report_earlier_run(archive);
   std::optional<RunResult> result = print_final_result(archive.get_directory());
-  if (!result)
-    result = ParityJob(arguments, archive, layout, previous ? &*previous : nullptr).run_to_end(finished_status);
+  if (result && previous.outcome)
+    print_diagnostic("warning: --previous is ignored, because the results of a finished run do not change\n");
+  if (!result) result = ParityJob(arguments, archive, layout, previous).run_to_end(finished_status);
   print_report_path(arguments);
   return get_exit_status(*result);
 }

@@ -52,6 +52,7 @@ void write_run_members(JsonWriter& json, const RunArchive& archive, const RunOut
     write_run_end(json, outcome);
   });
   if (outcome.previous != nullptr) json.write_object("previous", [&] { write_previous_run(json, outcome); });
+  if (!outcome.previous_error.empty()) json.write_value("previous_error", outcome.previous_error);
   json.write_object("counters", [&] {
     for (const CounterValue& counter : outcome.counters) json.write_value(counter.name, counter.value);
   });

@@ -23,7 +23,7 @@ enum class RunResult : std::uint8_t { kPassed, kIncomplete, kFailed };
 enum class Change : std::uint8_t {
   kUnchanged,
   kFixed,
-  kNotTriggered,  // A failure did not recur, although the build is the same.
+  kNotTriggered,  // A failure did not recur, but nothing shows that it was repaired.
   kNotChecked,    // Its limit or check was removed or relaxed.
   kNew,
 };
@@ -50,8 +50,9 @@ struct LimitId {
   bool is_check() const { return key == kPositionCheckKey || key == kInvariantCheckKey; }
   bool is_difference() const { return key.ends_with("_difference"); }
   bool is_in_dollars() const { return key == "max_pnl_difference" || key == "max_peak_notional"; }
+  bool is_minimum() const { return key.starts_with("min_"); }
   bool is_breached(std::int64_t limit, std::int64_t value) const {
-    return key.starts_with("min_") ? value < limit : value > limit;
+    return is_minimum() ? value < limit : value > limit;
   }
 };
 
@@ -85,6 +86,11 @@ struct Deviation {
   std::vector<DeviationMeasure> measures;  // By descending score, without those that are 0.
 };
 
+struct HaltOutcome {
+  std::string path;
+  std::string signature;  // See make_halt_signature.
+};
+
 // Each `change` is set only by mark_changes.
 struct StrategyOutcome {
   std::string name;
@@ -104,6 +110,9 @@ struct StrategyOutcome {
   bool is_evaluated = true;                    // False if the run stopped before the strategy had its verdicts.
   std::vector<BreachOutcome> former_breaches;  // Those of the previous run that did not recur.
   std::optional<Change> change;                // The most important of its verdicts and breaches.
+  // Only mark_changes needs these.
+  std::vector<HaltOutcome> halts;
+  std::optional<std::uint64_t> inputs_hash;  // See hash_strategy_inputs.
 
   bool has_failed_check() const { return !breaches.empty() && breaches.front().id.is_check(); }
   bool is_limit_exceeded() const { return !breaches.empty() && !breaches.back().id.is_check(); }
@@ -133,14 +142,12 @@ struct RunOutcome {
   std::string stop_reason;           // Why the run stopped before every strategy had its verdicts; otherwise empty.
   bool is_final = true;              // False if repeating the command could complete the result.
   bool has_damaged_session = false;  // Set only for `serve`.
+  std::string previous_error;        // Why --previous was ignored; otherwise empty.
 };
 
 // Throws InputError if the directory has no readable summary.json.
 StoredOutcome read_stored_outcome(const Path& directory);
 // As read_stored_outcome, but a run without a summary yields the verdicts that it has published.
 StoredOutcome read_available_outcome(const Path& directory);
-// Compares the strategy with the one of the same name in `previous`. Marks nothing if that has no verdicts yet.
-void mark_changes(const StoredOutcome& previous, std::span<const LimitMeasurement> measurements,
-                  StrategyOutcome& strategy);
 
 }  // namespace lomond

@@ -6,6 +6,7 @@
 #include "parity/compare/child_replayer.h"
 #include "parity/compare/client_audit.h"
 #include "parity/report/deviation.h"
+#include "parity/report/previous_run.h"
 
 namespace lomond {
 namespace {
@@ -89,7 +90,13 @@ StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strat
   StrategyVerdicts verdicts = compare_paths(run, strategy);
   if (verdicts.comparisons[0].verdict == Verdict::kEnvironment) add_deviation(verdicts, previous);
   set_revision(strategy.sim.strategy, verdicts.outcome);
-  if (previous != nullptr) mark_changes(*previous, verdicts.limits.measurements, verdicts.outcome);
+  if (previous != nullptr) {
+    verdicts.outcome.inputs_hash = hash_strategy_inputs(strategy, run.read_tape_hash());
+    for (const SessionScan& session : verdicts.sessions) {
+      if (session.get_halt() != nullptr) verdicts.outcome.halts.push_back({session.path, make_halt_signature(session)});
+    }
+    mark_changes(*previous, verdicts.limits.measurements, verdicts.outcome);
+  }
   StrategyResult result = format_result(verdicts);
   result.journalled_tape_hash = run.read_tape_hash();
   result.live_end = std::ranges::find(verdicts.sessions, "live", &SessionScan::path)->end.value_or(SessionEnd());

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "parity/report/run_outcome.h"
+#include "parity/report/previous_run.h"
 
 namespace lomond {
 namespace {
@@ -42,6 +42,12 @@ StrategyOutcome parse_strategy_outcome(const nlohmann::json& entry) {
   for (const std::string_view key : {kSimVsLive, kLiveVsReplay, kLiveVsAudit}) {
     if (entry.contains(key))
       strategy.verdicts.push_back({std::string(key), parse_verdict(entry.at(key).at("verdict").get<std::string>())});
+  }
+  for (const char* path : kPathNames) {
+    if (!entry.contains(path) || !entry.at(path).contains("halt")) continue;
+    const nlohmann::json& halt = entry.at(path).at("halt");
+    const std::string source = halt.value("/input/source"_json_pointer, "");
+    strategy.halts.push_back({path, make_halt_signature(halt.value("cause", ""), halt.value("reason", ""), source)});
   }
   for (const nlohmann::json& breach : entry.value("limit_breaches", nlohmann::json::array()))
     strategy.breaches.push_back(parse_breach(breach));

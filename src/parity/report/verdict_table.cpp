@@ -50,6 +50,8 @@ std::string format_verdict_table(const RunOutcome& outcome) {
     if (const auto count = count_changes(Change::kNotChecked)) text += fmt::format(", {} not checked", count);
     text += '\n';
   }
+  if (!outcome.previous_error.empty())
+    text += fmt::format("Warning: --previous was ignored: {}\n", make_printable(outcome.previous_error));
   std::vector<Verdict> verdicts;
   std::ranges::transform(outcome.strategies, std::back_inserter(verdicts), &StrategyOutcome::get_severest_verdict);
   text += format_verdict_counts(verdicts);

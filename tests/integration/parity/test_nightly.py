@@ -8,6 +8,7 @@ from datetime import datetime, timezone
 import pytest
 from harness import (TIMEOUT_SECONDS, export_rows, generate_tape, read_summary, run_program, run_spec, start_program,
                      write_spec)
+from report_page import evaluate_script
 
 STRATEGY = """import os, lomond
 class Probe(lomond.Strategy):
@@ -56,11 +57,11 @@ def test_verdicts_and_breaches_are_marked_against_the_previous_run(directory, mo
     assert {strategy["name"]: (strategy["sim_vs_live"]["change"], [
         breach["change"] for breach in strategy["limit_breaches"] + strategy["fixed_limit_breaches"]])
         for strategy in summary["strategies"]} == {
-        "steady": ("unchanged", []), "known": ("unchanged", ["unchanged"]), "reduced": ("unchanged", ["fixed"]),
+        "steady": ("unchanged", []), "known": ("unchanged", ["unchanged"]), "reduced": ("unchanged", []),
         "seeded": ("not_triggered", []), "regressed": ("new", []), "grown": ("unchanged", ["new"]),
         "halted": ("new", []), "added": ("new", [])}
     assert summary["previous"]["absent_strategies"] == ["retired"]
-    assert "4 new, 1 fixed, 2 unchanged, 1 not triggered" in output
+    assert "4 new, 0 fixed, 2 unchanged, 2 not triggered" in output
     assert output.index("\ngrown") < output.index("\nknown")
 
 
@@ -97,7 +98,9 @@ def test_missing_or_damaged_previous_run_only_causes_a_warning(directory, tmp_pa
         (previous / "summary.json").write_text(summary)
     spec, run = write_spec(tmp_path, directory / "monday.itch", '[[strategy]]\ntype = "observer"\n')
     assert "--previous is ignored" in run_program("run", spec, "--output", run, "--previous", previous).stderr
-    assert "previous" not in read_summary(run)
+    assert "previous" not in read_summary(run) and "summary.json" in read_summary(run)["previous_error"]
+    assert "--previous was ignored" in (run / "table.txt").read_text()
+    assert "--previous was ignored" in evaluate_script(run, tmp_path, "return notices.innerText;")
 
 
 def test_summary_describes_the_run_and_runs_lists_its_result(directory, monday):

@@ -3,9 +3,11 @@
 const CHECK_KEYS = ["check_position", "check_invariant"];
 const ABSENT_BREACH_TITLES = {
   fixed: "No longer exceeded",
-  not_triggered: "Did not recur, although the build is the same",
+  not_triggered: "Did not recur",
   not_checked: "Not checked as in the previous run",
 };
+
+const NOT_TRIGGERED_NOTE = "That proves no repair. The mark fixed needs a changed strategy that passes on the tape and settings that failed.";
 
 const getAmountFormat = (key) => (["max_pnl_difference", "max_peak_notional"].includes(key) ? formatMoney : formatNumber);
 const formatLimitName = ({ key, symbol, name, path }) =>
@@ -49,7 +51,8 @@ function createBreaches(summary, contexts) {
     summary.warnings.map((text) => createSection("wide problem incomplete", "Warning", "it does not fail the run", createHtml("p", {}, text))),
     Object.entries(ABSENT_BREACH_TITLES).map(([change, title]) => {
       const names = absentBreaches.filter((breach) => breach.change === change).map(formatLimitName);
-      return names.length > 0 && createSection("wide", [createChangeTag(change), title], names.join(", "));
+      return names.length > 0 && createSection("wide", [createChangeTag(change), title], names.join(", "),
+        change === "not_triggered" && createHtml("p", {}, NOT_TRIGGERED_NOTE));
     }),
   ];
 }

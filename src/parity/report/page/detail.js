@@ -48,11 +48,18 @@ function formatExplanation(comparison, labels, haltSummaries) {
     VERDICT_ADVICE[verdict] ?? HALT_ADVICE[cause]];
 }
 
+function describePreviousVerdict({ verdict, previous_verdict: previousVerdict, change }) {
+  if (!previousVerdict) return "The previous run has no such verdict.";
+  const statement = `The previous run's verdict was ${previousVerdict}`;
+  if (change === "not_triggered") return `${statement}, which did not recur. ${NOT_TRIGGERED_NOTE}`;
+  return change === "new" && verdict === previousVerdict ? `${statement} too, but it did not halt in the same way.` : `${statement}.`;
+}
+
 function createExplanation(comparison, labels, haltSummaries) {
   return createHtml("section", { class: `wide explanation ${comparison.verdict}` },
     formatExplanation(comparison, labels, haltSummaries).map((text) => text && createHtml("p", {}, text)),
     comparison.change && createHtml("p", {}, createChangeTag(comparison.change, REAL_VERDICTS.includes(comparison.verdict)),
-      comparison.previous_verdict ? `The previous run's verdict was ${comparison.previous_verdict}.` : "The previous run has no such verdict."),
+      describePreviousVerdict(comparison)),
     comparison.warnings?.map((text) => createHtml("p", {}, `Warning: ${text}`)),
     comparison.context_error && createHtml("p", {}, `Some context is missing: ${comparison.context_error}`));
 }

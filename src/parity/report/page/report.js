@@ -161,6 +161,7 @@ function formatHeadline() {
 function listNotices() {
   const { stop_reason: stopReason, is_tape_complete: isTapeComplete, tape_end_time: tapeEndTime } = run.run;
   return [
+    run.previous_error && `--previous was ignored, so nothing is marked as new or fixed: ${run.previous_error}.`,
     stopReason && `The run stopped early: ${stopReason}.`,
     isTapeComplete === false && `The tape ends${tapeEndTime == null ? "" : ` at ${formatTime(tapeEndTime)}`} without system event C, so it may be truncated.`,
     run.run.raised_timestamp_count > 0 && `Timestamps that went back on the tape, and were raised to the highest before them: ${formatNumber(run.run.raised_timestamp_count)}.`,
