@@ -1,4 +1,4 @@
-// Builds the slices of an engine's window for a changing set of other engines' partitions.
+// Builds a window of slices for a changing set of partitions.
 #pragma once
 
 #include <condition_variable>
@@ -9,10 +9,15 @@
 
 namespace lomond {
 
+struct CopiedImage {
+  PartitionId partition = 0;
+  std::uint32_t message_count = 0;
+  ImageBuffer buffer;
+};
+
 struct CopiedSlice {
   SliceIndex index = 0;
-  bool is_current = false;  // These partitions have reached the end of the window.
-  std::map<PartitionId, ImageBuffer> images;
+  std::vector<CopiedImage> images;
 };
 
 // All members are thread-safe.
@@ -21,11 +26,12 @@ class CopyBuilder {
   struct Target {
     PartitionSet partitions;
     SliceIndex first_slice = 0;
-    SliceIndex end_slice = 0;
+    SliceIndex end_slice = 0;      // The journal has the slices below it.
+    std::uint32_t generation = 0;  // It increases when first_slice decreases.
 
     bool operator==(const Target&) const = default;
   };
-  using SliceHandler = std::function<void(std::shared_ptr<const CopiedSlice>)>;
+  using SliceHandler = std::function<void(CopiedSlice)>;
 
   CopyBuilder(const ClusterDirectory& directory, SliceHandler on_slice)
       : directory_(directory), on_slice_(std::move(on_slice)) {}
@@ -40,19 +46,18 @@ class CopyBuilder {
   // Partitions whose books are at the same slice.
   struct Group {
     SliceIndex next_slice = 0;
+    std::uint32_t generation = 0;
     std::map<PartitionId, PartitionNormalizer> normalizers;
     std::unique_ptr<ChunkSource> source;
   };
 
   // Returns the group that is furthest ahead of those that need a slice, or nullptr. Requires the lock.
   Group* select_group();
-  std::shared_ptr<CopiedSlice> build_slice(Group& group, const Target& target);
+  CopiedSlice build_slice(Group& group, SliceIndex first_slice);
 
   const ClusterDirectory& directory_;
   const SliceHandler on_slice_;
-  // Of the thread that builds.
-  std::unique_ptr<JournalStore> store_;
-  SliceIndex slice_count_ = UINT64_MAX;  // Of the tape, once it is known.
+  std::unique_ptr<JournalStore> store_;  // Of the thread that builds.
 
   std::mutex mutex_;
   std::condition_variable restore_needed_;

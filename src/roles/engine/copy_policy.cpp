@@ -1,5 +1,7 @@
 #include "roles/engine/copy_policy.h"
 
+#include <algorithm>
+
 namespace lomond {
 namespace {
 
@@ -7,20 +9,36 @@ namespace {
 constexpr Duration kCopyCostPerMessage = 200;
 constexpr Duration kCopyCostPerImage = 80 * kMicrosecond;
 // Restoring starts half of the default checkpoint period back, on average.
-constexpr std::uint32_t kRestoreSliceCount = 16;
-// Keeps a default window of copies below about 500 MB.
-constexpr Duration kMaxTotalSliceCost = 256'000 * kCopyCostPerMessage;
+constexpr SliceIndex kRestoreSliceCount = 16;
+// The cost of a partition that is not copied returns to the mean by this fraction per slice.
+constexpr Duration kCostDecayDivisor = 32;
+
+Duration estimate_slice_cost(std::uint32_t message_count) {
+  return kCopyCostPerImage + message_count * kCopyCostPerMessage;
+}
+
+// The square favors one busy session over several light ones, because it takes longest.
+std::uint64_t get_session_weight(VenuePosition position) {
+  const std::uint64_t request_count = std::min<std::uint32_t>(position.request_count, 1 << 20);
+  return 1 + request_count * request_count;
+}
 
 }  // namespace
 
-void CopyPolicy::add_demand(const PartitionDemand& demand) {
-  Account& account = accounts_.at(demand.partition);
-  const Duration restore_cost = kRestoreSliceCount * account.slice_cost;
-  account.credit = std::min(account.credit + demand.benefit, 2 * restore_cost);
-  if (partitions_[demand.partition] || account.credit <= restore_cost) return;
-  if (total_slice_cost_ + account.slice_cost > kMaxTotalSliceCost) return;
-  partitions_.set(demand.partition);
-  total_slice_cost_ += account.slice_cost;
+CopyPolicy::CopyPolicy(std::uint32_t slice_message_count)
+    : mean_slice_cost_(estimate_slice_cost(slice_message_count / kPartitionCount)) {
+  accounts_.fill({.slice_cost = mean_slice_cost_});
+}
+
+void CopyPolicy::add_demands(const PartitionDemands& demands) {
+  const auto restored_slice_count = static_cast<Duration>(std::min(slice_index_ + 1, kRestoreSliceCount));
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    if (demands[partition] == 0) continue;
+    auto& [credit, slice_cost, required_slice_count] = accounts_[partition];
+    if (required_slice_count > 0) required_slice_count = kRestoreSliceCount;
+    credit = std::min<Duration>(credit + demands[partition], 2 * kRestoreSliceCount * slice_cost);
+    if (credit > restored_slice_count * slice_cost) partitions_.set(partition);
+  }
 }
 
 void CopyPolicy::require_partition(PartitionId partition) {
@@ -28,19 +46,48 @@ void CopyPolicy::require_partition(PartitionId partition) {
   partitions_.set(partition);
 }
 
-void CopyPolicy::add_slice(std::span<const ChunkInfo> chunks) {
-  std::array<std::uint32_t, kPartitionCount> message_counts{};
-  for (const ChunkInfo& chunk : chunks) message_counts[chunk.partition] = chunk.message_count;
-  total_slice_cost_ = 0;
+void CopyPolicy::record_chunk(PartitionId partition, std::uint32_t message_count) {
+  Duration& cost = accounts_[partition].slice_cost;
+  cost = (3 * cost + estimate_slice_cost(message_count)) / 4;
+}
+
+void CopyPolicy::advance_to_slice(SliceIndex index) {
+  const SliceIndex previous_index = std::exchange(slice_index_, index);
+  if (index <= previous_index) return;
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-    Account& account = accounts_[partition];
-    const Duration cost = kCopyCostPerImage + message_counts[partition] * kCopyCostPerMessage;
-    account.slice_cost = account.slice_cost == 0 ? cost : (account.slice_cost + cost) / 2;
-    account.credit = std::max<Duration>(account.credit - cost, 0);
-    if (account.required_slice_count > 0) --account.required_slice_count;
-    if (account.credit == 0 && account.required_slice_count == 0) partitions_.reset(partition);
-    if (partitions_[partition]) total_slice_cost_ += account.slice_cost;
+    auto& [credit, slice_cost, required_slice_count] = accounts_[partition];
+    credit = std::max<Duration>(credit - static_cast<Duration>(index - previous_index) * slice_cost, 0);
+    required_slice_count -= std::min(required_slice_count, index - previous_index);
+    if (credit == 0 && required_slice_count == 0) partitions_.reset(partition);
+    if (!partitions_[partition]) slice_cost += (mean_slice_cost_ - slice_cost) / kCostDecayDivisor;
   }
+}
+
+void CopyWindow::move_session(std::optional<VenuePosition> old_position, std::optional<VenuePosition> new_position,
+                              SliceIndex max_size) {
+  if (new_position) weights_[new_position->slice_index] += get_session_weight(*new_position);
+  if (old_position && (weights_.at(old_position->slice_index) -= get_session_weight(*old_position)) == 0)
+    weights_.erase(old_position->slice_index);
+  if (weights_.empty()) return;
+  // The window waits for a session that is a little behind it, as after a restart.
+  Range range = find_best_range(first_slice_ - std::min(first_slice_, max_size), max_size);
+  if (const Range best_range = find_best_range(0, max_size); best_range.weight > 2 * range.weight) {
+    range = best_range;
+    first_slice_ = range.first_slice;
+  }
+  first_slice_ = std::max(first_slice_, range.first_slice);
+  end_slice_ = std::clamp(range.last_slice + 1 + kLeadSliceCount, first_slice_, first_slice_ + max_size + 1);
+}
+
+CopyWindow::Range CopyWindow::find_best_range(SliceIndex min_slice, SliceIndex max_size) const {
+  Range best_range;
+  std::uint64_t weight = 0;
+  for (auto first = weights_.lower_bound(min_slice), end = first; first != weights_.end(); ++first) {
+    for (; end != weights_.end() && end->first < first->first + max_size; ++end) weight += end->second;
+    if (weight > best_range.weight) best_range = {first->first, std::prev(end)->first, weight};
+    weight -= first->second;
+  }
+  return best_range;
 }
 
 }  // namespace lomond

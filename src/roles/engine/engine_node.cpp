@@ -1,6 +1,5 @@
 // An engine. One thread builds its partitions' books from the journal, one publishes them, and one matches orders,
-// so that a dependent step never waits behind bulk work. A fourth reloads slices for the hosts' trailing windows,
-// and two more build copies of other engines' partitions.
+// so that a dependent step never waits behind bulk work. A fourth reloads slices for the hosts' trailing windows.
 #include <unistd.h>
 
 #include <condition_variable>
@@ -138,8 +137,6 @@ class Engine {
   }
 
   [[noreturn]] void run_threads() {
-    start_thread([this] { matcher_.get_copy_builder().restore_partitions(); });
-    start_thread([this] { matcher_.get_copy_builder().build_slices(); });
     start_thread([this] {
       context_.get_clock_policy().configure_feed_thread();
       feed_loop_.run_forever();
@@ -228,7 +225,7 @@ class Engine {
   }
 
   void add_slice(const SlicePointer& slice) {
-    matcher_.add_slice({slice, &slice->built.view}, slice->built.manifest.chunks);
+    matcher_.add_slice({slice, &slice->built.view});
     // The coordinator needs the report only to start a clock.
     if (!context_.get_clock_policy().is_start_pending(TapeClock())) return;
     report_.demand.end = slice->built.view.info.index + 1;

@@ -20,10 +20,7 @@ MatchServer::MatchServer(EventLoop& loop, FileDescriptor socket, const ClusterDi
       home_partitions_(home_partitions),
       request_slice_(std::move(request_slice)),
       reloader_(reloader),
-      bulk_timer_(loop, [this] { serve_bulk_requests(); }),
-      copy_builder_(directory, [this](const std::shared_ptr<const CopiedSlice>& slice) {
-        loop_.post_callback([this, slice] { add_copied_slice(slice); });
-      }) {}
+      bulk_timer_(loop, [this] { serve_bulk_requests(); }) {}
 
 void MatchServer::send_reply(ChannelId channel_id, MatchFrameType type, MatchRequestId request_id,
                              const auto&... body) {
@@ -31,26 +28,9 @@ void MatchServer::send_reply(ChannelId channel_id, MatchFrameType type, MatchReq
   if (channel != nullptr) channel->send_message(MatchHeader{.type = type, .request_id = request_id}, body...);
 }
 
-void MatchServer::add_slice(const std::shared_ptr<const SliceView>& slice, std::span<const ChunkInfo> chunks) {
+void MatchServer::add_slice(const std::shared_ptr<const SliceView>& slice) {
   if (slice->info.index < window_base_) return;
-  HeldSlice& held_slice = slices_[slice->info.index];
-  held_slice.owners.push_back(slice);
-  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-    if (home_partitions_[partition]) held_slice.images[partition] = slice->partitions[partition];
-  }
-  copy_policy_.add_slice(chunks);
-  update_copy_target(slice->info.index + 1);
-  retry_requests();
-}
-
-void MatchServer::add_copied_slice(const std::shared_ptr<const CopiedSlice>& slice) {
-  if (slice->index < window_base_) return;
-  HeldSlice& held_slice = slices_[slice->index];
-  held_slice.owners.push_back(slice);
-  for (const auto& [partition, image] : slice->images) {
-    held_slice.images[partition] = image.get_bytes();
-    if (slice->is_current) current_copies_[partition] = copy_target_.partitions[partition];
-  }
+  slices_[slice->info.index] = slice;
   retry_requests();
 }
 
@@ -61,34 +41,14 @@ void MatchServer::set_window(SliceIndex base, SliceIndex end) {
   retry_requests();
 }
 
-// The target includes only slices that are known to be in the journal, so the builder never waits for the sequencer.
-void MatchServer::update_copy_target(SliceIndex min_end_slice) {
-  const SliceIndex end_slice = std::max(copy_target_.end_slice, min_end_slice);
-  if (end_slice <= window_base_) return;
-  const CopyBuilder::Target target{copy_policy_.get_partitions(), window_base_, end_slice};
-  current_copies_ &= target.partitions;
-  if (std::exchange(copy_target_, target) != target) copy_builder_.set_target(target);
-}
-
 void MatchServer::handle_frame(ChannelId channel_id, ByteSpan frame) {
   Decoder decoder(frame);
   const auto header = decoder.read<MatchHeader>();
   const ByteSpan body = decoder.get_remainder();
-  if (header.type == MatchFrameType::kProbe) return handle_probe(channel_id, body);
+  if (header.type == MatchFrameType::kProbe) return send_reply(channel_id, MatchFrameType::kProbe, 0);
   if (!header.is_bulk) return handle_request(channel_id, header, body);
   bulk_requests_.push_back({channel_id, header, {body.begin(), body.end()}});
   if (!bulk_timer_.is_scheduled()) bulk_timer_.schedule_after_poll();
-}
-
-void MatchServer::handle_probe(ChannelId channel_id, ByteSpan body) {
-  for (const PartitionDemand& demand : decode_value<std::vector<PartitionDemand>>(body))
-    copy_policy_.add_demand(demand);
-  update_copy_target();
-  std::vector<PartitionId> partitions;
-  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-    if (current_copies_[partition]) partitions.push_back(partition);
-  }
-  send_reply(channel_id, MatchFrameType::kStatus, 0, partitions);
 }
 
 void MatchServer::serve_bulk_requests() {
@@ -104,14 +64,14 @@ void MatchServer::handle_request(ChannelId channel_id, MatchHeader header, ByteS
   try {
     request_.read_encoding(body);
     validate_request(request_);
+    if (!home_partitions_[get_partition(request_.locate)])
+      throw Error("stock locate {} belongs to another engine", request_.locate);
   } catch (const Error& error) {
     return send_reply(channel_id, MatchFrameType::kError, header.request_id, std::string(error.what()));
   }
-  const PartitionId partition = get_partition(request_.locate);
-  if (header.type == MatchFrameType::kFailoverRequest) copy_policy_.require_partition(partition);
   const auto slice = slices_.find(request_.slice_index);
-  if (slice == slices_.end() || !slice->second.images[partition]) return request_image(channel_id, header, body);
-  send_result(channel_id, header.request_id, *slice->second.images[partition]);
+  if (slice == slices_.end()) return request_image(channel_id, header, body);
+  send_result(channel_id, header.request_id, slice->second->partitions[get_partition(request_.locate)]);
 }
 
 void MatchServer::request_image(ChannelId channel_id, MatchHeader header, ByteSpan body) {
@@ -120,6 +80,7 @@ void MatchServer::request_image(ChannelId channel_id, MatchHeader header, ByteSp
   const bool has_window = window_end_ > 0;
   // A trailing window can overtake the engines' window, which must not then grow to reach it.
   if (index < window_base_ || (has_window && index > window_end_ + kMaxExtraSliceCount)) {
+    if (header.can_copy) return send_reply(channel_id, MatchFrameType::kNotHeld, header.request_id);
     if (const SliceReloader::PartPointer part = reloader_.find_part(partition, index))
       return send_result(channel_id, header.request_id, part->image.get_bytes());
     return reloader_.load_part(partition, index, loop_, [=, this, request = request_](const SliceReloader::Part& part) {
@@ -127,12 +88,8 @@ void MatchServer::request_image(ChannelId channel_id, MatchHeader header, ByteSp
       send_result(channel_id, header.request_id, part.image.get_bytes());
     });
   }
-  if (!home_partitions_[partition] && !copy_policy_.get_partitions()[partition])
-    return send_reply(channel_id, MatchFrameType::kNotHeld, header.request_id);
   waiting_requests_.push_back({channel_id, header, {body.begin(), body.end()}});
-  if (!has_window) return;
-  if (home_partitions_[partition]) return request_slice_(index);
-  update_copy_target(index + 1);
+  if (has_window) request_slice_(index);
 }
 
 void MatchServer::send_result(ChannelId channel_id, MatchRequestId request_id, ByteSpan image) {

@@ -1,9 +1,8 @@
-// Answers gateways' match requests from an engine's slices. It belongs to its loop's thread.
+// Answers gateways' match requests for an engine's partitions. It belongs to its loop's thread.
 #pragma once
 
 #include "io/channel.h"
-#include "roles/engine/copy_builder.h"
-#include "roles/engine/copy_policy.h"
+#include "roles/engine/match_protocol.h"
 #include "roles/engine/slice_reloader.h"
 #include "venue/matcher.h"
 
@@ -16,19 +15,11 @@ class MatchServer {
               const PartitionSet& home_partitions, std::function<void(SliceIndex)> request_slice,
               SliceReloader& reloader);
 
-  // The caller must start its threads.
-  CopyBuilder& get_copy_builder() { return copy_builder_; }
-  // `slice` has the home partitions, and `chunks` is from its manifest.
-  void add_slice(const std::shared_ptr<const SliceView>& slice, std::span<const ChunkInfo> chunks);
+  void add_slice(const std::shared_ptr<const SliceView>& slice);
   void set_window(SliceIndex base, SliceIndex end);
 
  private:
   using ChannelId = ChannelServer::ChannelId;
-
-  struct HeldSlice {
-    std::array<std::optional<ByteSpan>, kPartitionCount> images;
-    std::vector<std::shared_ptr<const void>> owners;
-  };
 
   struct QueuedRequest {
     ChannelId channel_id;
@@ -37,15 +28,12 @@ class MatchServer {
   };
 
   void handle_frame(ChannelId channel_id, ByteSpan frame);
-  void handle_probe(ChannelId channel_id, ByteSpan body);
   void handle_request(ChannelId channel_id, MatchHeader header, ByteSpan body);
   // These two serve request_.
   void request_image(ChannelId channel_id, MatchHeader header, ByteSpan body);
   void send_result(ChannelId channel_id, MatchRequestId request_id, ByteSpan image);
   void send_reply(ChannelId channel_id, MatchFrameType type, MatchRequestId request_id, const auto&... body);
   void serve_bulk_requests();
-  void add_copied_slice(const std::shared_ptr<const CopiedSlice>& slice);
-  void update_copy_target(SliceIndex min_end_slice = 0);
   void retry_requests();
 
   EventLoop& loop_;
@@ -53,7 +41,7 @@ class MatchServer {
   const PartitionSet home_partitions_;
   const std::function<void(SliceIndex)> request_slice_;
   SliceReloader& reloader_;
-  std::map<SliceIndex, HeldSlice> slices_;
+  std::map<SliceIndex, std::shared_ptr<const SliceView>> slices_;
   SliceIndex window_base_ = 0;
   SliceIndex window_end_ = 0;  // 0 until the first window.
   MatchRequest request_;
@@ -62,11 +50,6 @@ class MatchServer {
   std::vector<QueuedRequest> waiting_requests_;
   std::deque<QueuedRequest> bulk_requests_;
   Timer bulk_timer_;
-
-  CopyPolicy copy_policy_;
-  CopyBuilder copy_builder_;
-  CopyBuilder::Target copy_target_;
-  PartitionSet current_copies_;
 };
 
 }  // namespace lomond

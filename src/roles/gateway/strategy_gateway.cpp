@@ -13,21 +13,23 @@ constexpr std::size_t kMaxReplyPartReportCount = 256;
 constexpr std::uint64_t kDefectiveReplyIndex = 5;
 }  // namespace
 
-StrategyGateway::StrategyGateway(EventLoop& loop, FileDescriptor socket, const NodeLaunch& launch, EngineRouter& router,
+StrategyGateway::StrategyGateway(EventLoop& loop, const NodeLaunch& launch, EngineRouter& router,
                                  const ClockPolicy& clock_policy, const TapeClock& clock)
-    : loop_(loop),
-      launch_(launch),
-      router_(router),
-      clock_policy_(clock_policy),
-      clock_(clock),
-      listener_(loop, std::move(socket), [this](FileDescriptor client) { accept_connection(std::move(client)); }) {}
+    : loop_(loop), launch_(launch), router_(router), clock_policy_(clock_policy), clock_(clock) {}
+
+void StrategyGateway::add_connection(FileDescriptor socket) {
+  ++connection_count_;
+  loop_.post_callback([this, shared_socket = std::make_shared<FileDescriptor>(std::move(socket))] {
+    accept_connection(std::move(*shared_socket));
+  });
+}
 
 void StrategyGateway::accept_connection(FileDescriptor socket) {
   const auto session = sessions_.emplace(sessions_.end());
   session->connection.emplace(
       loop_, std::move(socket), [this, session](ByteSpan input) { return handle_input(*session, input); },
       [this, session](const std::string&) {
-        router_.cancel_exchange(session->exchange_id);
+        --connection_count_;
         sessions_.erase(session);
       });
   session->connection->set_max_read_size(kMaxRequestPartSize);
@@ -59,6 +61,7 @@ void StrategyGateway::handle_login(OrderSession& session, const soupbintcp::Logi
     throw Error("invalid credentials");
   }
   session.login_timeout->cancel();
+  session.routing.emplace(router_, std::bind_front(handle_reply, std::ref(session)));
   session.exchange.emplace(record.spec.strategies[*strategy_index].live);
   soupbintcp::append_login_accepted(session.connection->get_output(), {get_run_tag(record.run_id), login.sequence});
 }
@@ -73,7 +76,7 @@ void StrategyGateway::begin_exchange(OrderSession& session) {
     return handle_reply(session, nullptr, error.what());
   }
   session.is_exchanging = true;
-  session.exchange_id = router_.run_exchange(*session.exchange, std::bind_front(handle_reply, std::ref(session)));
+  session.routing->run_exchange(*session.exchange);
 }
 
 void StrategyGateway::handle_reply(OrderSession& session, const ExchangeReply* reply, std::string_view error) {

@@ -15,8 +15,12 @@ namespace lomond {
 class StrategyGateway {
  public:
   // `clock` is read for every exchange of a wall-clock run.
-  StrategyGateway(EventLoop& loop, FileDescriptor socket, const NodeLaunch& launch, EngineRouter& router,
-                  const ClockPolicy& clock_policy, const TapeClock& clock);
+  StrategyGateway(EventLoop& loop, const NodeLaunch& launch, EngineRouter& router, const ClockPolicy& clock_policy,
+                  const TapeClock& clock);
+
+  // Any thread may call these two.
+  void add_connection(FileDescriptor socket);
+  std::size_t get_connection_count() const { return connection_count_; }
 
  private:
   struct OrderSession {
@@ -25,7 +29,7 @@ class StrategyGateway {
     std::optional<Timer> reply_timer;
     std::optional<VenueExchange> exchange;  // Present after the login.
     RequestParser request;
-    EngineRouter::ExchangeId exchange_id = 0;
+    std::optional<RoutedSession> routing;
     std::uint64_t digest = 0;  // Of the orders, and then also of the reply.
     const ExchangeReply* reply = nullptr;
     std::span<const Report> unsent_reports;
@@ -46,7 +50,7 @@ class StrategyGateway {
   const ClockPolicy& clock_policy_;
   const TapeClock& clock_;
   std::list<OrderSession> sessions_;
-  Listener listener_;
+  std::atomic<std::size_t> connection_count_ = 0;
 };
 
 }  // namespace lomond

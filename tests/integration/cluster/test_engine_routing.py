@@ -1,4 +1,4 @@
-"""Match requests that are invalid, or whose engine does not answer."""
+"""Where match requests run, also if they are invalid or their engine does not answer."""
 
 import signal
 from contextlib import contextmanager
@@ -49,6 +49,9 @@ class HeldQuoter(Strategy):
         self.trade_count += 1
         while self.trade_count == 300 and os.path.exists("{hold_file}"):
             time.sleep(0.02)
+        # The gateway thus has no copy of the instruments that only this strategy trades.
+        if self.trade_count < 300:
+            return
         context.cancel_all_orders(event.instrument_id)
         context.submit_order(event.instrument_id, Side.BUY, event.bid_price, 100)
 
@@ -59,7 +62,7 @@ class HeldQuoter(Strategy):
 
 @pytest.fixture(scope="module")
 def tape(tmp_path_factory):
-    return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 80_000, 6)
+    return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 80_000, 12)
 
 
 def write_held_quoter(directory):
@@ -79,7 +82,7 @@ def local_run(tmp_path_factory, tape):
 
 @contextmanager
 def hold_run(directory, tape, spec_text, expected_digests):
-    """Finally checks that other engines matched, and that no byte changed."""
+    """Finally checks that the gateway matched for an engine, and that no byte changed."""
     hold_file = write_held_quoter(directory)
     hold_file.touch()
     spec, output_directory = write_spec(directory, tape, spec_text + MARKET_MAKER)
@@ -102,7 +105,7 @@ def test_run_finishes_without_a_silent_engine(tmp_path, tape, expected_digests):
         hold_file.unlink()
 
 
-def test_other_engines_match_for_a_paused_one(tmp_path, tape, expected_digests):
+def test_gateway_matches_for_a_paused_engine(tmp_path, tape, expected_digests):
     with hold_run(tmp_path, tape, SPEC, expected_digests) as (launcher, output_directory, hold_file):
         def read_engine_pid():
             nodes = wait_for_progress(output_directory, 0.01)["nodes"]
@@ -120,6 +123,12 @@ def test_engine_that_pauses_during_trading_changes_no_byte(tmp_path, tape):
     output_directory = run_spec(tmp_path, tape, BUNDLED_SPEC + PAUSE)
     assert "engine-0" in (output_directory / "annotations.txt").read_text()
     assert digest_exports(output_directory) == expected_digests
+
+
+def test_gateway_matches_the_requests_of_a_busy_session_itself(local_run):
+    counters = read_summary(local_run)["counters"]
+    assert counters["partition_copies"] > 0
+    assert 0 < counters["engine_match_requests"] < counters["match_requests"]
 
 
 def test_invalid_request_halts_only_its_session(tmp_path, tape):

@@ -6,17 +6,113 @@
 namespace lomond {
 namespace {
 
-// A round with this many requests and commands takes an engine as long as several ordinary steps.
-constexpr std::size_t kMinBulkRoundSize = 64;
-constexpr EngineRouter::ExchangeId kFirstDefectiveExchangeId = 20;
+// This many requests and commands take as long as several ordinary steps, so other sessions may overtake more.
+constexpr std::size_t kMaxTurnSize = 64;
+constexpr std::uint64_t kFirstDefectiveRoundIndex = 20;
 
 bool is_bulk_round(std::span<const MatchRequest> requests) {
   std::size_t size = requests.size();
   for (const MatchRequest& request : requests) size += request.commands.size();
-  return size >= kMinBulkRoundSize;
+  return size >= kMaxTurnSize;
 }
 
 }  // namespace
+
+RoutedSession::RoutedSession(EngineRouter& router, ReplyHandler on_reply)
+    : router_(router),
+      on_reply_(std::move(on_reply)),
+      id_(++router.last_session_id_),
+      turn_timer_(router.loop_, [this] { advance_exchange(); }) {
+  router_.sessions_[id_] = this;
+}
+
+RoutedSession::~RoutedSession() {
+  router_.sessions_.erase(id_);
+  if (pending_count_ > 0) router_.policy_.cancel_requests(id_);
+  if (position_) router_.copy_.move_session(position_, std::nullopt);
+}
+
+void RoutedSession::run_exchange(VenueExchange& exchange) {
+  exchange_ = &exchange;
+  advance_exchange();
+}
+
+void RoutedSession::advance_exchange() {
+  SessionVenue& venue = exchange_->get_venue();
+  turn_size_ = 0;
+  while (start_requests() && pending_count_ == 0) {
+    requests_ = {};
+    started_count_ = 0;
+    const SessionVenue::Step step = venue.advance_exchange();
+    if (step == SessionVenue::Step::kDone) return on_reply_(&exchange_->finish_exchange(), {});
+    if (step == SessionVenue::Step::kNeedSlice) {
+      if (venue.get_slice_index() >= router_.catalog_.get_slice_count())
+        return router_.manifest_waiter_ids_.push_back(id_);
+      enter_slice(venue.get_slice_index());
+      continue;
+    }
+    requests_ = venue.get_requests();
+    results_ = venue.get_results();
+    is_bulk_ = is_bulk_round(requests_);
+    slice_request_count_ += requests_.size();
+    router_.request_count_ += requests_.size();
+    if (!router_.tick_timer_.is_scheduled()) router_.tick_timer_.schedule_once(RoutingPolicy::kTickInterval);
+    if (is_bug_planted("invalid_match_request") && ++router_.round_count_ >= kFirstDefectiveRoundIndex &&
+        get_counter("planted_defects")++ == 0)
+      requests_[0].overlay.applied_event_count = UINT32_MAX;
+  }
+}
+
+void RoutedSession::enter_slice(SliceIndex index) {
+  exchange_->provide_slice(router_.catalog_.get_info(index), router_.catalog_.get_listings());
+  router_.report_demands();
+  const VenuePosition position{index, std::exchange(slice_request_count_, 0)};
+  slice_ = router_.copy_.move_session(std::exchange(position_, position), position);
+}
+
+bool RoutedSession::start_requests() {
+  for (; started_count_ < requests_.size(); ++started_count_) {
+    if (turn_size_ >= kMaxTurnSize) {
+      turn_timer_.schedule_after_poll();
+      return false;
+    }
+    const MatchRequest& request = requests_[started_count_];
+    const PartitionId partition = get_partition(request.locate);
+    if (slice_) router_.demands_[partition] += router_.policy_.estimate_benefit(partition, requests_.size());
+    if (const ByteSpan* image = slice_ ? slice_->find_image(partition) : nullptr) {
+      turn_size_ += 1 + request.commands.size();
+      if (!match_request(*image, started_count_)) return false;
+    } else {
+      ++pending_count_;
+      router_.policy_.start_request({id_, static_cast<std::uint32_t>(started_count_)}, partition,
+                                    router_.loop_.get_time());
+    }
+  }
+  return true;
+}
+
+bool RoutedSession::match_request(ByteSpan image, std::size_t index) {
+  try {
+    validate_request(requests_[index]);
+    match_orders(image, requests_[index], results_[index]);
+  } catch (const Error& error) {
+    fail_exchange(error.what());
+    return false;
+  }
+  return true;
+}
+
+void RoutedSession::finish_request() {
+  if (--pending_count_ == 0 && !turn_timer_.is_scheduled()) advance_exchange();
+}
+
+void RoutedSession::fail_exchange(std::string_view error) {
+  router_.policy_.cancel_requests(id_);
+  turn_timer_.cancel();
+  requests_ = {};
+  pending_count_ = 0;
+  on_reply_(nullptr, error);
+}
 
 EngineRouter::EngineLink::EngineLink(EngineRouter& router, EngineIndex index, const EndpointResolver& resolve_engine)
     : monitor(resolve_engine),
@@ -25,11 +121,13 @@ EngineRouter::EngineLink::EngineLink(EngineRouter& router, EngineIndex index, co
           [&router, index] { router.policy_.handle_connect(index, router.loop_.get_time()); },
           [&router, index](ByteSpan frame) { router.handle_frame(index, frame); }) {}
 
-EngineRouter::EngineRouter(EventLoop& loop, const ClusterDirectory& directory, std::uint32_t gateway_index)
+EngineRouter::EngineRouter(EventLoop& loop, const ClusterDirectory& directory, std::uint32_t gateway_index,
+                           EngineCopy& copy)
     : loop_(loop),
       directory_(directory),
       resolve_gateway_(directory.get_resolver(Role::kGateway, gateway_index)),
-      policy_(directory.get_shape().engines, gateway_index, *this),
+      copy_(copy),
+      policy_(directory.get_shape().engines, *this),
       tick_timer_(loop, [this] { advance_tick(); }),
       engines_(directory.get_shape().engines) {
   advance_tick();
@@ -37,36 +135,32 @@ EngineRouter::EngineRouter(EventLoop& loop, const ClusterDirectory& directory, s
 
 void EngineRouter::add_manifest(const SliceManifest& manifest) {
   catalog_.add_manifest(manifest);
-  std::vector<ExchangeId> waiting_ids;
-  for (const auto& [id, job] : jobs_) {
-    if (job.pending_count == 0) waiting_ids.push_back(id);
-  }
-  for (const ExchangeId id : waiting_ids) {
-    if (const auto entry = jobs_.find(id); entry != jobs_.end()) advance_job(id, entry->second);
+  for (const std::uint64_t id : std::exchange(manifest_waiter_ids_, {})) {
+    if (const auto entry = sessions_.find(id); entry != sessions_.end()) entry->second->advance_exchange();
   }
 }
 
-EngineRouter::ExchangeId EngineRouter::run_exchange(VenueExchange& exchange, ReplyHandler on_reply) {
-  const ExchangeId id = ++last_id_;
-  advance_job(id, jobs_.emplace(id, Job{&exchange, std::move(on_reply)}).first->second);
-  return id;
-}
-
-void EngineRouter::cancel_exchange(ExchangeId exchange_id) {
-  if (jobs_.erase(exchange_id) != 0) policy_.cancel_requests(exchange_id);
-}
-
-void EngineRouter::send_request(EngineIndex engine, MatchRequestId id, RequestOrigin origin, bool is_failover) {
-  const Job& job = jobs_.at(origin.exchange_id);
-  ++request_count_;
+void EngineRouter::send_request(EngineIndex engine, MatchRequestId id, RequestOrigin origin) {
+  const RoutedSession& session = *sessions_.at(origin.session_id);
+  ++engine_request_count_;
   if (!policy_.is_engine_local(engine)) ++remote_request_count_;
-  if (is_failover) ++failover_count_;
-  const MatchHeader header{is_failover ? MatchFrameType::kFailoverRequest : MatchFrameType::kRequest, job.is_bulk, id};
-  get_channel(engine).send_message(header, job.requests[origin.request_index]);
+  get_channel(engine).send_message(
+      MatchHeader{MatchFrameType::kRequest, session.is_bulk_, id, session.slice_ != nullptr},
+      session.requests_[origin.request_index]);
 }
 
-void EngineRouter::send_probe(EngineIndex engine, const std::vector<PartitionDemand>& demands) {
-  get_channel(engine).send_message(MatchHeader{MatchFrameType::kProbe}, demands);
+void EngineRouter::send_probe(EngineIndex engine) {
+  get_channel(engine).send_message(MatchHeader{MatchFrameType::kProbe});
+}
+
+void EngineRouter::start_failover(MatchRequestId id, RequestOrigin origin) {
+  ++failover_count_;
+  const MatchRequest& request = sessions_.at(origin.session_id)->requests_[origin.request_index];
+  copy_.load_image(get_partition(request.locate), request.slice_index, loop_, [this, id, origin](ByteSpan image) {
+    if (!policy_.handle_failover_answer(id)) return;
+    RoutedSession& session = *sessions_.at(origin.session_id);
+    if (session.match_request(image, origin.request_index)) session.finish_request();
+  });
 }
 
 ChannelClient& EngineRouter::get_channel(EngineIndex index) {
@@ -75,59 +169,32 @@ ChannelClient& EngineRouter::get_channel(EngineIndex index) {
   return link->channel;
 }
 
-void EngineRouter::advance_job(ExchangeId id, Job& job) {
-  SessionVenue& venue = job.exchange->get_venue();
-  for (auto step = venue.advance_exchange(); step != SessionVenue::Step::kNeedResults;
-       step = venue.advance_exchange()) {
-    if (step == SessionVenue::Step::kDone) return finish_job(id, &job.exchange->finish_exchange());
-    if (venue.get_slice_index() >= catalog_.get_slice_count()) return;
-    job.exchange->provide_slice(catalog_.get_info(venue.get_slice_index()), catalog_.get_listings());
-  }
-  job.requests = venue.get_requests();
-  job.results = venue.get_results();
-  job.pending_count = job.requests.size();
-  job.is_bulk = is_bulk_round(job.requests);
-  if (is_bug_planted("invalid_match_request") && id >= kFirstDefectiveExchangeId &&
-      get_counter("planted_defects")++ == 0)
-    job.requests[0].overlay.applied_event_count = UINT32_MAX;
-  for (std::uint32_t index = 0; index < job.requests.size(); ++index) {
-    policy_.start_request({id, index}, get_partition(job.requests[index].locate), loop_.get_time());
-  }
-  if (!tick_timer_.is_scheduled()) tick_timer_.schedule_once(RoutingPolicy::kTickInterval);
-}
-
-void EngineRouter::finish_job(ExchangeId id, const ExchangeReply* reply, std::string_view error) {
-  const auto entry = jobs_.find(id);
-  const ReplyHandler on_reply = std::move(entry->second.on_reply);
-  jobs_.erase(entry);
-  on_reply(reply, error);
-}
-
 void EngineRouter::handle_frame(EngineIndex engine, ByteSpan frame) {
   Decoder decoder(frame);
   const auto header = decoder.read<MatchHeader>();
-  const Timestamp now = loop_.get_time();
-  if (header.type == MatchFrameType::kStatus)
-    return policy_.handle_status(engine, decoder.read<std::vector<PartitionId>>(), now);
-  if (header.type == MatchFrameType::kNotHeld) return policy_.handle_not_held(engine, header.request_id, now);
-  const std::optional<RequestOrigin> origin = policy_.handle_answer(engine, header.request_id, now);
+  if (header.type == MatchFrameType::kProbe) return policy_.handle_probe_reply(engine);
+  if (header.type == MatchFrameType::kNotHeld) return policy_.handle_not_held(engine, header.request_id);
+  const std::optional<RequestOrigin> origin = policy_.handle_answer(engine, header.request_id, loop_.get_time());
   if (!origin) return;
-  if (header.type == MatchFrameType::kError) {
-    policy_.cancel_requests(origin->exchange_id);
-    return finish_job(origin->exchange_id, nullptr, decoder.read<std::string>());
-  }
-  Job& job = jobs_.at(origin->exchange_id);
-  decoder.read_into(job.results[origin->request_index]);
-  if (--job.pending_count == 0) advance_job(origin->exchange_id, job);
+  RoutedSession& session = *sessions_.at(origin->session_id);
+  if (header.type == MatchFrameType::kError) return session.fail_exchange(decoder.read<std::string>());
+  decoder.read_into(session.results_[origin->request_index]);
+  session.finish_request();
+}
+
+void EngineRouter::report_demands() {
+  if (request_count_ == 0) return;
+  total_request_count_ += std::exchange(request_count_, 0);
+  copy_.add_demands(demands_);
+  demands_ = {};
 }
 
 void EngineRouter::advance_tick() {
+  report_demands();
+  if (policy_.advance_tick(loop_.get_time())) tick_timer_.schedule_once(RoutingPolicy::kTickInterval);
   for (EngineIndex index = 0; index < engines_.size(); ++index) {
     policy_.set_engine_local(index,
                              directory_.get_resolver(Role::kEngine, index)().address == resolve_gateway_().address);
-  }
-  if (policy_.advance_tick(loop_.get_time())) tick_timer_.schedule_once(RoutingPolicy::kTickInterval);
-  for (EngineIndex index = 0; index < engines_.size(); ++index) {
     if (!engines_[index]) continue;
     WaitMonitor& monitor = engines_[index]->monitor;
     policy_.is_waiting_for(index) ? monitor.begin_wait() : monitor.end_wait();

@@ -1,39 +1,69 @@
-// Runs sessions' exchanges at a gateway, by sending each match request to the engine that a RoutingPolicy chooses.
+// Runs sessions' exchanges on one thread of a gateway. A request is matched at once if the gateway's engine copy has
+// its image, and otherwise goes to the engine of its partition.
 #pragma once
 
 #include "adapters/session/venue_exchange.h"
 #include "base/counters.h"
-#include "cluster/supervisor/node_table.h"
 #include "io/wait_monitor.h"
+#include "roles/engine/engine_copy.h"
 #include "roles/gateway/routing/routing_policy.h"
 
 namespace lomond {
 
-class EngineRouter final : private RoutingOutput {
+class EngineRouter;
+
+// One session's exchanges. Destroying it cancels the current one.
+class RoutedSession {
  public:
-  using ExchangeId = std::uint64_t;
-  // Receives nullptr and an engine's reason if a request of the exchange is invalid.
+  // Receives nullptr and the matcher's reason if a request of the exchange is invalid. It must not destroy the session.
   using ReplyHandler = std::function<void(const ExchangeReply* reply, std::string_view error)>;
 
-  EngineRouter(EventLoop& loop, const ClusterDirectory& directory, std::uint32_t gateway_index);
+  RoutedSession(EngineRouter& router, ReplyHandler on_reply);
+  RoutedSession(const RoutedSession&) = delete;
+  RoutedSession& operator=(const RoutedSession&) = delete;
+  ~RoutedSession();
+
+  // Completes an exchange that has begun. on_reply may be called before this returns. It survives engine failures.
+  void run_exchange(VenueExchange& exchange);
+
+ private:
+  friend class EngineRouter;
+
+  void advance_exchange();
+  void enter_slice(SliceIndex index);
+  // Returns false if the exchange has failed, or must continue in a later turn.
+  bool start_requests();
+  // Returns false if the exchange has failed.
+  bool match_request(ByteSpan image, std::size_t index);
+  void finish_request();
+  void fail_exchange(std::string_view error);
+
+  EngineRouter& router_;
+  VenueExchange* exchange_ = nullptr;
+  std::span<MatchRequest> requests_;  // Of the current round.
+  std::span<MatchResult> results_;
+  std::size_t started_count_ = 0;
+  std::size_t pending_count_ = 0;  // Of the started requests.
+  std::size_t turn_size_ = 0;      // The requests and commands that were matched in this turn.
+  bool is_bulk_ = false;
+  std::uint32_t slice_request_count_ = 0;
+  std::shared_ptr<const SharedSlice> slice_;  // Null outside the copy's window.
+  const ReplyHandler on_reply_;
+  std::optional<VenuePosition> position_;
+  const std::uint64_t id_;
+  Timer turn_timer_;
+};
+
+class EngineRouter final : private RoutingOutput {
+ public:
+  EngineRouter(EventLoop& loop, const ClusterDirectory& directory, std::uint32_t gateway_index, EngineCopy& copy);
 
   // Requires consecutive manifests from slice 0.
   void add_manifest(const SliceManifest& manifest);
-  // Completes an exchange that has begun. on_reply may be called before this returns. It survives engine failures.
-  ExchangeId run_exchange(VenueExchange& exchange, ReplyHandler on_reply);
-  // Does nothing if the exchange has ended.
-  void cancel_exchange(ExchangeId exchange_id);
   const Catalog& get_catalog() const { return catalog_; }
 
  private:
-  struct Job {
-    VenueExchange* exchange = nullptr;
-    ReplyHandler on_reply;
-    std::span<MatchRequest> requests;  // Of the current round.
-    std::span<MatchResult> results;
-    std::size_t pending_count = 0;  // 0 while the job waits for a manifest.
-    bool is_bulk = false;
-  };
+  friend class RoutedSession;
 
   struct EngineLink {
     WaitMonitor monitor;
@@ -42,25 +72,32 @@ class EngineRouter final : private RoutingOutput {
     EngineLink(EngineRouter& router, EngineIndex index, const EndpointResolver& resolve_engine);
   };
 
-  void send_request(EngineIndex engine, MatchRequestId id, RequestOrigin origin, bool is_failover) override;
-  void send_probe(EngineIndex engine, const std::vector<PartitionDemand>& demands) override;
+  void send_request(EngineIndex engine, MatchRequestId id, RequestOrigin origin) override;
+  void send_probe(EngineIndex engine) override;
+  void start_failover(MatchRequestId id, RequestOrigin origin) override;
   // Connects on first use, so that a gateway has connections only to the engines that it needs.
   ChannelClient& get_channel(EngineIndex index);
-  void advance_job(ExchangeId id, Job& job);
-  void finish_job(ExchangeId id, const ExchangeReply* reply, std::string_view error = {});
   void handle_frame(EngineIndex engine, ByteSpan frame);
+  void report_demands();
   void advance_tick();
 
   EventLoop& loop_;
   const ClusterDirectory& directory_;
   const EndpointResolver resolve_gateway_;
+  EngineCopy& copy_;
   Catalog catalog_;
   RoutingPolicy policy_;
   Timer tick_timer_;
   std::vector<std::unique_ptr<EngineLink>> engines_;
-  boost::unordered_flat_map<ExchangeId, Job> jobs_;
-  ExchangeId last_id_ = 0;
-  Counter& request_count_ = get_counter("match_requests");
+  boost::unordered_flat_map<std::uint64_t, RoutedSession*> sessions_;
+  std::vector<std::uint64_t> manifest_waiter_ids_;
+  std::uint64_t last_session_id_ = 0;
+  std::uint64_t round_count_ = 0;
+  // Since the last report_demands.
+  PartitionDemands demands_{};
+  std::uint64_t request_count_ = 0;
+  Counter& total_request_count_ = get_counter("match_requests");
+  Counter& engine_request_count_ = get_counter("engine_match_requests");
   Counter& remote_request_count_ = get_counter("remote_match_requests");
   Counter& failover_count_ = get_counter("failover_match_requests");
 };

@@ -1,5 +1,5 @@
-// Chooses the engine for each match request of a gateway, as a state machine without I/O.
-// docs/internals/architecture.md has the rules, and journal/decisions/engine-routing.md the reasons.
+// Tracks the match requests that a gateway's engine copy cannot answer, as a state machine without I/O.
+// docs/internals/architecture.md has the rules, and journal/decisions/gateway-copies.md the reasons.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -11,17 +11,19 @@ namespace lomond {
 
 // Identifies a request to the policy's owner.
 struct RequestOrigin {
-  std::uint64_t exchange_id = 0;
+  std::uint64_t session_id = 0;
   std::uint32_t request_index = 0;
 };
 
-// A message is lost if the engine is not connected. Neither member may call the policy.
+// A message is lost if the engine is not connected. No member may call the policy.
 class RoutingOutput {
  public:
   virtual ~RoutingOutput() = default;
 
-  virtual void send_request(EngineIndex engine, MatchRequestId id, RequestOrigin origin, bool is_failover) = 0;
-  virtual void send_probe(EngineIndex engine, const std::vector<PartitionDemand>& demands) = 0;
+  virtual void send_request(EngineIndex engine, MatchRequestId id, RequestOrigin origin) = 0;
+  virtual void send_probe(EngineIndex engine) = 0;
+  // Has the gateway's engine copy build the request's image, and then calls handle_failover_answer.
+  virtual void start_failover(MatchRequestId id, RequestOrigin origin) = 0;
 };
 
 class RoutingPolicy {
@@ -33,19 +35,22 @@ class RoutingPolicy {
   // An engine that leaves a request unanswered for this long is avoided for its partition. Restoring books is faster.
   static constexpr std::uint32_t kOverdueTickCount = 10;
 
-  RoutingPolicy(EngineIndex engine_count, std::uint32_t gateway_index, RoutingOutput& output);
+  RoutingPolicy(EngineIndex engine_count, RoutingOutput& output);
 
-  // Says whether the engine is on the gateway's machine. It takes effect at the next tick.
+  // Says whether the engine is on the gateway's machine.
   void set_engine_local(EngineIndex index, bool is_local) { engines_[index].is_local = is_local; }
   bool is_engine_local(EngineIndex index) const { return engines_[index].is_local; }
+  // Returns the CPU time that a copy of the partition saves for one of request_count simultaneous requests.
+  Duration estimate_benefit(PartitionId partition, std::size_t request_count) const;
   void start_request(RequestOrigin origin, PartitionId partition, Timestamp now);
-  void cancel_requests(std::uint64_t exchange_id);
+  void cancel_requests(std::uint64_t session_id);
 
   void handle_connect(EngineIndex index, Timestamp now);
-  // Takes a result or an error. Returns nullopt if the request is already answered or cancelled.
+  // These two take a result or an error. They return nullopt if the request is already answered or cancelled.
   std::optional<RequestOrigin> handle_answer(EngineIndex index, MatchRequestId id, Timestamp now);
-  void handle_not_held(EngineIndex index, MatchRequestId id, Timestamp now);
-  void handle_status(EngineIndex index, std::span<const PartitionId> copied_partitions, Timestamp now);
+  std::optional<RequestOrigin> handle_failover_answer(MatchRequestId id);
+  void handle_not_held(EngineIndex index, MatchRequestId id);
+  void handle_probe_reply(EngineIndex index);
   // Returns whether another tick is needed, even without a further request.
   bool advance_tick(Timestamp now);
 
@@ -56,7 +61,8 @@ class RoutingPolicy {
   struct Request {
     RequestOrigin origin;
     PartitionId partition = 0;
-    EngineIndex engine = 0;
+    bool is_sent = false;  // On the engine's current connection.
+    bool is_failed_over = false;
     std::uint32_t send_tick = 0;
     Timestamp send_time = 0;
   };
@@ -65,44 +71,24 @@ class RoutingPolicy {
     bool is_local = false;
     bool has_answered = false;  // Since the last tick.
     bool is_awaited = false;
+    bool is_probed = false;
     std::uint32_t silent_tick_count = 0;
-    Duration latency = 0;  // A moving average; 0 until the first answer.
-    Timestamp sample_time = -kNever;
-    std::optional<Timestamp> probe_time;  // Of the unanswered probe.
-    PartitionSet copied_partitions;
-    std::map<PartitionId, MatchRequestId> overdue_requests;  // One of each partition, until this engine answers it.
+    Duration latency = 0;                                    // A moving average; 0 until the first answer.
+    std::map<PartitionId, MatchRequestId> overdue_requests;  // One of each partition, until the engine answers it.
 
-    bool is_silent() const { return silent_tick_count >= kSilenceTickCount; }
     void record_reply(MatchRequestId id);
-    void add_latency_sample(Timestamp send_time, Timestamp now);
   };
 
-  struct Route {
-    EngineIndex engine = 0;
-    bool is_failover = false;
-  };
+  bool can_serve(PartitionId partition) const;
+  void route_request(MatchRequestId id, Request& request, Timestamp now);
+  void detect_failures();
 
-  bool can_serve(EngineIndex index, PartitionId partition) const;
-  Route find_route(PartitionId partition) const;
-  Route find_failover_route(PartitionId partition) const;
-  void send_request(MatchRequestId id, Request& request, Route route, Timestamp now);
-  void send_probe(EngineIndex index, const std::vector<PartitionDemand>& demands, Timestamp now);
-  void detect_failures(Timestamp now);
-  void select_preferred_engine();
-  Duration estimate_benefit(PartitionId partition) const;
-  void report_demand(Timestamp now);
-  void refresh_oldest_latency(Timestamp now);
-
-  const std::uint32_t gateway_index_;
   RoutingOutput& output_;
   std::vector<Engine> engines_;
   std::array<std::uint16_t, kPartitionCount> home_engines_{};
-  std::array<std::uint32_t, kPartitionCount> request_counts_{};   // Since the last report of the demand.
-  std::array<std::uint32_t, kPartitionCount> hold_down_ticks_{};  // The home engine is avoided until then.
-  EngineIndex preferred_engine_ = 0;
+  std::array<std::uint32_t, kPartitionCount> hold_down_ticks_{};  // The engine is avoided until then.
   boost::unordered_flat_map<MatchRequestId, Request> requests_;
   MatchRequestId last_id_ = 0;
-  MatchRequestId last_id_at_tick_ = 0;
   std::uint32_t tick_count_ = 0;
 };
 

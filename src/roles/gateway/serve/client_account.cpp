@@ -30,6 +30,11 @@ ClientAccount::ClientAccount(const ClientServices& services, JournalStore& store
       stream_(get_session_stream("live", username)),
       session_(make_session_config(services.launch.plan.record.spec, username), services.launch.directory),
       sink_(store.open_sink(stream_, StreamClass::kDependent)),
+      routing_(services.router,
+               [this](const ExchangeReply* reply, std::string_view error) {
+                 if (reply != nullptr) return handle_reply(*reply);
+                 halt_session(fmt::format("an engine refused a match request: {}", error), HaltCause::kVenue);
+               }),
       exchange_timer_(services.loop, [this] { begin_exchange(); }),
       seal_timer_(services.loop, [this] { close_drained_input(); }) {
   if (is_bug_planted("long_login_window")) seal_policy_ = SealPolicy(kMaxSealDelay);
@@ -106,11 +111,7 @@ void ClientAccount::begin_exchange() {
 
 void ClientAccount::run_exchange(VenueExchange& exchange) {
   is_idle_ = false;
-  services_.router.run_exchange(exchange, [this](const ExchangeReply* reply, std::string_view error) {
-    if (reply == nullptr)
-      return halt_session(fmt::format("an engine refused a match request: {}", error), HaltCause::kVenue);
-    handle_reply(*reply);
-  });
+  routing_.run_exchange(exchange);
 }
 
 void ClientAccount::handle_reply(const ExchangeReply& reply) {

@@ -65,6 +65,7 @@ class ClientAccount {
   std::string stream_;
   ClientSession session_;
   std::unique_ptr<RecordSink> sink_;
+  RoutedSession routing_;
   Timer exchange_timer_;
   Timer seal_timer_;
   EventLoop::Callback observer_;

@@ -10,6 +10,7 @@ constexpr Duration kMaxEngineStall = 2 * kSecond;
 Duration measure_stall_under_faults(Random& random) {
   const auto engine_count = static_cast<EngineIndex>(2 + random.draw_below(7));
   SimulatedEngines cluster(random, engine_count, static_cast<std::uint32_t>(1 + random.draw_below(4)));
+  cluster.has_copies = random.draw_boolean(0.5);
   Duration longest_stall = 0;
   for (int fault_index = 0; fault_index < 3; ++fault_index) {
     const auto index = static_cast<EngineIndex>(random.draw_below(engine_count));
@@ -34,15 +35,15 @@ TEST(RoutingSimulationTest, DetectsPlantedBug) {
   unsetenv("LOMOND_PLANTED_BUG");
 }
 
-TEST(RoutingSimulationTest, SessionsContinueWhileOneEngineRemains) {
+TEST(RoutingSimulationTest, SessionsContinueWithoutAnyEngine) {
   Random random(0);
   SimulatedEngines cluster(random, 5, 2);
-  for (EngineIndex index = 0; index < 4; ++index) cluster.restart_engine(index, 3600 * kSecond);
+  for (EngineIndex index = 0; index < 5; ++index) cluster.restart_engine(index, 3600 * kSecond);
   cluster.run_for(10 * kSecond);
   EXPECT_LT(cluster.run_for(3 * kSecond).longest_stall, kSecond);
 }
 
-TEST(RoutingSimulationTest, GatewayWithALocalEngineSendsFewRequestsOverTheNetwork) {
+TEST(RoutingSimulationTest, GatewaySendsFewRequestsOverTheNetwork) {
   Random random(0);
   SimulatedEngines cluster(random, 8, 3);
   EXPECT_EQ(cluster.run_for(5 * kSecond).failover_count, 0U);
@@ -50,7 +51,7 @@ TEST(RoutingSimulationTest, GatewayWithALocalEngineSendsFewRequestsOverTheNetwor
   EXPECT_LT(20 * statistics.remote_request_count, statistics.step_count);
 }
 
-TEST(RoutingSimulationTest, EnginesShareABusyPartitionThatChanges) {
+TEST(RoutingSimulationTest, BusyPartitionThatChangesLoadsNoEngine) {
   Random random(0);
   SimulatedEngines cluster(random, 8, 16);
   for (const PartitionId partition : {3, 14}) {

@@ -1,4 +1,4 @@
-// Gateways with the real RoutingPolicy and engines with the real CopyPolicy, on a simulated network.
+// Gateways with the real RoutingPolicy and CopyPolicy, and their engines, on a simulated network.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -7,7 +7,6 @@
 #include <functional>
 
 #include "base/hash.h"
-#include "feed/feed_config.h"
 #include "roles/engine/copy_policy.h"
 #include "roles/gateway/routing/routing_policy.h"
 
@@ -26,9 +25,6 @@ class SimulatedEngines {
 
     std::uint64_t incarnation = 0;
     Timestamp idle_time = 0;
-    PartitionSet home_partitions;
-    CopyPolicy copy_policy;
-    std::map<PartitionId, Timestamp> copy_times;  // When each copy is complete.
     std::uint64_t answer_count = 0;
   };
 
@@ -41,8 +37,6 @@ class SimulatedEngines {
 
   SimulatedEngines(Random& random, EngineIndex engine_count, std::uint32_t gateway_count)
       : engines(engine_count), random_(random) {
-    for (EngineIndex index = 0; index < engine_count; ++index)
-      engines[index].home_partitions = get_engine_partitions(index, engine_count);
     for (std::uint32_t index = 0; index < gateway_count; ++index) gateways_.emplace_back(*this, index);
     add_slice();
   }
@@ -62,32 +56,35 @@ class SimulatedEngines {
 
   void pause_engine(EngineIndex index, Duration duration) { engines[index].pause_end_time = now_ + duration; }
 
-  // The engine loses its copies and the messages in flight.
+  // The engine loses the messages in flight.
   void restart_engine(EngineIndex index, Duration downtime) {
     ++engines[index].incarnation;
     pause_engine(index, downtime);
     schedule_event(now_ + downtime, [this, index] {
       Engine& engine = engines[index];
-      engine = {.incarnation = engine.incarnation + 1, .home_partitions = engine.home_partitions};
+      engine = {.incarnation = engine.incarnation + 1};
       for (Gateway& gateway : gateways_) gateway.policy.handle_connect(index, now_);
     });
   }
 
   std::vector<Engine> engines;
+  bool has_copies = true;
   PartitionId busy_partition = 1;  // Has 40% of the requests.
 
  private:
   static constexpr std::uint32_t kSessionCount = 3;
   static constexpr PartitionId kUsedPartitionCount = 40;
+  static constexpr std::uint32_t kChunkMessageCount = 500;
 
   struct Session {
-    std::uint64_t exchange_id = 0;
+    std::uint64_t step_index = 0;
+    PartitionId partition = 0;
     Timestamp start_time = 0;
   };
 
   struct Gateway final : RoutingOutput {
     Gateway(SimulatedEngines& owner, std::uint32_t gateway_index)
-        : cluster(owner), index(gateway_index), policy(owner.engines.size(), gateway_index, *this) {
+        : cluster(owner), index(gateway_index), policy(owner.engines.size(), *this) {
       if (index < cluster.engines.size()) policy.set_engine_local(index, true);
       for (std::uint32_t session_index = 0; session_index < kSessionCount; ++session_index) start_step(session_index);
       advance_tick();
@@ -100,51 +97,48 @@ class SimulatedEngines {
 
     void start_step(std::uint32_t session_index) {
       Session& session = sessions[session_index];
-      session = {session.exchange_id + 1, cluster.now_ + 5 * kMillisecond};
+      session = {session.step_index + 1, cluster.draw_partition(), cluster.now_ + 5 * kMillisecond};
       cluster.schedule_event(session.start_time, [=, this] {
-        policy.start_request({session.exchange_id, session_index}, cluster.draw_partition(), cluster.now_);
+        PartitionDemands demands{};
+        demands[session.partition] = policy.estimate_benefit(session.partition, 1);
+        if (cluster.has_copies) copy_policy.add_demands(demands);
+        const RequestOrigin origin{session.step_index, session_index};
+        if (copy_policy.get_partitions()[session.partition] &&
+            copy_times.try_emplace(session.partition, cluster.now_ + kRestoreTime).first->second <= cluster.now_)
+          return finish_step(origin);
+        policy.start_request(origin, session.partition, cluster.now_);
       });
     }
 
-    void handle_answer(EngineIndex engine, MatchRequestId id) {
-      const auto origin = policy.handle_answer(engine, id, cluster.now_);
+    void finish_step(std::optional<RequestOrigin> origin) {
       if (!origin) return;
-      ASSERT_EQ(origin->exchange_id, sessions[origin->request_index].exchange_id) << "a request has two answers";
+      ASSERT_EQ(origin->session_id, sessions[origin->request_index].step_index) << "a request has two answers";
       ++cluster.statistics_.step_count;
-      ++cluster.engines[engine].answer_count;
       cluster.record_stall(sessions[origin->request_index]);
       start_step(origin->request_index);
     }
 
-    void send_request(EngineIndex engine_index, MatchRequestId id, RequestOrigin, bool is_failover) override {
+    void send_request(EngineIndex engine_index, MatchRequestId id, RequestOrigin) override {
       Engine& engine = cluster.engines[engine_index];
-      const PartitionId partition = partitions.try_emplace(id, cluster.last_partition_).first->second;
       cluster.statistics_.remote_request_count += engine_index != index;
-      cluster.statistics_.failover_count += is_failover;
       send_message(engine_index, [=, this, &engine] {
-        if (is_failover) engine.copy_policy.require_partition(partition);
-        cluster.update_copies(engine);
-        const bool is_home = engine.home_partitions[partition];
-        if (!is_home && !engine.copy_times.contains(partition)) {
-          send_reply(engine_index, 0, [=, this] { policy.handle_not_held(engine_index, id, cluster.now_); });
-        } else {
-          send_reply(engine_index,
-                     std::max(cluster.now_ + engine.book_delay, is_home ? 0 : engine.copy_times[partition]),
-                     [=, this] { handle_answer(engine_index, id); });
-        }
+        ++engine.answer_count;
+        send_reply(engine_index, cluster.now_ + engine.book_delay,
+                   [=, this] { finish_step(policy.handle_answer(engine_index, id, cluster.now_)); });
       });
     }
 
-    void send_probe(EngineIndex engine_index, const std::vector<PartitionDemand>& demands) override {
-      send_message(engine_index, [=, this, &engine = cluster.engines[engine_index]] {
-        for (const PartitionDemand& demand : demands) engine.copy_policy.add_demand(demand);
-        cluster.update_copies(engine);
-        std::vector<PartitionId> copies;
-        for (const auto& [partition, time] : engine.copy_times) {
-          if (time <= cluster.now_) copies.push_back(partition);
-        }
-        send_reply(engine_index, 0, [=, this] { policy.handle_status(engine_index, copies, cluster.now_); });
-      });
+    void send_probe(EngineIndex engine_index) override {
+      send_message(engine_index,
+                   [=, this] { send_reply(engine_index, 0, [=, this] { policy.handle_probe_reply(engine_index); }); });
+    }
+
+    void start_failover(MatchRequestId id, RequestOrigin origin) override {
+      ++cluster.statistics_.failover_count;
+      const PartitionId partition = sessions[origin.request_index].partition;
+      const Timestamp time = reload_times.try_emplace(partition, cluster.now_ + kRestoreTime).first->second;
+      cluster.schedule_event(std::max(time, cluster.now_),
+                             [=, this] { finish_step(policy.handle_failover_answer(id)); });
     }
 
     void send_message(EngineIndex engine_index, const std::function<void()>& handle_message) {
@@ -174,7 +168,9 @@ class SimulatedEngines {
     const std::uint32_t index;
     RoutingPolicy policy;
     std::array<Session, kSessionCount> sessions;
-    boost::unordered_flat_map<MatchRequestId, PartitionId> partitions;
+    CopyPolicy copy_policy{kChunkMessageCount * kPartitionCount};
+    std::map<PartitionId, Timestamp> copy_times;    // When each copy is complete.
+    std::map<PartitionId, Timestamp> reload_times;  // Likewise for failovers.
   };
 
   void schedule_event(Timestamp time, std::function<void()> event) { events_.emplace(time, std::move(event)); }
@@ -184,23 +180,15 @@ class SimulatedEngines {
   }
 
   PartitionId draw_partition() {
-    return last_partition_ = random_.draw_boolean(0.4) ? busy_partition : random_.draw_below(kUsedPartitionCount);
-  }
-
-  void update_copies(Engine& engine) const {
-    for (PartitionId partition = 0; partition < kUsedPartitionCount; ++partition) {
-      if (engine.copy_policy.get_partitions()[partition]) engine.copy_times.try_emplace(partition, now_ + kRestoreTime);
-    }
+    return random_.draw_boolean(0.4) ? busy_partition : random_.draw_below(kUsedPartitionCount);
   }
 
   void add_slice() {
-    std::vector<ChunkInfo> chunks;
-    for (PartitionId partition = 0; partition < kUsedPartitionCount; ++partition)
-      chunks.push_back({.partition = partition, .message_count = 500});
-    for (Engine& engine : engines) {
-      engine.copy_policy.add_slice(chunks);
-      std::erase_if(engine.copy_times,
-                    [&](const auto& copy) { return !engine.copy_policy.get_partitions()[copy.first]; });
+    ++slice_index_;
+    for (Gateway& gateway : gateways_) {
+      gateway.copy_policy.advance_to_slice(slice_index_);
+      std::erase_if(gateway.copy_times,
+                    [&](const auto& copy) { return !gateway.copy_policy.get_partitions()[copy.first]; });
     }
     schedule_event(now_ + 200 * kMillisecond, [this] { add_slice(); });
   }
@@ -209,7 +197,7 @@ class SimulatedEngines {
   Timestamp now_ = 0;
   std::multimap<Timestamp, std::function<void()>> events_;
   std::deque<Gateway> gateways_;
-  PartitionId last_partition_ = 0;
+  SliceIndex slice_index_ = 0;
   Statistics statistics_;
 };
 

@@ -5,29 +5,81 @@
 namespace lomond {
 namespace {
 
-// Returns whether partition 7 is copied after slice_count equal slices.
-bool add_equal_slices(CopyPolicy& policy, int slice_count, std::uint32_t message_count, Duration benefit) {
-  for (int index = 0; index < slice_count; ++index) {
-    policy.add_demand({7, benefit});
-    policy.add_slice(std::array{ChunkInfo{.partition = 7, .message_count = message_count}});
+class CopyPolicyTest : public testing::Test {
+ protected:
+  // Returns whether partition 7 is copied after slice_count equal slices.
+  bool add_equal_slices(int slice_count, std::uint32_t message_count, Duration benefit) {
+    for (int index = 0; index < slice_count; ++index) {
+      PartitionDemands demands{};
+      demands[7] = benefit;
+      policy_.add_demands(demands);
+      if (policy_.get_partitions()[7]) policy_.record_chunk(7, message_count);
+      policy_.advance_to_slice(++slice_index_);
+    }
+    return policy_.get_partitions()[7];
   }
-  return policy.get_partitions()[7];
+
+  CopyPolicy policy_{10'000 * kPartitionCount};
+  SliceIndex slice_index_ = 0;
+};
+
+TEST_F(CopyPolicyTest, CopiesAPartitionOnlyWhileItsRequestsOutweighItsMessages) {
+  EXPECT_FALSE(add_equal_slices(100, 10'000, kMillisecond / 2));
+  EXPECT_TRUE(add_equal_slices(5, 10'000, 20 * kMillisecond));
+  EXPECT_TRUE(add_equal_slices(5, 10'000, 0));
+  EXPECT_FALSE(add_equal_slices(5, 200'000, kMillisecond));
+  EXPECT_EQ(policy_.get_partitions().count(), 0U);
 }
 
-TEST(CopyPolicyTest, CopiesAPartitionOnlyWhileItsRequestsOutweighItsMessages) {
-  CopyPolicy policy;
-  EXPECT_FALSE(add_equal_slices(policy, 100, 10'000, kMillisecond / 2));
-  EXPECT_TRUE(add_equal_slices(policy, 5, 10'000, 20 * kMillisecond));
-  EXPECT_TRUE(add_equal_slices(policy, 5, 10'000, 0));
-  EXPECT_FALSE(add_equal_slices(policy, 5, 200'000, kMillisecond));
+TEST_F(CopyPolicyTest, RequiredPartitionStaysWhileItHasRequests) {
+  policy_.require_partition(7);
+  EXPECT_TRUE(add_equal_slices(100, 400'000, 1));
+  EXPECT_TRUE(add_equal_slices(10, 400'000, 0));
+  EXPECT_FALSE(add_equal_slices(10, 400'000, 0));
 }
 
-TEST(CopyPolicyTest, OnlyAFailoverExceedsTheMemoryBound) {
-  CopyPolicy policy;
-  EXPECT_FALSE(add_equal_slices(policy, 100, 400'000, 10 * kSecond));
-  policy.require_partition(7);
-  EXPECT_TRUE(add_equal_slices(policy, 10, 400'000, 0));
-  EXPECT_FALSE(add_equal_slices(policy, 40, 400'000, 0));
+TEST_F(CopyPolicyTest, FirstSliceNeedsNoRestore) { EXPECT_TRUE(add_equal_slices(1, 10'000, 3 * kMillisecond)); }
+
+TEST_F(CopyPolicyTest, PartitionThatWasTooBusyIsCopiedAgainLater) {
+  add_equal_slices(20, 400'000, 5 * kMillisecond);
+  EXPECT_FALSE(policy_.get_partitions()[7]);
+  EXPECT_TRUE(add_equal_slices(200, 10'000, 5 * kMillisecond));
+}
+
+class CopyWindowTest : public testing::Test {
+ protected:
+  using Range = std::pair<SliceIndex, SliceIndex>;
+
+  Range move_session(std::size_t index, std::optional<VenuePosition> position) {
+    window_.move_session(std::exchange(positions_[index], position), position, 10);
+    return {window_.get_first_slice(), window_.get_end_slice()};
+  }
+
+  CopyWindow window_;
+  std::array<std::optional<VenuePosition>, 3> positions_;
+};
+
+TEST_F(CopyWindowTest, CoversAllSessionsThatFit) {
+  EXPECT_EQ(move_session(0, VenuePosition{4, 1}), Range(4, 7));
+  EXPECT_EQ(move_session(1, VenuePosition{9, 50}), Range(4, 12));
+  EXPECT_EQ(move_session(0, VenuePosition{5, 1}), Range(5, 12));
+  EXPECT_EQ(move_session(0, std::nullopt), Range(9, 12));
+  EXPECT_EQ(move_session(1, std::nullopt), Range(9, 12));
+}
+
+TEST_F(CopyWindowTest, FollowsTheBusiestSessionIfOthersAreFarAway) {
+  move_session(0, VenuePosition{0, 5});
+  EXPECT_EQ(move_session(1, VenuePosition{30, 50}), Range(30, 33));
+  EXPECT_EQ(move_session(2, VenuePosition{60, 20}), Range(30, 33));
+  EXPECT_EQ(move_session(0, VenuePosition{1, 60}), Range(30, 33)) << "a restore needs a much busier session";
+  EXPECT_EQ(move_session(0, VenuePosition{2, 200}), Range(2, 5));
+}
+
+TEST_F(CopyWindowTest, WaitsForARestartedSession) {
+  move_session(0, VenuePosition{20, 50});
+  EXPECT_EQ(move_session(1, VenuePosition{17, 0}), Range(20, 23));
+  EXPECT_EQ(move_session(0, VenuePosition{22, 50}), Range(20, 25));
+  EXPECT_EQ(move_session(1, VenuePosition{21, 50}), Range(21, 25));
 }
 
 }  // namespace

@@ -1,0 +1,112 @@
+#include "roles/engine/engine_copy.h"
+
+#include <unistd.h>
+
+#include "roles/node/node_context.h"
+
+namespace lomond {
+namespace {
+
+// In slices, unless the memory budget lies between them.
+constexpr SliceIndex kMinCopyWindowSize = 2;
+constexpr SliceIndex kMaxCopyWindowSize = 256;
+
+std::size_t get_copy_memory_budget() {
+  return std::min<std::size_t>(std::size_t{2} << 30, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 6);
+}
+
+}  // namespace
+
+EngineCopy::EngineCopy(const ClusterDirectory& directory)
+    : memory_budget_(get_copy_memory_budget()),
+      reloader_(directory),
+      builder_(directory, std::bind_front(&EngineCopy::add_part, this)),
+      policy_(directory.get_shape().slice_messages) {
+  start_thread([this] { reloader_.serve_requests(); });
+  start_thread([this] { builder_.restore_partitions(); });
+  start_thread([this] { builder_.build_slices(); });
+}
+
+void EngineCopy::set_slice_count(SliceIndex slice_count) {
+  const std::scoped_lock lock(mutex_);
+  slice_count_ = slice_count;
+  update_target();
+}
+
+void EngineCopy::add_demands(const PartitionDemands& demands) {
+  const std::scoped_lock lock(mutex_);
+  policy_.add_demands(demands);
+  update_target();
+}
+
+std::shared_ptr<const SharedSlice> EngineCopy::move_session(std::optional<VenuePosition> old_position,
+                                                            std::optional<VenuePosition> new_position) {
+  const std::scoped_lock lock(mutex_);
+  window_.move_session(old_position, new_position,
+                       std::clamp(memory_budget_ / (slice_size_ + 1), kMinCopyWindowSize, kMaxCopyWindowSize));
+  if (window_.get_first_slice() < target_.first_slice) {
+    ++target_.generation;
+    slices_.clear();
+  }
+  slices_.erase(slices_.begin(), slices_.lower_bound(window_.get_first_slice()));
+  policy_.advance_to_slice(window_.get_first_slice());
+  update_target();
+  serve_image_requests();
+  return new_position && is_in_window(new_position->slice_index) ? find_or_add_slice(new_position->slice_index)
+                                                                 : nullptr;
+}
+
+void EngineCopy::load_image(PartitionId partition, SliceIndex index, EventLoop& loop,
+                            std::function<void(ByteSpan)> on_load) {
+  const std::scoped_lock lock(mutex_);
+  if (is_in_window(index)) policy_.require_partition(partition);
+  update_target();
+  image_requests_.push_back({partition, index, &loop, std::move(on_load)});
+  serve_image_requests();
+}
+
+void EngineCopy::serve_image_requests() {
+  std::erase_if(image_requests_, [this](const ImageRequest& request) {
+    const auto& [partition, index, loop, on_load] = request;
+    if (!is_in_window(index) || !target_.partitions[partition]) {
+      reloader_.load_part(partition, index, *loop,
+                          [on_load = on_load](const SliceReloader::Part& part) { on_load(part.image.get_bytes()); });
+      return true;
+    }
+    const std::shared_ptr<SharedSlice>& slice = find_or_add_slice(index);
+    const ByteSpan* image = slice->find_image(partition);
+    if (image != nullptr) loop->post_callback([slice, image, on_load = on_load] { on_load(*image); });
+    return image != nullptr;
+  });
+}
+
+void EngineCopy::add_part(CopiedSlice part) {
+  const std::scoped_lock lock(mutex_);
+  if (part.index < window_.get_first_slice()) return;
+  SharedSlice& slice = *find_or_add_slice(part.index);
+  for (const CopiedImage& image : slice.parts_.emplace_back(std::move(part)).images) {
+    policy_.record_chunk(image.partition, image.message_count);
+    if (slice.find_image(image.partition) != nullptr) continue;
+    slice.images_[image.partition] = image.buffer.get_bytes();
+    slice.has_image_[image.partition].store(true, std::memory_order_release);
+  }
+  std::size_t size = 0;
+  for (const ByteSpan image : slice.images_) size += image.size();
+  slice_size_ = std::max(size, slice_size_ - slice_size_ / 8);
+  serve_image_requests();
+}
+
+const std::shared_ptr<SharedSlice>& EngineCopy::find_or_add_slice(SliceIndex index) {
+  std::shared_ptr<SharedSlice>& slice = slices_[index];
+  if (!slice) slice = std::make_shared<SharedSlice>();
+  return slice;
+}
+
+// The target includes only slices that are known to be in the journal, so the builder never waits for the sequencer.
+void EngineCopy::update_target() {
+  target_ = {policy_.get_partitions(), window_.get_first_slice(), std::min(window_.get_end_slice(), slice_count_),
+             target_.generation};
+  builder_.set_target(target_);
+}
+
+}  // namespace lomond
