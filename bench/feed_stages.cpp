@@ -48,9 +48,10 @@ void measure_tape(const Path& path) {
   SliceCutter cutter({.tape_path = path});
   std::vector<PartitionNormalizer> normalizers;
   while (normalizers.size() < kPartitionCount) normalizers.emplace_back(SymbolSelection{.is_all = true}, false);
-  Stage cutting("read and cut"), books("build books"), encoding("columnar encode"), decoding("columnar decode"),
-      compression("zstd alone, encode"), decompression("zstd alone, decode");
+  Stage cutting("read and cut"), books("build books"), encoding("encode"), decoding("decode in key order"),
+      section_decoding("decode by instrument"), compression("zstd alone, encode"), decompression("zstd alone, decode");
   CutSlice slice;
+  ChunkSelection all_instruments;
   while (!slice.manifest.info.is_last) {
     cutting.measure_call([&] {
       slice = {};
@@ -60,17 +61,22 @@ void measure_tape(const Path& path) {
       for (const ChunkInfo& info : slice.manifest.chunks)
         normalizers[info.partition].apply_chunk(slice.chunks[info.partition]);
     });
-    const ChunkArray records = encoding.convert_chunks(
-        slice.chunks, [](ByteSpan chunk, Bytes& record) { record = encode_chunk(chunk, ChunkCompression::kColumnar); });
+    const ChunkArray records =
+        encoding.convert_chunks(slice.chunks, [](ByteSpan chunk, Bytes& record) { record = encode_chunk(chunk); });
     const ChunkArray chunks =
         decoding.convert_chunks(records, [](ByteSpan record, Bytes& chunk) { chunk = decode_chunk(record); });
     LOMOND_CHECK(chunks == slice.chunks, "slice {} decodes to other bytes", slice.manifest.info.index);
+    for (const Listing& listing : slice.manifest.new_listings) all_instruments.add_locate(listing.locate);
+    section_decoding.measure_call([&] {
+      for (const ChunkInfo& info : slice.manifest.chunks)
+        decode_selected_messages(records[info.partition], info.partition, info.hash, all_instruments);
+    });
     const ChunkArray frames =
         compression.convert_chunks(slice.chunks, [](ByteSpan chunk, Bytes& frame) { compress_bytes(chunk, 1, frame); });
     decompression.convert_chunks(frames,
                                  [](ByteSpan frame, Bytes& chunk) { decompress_bytes(frame, UINT32_MAX, chunk); });
   }
-  for (const Stage& stage : {cutting, books, encoding, decoding, compression, decompression}) {
+  for (const Stage& stage : {cutting, books, encoding, decoding, section_decoding, compression, decompression}) {
     stage.print_row(static_cast<double>(slice.manifest.message_count));
   }
 }

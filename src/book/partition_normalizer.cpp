@@ -94,6 +94,17 @@ class PartitionNormalizer::Implementation {
     add_instrument(0);
   }
 
+  // Requires an unlisted locate. The caller must append to instruments_.
+  void add_directory_entry(Locate locate) {
+    if (locate >= directory_.size()) directory_.resize(locate + 1);
+    directory_[locate] = static_cast<std::uint16_t>(instruments_.size());
+  }
+
+  void ignore_locate(Locate locate) {
+    add_directory_entry(locate);
+    instruments_.emplace_back();
+  }
+
   void normalize_chunk(ByteSpan chunk, const ImageAllocator& allocate_image) {
     scan_chunk(chunk);
     const std::span<std::uint8_t> image = create_image(allocate_image);
@@ -218,16 +229,15 @@ class PartitionNormalizer::Implementation {
       return instruments_[0].get();
     }
     if (message.get_type() != itch::kStockDirectory) return nullptr;
-    if (locate >= directory_.size()) directory_.resize(locate + 1);
-    directory_[locate] = static_cast<std::uint16_t>(instruments_.size());
-    if (selection_.is_all || std::ranges::count(selection_.symbols, message.get_symbol()) != 0) {
-      Instrument& instrument = add_instrument(locate);
-      instrument.sections.symbol = message.get_symbol();
-      store_status(instrument, message);
-    } else {
-      instruments_.emplace_back();
+    if (!selection_.is_all && std::ranges::count(selection_.symbols, message.get_symbol()) == 0) {
+      ignore_locate(locate);
+      return nullptr;
     }
-    return instruments_.back().get();
+    add_directory_entry(locate);
+    Instrument& instrument = add_instrument(locate);
+    instrument.sections.symbol = message.get_symbol();
+    store_status(instrument, message);
+    return &instrument;
   }
 
   static void store_status(Instrument& instrument, itch::MessageView message) {
@@ -311,6 +321,8 @@ PartitionNormalizer::PartitionNormalizer(const SymbolSelection& selection, bool 
 PartitionNormalizer::PartitionNormalizer(PartitionNormalizer&&) noexcept = default;
 PartitionNormalizer& PartitionNormalizer::operator=(PartitionNormalizer&&) noexcept = default;
 PartitionNormalizer::~PartitionNormalizer() = default;
+
+void PartitionNormalizer::ignore_locate(Locate locate) { implementation_->ignore_locate(locate); }
 
 void PartitionNormalizer::normalize_chunk(ByteSpan chunk, const ImageAllocator& allocate_image) {
   implementation_->normalize_chunk(chunk, allocate_image);

@@ -39,9 +39,10 @@ class ImageBuffer {
   std::size_t size_ = 0;
 };
 
-// Chunks must come in key order. A function that takes one throws InconsistentMessageError for the first inconsistent
-// message, or Error for invalid framing; the normalizer is then unusable. The books of unselected instruments are
-// neither built nor validated. Before a locate is listed, its order messages are inconsistent and others are skipped.
+// Each instrument's messages must come in key order. A function that takes one throws InconsistentMessageError for the
+// first inconsistent message, or Error for invalid framing; the normalizer is then unusable. The books of unselected
+// instruments are neither built nor validated. Before a locate is listed, its order messages are inconsistent and
+// others are skipped.
 class PartitionNormalizer {
  public:
   using ImageAllocator = std::function<std::span<std::uint8_t>(std::size_t size)>;
@@ -52,6 +53,8 @@ class PartitionNormalizer {
   PartitionNormalizer& operator=(PartitionNormalizer&&) noexcept;
   ~PartitionNormalizer();
 
+  // Makes it skip the messages of a locate that it has not seen yet.
+  void ignore_locate(Locate locate);
   // Calls allocate_image once, for a multiple of kImageAlignment bytes at that alignment, and writes every byte.
   // An indexed image is needed for every slice, even if `chunk` is empty.
   void normalize_chunk(ByteSpan chunk, const ImageAllocator& allocate_image);

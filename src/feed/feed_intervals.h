@@ -17,7 +17,7 @@ constexpr Duration kReplayRetryDelay = 50 * kMillisecond;
 constexpr Duration kMaxFeedReadInterval = 500 * kMillisecond;
 
 // A parent's time to answer before the journal is read: while a consumer waits for the slice, and otherwise.
-constexpr Duration kParentDemandTimeout = kSecond;
+constexpr Duration kParentDemandTimeout = 500 * kMillisecond;
 constexpr Duration kParentPrefetchTimeout = 3 * kSecond;
 
 // SoupBinTCP requires a packet each second.

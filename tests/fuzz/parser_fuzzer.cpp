@@ -51,7 +51,7 @@ void fuzz_tape(ByteSpan input) {
     is_last = slice.manifest.info.is_last;
     for (const ChunkInfo& info : slice.manifest.chunks) {
       const Bytes& chunk = slice.chunks[info.partition];
-      LOMOND_CHECK(decode_chunk(encode_chunk(chunk, ChunkCompression::kColumnar)) == chunk, "the chunk codec is lossy");
+      LOMOND_CHECK(decode_chunk(encode_chunk(chunk)) == chunk, "the chunk codec is lossy");
       auto& normalizer = normalizers.try_emplace(info.partition, SymbolSelection{.is_all = true}, true).first->second;
       normalizer.normalize_chunk(chunk, image);
       LOMOND_CHECK(write_snapshot_at(image.get_bytes(), kNever) == normalizer.write_snapshot(), "the snapshots differ");

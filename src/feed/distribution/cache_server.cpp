@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include "base/hash.h"
 #include "feed/storage/chunk_tasks.h"
 #include "feed/storage/journal_chunk_source.h"
 #include "io/server_key.h"
@@ -84,10 +83,7 @@ void CacheServer::read_journal(SliceIndex slice_index, const PartitionSet& parti
   }
   journal_loop_.post_callback([this, reply, streams]() mutable {
     const auto records = std::make_shared<std::vector<Bytes>>(journal_store_->read_records(streams, reply.slice_index));
-    for (std::size_t index = 0; index < records->size(); ++index) {
-      reply.records[index].bytes = (*records)[index];
-      reply.records[index].checksum = hash_bytes((*records)[index]);
-    }
+    for (std::size_t index = 0; index < records->size(); ++index) reply.records[index].bytes = (*records)[index];
     loop_.post_callback([this, reply, records] { modify_cache().handle_journal_reply(reply); });
   });
 }

@@ -1,6 +1,15 @@
 #include "feed/distribution/cached_chunk_source.h"
 
 namespace lomond {
+namespace {
+
+ChunkViews get_reply_records(const ChunkReply& reply) {
+  ChunkViews records;
+  for (const ChunkRecord& record : reply.records) records.at(record.partition) = record.bytes;
+  return records;
+}
+
+}  // namespace
 
 CachedChunkSource::CachedChunkSource(JournalStore& store, const EndpointResolver& resolve_cache, const SecretKey& key,
                                      SliceIndex first_slice, std::size_t thread_count)
@@ -31,16 +40,32 @@ const SliceManifest* CachedChunkSource::read_manifest() {
   return &manifest_;
 }
 
-SliceChunks CachedChunkSource::read_chunks(const PartitionSet& partitions) {
-  const auto reply =
-      fetch_reply<ChunkReply>(ChunkRequest{manifest_.info.index, partitions, get_partitions(manifest_.chunks)});
-  return {decode_chunk_reply(reply, manifest_.select_chunks(partitions), thread_count_)};
+ChunkReply CachedChunkSource::fetch_chunks(const ChunkSelection& selection, ChunkRequestKind kind) {
+  return fetch_reply<ChunkReply>(ChunkRequest{manifest_.info.index, selection, get_partitions(manifest_.chunks), kind});
 }
 
-ChunkArray decode_chunk_reply(const ChunkReply& reply, const std::vector<ChunkInfo>& infos, std::size_t thread_count) {
-  ChunkViews records;
-  for (const ChunkRecord& record : reply.records) records.at(record.partition) = record.bytes;
-  return decode_slice_records(reply.slice_index, infos, records, thread_count);
+SliceChunks CachedChunkSource::read_chunks(const ChunkSelection& selection) {
+  return {decode_chunk_reply(fetch_chunks(selection, ChunkRequestKind::kMessages),
+                             manifest_.select_chunks(selection.get_partitions()), selection, thread_count_)};
+}
+
+std::vector<SelectedChunkInfo> CachedChunkSource::describe_chunks(const ChunkSelection& selection) {
+  return describe_chunk_reply(fetch_chunks(selection, ChunkRequestKind::kHashes), manifest_, selection);
+}
+
+ChunkArray decode_chunk_reply(const ChunkReply& reply, const std::vector<ChunkInfo>& infos,
+                              const ChunkSelection& selection, std::size_t thread_count) {
+  return decode_slice_records(reply.slice_index, infos, get_reply_records(reply), selection, thread_count);
+}
+
+std::vector<SelectedChunkInfo> describe_chunk_reply(const ChunkReply& reply, const SliceManifest& manifest,
+                                                    const ChunkSelection& selection) {
+  const ChunkViews records = get_reply_records(reply);
+  std::vector<SelectedChunkInfo> infos;
+  for (const ChunkInfo& chunk : manifest.select_chunks(selection.get_partitions())) {
+    infos.push_back(describe_selected_messages(records[chunk.partition], chunk, selection));
+  }
+  return infos;
 }
 
 }  // namespace lomond

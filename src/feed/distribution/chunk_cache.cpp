@@ -1,8 +1,8 @@
 #include "feed/distribution/chunk_cache.h"
 
-#include "base/hash.h"
 #include "base/planted_bug.h"
 #include "feed/feed_intervals.h"
+#include "feed/storage/chunk_codec.h"
 
 namespace lomond {
 namespace {
@@ -10,82 +10,109 @@ namespace {
 constexpr std::size_t kCachedRecordOverhead = 96;
 }  // namespace
 
-ChunkCache::CachedSlice& ChunkCache::require_partitions(SliceIndex index, const PartitionSet& partitions,
-                                                        const PartitionSet& nonempty_partitions) {
+ChunkCache::CachedSlice& ChunkCache::require_selection(SliceIndex index, const ChunkSelection& selection,
+                                                       const PartitionSet& nonempty_partitions) {
   const auto [entry, is_new] = slices_.try_emplace(index, CachedSlice{nonempty_partitions});
   CachedSlice& slice = entry->second;
-  if (is_new) size_ += slice.size = sizeof(CachedSlice);
-  if (is_new && index >= evicted_end_) {
-    const SliceTree tree(config_.publisher_count, index);
+  if (is_new) {
+    size_ += slice.size = sizeof(CachedSlice);
+    const SliceTree tree(config_.publisher_counts, index);
     slice.parent = tree.find_parent(config_.publisher_index);
-    if (tree.has_children(config_.publisher_index)) slice.needed_partitions = nonempty_partitions;
+    slice.is_led = tree.has_children(config_.publisher_index) && index >= evicted_end_;
+    if (slice.is_led) slice.needed = nonempty_partitions;
+    if (!slice.is_led) private_slices_.insert(index);
   }
-  slice.needed_partitions |= partitions & nonempty_partitions;
-  if (slice.needed_partitions != slice.held_partitions) incomplete_slices_.insert(index);
+  slice.needed.add_selection(selection.restrict_to(nonempty_partitions));
+  if (slice.needed.find_uncovered_partitions(slice.held).any()) incomplete_slices_.insert(index);
   return slice;
 }
 
 void ChunkCache::handle_request(RequesterId requester_id, const ChunkRequest& request) {
   const SliceIndex index = request.slice_index;
-  if (request.is_from_publisher && index < evicted_end_) return output_.send_reply(requester_id, {index});
-  if (!request.is_from_publisher) update_consumer(requester_id, request);
-  CachedSlice& slice = require_partitions(index, request.partitions, request.nonempty_partitions);
+  if (request.kind != ChunkRequestKind::kForwarding) {
+    update_consumer(requester_id, request);
+  } else if (index < evicted_end_) {
+    return output_.send_reply(requester_id, {index});
+  }
+  CachedSlice& slice = require_selection(index, request.selection, request.nonempty_partitions);
   slice.waiting_requests.emplace_back(requester_id, request);
   answer_requests(index, slice);
 }
 
 void ChunkCache::update_consumer(RequesterId requester_id, const ChunkRequest& request) {
-  const ChunkRequest previous = std::exchange(consumers_[requester_id], request);
-  if ((request.partitions & ~previous.partitions).any()) {
-    next_prefetch_index_ = std::min(next_prefetch_index_, request.slice_index);
-  }
+  Consumer& consumer = consumers_[requester_id];
+  const bool continues = request.selection.find_uncovered_partitions(consumer.selection).none();
+  consumer = {request.slice_index, request.selection,
+              std::max(request.slice_index, continues ? consumer.next_prefetch_index : 0)};
 }
 
 void ChunkCache::handle_parent_connect(PublisherIndex parent) {
   unresponsive_parents_.erase(parent);
   for (const SliceIndex index : incomplete_slices_) {
     const CachedSlice& slice = slices_.at(index);
-    if (slice.parent == parent && slice.parent_partitions.any()) send_parent_request(index, slice);
+    if (slice.parent == parent && slice.parent_request) send_parent_request(index, slice);
   }
 }
 
 void ChunkCache::handle_parent_reply(PublisherIndex parent, const ChunkReply& reply) {
   unresponsive_parents_.erase(parent);
-  store_records(reply);
-  const auto entry = slices_.find(reply.slice_index);
-  if (entry == slices_.end() || !entry->second.parent) return;
-  CachedSlice& slice = entry->second;
-  if ((std::exchange(slice.parent_partitions, {}) & ~slice.held_partitions).none()) return;
+  if (!incomplete_slices_.contains(reply.slice_index)) return;
+  CachedSlice& slice = slices_.at(reply.slice_index);
+  if (reply.checksum == reply.compute_checksum() || is_bug_planted("cache_damaged_record")) {
+    store_records(reply.slice_index, slice, reply.records, reply.selection);
+  }
+  const std::optional<ChunkSelection> request = std::exchange(slice.parent_request, std::nullopt);
+  if (!slice.parent || !request || request->find_uncovered_partitions(slice.held).none()) return;
   slice.parent.reset();
   ++parent_failures_;
 }
 
-void ChunkCache::store_records(const ChunkReply& reply) {
-  if (!incomplete_slices_.contains(reply.slice_index)) return;
-  CachedSlice& slice = slices_.at(reply.slice_index);
-  for (const auto& [partition, checksum, bytes] : reply.records) {
-    if (partition >= kPartitionCount || !slice.needed_partitions[partition] || slice.held_partitions[partition])
-      continue;
-    if (hash_bytes(bytes) != checksum && !is_bug_planted("cache_damaged_record")) continue;
-    slice.held_partitions.set(partition);
-    slice.records[partition] = {checksum, {bytes.begin(), bytes.end()}};
-    slice.size += bytes.size() + kCachedRecordOverhead;
-    size_ += bytes.size() + kCachedRecordOverhead;
+void ChunkCache::handle_journal_reply(const ChunkReply& reply) {
+  const auto entry = slices_.find(reply.slice_index);
+  if (entry == slices_.end()) return;
+  CachedSlice& slice = entry->second;
+  for (const ChunkRecord& record : reply.records) slice.journal_partitions.reset(record.partition);
+  store_records(reply.slice_index, slice, reply.records, slice.needed);
+}
+
+// Each of `records` has at least `selection`. It replaces the partition's previous record, unless that has more.
+void ChunkCache::store_records(SliceIndex index, CachedSlice& slice, std::span<const ChunkRecord> records,
+                               const ChunkSelection& selection) {
+  const PartitionSet useful_partitions =
+      selection.find_uncovered_partitions(slice.held) & ~slice.held.find_uncovered_partitions(selection);
+  PartitionSet stored_partitions;
+  size_ -= slice.size;
+  for (const auto& [partition, bytes] : records) {
+    if (partition >= kPartitionCount || !useful_partitions[partition]) continue;
+    Bytes record = filter_record(bytes, partition, selection);
+    const auto [entry, is_new] = slice.records.try_emplace(partition);
+    slice.size += record.size() - entry->second.size() + (is_new ? kCachedRecordOverhead : 0);
+    entry->second = std::move(record);
+    stored_partitions.set(partition);
   }
-  if (slice.needed_partitions == slice.held_partitions) incomplete_slices_.erase(reply.slice_index);
-  answer_requests(reply.slice_index, slice);
+  size_ += slice.size;
+  slice.held.add_selection(selection.restrict_to(stored_partitions));
+  if (slice.needed.find_uncovered_partitions(slice.held).none()) incomplete_slices_.erase(index);
+  answer_requests(index, slice);
 }
 
 void ChunkCache::answer_requests(SliceIndex index, CachedSlice& slice) {
   std::erase_if(slice.waiting_requests, [&](const auto& entry) {
     const auto& [requester_id, request] = entry;
-    const PartitionSet partitions = request.partitions & slice.nonempty_partitions;
-    if ((partitions & ~slice.held_partitions).any()) return false;
+    const ChunkSelection selection = request.selection.restrict_to(slice.nonempty_partitions);
+    if (selection.find_uncovered_partitions(slice.held).any()) return false;
+    const PartitionSet partitions = selection.get_partitions();
     ChunkReply reply{index};
+    std::vector<Bytes> records;
     for (const auto& [partition, record] : slice.records) {
       if (!partitions[partition]) continue;
-      reply.records.push_back({partition, record.checksum, record.bytes});
-      if (request.is_from_publisher) forwarded_bytes_ += record.bytes.size();
+      records.push_back(filter_record(record, partition, selection, request.kind != ChunkRequestKind::kHashes));
+      reply.records.push_back({partition, records.back()});
+    }
+    if (request.kind == ChunkRequestKind::kForwarding) {
+      for (const Bytes& record : records) forwarded_bytes_ += record.size();
+      reply.selection = selection;
+      reply.checksum = reply.compute_checksum();
     }
     output_.send_reply(requester_id, reply);
     return true;
@@ -102,33 +129,39 @@ Timestamp ChunkCache::send_messages(Timestamp now) {
   return deadline;
 }
 
-// A slice is fetched for all consumers that have not passed it, so that it takes one message.
+// The consumer with the fewest prefetched slices goes first. A slice is fetched for all consumers that have not passed
+// it, so that it takes one message.
 void ChunkCache::start_prefetches() {
-  SliceIndex end_index = 0;
-  for (const auto& [id, request] : consumers_) end_index = std::max(end_index, request.slice_index + kPrefetchedSlices);
-  end_index = std::min<SliceIndex>(end_index, committed_slices_.size());
-  SliceIndex& index = next_prefetch_index_;
-  for (index = std::max(index, evicted_end_); index < end_index; ++index) {
-    if (incomplete_slices_.size() >= kMaxIncompleteSlices && !incomplete_slices_.contains(index)) break;
-    PartitionSet partitions;
-    for (const auto& [id, request] : consumers_) {
-      if (request.slice_index <= index) partitions |= request.partitions;
+  const auto get_prefetched_count = [this](const auto& entry) {
+    const Consumer& consumer = entry.second;
+    const bool is_committed = consumer.next_prefetch_index < committed_slices_.size();
+    return is_committed ? consumer.next_prefetch_index - consumer.slice_index : kPrefetchedSlices;
+  };
+  while (!consumers_.empty()) {
+    const auto neediest = std::ranges::min_element(consumers_, {}, get_prefetched_count);
+    if (get_prefetched_count(*neediest) >= kPrefetchedSlices) return;
+    const SliceIndex index = neediest->second.next_prefetch_index;
+    if (incomplete_slices_.size() >= kMaxIncompleteSlices && !incomplete_slices_.contains(index)) return;
+    ChunkSelection selection;
+    for (const auto& [id, consumer] : consumers_) {
+      if (consumer.slice_index <= index) selection.add_selection(consumer.selection);
     }
-    if (partitions.any()) require_partitions(index, partitions, committed_slices_[index]);
+    if (selection.get_partitions().any()) require_selection(index, selection, committed_slices_[index]);
+    ++neediest->second.next_prefetch_index;
   }
 }
 
 // Returns the deadline of the parent's reply, or kNever.
 Timestamp ChunkCache::request_records(SliceIndex index, CachedSlice& slice, Timestamp now) {
-  const PartitionSet missing_partitions = slice.needed_partitions & ~slice.held_partitions;
+  const PartitionSet missing_partitions = slice.needed.find_uncovered_partitions(slice.held);
   if (slice.parent && !unresponsive_parents_.contains(*slice.parent)) {
-    if (slice.parent_partitions.none()) {
-      slice.parent_partitions = missing_partitions;
+    if (!slice.parent_request) {
+      slice.parent_request = slice.needed.restrict_to(missing_partitions);
       slice.request_time = now;
       send_parent_request(index, slice);
     }
-    const bool is_consumer_waiting =
-        std::ranges::any_of(slice.waiting_requests, [](const auto& entry) { return !entry.second.is_from_publisher; });
+    const bool is_consumer_waiting = std::ranges::any_of(
+        slice.waiting_requests, [](const auto& entry) { return entry.second.kind != ChunkRequestKind::kForwarding; });
     const Timestamp deadline =
         slice.request_time + (is_consumer_waiting ? kParentDemandTimeout : kParentPrefetchTimeout);
     if (now < deadline) return deadline;
@@ -143,19 +176,25 @@ Timestamp ChunkCache::request_records(SliceIndex index, CachedSlice& slice, Time
 }
 
 void ChunkCache::send_parent_request(SliceIndex index, const CachedSlice& slice) {
-  output_.send_request(slice.parent.value(), {index, slice.parent_partitions, slice.nonempty_partitions, true});
+  output_.send_request(slice.parent.value(),
+                       {index, slice.parent_request.value(), slice.nonempty_partitions, ChunkRequestKind::kForwarding});
 }
 
+// A private slice goes once all consumers have passed it. Other machines may be any distance behind, so a led slice
+// stays while there is room.
 void ChunkCache::evict_slices() {
-  for (auto entry = slices_.begin(); size_ > config_.max_size && entry != slices_.end();) {
-    if (incomplete_slices_.contains(entry->first)) {
-      ++entry;
-      continue;
-    }
-    evicted_end_ = std::max(evicted_end_, entry->first + 1);
-    size_ -= entry->second.size;
-    entry = slices_.erase(entry);
+  const auto evict_slice = [this](SliceIndex index) {
+    if (incomplete_slices_.contains(index)) return;
+    const auto entry = slices_.extract(index);
+    if (private_slices_.erase(index) == 0) evicted_end_ = std::max(evicted_end_, index + 1);
+    size_ -= entry.mapped().size;
+  };
+  SliceIndex first_needed_index = committed_slices_.size();
+  for (const auto& [id, consumer] : consumers_) first_needed_index = std::min(first_needed_index, consumer.slice_index);
+  for (auto index = private_slices_.begin(); index != private_slices_.end() && *index < first_needed_index;) {
+    evict_slice(*index++);
   }
+  for (auto entry = slices_.begin(); size_ > config_.max_size && entry != slices_.end();) evict_slice(entry++->first);
 }
 
 }  // namespace lomond

@@ -1,5 +1,5 @@
-// A publisher's cache of compressed chunks as a state machine without I/O. It fetches each chunk once for all consumers
-// on its machine, and forwards slices to other publishers.
+// A publisher's cache of compressed chunks as a state machine without I/O. It fetches each instrument once for all
+// consumers on its machine, and forwards slices to other publishers.
 #pragma once
 
 #include <map>
@@ -26,14 +26,14 @@ class CacheOutput {
 
 struct ChunkCacheConfig {
   PublisherIndex publisher_index = 0;
-  std::uint32_t publisher_count = 1;
-  // The largest default slices have 4.3 MB, so this covers four times the sequencer's lead over the live path.
+  PublisherCounts publisher_counts;
+  // A member of a full group leads about 230 MB of a night's slices, so it serves hosts however far apart they are.
   std::size_t max_size = 384 << 20;
 };
 
 class ChunkCache {
  public:
-  // Beyond the foremost consumer. They hide the tree's latency and a slow leader.
+  // Beyond each consumer. They hide the tree's latency and a slow leader.
   static constexpr SliceIndex kPrefetchedSlices = 16;
   // Prefetching pauses at this many incomplete slices, which bounds the bursts that share a link with steps.
   static constexpr std::size_t kMaxIncompleteSlices = 4;
@@ -49,35 +49,38 @@ class ChunkCache {
   void handle_parent_connect(PublisherIndex parent);
   void handle_parent_disconnect(PublisherIndex parent) { unresponsive_parents_.insert(parent); }
   void handle_parent_reply(PublisherIndex parent, const ChunkReply& reply);
-  void handle_journal_reply(const ChunkReply& reply) { store_records(reply); }
+  void handle_journal_reply(const ChunkReply& reply);
   // Call it after the members above, and at the time that it returns.
   Timestamp send_messages(Timestamp now);
 
   std::size_t get_size() const { return size_; }
 
  private:
-  struct StoredRecord {
-    std::uint64_t checksum = 0;
-    Bytes bytes;
-  };
-
   struct CachedSlice {
     PartitionSet nonempty_partitions;
+    bool is_led = false;                   // Other publishers request it here.
     std::optional<PublisherIndex> parent;  // Absent once only the journal can supply the slice.
-    PartitionSet needed_partitions;
-    PartitionSet held_partitions;
-    PartitionSet parent_partitions;  // Of the one outstanding request, which was sent at request_time.
-    PartitionSet journal_partitions;
+    ChunkSelection needed;
+    ChunkSelection held;
+    std::optional<ChunkSelection> parent_request;  // The one outstanding request, which was sent at request_time.
     Timestamp request_time = 0;
-    std::map<PartitionId, StoredRecord> records;
+    PartitionSet journal_partitions;  // Of the outstanding reads.
+    std::map<PartitionId, Bytes> records;
     std::size_t size = 0;
     std::vector<std::pair<RequesterId, ChunkRequest>> waiting_requests;
   };
 
-  CachedSlice& require_partitions(SliceIndex index, const PartitionSet& partitions,
-                                  const PartitionSet& nonempty_partitions);
+  struct Consumer {
+    SliceIndex slice_index = 0;  // This and `selection` are from its latest request.
+    ChunkSelection selection;
+    SliceIndex next_prefetch_index = 0;
+  };
+
+  CachedSlice& require_selection(SliceIndex index, const ChunkSelection& selection,
+                                 const PartitionSet& nonempty_partitions);
   void update_consumer(RequesterId requester_id, const ChunkRequest& request);
-  void store_records(const ChunkReply& reply);
+  void store_records(SliceIndex index, CachedSlice& slice, std::span<const ChunkRecord> records,
+                     const ChunkSelection& selection);
   void answer_requests(SliceIndex index, CachedSlice& slice);
   void start_prefetches();
   Timestamp request_records(SliceIndex index, CachedSlice& slice, Timestamp now);
@@ -86,13 +89,13 @@ class ChunkCache {
 
   const ChunkCacheConfig config_;
   CacheOutput& output_;
-  std::vector<PartitionSet> committed_slices_;     // Their nonempty partitions.
-  std::map<RequesterId, ChunkRequest> consumers_;  // Their latest requests.
+  std::vector<PartitionSet> committed_slices_;  // Their nonempty partitions.
+  std::map<RequesterId, Consumer> consumers_;
   std::map<SliceIndex, CachedSlice> slices_;
   std::set<SliceIndex> incomplete_slices_;
+  std::set<SliceIndex> private_slices_;            // Those that it does not lead.
   std::set<PublisherIndex> unresponsive_parents_;  // Until they connect or answer again.
-  SliceIndex next_prefetch_index_ = 0;
-  SliceIndex evicted_end_ = 0;  // Other publishers have probably evicted the slices below it too.
+  SliceIndex evicted_end_ = 0;                     // It leads no further slice below this one.
   std::size_t size_ = 0;
   Counter& forwarded_bytes_ = get_counter("feed_bytes_forwarded");
   Counter& parent_failures_ = get_counter("feed_parent_failures");

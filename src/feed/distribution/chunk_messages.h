@@ -3,16 +3,23 @@
 
 #include <variant>
 
-#include "feed/moldudp64/feed_messages.h"
+#include "base/hash.h"
+#include "feed/storage/chunk_selection.h"
 
 namespace lomond {
+
+enum class ChunkRequestKind : std::uint8_t {
+  kMessages,
+  kHashes,      // From a live host, which gets the messages as packets.
+  kForwarding,  // From another publisher.
+};
 
 // The slice's manifest is committed.
 struct ChunkRequest {
   SliceIndex slice_index = 0;
-  PartitionMask partitions;           // A consumer will need the same ones in the following slices.
+  ChunkSelection selection;           // A consumer will need the same in the following slices.
   PartitionMask nonempty_partitions;  // Those that have a chunk in the slice.
-  bool is_from_publisher = false;
+  ChunkRequestKind kind = ChunkRequestKind::kMessages;
 };
 
 // It is answered once the manifest of first_slice is committed.
@@ -22,17 +29,25 @@ struct ManifestRequest {
 
 using CacheRequest = std::variant<ChunkRequest, ManifestRequest>;
 
-// A record of a partition's stream.
+// A record of a partition's stream, or the result of filter_record.
 struct ChunkRecord {
   PartitionId partition = 0;
-  std::uint64_t checksum = 0;  // From the publisher that read `bytes` from the journal.
   ByteSpan bytes;
 };
 
-// A consumer gets all records that it requested. A publisher gets all or none.
+// A consumer gets all that it requested. A publisher gets all or nothing.
 struct ChunkReply {
   SliceIndex slice_index = 0;
   std::vector<ChunkRecord> records;
+  // The remaining members are set only for another publisher, which decodes nothing.
+  ChunkSelection selection;
+  std::uint64_t checksum = 0;
+
+  std::uint64_t compute_checksum() const {
+    std::uint64_t hash = hash_bytes(encode_value(slice_index, selection));
+    for (const ChunkRecord& record : records) hash = hash_bytes(record.bytes, hash + record.partition);
+    return hash;
+  }
 };
 
 // Consecutive manifests from the requested one; none if the publisher no longer holds it.

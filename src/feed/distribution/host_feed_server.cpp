@@ -25,6 +25,7 @@ HostFeedServer::HostFeedServer(EventLoop& loop, FileDescriptor control_socket, F
                 derive_server_key(config_.key, ServerKind::kPublisherFeed, config_.publisher_index),
                 std::bind_front(&HostFeedServer::handle_frame, this),
                 [this](SubscriberId subscriber_id) { subscribers_.erase(subscriber_id); }) {
+  socket_.enable_local_segmentation();
   loop_.watch_descriptor(socket_.get_descriptor(), EPOLLIN, [this](std::uint32_t) { answer_rerequests(); });
 }
 

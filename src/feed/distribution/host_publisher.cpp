@@ -19,16 +19,17 @@ void HostPublisher::handle_rerequest(Endpoint source, ByteSpan datagram, Timesta
 
 std::optional<ChunkRequest> HostPublisher::get_chunk_request() const {
   if (!unpublished_request_) return std::nullopt;
-  const auto& [manifest, partitions] = *unpublished_request_;
-  return ChunkRequest{manifest.info.index, partitions, get_partitions(manifest.chunks)};
+  const FeedSliceRequest& request = *unpublished_request_;
+  return ChunkRequest{request.info.index, request.selection, request.nonempty_partitions};
 }
 
 void HostPublisher::handle_chunks(const ChunkReply& reply, std::size_t thread_count) {
-  if (!unpublished_request_ || unpublished_request_->manifest.info.index != reply.slice_index) return;
-  auto [manifest, partitions] = *std::exchange(unpublished_request_, std::nullopt);
-  manifest.chunks = manifest.select_chunks(partitions);
+  if (!unpublished_request_ || unpublished_request_->info.index != reply.slice_index) return;
+  const FeedSliceRequest request = *std::exchange(unpublished_request_, std::nullopt);
+  const SliceManifest manifest{.info = request.info, .chunks = request.chunks};
   log_.skip_to_slice(manifest);
-  log_.add_slice(manifest, std::make_shared<ChunkArray>(decode_chunk_reply(reply, manifest.chunks, thread_count)));
+  log_.add_slice(manifest, std::make_shared<ChunkArray>(
+                               decode_chunk_reply(reply, request.chunks, request.selection, thread_count)));
   log_.advance_time(kNever);
 }
 

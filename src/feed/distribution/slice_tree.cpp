@@ -4,10 +4,19 @@
 
 namespace lomond {
 
+SliceTree::SliceTree(PublisherCounts counts, SliceIndex slice_index)
+    : publisher_count_(counts.total_count),
+      group_count_((publisher_count_ + kMaxGroupSize - 1) / kMaxGroupSize),
+      first_leader_(
+          counts.idle_count * kMaxPublishersPerLeader >= publisher_count_ ? publisher_count_ - counts.idle_count : 0),
+      slice_index_(slice_index) {}
+
 // The planner gives the widest subscriptions to the first hosts, so consecutive publishers are in different groups.
 PublisherIndex SliceTree::get_leader(std::uint32_t group) const {
-  const std::uint32_t member_count = (publisher_count_ - group + group_count_ - 1) / group_count_;
-  return group + group_count_ * static_cast<std::uint32_t>(slice_index_ % member_count);
+  const PublisherIndex first_member =
+      first_leader_ + (group + group_count_ - first_leader_ % group_count_) % group_count_;
+  const std::uint32_t member_count = (publisher_count_ - first_member + group_count_ - 1) / group_count_;
+  return first_member + group_count_ * static_cast<std::uint32_t>(slice_index_ % member_count);
 }
 
 std::optional<PublisherIndex> SliceTree::find_parent(PublisherIndex publisher) const {

@@ -1,5 +1,6 @@
 #include "feed/moldudp64/datagram_socket.h"
 
+#include <netinet/udp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr std::size_t kBatchSize = 64;
 constexpr std::size_t kMaxDatagramSize = moldudp64::kHeaderSize + kMaxBlocksSize;
+constexpr std::size_t kMaxUdpPayloadSize = 65'507;
 constexpr int kSocketBufferSize = 2 << 20;
 // The kernel charges about 2,300 bytes for a full packet. The rest is for retransmissions and heartbeats.
 constexpr int kBufferBytesPerPacket = 4096;
@@ -22,11 +24,36 @@ constexpr int kSendTimeoutMs = 10;
 struct Batch {
   std::array<mmsghdr, kBatchSize> headers;
   std::array<iovec, kBatchSize> buffers;
+  alignas(cmsghdr) std::array<std::array<std::uint8_t, CMSG_SPACE(sizeof(int))>, kBatchSize> controls;
 
   void set_entry(std::size_t index, sockaddr_in& address, std::uint8_t* data, std::size_t size) {
     buffers[index] = {data, size};
     headers[index] = {
         {.msg_name = &address, .msg_namelen = sizeof(address), .msg_iov = &buffers[index], .msg_iovlen = 1}};
+  }
+
+  cmsghdr* add_control(std::size_t index) {
+    msghdr& header = headers[index].msg_hdr;
+    header.msg_control = controls[index].data();
+    header.msg_controllen = controls[index].size();
+    return CMSG_FIRSTHDR(&header);
+  }
+
+  void set_segment_size(std::size_t index, std::uint16_t size) {
+    controls[index] = {};
+    cmsghdr* control = add_control(index);
+    control->cmsg_len = CMSG_LEN(sizeof(size));
+    control->cmsg_level = SOL_UDP;
+    control->cmsg_type = UDP_SEGMENT;
+    std::memcpy(CMSG_DATA(control), &size, sizeof(size));
+  }
+
+  // UDP_GRO is the only control message that the socket has enabled.
+  std::size_t get_segment_size(std::size_t index) const {
+    auto size = static_cast<int>(headers[index].msg_len);
+    if (const cmsghdr* control = CMSG_FIRSTHDR(&headers[index].msg_hdr))
+      std::memcpy(&size, CMSG_DATA(control), sizeof(size));
+    return size;
   }
 };
 
@@ -57,11 +84,25 @@ void DatagramSocket::configure_multicast_output(std::uint32_t interface_address,
   set_socket_option(socket_.get(), IPPROTO_IP, IP_MULTICAST_TTL, ttl);
 }
 
+void DatagramSocket::enable_local_segmentation() { segmented_address_ = get_local_endpoint(socket_.get()).address; }
+
+void DatagramSocket::enable_coalescing() {
+  set_socket_option(socket_.get(), SOL_UDP, UDP_GRO, 1);
+  is_coalescing_ = true;
+}
+
 void DatagramSocket::queue_packet(Endpoint destination, const moldudp64::Header& header, ByteSpan blocks) {
   if (get_injected_faults().is_send_blocked) return;
+  const bool is_next_segment = destination.address == segmented_address_ && !queued_packets_.empty() &&
+                               to_endpoint(queued_packets_.back().destination) == destination &&
+                               queued_packets_.back().size + 2 * kMaxDatagramSize <= kMaxUdpPayloadSize;
+  std::size_t& size =
+      (is_next_segment ? queued_packets_.back() : queued_packets_.emplace_back(to_socket_address(destination), 0)).size;
+  const std::size_t padding_size = (kMaxDatagramSize - size % kMaxDatagramSize) % kMaxDatagramSize;
+  queued_bytes_.resize(queued_bytes_.size() + padding_size);
   moldudp64::append_header(queued_bytes_, header);
   append_bytes(queued_bytes_, blocks);
-  queued_packets_.push_back({to_socket_address(destination), moldudp64::kHeaderSize + blocks.size()});
+  size += padding_size + moldudp64::kHeaderSize + blocks.size();
   if (queued_packets_.size() == kBatchSize) flush_packets();
 }
 
@@ -70,6 +111,7 @@ void DatagramSocket::flush_packets() {
   const std::size_t count = queued_packets_.size();
   for (std::size_t index = 0, offset = 0; index < count; offset += queued_packets_[index++].size) {
     batch.set_entry(index, queued_packets_[index].destination, &queued_bytes_[offset], queued_packets_[index].size);
+    if (queued_packets_[index].size > kMaxDatagramSize) batch.set_segment_size(index, kMaxDatagramSize);
   }
   for (std::size_t index = 0; index < count;) {
     const int sent_count =
@@ -86,15 +128,22 @@ void DatagramSocket::flush_packets() {
 void DatagramSocket::receive_packets(const Handler& handler) {
   Batch batch;
   std::array<sockaddr_in, kBatchSize> sources;
-  std::array<std::array<std::uint8_t, kMaxDatagramSize>, kBatchSize> datagrams;
-  for (std::size_t index = 0; index < kBatchSize; ++index) {
-    batch.set_entry(index, sources[index], datagrams[index].data(), kMaxDatagramSize);
-  }
-  int count = kBatchSize;
-  for (int batch_count = 0; count == kBatchSize && batch_count < kMaxReceivedBatches; ++batch_count) {
-    count = recvmmsg(socket_.get(), batch.headers.data(), kBatchSize, MSG_DONTWAIT, nullptr);
+  std::array<std::uint8_t, 2 * kMaxUdpPayloadSize> buffer;
+  const std::size_t entry_size = is_coalescing_ ? kMaxUdpPayloadSize : kMaxDatagramSize;
+  const auto entry_count = static_cast<int>(std::min(kBatchSize, buffer.size() / entry_size));
+  int count = entry_count;
+  for (int batch_count = 0; count == entry_count && batch_count < kMaxReceivedBatches; ++batch_count) {
+    for (int index = 0; index < entry_count; ++index) {
+      batch.set_entry(index, sources[index], &buffer[index * entry_size], entry_size);
+      if (is_coalescing_) batch.add_control(index);
+    }
+    count = recvmmsg(socket_.get(), batch.headers.data(), entry_count, MSG_DONTWAIT, nullptr);
     for (int index = 0; index < count && !get_injected_faults().is_receive_blocked; ++index) {
-      handler(to_endpoint(sources[index]), {datagrams[index].data(), batch.headers[index].msg_len});
+      for (ByteSpan segments(&buffer[index * entry_size], batch.headers[index].msg_len); !segments.empty();) {
+        const ByteSpan datagram = segments.first(std::min(segments.size(), batch.get_segment_size(index)));
+        handler(to_endpoint(sources[index]), datagram);
+        segments = segments.subspan(datagram.size());
+      }
     }
   }
 }

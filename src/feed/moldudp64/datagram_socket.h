@@ -17,6 +17,11 @@ class DatagramSocket {
   std::uint32_t get_packet_capacity() const;
   void join_group(std::uint32_t group_address, std::uint32_t interface_address);
   void configure_multicast_output(std::uint32_t interface_address, int ttl);
+  // Makes consecutive packets to the socket's own address cross the kernel together (UDP_SEGMENT). That requires equal
+  // sizes, so they are padded with zeros, which only a FeedReceiver accepts.
+  void enable_local_segmentation();
+  // Lets the kernel pass such packets together (UDP_GRO). A handler still gets them one by one.
+  void enable_coalescing();
 
   void queue_packet(Endpoint destination, const moldudp64::Header& header, ByteSpan blocks);
   // Sends the queued packets. Those that the kernel rejects are lost.
@@ -25,7 +30,7 @@ class DatagramSocket {
   void receive_packets(const Handler& handler);
 
  private:
-  struct QueuedPacket {
+  struct QueuedPacket {  // Or several segments.
     sockaddr_in destination;
     std::size_t size;
   };
@@ -33,6 +38,8 @@ class DatagramSocket {
   FileDescriptor socket_;
   std::vector<QueuedPacket> queued_packets_;
   Bytes queued_bytes_;
+  std::optional<std::uint32_t> segmented_address_;
+  bool is_coalescing_ = false;
 };
 
 }  // namespace lomond

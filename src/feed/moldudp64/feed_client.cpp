@@ -32,12 +32,14 @@ class FeedClient::EngineLink final : ReceiverOutput {
             *this),
         retry_timer_(loop, [this] { update_receiver(); }),
         wait_monitor_(std::bind_front(config.resolve_engine, engine_index)) {
+    if (config.publisher_source) sockets_.front().enable_coalescing();
     loop_.post_callback([this, engine_index] { connect(engine_index); });
   }
 
-  void request_slice(FeedSliceRequest request) {
+  void request_slice(const SliceManifest& manifest, const ChunkSelection& selection,
+                     std::vector<SelectedChunkInfo>& infos) {
     const std::scoped_lock lock(mutex_);
-    receiver_.request_slice(std::move(request));
+    receiver_.request_slice(manifest, selection, infos);
   }
 
   void expect_chunk(const ChunkInfo& info) {
@@ -51,7 +53,7 @@ class FeedClient::EngineLink final : ReceiverOutput {
     if (receiver_.needs_requests()) loop_.post_callback([this] { update_receiver(); });
   }
 
-  FeedReceiver::ChunkResult wait_for_chunk(const ChunkInfo& info, std::vector<RecoveredGap>& gaps) {
+  FeedReceiver::ChunkResult wait_for_chunk(const SelectedChunkInfo& info, std::vector<RecoveredGap>& gaps) {
     for (;; start_requests()) {
       std::unique_lock lock(mutex_);
       awaited_chunk_ = &info;
@@ -83,7 +85,7 @@ class FeedClient::EngineLink final : ReceiverOutput {
     // The progress report after each burst triggers the read of the multicast socket. Watching that socket too would
     // make the engine wake this thread for nearly every packet.
     loop_.watch_descriptor(sockets_.front().get_descriptor(), EPOLLIN, [this](std::uint32_t) { update_receiver(); });
-    const SecretKey key = config_.uses_publisher
+    const SecretKey key = config_.publisher_source
                               ? derive_server_key(config_.key, ServerKind::kPublisherFeed, config_.publisher_index)
                               : derive_server_key(config_.key, ServerKind::kEngineFeed, engine_index);
     channel_.emplace(
@@ -135,7 +137,9 @@ class FeedClient::EngineLink final : ReceiverOutput {
 
 FeedClient::FeedClient(JournalStore& store, FeedClientConfig config)
     : config_(std::move(config)),
-      manifest_source_(store, ReadMode::kFollow, config_.first_slice),
+      manifest_source_(config_.publisher_source
+                           ? std::shared_ptr<ChunkSource>(config_.publisher_source)
+                           : std::make_shared<JournalChunkSource>(store, ReadMode::kFollow, config_.first_slice)),
       links_(config_.network.engine_count),
       receive_thread_([this] {
         while (!is_stopping_) loop_.run_once();
@@ -147,12 +151,12 @@ FeedClient::~FeedClient() {
 }
 
 const SliceManifest* FeedClient::read_manifest() {
-  return config_.network.pacing ? read_tick_manifest() : slice_manifest_ = manifest_source_.read_manifest();
+  return config_.network.pacing ? read_tick_manifest() : slice_manifest_ = manifest_source_->read_manifest();
 }
 
 const SliceManifest* FeedClient::read_tick_manifest() {
   if (slice_manifest_ == nullptr || next_tick_index_ == slice_manifest_->ticks.size()) {
-    slice_manifest_ = manifest_source_.read_manifest();
+    slice_manifest_ = manifest_source_->read_manifest();
     next_tick_index_ = 0;
     if (slice_manifest_ == nullptr) return nullptr;
     LOMOND_CHECK(!slice_manifest_->ticks.empty(), "slice {} has no ticks", slice_manifest_->info.index);
@@ -168,12 +172,16 @@ FeedClient::EngineLink& FeedClient::get_link(PartitionId partition) {
   return *links_[engine_index];
 }
 
-SliceChunks FeedClient::read_chunks(const PartitionSet& partitions) {
+SliceChunks FeedClient::read_chunks(const ChunkSelection& selection) {
   const std::optional<PacingClock>& pacing = config_.network.pacing;
   const SliceManifest& manifest = pacing ? tick_manifest_ : *slice_manifest_;
-  const std::vector<ChunkInfo> infos = manifest.select_chunks(partitions);
-  if (config_.uses_publisher)
-    get_link(0).request_slice({{.info = manifest.info, .chunks = manifest.chunks}, partitions});
+  std::vector<SelectedChunkInfo> infos;
+  if (config_.publisher_source) {
+    infos = config_.publisher_source->describe_chunks(selection);
+    get_link(0).request_slice(manifest, selection, infos);
+  } else {
+    std::ranges::copy(manifest.select_chunks(selection.get_partitions()), std::back_inserter(infos));
+  }
   for (const ChunkInfo& info : infos) get_link(info.partition).expect_chunk(info);
   for (const auto& link : links_) {
     if (link) link->start_requests();
@@ -181,7 +189,7 @@ SliceChunks FeedClient::read_chunks(const PartitionSet& partitions) {
 
   SliceChunks slice;
   std::vector<RecoveredGap> gaps;
-  for (const ChunkInfo& info : infos) {
+  for (const SelectedChunkInfo& info : infos) {
     FeedReceiver::ChunkResult result = get_link(info.partition).wait_for_chunk(info, gaps);
     if (Bytes* chunk = std::get_if<Bytes>(&result)) {
       slice.chunks[info.partition] = std::move(*chunk);

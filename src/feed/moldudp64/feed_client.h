@@ -18,7 +18,9 @@ struct FeedClientConfig {
   PacketFaultConfig faults;
   std::size_t max_buffer_size = std::size_t{512} << 20;  // For messages beyond the current slice.
   std::function<void(const RecoveredGap&)> on_gap;       // Optional. Called from read_chunks.
-  bool uses_publisher = false;  // The network's only engine is then a publisher, which sends each slice on request.
+  // If set, the network's only engine is a publisher, which sends the selected messages of each slice on request. This
+  // source, which starts at first_slice, then supplies the manifests and the hashes of those messages.
+  std::shared_ptr<DescribingChunkSource> publisher_source;
   std::uint32_t publisher_index = 0;
 };
 
@@ -31,7 +33,7 @@ class FeedClient final : public ChunkSource {
   ~FeedClient() override;
 
   const SliceManifest* read_manifest() override;
-  SliceChunks read_chunks(const PartitionSet& partitions) override;
+  SliceChunks read_chunks(const ChunkSelection& selection) override;
 
  private:
   class EngineLink;
@@ -40,7 +42,7 @@ class FeedClient final : public ChunkSource {
   EngineLink& get_link(PartitionId partition);
 
   FeedClientConfig config_;
-  JournalChunkSource manifest_source_;
+  const std::shared_ptr<ChunkSource> manifest_source_;
   const SliceManifest* slice_manifest_ = nullptr;
   SliceManifest tick_manifest_;
   std::size_t next_tick_index_ = 0;  // Within slice_manifest_.

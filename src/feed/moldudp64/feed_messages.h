@@ -5,25 +5,13 @@
 
 #include "base/codec.h"
 #include "feed/feed_config.h"
+#include "feed/storage/chunk_selection.h"
 #include "protocol/moldudp64.h"
 
 namespace lomond {
 
 // A 1,500-byte MTU less the IPv4, UDP and MoldUDP64 headers.
 inline constexpr std::size_t kMaxBlocksSize = 1500 - 20 - 8 - moldudp64::kHeaderSize;
-
-// A PartitionSet with an encoding.
-struct PartitionMask : PartitionSet {
-  using Encoding = std::array<std::uint8_t, sizeof(PartitionSet)>;
-
-  PartitionMask(const PartitionSet& partitions = {}) : PartitionSet(partitions) {}
-
-  void append_encoding(Bytes& output) const { append_bytes(output, std::bit_cast<Encoding, PartitionSet>(*this)); }
-  ByteSpan read_encoding(ByteSpan input) {
-    *this = std::bit_cast<PartitionSet>(decode_value<Encoding>(input));
-    return input.subspan(sizeof(Encoding));
-  }
-};
 
 struct SessionPosition {
   PartitionId partition = 0;
@@ -72,10 +60,12 @@ struct FeedReloadReply {
   Bytes chunk;
 };
 
-// Asks a publisher to send the chunks of `partitions`, and to release the previous slice.
+// Asks a publisher to send the selected messages of a slice, and to release the previous slice.
 struct FeedSliceRequest {
-  SliceManifest manifest;
-  PartitionMask partitions;
+  SliceInfo info;
+  PartitionMask nonempty_partitions;
+  ChunkSelection selection;
+  std::vector<ChunkInfo> chunks;  // As in SelectedChunkInfo. A session numbers only the messages that are selected.
 };
 
 using FeedHostMessage = std::variant<FeedSubscription, FeedReplayRequest, FeedReloadRequest, FeedSliceRequest>;

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/planted_bug.h"
 #include "feed/feed_intervals.h"
+#include "feed/storage/chunk_tasks.h"
 #include "protocol/itch.h"
 
 namespace lomond {
@@ -48,9 +49,11 @@ void FeedReceiver::handle_packet(ByteSpan datagram) {
   const auto partition = header ? parse_session_field(config_.run_tag, header->session) : std::nullopt;
   const auto position = partition ? sessions_.find(*partition) : sessions_.end();
   if (position == sessions_.end() || header->sequence < position->second.replay_end) return;
-  if (const std::optional<moldudp64::Packet> packet = moldudp64::parse_packet(datagram)) {
-    store_messages(position->second, header->sequence, header->get_message_count(), packet->blocks);
-  }
+  const ByteSpan payload = datagram.subspan(moldudp64::kHeaderSize);
+  const auto [blocks, count] = moldudp64::find_block_prefix(payload, payload.size(), header->get_message_count());
+  const ByteSpan padding = payload.subspan(blocks.size());
+  if (count != header->get_message_count() || std::ranges::count(padding, 0) != std::ssize(padding)) return;
+  store_messages(position->second, header->sequence, count, blocks);
 }
 
 // Expected messages are exempt from the buffer limit, because only taking them frees the buffer.
@@ -181,8 +184,13 @@ void FeedReceiver::request_range(Gap& gap, SequenceRange missing, Timestamp now)
   }
 }
 
-void FeedReceiver::request_slice(FeedSliceRequest request) {
-  slice_request_ = std::move(request);
+void FeedReceiver::request_slice(const SliceManifest& manifest, const ChunkSelection& selection,
+                                 std::vector<SelectedChunkInfo>& infos) {
+  std::erase_if(infos, [](const ChunkInfo& info) { return info.message_count == 0; });
+  for (ChunkInfo& info : infos) {
+    if (sessions_.contains(info.partition)) info.first_sequence = get_session(info.partition).expected_end;
+  }
+  slice_request_ = {manifest.info, get_partitions(manifest.chunks), selection, {infos.begin(), infos.end()}};
   is_slice_request_due_ = true;
 }
 
@@ -200,7 +208,7 @@ bool FeedReceiver::is_chunk_ready(const ChunkInfo& info) const {
   return session.failed_sequence < end_sequence || session.messages.get_contiguous_end() >= end_sequence;
 }
 
-FeedReceiver::ChunkResult FeedReceiver::take_chunk(const ChunkInfo& info, Timestamp now) {
+FeedReceiver::ChunkResult FeedReceiver::take_chunk(const SelectedChunkInfo& info, Timestamp now) {
   if (!is_chunk_ready(info)) return {};
   Session& session = get_session(info.partition);
   const SequenceRange range{info.first_sequence, info.get_end_sequence()};
@@ -212,7 +220,7 @@ FeedReceiver::ChunkResult FeedReceiver::take_chunk(const ChunkInfo& info, Timest
     if (is_bug_planted("duplicate_feed_message")) append_bytes(chunk, Bytes(chunk.begin(), find_second_message(chunk)));
     if (is_bug_planted("reorder_feed_messages")) std::ranges::rotate(chunk, find_second_message(chunk));
     if (is_bug_planted("alter_unchecked_chunk")) return increase_added_shares(chunk);
-    if (info.matches_bytes(chunk)) return chunk;
+    if (info.matches_selected_bytes(chunk)) return chunk;
     if (std::exchange(session.replay_end, range.end) != range.end) {
       session.messages.rewind_to(range.first);
       gaps_.push_front({info.partition, range, now});

@@ -41,7 +41,8 @@ class FeedReceiver {
 
   void handle_connect();
   void handle_disconnect() { is_connected_ = false; }
-  // Ignores malformed packets, and those of other runs and of partitions that are not subscribed.
+  // Ignores malformed packets, and those of other runs and of partitions that are not subscribed. Zeros may
+  // follow the last message.
   void handle_packet(ByteSpan datagram);
   // Pass the packets that have arrived first.
   void handle_message(const FeedEngineMessage& message, Timestamp now);
@@ -49,13 +50,15 @@ class FeedReceiver {
   Timestamp send_requests(Timestamp now);
 
   // A publisher needs this for each slice. An engine sends the slices of its window without a request.
-  void request_slice(FeedSliceRequest request);
+  // It removes the empty elements of `infos`, and numbers the others' messages after those of the previous slice.
+  void request_slice(const SliceManifest& manifest, const ChunkSelection& selection,
+                     std::vector<SelectedChunkInfo>& infos);
   // Announces the next chunk of its partition. The first one subscribes to the partition.
   void expect_chunk(const ChunkInfo& info);
   // Whether take_chunk can make progress.
   bool is_chunk_ready(const ChunkInfo& info) const;
   // Returns the verified bytes. Bytes that do not match `info` are discarded and fetched once more, by TCP replay.
-  ChunkResult take_chunk(const ChunkInfo& info, Timestamp now);
+  ChunkResult take_chunk(const SelectedChunkInfo& info, Timestamp now);
   // Removes the recovered gaps that start before the end of the chunk. Their slice_index is not set.
   std::vector<RecoveredGap> take_recovered_gaps(const ChunkInfo& info);
   bool needs_requests() const { return is_slice_request_due_ || is_subscription_due_ || has_unrequested_gaps_; }

@@ -16,7 +16,7 @@ struct SequencerConfig {
   std::uint32_t checkpoint_slices = 32;  // 0 writes no book checkpoints.
   std::size_t thread_count = 1;          // With 1, everything runs on the calling thread.
   Timestamp end_time = kNever;           // The tape ends before the first message at or after this time.
-  ChunkCompression compression = ChunkCompression::kColumnar;
+  ChunkCompression compression = ChunkCompression::kByInstrument;
   // Optional. Called on the calling thread before a slice is written; blocks until the slice may be.
   std::function<void(SliceIndex)> wait_for_window;
   Duration tick_duration = 0;               // In tape time; 0 in virtual time.

@@ -7,16 +7,16 @@
 
 namespace lomond {
 
-void restore_books(JournalStore& store, const Catalog& catalog, SliceIndex slice, const PartitionSet& partitions,
+void restore_books(JournalStore& store, const Catalog& catalog, SliceIndex slice, const ChunkSelection& selection,
                    std::size_t thread_count, const ChunkHandler& apply_chunk) {
   const std::optional<SliceIndex> checkpoint = catalog.find_checkpoint(slice);
   JournalChunkSource source(store, ReadMode::kCommitted, checkpoint.value_or(0), thread_count);
   for (SliceIndex index = checkpoint.value_or(0); index < slice; ++index) {
     const SliceManifest& manifest = source.require_manifest();
     const ChunkArray chunks =
-        index == checkpoint ? source.read_checkpoint(partitions) : source.read_chunks(partitions).chunks;
+        index == checkpoint ? source.read_checkpoint(selection) : source.read_chunks(selection).chunks;
     // An empty snapshot is passed too, because it shows that the partition has had a message.
-    run_chunk_tasks(chunks, get_partitions(manifest.checkpoint) & partitions, thread_count,
+    run_chunk_tasks(chunks, get_partitions(manifest.checkpoint) & selection.get_partitions(), thread_count,
                     [&](PartitionId partition) { apply_chunk(partition, chunks[partition]); });
   }
 }

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "feed/storage/manifest.h"
+#include "feed/storage/chunk_selection.h"
 #include "journal/store.h"
 
 namespace lomond {
@@ -11,9 +11,9 @@ namespace lomond {
 // Called concurrently for different partitions.
 using ChunkHandler = std::function<void(PartitionId partition, ByteSpan chunk)>;
 
-// Passes what a new normalizer needs to reach the start of `slice`: for each of `partitions`, the snapshot chunk of the
-// nearest checkpoint and the chunks after it. `catalog` holds at least the slices before `slice`.
-void restore_books(JournalStore& store, const Catalog& catalog, SliceIndex slice, const PartitionSet& partitions,
+// Passes what a new normalizer needs to reach the start of `slice`: for each selected partition, the snapshot chunk of
+// the nearest checkpoint and the chunks after it. `catalog` holds at least the slices before `slice`.
+void restore_books(JournalStore& store, const Catalog& catalog, SliceIndex slice, const ChunkSelection& selection,
                    std::size_t thread_count, const ChunkHandler& apply_chunk);
 
 // Returns the snapshot chunk of a partition's selected instruments at `time`. Throws Error if `catalog` ends earlier.

@@ -1,7 +1,7 @@
 // Blocking access to verified chunks, slice by slice.
 #pragma once
 
-#include "feed/storage/manifest.h"
+#include "feed/storage/chunk_codec.h"
 
 namespace lomond {
 
@@ -22,9 +22,17 @@ class ChunkSource {
 
   // Advances to the next slice and returns its manifest, which is valid until the next call, or nullptr at the end.
   virtual const SliceManifest* read_manifest() = 0;
-  // Returns the current slice's chunks of `partitions`, verified against the manifest. Call it once per slice. A
-  // partition can join the set at any slice, but cannot return after it has left.
-  virtual SliceChunks read_chunks(const PartitionSet& partitions) = 0;
+  // Returns the current slice's selected messages, verified against the manifest. Call it once per slice. The chunk of
+  // a partition that is not selected whole may have further instruments, and be grouped by instrument. A partition can
+  // join the selection at any slice, but cannot return after it has left.
+  virtual SliceChunks read_chunks(const ChunkSelection& selection) = 0;
+};
+
+// Lets a reader verify selected messages that it receives from elsewhere.
+class DescribingChunkSource : public ChunkSource {
+ public:
+  // Describes the result of read_chunks, and replaces that call.
+  virtual std::vector<SelectedChunkInfo> describe_chunks(const ChunkSelection& selection) = 0;
 };
 
 }  // namespace lomond

@@ -1,20 +1,15 @@
 #include "feed/storage/journal_chunk_source.h"
 
-#include "base/hash.h"
-#include "feed/storage/chunk_codec.h"
-
 namespace lomond {
 namespace {
 
 // A source has usually prefetched this many, and a new one costs two round trips.
 constexpr std::uint64_t kMaxSkippedSnapshots = 32;
 
-// Returns the record's verified chunk.
-Bytes decode_record(ByteSpan record, std::uint64_t hash, std::string_view stream, std::uint64_t record_index) {
+Bytes decode_record(ByteSpan record, PartitionId partition, std::uint64_t hash, const ChunkSelection& selection,
+                    std::string_view stream, std::uint64_t record_index) {
   try {
-    Bytes chunk = decode_chunk(record);
-    if (hash_bytes(chunk) != hash) throw Error("the chunk does not match its manifest");
-    return chunk;
+    return decode_selected_messages(record, partition, hash, selection);
   } catch (const Error& error) {
     throw Error("{}: record {}: {}", stream, record_index, error.what());
   }
@@ -25,11 +20,13 @@ Bytes decode_record(ByteSpan record, std::uint64_t hash, std::string_view stream
 std::string get_chunk_stream(PartitionId partition) { return fmt::format("feed/partition-{:03}", partition); }
 
 ChunkArray decode_slice_records(SliceIndex index, const std::vector<ChunkInfo>& infos, const ChunkViews& records,
-                                std::size_t thread_count) {
+                                const ChunkSelection& selection, std::size_t thread_count) {
   ChunkArray chunks;
   run_chunk_tasks(records, get_partitions(infos), thread_count, [&](PartitionId partition) {
-    const ChunkInfo& info = *std::ranges::find(infos, partition, &ChunkInfo::partition);
-    chunks[partition] = decode_record(records[partition], info.hash, get_chunk_stream(partition), index);
+    const auto info = std::ranges::find(infos, partition, &ChunkInfo::partition);
+    if (info == infos.end()) return;
+    chunks[partition] =
+        decode_record(records[partition], partition, info->hash, selection, get_chunk_stream(partition), index);
   });
   return chunks;
 }
@@ -66,18 +63,19 @@ const SliceManifest& JournalChunkSource::require_manifest() {
   return manifest_;
 }
 
-SliceChunks JournalChunkSource::read_chunks(const PartitionSet& partitions) {
-  const std::vector<ChunkInfo> infos = manifest_.select_chunks(partitions);
+SliceChunks JournalChunkSource::read_chunks(const ChunkSelection& selection) {
+  const std::vector<ChunkInfo> infos = manifest_.select_chunks(selection.get_partitions());
   // Opening every stream before the first read overlaps the round trips.
   for (const ChunkInfo& info : infos) {
     if (!streams_[info.partition].source) open_chunk_stream(info.partition);
   }
   ChunkViews records;
   for (const ChunkInfo& info : infos) records[info.partition] = read_chunk_record(info.partition);
-  return {decode_slice_records(manifest_.info.index, infos, records, thread_count_)};
+  return {decode_slice_records(manifest_.info.index, infos, records, selection, thread_count_)};
 }
 
-ChunkArray JournalChunkSource::read_checkpoint(const PartitionSet& partitions) {
+ChunkArray JournalChunkSource::read_checkpoint(const ChunkSelection& selection) {
+  const PartitionSet partitions = selection.get_partitions();
   ChunkArray snapshots;
   ChunkStream stream;
   for (const auto& [partition, record_index, hash] : manifest_.checkpoint) {
@@ -93,7 +91,8 @@ ChunkArray JournalChunkSource::read_checkpoint(const PartitionSet& partitions) {
   run_chunk_tasks(
       snapshots, get_partitions(manifest_.checkpoint) & partitions, thread_count_, [&](PartitionId partition) {
         const SnapshotInfo& info = *std::ranges::find(manifest_.checkpoint, partition, &SnapshotInfo::partition);
-        snapshots[partition] = decode_record(snapshots[partition], info.hash, kCheckpointStream, info.record_index);
+        snapshots[partition] =
+            decode_record(snapshots[partition], partition, info.hash, selection, kCheckpointStream, info.record_index);
       });
   return snapshots;
 }

@@ -12,9 +12,9 @@ inline constexpr char kCheckpointStream[] = "feed/checkpoints";
 
 std::string get_chunk_stream(PartitionId partition);
 
-// Decodes the records of the chunks `infos` of slice `index`. Throws Error unless each matches its hash.
+// Decodes the selected messages of the chunks `infos` of slice `index`. Throws Error unless they match their hashes.
 ChunkArray decode_slice_records(SliceIndex index, const std::vector<ChunkInfo>& infos, const ChunkViews& records,
-                                std::size_t thread_count);
+                                const ChunkSelection& selection, std::size_t thread_count);
 
 // Returns the catalog of the first slice_count slices. Throws Error if the feed ends earlier.
 Catalog read_catalog(JournalStore& store, ReadMode mode, SliceIndex slice_count);
@@ -30,9 +30,9 @@ class JournalChunkSource final : public ChunkSource {
   const SliceManifest* read_manifest() override;
   // Like read_manifest, but throws Error at the end.
   const SliceManifest& require_manifest();
-  SliceChunks read_chunks(const PartitionSet& partitions) override;
-  // Returns the snapshot chunks of `partitions` in the current slice's checkpoint.
-  ChunkArray read_checkpoint(const PartitionSet& partitions);
+  SliceChunks read_chunks(const ChunkSelection& selection) override;
+  // Returns the selected messages of the snapshot chunks in the current slice's checkpoint.
+  ChunkArray read_checkpoint(const ChunkSelection& selection);
 
  private:
   struct ChunkStream {

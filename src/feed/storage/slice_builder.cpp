@@ -3,14 +3,13 @@
 #include "feed/storage/book_restore.h"
 #include "feed/storage/chunk_tasks.h"
 #include "feed/storage/journal_chunk_source.h"
-#include "protocol/itch.h"
 
 namespace lomond {
 
 SliceBuilder::SliceBuilder(JournalStore& store, ChunkSource& source, SliceBuilderConfig config)
     : store_(store), source_(source), config_(std::move(config)) {
   if (config_.selection.is_all) config_.partitions.set();
-  partitions_ = config_.partitions.set(0);
+  selection_ = config_.partitions.set(0);
   for (const Symbol symbol : config_.selection.symbols) selected_symbols_.insert(symbol.get_bits());
   get_normalizer(0);
 }
@@ -18,44 +17,42 @@ SliceBuilder::SliceBuilder(JournalStore& store, ChunkSource& source, SliceBuilde
 PartitionNormalizer& SliceBuilder::get_normalizer(PartitionId partition) {
   std::optional<PartitionNormalizer>& normalizer = normalizers_[partition];
   if (normalizer) return *normalizer;
-  return normalizer.emplace(config_.partitions[partition] ? SymbolSelection{.is_all = true} : config_.selection,
-                            config_.build_book_index);
+  normalizer.emplace(config_.partitions[partition] ? SymbolSelection{.is_all = true} : config_.selection,
+                     config_.build_book_index);
+  for (const Locate locate : std::exchange(ignored_locates_[partition], {})) normalizer->ignore_locate(locate);
+  return *normalizer;
 }
 
 void SliceBuilder::restore_state() {
   catalog_ = read_catalog(store_, ReadMode::kCommitted, config_.first_slice);
-  for (const Listing& listing : catalog_->get_listings()) {
-    if (selected_symbols_.contains(listing.symbol.get_bits())) partitions_.set(get_partition(listing.locate));
-  }
-  restore_books(store_, *catalog_, config_.first_slice, partitions_ & ~config_.excluded_partitions,
+  add_locates(catalog_->get_listings(), catalog_->get_unlisted_locates());
+  restore_books(store_, *catalog_, config_.first_slice, selection_.restrict_to(~config_.excluded_partitions),
                 config_.restore_thread_count,
                 [this](PartitionId partition, ByteSpan chunk) { get_normalizer(partition).apply_chunk(chunk); });
 }
 
-// The partition has had no selected instrument, so its normalizer only needs to learn which locates to ignore.
-void SliceBuilder::join_partition(PartitionId partition) {
-  Bytes directory;
-  TapeKey key = 0;
-  const auto ignore_locate = [&](Locate locate) {
-    if (get_partition(locate) == partition) itch::append_stock_directory(directory, ++key, locate, Symbol());
+// A chunk may have messages of an unselected instrument although no earlier chunk had its listing.
+void SliceBuilder::add_locates(std::span<const Listing> listings, std::span<const Locate> unlisted_locates) {
+  const auto ignore_locate = [this](Locate locate) {
+    if (selection_.has_locate(locate)) return;
+    std::optional<PartitionNormalizer>& normalizer = normalizers_[get_partition(locate)];
+    normalizer ? normalizer->ignore_locate(locate) : ignored_locates_[get_partition(locate)].push_back(locate);
   };
-  std::ranges::for_each(catalog_->get_listings(), ignore_locate, &Listing::locate);
-  std::ranges::for_each(catalog_->get_unlisted_locates(), ignore_locate);
-  get_normalizer(partition).apply_chunk(directory);
-  partitions_.set(partition);
+  for (const Listing& listing : listings) {
+    if (selected_symbols_.contains(listing.symbol.get_bits())) selection_.add_locate(listing.locate);
+    ignore_locate(listing.locate);
+  }
+  std::ranges::for_each(unlisted_locates, ignore_locate);
 }
 
 std::optional<BuiltSlice> SliceBuilder::build_slice(const SliceAllocator& allocate_image) {
   const SliceManifest* manifest = source_.read_manifest();
   if (manifest == nullptr) return std::nullopt;
   if (!catalog_) restore_state();
-  for (const Listing& listing : manifest->new_listings) {
-    const PartitionId partition = get_partition(listing.locate);
-    if (!partitions_[partition] && selected_symbols_.contains(listing.symbol.get_bits())) join_partition(partition);
-  }
+  add_locates(manifest->new_listings, manifest->new_unlisted_locates);
   catalog_->add_locates(*manifest);
 
-  SliceChunks input = source_.read_chunks(partitions_ & ~config_.excluded_partitions & ~failed_partitions_);
+  SliceChunks input = source_.read_chunks(selection_.restrict_to(~config_.excluded_partitions & ~failed_partitions_));
   for (PartitionFailure& failure : input.failures) {
     failed_partitions_.set(failure.partition);
     normalizers_[failure.partition].reset();

@@ -53,14 +53,15 @@ class SliceBuilder {
  private:
   PartitionNormalizer& get_normalizer(PartitionId partition);
   void restore_state();
-  void join_partition(PartitionId partition);
+  void add_locates(std::span<const Listing> listings, std::span<const Locate> unlisted_locates);
 
   JournalStore& store_;
   ChunkSource& source_;
   SliceBuilderConfig config_;
   std::unordered_set<std::uint64_t> selected_symbols_;
   std::optional<Catalog> catalog_;  // From the first slice on, only its locates are updated.
-  PartitionSet partitions_;         // Those that are built.
+  ChunkSelection selection_;
+  std::array<std::vector<Locate>, kPartitionCount> ignored_locates_;  // Until their partition has a normalizer.
   PartitionSet failed_partitions_;
   std::vector<PartitionFailure> failures_;
   std::array<std::optional<PartitionNormalizer>, kPartitionCount> normalizers_;

@@ -94,8 +94,7 @@ void copy_feed(const RunReader& run, const SymbolSelection& selection, BundleWri
     };
     append_record(kManifestStream, encode_manifest(feed.get_manifest()));
     for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-      append_record(get_chunk_stream(partition),
-                    encode_chunk(feed.get_chunks()[partition], ChunkCompression::kColumnar));
+      append_record(get_chunk_stream(partition), encode_chunk(feed.get_chunks()[partition]));
     }
   }
 }

@@ -101,7 +101,7 @@ void write_feed(const RunArchive& archive) {
                  .checkpoint_slices = 0,
                  .thread_count = std::min<std::size_t>(get_core_count(), 8),
                  .end_time = spec.get_clock_config().end_time,
-                 .compression = is_small ? ChunkCompression::kNone : ChunkCompression::kColumnar,
+                 .compression = is_small ? ChunkCompression::kNone : ChunkCompression::kByInstrument,
                  .max_chunk_size = kBacktestChunkSize});
 }
 

@@ -2,6 +2,8 @@
 
 #include "base/hash.h"
 #include "base/units.h"
+#include "feed/distribution/cached_chunk_source.h"
+#include "io/server_key.h"
 #include "roles/host/reload_client.h"
 
 namespace lomond {
@@ -37,9 +39,9 @@ class LiveFeed final : public ChunkSource {
     renumbered_manifest_.info.index = renumbered_count_++;
     return &renumbered_manifest_;
   }
-  SliceChunks read_chunks(const PartitionSet& partitions) override {
+  SliceChunks read_chunks(const ChunkSelection& selection) override {
     if (wait_for_engines_) wait_for_engines_(next_slice_ - 1);
-    return source_->read_chunks(partitions);
+    return source_->read_chunks(selection);
   }
 
  private:
@@ -89,8 +91,11 @@ std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceInd
   if (context_.get_node().path != SessionPath::kLive)
     return directory.open_feed(store, ReadMode::kFollow, first_slice, get_bulk_thread_count());
   FeedClientConfig config = make_client_config();
-  if (config.uses_publisher) {
+  if (uses_publisher_) {
     config.first_slice = std::max(first_slice, first_live_slice);
+    config.publisher_source = std::make_shared<CachedChunkSource>(
+        store, directory.get_resolver(Role::kPublisher, config.publisher_index),
+        derive_server_key(config.key, ServerKind::kPublisherCache, config.publisher_index), config.first_slice, 1);
   } else {
     config.first_slice = window_index == kMainWindow ? std::max(first_slice, first_window_base_) : kNoSlice;
   }
@@ -103,8 +108,7 @@ FeedClientConfig HostFeed::make_client_config() {
   const RunSpec& spec = context_.get_spec();
   const ClusterDirectory& directory = context_.get_directory();
   FeedClientConfig config{make_feed_network(context_, clock_), context_.get_launch().key};
-  config.uses_publisher = spec.cluster.is_unicast && directory.get_publisher_count() > 0;
-  if (config.uses_publisher) {
+  if (uses_publisher_) {
     const std::uint32_t index =
         directory.find_local_publisher().value_or(context_.get_node().role_index % directory.get_publisher_count());
     config.network.engine_count = 1;

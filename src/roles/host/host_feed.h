@@ -31,6 +31,8 @@ class HostFeed {
 
   NodeContext& context_;
   const bool has_ticks_;
+  const bool uses_publisher_ =
+      context_.get_spec().cluster.is_unicast && context_.get_directory().get_publisher_count() > 0;
   SharedClock clock_;
   SliceIndex first_window_base_ = 0;
   std::mutex mutex_;  // Guards the remaining members.

@@ -31,8 +31,8 @@ ChannelClient& ReloadClient::get_engine(PartitionId partition) {
   return *engines_[index];
 }
 
-SliceChunks ReloadedChunkSource::read_chunks(const PartitionSet& partitions) {
-  const std::vector<ChunkInfo> infos = manifest_->select_chunks(partitions);
+SliceChunks ReloadedChunkSource::read_chunks(const ChunkSelection& selection) {
+  const std::vector<ChunkInfo> infos = manifest_->select_chunks(selection.get_partitions());
   std::vector<FeedReloadRequest> requests;
   for (const ChunkInfo& info : infos) requests.push_back({info.partition, manifest_->info.index});
   SliceChunks slice{client_.fetch_chunks(requests)};

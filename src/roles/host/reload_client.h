@@ -32,7 +32,7 @@ class ReloadedChunkSource final : public ChunkSource {
       : manifests_(store, ReadMode::kFollow, first_slice), client_(directory) {}
 
   const SliceManifest* read_manifest() override { return manifest_ = manifests_.read_manifest(); }
-  SliceChunks read_chunks(const PartitionSet& partitions) override;
+  SliceChunks read_chunks(const ChunkSelection& selection) override;
 
  private:
   JournalChunkSource manifests_;

@@ -7,6 +7,7 @@
 #include "feed/moldudp64/feed_receiver.h"
 #include "feed/moldudp64/packet_fault_injector.h"
 #include "feed/storage/chunk_codec.h"
+#include "protocol/itch.h"
 #include "tests/simulation/feed/event_queue.h"
 #include "tests/unit/feed/test_tape.h"
 
@@ -15,8 +16,21 @@ namespace lomond {
 struct JournalledSlice : TestSlice {
   explicit JournalledSlice(const TestSlice& slice) : TestSlice(slice) {
     for (const ChunkInfo& info : manifest.chunks) {
-      records[info.partition] = encode_chunk((*chunks)[info.partition], ChunkCompression::kNone);
+      records[info.partition] = encode_chunk((*chunks)[info.partition]);
     }
+  }
+
+  // Throws Error unless `messages` has the partition's selected instruments alone, each in key order.
+  void check_messages(PartitionId partition, const ChunkSelection& selection, ByteSpan messages) const {
+    const auto group_by_locate = [](ByteSpan chunk) {
+      std::map<Locate, Bytes> groups;
+      for (const auto message : itch::MessageRange(chunk))
+        append_bytes(groups[message.get_stock_locate()], message.get_frame());
+      return groups;
+    };
+    auto expected = group_by_locate((*chunks)[partition]);
+    std::erase_if(expected, [&](const auto& entry) { return !selection.has_locate(entry.first); });
+    if (group_by_locate(messages) != expected) throw Error("wrong messages of partition {}", partition);
   }
 
   std::map<PartitionId, Bytes> records;
@@ -24,7 +38,10 @@ struct JournalledSlice : TestSlice {
 
 struct DistributionScenario {
   std::uint64_t seed = 0;
-  std::vector<PartitionSet> subscriptions;  // One per machine.
+  std::vector<ChunkSelection> subscriptions;  // One per machine.
+  ChunkSelection later_sim_subscription;      // Each machine's other consumer adds it in the middle of the tape.
+  std::uint32_t idle_machine_count = 0;
+  Duration sim_delay = 0;  // Per slice, on the machines with an odd index.
   Duration commit_interval = 10 * kMillisecond;
   std::size_t max_cache_size = 1 << 30;
   PacketFaultConfig packet_faults;
@@ -66,12 +83,13 @@ class DistributionSimulation final : EventQueue {
   // Other requesters have the index of their publisher.
   static constexpr RequesterId kLiveRequester = 1000;
   static constexpr RequesterId kSimRequester = 1001;
+  static constexpr RequesterId kHashRequester = 1002;
 
   struct Machine final : CacheOutput, PublisherOutput, ReceiverOutput {
     Machine(DistributionSimulation& owner, PublisherIndex machine_index)
         : simulation(owner),
           index(machine_index),
-          partitions(owner.scenario_.subscriptions[index]),
+          selection(owner.scenario_.subscriptions[index]),
           injector(owner.scenario_.packet_faults, index) {
       restart_host();
     }
@@ -97,7 +115,10 @@ class DistributionSimulation final : EventQueue {
     void start_publisher() {
       ++incarnation;
       const auto count = static_cast<std::uint32_t>(simulation.machines_.size());
-      cache.emplace(ChunkCacheConfig{index, count, simulation.scenario_.max_cache_size}, *this);
+      cache.emplace(
+          ChunkCacheConfig{
+              index, {count, simulation.scenario_.idle_machine_count}, simulation.scenario_.max_cache_size},
+          *this);
       manifest_count = 0;
       is_sim_waiting = false;
       connect_host();
@@ -136,6 +157,7 @@ class DistributionSimulation final : EventQueue {
       ++host_connection;
       publisher.emplace(kRunTag, 0, *this);
       is_live_waiting = false;
+      is_awaiting_hashes = false;
       send_on_last_hop([this] { receiver->handle_connect(); });
     }
 
@@ -148,8 +170,7 @@ class DistributionSimulation final : EventQueue {
       }
       while (live_slice < manifest_count && take_live_chunks()) simulation.finish_slice(live_slice);
       if (sim_slice < manifest_count && !std::exchange(is_sim_waiting, true)) {
-        cache->handle_request(kSimRequester,
-                              {sim_slice, partitions, get_partitions(simulation.slices_[sim_slice].manifest.chunks)});
+        cache->handle_request(kSimRequester, simulation.make_request(sim_slice, get_sim_selection()));
       }
       const std::optional<ChunkRequest> request = publisher->get_chunk_request();
       if (request && !std::exchange(is_live_waiting, true)) cache->handle_request(kLiveRequester, *request);
@@ -161,18 +182,36 @@ class DistributionSimulation final : EventQueue {
                                  [this] { update_machine(); });
     }
 
+    ChunkSelection get_sim_selection() const {
+      ChunkSelection result = selection;
+      if (2 * sim_slice >= simulation.slices_.size()) result.add_selection(simulation.scenario_.later_sim_subscription);
+      return result;
+    }
+
+    void request_live_slice(const ChunkReply& hashes) {
+      const JournalledSlice& slice = simulation.slices_[live_slice];
+      is_awaiting_hashes = false;
+      awaited_chunks = describe_chunk_reply(hashes, slice.manifest, selection);
+      for (const ChunkInfo& info : *awaited_chunks) {
+        if (info.message_count == 0) slice.check_messages(info.partition, selection, {});
+      }
+      receiver->request_slice(slice.manifest, selection, *awaited_chunks);
+      for (const ChunkInfo& info : *awaited_chunks) receiver->expect_chunk(info);
+    }
+
     bool take_live_chunks() {
       const JournalledSlice& slice = simulation.slices_[live_slice];
       if (!awaited_chunks) {
-        receiver->request_slice({slice.manifest, partitions});
-        awaited_chunks = slice.manifest.select_chunks(partitions);
-        for (const ChunkInfo& info : *awaited_chunks) receiver->expect_chunk(info);
+        if (std::exchange(is_awaiting_hashes, true)) return false;
+        cache->handle_request(kHashRequester,
+                              simulation.make_request(live_slice, selection, ChunkRequestKind::kHashes));
+        return false;
       }
       for (; !awaited_chunks->empty(); awaited_chunks->pop_back()) {
         const FeedReceiver::ChunkResult result = receiver->take_chunk(awaited_chunks->back(), simulation.now_);
         if (std::holds_alternative<std::monostate>(result)) return false;
         if (const auto* failure = std::get_if<PartitionFailure>(&result)) throw Error("{}", failure->message);
-        if (std::get<Bytes>(result) != (*slice.chunks)[awaited_chunks->back().partition]) throw Error("wrong chunk");
+        slice.check_messages(awaited_chunks->back().partition, selection, std::get<Bytes>(result));
       }
       awaited_chunks.reset();
       return true;
@@ -197,7 +236,7 @@ class DistributionSimulation final : EventQueue {
       ChunkReply reply{slice_index};
       for (const auto& [partition, record] : simulation.slices_[slice_index].records) {
         if (!read_partitions[partition]) continue;
-        reply.records.push_back({partition, hash_bytes(record), record});
+        reply.records.push_back({partition, record});
         simulation.outcome_.journal_size += record.size();
       }
       count_records(reply);
@@ -211,11 +250,24 @@ class DistributionSimulation final : EventQueue {
           is_live_waiting = false;
           publisher->handle_chunks(decode_value<ChunkReply>(frame), 1);
         });
+      } else if (requester_id == kHashRequester) {
+        send_on_last_hop([this, frame] {
+          const auto hashes = decode_value<ChunkReply>(frame);
+          if (is_awaiting_hashes && hashes.slice_index == live_slice) request_live_slice(hashes);
+        });
       } else if (requester_id == kSimRequester) {
-        decode_chunk_reply(reply, simulation.slices_[sim_slice].manifest.select_chunks(partitions), 1);
-        send_to(*this, [this] {
-          is_sim_waiting = false;
-          simulation.finish_slice(sim_slice);
+        const JournalledSlice& slice = simulation.slices_[sim_slice];
+        const ChunkSelection sim_selection = get_sim_selection();
+        const std::vector<ChunkInfo> infos = slice.manifest.select_chunks(sim_selection.get_partitions());
+        const ChunkArray chunks = decode_chunk_reply(reply, infos, sim_selection, 1);
+        for (const ChunkInfo& info : infos) slice.check_messages(info.partition, sim_selection, chunks[info.partition]);
+        const Timestamp time = simulation.now_ + index % 2 * simulation.scenario_.sim_delay;
+        simulation.events_.emplace(time, [this, count = incarnation] {
+          if (count != incarnation) return;
+          send_to(*this, [this] {
+            is_sim_waiting = false;
+            simulation.finish_slice(sim_slice);
+          });
         });
       } else {
         forward_reply(simulation.machines_[requester_id], reply, frame);
@@ -229,7 +281,8 @@ class DistributionSimulation final : EventQueue {
       child.count_records(reply);
       if (!reply.records.empty() && simulation.random_.draw_boolean(simulation.scenario_.corruption)) {
         ++simulation.branches_["damaged record"];
-        ++frame.back();
+        const ByteSpan record = decode_value<ChunkReply>(frame).records.back().bytes;
+        ++frame[record.data() - frame.data() + record.size() / 2];
       }
       send_to(child, [this, &child, frame] {
         if (child.parents.contains(index)) child.cache->handle_parent_reply(index, decode_value<ChunkReply>(frame));
@@ -259,7 +312,7 @@ class DistributionSimulation final : EventQueue {
 
     DistributionSimulation& simulation;
     const PublisherIndex index;
-    const PartitionSet partitions;
+    const ChunkSelection selection;
     PacketFaultInjector injector;
     std::optional<ChunkCache> cache;  // Absent while the publisher is down.
     std::optional<HostPublisher> publisher;
@@ -275,9 +328,15 @@ class DistributionSimulation final : EventQueue {
     SliceIndex sim_slice = 0;
     bool is_live_waiting = false;  // For the cache.
     bool is_sim_waiting = false;
-    std::optional<std::vector<ChunkInfo>> awaited_chunks;
+    bool is_awaiting_hashes = false;
+    std::optional<std::vector<SelectedChunkInfo>> awaited_chunks;
     std::set<std::pair<SliceIndex, PartitionId>> received_records;
   };
+
+  ChunkRequest make_request(SliceIndex index, const ChunkSelection& selection,
+                            ChunkRequestKind kind = ChunkRequestKind::kMessages) const {
+    return {index, selection, get_partitions(slices_[index].manifest.chunks), kind};
+  }
 
   Timestamp get_commit_time(SliceIndex index) const {
     return static_cast<Timestamp>(index) * scenario_.commit_interval;

@@ -10,20 +10,52 @@
 namespace lomond {
 namespace {
 
-constexpr PartitionId kTestPartitionCount = 9;
+constexpr Locate kTestInstrumentCount = 12;
 
-// It has 96 slices, and partition 1 is by far the busiest.
+// Puts three instruments into each of the partitions 1 to 4.
+Locate get_shared_locate(Locate locate) {
+  return locate == 0 ? 0 : static_cast<Locate>(1 + (locate - 1) % 4 + (locate - 1) / 4 * (kPartitionCount - 1));
+}
+
+// It has 96 slices, and one instrument is by far the busiest.
 const std::vector<JournalledSlice>& get_journalled_slices() {
-  static const std::vector<TestSlice> slices = cut_tape(generate_test_tape(19'200, 8), {.slice_messages = 200});
-  static const std::vector<JournalledSlice> journalled_slices(slices.begin(), slices.end());
+  static const std::vector<JournalledSlice> journalled_slices = [] {
+    Bytes tape = generate_test_tape(19'200, kTestInstrumentCount);
+    for (const auto message : itch::MessageRange(tape)) {
+      wire::store_fields(&tape[message.get_bytes().data() - tape.data() + 1],
+                         get_shared_locate(message.get_stock_locate()));
+    }
+    const std::vector<TestSlice> slices = cut_tape(tape, {.slice_messages = 200});
+    return std::vector<JournalledSlice>(slices.begin(), slices.end());
+  }();
   return journalled_slices;
 }
 
-std::vector<PartitionSet> draw_subscriptions(std::size_t machine_count, std::uint64_t seed) {
+std::vector<ChunkSelection> draw_subscriptions(std::size_t machine_count, std::uint64_t seed) {
   Random random(seed);
-  std::vector<PartitionSet> subscriptions(machine_count);
-  for (PartitionSet& partitions : subscriptions) partitions = random.draw_below(1 << kTestPartitionCount) | 1;
+  std::vector<ChunkSelection> subscriptions;
+  while (subscriptions.size() < machine_count) {
+    ChunkSelection& selection = subscriptions.emplace_back(PartitionSet().set(0).set(random.draw_below(10)));
+    for (Locate locate = 1; locate <= kTestInstrumentCount; ++locate) {
+      if (random.draw_boolean(0.3)) selection.add_locate(get_shared_locate(locate));
+    }
+  }
   return subscriptions;
+}
+
+std::size_t get_feed_size() {
+  std::size_t size = 0;
+  for (const JournalledSlice& slice : get_journalled_slices()) {
+    for (const auto& [partition, record] : slice.records) size += record.size();
+  }
+  return size;
+}
+
+// Returns the bytes that each machine forwarded, given those of some slices.
+std::vector<std::size_t> sum_sent_sizes(std::span<const std::vector<std::size_t>> sent_sizes) {
+  std::vector<std::size_t> totals(sent_sizes.front().size());
+  for (const auto& sizes : sent_sizes) std::ranges::transform(totals, sizes, totals.begin(), std::plus());
+  return totals;
 }
 
 DistributionOutcome run_distribution(const DistributionScenario& scenario) {
@@ -38,7 +70,10 @@ TEST(DistributionSimulationTest, DeliversTheExactFeedUnderRandomFaults) {
     Random random(~seed);
     const DistributionScenario scenario{
         .seed = seed,
-        .subscriptions = draw_subscriptions(choose_value(random, {1, 2, 3, 5, 14, 26}), seed),
+        .subscriptions = draw_subscriptions(choose_value(random, {1, 2, 3, 5, 14, 34}), seed),
+        .later_sim_subscription = draw_subscriptions(1, ~seed).front(),
+        .idle_machine_count = choose_value(random, {0U, 1U}),
+        .sim_delay = choose_value(random, {Duration{0}, 50 * kMillisecond}),
         .commit_interval = choose_value(random, {100 * kMicrosecond, 30 * kMillisecond}),
         .max_cache_size = choose_value(random, {0U, 50'000U, 1U << 30}),
         .packet_faults = {.loss = choose_value(random, {0.0, 0.2, 1.0}),
@@ -56,37 +91,55 @@ TEST(DistributionSimulationTest, DeliversTheExactFeedUnderRandomFaults) {
   }
 }
 
-TEST(DistributionSimulationTest, BalancesSendersInEachEighthAndTransfersEachChunkOnce) {
+TEST(DistributionSimulationTest, BalancesSendersInEachHalfAndTransfersEachChunkOnce) {
   constexpr std::size_t kMachineCount = 100;
   const DistributionOutcome outcome = run_distribution({.subscriptions = draw_subscriptions(kMachineCount, 1)});
   EXPECT_EQ(outcome.repeated_record_count, 0U);
-  std::size_t feed_size = 0;
-  for (const JournalledSlice& slice : get_journalled_slices()) {
-    for (const auto& [partition, record] : slice.records) feed_size += record.size();
+  EXPECT_EQ(outcome.journal_size, get_feed_size());
+  const std::size_t half_size = outcome.sent_sizes.size() / 2;
+  for (const std::size_t first_slice : {std::size_t{0}, half_size}) {
+    const std::vector<std::size_t> totals =
+        sum_sent_sizes(std::span(outcome.sent_sizes).subspan(first_slice, half_size));
+    EXPECT_LE(std::ranges::max(totals) * kMachineCount, 2 * std::reduce(totals.begin(), totals.end())) << first_slice;
   }
-  EXPECT_EQ(outcome.journal_size, feed_size);
+}
 
-  const std::size_t part_size = outcome.sent_sizes.size() / 8;
-  for (std::size_t part_index = 0; part_index < 8; ++part_index) {
-    std::vector<std::size_t> totals(kMachineCount);
-    for (const auto& sizes : std::span(outcome.sent_sizes).subspan(part_index * part_size, part_size)) {
-      std::ranges::transform(totals, sizes, totals.begin(), std::plus());
-    }
-    EXPECT_LE(std::ranges::max(totals) * kMachineCount, 2 * std::reduce(totals.begin(), totals.end())) << part_index;
-  }
+TEST(DistributionSimulationTest, ConsumersFarApartCauseNoFurtherTransfer) {
+  const DistributionOutcome outcome =
+      run_distribution({.subscriptions = draw_subscriptions(6, 4), .sim_delay = kSecond});
+  EXPECT_EQ(outcome.repeated_record_count, 0U);
+  EXPECT_EQ(outcome.journal_size, get_feed_size());
+}
+
+TEST(DistributionSimulationTest, OnlyIdleMachinesForward) {
+  const std::vector<std::size_t> totals = sum_sent_sizes(
+      run_distribution({.subscriptions = draw_subscriptions(67, 5), .idle_machine_count = 17}).sent_sizes);
+  for (std::size_t index = 0; index < totals.size(); ++index) EXPECT_EQ(totals[index] > 0, index >= 50) << index;
+}
+
+TEST(DistributionSimulationTest, ForwardsOnlyTheSelectedInstruments) {
+  const auto get_forwarded_size = [](const ChunkSelection& selection) {
+    return sum_sent_sizes(run_distribution({.subscriptions = {selection, {}}, .idle_machine_count = 1}).sent_sizes)
+        .back();
+  };
+  std::size_t total_size = 0;
+  for (const Locate locate : {1, 256, 511}) total_size += get_forwarded_size(ChunkSelection().add_locate(locate));
+  EXPECT_LT(total_size, get_forwarded_size(PartitionSet().set(1)) * 5 / 4);
 }
 
 TEST(DistributionSimulationTest, SilentPublisherDelaysTheOthersOnlyOnce) {
   DistributionScenario scenario{.subscriptions = draw_subscriptions(10, 2)};
   const Timestamp expected_time = run_distribution(scenario).end_time;
   scenario.isolated_machine = 3;
-  scenario.subscriptions[3].reset();
+  scenario.subscriptions[3] = {};
   EXPECT_LE(run_distribution(scenario).end_time, expected_time + kParentDemandTimeout);
 }
 
 TEST(DistributionSimulationTest, SurvivesFaultsAtTwoThousandGapRequestsPerSecond) {
-  const DistributionOutcome outcome = run_distribution(
-      {.subscriptions = std::vector(40, PartitionSet().set()), .packet_faults = {.loss = 0.5}, .fault_count = 20});
+  const DistributionOutcome outcome =
+      run_distribution({.subscriptions = std::vector<ChunkSelection>(40, PartitionSet().set()),
+                        .packet_faults = {.loss = 0.5},
+                        .fault_count = 20});
   EXPECT_GE(static_cast<std::int64_t>(outcome.gap_request_count) * kSecond / outcome.end_time, 2000);
 }
 

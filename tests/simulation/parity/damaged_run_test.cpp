@@ -36,7 +36,7 @@ void write_inconsistent_feed(JournalStore& store) {
     const CutSlice slice = cutter.cut_slice();
     EncodedSlice encoded{slice.manifest};
     for (const ChunkInfo& chunk : slice.manifest.chunks)
-      encoded.chunk_records[chunk.partition] = encode_chunk(slice.chunks[chunk.partition], ChunkCompression::kColumnar);
+      encoded.chunk_records[chunk.partition] = encode_chunk(slice.chunks[chunk.partition]);
     ASSERT_TRUE(writer.write_slice(encoded));
     catalog.add_manifest(slice.manifest);
   }

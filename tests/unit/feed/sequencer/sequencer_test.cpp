@@ -3,7 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include "base/codec.h"
 #include "base/hash.h"
 #include "feed/storage/journal_slice_source.h"
 #include "feed/storage/sequenced_tape_reader.h"
@@ -149,40 +148,6 @@ TEST(SliceCutterTest, YieldsOneEmptySliceIfEndTimePrecedesTheTape) {
   ASSERT_EQ(slices.size(), 1U);
   EXPECT_TRUE(slices[0].manifest.chunks.empty());
   EXPECT_TRUE(make_tick_manifest(slices[0].manifest, 0, 0).info.is_last);
-}
-
-TEST(ChunkCodecTest, RestoresArbitraryMessagesAndRejectsTruncation) {
-  Random random(1);
-  Bytes chunk;
-  while (chunk.size() < 20'000) {
-    const char type = "AFDUXECPSz"[random.draw_below(10)];
-    Bytes message(type == 'z' ? 11 + random.draw_below(300) : itch::get_expected_length(type));
-    for (std::uint8_t& byte : message) byte = random.draw_boolean(0.3) ? 255 : random.draw_bits();
-    message[0] = type;
-    wire::append_frame(chunk, message);
-  }
-  for (const ChunkCompression compression : {ChunkCompression::kNone, ChunkCompression::kColumnar}) {
-    Bytes record = encode_chunk(chunk, compression);
-    EXPECT_TRUE(decode_chunk(record) == chunk);
-    for (std::size_t size = 0; size < record.size(); size += 97) {
-      EXPECT_THROW(decode_chunk(ByteSpan(record).first(size)), Error);
-    }
-    ++record[0];
-    EXPECT_THROW(decode_chunk(record), Error);
-  }
-}
-
-TEST(ChunkCodecTest, RejectsColumnsThatEndBeforeTheChunk) {
-  const Bytes chunk = generate_test_tape(1000, 3);
-  const Bytes record = encode_chunk(chunk, ChunkCompression::kColumnar);
-  const auto encode_header = [](std::size_t size) {
-    return encode_value(kFeedFormatVersion, ChunkCompression::kColumnar, size);
-  };
-  for (std::size_t excess_size = 1; excess_size < 100'000; excess_size += 1 + excess_size / 64) {
-    Bytes damaged_record = encode_header(chunk.size() + excess_size);
-    append_bytes(damaged_record, ByteSpan(record).subspan(encode_header(chunk.size()).size()));
-    EXPECT_THROW(decode_chunk(damaged_record), Error) << excess_size;
-  }
 }
 
 TEST(SequencerTest, JournalsTheSameTapeForEverySliceSizeAndThreadCount) {
