@@ -34,7 +34,8 @@ void define_constants(py::module_& module) {
                                                             {"DAY", kDay},
                                                             {"SYSTEM_HOURS", kSystemHours},
                                                             {"ON_OPEN", kOnOpen},
-                                                            {"ON_CLOSE", kOnClose}};
+                                                            {"ON_CLOSE", kOnClose},
+                                                            {"MARKET_PRICE", kMarketPrice}};
   for (const auto& [name, value] : constants) module.attr(name) = value;
   define_enum<Side>(module, "Side", "BUY SELL");
   define_enum<MarketEventType>(module, "MarketEventType",

@@ -17,6 +17,7 @@ DAY: Final[int]
 SYSTEM_HOURS: Final[int]
 ON_OPEN: Final[int]
 ON_CLOSE: Final[int]
+MARKET_PRICE: Final[int]
 
 class Side(enum.Enum):
     BUY = 0

@@ -40,7 +40,7 @@ Side parse_side(std::string_view text) { return static_cast<Side>(parse_choice(t
 Quantity parse_quantity(std::string_view text) { return parse_integer(text, 0, kMaxFieldValue); }
 
 Price parse_limit_price(std::string_view text) {
-  const Price price = parse_price(text);
+  const Price price = to_lowercase(text) == "market" ? kMarketPrice : parse_price(text);
   if (price > kMaxFieldValue) throw InputError("{} exceeds {}", format_price(price), format_price(kMaxFieldValue));
   return price;
 }

@@ -157,6 +157,8 @@ inline constexpr TimeInForce kSystemHours = 99'999;
 // These trade only in the opening or the closing cross. In OUCH they are a time in force of 0 with a cross type.
 inline constexpr TimeInForce kOnOpen = 0x8000'004F;
 inline constexpr TimeInForce kOnClose = 0x8000'0043;
+// The price of an on-open or on-close order without a limit.
+inline constexpr Price kMarketPrice = 0x7FFF'FFFF;
 
 constexpr bool is_cross_only(TimeInForce time_in_force) {
   return time_in_force == kOnOpen || time_in_force == kOnClose;

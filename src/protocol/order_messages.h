@@ -1,4 +1,4 @@
-// The content of OUCH 4.2 messages, with numeric tokens. A session's tokens increase strictly.
+// The content of OUCH messages, with numeric tokens. A session's tokens increase strictly.
 #pragma once
 
 #include "lomond/types.h"

@@ -1,6 +1,6 @@
 #include "protocol/ouch.h"
 
-#include "base/error.h"
+#include "protocol/ouch_fields.h"
 
 namespace lomond::ouch {
 namespace {
@@ -8,22 +8,9 @@ namespace {
 constexpr std::size_t kEnterOrderSize = 49;  // The last field, customer_type, is optional.
 
 // Values of the wire fields that OrderMessage and Report lack.
-constexpr char kNoSweep = 'N';
 constexpr std::uint32_t kNoMinimumQuantity = 0;
-constexpr char kNoCross = 'N';
-constexpr char kOpeningCrossType = 'O';
-constexpr char kClosingCrossType = 'C';
 constexpr char kNotRetail = 'N';
 constexpr char kUnspecifiedBboWeight = ' ';
-
-constexpr char kMinimumQuantityReason = 'N';
-constexpr char kCrossReason = 'R';
-constexpr char kSweepReason = 'd';
-constexpr char kOtherReason = 'O';
-constexpr char kOverloadReason = 'a';
-constexpr char kDisplayReason = 'D';
-
-constexpr char encode_reason_as_display(char reason) { return static_cast<char>(0x80 | reason); }
 
 class DecimalTokenMap final : public TokenMap {
  public:
@@ -39,34 +26,6 @@ class DecimalTokenMap final : public TokenMap {
   }
 };
 
-void check_size(ByteSpan message, std::size_t expected_size) {
-  if (message.size() == expected_size) return;
-  throw Error("OUCH message of type {} has {} bytes; expected {}", to_text(message)[0], message.size(), expected_size);
-}
-
-// Reads the fields of a non-empty message by offset, after checking its length.
-class FieldReader {
- public:
-  FieldReader(ByteSpan message, std::size_t expected_size) : data_(message.data()) {
-    check_size(message, expected_size);
-  }
-
-  char get_code(std::size_t offset) const { return wire::load_field<char>(data_ + offset); }
-  std::uint32_t get_uint32(std::size_t offset) const { return wire::load_field<std::uint32_t>(data_ + offset); }
-  std::uint64_t get_uint64(std::size_t offset) const { return wire::load_field<std::uint64_t>(data_ + offset); }
-  Symbol get_symbol(std::size_t offset) const { return wire::load_field<Symbol>(data_ + offset); }
-  WireToken get_token(std::size_t offset) const { return wire::load_field<WireToken>(data_ + offset); }
-  bool is_option_set(std::size_t offset) const { return get_code(offset) != 'N' && get_code(offset) != ' '; }
-
- private:
-  const std::uint8_t* data_;
-};
-
-char get_cross_type(TimeInForce time_in_force) {
-  if (!is_cross_only(time_in_force)) return kNoCross;
-  return time_in_force == kOnOpen ? kOpeningCrossType : kClosingCrossType;
-}
-
 TimeInForce encode_time_in_force(TimeInForce time_in_force) {
   return is_cross_only(time_in_force) ? kImmediateOrCancel : time_in_force;
 }
@@ -76,6 +35,20 @@ TimeInForce decode_time_in_force(std::uint32_t value, char cross_type) {
   if (value == kImmediateOrCancel && cross_type == kClosingCrossType) return kOnClose;
   // On the wire, every value from kSystemHours on means system hours.
   return is_cross_only(value) ? kSystemHours : value;
+}
+
+// Requires an Enter Order or a Replace Order of a valid length.
+std::optional<UnsupportedOption> find_unsupported_field(ByteSpan message) {
+  const FieldReader fields(message, message.size());
+  const bool is_enter = fields.get_code(0) == 'O';
+  if (fields.get_uint32(43) != kNoMinimumQuantity) return {{kMinimumQuantityReason, "minimum quantity"}};
+  if (is_enter && fields.is_option_set(47) &&
+      !is_cross_only(decode_time_in_force(fields.get_uint32(32), fields.get_code(47)))) {
+    return {{kCrossReason, "cross type"}};
+  }
+  if (fields.is_option_set(42)) return {{kSweepReason, "intermarket sweep"}};
+  if (message.size() == kEnterOrderSize && fields.is_option_set(48)) return {{kOtherReason, "customer type"}};
+  return std::nullopt;
 }
 
 OrderMessage parse_enter_order(ByteSpan message, TokenMap& tokens) {
@@ -89,16 +62,12 @@ OrderMessage parse_enter_order(ByteSpan message, TokenMap& tokens) {
   order.price = fields.get_uint32(28);
   order.time_in_force = decode_time_in_force(fields.get_uint32(32), fields.get_code(47));
   order.display = fields.get_code(40);
-  // In ascending precedence.
-  if (has_customer_type && fields.is_option_set(48)) order.display = encode_reason_as_display(kOtherReason);
-  if (fields.is_option_set(42)) order.display = encode_reason_as_display(kSweepReason);
-  if (fields.is_option_set(47) && !is_cross_only(order.time_in_force))
-    order.display = encode_reason_as_display(kCrossReason);
-  if (fields.get_uint32(43) != kNoMinimumQuantity) order.display = encode_reason_as_display(kMinimumQuantityReason);
+  if (const auto option = find_unsupported_field(message)) order.display = encode_reason_as_display(option->reason);
   return order;
 }
 
-OrderMessage parse_replace_order(const FieldReader& fields, TokenMap& tokens) {
+OrderMessage parse_replace_order(ByteSpan message, TokenMap& tokens) {
+  const FieldReader fields(message, 47);
   OrderMessage order;
   order.action = OrderAction::kReplace;
   order.existing_token = tokens.decode_existing_token(fields.get_token(1));
@@ -107,8 +76,7 @@ OrderMessage parse_replace_order(const FieldReader& fields, TokenMap& tokens) {
   order.price = fields.get_uint32(33);
   order.time_in_force = decode_time_in_force(fields.get_uint32(37), kNoCross);
   order.display = fields.get_code(41);
-  if (fields.is_option_set(42)) order.display = encode_reason_as_display(kSweepReason);
-  if (fields.get_uint32(43) != kNoMinimumQuantity) order.display = encode_reason_as_display(kMinimumQuantityReason);
+  if (const auto option = find_unsupported_field(message)) order.display = encode_reason_as_display(option->reason);
   return order;
 }
 
@@ -177,11 +145,6 @@ Report parse_report_fields(ReportType type, const FieldReader& fields, const Tok
   return report;
 }
 
-std::uint8_t get_message_type(ByteSpan message) {
-  if (message.empty()) throw Error("OUCH message has 0 bytes");
-  return message[0];
-}
-
 }  // namespace
 
 TokenMap& get_decimal_token_map() {
@@ -191,7 +154,7 @@ TokenMap& get_decimal_token_map() {
 
 void append_order(Bytes& output, const OrderMessage& order, const TokenMap& tokens) {
   const WireToken token = tokens.encode_token(order.token);
-  const auto [firm, capacity] = tokens.get_attribution(order.token);
+  const auto [firm, capacity, label] = tokens.get_attribution(order.token);
   switch (order.action) {
     case OrderAction::kEnter:
       wire::append_fields(output, 'O', token, order.side, order.shares, order.symbol, order.price,
@@ -217,7 +180,7 @@ void append_report(Bytes& output, const Report& report, const TokenMap& tokens) 
     wire::append_fields(output, type, timestamp, tokens.encode_token(report.token), fields...);
   };
   const auto append_acknowledgement = [&](char type, auto... fields) {
-    const auto [firm, capacity] = tokens.get_attribution(report.token);
+    const auto [firm, capacity, label] = tokens.get_attribution(report.token);
     append_order_report(type, report.side, report.shares, report.symbol, report.price,
                         encode_time_in_force(report.time_in_force), firm, report.display, report.reference, capacity,
                         kNoSweep, kNoMinimumQuantity, get_cross_type(report.time_in_force), report.code, fields...,
@@ -251,7 +214,7 @@ OrderMessage parse_order(ByteSpan message, TokenMap& tokens) {
     case 'O':
       return parse_enter_order(message, tokens);
     case 'U':
-      return parse_replace_order({message, 47}, tokens);
+      return parse_replace_order(message, tokens);
     case 'X':
       return parse_cancel_order({message, 19}, tokens);
     case 'M':
@@ -267,10 +230,15 @@ bool is_trade_now(ByteSpan message) {
   return true;
 }
 
-Attribution parse_attribution(ByteSpan enter_order) {
-  const char capacity = wire::load_field<char>(&enter_order[41]);
-  const bool is_known = capacity == 'A' || capacity == 'P' || capacity == 'R';
-  return {wire::load_field<wire::Text<4>>(&enter_order[36]), is_known ? capacity : 'O'};
+Attribution parse_attribution(ByteSpan message) {
+  if (message[0] != 'O') return {};
+  return {wire::load_field<wire::Text<4>>(&message[36]), normalize_capacity(wire::load_field<char>(&message[41]))};
+}
+
+std::optional<UnsupportedOption> find_unsupported_option(ByteSpan message) {
+  if (const auto option = find_unsupported_field(message)) return option;
+  if (is_supported_display(static_cast<char>(message[message[0] == 'O' ? 40 : 41]))) return std::nullopt;
+  return {{kDisplayReason, "display"}};
 }
 
 Report parse_report(ByteSpan message, const TokenMap& tokens) {
@@ -298,9 +266,7 @@ void mark_as_overload(OrderMessage& order) { order.display = encode_reason_as_di
 
 std::optional<char> get_unsupported_option_reason(const OrderMessage& order) {
   const char display = order.display;
-  if (!order.has_new_token() || display == 'Y' || display == 'A' || display == 'P' || display == 'L') {
-    return std::nullopt;
-  }
+  if (!order.has_new_token() || is_supported_display(display)) return std::nullopt;
   for (const char reason : {kMinimumQuantityReason, kCrossReason, kSweepReason, kOtherReason, kOverloadReason}) {
     if (display == encode_reason_as_display(reason)) return reason;
   }

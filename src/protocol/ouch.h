@@ -16,6 +16,13 @@ inline constexpr Token kMaxDecimalToken = 99'999'999'999'999;
 struct Attribution {
   wire::Text<4> firm = wire::pad_right<4>("");
   char capacity = 'P';
+  wire::Text<14> label = wire::pad_right<14>("");  // The ClOrdID of OUCH 5.0. A Replace has its own.
+};
+
+// An option of an Enter or a Replace that the venue does not model.
+struct UnsupportedOption {
+  char reason = ' ';  // With which the venue rejects it.
+  std::string_view name;
 };
 
 // Maps a session's wire tokens to numeric tokens and back.
@@ -44,8 +51,9 @@ OrderMessage parse_order(ByteSpan message, TokenMap& tokens = get_decimal_token_
 // Throws Error for an empty message, or a Trade Now of another length.
 bool is_trade_now(ByteSpan message);
 
-// Requires an Enter Order that parse_order accepts. A capacity other than A, P and R becomes O.
-Attribution parse_attribution(ByteSpan enter_order);
+// Both require an Enter or a Replace that parse_order accepts. A capacity other than A, P and R becomes O.
+Attribution parse_attribution(ByteSpan message);
+std::optional<UnsupportedOption> find_unsupported_option(ByteSpan message);
 
 // Parses the types S, A, U, M, C, E and J, and throws Error on any other type or length.
 Report parse_report(ByteSpan message, const TokenMap& tokens = get_decimal_token_map());

@@ -131,6 +131,9 @@ std::string find_run_difference(const RunRecord& stored, const RunRecord& reques
   const auto is_same_strategy = [](const StrategySpec& left, const StrategySpec& right) {
     return left.sim == right.sim && left.live == right.live;
   };
+  const auto is_same_session = [](const OutsideSession& left, const OutsideSession& right) {
+    return left.username == right.username && left.version == right.version;
+  };
   if (stored.kind != requested.kind) return "command";
   if (stored.spec.seed != requested.spec.seed) return "seed";
   if (stored.cluster_file.empty() != requested.cluster_file.empty()) return "cluster file";
@@ -141,8 +144,7 @@ std::string find_run_difference(const RunRecord& stored, const RunRecord& reques
     if (!names.empty()) return fmt::format("installed package '{}'", names.front());
   }
   const bool is_same_spec = std::ranges::equal(stored.spec.strategies, requested.spec.strategies, is_same_strategy) &&
-                            std::ranges::equal(stored.spec.sessions, requested.spec.sessions, {},
-                                               &OutsideSession::username, &OutsideSession::username) &&
+                            std::ranges::equal(stored.spec.sessions, requested.spec.sessions, is_same_session) &&
                             stored.spec.venue == requested.spec.venue &&
                             encode_value(stored.spec.wall) == encode_value(requested.spec.wall);
   return is_same_spec ? "" : "spec or strategy build";

@@ -68,9 +68,14 @@ template <> struct Schema<WallClockConfig> : StructSchema<Positional{4},
     Field<3, &WallClockConfig::end_time>,
     Field<4, &WallClockConfig::tick>> {};
 
+template <> struct Schema<OuchVersion> : EnumSchema<
+    OuchVersion::kVersion4,
+    OuchVersion::kVersion5> {};
+
 template <> struct Schema<OutsideSession> : StructSchema<Positional{2},
     Field<1, &OutsideSession::username>,
-    Field<2, &OutsideSession::password_file>> {};
+    Field<2, &OutsideSession::password_file>,
+    Field<3, &OutsideSession::version>> {};
 
 template <> struct Schema<SymbolLimit> : StructSchema<Positional{0},
     Field<1, &SymbolLimit::symbol>,

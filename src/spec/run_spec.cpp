@@ -116,6 +116,11 @@ std::vector<OutsideSession> parse_sessions(const TomlValue& root) {
     }
     const TomlValue* password_file = table.find_value("password_file");
     sessions.push_back({username, password_file ? password_file->get_file_path().string() : ""});
+    if (const TomlValue* protocol = table.find_value("protocol")) {
+      std::vector<std::string> names;
+      for (const OuchCodec& codec : kOuchCodecs) names.emplace_back(codec.protocol);
+      sessions.back().version = static_cast<OuchVersion>(protocol->get_choice(names));
+    }
   }
   return sessions;
 }

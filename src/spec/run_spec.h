@@ -3,6 +3,7 @@
 
 #include "io/file.h"
 #include "journal/stream_groups.h"
+#include "protocol/ouch_codec.h"
 #include "runtime/stream/shared_inputs.h"
 
 namespace lomond {
@@ -84,7 +85,8 @@ struct WallClockConfig {
 // [[session]]: an outside client of `lomond serve`.
 struct OutsideSession {
   std::string username;
-  std::string password_file;  // Absolute path; empty if the password is generated.
+  std::string password_file;                     // Absolute path; empty if the password is generated.
+  OuchVersion version = OuchVersion::kVersion4;  // protocol
 };
 
 struct SymbolLimit {

@@ -87,7 +87,7 @@ class CommandMatcher : public TapeMatcher {
     return {.token = message.token,
             .arrival_time = cause_.time,
             .inbound_index = cause_.sequence,
-            .price = message.price,
+            .price = message.price == kMarketPrice && side_code != 'B' ? 0 : message.price,
             .open_shares = message.shares - std::min(message.shares, filled_shares),
             .filled_shares = filled_shares,
             .time_in_force = is_cross_only(message.time_in_force) ? message.time_in_force
@@ -114,6 +114,8 @@ class CommandMatcher : public TapeMatcher {
     queue->erase(resting_order);
     RestingOrder order = create_order(message, old_order.side_code, old_order.filled_shares);
     if (is_cross_only(old_order.time_in_force)) order.time_in_force = old_order.time_in_force;
+    if (reason == reject_reason::kNone && message.price == kMarketPrice && !is_cross_only(order.time_in_force))
+      reason = reject_reason::kInvalidPrice;
     if (order.time_in_force == kDay && old_order.time_in_force != kDay && cause_.time >= get_close_time())
       reason = reject_reason::kClosed;
     if (reason == reject_reason::kNone) reason = find_reject_reason(order);
@@ -172,7 +174,7 @@ class CommandMatcher : public TapeMatcher {
                        .symbol = history_.get_symbol(),
                        .side = order.side_code,
                        .shares = order.open_shares,
-                       .price = order.price,
+                       .price = message.price,
                        .time_in_force = order.time_in_force,
                        .display = message.display,
                        .code = order.open_shares == 0 ? order_state::kDead : order_state::kLive});

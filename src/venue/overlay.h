@@ -12,7 +12,7 @@ struct RestingOrder {
   Token token = 0;
   Timestamp arrival_time = 0;       // Of the Enter, the last Replace or the last Modify that added shares.
   std::uint32_t inbound_index = 0;  // Of that message.
-  std::uint32_t price = 0;
+  std::uint32_t price = 0;          // 0 for a market sell, which is then ahead of every limit.
   std::uint32_t open_shares = 0;
   std::uint32_t filled_shares = 0;  // Of the whole replace chain.
   TimeInForce time_in_force = 0;

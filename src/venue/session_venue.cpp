@@ -197,7 +197,10 @@ class SessionVenue::Implementation {
     if (message.shares == 0 || message.shares > state_.limits.max_order_quantity)
       return reject_reason::kInvalidQuantity;
     if (message.action == OrderAction::kModify) return reject_reason::kNone;
-    if (!is_valid_price(message.price)) return reject_reason::kInvalidPrice;
+    // The matcher knows whether a Replace belongs to a cross.
+    const bool may_be_for_cross = message.action == OrderAction::kReplace || is_cross_only(message.time_in_force);
+    if (!is_valid_price(message.price) && !(message.price == kMarketPrice && may_be_for_cross))
+      return reject_reason::kInvalidPrice;
     const bool is_side_valid = message.side == 'B' || message.side == 'S' || message.side == 'T' || message.side == 'E';
     return is_side_valid || message.action == OrderAction::kReplace ? reject_reason::kNone
                                                                     : reject_reason::kInvalidSide;

@@ -77,9 +77,10 @@ Bytes build_quoted_tape() {
 }
 
 // Sends an outside client's packets through its session and the venue. Other packet types end a batch.
+template <OuchVersion kVersion>
 void fuzz_ouch(ByteSpan input) {
   static MemorySliceSource slices(build_quoted_tape(), 10);
-  ClientSession session({.strategy = {.symbols = {.is_all = true}}}, get_work_directory());
+  ClientSession session(make_client_config("", kVersion, {}, 0), get_work_directory());
   const auto run_exchange = [&](VenueExchange& exchange) {
     SessionVenue& venue = exchange.get_venue();
     for (auto step = venue.advance_exchange(); step != SessionVenue::Step::kDone; step = venue.advance_exchange()) {
@@ -106,7 +107,8 @@ void fuzz_soupbintcp(ByteSpan input) {
   while (const auto packet = soupbintcp::take_packet(input)) {
     const ByteSpan payload = packet->payload;
     run_parsers({[&] { soupbintcp::parse_login_request(payload); }, [&] { soupbintcp::parse_login_accepted(payload); },
-                 [&] { glimpse::parse_end_of_snapshot(payload); }, [&] { ouch::parse_report(payload); }});
+                 [&] { glimpse::parse_end_of_snapshot(payload); }, [&] { ouch::parse_report(payload); },
+                 [&] { ouch5::parse_report(payload, ouch::get_decimal_token_map()); }});
   }
 }
 
@@ -171,7 +173,8 @@ using FuzzTarget = void (*)(ByteSpan);
 FuzzTarget select_target() {
   const std::map<std::string, FuzzTarget> targets{{"tape", fuzz_tape},
                                                   {"feed_records", fuzz_feed_records},
-                                                  {"ouch", fuzz_ouch},
+                                                  {"ouch", fuzz_ouch<OuchVersion::kVersion4>},
+                                                  {"ouch5", fuzz_ouch<OuchVersion::kVersion5>},
                                                   {"soupbintcp", fuzz_soupbintcp},
                                                   {"moldudp64", fuzz_moldudp64},
                                                   {"watermark_protocol", fuzz_watermark_protocol},

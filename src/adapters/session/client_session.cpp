@@ -18,7 +18,8 @@ const OrderMessage& get_message(const Output& output) { return std::get<OrderOut
 ClientSession::ClientSession(const SessionConfig& config, const Path& spill_directory, std::size_t max_open_order_count)
     : max_open_order_count_(max_open_order_count),
       exchange_(config),
-      tokens_(spill_directory),
+      tokens_(spill_directory, get_ouch_version(config)),
+      codec_(get_codec(tokens_.get_version())),
       messages_(spill_directory),
       pacer_(config.limits),
       log_(config.strategy.start_time),
@@ -32,8 +33,13 @@ void ClientSession::recover_entry(const SessionEntry& entry) {
 void ClientSession::receive_message(ByteSpan message, Timestamp read_time) {
   static Counter& overload_count = get_counter("overload_rejects");
   // Trade Now executes against a locking hidden order, and the venue has none.
-  if (ouch::is_trade_now(message)) return;
-  const OrderMessage order = ouch::parse_order(message, tokens_);
+  if (tokens_.get_version() == OuchVersion::kVersion4 && ouch::is_trade_now(message)) return;
+  if (tokens_.get_version() == OuchVersion::kVersion5 && ouch5::parse_account_query(message)) {
+    deferred_messages_.push_back({{message.begin(), message.end()}, read_time});
+    if (deferred_messages_.size() == 1) queue_deferred_messages();
+    return;
+  }
+  const OrderMessage order = codec_.parse_order(message, tokens_);
   const bool is_overload = get_queued_count() >= kMaxAdmittedCount || order.token > ClientTokens::kMaxIndexedToken ||
                            (order.action == OrderAction::kEnter && open_orders_.size() >= max_open_order_count_);
   if (is_overload && order.has_new_token() && order.token != ClientTokens::kInvalidToken) ++overload_count;
@@ -54,7 +60,7 @@ bool ClientSession::queue_order(OrderMessage order, ByteSpan message, Timestamp 
     return true;
   }
   if (order.has_new_token()) {
-    tokens_.add_token(order, tokens_.describe_token(order, message));
+    tokens_.consume_token(order, message);
     if (is_overload || order.token > ClientTokens::kMaxIndexedToken) ouch::mark_as_overload(order);
   }
   queue_.push_back(
@@ -62,10 +68,20 @@ bool ClientSession::queue_order(OrderMessage order, ByteSpan message, Timestamp 
   return true;
 }
 
+bool ClientSession::queue_account_query(ByteSpan message, Timestamp read_time) {
+  const std::optional<std::uint8_t> index = ouch5::parse_account_query(message);
+  if (!index) return false;
+  queue_.push_back({.read_time = read_time,
+                    .arrival_time = pacer_.assign_arrival_time(read_time, false),
+                    .response = {{0, tokens_.get_next_number(*index), *index}}});
+  return true;
+}
+
 void ClientSession::queue_deferred_messages() {
   for (; !deferred_messages_.empty(); deferred_messages_.pop_front()) {
     const auto& [message, read_time, is_overload, committed_count] = deferred_messages_.front();
-    if (!queue_order(ouch::parse_order(message, tokens_), message, read_time, is_overload, committed_count)) return;
+    if (queue_account_query(message, read_time)) continue;
+    if (!queue_order(codec_.parse_order(message, tokens_), message, read_time, is_overload, committed_count)) return;
   }
 }
 
@@ -82,6 +98,10 @@ VenueExchange& ClientSession::begin_exchange(Timestamp now, Timestamp end_time) 
   time_ = std::max(time_, get_last_delivery_time()) + 1;
   for (; get_next_arrival_time(now) <= end_time; queue_.pop_front()) {
     time_ = std::max(time_, get_next_arrival_time(now));
+    if (const auto& response = queue_.front().response) {
+      responses_.push_back(*response);
+      continue;
+    }
     write_order(queue_.front());
     encode_session_entry(ArrivalStamp{time_}, stamp_entries_);
     log_.stamp_next_order(time_);
@@ -96,14 +116,18 @@ VenueExchange& ClientSession::begin_exchange(Timestamp now, Timestamp end_time) 
 Bytes ClientSession::finish_exchange(const ExchangeReply& reply) {
   const auto reports = log_.find_new_reports(reply);
   LOMOND_CHECK(reports, "after a restart, the same orders did not reproduce reports {} to {}",
-               log_.get_checkpoint().report_count + 1, messages_.size());
+               log_.get_checkpoint().report_count + 1, report_count_);
   append_bytes(record_, std::exchange(stamp_entries_, {}));
   for (const Report& report : *reports) write_report(report);
+  for (AccountQueryResponse& response : std::exchange(responses_, {})) {
+    response.time = time_;
+    write_entry(response);
+  }
   log_.finish_exchange(reply);
   next_report_time_ = reply.next_report_time;
 
   if (!reply.state.empty() && !has_day_ended_) write_entry(log_.make_checkpoint(reply.slice_index, reply.state));
-  if (!record_.empty()) write_entry(Frontier{messages_.size()});
+  if (!record_.empty()) write_entry(Frontier{report_count_});
   queue_deferred_messages();
   return std::exchange(record_, {});
 }
@@ -115,11 +139,13 @@ Bytes ClientSession::end_session() {
 
 Bytes ClientSession::halt_session(const std::string& reason, HaltCause cause) {
   do {
-    for (const QueuedOrder& order : std::exchange(queue_, {})) write_order(order);
-    write_entry(Frontier{messages_.size()});
+    for (const QueuedOrder& order : std::exchange(queue_, {})) {
+      if (!order.response) write_order(order);
+    }
+    write_entry(Frontier{report_count_});
     queue_deferred_messages();
   } while (!queue_.empty());
-  write_entry(SessionEnd{Halt{cause, messages_.size(), reason, false}});
+  write_entry(SessionEnd{Halt{cause, report_count_, reason, false}});
   return std::exchange(record_, {});
 }
 
@@ -131,17 +157,18 @@ void ClientSession::append_message(Bytes& output, std::uint64_t sequence) const 
 void ClientSession::write_order(const QueuedOrder& queued_order) {
   static Counter& order_count = get_counter("order_messages");
   const OrderMessage& order = queued_order.message;
-  if (queued_order.committed_count < messages_.size()) write_entry(DeliveredReports{queued_order.committed_count});
+  if (queued_order.committed_count < report_count_) write_entry(DeliveredReports{queued_order.committed_count});
   const ClientTokens::Record record = tokens_.get_record(order.token);
+  if (order.has_new_token() && record.label.text != ouch::Attribution().label) write_entry(record.label);
   if (order.has_new_token()) write_entry(record.token);
   // The stream attributes an order to the last report before it.
-  write_entry(Output{messages_.size(), get_last_delivery_time(), OrderOutput{record.client_order_id, order}});
+  write_entry(Output{report_count_, get_last_delivery_time(), OrderOutput{record.client_order_id, order}});
   ++order_count;
 }
 
 void ClientSession::write_report(const Report& report) {
   // A mark follows the outputs of its last input, so it is written only before the next input.
-  if (messages_.size() > 0 && messages_.size() % kMarkInterval == 0) write_entry(make_mark());
+  if (report_count_ > 0 && report_count_ % kMarkInterval == 0) write_entry(make_mark());
   const auto record = report.type == ReportType::kSystem ? ClientTokens::Record() : tokens_.get_record(report.token);
   write_entry(ReportInput{report, kReportDelay, record.client_order_id, record.symbol, record.side});
 }
@@ -154,6 +181,7 @@ void ClientSession::write_entry(const SessionEntry& entry) {
 void ClientSession::apply_entry(const SessionEntry& entry) {
   std::visit(Overloaded{[&](const Output& output) { apply_order(output); },
                         [&](const ReportInput& input) { apply_report(input); },
+                        [&](const AccountQueryResponse& response) { sequence_response(response); },
                         [&](const ArrivalStamp& stamp) { log_.stamp_next_order(stamp.time); },
                         [&](const VenueCheckpoint& checkpoint) {
                           checkpoint_size_ += checkpoint.state.size();
@@ -217,7 +245,18 @@ void ClientSession::update_open_order(const ReportInput& input) {
 
 void ClientSession::sequence_report(const Report& report) {
   scratch_.clear();
-  ouch::append_report(scratch_, report, tokens_);
+  codec_.append_report(scratch_, report, tokens_);
+  ++report_count_;
+  sequence_message();
+}
+
+void ClientSession::sequence_response(const AccountQueryResponse& response) {
+  scratch_.clear();
+  ouch5::append_account_query_response(scratch_, response.time, {response.next_number, response.index});
+  sequence_message();
+}
+
+void ClientSession::sequence_message() {
   OutboundMessage message{static_cast<std::uint8_t>(scratch_.size())};
   LOMOND_CHECK(scratch_.size() <= message.bytes.size(), "an OUCH message has {} bytes", scratch_.size());
   std::ranges::copy(scratch_, message.bytes.begin());
@@ -225,7 +264,7 @@ void ClientSession::sequence_report(const Report& report) {
 }
 
 Mark ClientSession::make_mark() const {
-  return {{.input_count = messages_.size(), .report_count = messages_.size(), .time = get_last_delivery_time()},
+  return {{.input_count = report_count_, .report_count = report_count_, .time = get_last_delivery_time()},
           input_digest_,
           output_digest_};
 }

@@ -31,8 +31,8 @@ class ClientSession {
 
   // Queues an inbound message, unless OUCH ignores it for its token. Throws Error if it is malformed.
   void receive_message(ByteSpan message, Timestamp read_time);
-  // The client can have received only this many messages, because the later ones have not committed.
-  void set_committed_count(std::uint64_t message_count) { committed_count_ = message_count; }
+  // The client can have received only this many reports, because the later ones have not committed.
+  void set_committed_count(std::uint64_t report_count) { committed_count_ = report_count; }
   // The gateway may have read no socket from start_time to end_time.
   void record_stall(Timestamp start_time, Timestamp end_time) { pacer_.record_stall(start_time, end_time); }
   std::size_t get_queued_count() const { return queue_.size() + deferred_messages_.size(); }
@@ -61,20 +61,23 @@ class ClientSession {
   bool has_day_ended() const { return has_day_ended_; }
   bool is_ended() const { return is_ended_; }
   std::uint64_t get_message_count() const { return messages_.size(); }
+  // Excludes the responses to account queries.
+  std::uint64_t get_report_count() const { return report_count_; }
   // Appends a sequenced packet. `sequence` counts from 1.
   void append_message(Bytes& output, std::uint64_t sequence) const;
 
  private:
   struct OutboundMessage {
     std::uint8_t size = 0;
-    std::array<std::uint8_t, 80> bytes{};
+    std::array<std::uint8_t, 87> bytes{};
   };
 
   struct QueuedOrder {
     OrderMessage message;
     Timestamp read_time = 0;
     Timestamp arrival_time = 0;
-    std::uint64_t committed_count = 0;  // At read_time.
+    std::uint64_t committed_count = 0;             // At read_time.
+    std::optional<AccountQueryResponse> response;  // Of an Account Query, which has no `message`.
 
     // An order does not wait for a real clock that has stepped back.
     Timestamp get_arrival_time(Timestamp now) const { return read_time > now ? now : arrival_time; }
@@ -96,6 +99,8 @@ class ClientSession {
   // that has no answer yet.
   bool queue_order(OrderMessage order, ByteSpan message, Timestamp read_time, bool is_overload,
                    std::uint64_t committed_count);
+  // Returns false, and changes nothing, unless `message` is an Account Query.
+  bool queue_account_query(ByteSpan message, Timestamp read_time);
   void queue_deferred_messages();
   void write_order(const QueuedOrder& queued_order);
   void write_report(const Report& report);
@@ -108,18 +113,24 @@ class ClientSession {
   void apply_end(const SessionEnd& end);
   void update_open_order(const ReportInput& input);
   void sequence_report(const Report& report);
+  void sequence_response(const AccountQueryResponse& response);
+  // Takes the message in scratch_.
+  void sequence_message();
   Timestamp get_last_delivery_time() const { return log_.get_position().last_delivery_time; }
   Mark make_mark() const;
 
   std::size_t max_open_order_count_;
   VenueExchange exchange_;
   ClientTokens tokens_;
+  const OuchCodec& codec_;
   SpillLog<OutboundMessage> messages_;
   ArrivalPacer pacer_;
   std::deque<QueuedOrder> queue_;
   std::deque<DeferredMessage> deferred_messages_;  // They follow queue_. queue_order has refused the first.
   VenueLog log_;
-  std::set<Token> unanswered_replacements_;  // Of the current record.
+  std::set<Token> unanswered_replacements_;      // Of the current record.
+  std::vector<AccountQueryResponse> responses_;  // They follow the reports of the running exchange.
+  std::uint64_t report_count_ = 0;
   std::uint64_t committed_count_ = UINT64_MAX;
   std::uint64_t checkpoint_size_ = 0;
   Token last_written_token_ = 0;

@@ -4,7 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "io/spill_log.h"
-#include "protocol/ouch.h"
+#include "protocol/ouch_codec.h"
 #include "runtime/stream/session_entries.h"
 
 namespace lomond {
@@ -13,6 +13,11 @@ namespace lomond {
 inline constexpr const char* kOutsideClientBuild = "outside client";
 
 inline bool is_outside_client(const SessionConfig& config) { return config.strategy.build == kOutsideClientBuild; }
+
+// Returns the configuration of an outside client's session on the wall clock.
+SessionConfig make_client_config(const std::string& username, OuchVersion version, const VenueLimits& limits,
+                                 Timestamp start_time);
+OuchVersion get_ouch_version(const SessionConfig& config);
 
 class ClientTokens final : public ouch::TokenMap {
  public:
@@ -26,21 +31,24 @@ class ClientTokens final : public ouch::TokenMap {
     Symbol symbol;
     Side side = Side::kBuy;
     ClientToken token;
+    ClientOrderLabel label;
   };
 
-  explicit ClientTokens(Path spill_directory) : records_(std::move(spill_directory)) {}
+  ClientTokens(Path spill_directory, OuchVersion version) : version_(version), records_(std::move(spill_directory)) {}
+
+  OuchVersion get_version() const { return version_; }
+  // OUCH 5.0: the least UserRefNum of this index that is above all consumed ones.
+  std::uint32_t get_next_number(std::uint8_t index) const { return highest_numbers_[index] + 1; }
 
   Token decode_new_token(const ouch::WireToken& token) override;
   Token decode_existing_token(const ouch::WireToken& token) const override;
   ouch::WireToken encode_token(Token token) const override { return get_record(token).token.text; }
   ouch::Attribution get_attribution(Token token) const override;
 
-  // Returns the journal entry for the Enter or Replace that was parsed last, from `message`.
-  ClientToken describe_token(const OrderMessage& order, ByteSpan message) const;
   // Returns the number under which that message's new token is already used, or kInvalidToken.
   Token find_earlier_use() const { return decode_existing_token(last_new_text_); }
-  // Consumes the token of an Enter or a Replace.
-  void add_token(const OrderMessage& order, const ClientToken& token);
+  // Consumes the token of the Enter or Replace that was parsed last, from `message`.
+  void consume_token(const OrderMessage& order, ByteSpan message);
   // Adds the tokens of a stream's entries, which must come in order.
   void recover_entry(const SessionEntry& entry);
   // Lets the client use the token's text again, under a new number.
@@ -73,10 +81,15 @@ class ClientTokens final : public ouch::TokenMap {
   // Shards shorten the pause of a rehash.
   static constexpr std::size_t kShardCount = 256;
 
+  void add_token(const OrderMessage& order, const ClientToken& token, const ClientOrderLabel& label);
+
+  OuchVersion version_;
   SpillLog<Record> records_;
   std::array<boost::unordered_flat_set<Slot, SlotHash, SlotEqual>, kShardCount> shards_;
   ouch::WireToken last_new_text_{};
   ClientToken recovered_token_;
+  ClientOrderLabel recovered_label_{ouch::Attribution().label};
+  std::array<std::uint32_t, 256> highest_numbers_{};  // OUCH 5.0: by UserRefIdx.
 };
 
 }  // namespace lomond

@@ -118,7 +118,7 @@ class Exporter {
 
  private:
   void read_client_tokens(const SessionScan& session) {
-    client_tokens_.emplace(std::filesystem::temp_directory_path());
+    client_tokens_.emplace(std::filesystem::temp_directory_path(), get_ouch_version(session.get_config()));
     const auto source = session.open_records();
     SessionReader reader(*source);
     while (const SessionEntry* entry = reader.read_entry()) client_tokens_->recover_entry(*entry);
@@ -172,8 +172,9 @@ class Exporter {
     if (event.get_market_event() != nullptr) return write_bytes(wire_feed_->find_frame(*event.get_market_event()));
     frame_.resize(wire::kLengthPrefixSize);
     const ouch::TokenMap& tokens = client_tokens_ ? *client_tokens_ : ouch::get_decimal_token_map();
-    if (event.get_report() != nullptr) ouch::append_report(frame_, event.get_report()->report, tokens);
-    if (event.get_order() != nullptr) ouch::append_order(frame_, event.get_order()->message, tokens);
+    const OuchCodec& codec = get_codec(client_tokens_ ? client_tokens_->get_version() : OuchVersion::kVersion4);
+    if (event.get_report() != nullptr) codec.append_report(frame_, event.get_report()->report, tokens);
+    if (event.get_order() != nullptr) codec.append_order(frame_, event.get_order()->message, tokens);
     const auto length = static_cast<std::uint16_t>(frame_.size() - wire::kLengthPrefixSize);
     wire::store_fields(frame_.data(), length);
     if (length > 0) write_bytes(frame_);

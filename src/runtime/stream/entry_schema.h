@@ -123,6 +123,14 @@ template <> struct Schema<ClientToken> : StructSchema<Positional{3},
     Field<2, &ClientToken::firm>,
     Field<3, &ClientToken::capacity>> {};
 
+template <> struct Schema<ClientOrderLabel> : StructSchema<Positional{1},
+    Field<1, &ClientOrderLabel::text>> {};
+
+template <> struct Schema<AccountQueryResponse> : StructSchema<Positional{3},
+    Field<1, &AccountQueryResponse::time>,
+    Field<2, &AccountQueryResponse::next_number>,
+    Field<3, &AccountQueryResponse::index>> {};
+
 template <> struct Schema<VenueCheckpoint> : StructSchema<Positional{7},
     Field<1, &VenueCheckpoint::slice_index>,
     Field<2, &VenueCheckpoint::watermark>,

@@ -129,6 +129,18 @@ struct ClientToken {
   char capacity = ' ';
 };
 
+// Precedes the ClientToken of an OUCH 5.0 message, unless its ClOrdID is blank.
+struct ClientOrderLabel {
+  std::array<char, 14> text{};
+};
+
+// A sequenced OUCH 5.0 message that is no report.
+struct AccountQueryResponse {
+  Timestamp time = 0;
+  std::uint32_t next_number = 0;  // UserRefNum
+  std::uint8_t index = 0;         // UserRefIdx
+};
+
 // The venue's state after all orders and reports that precede this entry.
 struct VenueCheckpoint {
   SliceIndex slice_index = 0;
@@ -249,8 +261,9 @@ struct SessionEnd {
   std::vector<FeedChecksum> feed_checksums;  // At some of the marks, and at the end.
 };
 
-using SessionEntry = std::variant<Frontier, Output, ReportInput, InheritedTimer, DeliveryStamp, ArrivalStamp, Mark,
-                                  VenueCheckpoint, ReplayPosition, SessionEnd, ClientToken, FrontierDigest,
-                                  SavedForecast, SavedPrediction, DeliveredReports, PredictionMode>;
+using SessionEntry =
+    std::variant<Frontier, Output, ReportInput, InheritedTimer, DeliveryStamp, ArrivalStamp, Mark, VenueCheckpoint,
+                 ReplayPosition, SessionEnd, ClientToken, FrontierDigest, SavedForecast, SavedPrediction,
+                 DeliveredReports, PredictionMode, ClientOrderLabel, AccountQueryResponse>;
 
 }  // namespace lomond

@@ -7,7 +7,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kSessionFormatVersion = 6;
+constexpr std::uint32_t kSessionFormatVersion = 7;
 constexpr std::uint32_t kLastPositionalHeaderVersion = 2;
 
 template <std::uint8_t kEntryIndex, typename Type>
@@ -64,7 +64,9 @@ using StoredEntries = EntryTable<
     TaggedEntry<13, SessionEnd>,
     PositionalEntry<14, SavedPrediction>,
     PositionalEntry<15, DeliveredReports>,
-    PositionalEntry<16, PredictionMode>>;
+    PositionalEntry<16, PredictionMode>,
+    PositionalEntry<30, ClientOrderLabel>,
+    PositionalEntry<31, AccountQueryResponse>>;
 // clang-format on
 
 }  // namespace

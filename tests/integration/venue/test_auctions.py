@@ -122,3 +122,21 @@ def test_replace_of_a_held_order_keeps_its_hold_until_the_cross(tmp_path, replac
                    command="backtest")
     assert [(row["quantity"], row["price"], row["code"]) for row in export_rows(run, "sim", "reports")
             if row["type"] == "filled"] == [(60, 10.02, "O")]
+
+
+def test_market_orders_trade_first_in_their_cross_and_nowhere_else(tmp_path):
+    (tmp_path / "day.itch").write_bytes(TAPE)
+    (tmp_path / "orders.csv").write_text("""time,action,client_order_id,symbol,side,price,quantity,time_in_force
+        09:20:00,submit,1,NA,sell,0.0001,50,on_open
+        09:20:01,submit,2,NA,sell,market,50,on_open
+        10:00:00,submit,3,NA,buy,market,50,day
+        10:00:01,submit,4,NA,buy,9,50,day
+        10:00:02,modify,4,,,market,50,
+        15:00:00,submit,5,NA,buy,9,70,on_close
+        15:00:01,modify,5,,,market,70,
+    """)
+    run = run_spec(tmp_path, "day.itch", '[[strategy]]\ntype = "scripted"\nparameters.orders_file = "orders.csv"\n')
+    assert [(row["client_order_id"], row["type"], row["quantity"], row["code"])
+            for row in export_rows(run, "live", "reports") if row["type"] in ("filled", "rejected", "canceled")] == [
+        (2, "filled", 50, "O"), (1, "filled", 10, "O"), (1, "canceled", 40, "T"), (3, "rejected", 50, "X"),
+        (4, "canceled", 50, "Z"), (5, "filled", 70, "C")]

@@ -53,7 +53,8 @@ struct SessionOrder {
   char only_cross = 0;     // O or C for an on-open or on-close order.
   bool was_above_bid = false;
 
-  bool accepts_price(std::int64_t price) const { return is_buy ? price <= message.price : price >= message.price; }
+  std::int64_t get_limit() const { return message.price == 0x7FFF'FFFF && !is_buy ? 0 : message.price; }
+  bool accepts_price(std::int64_t price) const { return is_buy ? price <= get_limit() : price >= get_limit(); }
 };
 
 class NaiveVenue {
@@ -352,7 +353,7 @@ class NaiveVenue {
   }
 
   // Returns the reject reason, or 0.
-  char check_message(const OrderMessage& message) {
+  char check_message(const OrderMessage& message, bool is_for_cross = false) {
     credit_ = std::min(limits_.throttle_burst * kSecond, credit_ + (now_ - credit_time_) * limits_.throttle_rate);
     credit_time_ = now_;
     const bool is_throttled = credit_ < kSecond;
@@ -365,8 +366,9 @@ class NaiveVenue {
     if ((message.display & 0x80) != 0) return static_cast<char>(message.display & 0x7F);
     if (std::string_view("YAPL").find(message.display) == std::string_view::npos) return 'D';
     if (message.shares < 1 || message.shares > limits_.max_order_quantity) return 'Z';
-    if (message.price < 1 || message.price > 1'999'999'900) return 'X';
-    if (message.price >= 10'000 && message.price % 50 != 0) return 'X';
+    const bool is_market_order = message.price == 0x7FFF'FFFF && is_for_cross;
+    if (!is_market_order && (message.price < 1 || message.price > 1'999'999'900)) return 'X';
+    if (!is_market_order && message.price >= 10'000 && message.price % 50 != 0) return 'X';
     if (message.action == OrderAction::kReplace) return 0;
     if (std::string_view("BSTE").find(message.side) == std::string_view::npos) return 'O';
     return locates_.contains(message.symbol.get_bits()) ? 0 : 'S';
@@ -374,7 +376,7 @@ class NaiveVenue {
 
   char check_market(const SessionOrder& order) {
     const Stock& stock = stocks_[order.locate];
-    if (order.message.price > 10'000 && order.message.price % 100 != 0 && !stock.has_half_cents) return 'X';
+    if (order.message.price > 10'000 && order.message.price % 100 == 50 && !stock.has_half_cents) return 'X';
     const bool is_quoting =
         stock.operational_state == 'T' && (stock.trading_state == 'P' || stock.trading_state == 'Q');
     if (stock.is_halted() && (!is_quoting || order.message.time_in_force == 0)) return 'H';
@@ -409,7 +411,9 @@ class NaiveVenue {
     }
     if (message.token <= highest_token_) return;
     highest_token_ = message.token;
-    const char reason = check_message(message);
+    const bool replaces_cross_order =
+        message.action == OrderAction::kReplace && old_order != orders_.end() && old_order->only_cross != 0;
+    const char reason = check_message(message, replaces_cross_order || is_cross_only(message.time_in_force));
     if (message.action == OrderAction::kEnter) return enter_order(message, reason);
     if (old_order == orders_.end()) return;
     const SessionOrder replaced_order = *old_order;
@@ -467,7 +471,7 @@ class NaiveVenue {
 
   void move_to_back_of_queue(SessionOrder& order) {
     order.arrival_time = now_;
-    order.position = assign_position(order.is_buy, order.message.price);
+    order.position = assign_position(order.is_buy, order.get_limit());
   }
 
   void take_shares(SessionOrder& order) {

@@ -250,6 +250,7 @@ class OracleTest : public testing::Test {
     for (TimedOrder& order : session.orders) {
       if (order.message.action == OrderAction::kEnter && random.draw_boolean(0.4))
         order.message.time_in_force = draw_element(random, {kOnOpen, kOnClose});
+      if (order.message.has_new_token() && random.draw_boolean(0.1)) order.message.price = kMarketPrice;
     }
     return check_session(random, slices, session);
   }

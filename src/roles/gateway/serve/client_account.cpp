@@ -15,12 +15,8 @@ constexpr std::size_t kMaxUncommittedSize = 1 << 20;
 constexpr std::uint64_t kJournalQuotaMib = 8192;
 
 SessionConfig make_session_config(const RunSpec& spec, const std::string& username) {
-  return {.strategy = {.name = username,
-                       .build = kOutsideClientBuild,
-                       .symbols = {.is_all = true},
-                       .start_time = spec.wall.start_time},
-          .limits = spec.venue,
-          .clock = ClockMode::kWall};
+  const OuchVersion version = std::ranges::find(spec.sessions, username, &OutsideSession::username)->version;
+  return make_client_config(username, version, spec.venue, spec.wall.start_time);
 }
 
 }  // namespace
@@ -69,7 +65,7 @@ void ClientAccount::receive_message(ByteSpan message) {
   if (is_ended() || is_input_closed_) return;
   const Timestamp now = services_.clock.get_time();
   session_.record_stall(services_.input_monitor.get_read_time(), now);
-  session_.set_committed_count(commit_point_.message_count);
+  session_.set_committed_count(commit_point_.report_count);
   session_.receive_message(message, now);
   if (session_.get_queued_count() == 1) schedule_exchange();
 }
@@ -148,7 +144,8 @@ void ClientAccount::handle_commit(const CommitPoint& point, std::size_t record_s
 }
 
 ClientAccount::CommitPoint ClientAccount::describe_session() const {
-  return {session_.get_message_count(), session_.get_checkpoint_slice(), session_.has_day_ended(), is_ended()};
+  return {session_.get_message_count(), session_.get_report_count(), session_.get_checkpoint_slice(),
+          session_.has_day_ended(), is_ended()};
 }
 
 }  // namespace lomond

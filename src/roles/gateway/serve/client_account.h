@@ -25,6 +25,7 @@ class ClientAccount {
   // The part of the session that the journal has committed.
   struct CommitPoint {
     std::uint64_t message_count = 0;
+    std::uint64_t report_count = 0;
     SliceIndex checkpoint_slice = 0;
     bool has_day_ended = false;
     bool is_ended = false;

@@ -36,7 +36,7 @@ void EndpointPublisher::publish_endpoints(const Deployment& deployment) {
   for (const OutsideSession& session : spec.sessions) {
     users_.push_back({session.username, run_tag,
                       format_service(Role::kGateway, get_client_gateway(spec, users_.size()), Service::kInternal),
-                      get_password_path(archive_.get_directory(), session)});
+                      get_password_path(archive_.get_directory(), session), session.version});
   }
   feeds_.clear();
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
@@ -87,8 +87,11 @@ void EndpointPublisher::write_file() const {
                 {"glimpse", glimpse}};
   };
   Json json{{"version", kEndpointsFormatVersion}, {"market_wide", describe_feed(0)}, {"symbols", Json::object()}};
-  for (const auto& [username, session, endpoint, password_file] : users_) {
-    json["order_entry"][username] = {{"endpoint", endpoint}, {"session", session}, {"password_file", password_file}};
+  for (const auto& [username, session, endpoint, password_file, version] : users_) {
+    json["order_entry"][username] = {{"endpoint", endpoint},
+                                     {"session", session},
+                                     {"password_file", password_file},
+                                     {"protocol", get_codec(version).protocol}};
   }
   for (const Listing& listing : listings_)
     json["symbols"].emplace(std::string(listing.symbol.get_text()), describe_feed(listing.locate));
@@ -96,12 +99,12 @@ void EndpointPublisher::write_file() const {
 }
 
 void EndpointPublisher::print_summary() const {
-  constexpr std::string_view kUserRow = "  {:<10}{:<12}{:<23}{}\n";
+  constexpr std::string_view kUserRow = "  {:<10}{:<12}{:<23}{:<10}{}\n";
   constexpr std::string_view kFeedRow = "  {:<10}{:<12}{:<23}{:<23}{}\n";
-  fmt::print("Order entry: OUCH 4.2 over SoupBinTCP\n");
-  fmt::print(kUserRow, "USER", "SESSION", "ENDPOINT", "PASSWORD FILE");
-  for (const auto& [username, session, endpoint, password_file] : users_)
-    fmt::print(kUserRow, username, session, endpoint, password_file);
+  fmt::print("Order entry: OUCH over SoupBinTCP\n");
+  fmt::print(kUserRow, "USER", "SESSION", "ENDPOINT", "PROTOCOL", "PASSWORD FILE");
+  for (const auto& [username, session, endpoint, password_file, version] : users_)
+    fmt::print(kUserRow, username, session, endpoint, get_codec(version).protocol, password_file);
   const auto print_feed = [&](std::string_view name, Locate locate) {
     const auto& [session, multicast, rerequest, glimpse] = feeds_[get_partition(locate)];
     fmt::print(kFeedRow, name, session, multicast.value_or("none"), rerequest, glimpse);

@@ -23,6 +23,7 @@ class EndpointPublisher {
     std::string session;
     std::string endpoint;
     std::string password_file;
+    OuchVersion version = OuchVersion::kVersion4;
   };
 
   struct FeedEndpoints {
