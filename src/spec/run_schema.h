@@ -26,7 +26,11 @@ template <> struct Schema<ClusterShape> : StructSchema<Positional{10},
     Field<12, &ClusterShape::strategy_log_mib>,
     Field<13, &ClusterShape::has_predictors>,
     Field<14, &ClusterShape::prediction_directory>,
-    Field<15, &ClusterShape::journal_assignments>> {};
+    Field<15, &ClusterShape::journal_assignments>,
+    Field<16, &ClusterShape::home_groups>,
+    Field<17, &ClusterShape::sim_hosts>,
+    Field<18, &ClusterShape::publishers>,
+    Field<19, &ClusterShape::idle_publishers>> {};
 
 template <> struct Schema<PacketFaultRates> : StructSchema<Positional{5},
     Field<1, &PacketFaultRates::loss>,
@@ -104,7 +108,8 @@ template <> struct Schema<StrategySpec> : StructSchema<Positional{5},
     Field<9, &StrategySpec::rejection>,
     Field<10, &StrategySpec::previous_step_count>,
     Field<11, &StrategySpec::has_constructor_failed>,
-    Field<12, &StrategySpec::is_trace_partial>> {};
+    Field<12, &StrategySpec::is_trace_partial>,
+    Field<13, &StrategySpec::sim_host_index>> {};
 
 template <> struct Schema<RunSpec> : StructSchema<Positional{11},
     Field<1, &RunSpec::text>,

@@ -25,11 +25,18 @@ struct ClusterShape {
   // Predicted orders remove the commit from a step; see journal/decisions/predicted-orders.md. They suit a run that
   // waits for its busiest strategies. They are off by default, because a restart then assumes that a strategy is
   // deterministic, and because a predictor costs a backtest's CPU time and sees unsaved inputs.
-  bool has_predictors = false;                       // predictor
-  std::string prediction_directory;                  // --predict-from, as an absolute path. It takes precedence.
-  std::vector<GroupAssignment> journal_assignments;  // Not in the spec: the planner sets them when the run is created.
+  bool has_predictors = false;       // predictor
+  std::string prediction_directory;  // --predict-from, as an absolute path. It takes precedence.
 
-  StreamGroups get_stream_groups() const { return {journal_groups, journal_assignments}; }
+  // Not in the spec: the planner sets these, and the first two only when the run is created.
+  std::vector<GroupAssignment> journal_assignments;
+  std::uint32_t home_groups = 0;      // The last journal groups. Each stores the sessions of its own machines.
+  std::uint32_t sim_hosts = 0;        // Also of `replay`. With 0, `hosts` applies; otherwise only to `live`.
+  std::uint32_t publishers = 0;       // If it is less than the number of `live` hosts, that applies.
+  std::uint32_t idle_publishers = 0;  // The last publishers. Their machines have no `live` or `sim` host.
+
+  std::uint32_t count_shared_groups() const { return journal_groups - home_groups; }
+  StreamGroups get_stream_groups() const { return {journal_groups, journal_assignments, home_groups}; }
   bool predicts_orders() const { return has_predictors || !prediction_directory.empty(); }
 };
 
@@ -123,7 +130,9 @@ struct StrategySpec {
   std::string location;    // "file:line" of the entry, for messages.
   std::string base_name;   // The name before the expansion of lists.
 
-  std::optional<std::uint32_t> host_index;  // On a cluster of machines: among the hosts of each path.
+  // On a cluster of machines: among the hosts of `live`, and among those of `sim` and of `replay`.
+  std::optional<std::uint32_t> host_index;
+  std::optional<std::uint32_t> sim_host_index;
 
   // The results of the checks before the run.
   std::vector<std::string> loaded_paths;  // The LoadTrace of its constructor.

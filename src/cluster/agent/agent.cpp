@@ -101,7 +101,9 @@ class Agent {
   }
 
   void handle_heartbeat(ChannelId id) {
-    send_reply(id, Heartbeat{core_count_});
+    Heartbeat reply{core_count_};
+    for (const auto& [run_id, launch] : launches_) reply.load += launch.get_member().sum_planned_load();
+    send_reply(id, reply);
     if (watchers_.contains(id)) watchers_.at(id).heartbeat_time = get_monotonic_time();
   }
 

@@ -112,7 +112,9 @@ struct TaskResult {
 };
 
 struct Heartbeat {
-  std::uint32_t core_count = 0;  // Replies only.
+  // Replies only.
+  std::uint32_t core_count = 0;
+  double load = 0;  // The planned load of the unfinished nodes of all runs.
 };
 
 using AgentRequest =

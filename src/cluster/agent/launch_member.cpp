@@ -82,6 +82,15 @@ MachineProgress LaunchMember::collect_progress(Cursor& cursor) const {
   return progress;
 }
 
+double LaunchMember::sum_planned_load() const {
+  double load = 0;
+  for (const NodeProgress* node : ledger_.list_nodes()) {
+    if (!is_stopping_ && !node->health.is_done)
+      load += peer_.get_configuration().get_spec(plan_.setup, node->health.index).load;
+  }
+  return load;
+}
+
 void LaunchMember::send_message(MachineIndex machine, const PeerMessage& message) {
   if (machine != machine_) return handlers_.send_to_peer(machine, message);
   own_messages_.push_back(message);
@@ -188,6 +197,11 @@ MachineHealth LaunchMember::get_health() {
   health.broken_links = broken_links_;
   health.awaited_nodes = awaited_nodes_;
   health.load = load_meter_->get_load();
+  std::error_code error;
+  if (const std::filesystem::space_info space = std::filesystem::space(directory_, error); !error) {
+    health.disk_size = space.capacity;
+    health.free_disk_size = space.available;
+  }
   return health;
 }
 

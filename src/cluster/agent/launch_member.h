@@ -31,6 +31,8 @@ class LaunchMember final : PeerEnvironment {
   void handle_command(const LaunchCommand& command);
   void handle_message(MachineIndex sender, const PeerMessage& message);
   MachineProgress collect_progress(Cursor& cursor) const;
+  // Of the nodes on this machine that still have work.
+  double sum_planned_load() const;
   void note_uncounted_work() { load_meter_->note_uncounted_work(); }
 
   const ControlPeer& get_peer() const { return peer_; }

@@ -113,8 +113,10 @@ void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_
       cluster, Heartbeat{},
       [&](MachineIndex machine, const AgentReply& reply) {
         // The launch reports a refusal.
-        if (const auto* heartbeat = std::get_if<Heartbeat>(&reply))
+        if (const auto* heartbeat = std::get_if<Heartbeat>(&reply)) {
           machines[machine].core_count = heartbeat->core_count;
+          machines[machine].other_load = heartbeat->load;
+        }
         machines[machine].is_absent = false;
         min_core_count = std::min(machines[machine].core_count, min_core_count.value_or(UINT32_MAX));
         answer_time = get_monotonic_time();

@@ -13,15 +13,20 @@ constexpr std::size_t kMaxVoterCount = 5;
 // The controller's heartbeats should delay no step, so machines without a replica and with little load come first.
 void choose_voters(ConfigurationDraft& draft) {
   const std::vector<double> loads = sum_loads(draft.list_specs(), draft.list_node_machines(), draft.machines.size());
+  std::vector<bool> has_replica(draft.machines.size());
+  for (const MachineIndex machine : draft.get_placement(draft.setup).machines) has_replica[machine] = true;
+  std::vector<MachineIndex> candidates;
   for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
-    if (draft.view.is_responsive(machine)) draft.voters.push_back(machine);
+    if (draft.view.is_responsive(machine)) candidates.push_back(machine);
   }
-  const std::vector<MachineIndex> replica_machines = draft.get_placement(draft.setup).machines;
-  std::ranges::stable_sort(draft.voters, {}, [&](MachineIndex machine) {
-    return std::pair(std::ranges::count(replica_machines, machine),
-                     loads[machine] / draft.setup.machines[machine].core_count);
-  });
-  draft.voters.resize(std::min(kMaxVoterCount, (draft.voters.size() - 1) | 1));
+  const FailureDomains domains(draft.setup.machines);
+  for (const std::size_t count = std::min(kMaxVoterCount, (candidates.size() - 1) | 1); draft.voters.size() < count;) {
+    draft.voters.push_back(std::ranges::min(candidates, {}, [&](MachineIndex machine) {
+      return std::tuple<DomainOverlap, bool, double>(domains.count_overlap(machine, draft.voters), has_replica[machine],
+                                                     loads[machine] / draft.setup.machines[machine].core_count);
+    }));
+    std::erase(candidates, draft.voters.back());
+  }
 }
 
 void place_new_replica(ConfigurationDraft& draft, NodeIndex replica,

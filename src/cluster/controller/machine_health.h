@@ -56,6 +56,8 @@ struct MachineHealth {
   bool has_tape = true;
   bool is_stop_requested = false;
   AssignmentNumber saved_placement_version = 0;  // Of the last placement that it has flushed.
+  std::uint64_t disk_size = 0;                   // Of the file system of its run directory; 0 if it is unknown.
+  std::uint64_t free_disk_size = 0;
 };
 
 }  // namespace lomond

@@ -127,7 +127,7 @@ class LaunchFinder {
 
 bool has_same_machines(const ClusterFile& cluster, const LaunchPlan& plan) {
   const auto get_fields = [](const MachineSpec& machine) {
-    return std::tie(machine.name, machine.host, machine.port, machine.roles);
+    return std::tie(machine.name, machine.host, machine.port, machine.roles, machine.zone);
   };
   return std::ranges::equal(cluster.machines, plan.setup.machines, {}, get_fields, get_fields);
 }
@@ -188,6 +188,7 @@ LaunchSearch find_running_layout(RunSpec& spec, RunKind kind, const Path& cluste
   spec.tape_path = running_spec.tape_path;
   for (std::size_t index = 0; index < spec.strategies.size(); ++index) {
     spec.strategies[index].host_index = running_spec.strategies[index].host_index;
+    spec.strategies[index].sim_host_index = running_spec.strategies[index].sim_host_index;
     spec.strategies[index].rejection = running_spec.strategies[index].rejection;
   }
   cluster.machines = plan.setup.machines;

@@ -14,6 +14,7 @@ namespace {
 
 ClusterLayout prepare_local_layout(RunSpec& spec, RunKind kind) {
   apply_default_shape(spec);
+  assign_journal_groups(spec);
   ClusterLayout layout{{generate_key(), false, 0, {{"localhost"}}}, build_topology(spec, kind), {}};
   layout.placement.resize(layout.topology.size());
   return layout;
@@ -65,11 +66,14 @@ void read_previous_step_counts(const Path& previous_directory, std::span<Strateg
 }
 
 ClusterLayout prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory) {
-  if (std::filesystem::exists(run_directory / kRunRecordFile))
-    spec.cluster.journal_groups = RunArchive(run_directory).get_spec().cluster.journal_groups;
+  if (std::filesystem::exists(run_directory / kRunRecordFile)) {
+    const ClusterShape stored = RunArchive(run_directory).get_spec().cluster;
+    spec.cluster.journal_groups = stored.journal_groups;
+    spec.cluster.journal_assignments = stored.journal_assignments;
+    spec.cluster.home_groups = stored.home_groups;
+  }
   ClusterLayout layout = cluster_file.empty() ? prepare_local_layout(spec, kind)
                                               : prepare_remote_layout(spec, kind, cluster_file, run_directory);
-  assign_journal_groups(spec);
   const FaultSchedule schedule(spec.faults, layout.topology);
   return layout;
 }

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::uint16_t kDefaultPort = 7400;
 constexpr std::size_t kMinSecretSize = 16;
-constexpr std::size_t kMaxMachineCount = kMaxNodeCount;
+constexpr std::size_t kMaxMachineCount = 4096;
 
 // Expands "rack[08-11].example" to four names. Numbers are padded to the width of the first.
 std::vector<std::string> expand_names(const TomlValue& values) {
@@ -75,6 +75,7 @@ void add_machines(const TomlValue& entry, std::vector<MachineSpec>& machines) {
     if (!std::holds_alternative<bool>(spare->get_scalar())) throw spare->make_error("'spare' must be true or false");
     machine.is_spare = std::get<bool>(spare->get_scalar());
   }
+  if (const TomlValue* zone = entry.find_value("zone")) machine.zone = zone->get_string();
   for (std::size_t index = 0; index < names.size(); ++index) {
     if (std::ranges::count(machines, names[index], &MachineSpec::name) > 0)
       throw entry.make_error("machine '{}' appears twice", names[index]);

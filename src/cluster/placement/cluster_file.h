@@ -6,15 +6,21 @@
 
 namespace lomond {
 
+using MachineIndex = std::uint32_t;
+inline constexpr MachineIndex kNoMachine = UINT32_MAX;
+
 struct MachineSpec {
   std::string name;
   std::string host;        // A host name or an IPv4 address.
   std::uint16_t port = 0;  // Of `lomond node`. Metrics use the next port, and nodes the ones after that.
   std::vector<Role> roles;
   bool is_spare = false;  // Takes only the work of lost machines.
+  std::string zone;       // Machines with the same one can fail together, unless it is empty.
 
-  std::uint32_t core_count = 1;  // As the machine reports it; see fetch_core_counts.
-  bool is_absent = false;        // It did not answer fetch_core_counts.
+  // As the machine reports them; see fetch_core_counts.
+  std::uint32_t core_count = 1;
+  double other_load = 0;   // Of the other runs' nodes.
+  bool is_absent = false;  // It did not answer fetch_core_counts.
   // Machines with the same one count as one; see resolve_shared_addresses.
   std::optional<std::uint32_t> shared_address;
 

@@ -11,8 +11,9 @@ struct NodePlan {
   std::vector<MachineIndex> placement;  // By node.
 };
 
-// Replaces each 0 in spec.cluster and sets each strategy's host_index. replica_machines is empty unless the replicas
-// have disks already. Throws Error if a node has no machine.
+// Replaces each 0 in spec.cluster, and sets each strategy's hosts. It also assigns the journal groups, unless
+// spec.cluster has the assignments of a stored run. replica_machines is empty unless the replicas have disks already.
+// Throws Error if a node has no machine.
 NodePlan plan_layout(RunSpec& spec, RunKind kind, const ClusterFile& cluster, const TapeProfile& profile,
                      const std::vector<MachineIndex>& replica_machines = {});
 

@@ -1,5 +1,5 @@
-// Estimates the CPU load of a run's nodes before it starts, and divides the strategies among hosts. A load is in
-// nanoseconds of CPU per tape message. journal/measurements/small-machines.md derives the constants.
+// Estimates the CPU load of a run's nodes before it starts. A load is in nanoseconds of CPU per tape message.
+// journal/measurements/small-machines.md derives the constants.
 #pragma once
 
 #include <map>
@@ -18,44 +18,54 @@ using TapeProfile = std::map<std::string, InstrumentActivity, std::less<>>;  // 
 // Reads only the start of the tape, so instruments that are listed later are absent.
 TapeProfile read_tape_profile(const Path& tape_path);
 
-struct HostCapacity {
-  double core_count = 1;
-  double base_load = 0;  // Of the machine's other nodes.
+// The sessions of one host, as far as they determine the cost of a further one.
+struct HostContent {
+  PartitionSet partitions;
+  double max_step_factor = 1;
+};
+
+struct AddedLoad {
+  double session = 0;
+  double books = 0;
+  // No CPU time, but room that other work must leave, because it would delay each step of a busy session.
+  double headroom = 0;
+
+  double get_total() const { return session + books + headroom; }
 };
 
 class LoadModel {
  public:
   LoadModel(std::span<const StrategySpec> strategies, const TapeProfile& profile);
 
-  // Returns an index into `hosts` for each strategy. It keeps the highest load per core low, and within that bound
-  // spreads each family over the hosts, and then puts strategies with common partitions together.
-  // Unless uses_all_hosts is set, a host can remain empty.
-  std::vector<std::uint32_t> assign_strategies(std::span<const HostCapacity> hosts, bool uses_all_hosts) const;
-  // Sets each node's `load`.
-  void estimate_loads(const ClusterShape& shape, std::span<NodeSpec> topology) const;
+  std::uint32_t get_strategy_count() const { return demands_.size(); }
   // Returns the strategy's expected step count, divided by the mean.
   double get_step_factor(std::uint32_t strategy_index) const { return demands_[strategy_index].step_factor; }
+  // Strategies of one family have unknown step counts, and the same build and parameters. If one takes many steps, the
+  // others probably do too.
+  std::uint32_t get_family_index(std::uint32_t strategy_index) const { return demands_[strategy_index].family_index; }
+
+  // A session on kReplay includes the strategy's checks.
+  AddedLoad estimate_added_load(SessionAssignment session, const HostContent& host) const;
+  // Returns the load of receiving the partitions of the strategy that a machine lacks.
+  double estimate_feed_load(std::uint32_t strategy_index, const PartitionSet& received) const;
+  void add_session(SessionAssignment session, HostContent& host) const;
+  // Sets each node's `load`, except for the sessions' streams.
+  void estimate_loads(const ClusterShape& shape, std::span<NodeSpec> topology) const;
+  // Adds those to the replicas of their groups.
+  void add_stream_loads(const RunSpec& spec, std::span<NodeSpec> topology) const;
 
  private:
   struct StrategyDemand {
-    std::vector<InstrumentActivity> partitions;  // The strategy's instruments, summed by partition.
-    double message_share = 0;
+    std::vector<PartitionId> partitions;
+    double message_share = 0;  // Of its instruments.
     double step_factor = 1;
-    // Of its build and parameters. If one strategy of a family takes many steps, the others probably do too.
-    std::uint64_t family_hash = 0;
+    std::uint32_t family_index = 0;
   };
 
-  double get_session_load(std::uint32_t strategy_index) const;
-  // Returns the share of the tape in the strategy's partitions that are not in `received`.
-  double get_added_share(std::uint32_t strategy_index, const PartitionSet& received) const;
-  // Returns nullopt if the strategies do not fit within max_core_load.
-  std::optional<std::vector<std::uint32_t>> pack_strategies(std::span<const HostCapacity> hosts, bool uses_all_hosts,
-                                                            double max_core_load) const;
+  double sum_added_shares(std::uint32_t strategy_index, const PartitionSet& present) const;
 
   std::array<double, kPartitionCount> partition_shares_{};
   std::vector<StrategyDemand> demands_;
-  std::map<std::uint64_t, int> family_sizes_;
-  std::vector<std::uint32_t> packing_order_;  // By descending load.
 };
 
 }  // namespace lomond

@@ -5,15 +5,8 @@ namespace {
 
 constexpr std::uint32_t kPlacementFormatVersion = 2;
 
-bool has_peer(const std::vector<MachineIndex>& placement, NodeIndex replica, MachineIndex machine) {
-  return std::ranges::any_of(get_peers(replica), [&](NodeIndex peer) { return placement[peer] == machine; });
-}
-
-std::ptrdiff_t count_colocated_peers(const std::vector<MachineSpec>& machines,
-                                     const std::vector<MachineIndex>& placement, NodeIndex replica,
-                                     MachineIndex machine) {
-  return std::ranges::count_if(get_peers(replica),
-                               [&](NodeIndex peer) { return is_same_machine(machines, placement[peer], machine); });
+std::array<MachineIndex, 2> get_peer_machines(const std::vector<MachineIndex>& placement, NodeIndex replica) {
+  return {placement[get_peers(replica)[0]], placement[get_peers(replica)[1]]};
 }
 
 std::uint32_t read_placement_version(Decoder& decoder, const Path& path) {
@@ -27,12 +20,6 @@ std::uint32_t read_placement_version(Decoder& decoder, const Path& path) {
 
 }  // namespace
 
-bool is_same_machine(const std::vector<MachineSpec>& machines, MachineIndex first, MachineIndex second) {
-  if (first == kNoMachine || second == kNoMachine) return false;
-  return first == second ||
-         (machines[first].shared_address && machines[first].shared_address == machines[second].shared_address);
-}
-
 std::vector<double> sum_loads(const std::vector<NodeSpec>& topology, const std::vector<MachineIndex>& placement,
                               std::size_t machine_count) {
   std::vector<double> loads(machine_count);
@@ -42,55 +29,41 @@ std::vector<double> sum_loads(const std::vector<NodeSpec>& topology, const std::
   return loads;
 }
 
-std::vector<NodeIndex> assign_machines(const std::vector<NodeSpec>& topology, const std::vector<MachineSpec>& machines,
-                                       const std::vector<bool>& is_excluded, std::vector<MachineIndex>& placement,
-                                       std::vector<NodeIndex> nodes) {
+void place_nodes(const std::vector<NodeSpec>& topology, const std::vector<MachineSpec>& machines,
+                 std::vector<MachineIndex>& placement, std::vector<NodeIndex> nodes) {
+  std::erase_if(nodes, [&](NodeIndex index) { return placement[index] != kNoMachine; });
   std::ranges::sort(nodes, {}, [&](NodeIndex index) {
     const NodeSpec& node = topology[index];
     return std::tuple(node.role != Role::kJournal, node.live_host.has_value(), -node.load, index);
   });
   std::vector<double> loads = sum_loads(topology, placement, machines.size());
-  std::vector<NodeIndex> placed_nodes;
+  const FailureDomains domains(machines, Role::kJournal);
   for (const NodeIndex index : nodes) {
     const NodeSpec& node = topology[index];
-    const bool prefer_spare = placement[index] != kNoMachine;
     const MachineIndex host_machine = node.live_host ? placement[*node.live_host] : kNoMachine;
-    std::optional<std::tuple<std::ptrdiff_t, bool, bool, double, MachineIndex>> best;
+    const auto peers =
+        node.role == Role::kJournal ? get_peer_machines(placement, index) : std::array{kNoMachine, kNoMachine};
+    std::optional<std::tuple<int, bool, bool, DomainOverlap, double, bool, MachineIndex>> best;
     for (MachineIndex machine = 0; machine < machines.size(); ++machine) {
-      if (is_excluded[machine] || !machines[machine].has_role(node.role)) continue;
-      if (node.role == Role::kJournal && has_peer(placement, index, machine)) continue;
-      const std::ptrdiff_t peer_count =
-          node.role == Role::kJournal ? count_colocated_peers(machines, placement, index, machine) : 0;
-      const std::tuple rank{peer_count, machine != host_machine, machines[machine].is_spare != prefer_spare,
-                            (loads[machine] + node.load) / machines[machine].core_count, machine};
+      const MachineSpec& spec = machines[machine];
+      if (!spec.has_role(node.role) || std::ranges::count(peers, machine) > 0) continue;
+      const DomainOverlap overlap = domains.count_overlap(machine, peers);
+      const std::tuple rank{overlap.machine_count,
+                            machine != host_machine,
+                            spec.is_spare,
+                            overlap,
+                            (spec.other_load + loads[machine] + node.load) / spec.core_count,
+                            spec.has_role(Role::kHost),
+                            machine};
       if (!best || rank < *best) best = rank;
     }
-    if (!best) continue;
+    if (!best) {
+      throw Error("no reachable machine can run {}{}; check the roles, that `lomond node` runs, and the secret",
+                  node.name, node.role == Role::kJournal ? " (each replica of a group needs its own machine)" : "");
+    }
     placement[index] = std::get<MachineIndex>(*best);
     loads[placement[index]] += node.load;
-    placed_nodes.push_back(index);
   }
-  return placed_nodes;
-}
-
-std::vector<NodeIndex> place_nodes(const std::vector<NodeSpec>& topology, const std::vector<MachineSpec>& machines,
-                                   const std::vector<bool>& is_lost, std::vector<MachineIndex>& placement,
-                                   NodeIndex first_index) {
-  placement.resize(topology.size(), kNoMachine);
-  const auto needs_machine = [&](NodeIndex index) {
-    return placement[index] == kNoMachine || is_lost[placement[index]];
-  };
-  std::vector<NodeIndex> nodes;
-  for (NodeIndex index = first_index; index < topology.size(); ++index) {
-    if (needs_machine(index)) nodes.push_back(index);
-  }
-  assign_machines(topology, machines, is_lost, placement, nodes);
-  if (const auto unplaced = std::ranges::find_if(nodes, needs_machine); unplaced != nodes.end()) {
-    const NodeSpec& node = topology[*unplaced];
-    throw Error("no reachable machine can run {}{}; check the roles, that `lomond node` runs, and the secret",
-                node.name, node.role == Role::kJournal ? " (each replica of a group needs its own machine)" : "");
-  }
-  return nodes;
 }
 
 std::optional<MachineIndex> find_replica_machine(const std::vector<NodeSpec>& topology,
@@ -99,13 +72,15 @@ std::optional<MachineIndex> find_replica_machine(const std::vector<NodeSpec>& to
                                                  const std::vector<MachineIndex>& placement, NodeIndex replica,
                                                  bool accepts_any_machine) {
   const std::vector<double> loads = sum_loads(topology, placement, machines.size());
-  std::vector<std::tuple<bool, bool, bool, double, MachineIndex>> ranks;
+  const FailureDomains domains(machines, Role::kJournal);
+  std::vector<std::tuple<bool, bool, DomainOverlap, bool, double, MachineIndex>> ranks;
   for (MachineIndex machine = 0; machine < machines.size(); ++machine) {
-    const std::ptrdiff_t peer_count = count_colocated_peers(machines, placement, replica, machine);
-    const bool is_shared = peer_count > 0;
+    const DomainOverlap overlap = domains.count_overlap(machine, get_peer_machines(placement, replica));
+    const bool is_shared = overlap.machine_count > 0;
     const bool lacks_role = !machines[machine].has_role(Role::kJournal);
-    if (is_excluded[machine] || peer_count == 2 || (!accepts_any_machine && (is_shared || lacks_role))) continue;
-    ranks.emplace_back(is_shared, lacks_role, !machines[machine].is_spare, loads[machine], machine);
+    if (is_excluded[machine] || overlap.machine_count == 2 || (!accepts_any_machine && (is_shared || lacks_role)))
+      continue;
+    ranks.emplace_back(is_shared, lacks_role, overlap, !machines[machine].is_spare, loads[machine], machine);
   }
   if (ranks.empty()) return std::nullopt;
   return std::get<MachineIndex>(std::ranges::min(ranks));

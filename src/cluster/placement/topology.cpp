@@ -1,15 +1,17 @@
 #include "cluster/placement/topology.h"
 
+#include <map>
 #include <numeric>
 
 #include "base/parallel.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {
 
 // Indexed by Role; hosts and publishers come last and are not counted.
 std::array<std::uint32_t, 5> count_nodes(const ClusterShape& shape) {
-  return {3 * shape.journal_groups, 1, 1, shape.engines, shape.gateways};
+  return {kGroupSize * shape.journal_groups, 1, 1, shape.engines, shape.gateways};
 }
 
 // On one machine, all hosts share all gateways. On several, each host has its own, unless there are too few.
@@ -21,32 +23,29 @@ std::vector<std::uint32_t> select_gateways(const RunSpec& spec, std::uint32_t ho
   return indices;
 }
 
-std::uint32_t count_hosts(const RunSpec& spec) {
-  return std::min<std::uint32_t>(spec.cluster.hosts, spec.strategies.size());
-}
-
-std::uint32_t get_host_index(const RunSpec& spec, std::uint32_t strategy_index) {
-  return spec.strategies[strategy_index].host_index.value_or(strategy_index % count_hosts(spec));
+std::uint32_t count_hosts(const RunSpec& spec, SessionPath path) {
+  const ClusterShape& shape = spec.cluster;
+  const std::uint32_t count = path == SessionPath::kLive || shape.sim_hosts == 0 ? shape.hosts : shape.sim_hosts;
+  return std::min<std::uint32_t>(count, spec.strategies.size());
 }
 
 void add_hosts(const RunSpec& spec, SessionPath path, std::vector<NodeSpec>& nodes) {
-  const std::uint32_t host_count = count_hosts(spec);
+  const NodeIndex first_index = nodes.size();
+  const std::uint32_t host_count = count_hosts(spec, path);
   for (std::uint32_t host = 0; host < host_count; ++host) {
-    NodeSpec node{"", Role::kHost, static_cast<std::uint32_t>(path) * host_count + host, path};
-    node.gateway_indices = select_gateways(spec, host, host_count);
-    for (const std::uint32_t index : node.gateway_indices) {
-      if (path == SessionPath::kLive)
-        nodes[get_node_index(spec.cluster, Role::kGateway, index)].live_host = nodes.size();
-    }
-    for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
-      const StrategySpec& strategy = spec.strategies[index];
-      if (get_host_index(spec, index) != host) continue;
-      node.sessions.push_back({path, index});
-      if (path != SessionPath::kReplay || strategy.sim == strategy.live) continue;
-      for (const auto check : {SessionPath::kReplaySim, SessionPath::kAuditSim, SessionPath::kAuditLive})
-        node.sessions.push_back({check, index});
-    }
-    nodes.push_back(std::move(node));
+    const NodeIndex index = nodes.size();
+    nodes.push_back({"", Role::kHost, index - get_node_index(spec.cluster, Role::kHost, 0), path});
+    if (path != SessionPath::kLive) continue;
+    nodes.back().gateway_indices = select_gateways(spec, host, host_count);
+    for (const std::uint32_t gateway : nodes.back().gateway_indices)
+      nodes[get_node_index(spec.cluster, Role::kGateway, gateway)].live_host = index;
+  }
+  for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
+    std::vector<SessionAssignment>& sessions = nodes.at(first_index + get_host_index(spec, {path, index})).sessions;
+    sessions.push_back({path, index});
+    if (path != SessionPath::kReplay || spec.strategies[index].sim == spec.strategies[index].live) continue;
+    for (const auto check : {SessionPath::kReplaySim, SessionPath::kAuditSim, SessionPath::kAuditLive})
+      sessions.push_back({check, index});
   }
 }
 
@@ -54,8 +53,10 @@ void add_hosts(const RunSpec& spec, SessionPath path, std::vector<NodeSpec>& nod
 void add_publishers(const RunSpec& spec, std::vector<NodeSpec>& nodes) {
   if (spec.clock == ClockMode::kWall || (!spec.cluster.is_unicast && !spec.strategies.front().host_index)) return;
   const NodeIndex first_host = get_node_index(spec.cluster, Role::kHost, 0);
-  for (std::uint32_t index = 0; nodes[first_host + index].path == SessionPath::kLive; ++index) {
-    nodes.push_back({.role = Role::kPublisher, .role_index = index, .live_host = first_host + index});
+  const std::uint32_t live_host_count = count_hosts(spec, SessionPath::kLive);
+  for (std::uint32_t index = 0; index < std::max(live_host_count, spec.cluster.publishers); ++index) {
+    nodes.push_back({.role = Role::kPublisher, .role_index = index});
+    if (index < live_host_count) nodes.back().live_host = first_host + index;
   }
 }
 
@@ -68,12 +69,11 @@ void set_default(std::uint32_t& field, std::uint64_t value, std::uint64_t minimu
 void apply_default_shape(RunSpec& spec) {
   constexpr std::uint64_t kBytesPerMessage = 32;
   constexpr std::uint64_t kTargetSliceCount = 64;
-  constexpr std::size_t kCoresPerLocalGateway = 8;
   std::error_code error;
   const std::uint64_t tape_size = std::filesystem::file_size(spec.tape_path, error);
   ClusterShape& shape = spec.cluster;
   set_default(shape.engines, get_core_count() / 4, 2, 8);
-  set_default(shape.gateways, std::min(get_core_count(), spec.strategies.size()) / kCoresPerLocalGateway);
+  set_default(shape.gateways, 1);
   set_default(shape.hosts, spec.strategies.size() / 400 + 1, 1, 16);
   set_default(shape.journal_groups, 1);
   set_default(shape.slice_messages, std::bit_floor(tape_size / kBytesPerMessage / kTargetSliceCount), 1 << 14, 1 << 19);
@@ -81,22 +81,47 @@ void apply_default_shape(RunSpec& spec) {
   set_default(shape.checkpoint_slices, 32);
 }
 
-void assign_journal_groups(RunSpec& spec) {
+std::string get_stream(const RunSpec& spec, SessionAssignment session) {
+  return get_session_stream(get_name(session.path), spec.strategies[session.strategy_index].live.strategy.name);
+}
+
+std::uint32_t get_host_index(const RunSpec& spec, SessionAssignment session) {
+  const StrategySpec& strategy = spec.strategies[session.strategy_index];
+  if (session.path != SessionPath::kLive && strategy.sim_host_index) return *strategy.sim_host_index;
+  return strategy.host_index.value_or(session.strategy_index % count_hosts(spec, session.path));
+}
+
+void assign_journal_groups(RunSpec& spec, std::uint32_t remote_writer_count,
+                           const std::function<JournalWriter(SessionAssignment)>& get_writer) {
   ClusterShape& shape = spec.cluster;
   shape.journal_assignments.clear();
   if (shape.journal_groups == 1) return;
-  // A group's load follows the number of its rounds, and thus of its hosts. With fewer hosts than groups, each host
+  // A group's load follows the number of its rounds, and thus of its writers. With fewer writers than groups, each
   // divides its strategies among several.
-  const std::uint32_t host_count = count_hosts(spec);
-  std::vector<std::uint32_t> next_groups(host_count);
-  std::iota(next_groups.begin(), next_groups.end(), 0);
+  const std::uint32_t shared_count = shape.count_shared_groups();
+  std::map<std::pair<SessionPath, std::uint32_t>, std::uint32_t> next_groups;
+  const auto take_group = [&](SessionAssignment session) {
+    const auto [local_group, first] = get_writer(session);
+    if (local_group) return *local_group;
+    std::uint32_t& group = next_groups.try_emplace({session.path, first}, first).first->second;
+    const std::uint32_t next_group = group + remote_writer_count;
+    return std::exchange(group, next_group < shared_count ? next_group : first) % shared_count;
+  };
   for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
-    const std::uint32_t host = get_host_index(spec, index);
-    std::uint32_t& group = next_groups[host];
-    shape.journal_assignments.push_back({spec.strategies[index].live.strategy.name, group % shape.journal_groups});
-    group = group + host_count < shape.journal_groups ? group + host_count : host;
+    const std::uint32_t replay_group = take_group({SessionPath::kReplay, index});
+    shape.journal_assignments.push_back({spec.strategies[index].live.strategy.name, replay_group});
+    for (const SessionPath path : {SessionPath::kLive, SessionPath::kSim}) {
+      if (const std::uint32_t group = take_group({path, index}); group != replay_group)
+        shape.journal_assignments.push_back({get_stream(spec, {path, index}), group});
+    }
   }
   std::ranges::sort(shape.journal_assignments, {}, &GroupAssignment::owner);
+}
+
+void assign_journal_groups(RunSpec& spec) {
+  assign_journal_groups(spec, count_hosts(spec, SessionPath::kLive), [&](SessionAssignment session) {
+    return JournalWriter{.index = get_host_index(spec, session)};
+  });
 }
 
 std::vector<NodeSpec> build_topology(const RunSpec& spec, RunKind kind) {
@@ -106,7 +131,7 @@ std::vector<NodeSpec> build_topology(const RunSpec& spec, RunKind kind) {
     for (std::uint32_t index = 0; index < counts[role]; ++index) nodes.push_back({"", static_cast<Role>(role), index});
   }
   if (kind == RunKind::kParity) {
-    for (const auto path : {SessionPath::kLive, SessionPath::kSim, SessionPath::kReplay}) add_hosts(spec, path, nodes);
+    for (const SessionPath path : kHostPaths) add_hosts(spec, path, nodes);
     add_publishers(spec, nodes);
   }
   if (nodes.size() > kMaxNodeCount) {

@@ -7,7 +7,9 @@ namespace lomond {
 
 using NodeIndex = std::uint32_t;
 
-inline constexpr NodeIndex kMaxNodeCount = 4096;
+inline constexpr NodeIndex kMaxNodeCount = 16'384;
+// Journal nodes come first, so the replicas of group g have the indices 3g to 3g + 2.
+inline constexpr NodeIndex kGroupSize = 3;
 
 enum class Role : std::uint8_t { kJournal, kCoordinator, kSequencer, kEngine, kGateway, kHost, kPublisher };
 inline constexpr std::array<std::string_view, 7> kRoleNames{"journal", "coordinator", "sequencer", "engine",
@@ -23,6 +25,9 @@ inline constexpr std::array<std::string_view, 6> kSessionPathNames{"live",      
 constexpr std::string_view get_name(Role role) { return kRoleNames[static_cast<std::size_t>(role)]; }
 constexpr std::string_view get_name(SessionPath path) { return kSessionPathNames[static_cast<std::size_t>(path)]; }
 
+inline constexpr std::array kHostPaths{SessionPath::kLive, SessionPath::kSim, SessionPath::kReplay};
+
+constexpr bool has_dependent_steps(SessionPath path) { return path == SessionPath::kLive || path == SessionPath::kSim; }
 constexpr bool is_audit(SessionPath path) { return path == SessionPath::kAuditSim || path == SessionPath::kAuditLive; }
 // Returns whether the path's workers match orders themselves.
 constexpr bool needs_book_index(SessionPath path) {
@@ -39,7 +44,7 @@ struct SessionAssignment {
   SessionPath path = SessionPath::kLive;
   std::uint32_t strategy_index = 0;
 
-  bool operator==(const SessionAssignment&) const = default;
+  auto operator<=>(const SessionAssignment&) const = default;
 };
 
 struct NodeSpec {
@@ -63,7 +68,20 @@ void set_default(std::uint32_t& field, std::uint64_t value, std::uint64_t minimu
 // Replaces each 0 in spec.cluster with a value for this tape and machine.
 void apply_default_shape(RunSpec& spec);
 
-// Gives the strategies of each host one journal group, so that they share their rounds, and balances the groups.
+std::string get_stream(const RunSpec& spec, SessionAssignment session);
+// Returns the index of the strategy's host among the hosts of `path`, which is one of kHostPaths.
+std::uint32_t get_host_index(const RunSpec& spec, SessionAssignment session);
+
+// The sessions of one machine, which share their rounds.
+struct JournalWriter {
+  std::optional<std::uint32_t> local_group;  // A group with a replica on that machine.
+  std::uint32_t index = 0;                   // Among the writers without one.
+};
+
+// Balances the remote_writer_count writers without a local group over the shared groups.
+void assign_journal_groups(RunSpec& spec, std::uint32_t remote_writer_count,
+                           const std::function<JournalWriter(SessionAssignment)>& get_writer);
+// For a run on one machine, where the hosts with the same index are one writer.
 void assign_journal_groups(RunSpec& spec);
 
 // Nodes are ordered by role. Hosts are ordered by path, so host-0 is a `live` host.

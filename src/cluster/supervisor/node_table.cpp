@@ -30,7 +30,8 @@ std::array<EndpointResolver, 3> ClusterDirectory::get_replica_resolvers(std::uin
 }
 
 JournalAddress ClusterDirectory::get_journal_address() const {
-  JournalAddress address{.key = key_, .assignments = shape_.journal_assignments};
+  JournalAddress address{
+      .key = key_, .assignments = shape_.journal_assignments, .home_group_count = shape_.home_groups};
   for (std::uint32_t group = 0; group < shape_.journal_groups; ++group)
     address.replicas.push_back(get_replica_resolvers(group));
   return address;

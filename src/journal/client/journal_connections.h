@@ -54,7 +54,7 @@ class JournalConnections {
   explicit JournalConnections(JournalAddress address, std::optional<int> standby_index = std::nullopt)
       : address_(std::move(address)),
         standby_index_(standby_index),
-        stream_groups_{address_.replicas.size(), address_.assignments},
+        stream_groups_{address_.replicas.size(), address_.assignments, address_.home_group_count},
         groups_(address_.replicas.size()) {}
 
   EventLoop& get_loop() { return loop_; }

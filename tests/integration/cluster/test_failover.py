@@ -70,7 +70,7 @@ def check_local_gateways(machines, host_count):
 def test_partitioned_machine_kills_its_moved_nodes_when_it_returns(network, tape, expected_digests, successor_state):
     with hold_run(network, tape, expected_digests) as run:
         machines = run.read_nodes("machine")
-        assert [machines[f"host-{index}"] for index in range(3)] == ["machine4", "machine5", "machine6"]
+        assert sorted(machines[f"host-{index}"] for index in range(3)) == ["machine4", "machine5", "machine6"]
         check_local_gateways(machines, 3)
         moved_nodes = {name for name, machine in machines.items() if machine in ("machine4", "machine5")}
         wait_until(lambda: all(run.read_nodes("pid").values()))

@@ -18,5 +18,13 @@ TEST(StreamGroupsTest, KeepsTheStreamsOfAnOwnerTogetherAndHashesTheOthers) {
   }
 }
 
+TEST(StreamGroupsTest, PrefersTheLongestOwnerAndHashesNothingToHomeGroups) {
+  const StreamGroups groups{1000, {{"live/quoter", 8}, {"quoter", 7}}, 999};
+  EXPECT_EQ(groups.find_group("live/quoter"), 8);
+  EXPECT_EQ(groups.find_group("checkpoint/live/quoter"), 8);
+  EXPECT_EQ(groups.find_group("audit-live/quoter"), 7);
+  EXPECT_EQ(groups.find_group("feed/partition-001"), 0);
+}
+
 }  // namespace
 }  // namespace lomond

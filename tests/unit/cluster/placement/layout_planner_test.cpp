@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "cluster/placement/session_packer.h"
+
 namespace lomond {
 namespace {
 
@@ -31,7 +33,46 @@ class LayoutPlannerTest : public testing::Test {
     profile[symbol] = {partition, message_share};
     StrategySpec strategy;
     strategy.sim.strategy.symbols = {false, {Symbol(symbol)}};
-    spec.strategies.insert(spec.strategies.end(), strategy_count, strategy);
+    for (std::size_t index = 0; index < strategy_count; ++index) {
+      strategy.live.strategy.name = fmt::format("{:03}", spec.strategies.size());
+      strategy.sim.strategy.parameters = {{"family", std::to_string(spec.strategies.size())}};
+      spec.strategies.push_back(strategy);
+    }
+  }
+
+  void use_machines_without_roles(std::size_t count) {
+    cluster.machines.clear();
+    add_machines(count,
+                 {Role::kJournal, Role::kCoordinator, Role::kSequencer, Role::kEngine, Role::kGateway, Role::kHost});
+  }
+
+  MachineIndex find_machine(SessionAssignment session) const {
+    const auto has_session = [&](const NodeSpec& node) { return std::ranges::count(node.sessions, session) > 0; };
+    return layout.placement.at(std::ranges::find_if(layout.topology, has_session) - layout.topology.begin());
+  }
+
+  std::span<const MachineIndex> get_group_machines(std::size_t group) const {
+    return std::span(layout.placement).subspan(kGroupSize * group, kGroupSize);
+  }
+
+  std::vector<MachineIndex> list_session_machines() const {
+    std::vector<MachineIndex> machines;
+    for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
+      for (const SessionPath path : {SessionPath::kLive, SessionPath::kSim})
+        machines.push_back(find_machine({path, index}));
+    }
+    return machines;
+  }
+
+  void check_local_replicas() const {
+    const StreamGroups groups = spec.cluster.get_stream_groups();
+    for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
+      for (const SessionPath path : {SessionPath::kLive, SessionPath::kSim}) {
+        const std::string stream = get_stream(spec, {path, index});
+        EXPECT_EQ(std::ranges::count(get_group_machines(groups.find_group(stream)), find_machine({path, index})), 1)
+            << stream;
+      }
+    }
   }
 
   void plan_nodes() { layout = plan_layout(spec, RunKind::kParity, cluster, profile); }
@@ -64,20 +105,21 @@ class LayoutPlannerTest : public testing::Test {
   NodePlan layout;
 };
 
-TEST_F(LayoutPlannerTest, GivesEachHostTheStrategiesOfOneInstrument) {
+TEST_F(LayoutPlannerTest, KeepsTheSessionsOfAnInstrumentTogether) {
   add_workers(4);
   for (int index = 0; index < 4; ++index) add_instrument(0.25, 6);
   plan_nodes();
-  EXPECT_EQ(spec.cluster.hosts, 4U);
-  for (std::size_t index = 0; index < spec.strategies.size(); ++index)
-    EXPECT_EQ(spec.strategies[index].host_index, spec.strategies[index / 6 * 6].host_index);
+  std::set<std::tuple<SessionPath, MachineIndex, std::uint32_t>> books;
+  for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
+    for (const SessionPath path : {SessionPath::kLive, SessionPath::kSim})
+      books.emplace(path, find_machine({path, index}), index / 6);
+  }
+  EXPECT_LE(books.size(), 16U);  // Half of all combinations.
   check_local_gateways();
 }
 
 TEST_F(LayoutPlannerTest, GivesEachHostOneJournalGroupUnlessThereAreMoreGroups) {
   add_instrument(1, 12);
-  for (std::size_t index = 0; index < spec.strategies.size(); ++index)
-    spec.strategies[index].live.strategy.name = fmt::format("{:02}", index);
   const auto list_groups = [this](std::uint32_t host_count, std::uint32_t group_count) {
     spec.cluster = {.hosts = host_count, .journal_groups = group_count};
     assign_journal_groups(spec);
@@ -97,45 +139,100 @@ TEST_F(LayoutPlannerTest, DividesSessionsInProportionToCores) {
   add_instrument(0.001, 80);
   plan_nodes();
   EXPECT_EQ(count_live_sessions(kFirstWorker), 80U / 4);
-  EXPECT_EQ(spec.cluster.gateways, 4U);
+  EXPECT_EQ(spec.cluster.gateways, spec.cluster.hosts);
   check_local_gateways();
 }
 
-TEST_F(LayoutPlannerTest, GivesThePreviousNightsBusiestStrategiesAMachineAndAnEngineEach) {
-  add_workers(4);
-  add_instrument(0.01, 22);
+TEST_F(LayoutPlannerTest, GivesEachPathOfThePreviousNightsBusiestStrategyAMachineWithOnlyItsOwnServices) {
+  use_machines_without_roles(24);
+  add_instrument(0.01, 40);
   for (StrategySpec& strategy : spec.strategies) strategy.previous_step_count = 100;
-  for (const int index : {7, 15}) spec.strategies[index].previous_step_count = 5'000;
-  spec.cluster.engines = 2;
+  spec.strategies[7].previous_step_count = 500;
+  spec.cluster.engines = 8;
   plan_nodes();
-  std::set<MachineIndex> engine_machines;
-  for (const int index : {0, 1})
-    engine_machines.insert(layout.placement[get_node_index(spec.cluster, Role::kEngine, index)]);
-  for (const int index : {7, 15}) {
-    const MachineIndex machine =
-        layout.placement[get_node_index(spec.cluster, Role::kHost, spec.strategies[index].host_index.value_or(0))];
-    EXPECT_EQ(count_live_sessions(machine), 1U);
-    EXPECT_EQ(engine_machines.erase(machine), 1U);
+  for (const SessionPath path : {SessionPath::kLive, SessionPath::kSim}) {
+    std::multiset<Role> roles;
+    for (NodeIndex index = 0; index < layout.topology.size(); ++index) {
+      if (layout.placement[index] == find_machine({path, 7})) roles.insert(layout.topology[index].role);
+    }
+    std::multiset expected{Role::kJournal, Role::kHost, Role::kPublisher};
+    if (path == SessionPath::kLive) expected.insert(Role::kGateway);
+    EXPECT_EQ(roles, expected);
+    EXPECT_EQ(std::ranges::count(list_session_machines(), find_machine({path, 7})), 1);
   }
 }
 
-TEST_F(LayoutPlannerTest, ReservesMachinesForTheJournalAndTheSequencerIfNoRolesAreGiven) {
+TEST_F(LayoutPlannerTest, GivesEachSessionALocalReplicaAndTheSequencerAMachineIfNoRolesAreGiven) {
+  use_machines_without_roles(36);
   add_instrument(0.01, 260);
-  for (const auto& [machine_count, host_count] : {std::pair(4, 4U), {36, 36U - 9 - 1}}) {
-    cluster.machines.clear();
-    spec.cluster = {};
-    add_machines(machine_count,
-                 {Role::kJournal, Role::kCoordinator, Role::kSequencer, Role::kEngine, Role::kGateway, Role::kHost});
-    plan_nodes();
-    EXPECT_EQ(spec.cluster.hosts, host_count);
-    check_local_gateways();
+  plan_nodes();
+  check_local_gateways();
+  check_local_replicas();
+  const std::vector<MachineIndex> machines = list_session_machines();
+  EXPECT_EQ(std::set(machines.begin(), machines.end()).size(), 35U);
+  EXPECT_EQ(std::ranges::count(machines, layout.placement[get_node_index(spec.cluster, Role::kSequencer, 0)]), 0);
+  for (std::size_t index = 0; index < machines.size(); index += 2) EXPECT_NE(machines[index], machines[index + 1]);
+  EXPECT_LE(spec.cluster.home_groups, 36U / 3 + 2);
+}
+
+TEST_F(LayoutPlannerTest, GivesEachSessionALocalReplicaOfARequestedGroup) {
+  use_machines_without_roles(20);
+  add_instrument(0.01, 50);
+  spec.cluster.journal_groups = 20;
+  plan_nodes();
+  EXPECT_EQ(spec.cluster.journal_groups, 20U);
+  check_local_replicas();
+}
+
+TEST_F(LayoutPlannerTest, ResumesEachSessionBesideAReplicaOfItsGroup) {
+  use_machines_without_roles(30);
+  add_instrument(0.01, 50);
+  plan_nodes();
+  const std::vector replicas(layout.placement.begin(), layout.placement.begin() + 3L * spec.cluster.journal_groups);
+  spec.cluster = {.journal_groups = spec.cluster.journal_groups,
+                  .journal_assignments = spec.cluster.journal_assignments,
+                  .home_groups = spec.cluster.home_groups};
+  for (MachineIndex machine = 0; machine < 30; ++machine) cluster.machines[machine].other_load = 100.0 * (machine % 7);
+  layout = plan_layout(spec, RunKind::kParity, cluster, profile, replicas);
+  check_local_replicas();
+}
+
+TEST_F(LayoutPlannerTest, PutsTheReplicasOfAGroupInDifferentZones) {
+  use_machines_without_roles(40);
+  for (MachineIndex machine = 0; machine < 40; ++machine) cluster.machines[machine].zone = std::to_string(machine % 4);
+  add_instrument(0.01, 100);
+  plan_nodes();
+  for (std::size_t group = 0; group < spec.cluster.journal_groups; ++group) {
+    std::set<std::string> zones;
+    for (const MachineIndex machine : get_group_machines(group)) zones.insert(cluster.machines[machine].zone);
+    EXPECT_EQ(zones.size(), 3U) << group;
   }
+}
+
+TEST_F(LayoutPlannerTest, PutsNoTwoReplicasOfAGroupOnNeighborsWithoutZones) {
+  use_machines_without_roles(40);
+  add_instrument(0.01, 100);
+  plan_nodes();
+  for (NodeIndex replica = 0; replica < 3 * spec.cluster.journal_groups; ++replica) {
+    const auto [low, high] = std::minmax(layout.placement[replica], layout.placement[get_peers(replica)[0]]);
+    EXPECT_GE(high - low, 40U / 8) << replica;
+  }
+}
+
+TEST_F(LayoutPlannerTest, AvoidsTheMachinesOfAnotherRun) {
+  add_workers(8);
+  add_instrument(0.1, 2);
+  for (MachineIndex machine = kFirstWorker; machine < kFirstWorker + 4; ++machine)
+    cluster.machines[machine].other_load = 300;
+  plan_nodes();
+  EXPECT_GE(std::ranges::min(list_session_machines()), kFirstWorker + 4);
 }
 
 TEST_F(LayoutPlannerTest, SpreadsEachFamilyOverTheHosts) {
   for (int index = 0; index < 2; ++index) add_instrument(0.01, 4);
-  for (StrategySpec& strategy : std::span(spec.strategies).first(4)) strategy.sim.strategy.build = "quoter";
-  const auto hosts = LoadModel(spec.strategies, profile).assign_strategies(std::vector<HostCapacity>(2), false);
+  for (StrategySpec& strategy : std::span(spec.strategies).first(4)) strategy.sim.strategy.parameters = {};
+  const LoadModel model(spec.strategies, profile);
+  const auto hosts = SessionPacker(model, std::vector<HostCapacity>(2)).pack_strategies();
   EXPECT_EQ(std::ranges::count(std::span(hosts).first(4), 0U), 2);
 }
 
@@ -148,14 +245,16 @@ TEST_F(LayoutPlannerTest, KeepsExplicitCounts) {
   check_local_gateways();
 }
 
-TEST_F(LayoutPlannerTest, MovesAGatewayWithItsHost) {
-  add_workers(5);
-  for (int index = 0; index < 5; ++index) add_instrument(0.2, 3);
+TEST_F(LayoutPlannerTest, GivesEachSessionItsOwnMachineAndTheServicesOthersAmongAThousand) {
+  use_machines_without_roles(1'000);
+  add_instrument(0.01, 300);
+  spec.cluster.engines = 40;
   plan_nodes();
-  std::vector<bool> is_lost(cluster.machines.size());
-  is_lost[kFirstWorker] = true;
-  EXPECT_EQ(place_nodes(layout.topology, cluster.machines, is_lost, layout.placement).size(), 6U);
-  check_local_gateways();
+  const std::vector<MachineIndex> machines = list_session_machines();
+  EXPECT_EQ(std::set(machines.begin(), machines.end()).size(), 600U);
+  EXPECT_EQ(spec.cluster.publishers, 640U);
+  EXPECT_EQ(spec.cluster.idle_publishers, 40U);
+  check_local_replicas();
 }
 
 TEST_F(LayoutPlannerTest, BoundsEnginesAndGroupsOnAThousandMachines) {
@@ -164,7 +263,7 @@ TEST_F(LayoutPlannerTest, BoundsEnginesAndGroupsOnAThousandMachines) {
   for (int index = 0; index < 20; ++index) add_instrument(0.05, 1);
   plan_nodes();
   EXPECT_EQ(std::tuple(spec.cluster.engines, spec.cluster.journal_groups, spec.cluster.hosts),
-            std::tuple(64U, 5U, 20U));
+            std::tuple(64U, 6U, 20U));
   check_local_gateways();
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <set>
 
 namespace lomond {
@@ -14,13 +15,19 @@ class PlacementTest : public testing::Test {
     record.spec.cluster = {.engines = 4, .gateways = 1, .journal_groups = 3};
     topology = build_topology(record);
     machines.back().is_spare = true;
-    place_nodes(topology, machines, is_lost, placement);
+    place_all_nodes();
+  }
+
+  void place_all_nodes() {
+    placement.assign(topology.size(), kNoMachine);
+    std::vector<NodeIndex> nodes(topology.size());
+    std::iota(nodes.begin(), nodes.end(), 0);
+    place_nodes(topology, machines, placement, nodes);
   }
 
   std::vector<NodeSpec> topology;
   std::vector<MachineSpec> machines{
       5, {.roles = {Role::kJournal, Role::kCoordinator, Role::kSequencer, Role::kEngine, Role::kGateway}}};
-  std::vector<bool> is_lost = std::vector<bool>(5);
   std::vector<MachineIndex> placement;
 };
 
@@ -30,23 +37,24 @@ TEST_F(PlacementTest, BalancesNodesAndSeparatesReplicas) {
     EXPECT_EQ(std::set(group, group + 3).size(), 3U);
 }
 
-TEST_F(PlacementTest, MovesOnlyTheNodesOfALostMachineToTheSpare) {
-  std::vector<MachineIndex> expected = placement;
-  std::ranges::replace(expected, 1U, 4U);
-  is_lost[1] = true;
-  EXPECT_EQ(place_nodes(topology, machines, is_lost, placement).size(), 4U);
-  EXPECT_EQ(placement, expected);
+TEST_F(PlacementTest, MovesAReplicaToAZoneWithoutAPeer) {
+  for (MachineSpec& machine : machines) machine.zone = "east";
+  placement = {0, 1, 2};
+  topology.resize(placement.size());
+  const std::vector<bool> is_excluded{true, false, false, false, false};
+  EXPECT_EQ(find_replica_machine(topology, machines, is_excluded, placement, 0, false), 4U);  // The spare.
+  machines[3].zone = "west";
+  EXPECT_EQ(find_replica_machine(topology, machines, is_excluded, placement, 0, false), 3U);
 }
 
 TEST_F(PlacementTest, RefusesTwoReplicasOnOneMachine) {
-  is_lost = {true, true, true, false, false};
-  EXPECT_THROW(place_nodes(topology, machines, is_lost, placement), Error);
+  machines.resize(2);
+  EXPECT_THROW(place_all_nodes(), Error);
 }
 
 TEST_F(PlacementTest, SeparatesReplicasByAddress) {
   for (const MachineIndex machine : {0U, 1U, 2U}) machines[machine].shared_address = 1;
-  placement.clear();
-  place_nodes(topology, machines, is_lost, placement);
+  place_all_nodes();
   for (NodeIndex replica = 0; replica < 9; ++replica)
     EXPECT_FALSE(is_same_machine(machines, placement[replica], placement[get_peers(replica)[0]])) << replica;
 }
