@@ -1,6 +1,5 @@
 PREFIX ?= /usr/local
-# ON compiles each target as one translation unit, with precompiled headers, for a faster full build. OFF makes
-# incremental builds faster.
+# ON compiles a few files as one translation unit, with precompiled headers. Only OFF detects a missing #include.
 UNITY ?= ON
 
 PYTHON := /usr/bin/python3
@@ -20,11 +19,11 @@ run_ctest = GTEST_OUTPUT="xml:$(RESULT_DIRECTORY)/$(1)/" \
   ctest --test-dir $(1) --output-on-failure --no-tests=error --parallel $(CORE_COUNT)
 CONFIGURE := cmake -S . -G Ninja -DCMAKE_UNITY_BUILD=$(UNITY) -DLOMOND_PRECOMPILE_HEADERS=$(UNITY)
 CONFIGURE_WITH_CLANG := $(CONFIGURE) -DCMAKE_CXX_COMPILER=clang++-19
-# Runs stages one after another, also after a failure, without repeating their prerequisites.
-STAGE_OPTIONS := --jobs=1 --keep-going --old-file=test-dependencies --old-file=test-programs
+# With few cores, more stages at once would only starve the tests.
+STAGE_JOB_COUNT := $(shell [ $(CORE_COUNT) -ge 8 ] && echo 5 || echo 2)
 
 .PHONY: all configure install package demo test test-dependencies test-programs test-cpp test-python test-quick lint \
-  sanitizer-programs sanitize gcc-stages clang-stages
+  sanitize sanitize-address sanitize-thread
 
 all: configure
 	cmake --build build
@@ -49,14 +48,9 @@ demo: all
 # priority.
 test:
 	rm -rf "$(RESULT_DIRECTORY)"
-	$(MAKE) --no-print-directory --jobs=2 --output-sync=line --keep-going gcc-stages clang-stages; \
+	$(MAKE) --no-print-directory --jobs=$(STAGE_JOB_COUNT) --output-sync=line --keep-going \
+	  test-python test-cpp lint sanitize; \
 	  $(PYTHON) scripts/summarize_tests.py "$(RESULT_DIRECTORY)" --exit-status $$?
-
-gcc-stages: test-programs
-	$(MAKE) $(STAGE_OPTIONS) test-python test-cpp
-
-clang-stages: test-dependencies
-	$(MAKE) $(STAGE_OPTIONS) lint sanitize
 
 test-dependencies: configure
 	@scripts/install_packages.sh $(TEST_PACKAGES)
@@ -69,7 +63,7 @@ test-cpp: test-programs
 	$(call run_ctest,build)
 
 test-python: test-programs
-	$(PYTHON) -m pytest -q -n $(CORE_COUNT) --dist loadfile --durations 15 --junitxml "$(RESULT_DIRECTORY)/pytest.xml"
+	$(PYTHON) -m pytest -q -n $(CORE_COUNT) --durations 15 --junitxml "$(RESULT_DIRECTORY)/pytest.xml"
 
 # For use after a small change. It builds no simulation, and runs only short tests of the program.
 test-quick: test-dependencies
@@ -86,15 +80,17 @@ lint: test-dependencies
 	nice -n 19 run-clang-tidy-19 -p build-lint -quiet -j $(CORE_COUNT) -extra-arg=-fdelayed-template-parsing \
 	  -extra-arg=-Wno-delayed-template-parsing-in-cxx20
 
-sanitizer-programs: test-dependencies
+sanitize: sanitize-address sanitize-thread
+sanitize-address sanitize-thread: export LOMOND_MAX_SEED_COUNT ?= 20
+
+sanitize-address: test-dependencies
 	$(CONFIGURE_WITH_CLANG) -B build-asan -DLOMOND_SANITIZERS=address,undefined
 	nice -n 19 cmake --build build-asan --parallel $(CORE_COUNT) --target cpp_tests
+	$(call run_ctest,build-asan)
+
+sanitize-thread: test-dependencies
 	$(CONFIGURE_WITH_CLANG) -B build-tsan -DLOMOND_SANITIZERS=thread
 	nice -n 19 cmake --build build-tsan --parallel $(CORE_COUNT) --target threaded_tests lomond
-
-sanitize: export LOMOND_MAX_SEED_COUNT ?= 20
-sanitize: sanitizer-programs
-	$(call run_ctest,build-asan)
 	$(call run_ctest,build-tsan) --label-regex threaded
 	LOMOND_BUILD_DIRECTORY=build-tsan $(PYTHON) -m pytest -q tests/sanitizer/whole_runs.py \
 	  --junitxml "$(RESULT_DIRECTORY)/build-tsan/pytest.xml"

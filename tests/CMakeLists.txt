@@ -1,3 +1,6 @@
+include(GoogleTest)
+cmake_path(GET CMAKE_BINARY_DIR FILENAME build_name)
+
 add_library(planted_bugs STATIC support/planted_bug.cpp)
 target_compile_definitions(planted_bugs PRIVATE LOMOND_PLANTED_BUGS)
 target_link_libraries(lomond_base_with_bugs INTERFACE planted_bugs)
@@ -27,16 +30,17 @@ foreach(suite unit simulation)
     add_executable(${name} ${sources})
     lomond_split_units(${name})
     target_link_libraries(${name} PRIVATE lomond_${module}_with_bugs gtest_main gtest)
-    add_test(NAME ${name} COMMAND ${name})
     add_dependencies(cpp_tests ${name})
     if(suite STREQUAL unit)
+      add_test(NAME ${name} COMMAND ${name})
       add_dependencies(unit_tests ${name})
       target_compile_options(${name} PRIVATE -O0)
       target_precompile_headers(${name} REUSE_FROM unit_test_headers)
     else()
       target_compile_options(${name} PRIVATE -O1)
-      # The long tests start first, so that none of them runs alone at the end.
-      set_tests_properties(${name} PROPERTIES COST 1)
+      # Each case is a test of its own, so that the long ones run side by side.
+      gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 600 TEST_PREFIX ${name}. NO_PRETTY_VALUES
+                           XML_OUTPUT_DIR ${PROJECT_SOURCE_DIR}/build/test-results/${build_name})
     endif()
   endforeach()
 endforeach()
