@@ -9,6 +9,7 @@ from pathlib import Path
 
 from harness import finish_program, read_status, start_program, wait_until, write_spec
 from nasdaq_client import SoupClient, add_length_prefix, pad_text
+from promises.cluster import pause_processes
 
 MARKET_OPEN = 34_200 * 10**9
 BID, MIDPOINT, ASK = 1_000_000, 1_000_500, 1_001_000
@@ -117,8 +118,7 @@ class ServedVenue:
     @contextmanager
     def pause_nodes(self, role):
         pids = self.find_pids(role)
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+        pause_processes(pids)
         try:
             yield
         finally:

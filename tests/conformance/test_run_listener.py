@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from harness import read_status, start_program, wait_until, write_spec
 from nasdaq_client import MoldClient, add_length_prefix
+from promises.cluster import pause_processes
 from served_venue import LOCATES, build_messages
 
 SLICE_MESSAGES = 15
@@ -67,7 +68,7 @@ def test_restarted_engine_answers_requests_for_packets_before_its_window(tmp_pat
         wait_for_sequence(listener, 100)
         [pid] = [node["pid"] for node in read_status(output_directory)["nodes"] if node["role"] == "engine"]
         assert pid > 0
-        os.kill(pid, signal.SIGSTOP)
+        pause_processes([pid])
         last_sequence = read_last_sequence(listener, 100)
         os.kill(pid, signal.SIGKILL)
         first_sequence, end_sequence = last_sequence - 2 * SLICE_MESSAGES, last_sequence + 4 * SLICE_MESSAGES

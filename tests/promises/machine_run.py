@@ -9,6 +9,7 @@ from pathlib import Path
 
 from machine_network import LINK_FAULTS, MachineNetwork, enter_private_network
 
+from promises.cluster import pause_processes
 from promises.itch_tape import Tape
 from promises.recorded_run import RecordedRun
 from promises.scenario import PACKET_FAULTS, Scenario
@@ -55,7 +56,7 @@ def inject_machine_faults(run: MachineRun, seed: int) -> None:
         run.advance_to(0.1 + 0.2 * step, margin=0.15)
         first, second = generator.sample(range(4 if fault == "lasting_cut" else 1, 7), 2)
         if fault == "pause":
-            run.network.agents[first].send_signal(signal.SIGSTOP)
+            pause_processes([run.network.agents[first].pid])
         else:
             run.network.break_link(first, second, generator.choice(list(LINK_FAULTS)), name=fault)
         if fault != "lasting_cut":

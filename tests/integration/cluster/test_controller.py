@@ -1,6 +1,5 @@
 """A cluster run outlives its launcher and its controller, and avoids broken links and machines."""
 
-import os
 import shutil
 import signal
 import time
@@ -10,6 +9,7 @@ import pytest
 from harness import (NOISY_ENVIRONMENT, digest_exports, finish_program, generate_tape, get_plugin_path, read_status,
                      read_summary, start_program, wait_for_progress, wait_until, write_spec)
 from machine_network import LINK_FAULTS, start_held_run, start_on_machines
+from promises.cluster import pause_processes
 
 SPEC = NOISY_ENVIRONMENT + f"""
 [cluster]
@@ -222,12 +222,11 @@ def test_local_run_survives_an_unwritable_status_and_replaces_a_paused_engine(tm
     launcher = start_program("run", spec, "--output", output_directory)
     engine = next(node for node in wait_for_progress(output_directory, 0.2)["nodes"] if node["role"] == "engine")
     status_file = output_directory / "status.bin"
-    launcher.send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, launcher.pid, os.WSTOPPED)
+    pause_processes([launcher.pid])
     status_file.unlink()
     status_file.mkdir()
     launcher.send_signal(signal.SIGCONT)
-    os.kill(engine["pid"], signal.SIGSTOP)
+    pause_processes([engine["pid"]])
     wait_for_exit_of_nodes([engine])
     status_file.rmdir()
     hold_file.unlink()
@@ -243,7 +242,7 @@ def test_paused_live_host_and_its_relay_are_replaced_before_the_failure_timeout(
     spec, output_directory = write_spec(tmp_path, tape, text)
     launcher = start_program("run", spec, "--output", output_directory)
     host = next(node for node in wait_for_progress(output_directory, 0.2)["nodes"] if node["name"] == "host-0")
-    os.kill(host["pid"], signal.SIGSTOP)
+    pause_processes([host["pid"]])
     hold_file.unlink()
     finish_program(launcher)
     assert "host-0 failed: it was paused" in list_failures(output_directory)

@@ -13,6 +13,7 @@ import pytest
 from harness import (NOISY_ENVIRONMENT, digest_exports, finish_program, generate_tape, get_plugin_path, read_status,
                      read_summary, start_program, wait_until)
 from machine_network import run_shell, start_on_machines, start_held_run
+from promises.cluster import pause_processes
 
 SPEC = NOISY_ENVIRONMENT + f"""
 [cluster]
@@ -99,7 +100,7 @@ def test_partitioned_machine_kills_its_moved_nodes_when_it_returns(network, tape
 def test_run_ends_while_its_launcher_is_paused(network, tape, expected_digests):
     with hold_run(network, tape, expected_digests) as run:
         pids = run.read_nodes("pid").values()
-        run.launcher.send_signal(signal.SIGSTOP)
+        pause_processes([run.launcher.pid])
         time.sleep(4)  # The pause now exceeds the silence timeout.
         (network.directory / "hold").unlink()
         wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for pid in pids))
@@ -112,7 +113,7 @@ def test_hosts_of_a_paused_agent_yield_to_their_successors(network, tape, expect
         machines = run.read_nodes("machine")
         # The hosts keep running beside their successors.
         for number in (5, 6):
-            network.agents[number].send_signal(signal.SIGSTOP)
+            pause_processes([network.agents[number].pid])
         wait_until(lambda: not {"machine5", "machine6"} & set(run.read_nodes("machine").values()))
     assert run.read_counter("worker_restarts") == 0
     failed_nodes = {failure["node"] for failure in read_summary(run.directory)["run"]["node_failures"]}

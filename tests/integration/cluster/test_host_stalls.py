@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from harness import finish_program, read_verdicts
 from held_run import HeldRun
+from promises.cluster import pause_processes
 
 
 def has_verdict(run):
@@ -41,8 +42,7 @@ def test_live_continues_when_the_host_that_took_over_its_relay_is_paused(run):
     live_pid, *other_pids = (node["pid"] for node in run.wait_for_nodes("host").values())
     previous_listeners = list_relay_listeners(live_pid)
     # A restarted `live` host would take the relay back.
-    run.launcher.send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, run.launcher.pid, os.WSTOPPED)
+    pause_processes([run.launcher.pid])
     live_listeners = previous_listeners & list_socket_inodes(live_pid)
     os.kill(live_pid, signal.SIGKILL)
     run.wait_while_running(
@@ -50,8 +50,7 @@ def test_live_continues_when_the_host_that_took_over_its_relay_is_paused(run):
     run.get_marker("held").unlink()
     run.launcher.send_signal(signal.SIGCONT)
     run.wait_for_hold()
-    for pid in other_pids:
-        os.kill(pid, signal.SIGSTOP)
+    pause_processes(other_pids)
     run.release_strategies()
     run.wait_while_running(lambda: run.has_marker("stopped"))
 

@@ -182,7 +182,7 @@ def test_command_attaches_although_the_machines_answer_late(network, command, ha
 def test_paused_launcher_does_not_restart_a_run_that_another_has_stopped(network, command):
     network.start_machines(5, MACHINES)
     launcher = start_run(command)
-    launcher.send_signal(signal.SIGSTOP)
+    pause_processes([launcher.pid])
     time.sleep(2)  # The machines send it no progress after 1.5 s.
     other_command = use_other_directory(network, command)
     shutil.copytree(command[-1], other_command[-1], symlinks=True, ignore=shutil.ignore_patterns("status*"))

@@ -4,6 +4,7 @@ import signal
 
 import pytest
 from harness import finish_program, generate_tape, run_program, run_spec, start_program, wait_until, write_spec
+from promises.cluster import pause_processes
 
 WAITER = """import os, time, lomond
 
@@ -27,7 +28,7 @@ def test_command_leaves_the_next_run_at_its_path_alone(tmp_path, command):
     spec, _ = write_spec(tmp_path, tape, '[cluster]\ncallback_timeout = "10min"\n[[strategy]]\npython = "waiter.py"')
     launcher = start_program(command, spec, "--output", tmp_path / "latest")
     wait_until((tmp_path / "gate.reached").exists)
-    launcher.send_signal(signal.SIGSTOP)
+    pause_processes([launcher.pid])
     (tmp_path / "latest").rename(tmp_path / "previous")
     latest = run_spec(tmp_path, tape, '[[strategy]]\ntype = "twap"', name="latest", command=command)
     expected_files = read_files(latest)

@@ -10,6 +10,7 @@ import pytest
 from harness import (finish_program, generate_tape, get_plugin_path, read_status, read_verdicts, run_program, run_spec,
                      start_program, write_spec)
 from machine_network import run_shell, start_held_run
+from promises.cluster import pause_processes
 from promises.replica_disks import FRAME_HEADER
 
 SPEC = '[cluster]\nfailure_timeout = "4s"\n[environment.live]\nreport_delay = "1ms"\n[[strategy]]\ntype = "twap"\n'
@@ -60,7 +61,7 @@ def stop_verdict_tasks(agent):
     for pid in Path(f"/proc/{agent.pid}/task/{agent.pid}/children").read_text().split():
         with suppress(OSError):
             if b"internal-verdict" in Path(f"/proc/{pid}/cmdline").read_bytes():
-                os.kill(int(pid), signal.SIGSTOP)
+                pause_processes([int(pid)])
                 return True
     return False
 

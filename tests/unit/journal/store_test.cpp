@@ -324,7 +324,7 @@ TEST_F(ReplicatedJournalTest, PausedReplicaStallsNobodyAndCatchesUpAfterWriterEx
     // A replica that has copied this stream has the reports that its recovery needs from the paused one.
     write_sealed_stream(*store_, "ready/" + stream, kDependent, Records(1));
     wait_for_full_redundancy();
-    replicas_.send_signal(index, SIGSTOP);
+    replicas_.pause_replica(index);
     write_sealed_stream(*store_, stream, index == 0 ? kBulk : kDependent, records);
     expect_stream(*store_, stream, records, true);
     store_ = replicas_.connect();
