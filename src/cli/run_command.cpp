@@ -5,6 +5,7 @@
 #include "cli/spec_arguments.h"
 #include "cli/stop_request.h"
 #include "cluster/launcher/launcher.h"
+#include "cluster/launcher/progress/profile_recorder.h"
 #include "feed/sequencer/feed_writer.h"
 #include "io/network_namespace.h"
 #include "parity/report/previous_run.h"
@@ -91,6 +92,7 @@ class ParityJob {
       release_run_();
       exit_with_partial_results(error.what(), kStoppedVerdictTimeout);
     }
+    if (!finished_status) add_verdicts_to_profile(archive_, evaluator_.list_result_times());
     const RunOutcome outcome =
         evaluator_.write_results({.result = tape_errors_.empty() ? RunResult::kPassed : RunResult::kIncomplete,
                                   .counters = status.counters,

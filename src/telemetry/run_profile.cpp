@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/profiling/profile_file.h"
 
 namespace lomond {
 namespace {

@@ -9,8 +9,6 @@
 
 namespace lomond {
 
-inline constexpr std::string_view kProfileFile = "profile.json";
-
 struct ProfileLimit {
   double seconds = 0;
   std::string resource;  // commit, session or cores.

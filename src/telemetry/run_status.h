@@ -32,7 +32,7 @@ inline constexpr const char* kLongestStallCounter = "longest_stall_ms";
 struct RunStatus {
   std::string state = "running";  // running, judging, finished or interrupted.
   int launcher_pid = 0;
-  double progress = 0;  // Of the slowest path.
+  double progress = 0;
   double elapsed_seconds = 0;
   double remaining_seconds = 0;
   double messages_per_second = 0;

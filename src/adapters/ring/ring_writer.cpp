@@ -101,6 +101,7 @@ void RingWriter::add_catalog_entry(const SliceInfo& info) {
   if (info.index == kMaxSliceCount)
     throw InputError("the tape has more than {} slices; raise cluster.slice_messages", kMaxSliceCount);
   get_header().end_times[info.index] = info.is_last ? kNever : info.end_time;
+  get_header().catalog_end_time = info.end_time;
   get_header().catalog_size = info.index + 1;
   get_header().catalog_signal.notify_all();
 }

@@ -45,6 +45,7 @@ struct RingHeader {
 
   Futex catalog_signal;  // Also signals the start of the clock.
   std::atomic<SliceIndex> catalog_size;
+  std::atomic<Timestamp> catalog_end_time;
   std::atomic<bool> is_clock_started;
   TapeClock clock;
 

@@ -12,6 +12,7 @@ struct NodeProgress {
   int pid = 0;
   std::uint32_t restart_count = 0;  // In this assignment. Its first start counts if the node had an earlier one.
   double progress = 0;
+  std::optional<double> clock_progress;
   Timestamp tape_time = 0;
   std::uint64_t message_count = 0;
   std::string slowest_strategy;

@@ -81,6 +81,7 @@ void NodeLedger::record_status(Entry& entry, const NodeStatus& status) {
     node.health.is_nearly_done = status.progress >= kNearlyDoneProgress;
     node.health.is_done = status.is_done;
     node.progress = status.progress;
+    node.clock_progress = status.clock_progress;
     node.tape_time = status.tape_time;
     node.message_count = status.message_count;
     node.slowest_strategy = status.slowest_strategy;

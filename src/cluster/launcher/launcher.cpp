@@ -179,7 +179,7 @@ class Launcher {
           tracker_.get_node(started_node_count_).pid == 0)
         return;
     }
-    const NodeProgress& live = tracker_.find_slowest_node(true);
+    const NodeProgress& live = tracker_.find_slowest_live_node();
     for (const InjectFault& fault : faults_.take_due_faults(live.progress, live.tape_time, get_monotonic_time())) {
       const MachineIndex machine = configuration_.nodes[fault.node_index].machine;
       if (machine == kNoMachine) continue;

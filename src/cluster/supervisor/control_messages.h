@@ -62,6 +62,7 @@ struct NodeStatus {
   bool is_ready = false;
   bool is_done = false;
   double progress = 0;
+  std::optional<double> clock_progress;  // Of a host that follows the wall clock: the finished share of its time.
   Timestamp tape_time = 0;
   std::uint64_t message_count = 0;
   std::string slowest_strategy;

@@ -1,8 +1,10 @@
 #include "parity/report/html_report.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/profiling/profile_file.h"
 #include "parity/compare/halt_cause.h"
 #include "parity/report/comparison_output.h"
 #include "parity/report/deviation.h"
@@ -98,6 +100,13 @@ std::string format_data_element(std::string_view id, const auto& write_members) 
   return text + "</script>\n";
 }
 
+// No result depends on the profile, so the report omits one that is missing or damaged.
+std::string format_profile_element(const Path& path) {
+  const auto profile = nlohmann::json::parse(std::filesystem::exists(path) ? read_file(path) : "", nullptr, false);
+  if (!profile.is_object()) return "";
+  return format_start_tag("profile") + boost::replace_all_copy(profile.dump(), "<", "\\u003c") + "</script>\n";
+}
+
 std::string format_run_id(const RunArchive& archive) { return fmt::format("{:016x}", archive.get_record().run_id); }
 
 }  // namespace
@@ -146,6 +155,7 @@ void write_html_report(const RunArchive& archive, const RunOutcome& outcome, std
     json.write_objects("strategies", outcome.strategies,
                        [&](const StrategyOutcome& row) { write_overview_row(json, row); });
   });
+  data += format_profile_element(archive.get_directory() / kProfileFile);
   for (const StrategyResult& result : results) data += result.report_section;
   replace_file_durably(archive.get_directory() / "report.html", fill_report_template(data));
 }

@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <queue>
 
+#include "base/clock.h"
 #include "base/log.h"
 #include "base/parallel.h"
 #include "parity/report/run_results.h"
@@ -42,7 +43,8 @@ class RunEvaluator::Queue {
         saved_results_(archive),
         file_(open_file(archive.get_directory() / kEarlyVerdictsFile, O_WRONLY | O_CREAT | O_TRUNC)),
         delegates_(strategies_.size()),
-        results_(strategies_.size()) {}
+        results_(strategies_.size()),
+        result_times_(strategies_.size(), kNever) {}
 
   void add_strategy(std::size_t index, const Delegate& delegate) {
     const std::scoped_lock lock(mutex_);
@@ -124,6 +126,11 @@ class RunEvaluator::Queue {
     return std::nullopt;
   }
 
+  std::vector<Timestamp> list_result_times() {
+    const std::scoped_lock lock(mutex_);
+    return result_times_;
+  }
+
   TapeEnd get_tape_end() {
     const std::scoped_lock lock(mutex_);
     return tape_end_;
@@ -153,6 +160,7 @@ class RunEvaluator::Queue {
   void add_result(std::size_t index, StrategyResult result) {
     write_all(file_.get(), to_bytes(result.summary + "\n"));
     results_[index] = std::move(result);
+    result_times_[index] = get_monotonic_time();
   }
 
   const RunArchive& archive_;
@@ -165,6 +173,7 @@ class RunEvaluator::Queue {
   std::priority_queue<std::pair<std::size_t, std::size_t>> waiting_strategies_;  // The cost and index of each.
   std::vector<Delegate> delegates_;  // Each is constant once its strategy waits.
   std::vector<std::optional<StrategyResult>> results_;
+  std::vector<Timestamp> result_times_;
   TapeEnd tape_end_;
   bool is_closed_ = false;
 };
@@ -196,6 +205,8 @@ void RunEvaluator::wait_for_started_strategies() {
 }
 
 std::optional<std::uint64_t> RunEvaluator::get_confirmed_tape_hash() const { return queue_->get_confirmed_tape_hash(); }
+
+std::vector<Timestamp> RunEvaluator::list_result_times() const { return queue_->list_result_times(); }
 
 void RunEvaluator::evaluate_remaining_strategies(const RunArchive& finished_run) {
   wait_for_started_strategies();

@@ -23,6 +23,8 @@ class RunEvaluator {
   void wait_for_started_strategies();
   // Returns the journalled hash of the tape, once a strategy's result has confirmed it.
   std::optional<std::uint64_t> get_confirmed_tape_hash() const;
+  // Returns the monotonic time of each strategy's result, or kNever.
+  std::vector<Timestamp> list_result_times() const;
   // After the run has ended, and its tape is confirmed.
   void evaluate_remaining_strategies(const RunArchive& finished_run);
   // Writes summary.json and report.html with the results so far; see write_run_results. Another thread may be in one of

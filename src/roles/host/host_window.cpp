@@ -47,9 +47,10 @@ bool HostWindow::is_full() {
 
 void HostWindow::set_demand(const PoolDemand& demand) {
   const std::scoped_lock lock(mutex_);
-  // A strategy that hangs releases no slice, which would have named it.
-  if (index_ != kMainWindow && demand.is_slowest_window && !demand_.is_slowest_window)
-    context_.update_status([&](NodeStatus& status) { status.slowest_strategy = demand.slowest_strategy; });
+  const auto unfinished = find_retained_slice(demand.slices.low);
+  if (unfinished != retained_.begin()) finished_ = std::prev(unfinished)->progress;
+  if (demand.is_slowest_window && (finished_.end_time != reported_end_time_ || !demand_.is_slowest_window))
+    report_progress(demand.slowest_strategy);
   if (demand_.slices != demand.slices || demand_.is_ready != demand.is_ready) demand_changed_.notify_all();
   demand_ = demand;
 }
@@ -93,8 +94,10 @@ SliceIndex HostWindow::wait_for_space(SliceIndex index) {
   const SliceIndex window_size = has_ticks_ && index >= first_tick_index_ ? kWindowTicks : shape.window_slices;
   for (;;) {
     const auto [low, end] = demand_.slices;
-    for (; !retained_.empty() && retained_.front().memory.index < low; retained_.pop_front())
-      release_slice(retained_.front());
+    for (; !retained_.empty() && retained_.front().memory.index < low; retained_.pop_front()) {
+      finished_ = std::max(finished_, retained_.front().progress);
+      tick_demand_ = retained_.front().journal_slices;
+    }
     if (low == kNoSlice) return kNoSlice;
     const bool is_far_behind = !has_ticks_ && low > index && low - index > shape.checkpoint_slices;
     if (is_far_behind && end > low) {
@@ -113,7 +116,7 @@ void HostWindow::wait_for_demand(std::unique_lock<std::mutex>& lock) {
 }
 
 void HostWindow::publish_slice(RingSlice memory, const SliceManifest& manifest) {
-  RetainedSlice slice{std::move(memory), manifest.info.end_time, manifest.file_fraction, manifest.message_count};
+  RetainedSlice slice{std::move(memory), {manifest.info.end_time, manifest.file_fraction, manifest.message_count}};
   if (has_ticks_) {
     slice.journal_slices = {find_journal_slice(ring_.get_header(), manifest.start_time - 1),
                             find_journal_slice(ring_.get_header(), manifest.info.end_time) + 1};
@@ -130,14 +133,23 @@ void HostWindow::wake_workers() {
   get_slice_signal().notify_all();
 }
 
-void HostWindow::release_slice(const RetainedSlice& slice) {
-  tick_demand_ = slice.journal_slices;
-  if (!demand_.is_slowest_window) return;
+std::deque<HostWindow::RetainedSlice>::iterator HostWindow::find_retained_slice(SliceIndex index) {
+  return std::ranges::lower_bound(retained_, index, {}, [](const RetainedSlice& slice) { return slice.memory.index; });
+}
+
+void HostWindow::report_progress(std::string_view slowest_strategy) {
+  const RingHeader& ring = ring_.get_header();
+  reported_end_time_ = finished_.end_time;
   context_.update_status([&](NodeStatus& status) {
-    status.progress = std::max(status.progress, slice.progress);
-    status.tape_time = slice.end_time;
-    status.message_count = slice.message_count;
-    status.slowest_strategy = demand_.slowest_strategy;
+    status.slowest_strategy = slowest_strategy;
+    if (finished_.end_time < status.tape_time) return;
+    status.progress = std::max(status.progress, finished_.file_fraction);
+    status.tape_time = finished_.end_time;
+    status.message_count = finished_.message_count;
+    if (!has_ticks_ || !ring.is_clock_started) return;
+    const Duration length = std::max<Duration>(ring.catalog_end_time - ring.clock.origin, 1);
+    status.clock_progress =
+        std::clamp(static_cast<double>(status.tape_time - ring.clock.origin) / static_cast<double>(length), 0.0, 1.0);
   });
 }
 

@@ -51,16 +51,24 @@ class HostWindow {
   void end_throttling();
 
  private:
+  struct SliceProgress {
+    Timestamp end_time = 0;
+    double file_fraction = 0;
+    std::uint64_t message_count = 0;
+
+    auto operator<=>(const SliceProgress&) const = default;
+  };
+
   struct RetainedSlice {
     RingSlice memory;
-    Timestamp end_time = 0;
-    double progress = 0;
-    std::uint64_t message_count = 0;
+    SliceProgress progress;
     SliceDemand journal_slices;  // Of a tick: from its start through the next later tick.
   };
 
   void wait_for_demand(std::unique_lock<std::mutex>& lock);
-  void release_slice(const RetainedSlice& slice);
+  // Returns the first one with at least this index.
+  std::deque<RetainedSlice>::iterator find_retained_slice(SliceIndex index);
+  void report_progress(std::string_view slowest_strategy);
 
   NodeContext& context_;
   RingWriter& ring_;
@@ -73,6 +81,8 @@ class HostWindow {
   PoolDemand demand_{.slices = {}, .is_ready = false};
   SliceIndex first_tick_index_ = 0;  // In the ring. Whole journal slices precede it, from which the workers recover.
   std::deque<RetainedSlice> retained_;
+  SliceProgress finished_;  // Of the last slice that all its sessions have released.
+  Timestamp reported_end_time_ = 0;
   SliceIndex next_slice_ = 0;
   bool has_books_ = false;  // wait_for_first_slice has chosen where to restore them.
   bool is_full_ = false;

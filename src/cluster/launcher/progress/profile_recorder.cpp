@@ -1,5 +1,6 @@
 #include "cluster/launcher/progress/profile_recorder.h"
 
+#include "base/log.h"
 #include "base/profiling/activity_timer.h"
 #include "runtime/stream/session_reader.h"
 
@@ -14,11 +15,9 @@ constexpr int kProfileIntervalPerCost = 100;
 // The start of the command, or of the launch to which it has attached.
 Timestamp profile_start_time = get_monotonic_time();
 
-}  // namespace
+Duration get_offset(Timestamp time) { return time == kNever ? kNever : time - profile_start_time; }
 
-Duration ProfileRecorder::get_offset(Timestamp time) const {
-  return time == kNever ? kNever : time - profile_start_time;
-}
+}  // namespace
 
 void ProfileRecorder::add_seal(SessionAssignment session, Timestamp now) {
   seal_times_.try_emplace({session.path, session.strategy_index}, now);
@@ -83,12 +82,19 @@ void ProfileRecorder::add_sessions(RunMeasurements& run, Timestamp now) const {
   }
 }
 
-void add_verdicts_to_profile(const Path& directory, std::vector<Completion> verdict_times) {
-  RunProfile profile = read_run_profile(directory);
-  for (Completion& verdict : verdict_times) verdict.time -= verdict.time == kNever ? 0 : profile_start_time;
-  profile.phases.push_back(summarize_phase("verdicts", "strategies", std::move(verdict_times)));
-  profile.duration_seconds = to_seconds(get_monotonic_time() - profile_start_time);
-  write_run_profile(directory, profile);
+void add_verdicts_to_profile(const RunArchive& archive, std::span<const Timestamp> verdict_times) {
+  std::vector<Completion> verdicts;
+  for (const StrategySpec& strategy : archive.get_spec().strategies)
+    verdicts.push_back({strategy.sim.strategy.name, "", get_offset(verdict_times[verdicts.size()])});
+  try {
+    RunProfile profile = read_run_profile(archive.get_directory());
+    profile.state = "finished";
+    profile.phases.push_back(summarize_phase("verdicts", "strategies", std::move(verdicts)));
+    profile.duration_seconds = to_seconds(get_offset(get_monotonic_time()));
+    write_run_profile(archive.get_directory(), profile);
+  } catch (const std::exception& error) {
+    log_error("the profile lacks the verdicts: {}", error.what());
+  }
 }
 
 }  // namespace lomond

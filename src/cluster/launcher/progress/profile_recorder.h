@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/launcher/progress/run_tracker.h"
+#include "spec/run_archive.h"
 #include "telemetry/profile_analysis.h"
 
 namespace lomond {
@@ -19,7 +20,6 @@ class ProfileRecorder {
  private:
   RunMeasurements collect_measurements(Timestamp now) const;
   void add_sessions(RunMeasurements& run, Timestamp now) const;
-  Duration get_offset(Timestamp time) const;
 
   const LaunchPlan& plan_;
   const Configuration& configuration_;
@@ -32,7 +32,8 @@ class ProfileRecorder {
   Timestamp next_write_time_ = 0;
 };
 
-// Completes the profile that this process has written. verdict_times are monotonic, and kNever for a missing verdict.
-void add_verdicts_to_profile(const Path& directory, std::vector<Completion> verdict_times);
+// Completes the profile that this process has written, with the monotonic time of each strategy's verdicts. A failure
+// is only logged.
+void add_verdicts_to_profile(const RunArchive& archive, std::span<const Timestamp> verdict_times);
 
 }  // namespace lomond

@@ -7,8 +7,16 @@
 namespace lomond {
 namespace {
 
-// The gateways of `lomond serve` hold the window.
-bool has_sessions(const NodeSpec& spec) { return spec.holds_window || spec.role == Role::kHost; }
+// Replays start again when they move, and on the wall clock they and `sim` are throttled. They catch up far faster than
+// the run advances, so their lag counts only this much.
+constexpr double kFollowerWeight = 0.1;
+
+// The gateways of `lomond serve` hold the window too.
+bool has_live_sessions(const NodeSpec& spec) { return spec.holds_window; }
+bool has_trading_sessions(const NodeSpec& spec) {
+  return has_live_sessions(spec) || (spec.role == Role::kHost && spec.path == SessionPath::kSim);
+}
+bool has_sessions(const NodeSpec& spec) { return has_live_sessions(spec) || spec.role == Role::kHost; }
 
 }  // namespace
 
@@ -53,16 +61,30 @@ const NodeProgress& RunTracker::get_node(NodeIndex index) const {
   return entry == nodes_.end() ? kUnknown : entry->second;
 }
 
-const NodeProgress& RunTracker::find_slowest_node(bool is_live) const {
+const NodeProgress& RunTracker::find_slowest_node(bool (*is_selected)(const NodeSpec&)) const {
   static const NodeProgress kNone;
   const NodeProgress* slowest = &kNone;
   for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
-    const NodeSpec& spec = configuration_.get_spec(plan_.setup, index);
-    if (configuration_.nodes[index].machine == kNoMachine || !(is_live ? spec.holds_window : has_sessions(spec)))
+    if (configuration_.nodes[index].machine == kNoMachine || !is_selected(configuration_.get_spec(plan_.setup, index)))
       continue;
     if (slowest == &kNone || get_node(index).progress < slowest->progress) slowest = &get_node(index);
   }
   return *slowest;
+}
+
+const NodeProgress& RunTracker::find_slowest_live_node() const { return find_slowest_node(has_live_sessions); }
+
+void RunTracker::update_progress(RunStatus& status) const {
+  const bool has_wall_clock = plan_.cluster.record.spec.clock == ClockMode::kWall;
+  const NodeProgress& leader = find_slowest_node(has_wall_clock ? has_live_sessions : has_trading_sessions);
+  const NodeProgress& last = find_slowest_node(has_sessions);
+  const double share = leader.health.is_done ? 1 : leader.clock_progress.value_or(leader.progress);
+  // A host that has moved reports from 0 again.
+  status.progress = std::max(status.progress, share - kFollowerWeight * std::max(share - last.progress, 0.0));
+  status.tape_time = std::max(status.tape_time, leader.tape_time);
+  status.slowest_strategy = (leader.health.is_done ? last : leader).slowest_strategy;
+  if (leader.message_count > 0)
+    status.messages_per_second = static_cast<double>(leader.message_count) / status.elapsed_seconds;
 }
 
 bool RunTracker::is_lost(NodeIndex index) const {
@@ -130,14 +152,7 @@ void RunTracker::update_status(RunStatus& status) const {
     snapshot.nodes.push_back(&get_node(index));
     if (configuration_.nodes[index].machine != kNoMachine) status.nodes.push_back(summarize_node(index));
   }
-  // A host that has moved reports from 0 again.
-  if (const NodeProgress& slowest = find_slowest_node(false); slowest.progress >= status.progress) {
-    status.progress = slowest.progress;
-    status.tape_time = std::max(status.tape_time, slowest.tape_time);
-    status.slowest_strategy = slowest.slowest_strategy;
-    if (slowest.message_count > 0)
-      status.messages_per_second = static_cast<double>(slowest.message_count) / status.elapsed_seconds;
-  }
+  update_progress(status);
   status.controller.clear();
   Timestamp controller_time = now_ - plan_.setup.timeouts.get_suspicion_timeout();
   for (const auto& [index, machine] : machines_) {

@@ -19,8 +19,8 @@ class RunTracker {
 
   // Returns what the node's current assignment has reported.
   const NodeProgress& get_node(NodeIndex index) const;
-  // Returns the node with sessions that is furthest behind. With is_live, only those that hold the window count.
-  const NodeProgress& find_slowest_node(bool is_live) const;
+  // Returns the node that is furthest behind among those with `live` sessions.
+  const NodeProgress& find_slowest_live_node() const;
   // Whether each node is ready, or is a replica that the run does without.
   bool are_nodes_ready() const;
   // Whether the machine's nodes have ended, or one of them cannot because its disk has stalled.
@@ -65,6 +65,8 @@ class RunTracker {
   };
 
   void measure_stalls(const NodeProgress& node, Timestamp now);
+  const NodeProgress& find_slowest_node(bool (*is_selected)(const NodeSpec&)) const;
+  void update_progress(RunStatus& status) const;
   bool is_lost(NodeIndex index) const;
   NodeSummary summarize_node(NodeIndex index) const;
 

@@ -4,6 +4,11 @@ const COMPARISON_KEYS = Object.keys(run.strategies[0]).filter((key) => key.inclu
 const MAX_LISTED_FAILURE_COUNT = 2;
 const [ROW_NOUN, ROW_NOUN_PLURAL] = isServed ? ["client", "clients"] : ["strategy", "strategies"];
 
+// Views of the whole run, with links of the form #/KEY. The page has one if it has the data element KEY.
+const RUN_VIEWS = new Map([
+  ["profile", { title: "Where the time went", createView: createProfileView }],
+].filter(([key]) => getElement(key)));
+
 const capitalizeWord = (word) => word[0].toUpperCase() + word.slice(1);
 
 const getSeverestVerdict = (strategy) =>
@@ -75,13 +80,14 @@ function createHeading(column) {
 // Browsers ignore history changes above a rate that a held arrow key reaches, so `hash` can differ from location.hash.
 function showSelectedStrategy(hash) {
   const [name, key] = hash.slice(1).split("/");
-  const strategy = name ? run.strategies.find((strategy) => strategy.name === name) : run.strategies[0];
+  const view = !name && RUN_VIEWS.get(key);
+  const strategy = name || view ? run.strategies.find((strategy) => strategy.name === name) : run.strategies[0];
   document.querySelector("[aria-current]")?.removeAttribute("aria-current");
   strategyRows.get(strategy)?.setAttribute("aria-current", "true");
   updateTabStop();
   getElement("detail").replaceChildren();
   getElement("detail").scrollTop = 0;
-  fillElement(getElement("detail"), {}, strategy
+  fillElement(getElement("detail"), {}, view ? view.createView() : strategy
     ? createDetail(strategy.name, COMPARISON_KEYS.includes(key) ? key : getSeverestKey(strategy), COMPARISON_KEYS)
     : [createSection("wide problem", `This run has no ${ROW_NOUN} named "${name}"`, "select one from the list")]);
 }
@@ -201,6 +207,7 @@ function showHeader() {
 
 showHeader();
 getElement("filters").append(...Object.keys(FILTERS).map(createFilter));
+getElement("views").append(...[...RUN_VIEWS].map(([key, { title }]) => createHtml("a", { href: `#/${key}`, onclick: handleRowClick }, title)));
 getElement("headings").append(...COLUMNS.map(createHeading));
 getElement("rows").append(...strategyRows.values());
 document.body.classList.toggle("served", isServed);

@@ -40,6 +40,46 @@ TEST(RunTrackerTest, AwaitsTheThirdReplicaOnlyBriefly) {
   EXPECT_TRUE(tracker.are_nodes_ready());
 }
 
+TEST(RunTrackerTest, ProgressFollowsTheTradingPathsWhileAMovedReplayCatchesUp) {
+  LaunchPlan plan;
+  plan.setup.machines.emplace_back();
+  plan.agents.emplace_back();
+  Configuration configuration;
+  configuration.machines.emplace_back();
+  MachineProgress progress;
+  for (const SessionPath path : {SessionPath::kLive, SessionPath::kSim, SessionPath::kReplay}) {
+    plan.setup.topology.push_back({.role = Role::kHost, .path = path, .holds_window = path == SessionPath::kLive});
+    configuration.nodes.push_back({.machine = 0, .ports = NodePorts{}});
+    progress.nodes.push_back({.health = {.index = static_cast<NodeIndex>(path)},
+                              .progress = 0.015,
+                              .slowest_strategy = std::string(get_name(path))});
+  }
+  RunTracker tracker(plan, configuration);
+  RunStatus status{.elapsed_seconds = 1};
+  const auto update_status = [&] {
+    tracker.add_progress(0, progress, kSecond);
+    tracker.update_status(status);
+  };
+  update_status();
+  EXPECT_EQ(status.progress, 0.015);
+
+  progress.nodes[0].progress = 0.35;
+  progress.nodes[1].progress = 0.4;
+  progress.nodes[2].health.assignment = ++configuration.nodes[2].number;
+  progress.nodes[2].progress = 0;
+  update_status();
+  EXPECT_DOUBLE_EQ(status.progress, 0.315);
+  EXPECT_EQ(status.slowest_strategy, "live");
+  EXPECT_EQ(tracker.find_slowest_live_node().progress, 0.35);
+
+  for (const NodeIndex index : {0, 1})
+    progress.nodes[index] = {.health = {.index = index, .is_done = true}, .progress = 1};
+  progress.nodes[2].progress = 0.5;
+  update_status();
+  EXPECT_DOUBLE_EQ(status.progress, 0.95);
+  EXPECT_EQ(status.slowest_strategy, "replay");
+}
+
 TEST(RunTrackerTest, MeasuresAStallAfterTheFirstPosition) {
   EXPECT_EQ(measure_longest_stall_ms({{1, 0}, {5, 30}}), 4000U);
 }
