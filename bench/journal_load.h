@@ -46,7 +46,7 @@ class NightLoad {
 
   void run_relay(int relay_index) {
     journal::JournalConnections connections(replicas_.get_address(), 0);
-    journal::GroupClient& group = connections.get_group(get_session_stream(0)).client;
+    journal::GroupClient& group = connections.get_client(0);
     std::deque<StreamWriter> writers;
     for (int index = relay_index; index < kSessionCount; index += kRelayCount) {
       const std::string stream = get_session_stream(index);

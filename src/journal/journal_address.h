@@ -13,6 +13,8 @@ struct JournalAddress {
   SecretKey key{};
   std::vector<GroupAssignment> assignments;  // This and the next are as in StreamGroups.
   std::size_t home_group_count = 0;
+  // Optional. Whether replica n % 3 of group n / 3 is on the client's machine, in a cluster of several.
+  std::function<bool(std::size_t replica_number)> is_local;
 };
 
 }  // namespace lomond

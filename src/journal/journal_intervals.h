@@ -34,6 +34,16 @@ constexpr Duration kQueryPeriod = 20 * kMillisecond;
 // A reader completes a takeover that has stood still for this long. A running writer needs two round trips.
 constexpr Duration kReaderTakeoverDelay = 2 * kSecond;
 
+// A replica that leaves an append unanswered for this long makes the stream move to another local group.
+constexpr Duration kMaxReplicaLateness = 250 * kMillisecond;
+// A move is abandoned unless all replicas of the new group have answered within this time.
+constexpr Duration kMoveTimeout = kSecond;
+// The time between a writer's moves doubles within these bounds, which limits the length of the chain.
+constexpr Duration kMinMoveInterval = 250 * kMillisecond;
+constexpr Duration kMaxMoveInterval = 64 * kSecond;
+// A writer then follows a link that one replica knows to be committed. A takeover would also renew the link's votes.
+constexpr Duration kLinkedTakeoverTimeout = 100 * kMillisecond;
+
 // A waiting writer checks this often that its relay is alive, and repeats the announcement of its request.
 constexpr Duration kRelayCheckPeriod = 200 * kMillisecond;
 // Bounds the time between the start of a new relay and the next commit.

@@ -4,10 +4,15 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "journal/extent.h"
 
 namespace lomond {
 
 std::size_t StreamGroups::find_group(std::string_view stream) const {
+  if (const std::optional<std::size_t> group_index = journal::find_linked_group(stream)) {
+    if (*group_index >= group_count) throw Error("stream {} is in none of the {} groups", stream, group_count);
+    return *group_index;
+  }
   if (group_count <= 1) return 0;
   for (std::string_view owner = stream; stream.find('/') != std::string_view::npos;) {
     const auto assignment = std::ranges::lower_bound(assignments, owner, {}, &GroupAssignment::owner);

@@ -21,6 +21,7 @@ struct StreamGroups {
   std::vector<GroupAssignment> assignments;  // Sorted by owner. The hash of its name places any other stream.
   std::size_t home_group_count = 0;          // The last groups, which have only assigned streams.
 
+  // `stream` may name any extent.
   std::size_t find_group(std::string_view stream) const;
 };
 

@@ -41,19 +41,19 @@ CommittedPrefix prove_commits(std::span<StreamState* const> copies) {
   }
   // A writer seals only committed records.
   StreamState& greatest = **std::ranges::max_element(copies, {}, &StreamState::get_position);
-  if (greatest.is_sealed) greatest.commit_length = greatest.get_length();
+  if (greatest.is_sealed()) greatest.commit_length = greatest.get_length();
 
   std::uint64_t length = 0;
   for (StreamState* state : copies) {
     for (const StreamState* other : copies) merge_commit_length(*state, *other);
     length = std::max({length, state->commit_length, state->expected_length});
   }
-  const bool is_sealed = greatest.is_sealed && greatest.get_length() == length;
-  return {is_sealed ? length - 1 : length, is_sealed};
+  if (greatest.is_sealed() && greatest.get_length() == length) return {greatest.record_count, greatest.seal};
+  return {length};
 }
 
 bool is_end_proven(const CommittedPrefix& prefix, std::span<const FinalCopy> final_copies, std::size_t copy_count) {
-  if (prefix.is_sealed || copy_count == 1) return true;
+  if (prefix.is_sealed() || copy_count == 1) return true;
   const auto is_ending = [&](const FinalCopy& copy) { return copy.state.record_count <= prefix.record_count; };
   for (const FinalCopy& copy : final_copies) {
     for (const FinalCopy& other : final_copies) {

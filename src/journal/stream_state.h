@@ -1,4 +1,4 @@
-// What a replica knows about a stream, apart from the records.
+// What a replica knows about a stream, apart from the records. To a replica, each extent is a stream.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -8,6 +8,8 @@
 #include <span>
 #include <string>
 #include <vector>
+
+#include "journal/extent.h"
 
 namespace lomond::journal {
 
@@ -41,11 +43,12 @@ struct StreamState {
   boost::container::small_vector<EpochStart, 1> history;
   std::uint64_t record_count = 0;
   std::uint64_t digest = 0;
-  bool is_sealed = false;
+  Seal seal = kNoSeal;
   std::uint64_t commit_length = 0;    // This prefix of this log is known to be committed.
   std::uint64_t expected_length = 0;  // Was committed before the last restart. Exceeds a log that lost records.
 
-  std::uint64_t get_length() const { return record_count + (is_sealed ? 1 : 0); }
+  bool is_sealed() const { return seal != kNoSeal; }
+  std::uint64_t get_length() const { return record_count + (is_sealed() ? 1 : 0); }
   LogPosition get_position() const { return {history.empty() ? Epoch{} : history.back().epoch, get_length()}; }
   std::uint64_t get_committed_record_count() const { return std::min(commit_length, record_count); }
   bool is_seal_committed() const { return commit_length > record_count; }
@@ -59,7 +62,9 @@ void merge_commit_length(StreamState& state, const StreamState& other);
 
 struct CommittedPrefix {
   std::uint64_t record_count = 0;
-  bool is_sealed = false;
+  Seal seal = kNoSeal;
+
+  bool is_sealed() const { return seal != kNoSeal; }
 };
 
 // Raises the commit_length of each stored copy to what all of them prove together. Returns what is provably committed,

@@ -11,6 +11,7 @@ from promises.encoding import Decoder, decompress_bytes, hash_bytes
 
 FRAME_HEADER = struct.Struct("<Q4sIIIQ")
 LOG_ALIGNMENT = 4096
+FINAL_SEAL = 1
 
 
 @dataclass
@@ -21,7 +22,12 @@ class Update:
     first_digest: int
     end_digest: int
     is_bulk: bool
+    seal: int
     records: bytes = b""
+
+
+class Link(bytes):
+    """Follows the records of an extent, and has the name of the next."""
 
 
 def read_frames(path: Path, alignment: int) -> Iterator[tuple[Decoder, bytes]]:
@@ -34,7 +40,7 @@ def read_frames(path: Path, alignment: int) -> Iterator[tuple[Decoder, bytes]]:
         payload_offset = offset + FRAME_HEADER.size + metadata_size
         payload = content[payload_offset:payload_offset + payload_size]
         if (magic, version, checksum, payload_checksum) != (
-                b"LMJL", 1, hash_bytes(content[offset + 8:payload_offset]), hash_bytes(payload)):
+                b"LMJL", 2, hash_bytes(content[offset + 8:payload_offset]), hash_bytes(payload)):
             return
         yield Decoder(content[offset + FRAME_HEADER.size:payload_offset]), payload
         offset = (payload_offset + payload_size + alignment - 1) // alignment * alignment
@@ -43,13 +49,13 @@ def read_frames(path: Path, alignment: int) -> Iterator[tuple[Decoder, bytes]]:
 def read_update(decoder: Decoder) -> Update:
     sequence, first_index, first_digest, is_bulk, *_fence_epoch = decoder.read_fields("uuu1uu")
     decoder.read_vector("uuu")  # The history of epochs.
-    _record_count, end_digest, *_seal_and_lengths = decoder.read_fields("uu1uu")
-    return Update(sequence, first_index, first_digest, end_digest, bool(is_bulk))
+    _record_count, end_digest, seal, *_lengths = decoder.read_fields("uuuuu")
+    return Update(sequence, first_index, first_digest, end_digest, bool(is_bulk), seal)
 
 
 def read_segments(path: Path, streams: Collection[str]) -> Iterator[tuple[str, Update]]:
     for metadata, payload in read_frames(path, 1):
-        if (stream := metadata.read_string().decode()) in streams:
+        if (stream := metadata.read_string().decode()).partition("@")[0] in streams:
             update = read_update(metadata)
             is_compressed = payload and not update.is_bulk
             update.records = decompress_bytes(payload, metadata.read_unsigned()) if is_compressed else payload
@@ -69,8 +75,8 @@ def read_log(path: Path) -> Iterator[tuple[str, Update]]:
             yield stream, update
 
 
-def apply_updates(updates: list[Update]) -> list[bytes]:
-    """Returns the stream's records, up to the first update that does not continue the hash chain."""
+def apply_updates(extent: str, updates: list[Update]) -> list[bytes]:
+    """Returns the extent's records and link, up to the first update that does not continue the hash chain."""
     records: list[bytes] = []
     digests = [0]
     for update in updates:
@@ -83,10 +89,13 @@ def apply_updates(updates: list[Update]) -> list[bytes]:
             digests.append(hash_bytes(records[-1], digests[-1]))
         if digests[-1] != update.end_digest:
             raise ValueError(f"the records from first_index={update.first_index} do not match their digest")
+        if update.seal > FINAL_SEAL:
+            records.append(Link(f"{extent.partition('@')[0]}@{update.seal:016x}".encode()))
     return records
 
 
 def read_replica(directory: Path, streams: Collection[str]) -> dict[str, list[bytes]]:
+    """Returns the content of each extent of `streams`."""
     updates = defaultdict(list)
     for stream, update in read_segments(directory / "segments", streams):
         updates[stream].append(update)
@@ -94,7 +103,8 @@ def read_replica(directory: Path, streams: Collection[str]) -> dict[str, list[by
     for stream, update in sorted(logged_updates, key=lambda entry: entry[1].sequence):
         if not updates[stream] or update.sequence > updates[stream][-1].sequence:
             updates[stream].append(update)
-    return {stream: apply_updates(updates[stream]) for stream in streams}
+    return defaultdict(list, {extent: apply_updates(extent, updates[extent]) for extent in updates
+                              if extent.partition("@")[0] in streams})
 
 
 def find_common_prefix(copies: tuple[list[bytes], ...]) -> list[bytes]:
@@ -104,5 +114,10 @@ def find_common_prefix(copies: tuple[list[bytes], ...]) -> list[bytes]:
 def read_saved_records(journal_directory: Path, streams: Collection[str], copy_count: int) -> dict[str, list[bytes]]:
     """Returns the longest prefix of each stream that is intact and equal on copy_count disks."""
     replicas = [read_replica(directory, streams) for directory in journal_directory.iterdir()]
-    return {stream: max(map(find_common_prefix, combinations([replica[stream] for replica in replicas], copy_count)),
-                        key=len, default=[]) for stream in streams}
+
+    def read_chain(extent: str) -> list[bytes]:
+        copies = [replica[extent] for replica in replicas if replica[extent]]
+        records: list[bytes] = max(map(find_common_prefix, combinations(copies, copy_count)), key=len, default=[])
+        return records[:-1] + read_chain(records[-1].decode()) if records and isinstance(records[-1], Link) else records
+
+    return {stream: read_chain(stream) for stream in streams}

@@ -34,6 +34,10 @@ JournalAddress ClusterDirectory::get_journal_address() const {
       .key = key_, .assignments = shape_.journal_assignments, .home_group_count = shape_.home_groups};
   for (std::uint32_t group = 0; group < shape_.journal_groups; ++group)
     address.replicas.push_back(get_replica_resolvers(group));
+  // Replicas are the first nodes.
+  address.is_local = [&is_colocated = node_table_.get_data<NodeTable>()->is_colocated](std::size_t replica_number) {
+    return is_colocated[replica_number].load();
+  };
   return address;
 }
 

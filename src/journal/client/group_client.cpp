@@ -94,17 +94,30 @@ void GroupClient::send_round() {
   round_time_ = kNever;
   if (std::ranges::all_of(queues_, [](const ReplicaQueues& queues) { return queues.unsent.empty(); })) return;
   const Timestamp now = environment.get_time();
-  const auto get_waits = [&] {
-    StandbySelector::Waits waits{};
-    for (int index = 0; index < kReplicaCount; ++index) {
-      if (is_awaited(index))
-        waits[index] = is_available(index) ? now + 1 - queues_[index].unflushed.front().entry_time : kNever;
-    }
-    return waits;
-  };
-  standby_index_ = standby_selector_.select_standby(get_waits());
-  for (int offset = 1; offset < kReplicaCount; ++offset) send_appends((standby_index_ + offset) % kReplicaCount, now);
-  if (!options_.standby_index || !defer_batch(get_waits(), now)) send_appends(standby_index_, now);
+  const StandbySelector::Waits waits = get_waits(now);
+  standby_index_ = standby_selector_.select_standby(waits);
+  const int first_index = (standby_index_ + 1) % kReplicaCount;
+  std::array indices{first_index, (first_index + 1) % kReplicaCount};
+  // The local flush overlaps the round trip, so it starts last, and the commit takes the first of the two peers.
+  if (environment.is_local(indices[0])) std::swap(indices[0], indices[1]);
+  send_appends(indices[0], now);
+  if (environment.is_local(indices[1]) && standby_selector_.can_answer_first(waits, standby_index_))
+    send_appends(standby_index_, now);
+  send_appends(indices[1], now);
+  if (!options_.standby_index || !defer_batch(get_waits(now), now)) send_appends(standby_index_, now);
+}
+
+StandbySelector::Waits GroupClient::get_waits(Timestamp now) const {
+  StandbySelector::Waits waits{};
+  for (int index = 0; index < kReplicaCount; ++index) {
+    if (is_awaited(index))
+      waits[index] = is_available(index) ? now + 1 - queues_[index].unflushed.front().entry_time : kNever;
+  }
+  return waits;
+}
+
+bool GroupClient::has_late_replica() const {
+  return std::ranges::max(get_waits(environment.get_time())) > kMaxReplicaLateness;
 }
 
 // Returns true, and sets the time of the next check, if the standby's records can wait.

@@ -20,12 +20,14 @@ class ClientEnvironment {
   virtual void send_request(int replica_index, const Request& request) = 0;
   // Whether so much output waits for the replica that appends should skip it.
   virtual bool is_congested(int replica_index) const = 0;
+  // Whether the replica is on the client's machine, in a cluster of several.
+  virtual bool is_local(int replica_index) const = 0;
   virtual Timestamp get_time() const = 0;
 };
 
 struct ClientOptions {
   // With it, each round goes to two replicas, preferably not this one, and the third gets batches. That requires a
-  // client that keeps handling its wake-ups.
+  // client that keeps handling its wake-ups. Beside a local replica, the third gets rounds too unless it is slow.
   std::optional<int> standby_index;
   // The replicas compete for one disk. All clients then prefer the same standby, and read from it.
   bool has_shared_disk = false;
@@ -83,6 +85,8 @@ class GroupClient {
   bool is_awaited(int replica_index) const {
     return !is_available(replica_index) || !queues_[replica_index].unflushed.empty();
   }
+  // Whether a replica is unavailable, or has left an append unanswered for kMaxReplicaLateness.
+  bool has_late_replica() const;
   // Sets read_replica_index for a read of records that are known to be committed.
   void select_read_replica();
   // Rounds `time` up, so that hundreds of sessions share a wake-up.
@@ -135,6 +139,7 @@ class GroupClient {
   void change_view(int replica_index, std::optional<Incarnations> view);
   void handle_flushes(int replica_index, const FlushReply& reply);
   void advance_sessions();
+  StandbySelector::Waits get_waits(Timestamp now) const;
   bool defer_batch(const StandbySelector::Waits& waits, Timestamp now);
   void send_appends(int replica_index, Timestamp now);
 

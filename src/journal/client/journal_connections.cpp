@@ -13,12 +13,15 @@ bool is_on_one_machine(const ReplicaResolvers& replicas) {
 }  // namespace
 
 GroupConnection::GroupConnection(EventLoop& loop, const ReplicaResolvers& replicas, const SecretKey& key,
-                                 std::size_t group_index, std::optional<int> standby_index)
-    : client(*this, hash_bytes(generate_key()), {standby_index, is_on_one_machine(replicas)}) {
+                                 std::size_t group_index, std::optional<int> standby_index,
+                                 std::function<bool(std::size_t)> is_local)
+    : client(*this, hash_bytes(generate_key()), {standby_index, is_on_one_machine(replicas)}),
+      first_replica_(group_index * kReplicaCount),
+      is_local_(std::move(is_local)) {
   for (int index = 0; index < kReplicaCount; ++index) {
     wait_monitors_[index].emplace(replicas[index]);
     channels_[index].emplace(
-        loop, replicas[index], derive_server_key(key, ServerKind::kReplica, group_index * kReplicaCount + index),
+        loop, replicas[index], derive_server_key(key, ServerKind::kReplica, first_replica_ + index),
         [this, index] { client.handle_connect(index); },
         [this, index](ByteSpan frame) { client.handle_reply(index, decode_reply(frame)); },
         [this, index] { client.handle_disconnect(index); });
@@ -35,13 +38,21 @@ void GroupConnection::update_waits(bool is_blocked) {
   }
 }
 
-GroupConnection& JournalConnections::get_group(const std::string& stream) {
-  validate_stream_name(stream);
-  const std::size_t index = stream_groups_.find_group(stream);
-  if (!groups_[index])
-    groups_[index] =
-        std::make_unique<GroupConnection>(loop_, address_.replicas[index], address_.key, index, standby_index_);
-  return *groups_[index];
+GroupConnection& JournalConnections::get_group(std::size_t group_index) {
+  return groups_
+      .try_emplace(group_index, loop_, address_.replicas.at(group_index), address_.key, group_index, standby_index_,
+                   address_.is_local)
+      .first->second;
+}
+
+std::span<const std::size_t> JournalConnections::list_local_groups() {
+  if (!address_.is_local || poll_time_ < local_groups_deadline_) return local_groups_;
+  local_groups_deadline_ = poll_time_ + kRelocationCheckInterval;
+  local_groups_.clear();
+  for (std::size_t number = 0; number < address_.replicas.size() * kReplicaCount; ++number) {
+    if (address_.is_local(number)) local_groups_.push_back(number / kReplicaCount);
+  }
+  return local_groups_;
 }
 
 void JournalConnections::send_output() {
@@ -50,24 +61,21 @@ void JournalConnections::send_output() {
 }
 
 void JournalConnections::end_waits() {
-  for (const auto& group : groups_) {
-    if (group) group->update_waits(false);
-  }
+  for (auto& [index, group] : groups_) group.update_waits(false);
 }
 
 // Deadlines are checked after the sockets, because the replies may have arrived while the store was idle.
 void JournalConnections::run_loop(Timestamp deadline) {
   const bool may_block = deadline > 0;
-  for (const auto& group : groups_) {
-    if (!group) continue;
-    if (may_block) group->update_waits(true);
-    deadline = std::min(deadline, group->client.get_wakeup_time());
+  for (auto& [index, group] : groups_) {
+    if (may_block) group.update_waits(true);
+    deadline = std::min(deadline, group.client.get_wakeup_time());
   }
   loop_.run_once(deadline - get_monotonic_time());
   poll_time_ = get_monotonic_time();
-  for (const auto& group : groups_) {
-    if (!group || group->client.get_wakeup_time() > poll_time_) continue;
-    group->client.handle_wakeup();
+  for (auto& [index, group] : groups_) {
+    if (group.client.get_wakeup_time() > poll_time_) continue;
+    group.client.handle_wakeup();
     loop_.run_due_timers();
   }
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "io/wait_monitor.h"
-#include "journal/client/group_client.h"
+#include "journal/client/chain_writer.h"
 #include "journal/journal_address.h"
 #include "journal/protocol/message_codec.h"
 
@@ -10,14 +10,15 @@ namespace lomond::journal {
 
 class GroupConnection final : public ClientEnvironment {
  public:
-  // See ClientOptions for standby_index.
+  // See ClientOptions for standby_index, and JournalAddress for is_local.
   GroupConnection(EventLoop& loop, const ReplicaResolvers& replicas, const SecretKey& key, std::size_t group_index,
-                  std::optional<int> standby_index = std::nullopt);
+                  std::optional<int> standby_index = std::nullopt, std::function<bool(std::size_t)> is_local = {});
 
   void send_request(int replica_index, const Request& request) override {
     send_message(channels_[replica_index]->get_channel(), request);
   }
   bool is_congested(int replica_index) const override { return get_backlog_size(replica_index) > kMaxBacklogSize; }
+  bool is_local(int replica_index) const override { return is_local_ && is_local_(first_replica_ + replica_index); }
   Timestamp get_time() const override { return get_monotonic_time(); }
 
   bool has_quorum() const { return client.is_available(0) + client.is_available(1) + client.is_available(2) >= 2; }
@@ -44,22 +45,26 @@ class GroupConnection final : public ClientEnvironment {
     return channel == nullptr ? 0 : channel->get_backlog_size();
   }
 
+  const std::size_t first_replica_;
+  const std::function<bool(std::size_t)> is_local_;
   std::array<std::optional<ChannelClient>, kReplicaCount> channels_;
   std::array<std::optional<WaitMonitor>, kReplicaCount> wait_monitors_;
   std::uint64_t reported_progress_count_ = 0;
 };
 
-class JournalConnections {
+class JournalConnections final : public GroupRouter {
  public:
   explicit JournalConnections(JournalAddress address, std::optional<int> standby_index = std::nullopt)
       : address_(std::move(address)),
         standby_index_(standby_index),
-        stream_groups_{address_.replicas.size(), address_.assignments, address_.home_group_count},
-        groups_(address_.replicas.size()) {}
+        stream_groups_{address_.replicas.size(), address_.assignments, address_.home_group_count} {}
 
   EventLoop& get_loop() { return loop_; }
   // Starts connecting on first use.
-  GroupConnection& get_group(const std::string& stream);
+  GroupConnection& get_group(std::size_t group_index);
+  GroupClient& get_client(std::size_t group_index) override { return get_group(group_index).client; }
+  std::size_t find_group(const std::string& extent) const override { return stream_groups_.find_group(extent); }
+  std::span<const std::size_t> list_local_groups() override;
   // Handles replies and deadlines, and waits for them until `deadline` at most.
   void run_loop(Timestamp deadline);
   // Must follow the last run_loop before the thread does other work.
@@ -72,7 +77,9 @@ class JournalConnections {
   JournalAddress address_;
   std::optional<int> standby_index_;
   StreamGroups stream_groups_;
-  std::vector<std::unique_ptr<GroupConnection>> groups_;
+  std::map<std::size_t, GroupConnection> groups_;  // Those that have been used.
+  std::vector<std::size_t> local_groups_;
+  Timestamp local_groups_deadline_ = 0;
   Timestamp poll_time_ = 0;
 };
 

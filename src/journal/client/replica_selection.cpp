@@ -10,6 +10,8 @@ namespace {
 constexpr int kSmoothedSampleCount = 8;
 // Single answers often take this many times the mean, so an unanswered append counts with this fraction of its age.
 constexpr double kWaitPerLatency = 2;
+// A standby that is slower than this would answer first too rarely to be worth two more packets per round.
+constexpr double kMaxHedgedSlowdown = 2.5;
 constexpr double kPreferredReadWeight = 1000;
 
 void smooth_latency(Duration& mean, Duration sample) {
@@ -48,6 +50,11 @@ Duration StandbySelector::get_time_to_switch(const Waits& waits, int standby_ind
     time = std::min(time, max_wait - waits[index]);
   }
   return time;
+}
+
+bool StandbySelector::can_answer_first(const Waits& waits, int standby_index) const {
+  return get_score(waits, standby_index) / weights_[standby_index] <=
+         kMaxHedgedSlowdown * static_cast<double>(get_commit_latency(standby_index));
 }
 
 Duration StandbySelector::get_commit_latency(int standby_index) const {

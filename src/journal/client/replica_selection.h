@@ -23,6 +23,8 @@ class StandbySelector {
   int select_standby(const Waits& waits) const;
   // Returns the time after which a replica that stays silent replaces standby_index, or kNever.
   Duration get_time_to_switch(const Waits& waits, int standby_index) const;
+  // Whether the standby is so little slower that a round to it would often commit sooner.
+  bool can_answer_first(const Waits& waits, int standby_index) const;
   // The usual time from a round to its commit.
   Duration get_commit_latency(int standby_index) const;
 

@@ -2,9 +2,10 @@
 
 #include <set>
 
-#include "journal/batch_source.h"
+#include "journal/chain_source.h"
 #include "journal/client/journal_connections.h"
 #include "journal/client/stream_reader.h"
+#include "journal/journal_intervals.h"
 #include "journal/writer_epoch.h"
 
 namespace lomond {
@@ -31,10 +32,13 @@ class ReplicatedStore final : public JournalStore {
   class Source;
   class Sink;
 
-  GroupConnection& connect_group(const std::string& stream) {
-    GroupConnection& group = connections_.get_group(stream);
-    wait_until([&] { return group.has_quorum(); });
-    return group;
+  // The requests of a new session then leave at once. One replica is enough to read a committed link.
+  GroupClient& connect_group(const std::string& extent) {
+    GroupConnection& group = connections_.get_group(connections_.find_group(extent));
+    const Timestamp deadline = get_monotonic_time() + kLinkedTakeoverTimeout;
+    while (!group.has_quorum() && get_monotonic_time() < deadline) connections_.run_loop(deadline);
+    connections_.end_waits();
+    return group.client;
   }
 
   template <typename Predicate>
@@ -44,16 +48,16 @@ class ReplicatedStore final : public JournalStore {
   }
 
   JournalConnections connections_;
-  std::set<const StreamWriter*> writers_;
+  std::set<const ChainWriter*> writers_;
 };
 
-class ReplicatedStore::Source final : public BatchSource {
+class ReplicatedStore::Source final : public ExtentSource {
  public:
   Source(ReplicatedStore& store, const std::string& stream, std::uint64_t first_index, ReadMode mode,
          std::optional<std::uint64_t> end_index = std::nullopt)
-      : store_(store), reader_(store.connect_group(stream).client, stream, first_index, mode, end_index) {}
+      : store_(store), reader_(store.connect_group(stream), stream, first_index, mode, end_index) {}
 
-  bool is_sealed() const override { return reader_.get_ending() == Ending::kSealed; }
+  CommittedPrefix get_prefix() const override { return reader_.get_prefix(); }
 
  private:
   using Ending = StreamReader::Ending;
@@ -77,10 +81,9 @@ class ReplicatedStore::Sink final : public RecordSink {
  public:
   Sink(ReplicatedStore& store, const std::string& stream, bool is_bulk)
       : store_(store),
-        group_(store.connect_group(stream)),
         is_bulk_(is_bulk),
         max_uncommitted_size_(is_bulk ? kMaxUncommittedGroupSize : kMaxUncommittedDependentSize),
-        writer_(group_.client, stream, is_bulk, choose_epoch_number(), StreamWriter::Owner::kWriter) {
+        writer_(store.connections_, stream, is_bulk, choose_epoch_number(), ChainWriter::Placement::kFixed) {
     store_.connections_.send_output();
     store_.writers_.insert(&writer_);
   }
@@ -91,13 +94,14 @@ class ReplicatedStore::Sink final : public RecordSink {
   void append_records(std::span<const ByteSpan> records) override {
     wait_until([this] {
       return writer_.get_uncommitted_size() < max_uncommitted_size_ &&
-             group_.client.uncommitted_size < kMaxUncommittedGroupSize;
+             writer_.get_group().uncommitted_size < kMaxUncommittedGroupSize;
     });
     if (writer_.is_sealed()) throw Error("cannot append to stream {}: it is sealed", writer_.get_stream());
     writer_.append_records(records);
-    group_.client.send_round();
+    writer_.get_group().send_round();
     if (!is_bulk_) store_.connections_.send_output();
-    wait_until([this] { return group_.is_output_sent(is_bulk_ ? kMaxUnsentBulkSize : 0) || !group_.has_quorum(); });
+    const GroupConnection& group = store_.connections_.get_group(writer_.get_group_index());
+    wait_until([&] { return group.is_output_sent(is_bulk_ ? kMaxUnsentBulkSize : 0) || !group.has_quorum(); });
   }
 
   void wait_for_commit() override {
@@ -107,7 +111,7 @@ class ReplicatedStore::Sink final : public RecordSink {
   void seal_stream() override {
     wait_for_commit();
     if (!writer_.is_sealed()) writer_.append_seal();
-    group_.client.send_round();
+    writer_.get_group().send_round();
     wait_for_commit();
   }
 
@@ -136,28 +140,36 @@ class ReplicatedStore::Sink final : public RecordSink {
   }
 
   ReplicatedStore& store_;
-  GroupConnection& group_;
   const bool is_bulk_;
   std::size_t max_uncommitted_size_;
-  StreamWriter writer_;
+  ChainWriter writer_;
 };
 
 std::unique_ptr<RecordSource> ReplicatedStore::open_source(const std::string& stream, std::uint64_t first_index,
                                                            ReadMode mode) {
-  for (const StreamWriter* writer : writers_) {
+  validate_stream_name(stream);
+  for (const ChainWriter* writer : writers_) {
     if (writer->get_stream() != stream) continue;
     wait_until([&] { return writer->get_phase() >= StreamWriter::Phase::kWriting; });
   }
-  auto source = std::make_unique<Source>(*this, stream, first_index, mode);
-  connections_.send_output();
-  return source;
+  return open_chain(stream, first_index, [this, mode](const std::string& extent, std::uint64_t index) {
+    auto source = std::make_unique<Source>(*this, extent, index, mode);
+    connections_.send_output();
+    return source;
+  });
 }
 
 std::vector<Bytes> ReplicatedStore::read_records(std::span<const std::string> streams, std::uint64_t index) {
-  std::deque<Source> sources;
-  for (const std::string& stream : streams) sources.emplace_back(*this, stream, index, ReadMode::kFollow, index + 1);
+  const ExtentOpener open_extent = [this](const std::string& extent, std::uint64_t extent_index) {
+    return std::make_unique<Source>(*this, extent, extent_index, ReadMode::kFollow, extent_index + 1);
+  };
+  std::vector<std::unique_ptr<RecordSource>> sources;
+  for (const std::string& stream : streams) {
+    validate_stream_name(stream);
+    sources.push_back(open_chain(stream, index, open_extent));
+  }
   std::vector<Bytes> records;
-  for (Source& source : sources) records.push_back(copy_next_record(source, streams[records.size()], index));
+  for (const auto& source : sources) records.push_back(copy_next_record(*source, streams[records.size()], index));
   return records;
 }
 
@@ -168,6 +180,7 @@ std::unique_ptr<RecordSink> ReplicatedStore::open_sink(const std::string& stream
 }
 
 std::unique_ptr<RecordSink> ReplicatedStore::start_opening_sink(const std::string& stream, StreamClass stream_class) {
+  connect_group(stream);
   return std::make_unique<Sink>(*this, stream, stream_class == StreamClass::kBulk);
 }
 

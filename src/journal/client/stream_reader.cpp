@@ -76,7 +76,10 @@ void StreamReader::handle_records(int replica_index, const RecordsReply& reply) 
     availability_time_ = kNever;
     stalled_query_count_ = 0;
   }
-  if (reply.successor == RecordsReply::Successor::kSeal) ending_ = Ending::kSealed;
+  if (reply.successor == RecordsReply::Successor::kSeal) {
+    ending_ = Ending::kSealed;
+    sealed_prefix_ = {reply.batch.end_index, reply.seal};
+  }
   if (reply.successor == RecordsReply::Successor::kLost) {
     ending_ = Ending::kLost;
     next_index_ = reply.batch.end_index;
@@ -97,7 +100,7 @@ void StreamReader::find_end() {
     const std::uint64_t length = std::max(first->get_position(), second->get_position()).length;
     end_length_ = std::min(end_length_, std::max({length, first->expected_length, second->expected_length}));
     // A reader that starts beyond the seal must still report it.
-    is_seal_expected_ = (first->get_position() > second->get_position() ? first : second)->is_sealed;
+    is_seal_expected_ = (first->get_position() > second->get_position() ? first : second)->is_sealed();
   });
   if (next_index_ >= end_length_ && !is_seal_expected_) {
     ending_ = Ending::kUnsealed;

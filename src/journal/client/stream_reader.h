@@ -1,4 +1,4 @@
-// The state machine of a stream's reader. It prefetches from one replica, and changes replica when another one has
+// The state machine of an extent's reader. It prefetches from one replica, and changes replica when another one has
 // records that the first does not deliver.
 #pragma once
 
@@ -27,6 +27,8 @@ class StreamReader final : public ClientSession {
   RecordBuffer take_batch();
   // What follows the batches that have been received.
   Ending get_ending() const { return ending_; }
+  // After any ending but kLost. Without a seal, its record_count may be as high as first_index.
+  CommittedPrefix get_prefix() const { return sealed_prefix_.value_or(CommittedPrefix{next_index_}); }
   // With Ending::kLost, the committed record that has no intact copy.
   std::uint64_t get_lost_index() const { return next_index_; }
   const std::string& get_stream() const { return stream_; }
@@ -59,6 +61,7 @@ class StreamReader final : public ClientSession {
   const std::optional<std::uint64_t> end_index_;
   std::optional<std::uint64_t> digest_;
   Ending ending_ = Ending::kNone;
+  std::optional<CommittedPrefix> sealed_prefix_;
   bool is_caught_up_ = false;                        // Only if it follows the stream.
   bool is_next_committed_ = end_index_.has_value();  // The next read then takes only the replica's own time.
   const Timestamp start_time_ = group_.environment.get_time();

@@ -1,11 +1,13 @@
 #include "journal/client/stream_writer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/counters.h"
 #include "base/error.h"
 #include "base/planted_bug.h"
 #include "journal/batch_source.h"
+#include "journal/journal_intervals.h"
 #include "journal/writer_epoch.h"
 
 namespace lomond::journal {
@@ -46,20 +48,25 @@ void StreamWriter::append_records(std::span<const ByteSpan> records) {
   set_uncommitted_size(size);
 }
 
-void StreamWriter::append_seal() {
+void StreamWriter::append_seal(Seal seal) {
   check_writable();
   LOMOND_CHECK(is_committed(), "stream {} has {} uncommitted records at its seal", stream_,
                log_.record_count - log_.commit_length);
-  log_.is_sealed = true;
+  log_.seal = seal;
   for (int index = 0; index < kReplicaCount; ++index) {
     queue_appends(index);
     group_.queues_[index].batch_deadline = 0;  // The writer may be gone before the next batch.
   }
 }
 
+bool StreamWriter::is_on_all_replicas() const {
+  const auto has_log = [this](const ReplicaProgress& replica) { return replica.flushed_length == log_.get_length(); };
+  return phase_ == Phase::kWriting && std::ranges::all_of(replicas_, has_log);
+}
+
 void StreamWriter::check_writable() const {
-  LOMOND_CHECK(phase_ == Phase::kWriting && !log_.is_sealed, "cannot append to stream {}: phase={} is_sealed={}",
-               stream_, static_cast<int>(phase_), log_.is_sealed);
+  LOMOND_CHECK(phase_ == Phase::kWriting && !is_sealed(), "cannot append to stream {}: phase={} is_sealed={}", stream_,
+               static_cast<int>(phase_), is_sealed());
 }
 
 void StreamWriter::set_uncommitted_size(std::size_t size) {
@@ -111,6 +118,10 @@ void StreamWriter::handle_state(int replica_index, const StateReply& reply) {
     stop_writing(Phase::kLost);
   } else if (fence_epoch == epoch_) {
     fenced_logs_[replica_index] = reply.state;
+    if (is_link(reply.state.seal) && (reply.state.is_seal_committed() || is_bug_planted("follow_uncommitted_link"))) {
+      linked_log_ = reply.state;
+      link_deadline_ = std::min(link_deadline_, group_.environment.get_time() + kLinkedTakeoverTimeout);
+    }
   } else if (is_writer_epoch(epoch_) && has_later_assignment(fence_epoch.number, epoch_.number)) {
     is_superseded_ = true;
     stop_writing(Phase::kFenced);
@@ -142,6 +153,13 @@ void StreamWriter::advance_state() {
     if (phase_ == Phase::kFencing) adopt_log(first_index, second_index);
   });
   commit_flushed_prefix();
+  if (phase_ < Phase::kWriting && link_deadline_ != kNever && group_.poll_deadline(link_deadline_)) {
+    ++get_counter("journal_links_without_quorum");
+    log_ = linked_log_;
+    records_ = RecordQueue(log_.record_count, log_.digest);
+    stop_writing(Phase::kLinked);
+  }
+  if (phase_ > Phase::kWriting) return;
   if (phase_ == Phase::kAdopting && group_.poll_deadline(adoption_deadline_)) {
     ++get_counter("journal_adoption_timeouts");
     adoption_timeout_ *= 2;
@@ -180,6 +198,7 @@ void StreamWriter::commit_prefix(std::uint64_t length) {
   const std::uint64_t first_index = log_.get_committed_record_count();
   log_.commit_length = std::max(log_.commit_length, length);
   ++group_.progress_count;
+  if (is_link(log_.seal) && is_committed()) return stop_writing(Phase::kLinked);
   if (on_commit_) on_commit_(records_.get_records(first_index, log_.get_committed_record_count()));
   release_records();
 }
@@ -233,7 +252,7 @@ std::optional<Append> StreamWriter::take_append(int replica_index, std::size_t m
     link.entry_time = now;
     group_.queues_[replica_index].unflushed.push_back(link);
   }
-  return Append{session_id_, log_.commit_length, batch};
+  return Append{session_id_, log_.commit_length, batch, batch.records.empty() ? log_.seal : kNoSeal};
 }
 
 }  // namespace lomond::journal

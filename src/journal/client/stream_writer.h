@@ -1,4 +1,4 @@
-// The state machine of a stream's writer: fence a quorum, adopt its greatest log, and append.
+// The state machine of an extent's writer: fence a quorum, adopt its greatest log, and append.
 #pragma once
 
 #include <functional>
@@ -15,7 +15,8 @@ class StreamWriter final : public ClientSession {
     kAdopting,
     kWriting,  // The adopted log is committed.
     kFenced,
-    kLost,  // The committed record get_record_count() has no intact copy.
+    kLost,    // The committed record get_record_count() has no intact copy.
+    kLinked,  // get_seal() is a committed link.
   };
 
   struct Status {
@@ -40,20 +41,25 @@ class StreamWriter final : public ClientSession {
   // proves that all its records are committed. GroupClient::send_round must follow.
   void append_record(ByteSpan record) { append_records({&record, 1}); }
   void append_records(std::span<const ByteSpan> records);
-  void append_seal();
+  void append_seal(Seal seal = kFinalSeal);
 
-  // `handler` is called after each commit, with its records, and when the writer stops. It must not change the writer.
+  // `handler` is called after each commit, with its records, and when the writer stops. It may only append a seal.
   void set_commit_handler(std::function<void(const RecordBatch&)> handler) { on_commit_ = std::move(handler); }
 
   Phase get_phase() const { return phase_; }
   const std::string& get_stream() const { return stream_; }
   std::uint64_t get_record_count() const { return log_.record_count; }
   std::uint64_t get_commit_length() const { return log_.commit_length; }
-  bool is_sealed() const { return log_.is_sealed; }
+  GroupClient& get_group() const { return group_; }
+  std::uint64_t get_epoch_number() const { return epoch_.number; }
+  Seal get_seal() const { return log_.seal; }
+  bool is_sealed() const { return log_.is_sealed(); }
   bool is_committed() const { return log_.commit_length == log_.get_length(); }
+  // Whether it is writing, and each replica is available and has flushed the log.
+  bool is_on_all_replicas() const;
   std::size_t get_uncommitted_size() const { return uncommitted_size_; }
   Status get_status() const {
-    return {log_.record_count, records_.get_end_digest(), phase_, log_.is_sealed, is_superseded_};
+    return {log_.record_count, records_.get_end_digest(), phase_, log_.seal == kFinalSeal, is_superseded_};
   }
 
  private:
@@ -105,6 +111,8 @@ class StreamWriter final : public ClientSession {
   StreamState adopted_log_;
   Duration adoption_timeout_ = 100 * kMillisecond;
   Timestamp adoption_deadline_ = kNever;
+  StreamState linked_log_;  // As a replica has reported it, with a committed link.
+  Timestamp link_deadline_ = kNever;
 };
 
 }  // namespace lomond::journal

@@ -4,7 +4,7 @@
 #include <shared_mutex>
 
 #include "io/event_loop.h"
-#include "journal/batch_source.h"
+#include "journal/chain_source.h"
 #include "journal/directory/journal_directory.h"
 #include "journal/journal_intervals.h"
 
@@ -60,7 +60,7 @@ class DirectoryIndex {
   std::vector<ReplicaGroup> groups_;
 };
 
-class DirectorySource final : public BatchSource {
+class DirectorySource final : public ExtentSource {
  public:
   DirectorySource(DirectoryIndex& index, const std::string& stream, std::uint64_t first_index, ReadMode mode)
       : index_(index),
@@ -69,13 +69,13 @@ class DirectorySource final : public BatchSource {
         next_index_(first_index),
         copies_(index.find_copies(stream, false)) {}
 
-  bool is_sealed() const override { return copies_ && copies_->is_sealed(); }
+  CommittedPrefix get_prefix() const override { return copies_ ? copies_->get_prefix() : CommittedPrefix(); }
   bool is_end_proven() const override { return copies_ && copies_->is_end_proven(); }
 
  private:
   std::optional<RecordBuffer> read_batch() override {
     while (!copies_ || next_index_ >= copies_->get_record_count()) {
-      if (mode_ == ReadMode::kCommitted || is_sealed()) return std::nullopt;
+      if (mode_ == ReadMode::kCommitted || get_prefix().is_sealed()) return std::nullopt;
       sleep_for(next_scan_time_ - get_monotonic_time());
       next_scan_time_ = get_monotonic_time() + kDirectoryFollowPeriod;
       copies_ = index_.find_copies(stream_, false);
@@ -119,7 +119,9 @@ class DirectoryStore final : public JournalStore {
 
   std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
                                             ReadMode mode) override {
-    return std::make_unique<DirectorySource>(*index_, stream, first_index, mode);
+    return open_chain(stream, first_index, [this, mode](const std::string& extent, std::uint64_t index) {
+      return std::make_unique<DirectorySource>(*index_, extent, index, mode);
+    });
   }
 
   std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass) override {

@@ -56,9 +56,10 @@ class StreamCopies {
   // Throws Error if the copies belong to different journals, and no two of them to the same.
   StreamCopies(const ReplicaGroup& group, const std::string& stream);
 
-  // Both describe what is provably committed, whether or not an intact copy remains.
+  // These describe what is provably committed, whether or not an intact copy remains.
+  const CommittedPrefix& get_prefix() const { return prefix_; }
   std::uint64_t get_record_count() const { return prefix_.record_count; }
-  bool is_sealed() const { return prefix_.is_sealed; }
+  bool is_sealed() const { return prefix_.is_sealed(); }
   bool is_end_proven() const { return is_end_proven_; }
 
   // The commit_length of the result includes what the other copies prove.

@@ -118,7 +118,7 @@ class LocalStore::Sink final : public RecordSink {
     Bytes frame;
     cut_frame(frame);
     store_.append_frames(frame);
-    if (!state_.is_sealed) store_.unsealed_sinks_.insert(this);
+    if (!state_.is_sealed()) store_.unsealed_sinks_.insert(this);
   }
 
   ~Sink() override {
@@ -132,7 +132,7 @@ class LocalStore::Sink final : public RecordSink {
   }
 
   void append_record(ByteSpan record) override {
-    if (state_.is_sealed) throw Error("cannot append to stream {}: it is sealed", stream_);
+    if (state_.is_sealed()) throw Error("cannot append to stream {}: it is sealed", stream_);
     // A waiting block must not grow, because damage loses all of its records.
     if (records_.get_size() >= kDefaultBlockSize) write_segment();
     records_.reserve(2 * kDefaultBlockSize);
@@ -146,11 +146,11 @@ class LocalStore::Sink final : public RecordSink {
   void wait_for_commit() override {}
   void seal_stream() override {
     // The writer of an existing seal may have been killed before its flush.
-    if (std::exchange(state_.is_sealed, true) && store_.unsealed_sinks_.empty()) store_.flush_file();
+    if (std::exchange(state_.seal, kFinalSeal) != kNoSeal && store_.unsealed_sinks_.empty()) store_.flush_file();
     finish_writing();
   }
   std::uint64_t get_record_count() const override { return records_.get_batch().end_index; }
-  bool is_sealed() const override { return state_.is_sealed; }
+  bool is_sealed() const override { return state_.is_sealed(); }
 
   void publish_records(const std::string& stream) {
     if (stream == stream_ && records_.get_size() > 0) write_segment();
@@ -209,9 +209,9 @@ class LocalStore::Sink final : public RecordSink {
   // Bulk streams that are sealed one after the other share a flush.
   void finish_writing() {
     if (!store_.unsealed_sinks_.contains(this)) return;
-    if (records_.get_size() > 0 || state_.is_sealed) write_segment();
+    if (records_.get_size() > 0 || state_.is_sealed()) write_segment();
     store_.unsealed_sinks_.erase(this);
-    if (store_.unsealed_sinks_.empty() || (state_.is_sealed && !state_.is_bulk)) store_.flush_file();
+    if (store_.unsealed_sinks_.empty() || (state_.is_sealed() && !state_.is_bulk)) store_.flush_file();
   }
 
   LocalStore& store_;

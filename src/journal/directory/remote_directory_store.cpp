@@ -3,7 +3,7 @@
 #include <bitset>
 
 #include "io/server_key.h"
-#include "journal/batch_source.h"
+#include "journal/chain_source.h"
 #include "journal/journal_intervals.h"
 
 namespace lomond {
@@ -23,7 +23,7 @@ constexpr Duration kAbsentStreamTimeout = kSecond;
 
 }  // namespace
 
-class RemoteDirectoryStore::Source final : public BatchSource {
+class RemoteDirectoryStore::Source final : public ExtentSource {
  public:
   Source(RemoteDirectoryStore& store, const std::string& stream, std::uint64_t first_index)
       : store_(store), group_index_(store.groups_.find_group(stream)), request_{stream, {}, first_index} {
@@ -34,7 +34,7 @@ class RemoteDirectoryStore::Source final : public BatchSource {
   Source& operator=(const Source&) = delete;
   ~Source() override { --store_.source_count_; }
 
-  bool is_sealed() const override { return prefix_.is_sealed; }
+  CommittedPrefix get_prefix() const override { return prefix_; }
   bool is_end_proven() const override { return is_end_proven_; }
   bool is_bulk() const { return request_.proven_state.is_bulk; }
 
@@ -72,17 +72,17 @@ class RemoteDirectoryStore::Source final : public BatchSource {
           std::ranges::none_of(states, &StreamState::is_created))
         schedule.max_last_reply_timeout = kAbsentStreamTimeout;
       // Otherwise the third replica counts too, because the two others may have been restored from a backup.
-      return prefix_.is_sealed && (copy.state.is_seal_committed() || reply_count >= kReadQuorumSize);
+      return prefix_.is_sealed() && (copy.state.is_seal_committed() || reply_count >= kReadQuorumSize);
     };
     const auto failures = store_.query_group(group_index_, CopyStateRequest{request_.stream}, schedule, add_state);
     // A single replica that was not shut down may have failed long before the others.
-    if (failures && !prefix_.is_sealed && reply_count < kReadQuorumSize && shut_down_count == 0) {
+    if (failures && !prefix_.is_sealed() && reply_count < kReadQuorumSize && shut_down_count == 0) {
       throw Error("stream {} has neither a sealed copy nor two readable replicas{}", request_.stream, *failures);
     }
     const auto longest = std::ranges::max_element(states, {}, &StreamState::commit_length);
     request_.proven_state = *longest;
     replica_index_ = static_cast<int>(longest - states.begin());
-    if (prefix_.is_sealed) preferred_index = replica_index_;
+    if (prefix_.is_sealed()) preferred_index = replica_index_;
   }
 
   std::optional<RecordBuffer> read_batch() override {
@@ -132,7 +132,11 @@ RemoteDirectoryStore::RemoteDirectoryStore(StreamGroups groups, const SecretKey&
 std::unique_ptr<RecordSource> RemoteDirectoryStore::open_source(const std::string& stream, std::uint64_t first_index,
                                                                 ReadMode mode) {
   LOMOND_CHECK(mode == ReadMode::kCommitted, "stream={} was opened in mode={}", stream, static_cast<int>(mode));
-  return std::make_unique<Source>(*this, stream, first_index);
+  return open_chain(stream, first_index, std::bind_front(&RemoteDirectoryStore::open_extent, this));
+}
+
+std::unique_ptr<ExtentSource> RemoteDirectoryStore::open_extent(const std::string& extent, std::uint64_t first_index) {
+  return std::make_unique<Source>(*this, extent, first_index);
 }
 
 std::unique_ptr<RecordSink> RemoteDirectoryStore::open_sink(const std::string& stream, StreamClass) {
@@ -151,6 +155,7 @@ std::set<std::string> RemoteDirectoryStore::list_streams(const std::string& excl
     const auto failures = query_group(group_index, StreamNamesRequest{excluded_prefix}, {}, add_names);
     if (failures && reply_count == 0) throw Error("journal group {} has no readable replica{}", group_index, *failures);
   }
+  std::erase_if(names, [](const std::string& name) { return find_linked_group(name).has_value(); });
   return names;
 }
 

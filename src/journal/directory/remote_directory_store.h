@@ -5,6 +5,7 @@
 #include <set>
 
 #include "io/channel.h"
+#include "journal/chain_source.h"
 #include "journal/directory/directory_protocol.h"
 #include "journal/directory/directory_store.h"
 
@@ -40,6 +41,7 @@ class RemoteDirectoryStore final : public JournalStore {
   std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
                                             ReadMode mode) override;
   std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) override;
+  std::unique_ptr<journal::ExtentSource> open_extent(const std::string& extent, std::uint64_t first_index);
   std::set<std::string> list_streams(const std::string& excluded_prefix);
   StreamClass get_stream_class(const std::string& stream);
   std::size_t get_group_count() const { return groups_.group_count; }

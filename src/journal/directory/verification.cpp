@@ -14,11 +14,13 @@ using namespace journal;
 
 // Each keeps one server of a remote group busy.
 constexpr std::size_t kRemoteCheckThreadCount = 8;
+constexpr std::size_t kMaxConcurrentGroupCount = 32;
 
+// Of one extent.
 struct StreamVerification {
-  std::uint64_t record_count = 0;
+  std::string name;
+  CommittedPrefix prefix;
   std::uint64_t record_bytes = 0;
-  bool is_sealed = false;
   std::optional<std::string> error;
   std::array<std::optional<std::string>, kReplicaCount> copy_defects;  // The first of each copy.
 };
@@ -72,14 +74,14 @@ void add_missing_seal(const std::string& replica_name, const std::string& stream
 }
 
 StreamVerification verify_stream(const ReplicaGroup& group, const std::string& stream) {
-  StreamVerification result;
+  StreamVerification result{stream};
   try {
     const StreamCopies copies(group, stream);
-    result = {.record_count = copies.get_record_count(), .is_sealed = copies.is_sealed()};
+    result.prefix = copies.get_prefix();
     if (copies.get_foreign_copy_index()) throw make_unrelated_copies_error(stream);
     compare_copies(copies, stream, result);
     for (std::size_t index = 0; index < group.size(); ++index) {
-      if (result.is_sealed && !copies.get_state(index).is_sealed)
+      if (copies.is_sealed() && !copies.get_state(index).is_sealed())
         add_missing_seal(group[index].path, stream, result.copy_defects[index]);
     }
   } catch (const Error& error) {
@@ -91,7 +93,7 @@ StreamVerification verify_stream(const ReplicaGroup& group, const std::string& s
 // Each server verifies the hash chain of its copy, so equal digests show equal records without a transfer.
 StreamVerification verify_remote_stream(RemoteDirectoryStore& store, std::size_t first_replica,
                                         const std::string& stream) {
-  StreamVerification result;
+  StreamVerification result{stream};
   const auto query_copies = [&]<typename Reply>(const DirectoryRequest& request, std::span<Reply> replies) {
     for (std::size_t index = 0; index < replies.size(); ++index) {
       try {
@@ -105,9 +107,7 @@ StreamVerification verify_remote_stream(RemoteDirectoryStore& store, std::size_t
   std::vector<CopyStateReply> copies(kReplicaCount);
   query_copies(CopyStateRequest{stream}, std::span(copies));
   const std::array states{&copies[0].state, &copies[1].state, &copies[2].state};
-  const CommittedPrefix prefix = prove_commits(states);
-  result.record_count = prefix.record_count;
-  result.is_sealed = prefix.is_sealed;
+  const CommittedPrefix& prefix = result.prefix = prove_commits(states);
   std::vector<CopyCheckReply> checks(kReplicaCount);
   query_copies(CopyCheckRequest{stream, *std::ranges::max(states, {}, &StreamState::commit_length)}, std::span(checks));
   try {
@@ -117,12 +117,12 @@ StreamVerification verify_remote_stream(RemoteDirectoryStore& store, std::size_t
       const CopyCheckReply& check = checks[index];
       if (check.record_count == checks[next_index].record_count && check.digest != checks[next_index].digest)
         throw make_disagreement_error(stream, 0, check.record_count);
-      if (result.is_sealed && !states[index]->is_sealed)
+      if (prefix.is_sealed() && !states[index]->is_sealed())
         add_missing_seal(fmt::format("journal-{}", first_replica + index), stream, result.copy_defects[index]);
     }
     // Copies that are each damaged can still have every record between them.
     if (std::ranges::max(checks, {}, &CopyCheckReply::record_count).record_count < prefix.record_count) {
-      for (const auto source = store.open_source(stream, 0, ReadMode::kCommitted); source->read_record();) {
+      for (const auto source = store.open_extent(stream, 0); source->read_record();) {
       }
     }
   } catch (const Error& error) {
@@ -191,9 +191,9 @@ void add_group(const GroupVerification& group, JournalVerification& totals) {
     totals.disk_bytes += files.disk_bytes;
   }
   for (const StreamVerification& result : group.streams) {
-    ++totals.stream_count;
-    totals.sealed_stream_count += result.is_sealed;
-    totals.record_count += result.record_count;
+    totals.stream_count += !find_linked_group(result.name);
+    totals.sealed_stream_count += result.prefix.seal == kFinalSeal;
+    totals.record_count += result.prefix.record_count;
     totals.record_bytes += result.record_bytes;
     if (result.error) totals.errors.push_back(*result.error);
   }
@@ -206,28 +206,46 @@ void add_group(const GroupVerification& group, JournalVerification& totals) {
   }
 }
 
+// A writer creates an extent on all its replicas before it links to it.
+void check_links(const std::vector<GroupVerification>& groups, JournalVerification& totals) {
+  std::set<std::string_view> names;
+  for (const GroupVerification& group : groups) {
+    for (const StreamVerification& extent : group.streams) names.insert(extent.name);
+  }
+  for (const GroupVerification& group : groups) {
+    for (const StreamVerification& extent : group.streams) {
+      if (!is_link(extent.prefix.seal)) continue;
+      if (const std::string next = get_linked_extent(extent.name, extent.prefix.seal); !names.contains(next))
+        totals.errors.push_back(fmt::format("stream {} continues in {}, which no replica has", extent.name, next));
+    }
+  }
+}
+
 }  // namespace
 
 JournalVerification verify_journal(const Path& journal_directory, const JournalIdentity& identity) {
   JournalVerification totals;
   std::vector<ReplicaGroup> groups = find_replica_groups(journal_directory, identity);
   if (groups.empty()) totals.errors.push_back(fmt::format("{} contains no replica", journal_directory.string()));
+  std::vector<GroupVerification> results;
   for (ReplicaGroup& group : groups) {
     try {
-      add_group(verify_group(group), totals);
+      add_group(results.emplace_back(verify_group(group)), totals);
     } catch (const Error& error) {
       totals.errors.emplace_back(error.what());
     }
   }
+  check_links(results, totals);
   return totals;
 }
 
 JournalVerification verify_remote_journal(const RemoteStoreOpener& open_store) {
   std::vector<GroupVerification> groups(open_store()->get_group_count());
-  run_in_parallel(groups.size(), groups.size(),
+  run_in_parallel(groups.size(), kMaxConcurrentGroupCount,
                   [&](std::size_t index) { groups[index] = verify_remote_group(open_store, index * kReplicaCount); });
   JournalVerification totals;
   for (const GroupVerification& group : groups) add_group(group, totals);
+  check_links(groups, totals);
   return totals;
 }
 

@@ -38,7 +38,8 @@ struct AdoptRequest {
 struct Append {
   SessionId session_id;
   std::uint64_t commit_length;
-  RecordBatch batch;  // Empty for the seal.
+  RecordBatch batch;
+  Seal seal = kNoSeal;  // Set if the batch is empty.
 };
 
 // The records of any number of a client's writers.
@@ -118,6 +119,7 @@ struct RecordsReply {
   SessionId session_id;
   RecordBatch batch;
   Successor successor;  // What follows the batch.
+  Seal seal = kNoSeal;  // With Successor::kSeal.
 };
 
 // The replica can answer a ReadRequest for first_index.

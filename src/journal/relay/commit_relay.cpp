@@ -112,11 +112,11 @@ class CommitRelay::Implementation final : RelayEnvironment {
     peers_.erase(peer.socket.get());
   }
 
-  GroupClient& get_group(const std::string& stream) override { return connections_.get_group(stream).client; }
+  GroupRouter& get_router() override { return connections_; }
 
   void flush_output() override { get_loop().run_due_timers(); }
 
-  void publish_commit(MailboxIndex index, const RecordBatch& records, const StreamWriter& writer) override {
+  void publish_commit(MailboxIndex index, const RecordBatch& records, const ChainWriter& writer) override {
     using enum StreamTail::State;
     const Peer& peer = *writers_[index];
     const StreamWriter::Status status = writer.get_status();

@@ -14,29 +14,38 @@ constexpr std::size_t kMaxRepliesPerPass = 16;
 }  // namespace
 
 MailboxIndex MailboxRelay::add_mailbox(RelayMailbox& mailbox, const std::string& stream, std::uint64_t epoch_number) {
-  GroupClient& group_client = environment_.get_group(stream);
   const auto index = static_cast<MailboxIndex>(std::ranges::find_if(clients_, std::logical_not()) - clients_.begin());
   if (index == kMaxMailboxCount) throw Error("the relay already has {} writers", index);
   if (index == clients_.size()) clients_.emplace_back();
+  auto new_client = std::make_unique<Client>(index, mailbox);
+  new_client->writer.emplace(environment_.get_router(), stream, false, epoch_number, ChainWriter::Placement::kMovable);
+  Client& client = *(clients_[index] = std::move(new_client));
+  join_group(client);
+  mailbox.request = RelayRequest::kOpen;
+  client.writer->set_commit_handler([this, &client](const RecordBatch& records) { handle_commit(client, records); });
+  return index;
+}
+
+void MailboxRelay::join_group(Client& client) {
+  GroupClient& group_client = client.writer->get_group();
   auto group = std::ranges::find(groups_, &group_client, [](const auto& known) { return &known->client; });
   if (group == groups_.end()) {
     group = groups_.insert(group,
                            std::make_unique<Group>(Group{group_client, RoundPolicy(!group_client.has_shared_disk())}));
   }
   ++(*group)->mailbox_count;
-  clients_[index] = std::make_unique<Client>(index, mailbox, **group);
-  Client& client = *clients_[index];
-  mailbox.request = RelayRequest::kOpen;
-  client.writer.emplace(group_client, stream, false, epoch_number, StreamWriter::Owner::kWriter);
-  client.writer->set_commit_handler([this, &client](const RecordBatch& records) { handle_commit(client, records); });
-  return index;
+  client.group = group->get();
+}
+
+void MailboxRelay::leave_group(Client& client) {
+  client.group->policy.remove_writer(client);
+  --client.group->mailbox_count;
+  std::erase_if(groups_, [](const auto& group) { return group->mailbox_count == 0; });
 }
 
 void MailboxRelay::remove_mailbox(MailboxIndex index) {
   const std::unique_ptr<Client> client = std::move(clients_[index]);
-  client->group.policy.remove_writer(*client);
-  --client->group.mailbox_count;
-  std::erase_if(groups_, [](const auto& group) { return group->mailbox_count == 0; });
+  leave_group(*client);
   std::erase(committed_clients_, client.get());
   std::erase(replies_, client.get());
 }
@@ -56,7 +65,11 @@ void MailboxRelay::run_pass(Timestamp now) {
   }
   if (!committed_clients_.empty()) {
     for (Client* client : committed_clients_) {
-      client->group.policy.handle_commit(*client, now, client->group.client.get_commit_latency());
+      if (client->writer && &client->writer->get_group() != &client->group->client) {
+        leave_group(*client);
+        join_group(*client);
+      }
+      client->group->policy.handle_commit(*client, now, client->group->client.get_commit_latency());
       replies_.push_back(client);
     }
     committed_clients_.clear();
@@ -91,7 +104,7 @@ void MailboxRelay::read_request(Client& client, Timestamp now) {
   if (client.state != State::kIdle || request == RelayRequest::kNone) return;
   if (request == RelayRequest::kRecordEnd) {
     client.state = State::kWaitingForRound;
-    client.group.policy.add_record(client, client.mailbox.progress, now);
+    client.group->policy.add_record(client, client.mailbox.progress, now);
     if (++period_request_count_ > 2 * clients_.size()) {
       min_progress_ = {kBackgroundProgress, min_progress_[0]};
       period_request_count_ = 0;
@@ -107,7 +120,7 @@ void MailboxRelay::read_request(Client& client, Timestamp now) {
     return queue_reply(client);
   }
   client.writer->append_seal();
-  client.group.client.send_round();
+  client.group->client.send_round();
 }
 
 // Returns false, and queues the reply, if the stream cannot take the request.
@@ -140,7 +153,7 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
 }
 
 void MailboxRelay::handle_commit(Client& client, const RecordBatch& records) {
-  const StreamWriter& writer = *client.writer;
+  const ChainWriter& writer = *client.writer;
   environment_.publish_commit(client.index, records, writer);
   const bool is_finished = writer.is_committed() || writer.get_phase() != StreamWriter::Phase::kWriting;
   if (client.state == State::kCommitting && is_finished) queue_reply(client);

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "journal/client/chain_writer.h"
 #include "journal/relay/relay_mailbox.h"
 #include "journal/relay/round_policy.h"
 
@@ -12,11 +13,11 @@ namespace lomond::journal {
 class RelayEnvironment {
  public:
   virtual ~RelayEnvironment() = default;
-  virtual GroupClient& get_group(const std::string& stream) = 0;
+  virtual GroupRouter& get_router() = 0;
   // Sends the messages of a round before any writer is woken.
   virtual void flush_output() = 0;
   // Called for each commit, with its records, and when the stream's writer stops.
-  virtual void publish_commit(MailboxIndex index, const RecordBatch& records, const StreamWriter& writer) = 0;
+  virtual void publish_commit(MailboxIndex index, const RecordBatch& records, const ChainWriter& writer) = 0;
   // The mailbox has its reply. `slack` is how far its writer is ahead of the slowest one, in units of progress.
   virtual void wake_writer(MailboxIndex index, double slack) = 0;
 };
@@ -45,17 +46,19 @@ class MailboxRelay {
   enum class State : std::uint8_t { kIdle, kWaitingForRound, kCommitting, kWaitingForReply };
 
   struct Client : RoundPolicy::Writer {
-    Client(MailboxIndex index, RelayMailbox& mailbox, Group& group) : index(index), mailbox(mailbox), group(group) {}
+    Client(MailboxIndex index, RelayMailbox& mailbox) : index(index), mailbox(mailbox) {}
 
     MailboxIndex index;
     RelayMailbox& mailbox;
-    Group& group;
+    Group* group = nullptr;  // That of its writer, as of the last reply.
     State state = State::kCommitting;
     Bytes record_parts;
-    std::optional<StreamWriter> writer;  // An invalid request ends it.
+    std::optional<ChainWriter> writer;  // An invalid request ends it.
   };
 
   std::span<std::atomic<std::uint64_t>> get_request_bits() const;
+  void join_group(Client& client);
+  void leave_group(Client& client);
   void read_request(Client& client, Timestamp now);
   bool accept_request(Client& client, std::size_t payload_size);
   void send_round(Group& group, Timestamp now);

@@ -146,8 +146,11 @@ class RelayedWriter {
     if (status.phase != StreamWriter::Phase::kWriting) return end_request(status);
     if (status.record_count == status_.record_count && !status.is_sealed) return start_request(request_, record);
     const bool is_seal = request_ == RelayRequest::kSeal;
-    const std::uint64_t expected_digest = is_seal ? status_.digest : hash_bytes(record, status_.digest);
-    if (status.is_sealed != is_seal || status.digest != expected_digest) status.phase = StreamWriter::Phase::kFenced;
+    // The record may be the first of an extent.
+    const bool has_request =
+        status.record_count == status_.record_count + (is_seal ? 0 : 1) &&
+        (is_seal || status.digest == hash_bytes(record, status_.digest) || status.digest == hash_bytes(record, 0));
+    if (status.is_sealed != is_seal || !has_request) status.phase = StreamWriter::Phase::kFenced;
     end_request(status);
   }
 

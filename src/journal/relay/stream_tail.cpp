@@ -87,6 +87,7 @@ std::optional<RecordBuffer> StreamTail::read_records(std::uint64_t first_index) 
     if (!is_retained(read_offset_) || entry.first_index > first_index) break;
     const std::uint64_t end_index = entry.first_index + entry.record_count;
     if (end_index > first_index) {
+      if (records && entry.first_digest == 0) break;  // Each extent has its own hash chain.
       entry_records_.resize(entry.size);
       read_bytes(read_offset_ + sizeof(entry), entry_records_.data(), entry.size);
       if (!is_retained(read_offset_)) break;

@@ -90,7 +90,7 @@ void Replica::handle_tick() {
 bool Replica::is_tick_needed() const { return !changed_streams_.empty() || !lagging_streams_.empty(); }
 
 void Replica::mark_changed(Stream& stream, bool is_urgent) {
-  if (is_urgent || stream.state.is_bulk || stream.state.is_sealed) {
+  if (is_urgent || stream.state.is_bulk || stream.state.is_sealed()) {
     urgent_streams_.push_back(stream.stored.index);
   } else if (!std::exchange(stream.is_changed, true)) {
     changed_streams_.push_back(stream.stored.index);
@@ -155,6 +155,8 @@ void Replica::append_batch(Stream& stream, const Append& append) {
   const Epoch epoch = stream.writer->epoch;
   LOMOND_CHECK(epoch == state.fence_epoch, "stream {}: the writer's epoch={} differs from fence_epoch={}",
                stream.stored.log.name, epoch.number, state.fence_epoch.number);
+  if (batch.records.empty() == (append.seal == kNoSeal))
+    throw Error("an append has seal={} and {} bytes of records", append.seal, batch.records.size());
   stream.transfer_due_tick = tick_ + kTransferDelayTicks;
   if (LogPosition{epoch, batch.end_index + (batch.records.empty() ? 1 : 0)} <= position) return;
   if (LogPosition{epoch, batch.first_index} > position || storage_.is_backlog_full()) {
@@ -163,7 +165,7 @@ void Replica::append_batch(Stream& stream, const Append& append) {
   verify_batch(batch);
   // A peer may have supplied the start of the batch.
   Storage::write_batch(stream.stored, slice_batch(batch, position.length, batch.end_index));
-  state.is_sealed = batch.records.empty();
+  state.seal = append.seal;
   state.commit_length = std::max(state.commit_length, std::min(append.commit_length, batch.end_index));
   save_stream(stream);
 }
@@ -202,7 +204,7 @@ void Replica::handle_message(ConnectionId connection_id, const ReadRequest& requ
   Stream& stream = get_stream(request.stream);
   clients_[connection_id].sessions[request.session_id] = &stream;
   close_session(stream, read.key);
-  const bool is_deferred = request.is_batched && stream.is_changed && !stream.state.is_sealed;
+  const bool is_deferred = request.is_batched && stream.is_changed && !stream.state.is_sealed();
   if (is_deferred || !answer_read(stream, read)) stream.waiting_reads.push_back(read);
 }
 
@@ -213,9 +215,9 @@ bool Replica::answer_read(const Stream& stream, const WaitingRead& read) {
   const std::uint64_t end_index = state.get_committed_record_count();
   const auto successor = state.is_seal_committed() ? kSeal : is_lost(stream) ? kLost : kUncommitted;
   if (read.first_index >= end_index && successor == kUncommitted) return false;
-  const auto send_records = [this, key = read.key, end_index, successor](const RecordBatch& batch) {
+  const auto send_records = [this, key = read.key, end_index, successor, seal = state.seal](const RecordBatch& batch) {
     network_.send_reply(key.first,
-                        RecordsReply{key.second, batch, batch.end_index < end_index ? kCommitted : successor});
+                        RecordsReply{key.second, batch, batch.end_index < end_index ? kCommitted : successor, seal});
   };
   if (read.max_size == 0) {
     network_.send_reply(read.key.first, AvailabilityReply{read.key.second, read.first_index});
@@ -265,7 +267,7 @@ void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBa
                stream.stored.log.name, common_length, state.commit_length);
   if (common_length < state.get_length()) ++get_counter("journal_tail_truncations");
   Storage::write_batch(stream.stored, batch);
-  state.is_sealed = source.is_sealed && batch.end_index == source.record_count;
+  state.seal = batch.end_index == source.record_count ? source.seal : kNoSeal;
   state.history = source.history;
   while (!state.history.empty() && state.history.back().length > state.get_length()) state.history.pop_back();
   merge_commit_length(state, source);

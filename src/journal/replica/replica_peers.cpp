@@ -94,7 +94,7 @@ void Replica::send_gossip(const std::vector<std::size_t>& stream_indices) {
   for (const std::size_t index : stream_indices) {
     Stream& stream = streams_[index];
     const StreamState& state = stream.state;
-    if (std::exchange(stream.needs_full_report, false) || !state.is_created() || state.is_sealed ||
+    if (std::exchange(stream.needs_full_report, false) || !state.is_created() || state.is_sealed() ||
         stream.vote.epoch != state.fence_epoch) {
       gossip.reports.push_back(make_report(stream));
     } else {

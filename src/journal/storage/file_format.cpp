@@ -13,7 +13,7 @@ namespace lomond::journal {
 namespace {
 
 constexpr std::uint32_t kMagic = 0x4C4A4D4C;  // "LMJL"
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
 constexpr std::size_t kMaxPartSize = UINT32_MAX;
 constexpr std::size_t kTypicalHeaderAndMetadataSize = 512;
 constexpr int kCompressionLevel = 1;
@@ -75,8 +75,8 @@ std::optional<Frame> read_frame(const Disk& disk, FileId file, std::uint64_t off
   const std::size_t size = sizeof(header) + header.metadata_size;
   if (size > bytes.size() && offset + size <= disk.get_size(file)) bytes = disk.read_bytes(file, offset, size);
   if (size > bytes.size() || compute_checksum({bytes.data(), size}) != header.checksum) return std::nullopt;
-  if (header.version != kFormatVersion) {
-    throw InputError("{} has format version {}; expected {}", disk.get_path(file), header.version, kFormatVersion);
+  if (header.version == 0 || header.version > kFormatVersion) {
+    throw InputError("{} has format version {}; expected 1 to {}", disk.get_path(file), header.version, kFormatVersion);
   }
   bytes.resize(size);
   bytes.erase(bytes.begin(), bytes.begin() + sizeof(header));

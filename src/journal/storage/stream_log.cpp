@@ -56,7 +56,7 @@ std::shared_ptr<const Segment> StreamLog::cut_segment() {
   if (size > 0) blocks_.push_back({start.index, 0, size, segment});
   reset_tail(state.record_count, state.digest);
   // The next block is probably as large. Growing to that size would copy the tail about ten times.
-  if (!state.is_bulk && !state.is_sealed) tail_.reserve(std::min(size, kDefaultBlockSize) * 9 / 8);
+  if (!state.is_bulk && !state.is_sealed()) tail_.reserve(std::min(size, kDefaultBlockSize) * 9 / 8);
   return segment;
 }
 

@@ -112,35 +112,58 @@ class CheckedWriter {
 class CheckedReader {
  public:
   CheckedReader(ClientNode& client, StreamOracle& oracle, std::uint64_t first_index, ReadMode mode)
-      : reader_(client.group, oracle.name, first_index, mode),
+      : CheckedReader(SimulatedRouter({&client}), oracle, first_index, mode) {}
+
+  CheckedReader(SimulatedRouter router, StreamOracle& oracle, std::uint64_t first_index, ReadMode mode)
+      : router_(std::move(router)),
+        cursor_{oracle.name},
+        mode_(mode),
         oracle_(oracle),
         initial_length_(oracle.get_length()),
-        next_index_(first_index) {}
+        next_index_(first_index) {
+    open_extent();
+  }
 
   std::uint64_t get_next_index() const { return next_index_; }
 
   // Returns true at the end.
   bool check_progress() {
     using enum StreamReader::Ending;
-    while (reader_.has_batch()) {
-      const RecordBuffer records = reader_.take_batch();
-      if (records.get_batch().first_index != next_index_) {
-        throw SafetyViolation("stream {}: a reader got record {}; expected {}", oracle_.name,
-                              records.get_batch().first_index, next_index_);
+    while (reader_->has_batch()) {
+      const RecordBuffer records = reader_->take_batch();
+      RecordBatch batch = records.get_batch();
+      batch.first_index += cursor_.first_index;
+      batch.end_index += cursor_.first_index;
+      if (batch.first_index != next_index_) {
+        throw SafetyViolation("stream {}: a reader got record {}; expected {}", oracle_.name, batch.first_index,
+                              next_index_);
       }
-      oracle_.observe_batch(records.get_batch());
-      next_index_ = records.get_batch().end_index;
+      oracle_.observe_batch(batch);
+      next_index_ = batch.end_index;
     }
-    const StreamReader::Ending ending = reader_.get_ending();
+    const StreamReader::Ending ending = reader_->get_ending();
     if (ending == kNone) return false;
     if (ending == kLost) throw SafetyViolation("stream {}: a reader reports a loss", oracle_.name);
+    if (const CommittedPrefix prefix = reader_->get_prefix(); is_link(prefix.seal)) {
+      cursor_.follow_link(prefix.seal, prefix.record_count);
+      open_extent();
+      return false;
+    }
     oracle_.require_length("a reader", next_index_ + (ending == kSealed ? 1 : 0), initial_length_);
     oracle_.observe_length(next_index_, ending == kSealed);
     return true;
   }
 
  private:
-  StreamReader reader_;
+  void open_extent() {
+    reader_ = std::make_unique<StreamReader>(router_.get_client(router_.find_group(cursor_.extent)), cursor_.extent,
+                                             cursor_.get_extent_index(next_index_), mode_);
+  }
+
+  SimulatedRouter router_;
+  ExtentCursor cursor_;
+  ReadMode mode_;
+  std::unique_ptr<StreamReader> reader_;
   StreamOracle& oracle_;
   std::uint64_t initial_length_;
   std::uint64_t next_index_;
@@ -166,7 +189,7 @@ class CheckedDiskReader {
         oracle.observe_batch(records->get_batch());
         index = records->get_batch().end_index;
       }
-      complete_count += index >= oracle.record_count && copies.get_state(copy_index).is_sealed >= oracle.is_sealed;
+      complete_count += index >= oracle.record_count && copies.get_state(copy_index).is_sealed() >= oracle.is_sealed;
     }
     return complete_count;
   }

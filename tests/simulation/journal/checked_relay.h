@@ -16,8 +16,8 @@ class CheckedRelay final : RelayEnvironment {
     double step_size = 0;
   };
 
-  CheckedRelay(Simulator& simulator, ClientNode& client) : simulator_(simulator), client_(client) {
-    client.on_event = [this] { schedule_pass(0); };
+  CheckedRelay(Simulator& simulator, SimulatedRouter& router) : simulator_(simulator), router_(router) {
+    for (ClientNode* client : router.clients) client->on_event = [this] { schedule_pass(0); };
   }
 
   void add_session(StreamOracle& oracle, Workload workload) {
@@ -60,9 +60,13 @@ class CheckedRelay final : RelayEnvironment {
       if (time != pass_time_) return;
       pass_time_ = kNever;
       const Timestamp now = simulator_.get_time();
-      if (client_.group.get_wakeup_time() <= now) client_.group.handle_wakeup();
+      for (ClientNode* client : router_.clients) {
+        if (client->group.get_wakeup_time() <= now) client->group.handle_wakeup();
+      }
       relay_.run_pass(now);
-      schedule_pass(std::min(relay_.prepare_sleep(now), client_.group.get_wakeup_time()));
+      Timestamp due_time = relay_.prepare_sleep(now);
+      for (const ClientNode* client : router_.clients) due_time = std::min(due_time, client->group.get_wakeup_time());
+      schedule_pass(due_time);
     });
   }
 
@@ -81,10 +85,10 @@ class CheckedRelay final : RelayEnvironment {
     if (doorbell_.announce_request(session.index, progress)) schedule_pass(0);
   }
 
-  GroupClient& get_group(const std::string& /*stream*/) override { return client_.group; }
+  GroupRouter& get_router() override { return router_; }
   void flush_output() override {}
 
-  void publish_commit(MailboxIndex index, const RecordBatch& records, const StreamWriter& /*writer*/) override {
+  void publish_commit(MailboxIndex index, const RecordBatch& records, const ChainWriter& /*writer*/) override {
     sessions_.at(index)->oracle.observe_batch(records);
   }
 
@@ -97,7 +101,8 @@ class CheckedRelay final : RelayEnvironment {
   }
 
   Simulator& simulator_;
-  ClientNode& client_;
+  SimulatedRouter& router_;
+  ClientNode& client_ = *router_.clients.front();  // Its pauses apply to the relay.
   RelayDoorbell doorbell_;
   std::map<MailboxIndex, std::shared_ptr<Session>> sessions_;
   MailboxRelay relay_{*this, doorbell_};

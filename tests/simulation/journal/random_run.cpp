@@ -4,29 +4,24 @@
 
 #include "journal/journal_intervals.h"
 #include "tests/simulation/journal/checked_relay.h"
+#include "tests/simulation/journal/faulty_group.h"
 
 namespace lomond::journal {
 namespace {
 
 constexpr Duration kFaultPhaseDuration = 1500 * kMillisecond;
-constexpr Duration kMaxFaultDuration = 400 * kMillisecond;
 constexpr Duration kProgressTimeout = 60 * kSecond;
 
-class RandomRun {
+class RandomRun : FaultyGroup {
  public:
   RandomRun(std::uint64_t seed, AppendMode append_mode)
-      : append_mode_(append_mode), cluster_(seed, append_mode == AppendMode::kRelayed) {
+      : FaultyGroup(seed, append_mode == AppendMode::kRelayed), append_mode_(append_mode) {
     simulator_.max_network_delay = kMillisecond + simulator_.draw_delay(20 * kMillisecond);
-    for (const Action fault :
-         {&RandomRun::crash_replica, &RandomRun::crash_all_replicas, &RandomRun::interrupt_disk_change,
-          &RandomRun::shut_down_replica, &RandomRun::damage_disk, &RandomRun::damage_disk, &RandomRun::pause_node,
-          &RandomRun::block_direction, &RandomRun::block_direction, &RandomRun::isolate_node,
-          &RandomRun::reset_connection, &RandomRun::change_disk_speed}) {
-      if (random_.draw_boolean(0.6)) faults_.push_back(fault);
-    }
+    for (const Fault fault : draw_faults()) faults_.push_back(fault);
     if (append_mode == AppendMode::kSingleRecords) return;
     if (append_mode == AppendMode::kRelayed) {
-      for (ClientNode& client : cluster_.clients) relays_.emplace_back(simulator_, client);
+      for (ClientNode& client : cluster_.clients)
+        relays_.emplace_back(simulator_, routers_.emplace_back(std::vector{&client}));
       while (oracles_.size() < 8) oracles_.push_back({fmt::format("stream-{}", oracles_.size())});
       faults_.insert(faults_.end(), {&RandomRun::stall_disk, &RandomRun::cut_pair, &RandomRun::kill_session});
     }
@@ -94,13 +89,6 @@ class RandomRun {
     }
   }
 
-  template <typename Container>
-  typename Container::reference draw_element(Container& container) {
-    return *std::next(container.begin(), static_cast<int>(random_.draw_below(container.size())));
-  }
-
-  Duration draw_fault_duration() { return static_cast<Duration>(random_.draw_below(kMaxFaultDuration)); }
-
   void run_fault_phase() {
     const double fault_probability = 0.01 + 0.1 * random_.draw_fraction();
     const double takeover_probability = 0.06 * random_.draw_fraction();
@@ -108,7 +96,7 @@ class RandomRun {
     while (simulator_.get_time() < end_time) {
       simulator_.run_for(simulator_.draw_delay(30 * kMillisecond));
       check_clients();
-      if (damaged_replica_ != nullptr && damaged_replica_->is_serving()) damaged_replica_ = nullptr;
+      check_recovery();
       if (!faults_.empty() && random_.draw_boolean(fault_probability)) (this->*draw_element(faults_))();
       if (random_.draw_boolean(writers_.size() < 2 ? 0.5 : takeover_probability)) open_writer();
       if (random_.draw_boolean(0.05)) open_reader();
@@ -224,106 +212,16 @@ class RandomRun {
   }
 
   void kill_session() { draw_element(relays_).kill_first_session(); }
-  void stall_disk() {
-    draw_element(cluster_.replicas).disk_stalled_until = simulator_.get_time() + draw_fault_duration();
-  }
-
-  void cut_pair() {
-    const std::array indices = {random_.draw_below(kReplicaCount), random_.draw_below(kNodeCount)};
-    const Duration duration = draw_fault_duration();
-    block_messages(indices[0], indices[1], duration);
-    block_messages(indices[1], indices[0], duration);
-  }
-
-  void restart_replica(ReplicaNode& replica) {
-    if (!replica.is_running() && &replica != lost_replica_) replica.start();
-  }
-  void lose_replica() {
-    if (lost_replica_ != nullptr) return;
-    lost_replica_ = &draw_element(cluster_.replicas);
-    lost_replica_->crash();
-  }
-  void crash_replica() { draw_element(cluster_.replicas).crash(); }
-  void crash_all_replicas() {
-    for (ReplicaNode& replica : cluster_.replicas) replica.crash();
-  }
-  void shut_down_replica() { draw_element(cluster_.replicas).shut_down(); }
-  void interrupt_disk_change() {
-    draw_element(cluster_.replicas).disk->changes_until_power_loss = random_.draw_below(6);
-  }
-  void change_disk_speed() {
-    draw_element(cluster_.replicas).max_disk_delay = simulator_.draw_delay(100 * kMillisecond);
-  }
-  void pause_node() { draw_element(simulator_.nodes)->paused_until = simulator_.get_time() + draw_fault_duration(); }
-  void reset_connection() { draw_element(simulator_.nodes)->reset_connection(); }
-
-  void block_messages(std::size_t sender_index, std::size_t receiver_index, Duration duration) {
-    bool& is_blocked = simulator_.is_blocked[sender_index][receiver_index];
-    is_blocked = true;
-    simulator_.schedule_event(duration, [&is_blocked] { is_blocked = false; });
-  }
-
-  void block_direction() {
-    std::array indices = {random_.draw_below(kReplicaCount), random_.draw_below(kNodeCount)};
-    if (random_.draw_boolean(0.5)) std::swap(indices[0], indices[1]);
-    block_messages(indices[0], indices[1], draw_fault_duration());
-  }
-
-  // Each direction heals at its own time.
-  void isolate_node() {
-    const std::size_t index = random_.draw_below(kNodeCount);
-    for (std::size_t other_index = 0; other_index < kNodeCount; ++other_index) {
-      block_messages(index, other_index, draw_fault_duration());
-      block_messages(other_index, index, draw_fault_duration());
-    }
-  }
-
-  void save_disk_image() {
-    const std::size_t index = random_.draw_below(kReplicaCount);
-    disk_images_[index] = cluster_.replicas[index].disk->files;
-  }
-
-  // The fault model allows one replica at a time to have lost flushed data.
-  void damage_disk() {
-    const std::size_t index = random_.draw_below(kReplicaCount);
-    ReplicaNode& replica = cluster_.replicas[index];
-    if (damaged_replica_ != nullptr && damaged_replica_ != &replica) return;
-    damaged_replica_ = &replica;
-    replica.crash();
-    // The salvage file exists only during a recovery, so it is preferred then.
-    const bool damages_salvage_file = replica.disk->get_size(kSalvageFile) > 0 && random_.draw_boolean(0.75);
-    Bytes& file =
-        replica.disk->files[damages_salvage_file ? std::size_t{kSalvageFile} : random_.draw_below(kSalvageFile)];
-    switch (random_.draw_below(4)) {
-      case 0:
-        replica.disk->files = {};
-        break;
-      case 1:
-        replica.disk->files = disk_images_[index];
-        break;
-      case 2:
-        file.resize(random_.draw_below(file.size()));
-        break;
-      default:
-        if (!file.empty()) draw_element(file) ^= 1 << random_.draw_below(8);
-    }
-    if (random_.draw_boolean(0.2)) crash_all_replicas();
-  }
 
   AppendMode append_mode_;
-  SimulatedCluster cluster_;
-  Simulator& simulator_ = cluster_.simulator;
-  Random& random_ = simulator_.random;
   std::vector<Action> faults_;
   std::deque<StreamOracle> oracles_{{"first"}, {"second"}, {"bulk", true}};
+  std::deque<SimulatedRouter> routers_;
   std::deque<CheckedRelay> relays_;
   std::list<CheckedWriter> writers_;
   std::list<CheckedReader> readers_;
   std::list<CheckedReader> followers_;
   CheckedDiskReader disk_reader_{cluster_};
-  std::array<SimulatedDisk::Files, kReplicaCount> disk_images_;
-  ReplicaNode* damaged_replica_ = nullptr;
-  ReplicaNode* lost_replica_ = nullptr;
 };
 
 }  // namespace

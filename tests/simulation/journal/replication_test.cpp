@@ -1,31 +1,15 @@
 #include <gtest/gtest.h>
-#include <sys/resource.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
-#include <csignal>
 
 #include "journal/writer_epoch.h"
 #include "tests/simulation/journal/checked_clients.h"
 #include "tests/simulation/journal/random_run.h"
+#include "tests/simulation/journal/seeded_runs.h"
 #include "tests/support/seeds.h"
 
 namespace lomond::journal {
 namespace {
 
 constexpr std::uint64_t kDefaultSeedCount = 300;
-
-std::string reproduction_hint;
-
-// Names the seed after an exception and after a failed check.
-void simulate_seeds(const std::vector<std::uint64_t>& seeds, const std::function<void(std::uint64_t)>& simulate) {
-  signal(SIGABRT, [](int) { std::ignore = write(STDERR_FILENO, reproduction_hint.data(), reproduction_hint.size()); });
-  for (const std::uint64_t seed : seeds) {
-    reproduction_hint = fmt::format("reproduce with LOMOND_FIRST_SEED={} LOMOND_SEED_COUNT=1\n", seed);
-    EXPECT_NO_THROW(simulate(seed)) << reproduction_hint;
-  }
-  signal(SIGABRT, SIG_DFL);
-}
 
 TEST(RandomRunTest, KeepsCommitsAndMakesProgress) {
   const std::vector<std::uint64_t> seeds = get_test_seeds(kDefaultSeedCount, 0);
@@ -71,42 +55,13 @@ TEST(RandomRunTest, IsDeterministic) {
   EXPECT_NE(simulate_random_run(1), simulate_random_run(2));
 }
 
-// Only a wrong answer to a client counts. The product's own checks do not, and they stop only the child process.
-bool violates_safety(std::uint64_t seed, AppendMode append_mode) {
-  constexpr int kViolationStatus = 42;
-  const pid_t child_id = check_system_call(fork(), "fork");
-  if (child_id == 0) {
-    const rlimit core_size_limit{};
-    setrlimit(RLIMIT_CORE, &core_size_limit);
-    try {
-      simulate_random_run(seed, append_mode);
-    } catch (const SafetyViolation& violation) {
-      fmt::print(stderr, "seed {}: {}\n", seed, violation.what());
-      _exit(kViolationStatus);
-    } catch (const std::exception&) {
-      _exit(EXIT_FAILURE);
-    }
-    _exit(EXIT_SUCCESS);
-  }
-  int status = 0;
-  check_system_call(waitpid(child_id, &status, 0), "waitpid");
-  return WIFEXITED(status) && WEXITSTATUS(status) == kViolationStatus;
-}
-
-std::optional<std::uint64_t> find_unsafe_seed(AppendMode append_mode) {
-  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
-    if (violates_safety(seed, append_mode)) return seed;
-  }
-  return std::nullopt;
-}
-
 TEST(RandomRunTest, CatchesPlantedBugs) {
   for (const char* bug : {"acknowledge_before_flush", "commit_on_one_acknowledgement", "vote_before_recovery"}) {
     setenv("LOMOND_PLANTED_BUG", bug, 1);
-    EXPECT_TRUE(find_unsafe_seed(AppendMode::kSingleRecords)) << bug;
+    EXPECT_TRUE(find_unsafe_seed([](std::uint64_t seed) { simulate_random_run(seed); })) << bug;
   }
   setenv("LOMOND_PLANTED_BUG", "commit_on_one_acknowledgement", 1);
-  EXPECT_TRUE(find_unsafe_seed(AppendMode::kRelayed));
+  EXPECT_TRUE(find_unsafe_seed([](std::uint64_t seed) { simulate_random_run(seed, AppendMode::kRelayed); }));
   unsetenv("LOMOND_PLANTED_BUG");
 }
 

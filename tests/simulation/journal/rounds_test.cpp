@@ -48,7 +48,8 @@ struct RelayScenario : SimulatedCluster {
   }
 
   std::deque<StreamOracle> oracles;
-  CheckedRelay relay{simulator, clients[0]};
+  SimulatedRouter router{{&clients[0]}};
+  CheckedRelay relay{simulator, router};
 };
 
 TEST(RoundsTest, SessionsShareRoundsToTwoReplicasAndTheThirdNeedsNoTransfer) {
@@ -63,6 +64,21 @@ TEST(RoundsTest, SessionsShareRoundsToTwoReplicasAndTheThirdNeedsNoTransfer) {
   scenario.simulator.run_for(kSecond);
   for (StreamOracle& oracle : scenario.oracles)
     EXPECT_EQ(CheckedDiskReader(scenario).check_copies(oracle), kReplicaCount);
+}
+
+TEST(RoundsTest, BesideALocalReplicaBothPeersGetEachRoundUnlessOneIsSlow) {
+  RelayScenario scenario;
+  scenario.replicas[1].max_disk_delay /= 10;
+  const Duration standby_duration = scenario.run_sessions(1);
+  scenario.clients[0].local_replica_index = 1;
+  auto& counts = scenario.clients[0].round_counts = {};
+  EXPECT_LT(scenario.run_sessions(1), standby_duration * 9 / 10);
+  EXPECT_GT(std::ranges::min(counts), kStepCount * 3 / 4);
+
+  scenario.replicas[2].max_disk_delay *= 20;
+  counts = {};
+  scenario.run_sessions(1);
+  EXPECT_LT(counts[2], kStepCount / 4);
 }
 
 TEST(RoundsTest, TwoReplicasOfOneMachineCommitOnlyWithTheThird) {

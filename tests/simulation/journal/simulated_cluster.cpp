@@ -9,14 +9,15 @@ constexpr Duration kRetryDelay = 10 * kMillisecond;
 }  // namespace
 
 bool Simulator::run_until(const std::function<bool()>& is_done, Duration timeout) {
-  const Timestamp deadline = time_ + timeout;
+  auto& [time, events] = *clock_;
+  const Timestamp deadline = time + timeout;
   while (!is_done()) {
-    if (events_.empty() || events_.begin()->first > deadline) {
-      time_ = deadline;
+    if (events.empty() || events.begin()->first > deadline) {
+      time = deadline;
       return false;
     }
-    const auto event = events_.extract(events_.begin());
-    time_ = event.key();
+    const auto event = events.extract(events.begin());
+    time = event.key();
     event.mapped()();
   }
   return true;
@@ -239,7 +240,8 @@ void ClientNode::poll_wakeup_time() {
   schedule_event(5 * kMillisecond, [this] { poll_wakeup_time(); });
 }
 
-SimulatedCluster::SimulatedCluster(std::uint64_t seed, bool has_standbys) : simulator(seed) {
+SimulatedCluster::SimulatedCluster(std::uint64_t seed, bool has_standbys, const Simulator* other)
+    : simulator(seed, other) {
   for (int index = 0; index < kReplicaCount; ++index) replicas.emplace_back(simulator, index).start();
   for (int index = kReplicaCount; index < kNodeCount; ++index) {
     const ClientOptions options{index % kReplicaCount, index == kNodeCount - 1};

@@ -1,7 +1,7 @@
 // One group of production replicas and its clients, on a simulated clock, network and disks.
 #pragma once
 
-#include "journal/client/group_client.h"
+#include "journal/client/chain_writer.h"
 #include "journal/replica/replica.h"
 #include "tests/support/simulated_disk.h"
 
@@ -12,16 +12,21 @@ inline constexpr int kNodeCount = 7;
 
 class Node;
 
+// The network of one group.
 class Simulator {
  public:
-  explicit Simulator(std::uint64_t seed) : random(seed) {}
+  // With `other`, it shares that simulator's clock and events.
+  explicit Simulator(std::uint64_t seed, const Simulator* other = nullptr)
+      : random(seed), clock_(other != nullptr ? other->clock_ : std::make_shared<Clock>()) {}
 
-  Timestamp get_time() const { return time_; }
+  Timestamp get_time() const { return clock_->time; }
   // Most results are far below `limit`.
   Duration draw_delay(Duration limit) {
     return 1 + static_cast<Duration>(random.draw_below(limit >> random.draw_below(8)));
   }
-  void schedule_event(Duration delay, std::function<void()> event) { events_.emplace(time_ + delay, std::move(event)); }
+  void schedule_event(Duration delay, std::function<void()> event) {
+    clock_->events.emplace(clock_->time + delay, std::move(event));
+  }
   // Returns false if is_done is still false after `timeout`.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
   void run_for(Duration duration) {
@@ -35,8 +40,12 @@ class Simulator {
   std::array<std::array<bool, kNodeCount>, kNodeCount> is_blocked{};
 
  private:
-  Timestamp time_ = kSecond;
-  std::multimap<Timestamp, std::function<void()>> events_;
+  struct Clock {
+    Timestamp time = kSecond;
+    std::multimap<Timestamp, std::function<void()>> events;
+  };
+
+  std::shared_ptr<Clock> clock_;
 };
 
 // A process, which keeps a connection to each other replica while it runs.
@@ -148,6 +157,8 @@ class ClientNode final : public Node, ClientEnvironment {
   GroupClient group;
   std::function<void()> on_event = [] {};  // Follows each event of `group`.
   std::array<std::size_t, kReplicaCount> round_counts{};
+  std::size_t sent_seal_count = 0;
+  std::optional<int> local_replica_index;
 
  private:
   void handle_connect(int replica_index) override { group.handle_connect(replica_index); }
@@ -160,17 +171,34 @@ class ClientNode final : public Node, ClientEnvironment {
     on_event();
   }
   void send_request(int replica_index, const Request& request) override {
-    round_counts[replica_index] += std::holds_alternative<RoundRequest>(request) ? 1 : 0;
+    if (const auto* round = std::get_if<RoundRequest>(&request)) {
+      ++round_counts[replica_index];
+      sent_seal_count += round->appends.size() - std::ranges::count(round->appends, kNoSeal, &Append::seal);
+    }
     send_to_replica(replica_index, request);
   }
   bool is_congested(int replica_index) const override { return get_queued_request_count(replica_index) > 12; }
+  bool is_local(int replica_index) const override { return replica_index == local_replica_index; }
   Timestamp get_time() const override { return simulator_.get_time(); }
   void poll_wakeup_time();
 };
 
+// A process with a client of each group. Every stream starts in group 0.
+class SimulatedRouter final : public GroupRouter {
+ public:
+  explicit SimulatedRouter(std::vector<ClientNode*> clients) : clients(std::move(clients)) {}
+
+  std::size_t find_group(const std::string& extent) const override { return find_linked_group(extent).value_or(0); }
+  GroupClient& get_client(std::size_t group_index) override { return clients.at(group_index)->group; }
+  std::span<const std::size_t> list_local_groups() override { return local_groups; }
+
+  const std::vector<ClientNode*> clients;
+  std::vector<std::size_t> local_groups;
+};
+
 struct SimulatedCluster {
-  // With has_standbys, each client sends its rounds to two replicas.
-  explicit SimulatedCluster(std::uint64_t seed, bool has_standbys = false);
+  // With has_standbys, each client sends its rounds to two replicas. See Simulator for `other`.
+  explicit SimulatedCluster(std::uint64_t seed, bool has_standbys = false, const Simulator* other = nullptr);
 
   Simulator simulator;
   std::deque<ReplicaNode> replicas;

@@ -124,7 +124,7 @@ TEST(FileFormatTest, MatchesDocumentedExample) {
     hexadecimal += fmt::format("{:02x}", byte);
   }
   EXPECT_TRUE(
-      hexadecimal.ends_with("2cdc9ff829898d7f4c4d4a4c010000001a000000030000009b86e99e86995f74"
+      hexadecimal.ends_with("e4b10d28c4f5802a4c4d4a4c020000001a000000030000009b86e99e86995f74"
                             "017300000001010101010100019adda9bfbd97c0912a01020003026869"))
       << hexadecimal;
 }

@@ -152,7 +152,7 @@ TEST_F(RemoteDirectoryStoreTest, TwoRestoredBackupsDoNotHideTheCompleteCopy) {
   for (const int index : {0, 1, 2}) {
     ReplicaDirectory replica{replicas.get_directory(index), DiskScanner(PayloadCheck::kAfterManifest)};
     replica.scan_files();
-    if (!replica.load_stream("open").state.is_sealed || std::exchange(has_complete_copy, true)) {
+    if (!replica.load_stream("open").state.is_sealed() || std::exchange(has_complete_copy, true)) {
       std::filesystem::remove_all(replica.path);
       std::filesystem::copy(backup, replica.path);
     }
