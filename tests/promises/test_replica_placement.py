@@ -1,6 +1,7 @@
 """No launch gives up a disk that may have the only copy of an execution, and no reader takes a part for the whole."""
 
 import fcntl
+import glob
 import os
 import shutil
 from pathlib import Path
@@ -44,7 +45,7 @@ def count_exported_fills(output_directory, **options):
 def kill_local_venue(venue):
     pids = venue.find_pids()
     venue.kill_venue()
-    wait_until(lambda: not any(any(Path(f"/proc/{pid}/task").glob("*/fd/*")) for pid in pids))
+    wait_until(lambda: not any(glob.glob(f"/proc/{pid}/task/*/fd/*") for pid in pids))
 
 
 def wait_for_replicas(venue):
