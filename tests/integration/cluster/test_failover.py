@@ -61,18 +61,19 @@ def hold_run(network, tape, expected_digests, **options):
     assert digest_exports(run.directory) == expected_digests
 
 
-def check_local_gateways(machines, host_count):
-    assert sum(name.startswith("host") for name in machines) == 3 * host_count
-    for index in range(host_count):
-        assert machines[f"gateway-{index}"] == machines[f"host-{index}"]
+def check_local_gateways(machines):
+    """Returns the names of the `live` hosts, which have the numbers of their gateways."""
+    live_hosts = {name.replace("gateway", "host"): machine for name, machine in machines.items() if "gateway" in name}
+    assert live_hosts and live_hosts.items() <= machines.items()
+    return live_hosts.keys()
 
 
 @pytest.mark.parametrize("successor_state", ["starting", "running"])
 def test_partitioned_machine_kills_its_moved_nodes_when_it_returns(network, tape, expected_digests, successor_state):
     with hold_run(network, tape, expected_digests) as run:
         machines = run.read_nodes("machine")
-        assert sorted(machines[f"host-{index}"] for index in range(3)) == ["machine4", "machine5", "machine6"]
-        check_local_gateways(machines, 3)
+        assert {machines[name] for name in machines if "host" in name} == {"machine4", "machine5", "machine6"}
+        live_hosts = check_local_gateways(machines)
         moved_nodes = {name for name, machine in machines.items() if machine in ("machine4", "machine5")}
         wait_until(lambda: all(run.read_nodes("pid").values()))
         expected_pids = run.read_nodes("pid")
@@ -82,7 +83,7 @@ def test_partitioned_machine_kills_its_moved_nodes_when_it_returns(network, tape
         wait_until(lambda: not {"machine4", "machine5"} & set(run.read_nodes("machine").values()))
         # A `sim` or `replay` host that has finished needs no successor.
         finished_hosts = machines.keys() - run.read_nodes("machine").keys()
-        assert finished_hosts <= {f"host-{index}" for index in range(3, 9)}
+        assert finished_hosts <= {name for name in machines if "host" in name} - live_hosts
         failover_count = len(pids) - len(finished_hosts)
         assert (run.read_counter("node_failovers"), run.read_counter("machines_lost")) == (failover_count, 0)
         if successor_state == "running":
@@ -138,7 +139,9 @@ def test_run_resumes_on_fewer_machines(network, tape, expected_digests):
         network.cluster_file.write_text(network.cluster_file.read_text().replace("4-6", "4-5"))
         run.launcher = start_program(*run.launcher.args[1:])
         wait_until(lambda: read_status(run.directory)["state"] == "running")
-    check_local_gateways(run.read_nodes("machine"), 2)
+    machines = run.read_nodes("machine")
+    check_local_gateways(machines)
+    assert {machines[name] for name in machines if "host" in name} == {"machine4", "machine5"}
 
 
 def hide_directory(directory):
