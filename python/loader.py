@@ -349,6 +349,12 @@ def _format_exception(error: BaseException, frames: types.TracebackType | None) 
     return text.rstrip().encode(errors="backslashreplace").decode()
 
 
+def _describe_load_error(error: BaseException) -> str | None:
+    """Returns None unless an import or the dynamic linker has raised the error. That of ctypes has no errno."""
+    is_linker_error = type(error) is OSError and error.errno is None and ".so" in str(error)
+    return ascii(error) if isinstance(error, ImportError) or is_linker_error else None
+
+
 def _report_exit(error: BaseException, frames: types.TracebackType | None) -> int:
     """Prints what the interpreter would for a script that ends with `error`, and returns its exit status."""
     if isinstance(error, SystemExit) and (error.code is None or isinstance(error.code, int)):

@@ -18,6 +18,8 @@ struct PythonScript {
   bool expects_named_packages = false;  // If so, it also expects each package that an import statement names.
   // Receives an expected package before any thread first tries to import it, also after the constructor.
   std::function<void(const std::string&)> on_package_use;
+  // Receives the message of an exception with which an import or the dynamic linker has ended the constructor.
+  std::function<void(const std::string&)> on_load_error;
 
   std::vector<std::string> final_import_roots;  // Receives sys.path after the constructor.
   // Receives the file or directory of each imported or expected package outside the standard library, by name, also if

@@ -252,7 +252,15 @@ Strategy* load_script(PythonScript& script, const Parameters& parameters) {
   };
   Strategy* strategy = nullptr;
   try {
-    run_python([&] { strategy = create_python_strategy(script, startup_modules, parameters); });
+    run_python([&] {
+      try {
+        strategy = create_python_strategy(script, startup_modules, parameters);
+      } catch (const py::error_already_set& error) {
+        const py::object message = get_loader_function("_describe_load_error")(error.value());
+        if (!message.is_none()) script.on_load_error(message.cast<std::string>());
+        throw;
+      }
+    });
   } catch (const std::exception&) {
     run_python(locate_packages);
     throw;

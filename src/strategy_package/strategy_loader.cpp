@@ -1,6 +1,7 @@
 #include "strategy_package/strategy_loader.h"
 
 #include <dlfcn.h>
+#include <sys/statvfs.h>
 #include <unwind.h>
 
 #include "base/error.h"
@@ -156,7 +157,7 @@ class ConstructorError : public Error {
 class ProcessBuild {
  public:
   ProcessBuild(const StrategyConfig& config, const Path& builds_directory, const LoadOptions& options)
-      : is_run_build_(Path(config.build).is_relative()) {
+      : is_run_build_(Path(config.build).is_relative()), builds_directory_(builds_directory) {
     try {
       const bool records_data = options.package_change == nullptr && !config.installed_packages.empty();
       open_build(std::filesystem::absolute(builds_directory / config.build), config.kind == StrategyKind::kPython,
@@ -182,7 +183,7 @@ class ProcessBuild {
         recorder->record_packages(list_installed_packages(script, config.installed_packages));
       }
     } else {
-      void* library = load_library(entry_path_, RTLD_LOCAL);
+      void* library = load_entry_library();
       if (recorder) recorder->record_libraries();
       auto* factory = find_function<Strategy*(const Parameters&)>(library, entry_path_, "lomond_create_strategy");
       strategy = call_constructor([&] { return factory(parameters); });
@@ -204,6 +205,25 @@ class ProcessBuild {
     set_path_hook(&*overlay_);
   }
 
+  void* load_entry_library() const {
+    try {
+      return load_library(entry_path_, RTLD_LOCAL);
+    } catch (const InputError& error) {
+      if (!is_run_build_) throw;
+      throw_load_error(error.what());
+    }
+  }
+
+  // The launcher has loaded this build, so the cause is a property of this machine.
+  [[noreturn]] void throw_load_error(std::string_view message) const {
+    struct statvfs file_system{};
+    if (statvfs(builds_directory_.c_str(), &file_system) == 0 && (file_system.f_flag & ST_NOEXEC) != 0) {
+      throw InfrastructureError("{} is on a file system that is mounted noexec; choose another directory: {}",
+                                builds_directory_.string(), message);
+    }
+    throw InfrastructureError("this machine cannot load the strategy: {}", message);
+  }
+
   Strategy* call_constructor(const std::function<Strategy*()>& constructor) const {
     try {
       return constructor();
@@ -211,6 +231,7 @@ class ProcessBuild {
       throw;
     } catch (const std::exception& error) {
       if (!is_run_build_) throw;
+      if (!load_error_.empty()) throw_load_error(load_error_);
       throw ConstructorError("{}", error.what());
     }
   }
@@ -223,14 +244,15 @@ class ProcessBuild {
     script.on_package_use = [this, options](const std::string& name) {
       report_package_change(package_changes_.use_package(name), options);
     };
+    script.on_load_error = [this](const std::string& message) { load_error_ = message; };
     const auto check_packages = [&] {
       report_package_change(package_changes_.find_changes(script, config.installed_packages), options);
     };
     Strategy* strategy = nullptr;
     try {
       strategy = call_constructor([&] { return create_python_strategy_(script, parameters); });
-    } catch (const ConstructorError&) {
-      check_packages();
+    } catch (const Error&) {
+      if (is_run_build_) check_packages();
       throw;
     }
     check_packages();
@@ -247,6 +269,8 @@ class ProcessBuild {
   }
 
   bool is_run_build_;
+  Path builds_directory_;
+  std::string load_error_;
   PythonFactory* create_python_strategy_ = nullptr;
   std::optional<ArchiveFile> archive_file_;
   Path entry_path_;

@@ -176,6 +176,10 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   }
   if (!violation_) violation_ = find_stray_write();
   if (violation_) result = *violation_;
+  const bool can_clock_be_cause = monitor_.has_read_shifted_clock.exchange(0) != 0 && result.kind != kOutsideKill &&
+                                  get_call_kind(result.call) != CallKind::kDestructor;
+  if ((monitor_.has_requested_real_clock.exchange(0) != 0 || can_clock_be_cause) && result.kind != kStrayWrite)
+    result = {kShiftedClock, result.call, "the strategy needs the real system clock"};
   result.last_call = monitor_.last_call;
   result.failed_check = *failed_check_->get_data<CallMonitor::CheckRecord>();
   result.is_injected = std::exchange(has_injected_kill_, false);

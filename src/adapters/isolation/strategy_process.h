@@ -25,7 +25,8 @@ struct ProcessExit {
     kOutsideKill,
     kCallTimeout,
     kMemoryLimit,
-    kStrayWrite,  // It damaged the memory that it shares with its parent, so its call is unknown.
+    kShiftedClock,  // It ended after it had read the shifted clock, which can be the cause. See clock_shift.h.
+    kStrayWrite,    // It damaged the memory that it shares with its parent, so its call is unknown.
   };
 
   Kind kind = Kind::kOwnExit;

@@ -105,9 +105,7 @@ StrategyConfig apply_defaults_of_rules(StrategyConfig strategy, const RuleVersio
   return strategy;
 }
 
-PathVariations get_path_variations(const RuleVersions& rules) {
-  return {.shifts_clock = !has_legacy_loader(rules), .sorts_blocks = rules.allocation > 1};
-}
+PathVariations get_path_variations(const RuleVersions& rules) { return {.sorts_blocks = rules.allocation > 1}; }
 
 bool has_legacy_loader(const RuleVersions& rules) { return rules.matching < 3; }
 

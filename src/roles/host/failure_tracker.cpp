@@ -15,8 +15,13 @@ bool is_infrastructure_error(const ProcessExit& process_exit) {
 }  // namespace
 
 void FailureTracker::record_exit(const ProcessExit& process_exit, SliceIndex slice_index) {
-  log_error("{}: {}, in {}", name_, process_exit.reason, describe_call(process_exit.call));
-  if (process_exit.kind == ProcessExit::Kind::kOutsideKill) {
+  // A stray write can imitate such an exit, so only the first one is no failure.
+  const bool is_clock_restart =
+      process_exit.kind == ProcessExit::Kind::kShiftedClock && !std::exchange(needs_real_clock_, true);
+  if (!is_clock_restart) log_error("{}: {}, in {}", name_, process_exit.reason, describe_call(process_exit.call));
+  if (is_clock_restart) {
+    log_info("{} starts again with the real system clock", name_);
+  } else if (process_exit.kind == ProcessExit::Kind::kOutsideKill) {
     record_outside_kill(process_exit, slice_index);
   } else if (process_exit.kind == ProcessExit::Kind::kInternalError) {
     if (++internal_error_count_ >= kMaxFailureCount)
@@ -32,6 +37,7 @@ void FailureTracker::record_exit(const ProcessExit& process_exit, SliceIndex sli
   } else {
     record_strategy_failure(process_exit);
   }
+  monitor_.needs_real_clock = needs_real_clock_;
   monitor_.set_fatal_call(fatal_call_, fatal_cause_, fatal_reason_);
   if (process_exit.failed_check.call != CallMonitor::kNoCall) fatal_check_ = process_exit.failed_check;
   monitor_.failed_check = fatal_check_;

@@ -37,6 +37,7 @@ class FailureTracker {
   std::string fatal_reason_;
   CallMonitor::CheckRecord fatal_check_;
   std::optional<std::string> suspension_;
+  bool needs_real_clock_ = false;
   // The highest at any kill.
   std::uint64_t killed_event_index_ = 0;
   SliceIndex killed_slice_index_ = 0;

@@ -88,7 +88,8 @@ void HostedSession::record_failure(const ProcessExit& process_exit) {
   page_->window_index = window_index_;
   page_->move_count = move_count_;
   failures_.record_exit(process_exit, launch_.has_ticks() ? demand_.venue_slice : demand_.slices.low);
-  if (!get_suspension()) ++host_counters_->get_counter("worker_restarts");
+  if (!get_suspension() && process_exit.kind != ProcessExit::Kind::kShiftedClock)
+    ++host_counters_->get_counter("worker_restarts");
 }
 
 void HostedSession::enforce_limits() {

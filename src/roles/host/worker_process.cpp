@@ -2,6 +2,8 @@
 #include <fcntl.h>
 #include <sys/prctl.h>
 
+#include <thread>
+
 #include "adapters/checks/session_replay.h"
 #include "adapters/checks/venue_audit.h"
 #include "adapters/drivers/order_loop.h"
@@ -27,6 +29,7 @@
 #include "roles/host/worker_launch.h"
 #include "roles/node/feed_network.h"
 #include "roles/node/node_context.h"
+#include "runtime/strategy/clock_shift.h"
 #include "runtime/strategy/error_recording.h"
 #include "runtime/strategy/heap_fill.h"
 #include "strategy_package/strategy_loader.h"
@@ -69,6 +72,7 @@ class Worker {
     const HeapFill heap_fill(get_page().monitor, get_name(path_));
     prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());
     set_thread_class(setup.wait_for_commits ? ThreadClass::kStep : ThreadClass::kBulk);
+    if (!launch_.has_dependent_steps()) vary_system_clock();
     if (path_ == SessionPath::kLive) {
       run_live_session(setup);
     } else if (path_ == SessionPath::kReplay) {
@@ -89,6 +93,14 @@ class Worker {
   WorkerPage& get_page() const { return *page_; }
 
  private:
+  // A generator that is seeded from the time must get another seed than in the original session.
+  void vary_system_clock() {
+    CallMonitor& monitor = get_page().monitor;
+    if (!monitor.needs_real_clock) return shift_system_clock(monitor);
+    store_.open_source(get_original_stream(), 0, ReadMode::kFollow)->read_record();
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
+
   RelayedStream make_relayed_stream() const {
     RelayedStream relayed{launch_.relay_name, directory_.get_tasks(), stream_, launch_.host_index,
                           launch_.has_dependent_steps()};

@@ -30,6 +30,10 @@ inline constexpr std::string_view kFailedAllocationPrefix = "after a failed allo
 // A longer name is truncated, because a failed check must not halt the session.
 inline constexpr std::size_t kMaxInvariantNameSize = 256;
 
+// While it is true, the kernel passes system calls to the handler of shift_system_clock, if that has been called. The
+// handler clears it for Lomond's own system calls, so each call of a strategy sets it.
+inline constinit std::atomic<bool> is_dispatching_system_calls = false;
+
 struct CallMonitor {
   static constexpr CallId kNoCall = UINT64_MAX;
   static constexpr CallId kFirstCall = UINT64_MAX - 1;  // As the fatal call: no code of the strategy may run.
@@ -53,7 +57,11 @@ struct CallMonitor {
   // For a call without an input.
   void begin_call(CallId call) {
     ++other_call_count;
-    current_call = call;
+    set_current_call(call);
+  }
+  void set_current_call(CallId call) {
+    current_call.store(call, std::memory_order_relaxed);
+    is_dispatching_system_calls.store(true, std::memory_order_relaxed);
   }
   void end_call() {
     last_call.store(current_call.load(std::memory_order_relaxed), std::memory_order_relaxed);
@@ -70,9 +78,12 @@ struct CallMonitor {
   std::atomic<int> has_infrastructure_error = 0;    // Not a bool, because a stray write can store any value.
   std::atomic<int> has_internal_error = 0;          // A LOMOND_CHECK has failed.
   std::atomic<int> has_failed_allocation = 0;
-  std::atomic<int> has_crashed_in_lomond = 0;  // See crash_location.h.
-  std::atomic<int> has_lost_descriptor = 0;    // See owned_descriptors.h.
-  CallId fatal_call = kNoCall;                 // A call in which earlier processes failed.
+  std::atomic<int> has_crashed_in_lomond = 0;   // See crash_location.h.
+  std::atomic<int> has_lost_descriptor = 0;     // See owned_descriptors.h.
+  std::atomic<int> has_read_shifted_clock = 0;  // See clock_shift.h.
+  std::atomic<int> has_requested_real_clock = 0;
+  bool needs_real_clock = false;  // An earlier process has ended with one of those two flags.
+  CallId fatal_call = kNoCall;    // A call in which earlier processes failed.
   HaltCause fatal_cause = HaltCause::kStrategyFailure;
   std::array<char, 1024> fatal_reason{};
   // An unused file of the process; see has_closed_descriptor.

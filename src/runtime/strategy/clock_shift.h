@@ -1,27 +1,21 @@
-// Gives each path its own system time, because the paths start within a second and would seed a generator alike.
+// Sets the system clock of a replay back, so that a dependence on the date shows although all paths run on one day.
+//
+// A shifted time is wrong wherever it meets the real one: in a deadline, in a certificate or in another thread. The
+// kernel therefore reports each system call of the strategy, and the shift lasts only while all are on a list of
+// harmless ones. A process that both reads the clock and makes another call, or fails, exits before that has any
+// effect. Its successor has the real clock. See journal/decisions/shifted-clock.md.
 #pragma once
-
-#include <pthread.h>
-
-#include <string_view>
 
 #include "runtime/strategy/call_monitor.h"
 
 namespace lomond {
 
-// From now on, this thread's system clock has the offset of `path` during the calls that `monitor` shows. Timed waits
-// keep their duration, and libraries that check certificates get the real time. The monitor must outlive the object.
-class ClockShift {
- public:
-  ClockShift(const CallMonitor& monitor, std::string_view path);
-  ClockShift(const ClockShift&) = delete;
-  ClockShift& operator=(const ClockShift&) = delete;
-  ~ClockShift();
-};
+// From now on, this thread's system clock is shifted during the calls that `monitor` shows. The host must start another
+// process after an exit with has_read_shifted_clock or has_requested_real_clock. It has no effect under sanitizers,
+// which wrap the same functions.
+void shift_system_clock(CallMonitor& monitor);
 
-// Calls pthread_create. A pool replaces its processes from a thread that it starts after its first fork, so such a
-// thread's children get the clock of that first child.
-int create_thread_with_fork_clock(pthread_t* thread, const pthread_attr_t* attributes, void* (*start)(void*),
-                                  void* argument);
+// Call it before an exception of the strategy has any effect. It exits if the shifted clock can be the cause.
+void exit_if_clock_was_shifted();
 
 }  // namespace lomond

@@ -55,10 +55,18 @@ constinit std::atomic<void* (*)(std::size_t) noexcept> next_malloc = nullptr;
   return fill_block(sorter != nullptr ? sorter->take_block(size, next_malloc) : next_malloc.load()(size), 0, size);
 }
 
+// A wrapper's first call uses dlsym, which frees the state of dlerror. That must not happen inside dlerror, which
+// allocates.
+[[gnu::constructor]] void resolve_allocation_functions() {
+  void* volatile block = std::calloc(1, 1);
+  block = std::realloc(block, 2);
+  std::free(block);
+}
+
 }  // namespace
 
 HeapFill::HeapFill(const CallMonitor& monitor, std::string_view path, PathVariations variations)
-    : block_sorter_(path == "live"), clock_shift_(monitor, variations.shifts_clock ? path : "sim") {
+    : block_sorter_(path == "live") {
   fill_state = {&monitor, get_fill_byte(path), kLargeBlockFillBudget,
                 variations.sorts_blocks && path != "sim" ? &block_sorter_ : nullptr};
 }

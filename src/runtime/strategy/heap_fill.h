@@ -1,24 +1,21 @@
 // Makes a strategy's reads of uninitialized heap memory differ between paths. New pages are zero on every path, so such
-// a defect would otherwise pass until production reuses a block. The order of its blocks' addresses and its system time
-// differ too.
+// a defect would otherwise pass until production reuses a block. The order of its blocks' addresses differs too.
 #pragma once
 
 #include <string_view>
 
 #include "runtime/strategy/block_sorter.h"
 #include "runtime/strategy/call_monitor.h"
-#include "runtime/strategy/clock_shift.h"
 
 namespace lomond {
 
 // Earlier releases lacked some, and their runs must replay without them.
 struct PathVariations {
-  bool shifts_clock = true;
   bool sorts_blocks = true;
 };
 
 // From now on, blocks that this thread allocates during the calls that `monitor` shows start with the fill byte of
-// `path`, and its system clock has the offset of `path`. The monitor must outlive the object. It has no effect under
+// `path`. The monitor must outlive the object. It has no effect under
 // sanitizers, which wrap the same functions.
 class HeapFill {
  public:
@@ -29,7 +26,6 @@ class HeapFill {
 
  private:
   BlockSorter block_sorter_;
-  ClockShift clock_shift_;
 };
 
 }  // namespace lomond

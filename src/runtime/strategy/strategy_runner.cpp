@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "book/event_rules.h"
+#include "runtime/strategy/clock_shift.h"
 #include "runtime/strategy/error_recording.h"
 #include "runtime/stream/halt_error.h"
 
@@ -26,6 +27,7 @@ std::string truncate_exception_text(std::string_view text) {
 
 // Converts the current exception, which ended the monitor's current call. Rethrows an InfrastructureError.
 HaltError convert_call_failure(CallMonitor& monitor, const std::string& call) {
+  exit_if_clock_was_shifted();
   const std::string_view prefix = monitor.has_failed_allocation != 0 ? kFailedAllocationPrefix : "";
   try {
     throw;
@@ -74,6 +76,7 @@ std::unique_ptr<Strategy> construct_strategy(const std::function<std::unique_ptr
     monitor.end_call();
     return strategy;
   } catch (const InputError& error) {
+    exit_if_clock_was_shifted();
     monitor.end_call();
     throw HaltError(HaltCause::kStrategyFailure, "{}", truncate_exception_text(error.what()));
   } catch (...) {
@@ -156,7 +159,7 @@ void StrategyRunner::dispatch_empty_event(const MarketEvent& event, const Tradin
 
 void StrategyRunner::deliver_input(const Input& input, std::uint64_t event_index) {
   if (event_index == fatal_event_index_) throw_earlier_failure(input);
-  monitor_.current_call.store(event_index, std::memory_order_relaxed);
+  monitor_.set_current_call(event_index);
   try {
     context_.begin_input(input.delivery_time, get_origin_time(input));
     if (input.source == InputSource::kReport) {
@@ -182,6 +185,7 @@ void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
   if (first_index == fatal_event_index_) throw_earlier_failure(get_next_input());
   run.events = run.events.first(std::min(run.events.size(), fatal_event_index_ - first_index));
   std::atomic<CallId>& current_call = monitor_.current_call;
+  monitor_.set_current_call(first_index);
   try {
     run.consume_events([&](const MarketEvent& feed_event, Timestamp time) __attribute__((always_inline)) {
       current_call.store(first_index + run.count, std::memory_order_relaxed);

@@ -195,14 +195,14 @@ atexit.register(FILE.write, "exit")""")
     assert (tmp_path / "log").read_text() == "start exit"
 
 
-def test_each_path_has_another_system_time(tmp_path, tape):
+def test_replay_has_another_system_time(tmp_path, tape):
     expressions = {"date": "datetime.date.today().toordinal()", "libc": "ctypes.CDLL(None).time(None) // 86400"}
     write_strategy(tmp_path, """def __init__(self, parameters): self.seed = eval(parameters.get_string("seed", ""))
     def on_start(self, context): context.record_signal("seed", self.seed)
 import ctypes, datetime""")
     text = "".join(f'{ENTRY}name = "{name}"\nparameters.seed = "{value}"\n' for name, value in expressions.items())
     verdicts = read_verdicts(run_spec(tmp_path, tape, text, expected_status=1))
-    assert verdicts == dict.fromkeys(expressions, ("strategy", "strategy"))
+    assert verdicts == dict.fromkeys(expressions, ("identical", "strategy"))
 
 
 @pytest.mark.parametrize("declared_name, expected_status", [("get_cash", 0), ("get_balance", 2)])
