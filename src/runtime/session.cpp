@@ -25,6 +25,14 @@ struct Checkpoint {
 
 std::string get_checkpoint_stream(const SessionSetup& setup) { return "checkpoint/" + setup.stream; }
 
+std::uint64_t read_last_frontier(RecordSource& source) {
+  std::uint64_t input_count = 0;
+  for (SessionReader reader(source); const SessionEntry* entry = reader.read_entry();) {
+    if (const auto* frontier = std::get_if<Frontier>(entry)) input_count = frontier->input_count;
+  }
+  return input_count;
+}
+
 }  // namespace
 
 SessionEnd run_session(const SessionSetup& setup, JournalStore& store, SliceSource& slices, SessionDriver& driver,
@@ -61,11 +69,12 @@ std::optional<SessionEnd> Session::read_end() {
   if (sink_->get_record_count() == 1) return std::nullopt;
   const Bytes record = read_last_record(store_, setup_.stream, *sink_);
   SessionEntry entry;
-  for (Decoder decoder(record); !decoder.is_at_end();) decode_session_entry(decoder, entry);
-  if (const auto* frontier = std::get_if<Frontier>(&entry)) {
-    // This process halts without recovery, at the first event that the stream lacks.
-    if (monitor_.fatal_call == CallMonitor::kFirstCall) input_count_ = frontier->input_count;
-  }
+  SessionDecoder decoder;
+  decoder.context.ignore_missing_context();
+  for (Decoder entries(record); !entries.is_at_end();) decoder.decode_entry(entries, entry);
+  // This process halts without recovery, at the first event that the stream lacks.
+  if (std::holds_alternative<Frontier>(entry) && monitor_.fatal_call == CallMonitor::kFirstCall)
+    input_count_ = read_last_frontier(*store_.open_source(setup_.stream, 1, ReadMode::kCommitted));
   if (!std::holds_alternative<SessionEnd>(entry)) return std::nullopt;
   sink_->seal_stream();
   return std::get<SessionEnd>(entry);
@@ -272,6 +281,7 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
   if (!runner_state) return;
   // A checkpoint must never refer to records that a crash can lose.
   append_record();
+  writer_.reset_context();
   sink_->wait_for_commit();
   const auto& reports = queue_->get_pending_reports();
   const Checkpoint checkpoint{sink_->get_record_count(),
@@ -314,8 +324,9 @@ void Session::collect_outputs() {
       }
       last_timer_id_ = timer->timer_id;
     }
+    digest_output(output);
     const SessionEntry entry = std::move(output);
-    digest_output(writer_.write_entry(entry));
+    writer_.write_entry(entry);
     queue_->add_entry(entry);
   }
   outputs.clear();
@@ -327,7 +338,7 @@ void Session::write_delivered_reports(Timestamp output_time) {
     writer_.write_entry(DeliveredReports{queue_->get_report_count()});
 }
 
-void Session::digest_output(ByteSpan encoding) { output_digest_ = mix_bits(output_digest_ ^ hash_bytes(encoding)); }
+void Session::digest_output(const Output& output) { output_digest_ = mix_bits(output_digest_ ^ hash_output(output)); }
 
 void Session::check_recovered_outputs() {
   std::vector<Output>& outputs = runner_->get_context().get_outputs();
@@ -340,7 +351,7 @@ void Session::check_recovered_outputs() {
     throw InputHaltError(error);
   }
   if (outputs.empty()) return;
-  for (const Output& output : outputs) digest_output(encode_output(output));
+  for (const Output& output : outputs) digest_output(output);
   expected_outputs_.erase(expected_outputs_.begin(), expected_end);
   outputs.clear();
 }

@@ -86,7 +86,7 @@ class Session {
   void stage_record(std::uint64_t delivered_report_count);
   void collect_outputs();
   void write_delivered_reports(Timestamp output_time);
-  void digest_output(ByteSpan encoding);
+  void digest_output(const Output& output);
   void check_recovered_outputs();
   Mark make_mark();
   SessionEnd finish_session();

@@ -37,7 +37,6 @@ struct ClusterShape {
 
   std::uint32_t count_shared_groups() const { return journal_groups - home_groups; }
   StreamGroups get_stream_groups() const { return {journal_groups, journal_assignments, home_groups}; }
-  bool predicts_orders() const { return has_predictors || !prediction_directory.empty(); }
 };
 
 // Probabilities per feed packet and receiver.

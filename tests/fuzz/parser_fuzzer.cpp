@@ -133,7 +133,8 @@ void fuzz_watermark_protocol(ByteSpan input) {
 void fuzz_session_entries(ByteSpan input) {
   run_parsers({[&] { decode_session_header(input); }, [&] { SessionVenue::restore_state(input); }});
   SessionEntry entry;
-  for (Decoder record(input); !record.is_at_end();) decode_session_entry(record, entry);
+  SessionDecoder decoder;
+  for (Decoder record(input); !record.is_at_end();) decoder.decode_entry(record, entry);
 }
 
 void fuzz_journal(ByteSpan input) {

@@ -22,6 +22,21 @@ def decompress_bytes(content: bytes, size: int) -> bytes:
     return output.raw
 
 
+def encode_fields(layout: str, *values: int) -> bytes:
+    """The inverse of Decoder.read_fields."""
+    content = bytearray()
+    for code, value in zip(layout, values, strict=True):
+        value = (value << 1 ^ value >> 63 if code == "s" else value) % 2**64
+        if code.isdigit():
+            content += value.to_bytes(int(code), "little")
+            continue
+        while value >= 0x80:
+            content.append(value & 0x7F | 0x80)
+            value >>= 7
+        content.append(value)
+    return bytes(content)
+
+
 class Decoder:
     def __init__(self, content: bytes) -> None:
         self._content = content
@@ -32,6 +47,9 @@ class Decoder:
 
     def get_remainder(self) -> bytes:
         return self._content[self._offset:]
+
+    def peek_byte(self) -> int:
+        return self._content[self._offset]
 
     def read_unsigned(self) -> int:
         value = shift = 0

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+from promises.compact_entries import ORDER_LAYOUT, TIMER_LAYOUT, EntryContext
 from promises.encoding import Decoder, hash_bytes
 
 (FRONTIER, OUTPUT, REPORT_INPUT, INHERITED_TIMER, DELIVERY_STAMP, ARRIVAL_STAMP, MARK, VENUE_CHECKPOINT,
@@ -12,8 +13,6 @@ from promises.encoding import Decoder, hash_bytes
 ORDER_COMMAND, TIMER_COMMAND, SIGNAL_COMMAND = range(3)
 CHUNK_INFO_LAYOUT = "uuuuu"
 CLIENT_TOKEN_LAYOUT = "7741"  # The text has 14 bytes.
-ORDER_LAYOUT = "u1uu81uuu1"
-TIMER_LAYOUT = "uss1"
 TAPE_HASH_TAG = 9
 
 
@@ -99,8 +98,9 @@ def decode_session(records: list[bytes]) -> SavedSession:
     session = SavedSession()
     forecast: list[SavedReport] = []
     predicted_orders: list[list[int]] = []
-    for record_index, decoder in enumerate(map(Decoder, records[1:]), 1):
-        while not decoder.is_at_end():
+    context = EntryContext()
+    for record_index, record in enumerate(records[1:], 1):
+        for decoder in context.expand_entries(record):
             if (entry := decoder.read_unsigned()) in (POSITIONAL_SESSION_END, SESSION_END):
                 return session
             if entry == OUTPUT:

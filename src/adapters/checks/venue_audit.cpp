@@ -24,6 +24,7 @@ struct AuditState {
   // The reports that follow the equal ones.
   std::vector<ReportInput> saved_reports;
   std::vector<ReportInput> expected_reports;
+  SessionDecoder decoder;
 };
 
 template <typename Type>
@@ -55,7 +56,7 @@ class VenueAuditor {
     SessionEntry entry;
     while (const auto record = source.read_record()) {
       for (Decoder decoder(*record); !decoder.is_at_end();) {
-        decode_session_entry(decoder, entry);
+        state_.decoder.decode_entry(decoder, entry);
         add_entry(entry);
       }
       if (is_stamped_) stamp_orders();

@@ -9,20 +9,22 @@ void ReplayDriver::recover_entry(const SessionEntry& entry) {
 }
 
 void ReplayDriver::drive_session() {
-  // After a recovery, the last consumed record is read again for its frontier and end; its inputs are present.
-  bool is_consumed = position_.record_count > 1;
-  const auto source = store_.open_source(original_stream_, position_.record_count - (is_consumed ? 1 : 0), mode_);
+  const auto source = store_.open_source(original_stream_, 1, mode_);
+  SessionDecoder session_decoder;
+  // After a recovery, the consumed records are read again for their context, frontier and end.
+  std::uint64_t record_index = 1;
+  const auto is_consumed = [&] { return record_index < position_.record_count; };
   std::uint64_t frontier = 0;
   std::optional<SessionEnd> end;
   SessionEntry entry;
   const auto add_input = [&](const SessionEntry& input) {
-    if (!is_consumed) session_->add_entry(input);
+    if (!is_consumed()) session_->add_entry(input);
   };
-  while (!end) {
+  for (; !end; ++record_index) {
     const auto record = source->read_record();
     if (!record) throw HaltError(HaltCause::kAdapter, "stream {} is unfinished", original_stream_);
     for (Decoder decoder(*record); !decoder.is_at_end();) {
-      decode_session_entry(decoder, entry);
+      session_decoder.decode_entry(decoder, entry);
       std::visit(
           Overloaded{[&](const ReportInput&) { add_input(entry); }, [&](const DeliveryStamp&) { add_input(entry); },
                      [&](const Output& output) {
@@ -32,7 +34,7 @@ void ReplayDriver::drive_session() {
                      [&](const SessionEnd& value) { end = value; }, [](const auto&) {}},
           entry);
     }
-    if (!std::exchange(is_consumed, false)) session_->add_entry(position_ = {position_.record_count + 1});
+    if (!is_consumed()) session_->add_entry(position_ = {position_.record_count + 1});
     while (session_->deliver_inputs(kNever, frontier)) {
     }
   }

@@ -1,7 +1,6 @@
 #include "adapters/prediction/prediction_blocks.h"
 
 #include "base/compression.h"
-#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {
@@ -48,10 +47,9 @@ bool PredictionWriter::add_record(ByteSpan record) {
   bool has_checkpoint = false;
   SessionEntry entry;
   for (Decoder decoder(record); !decoder.is_at_end();) {
-    const ByteSpan remainder = decoder.get_remainder();
-    decode_session_entry(decoder, entry);
+    decoder_.decode_entry(decoder, entry);
     if (const auto* output = std::get_if<Output>(&entry); output != nullptr && is_order_or_new_timer(*output)) {
-      append_bytes(entries_, remainder.first(remainder.size() - decoder.get_remainder().size()));
+      encode_session_entry(entry, entries_);
       end_time_ = std::max(end_time_, output->time);
       if (entries_.size() >= kPredictionBlockSize) flush_block();
     } else if (const auto* checkpoint = std::get_if<VenueCheckpoint>(&entry)) {

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "journal/store.h"
-#include "runtime/stream/session_entries.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 
@@ -32,6 +32,7 @@ class PredictionWriter {
   bool is_reproducible_;
   std::function<void(ByteSpan)> write_block_;
   Timestamp end_time_ = 0;
+  SessionDecoder decoder_;
   Bytes entries_;
 };
 

@@ -122,23 +122,21 @@ class SessionScanner {
     scan_.records.add_record(record);
     for (Decoder decoder(record); !decoder.is_at_end();) {
       if (scan_.end) throw Error("an entry follows the end of the session");
-      const ByteSpan remainder = decoder.get_remainder();
-      decode_session_entry(decoder, entry_);
-      // The first byte is the entry's type index.
-      scan_entry(remainder.first(remainder.size() - decoder.get_remainder().size()).subspan(1));
+      decoder_.decode_entry(decoder, entry_);
+      scan_entry();
     }
   }
 
-  void scan_entry(ByteSpan encoding) {
+  void scan_entry() {
     std::visit(Overloaded{[&](const Output& output) {
-                            output_digest_ = mix_bits(output_digest_ ^ hash_bytes(encoding));
+                            output_digest_ = mix_bits(output_digest_ ^ hash_output(output));
                             add_order(output);
                             if (std::holds_alternative<FailedCheck>(output.command))
                               scan_.first_failed_check = make_output_event(output);
                           },
                           [&](const ReportInput& input) {
                             ++scan_.report_count;
-                            report_digests_.push_back(mix_bits(report_digests_.back() ^ hash_bytes(encoding)));
+                            report_digests_.push_back(mix_bits(report_digests_.back() ^ hash_report(input)));
                             undelivered_reports_.push_back(input);
                           },
                           [&](const DeliveredReports& delivered) { max_report_count_ = delivered.report_count; },
@@ -242,6 +240,7 @@ class SessionScanner {
   std::uint64_t max_report_count_ = UINT64_MAX;  // Of the reports that precede the next order or frontier.
   std::uint64_t frontier_report_count_ = 0;
   OrderLedger ledger_;
+  SessionDecoder decoder_;
   SessionEntry entry_;
   std::uint64_t output_digest_ = 0;
   // Element i covers the reports before the last mark and i more. Reports are journalled before their delivery.

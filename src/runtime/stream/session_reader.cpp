@@ -1,5 +1,6 @@
 #include "runtime/stream/session_reader.h"
 
+#include "base/hash.h"
 #include "format/tagged_codec.h"
 #include "runtime/stream/entry_schema.h"
 #include "runtime/stream/shared_inputs.h"
@@ -45,7 +46,7 @@ struct EntryTable : Entries... {
   }
 };
 
-// The byte that precedes each entry. Never renumber or reuse an index.
+// The byte that precedes each entry. Never renumber or reuse an index; entry_context.cpp has further ones.
 // clang-format off
 using StoredEntries = EntryTable<
     PositionalEntry<0, Frontier>,
@@ -68,6 +69,13 @@ using StoredEntries = EntryTable<
     PositionalEntry<30, ClientOrderLabel>,
     PositionalEntry<31, AccountQueryResponse>>;
 // clang-format on
+
+std::uint64_t hash_positional(const auto& value) {
+  thread_local Bytes encoding;  // Keeps its capacity.
+  encoding.clear();
+  PositionalEncoder(encoding).write(value);
+  return hash_bytes(encoding);
+}
 
 }  // namespace
 
@@ -111,11 +119,8 @@ void decode_session_entry(Decoder& record, SessionEntry& entry) {
   record = Decoder(decoder.get_remainder());
 }
 
-Bytes encode_output(const Output& output) {
-  Bytes encoding;
-  PositionalEncoder(encoding).write(output);
-  return encoding;
-}
+std::uint64_t hash_output(const Output& output) { return hash_positional(output); }
+std::uint64_t hash_report(const ReportInput& report) { return hash_positional(report); }
 
 const SessionEntry* SessionReader::read_entry() {
   while (record_.is_at_end()) {
@@ -123,7 +128,7 @@ const SessionEntry* SessionReader::read_entry() {
     if (!record) return nullptr;
     record_ = Decoder(*record);
   }
-  decode_session_entry(record_, entry_);
+  decoder_.decode_entry(record_, entry_);
   return &entry_;
 }
 

@@ -3,7 +3,7 @@
 
 #include "base/codec.h"
 #include "journal/store.h"
-#include "runtime/stream/session_entries.h"
+#include "runtime/stream/entry_context.h"
 
 namespace lomond {
 
@@ -15,11 +15,22 @@ Bytes encode_session_header(const SessionHeader& header);
 SessionHeader decode_session_header(ByteSpan record);
 // Reads record 0. Returns nullopt if the stream is empty.
 std::optional<SessionHeader> read_session_header(RecordSource& source);
-// Appends the encoding of `entry` to a record.
+// These two use the form that needs no context, which is valid in any record. Streams need a SessionDecoder.
 void encode_session_entry(const SessionEntry& entry, Bytes& record);
 void decode_session_entry(Decoder& record, SessionEntry& entry);
-// Returns the bytes that the output digest covers: the entry's encoding without its index.
-Bytes encode_output(const Output& output);
+// Both return the hash of the entry's context-free encoding without its index. The output digest chains the first.
+std::uint64_t hash_output(const Output& output);
+std::uint64_t hash_report(const ReportInput& report);
+
+// Decodes one stream's entries in order, from record 1 or from a record that follows a checkpoint of the session.
+struct SessionDecoder {
+  EntryContext context;
+
+  // Throws Error for a malformed entry.
+  void decode_entry(Decoder& record, SessionEntry& entry) {
+    if (!context.read_entry(record, entry)) decode_session_entry(record, entry);
+  }
+};
 
 class SessionReader {
  public:
@@ -32,6 +43,7 @@ class SessionReader {
  private:
   RecordSource& source_;
   Decoder record_;
+  SessionDecoder decoder_;
   SessionEntry entry_;
 };
 

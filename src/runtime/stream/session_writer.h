@@ -9,14 +9,14 @@ namespace lomond {
 
 class SessionWriter {
  public:
-  explicit SessionWriter(RecordSink& sink) : sink_(sink) {}
+  explicit SessionWriter(RecordSink& sink) : sink_(sink) { reset_context(); }
 
-  // Returns the entry's encoding without its type index; valid until the next write.
-  ByteSpan write_entry(const SessionEntry& entry) {
-    const std::size_t offset = record_.size();
-    encode_session_entry(entry, record_);
-    return ByteSpan(record_).subspan(offset + 1);
+  void write_entry(const SessionEntry& entry) {
+    if (!context_.write_entry(entry, record_)) encode_session_entry(entry, record_);
   }
+
+  // Lets a reader start at the next record. Requires that the open record is empty.
+  void reset_context() { context_.write_reset(record_); }
 
   bool is_record_full() const { return record_.size() >= kTargetRecordSize; }
 
@@ -52,10 +52,11 @@ class SessionWriter {
   }
 
  private:
-  static constexpr std::size_t kTargetRecordSize = 32 << 10;
+  static constexpr std::size_t kTargetRecordSize = 8 << 10;  // About a thousand entries.
 
   RecordSink& sink_;
   Bytes record_;
+  EntryContext context_;
 };
 
 }  // namespace lomond

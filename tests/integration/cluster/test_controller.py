@@ -181,8 +181,8 @@ def test_broken_link_of_the_controller_excludes_no_machine_that_others_reach(net
 def test_link_that_no_placement_avoids_is_named_and_ends_the_run(network, tape):
     network.start_machines(5, """feed = "unicast"
         machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]", roles = ["journal", "sequencer"] },
-                   { name = "machine4", address = "192.0.2.4", roles = ["engine"] },
-                   { name = "machine5", address = "192.0.2.5", roles = ["coordinator", "gateway", "host"] }]""")
+                   { name = "machine4", address = "192.0.2.4", roles = ["engine", "gateway"] },
+                   { name = "machine5", address = "192.0.2.5", roles = ["coordinator", "host"] }]""")
     network.break_link(4, 5)
     launcher, output_directory = start_on_machines(network, tape, SPEC)
     wait_for_bottleneck(output_directory, "the link between machine4 and machine5")

@@ -60,7 +60,7 @@ class CrashingStore final : public JournalStore {
       sink_->wait_for_commit();
       SessionEntry entry;
       for (Decoder decoder(uncommitted_); !decoder.is_at_end();) {
-        decode_session_entry(decoder, entry);
+        decoder_.decode_entry(decoder, entry);
         const auto* output = std::get_if<Output>(&entry);
         const auto* timer = output != nullptr ? std::get_if<TimerOutput>(&output->command) : nullptr;
         store_.last_timer_id_ = std::max(store_.last_timer_id_, timer != nullptr ? timer->timer_id : 0);
@@ -111,6 +111,7 @@ class CrashingStore final : public JournalStore {
     bool is_tracked_;
     bool holds_checkpoints_;
     Bytes uncommitted_;
+    SessionDecoder decoder_;
   };
 
   JournalStore& store_;

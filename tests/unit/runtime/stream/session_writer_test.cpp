@@ -24,7 +24,7 @@ class SessionWriterTest : public testing::Test {
 
 TEST_F(SessionWriterTest, SavesOutputsInOneRecordWithTheDigestOfTheirCause) {
   const Output output{7, 20, SignalOutput{"spread", 1}};
-  EXPECT_TRUE(std::ranges::equal(writer_.write_entry(output), encode_output(output)));
+  writer_.write_entry(output);
   EXPECT_EQ(sink_->get_record_count(), 0U);
   writer_.append_record(7, 0x1234'5678'9ABC);
   sink_->wait_for_commit();
