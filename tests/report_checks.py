@@ -86,6 +86,8 @@ def check_command(command, comparison, directory, planted_bug):
 def check_all_commands(run, directory, planted_bug=None):
     """Returns the views, and the purposes of each strategy's commands."""
     summaries = {strategy["name"]: strategy for strategy in read_summary(run)["strategies"]}
+    for warning in read_summary(run)["run"]["session_warnings"]:
+        summaries[warning["strategy"]]["warnings"].append(warning["text"])
     views, purposes, checked_texts = read_all_views(run, directory), {name: set() for name in summaries}, set()
     for view in views:
         summary = summaries[view["name"]]

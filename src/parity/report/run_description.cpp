@@ -1,8 +1,13 @@
 #include "parity/report/run_description.h"
 
 #include <fmt/chrono.h>
+#include <fmt/format.h>
 
+#include <map>
 #include <set>
+
+#include "parity/source/run_reader.h"
+#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {
@@ -31,6 +36,10 @@ void write_run_end(JsonWriter& json, const RunOutcome& outcome) {
   json.write_value("is_tape_complete", is_complete ? Cell(*is_complete) : Cell());
   json.write_count("raised_timestamp_count", time ? std::optional(raised_timestamp_count) : std::nullopt);
   json.write_value("is_final", outcome.is_final);
+  json.write_objects("session_warnings", outcome.session_warnings, [&](const SessionWarning& warning) {
+    json.write_value("strategy", warning.strategy_name);
+    json.write_value("text", warning.text);
+  });
   if (!outcome.stop_reason.empty()) json.write_value("stop_reason", outcome.stop_reason);
 }
 
@@ -44,6 +53,27 @@ void write_previous_run(JsonWriter& json, const RunOutcome& outcome) {
 }
 
 }  // namespace
+
+std::vector<SessionWarning> read_session_warnings(const RunArchive& archive) {
+  std::map<std::string, std::pair<std::string, std::string>> sessions;  // By stream: the strategy and the path.
+  for (const StrategySpec& strategy : archive.get_spec().strategies) {
+    const std::string& name = strategy.sim.strategy.name;
+    for (const auto& paths : {kPathNames, kCheckPathNames}) {
+      for (const char* path : paths) sessions[get_session_stream(path, name)] = {name, path};
+    }
+  }
+  std::map<std::pair<std::string, std::string>, std::set<std::string>> paths;  // By strategy and text.
+  for (const Annotation& annotation : archive.read_annotations()) {
+    const std::size_t separator = annotation.text.find(": ");
+    const auto session = sessions.find(annotation.text.substr(0, separator));
+    if (separator != std::string::npos && session != sessions.end())
+      paths[{session->second.first, annotation.text.substr(separator + 2)}].insert(session->second.second);
+  }
+  std::vector<SessionWarning> warnings;
+  for (const auto& [key, names] : paths)
+    warnings.push_back({key.first, fmt::format("In {}, {}.", fmt::join(names, ", "), key.second)});
+  return warnings;
+}
 
 void write_run_members(JsonWriter& json, const RunArchive& archive, const RunOutcome& outcome) {
   json.write_value("result", get_result_name(outcome.result));

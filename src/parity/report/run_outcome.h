@@ -133,6 +133,12 @@ struct StoredOutcome {
   StoredOutcome select_strategy(const std::string& name) const;
 };
 
+// What a host reported about a strategy's process, such as a crash that its restart did not repeat.
+struct SessionWarning {
+  std::string strategy_name;
+  std::string text;  // It starts with the paths.
+};
+
 struct RunOutcome {
   RunResult result = RunResult::kPassed;
   std::vector<CounterValue> counters;       // Those of summary.json, in name order.
@@ -143,6 +149,7 @@ struct RunOutcome {
   bool is_final = true;              // False if repeating the command could complete the result.
   bool has_damaged_session = false;  // Set only for `serve`.
   std::string previous_error;        // Why --previous was ignored; otherwise empty.
+  std::vector<SessionWarning> session_warnings;
 };
 
 // Throws InputError if the directory has no readable summary.json.

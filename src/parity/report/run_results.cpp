@@ -89,6 +89,12 @@ RunOutcome write_run_results(const RunArchive& archive, std::span<const Strategy
   }
   if (outcome.result != RunResult::kPassed && std::ranges::any_of(results, &StrategyResult::has_read_error))
     outcome.is_final = false;
+  outcome.session_warnings = read_session_warnings(archive);
+  for (StrategyOutcome& strategy : outcome.strategies) {
+    for (const SessionWarning& warning :
+         std::ranges::equal_range(outcome.session_warnings, strategy.name, {}, &SessionWarning::strategy_name))
+      strategy.warnings.push_back(warning.text);
+  }
   std::ranges::stable_sort(outcome.strategies, std::greater(), get_importance);
   outcome.counters = counters.get_values();
   write_html_report(archive, outcome, results);

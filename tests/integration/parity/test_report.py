@@ -317,3 +317,18 @@ def test_stopped_run_and_injected_pause_are_stated(tmp_path):
                                    'return [document.querySelector("header").innerText, detail.innerText];')
     assert "The run stopped early" in header and "node failures: injected pause" in header
     assert "stopped before this strategy" in view and not re.search("NaN|undefined|lomond replay", view)
+
+
+def test_crash_that_does_not_recur_is_a_warning(tmp_path):
+    text = write_strategies(tmp_path, {"steady": "pass", "crashing": f"""
+        def on_trade(self, context, event):
+            if open("/proc/self/comm").read().strip() == "lomond-live" and not os.path.exists("{tmp_path}/marker"):
+                os.mkdir("{tmp_path}/marker")
+                os.kill(os.getpid(), signal.SIGSEGV)
+        """})
+    run = run_small_spec(tmp_path, text)
+    [warning] = read_summary(run)["run"]["session_warnings"]
+    assert warning["strategy"] == "crashing" and warning["text"].startswith("In live, the worker ended with signal 11")
+    views = read_views(run, tmp_path)
+    assert list(views) == ["crashing", "steady"] and warning["text"] in (run / "table.txt").read_text()
+    assert [warning["text"] in view["text"] for view in views.values()] == [True, False]

@@ -46,9 +46,10 @@ function createBreach(summary, breach, { input, race, timelines, context_error: 
 
 function createBreaches(summary, contexts) {
   const absentBreaches = [...summary.fixed_limit_breaches ?? [], ...summary.absent_limit_breaches ?? []];
+  const sessionWarnings = run.run.session_warnings.filter(({ strategy }) => strategy === summary.name).map(({ text }) => text);
   return [
     summary.limit_breaches.map((breach, index) => createBreach(summary, breach, contexts[index], index === 0)),
-    summary.warnings.map((text) => createSection("wide problem incomplete", "Warning", "it does not fail the run", createHtml("p", {}, text))),
+    [...summary.warnings, ...sessionWarnings].map((text) => createSection("wide problem incomplete", "Warning", "by itself, it does not fail the run", createHtml("p", {}, text))),
     Object.entries(ABSENT_BREACH_TITLES).map(([change, title]) => {
       const names = absentBreaches.filter((breach) => breach.change === change).map(formatLimitName);
       return names.length > 0 && createSection("wide", [createChangeTag(change), title], names.join(", "),
