@@ -45,7 +45,8 @@ def check_view(view, summary):
         values = [value for path in paths if (value := summary[path].get(FIGURE_KEYS[title])) is not None]
         yield title, len(shown) == len(values) and all(abs(left - right) < 0.0051 for left, right in zip(shown, values))
     marks = [tag for tag, key in TAG_KEYS.items() if summary[key]]
-    marks += [comparison["verdict"] for key, comparison in summary.items() if "_vs_" in key]
+    marks += [comparison["verdict"].replace("identical", "passed") if key == "live_vs_audit" else comparison["verdict"]
+              for key, comparison in summary.items() if "_vs_" in key]
     change = summary.get("change", "unchanged").replace("_", " ")
     yield "marks", view["marks"] == (marks if change == "unchanged" else [change, *marks])
     comparison = summary[view["key"]]

@@ -5,6 +5,7 @@ import signal
 from harness import finish_program, generate_tape, read_summary, run_spec
 from nasdaq_client import encode_enter
 from report_checks import check_report
+from report_page import evaluate_script
 from served_venue import ASK, ServedVenue
 
 SPEC = 'wall = { start_time = "09:30", speed = 100 }\ncluster.journal_groups = 2\n' + "".join(
@@ -31,3 +32,11 @@ def test_page_of_a_failed_audit_is_true(tmp_path):
         finish_program(venue.process, 1)
     assert read_summary(venue.output_directory)["strategies"][0]["live_vs_audit"]["verdict"] == "venue"
     assert "For a bug report" in check_report(venue.output_directory)
+
+
+def test_passed_audit_does_not_read_as_a_parity_verdict(tmp_path):
+    run = run_spec(tmp_path, generate_tape(tmp_path / "day.itch", 1_000, 2), SPEC, command="serve")
+    table = (run / "table.txt").read_text()
+    assert table.endswith("Venue audit of 6 clients: 6 passed, 0 failed, 0 incomplete\n")
+    for text in (table, evaluate_script(run, tmp_path, "return document.body.innerText;")):
+        assert "Only the venue was checked" in text and "identical" not in text and "divergence" not in text

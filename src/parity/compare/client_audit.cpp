@@ -45,7 +45,7 @@ void add_audit_result(const SessionScan& session, Comparison& comparison) {
   } else if (std::holds_alternative<CheckPassed>(result)) {
     comparison.agreed_event_count = session.input_count;
     comparison.explanation =
-        fmt::format("An audit of the client's orders reproduces all {} reports.", session.report_count);
+        fmt::format("An audit of the venue on the client's orders reproduces all {} reports.", session.report_count);
     if (session.is_complete()) {
       comparison.verdict = Verdict::kIdentical;
     } else {

@@ -6,12 +6,31 @@
 namespace lomond {
 namespace {
 
+constexpr std::string_view kAuditScope =
+    "Only the venue was checked: its reports must follow from the orders that it received. A client's code and market "
+    "data are not recorded, so this is no parity verdict.";
+
+// An audit that passes says nothing about the client, so `identical` would mislead.
+std::string_view describe_verdict(const VerdictOutcome& verdict) {
+  return verdict.key == kLiveVsAudit && verdict.verdict == Verdict::kIdentical ? "passed"
+                                                                               : get_verdict_name(verdict.verdict);
+}
+
 std::string format_verdict_cells(const StrategyOutcome& strategy, bool is_heading) {
   std::string cells;
-  for (const VerdictOutcome& verdict : strategy.verdicts)
-    cells += fmt::format("{:{}}  ", is_heading ? verdict.key : get_verdict_name(verdict.verdict), verdict.key.size());
+  for (const VerdictOutcome& verdict : strategy.verdicts) {
+    const std::string_view heading = verdict.key == kLiveVsAudit ? "venue audit" : std::string_view(verdict.key);
+    cells += fmt::format("{:{}}  ", is_heading ? heading : describe_verdict(verdict), heading.size());
+  }
   std::ranges::replace(cells, '_', ' ');
   return cells;
+}
+
+std::string format_audit_counts(std::span<const Verdict> verdicts) {
+  return fmt::format("{}\nVenue audit of {} {}: {} passed, {} failed, {} incomplete", kAuditScope, verdicts.size(),
+                     verdicts.size() == 1 ? "client" : "clients", std::ranges::count(verdicts, Verdict::kIdentical),
+                     std::ranges::count_if(verdicts, is_real_divergence),
+                     std::ranges::count(verdicts, Verdict::kIncomplete));
 }
 
 }  // namespace
@@ -22,12 +41,14 @@ std::string format_verdict_table(const RunOutcome& outcome) {
   std::size_t name_width = 8;
   for (const StrategyOutcome& row : rows) name_width = std::max(name_width, row.name.size());
   const bool has_differences = rows.front().verdicts.front().key == kSimVsLive;
+  const bool is_served = rows.front().verdicts.front().key == kLiveVsAudit;
   std::string text;
   const auto append_row = [&](const auto& name, const std::string& verdicts, const auto&... differences) {
     text += fmt::format("{:{}}  {}{}\n", name, name_width, verdicts,
                         has_differences ? fmt::format("{:>14}  {:>24}{}", differences...) : "");
   };
-  append_row("strategy", format_verdict_cells(rows.front(), true), "P&L difference", "peak position difference", "");
+  append_row(is_served ? "client" : "strategy", format_verdict_cells(rows.front(), true), "P&L difference",
+             "peak position difference", "");
   for (const StrategyOutcome& row : rows) {
     std::string notes = row.has_failed_check() ? "  check failed" : "";
     if (row.is_limit_exceeded()) notes += "  limit exceeded";
@@ -54,7 +75,7 @@ std::string format_verdict_table(const RunOutcome& outcome) {
     text += fmt::format("Warning: --previous was ignored: {}\n", make_printable(outcome.previous_error));
   std::vector<Verdict> verdicts;
   std::ranges::transform(outcome.strategies, std::back_inserter(verdicts), &StrategyOutcome::get_severest_verdict);
-  text += format_verdict_counts(verdicts);
+  text += is_served ? format_audit_counts(verdicts) : format_verdict_counts(verdicts);
   if (const auto count = std::ranges::count_if(outcome.strategies, &StrategyOutcome::has_failed_check))
     text += fmt::format("; {} with a failed check", count);
   if (const auto count = std::ranges::count_if(outcome.strategies, &StrategyOutcome::is_limit_exceeded))

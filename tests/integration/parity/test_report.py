@@ -295,8 +295,8 @@ def test_served_run_has_a_view_of_each_client(tmp_path, private_network):
     (venue.output_directory / "summary.json").unlink()
     assert b"P&L" not in run_program(*venue.command, planted_bug="none", expected_status=1).stdout
     trader, idle = read_views(venue.output_directory, tmp_path).values()
-    assert (trader["verdict"], idle["verdict"]) == ("venue", "identical")
-    assert trader["header"] == "Failed: real divergence in 1 of 2 clients" and trader["is_problem_visible"]
+    assert (trader["verdict"], idle["verdict"]) == ("venue", "passed")
+    assert trader["header"] == "Failed: failed venue audit for 1 of 2 clients" and trader["is_problem_visible"]
     assert re.search(r"price\s+100.11\s+100.10", trader["text"]) and "00:00:00" not in trader["text"]
     assert "take 19" in run_offered_command(trader["commands"]["Orders, with their tokens"])
     replay = run_program("replay", f"{venue.output_directory}:live", "--strategy", "TRADER", expected_status=2)

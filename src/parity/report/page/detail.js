@@ -276,7 +276,7 @@ function createDetail(name, key, comparisonKeys) {
   const leadsWithPlots = breachEvent || isUnusual;
   const createTab = (tabKey) =>
     createHtml("button", { "aria-pressed": tabKey === key, onclick: () => selectTab(name, tabKey) },
-      `${tabKey.replaceAll("_", " ")} `, createBadge(summary[tabKey].verdict));
+      `${formatComparisonKey(tabKey)} `, createBadge(summary[tabKey].verdict));
   return [
     createHtml("div", { class: "wide title" }, createHtml("h2", {}, name, " ", createHtml("small", {}, summary.build)),
       createHtml("div", { class: "title" }, comparisonKeys.map(createTab))),

@@ -10,7 +10,10 @@ const isServed = "live_vs_audit" in run.strategies[0];
 const getEventTime = (event) => event.delivery_timestamp ?? event.send_timestamp;
 const quoteForShell = (text) => (/^[\w./:+-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
 
-const createBadge = (verdict) => createHtml("span", { class: `badge ${verdict}` }, verdict);
+// An audit that passes says nothing about the client, so "identical" would mislead.
+const formatVerdict = (verdict) => (isServed && verdict === "identical" ? "passed" : verdict);
+const formatComparisonKey = (key) => (isServed ? "venue audit" : key.replaceAll("_", " "));
+const createBadge = (verdict) => createHtml("span", { class: `badge ${verdict}` }, formatVerdict(verdict));
 const createTime = (nanoseconds) => createHtml("time", {}, formatTime(nanoseconds));
 const createEventTime = (event) => !(isServed && (event.source === "output" || event.event_index === 0)) && createTime(getEventTime(event));
 const createSideLabels = (labels) => labels.map((label, side) => createHtml("span", { class: `side-${side}` }, label));

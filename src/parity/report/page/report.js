@@ -49,7 +49,7 @@ const COLUMNS = [
     getRank: (strategy) => strategy.name.toLowerCase().replace(/\d+/g, (digits) => digits.padStart(20, "0")),
   },
   ...COMPARISON_KEYS.map((key) =>
-    ({ key, title: key.replaceAll("_", " "), createCell: (strategy) => createBadge(strategy[key]), getRank: (strategy) => VERDICTS.indexOf(strategy[key]) })),
+    ({ key, title: formatComparisonKey(key), createCell: (strategy) => createBadge(strategy[key]), getRank: (strategy) => VERDICTS.indexOf(strategy[key]) })),
   createNumberColumn("peak_position", "Peak position", formatNumber),
   createNumberColumn("peak_open_orders", "Peak orders", formatNumber),
   ...(COMPARISON_KEYS.includes("sim_vs_live") ? [
@@ -144,7 +144,7 @@ function applyFilters() {
 function createFilter(name) {
   const count = countStrategies([name]);
   const button = createHtml("button", { class: name, value: name, "aria-pressed": false },
-    createHtml("b", {}, formatNumber(count)), createHtml("small", {}, FILTER_TITLES[name] ?? name));
+    createHtml("b", {}, formatNumber(count)), createHtml("small", {}, FILTER_TITLES[name] ?? formatVerdict(name)));
   button.hidden = count === 0;
   button.onclick = () => {
     button.setAttribute("aria-pressed", button.getAttribute("aria-pressed") !== "true");
@@ -155,18 +155,19 @@ function createFilter(name) {
 
 function formatHeadline() {
   const problems = [
-    [countStrategies(REAL_VERDICTS), "real divergence in"],
+    [countStrategies(REAL_VERDICTS), isServed ? "failed venue audit for" : "real divergence in"],
     [countStrategies(["check"]), "failed check in"],
     [countStrategies(["exceeded"]), "limit exceeded in"],
     [countStrategies(["incomplete"]), isServed ? "unfinished session for" : "no verdict for"],
   ].filter(([count]) => count > 0).map(([count, text]) => `${text} ${formatNumber(count)}`);
   const total = `${formatNumber(run.strategies.length)} ${run.strategies.length === 1 ? ROW_NOUN : ROW_NOUN_PLURAL}`;
-  return problems.length > 0 ? `${problems.join(", ")} of ${total}` : `no real divergence in ${total}`;
+  return problems.length > 0 ? `${problems.join(", ")} of ${total}` : `${isServed ? "venue audit of" : "no real divergence in"} ${total}`;
 }
 
 function listNotices() {
   const { stop_reason: stopReason, is_tape_complete: isTapeComplete, tape_end_time: tapeEndTime } = run.run;
   return [
+    isServed && "Only the venue was checked: its reports must follow from the orders that it received. A client's code and market data are not recorded, so this is no parity verdict.",
     run.previous_error && `--previous was ignored, so nothing is marked as new or fixed: ${run.previous_error}.`,
     stopReason && `The run stopped early: ${stopReason}.`,
     isTapeComplete === false && `The tape ends${tapeEndTime == null ? "" : ` at ${formatTime(tapeEndTime)}`} without system event C, so it may be truncated.`,
