@@ -65,6 +65,17 @@ Path find_prediction_directory(const Path& directory) {
   return std::filesystem::canonical(directory);
 }
 
+// The replays prove that an uninterrupted process gives a session's outputs, so they cannot resume from a checkpoint.
+std::string explain_lost_progress(const RunStatus& status, std::optional<double> earlier_progress) {
+  std::string text =
+      fmt::format("This attempt reached {:.1f}% in {:.0f} s", 100 * status.progress, status.elapsed_seconds);
+  if (earlier_progress) text += fmt::format(", and the one before it {:.1f}%", 100 * *earlier_progress);
+  if (!status.slowest_strategy.empty()) text += fmt::format("; the slowest strategy was {}", status.slowest_strategy);
+  return text +
+         ". Resuming cannot keep the computation of an unfinished strategy, because its replay starts again at "
+         "on_start. If that takes longer than one attempt, the run needs a longer --timeout or none";
+}
+
 // Runs the nodes of a parity run and evaluates its strategies.
 class ParityJob {
  public:
@@ -78,6 +89,7 @@ class ParityJob {
 
   // With finished_status, it only evaluates.
   RunResult run_to_end(const std::optional<RunStatus>& finished_status) {
+    if (archive_.is_resumed()) earlier_progress_ = read_run_status(archive_.get_directory()).progress;
     RunStatus status;
     try {
       status = finished_status ? *finished_status : run_nodes();
@@ -90,7 +102,7 @@ class ParityJob {
       exit_with_partial_results(error.what(), kNever);
     } catch (const Error& error) {
       release_run_();
-      exit_with_partial_results(error.what(), kStoppedVerdictTimeout);
+      exit_with_partial_results(explain_stop(error.what()), kStoppedVerdictTimeout);
     }
     if (!finished_status) add_verdicts_to_profile(archive_, evaluator_.list_result_times());
     const RunOutcome outcome =
@@ -125,6 +137,13 @@ class ParityJob {
     evaluator_.evaluate_remaining_strategies(finished_run);
   }
 
+  std::string explain_stop(const std::string& reason) const {
+    const bool may_be_repeated = earlier_progress_ || arguments_.has_option("--timeout");
+    if (is_evaluating_ || !may_be_repeated || !reason.starts_with("interrupted")) return reason;
+    return fmt::format("{}. {}", reason,
+                       explain_lost_progress(read_run_status(archive_.get_directory()), earlier_progress_));
+  }
+
   // The verdicts of a slow strategy can take as long as its session, so this abandons the threads that compute them.
   [[noreturn]] void exit_with_partial_results(const std::string& reason, Duration verdict_timeout) {
     try {
@@ -153,6 +172,7 @@ class ParityJob {
   RemoteEvaluator remote_evaluator_;
   RunEvaluator evaluator_;
   std::function<void()> release_run_ = [] {};
+  std::optional<double> earlier_progress_;  // Of the attempt that this one resumes.
   bool is_evaluating_ = false;
   std::string tape_errors_;
 };

@@ -8,6 +8,7 @@ from datetime import datetime, timezone
 import pytest
 from harness import (TIMEOUT_SECONDS, export_rows, generate_tape, read_summary, run_program, run_spec, start_program,
                      write_spec)
+from python_strategies import write_strategies
 from report_page import evaluate_script
 
 STRATEGY = """import os, lomond
@@ -153,3 +154,12 @@ def test_pdb_starts_in_the_callback_of_the_event(monday):
                             stdin=subprocess.PIPE)
     output, _ = process.communicate(b"p 'count', self.trade_count\ncontinue\n", timeout=TIMEOUT_SECONDS)
     assert re.search(rb"on_trade\(\).*-> self.trade_count \+= 1.*'count', 5.*All outputs match", output, re.DOTALL)
+
+
+def test_timeout_says_that_a_slow_strategy_starts_again(directory, tmp_path):
+    text = write_strategies(tmp_path, {"slow": "def on_book_update(self, context, event): time.sleep(1)"})
+    spec, run = write_spec(tmp_path, directory / "monday.itch", text)
+    for is_resumed in (False, True):
+        errors = run_program("run", spec, "--output", run, "--timeout", "2s", expected_status=3).stderr
+        for message in (errors, read_summary(run)["run"]["stop_reason"]):
+            assert "its replay starts again at on_start" in message and ("the one before it" in message) == is_resumed
