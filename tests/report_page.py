@@ -12,8 +12,8 @@ CHROMIUM = ["chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-f
             "--disable-background-networking", "--disable-component-update", "--disable-sync"]
 
 
-def evaluate_script(run, directory, script):
-    """Loads a copy of the report, runs `script` as a function body in it, and returns the result."""
+def evaluate_script(run, directory, script, link=""):
+    """Loads a copy of the report at the fragment `link`, and returns the result of the function body `script`."""
     page = directory / "report.html"
     probe = f"""<output></output><script>
         let result;
@@ -21,7 +21,8 @@ def evaluate_script(run, directory, script):
         document.querySelector("output").textContent = JSON.stringify(result);</script>"""
     page.write_text((run / "report.html").read_text().replace("</body>", probe + "</body>"))
     command = [*CHROMIUM, *(["--no-sandbox"] if os.geteuid() == 0 else []),
-               "--window-size=1366,768", f"--user-data-dir={directory / 'profile'}", "--dump-dom", page.as_uri()]
+               "--window-size=1366,768", f"--user-data-dir={directory / 'profile'}", "--dump-dom",
+               page.as_uri() + link]
     document = subprocess.run(command, capture_output=True, text=True, check=True, timeout=TIMEOUT_SECONDS).stdout
     result = json.loads(html.unescape(re.search("<output>(.*?)</output>", document)[1]))
     assert "error" not in result

@@ -332,3 +332,51 @@ def test_crash_that_does_not_recur_is_a_warning(tmp_path):
     views = read_views(run, tmp_path)
     assert list(views) == ["crashing", "steady"] and warning["text"] in (run / "table.txt").read_text()
     assert [warning["text"] in view["text"] for view in views.values()] == [True, False]
+
+
+LONG_NAME = "opening-auction-imbalance-fader-for-large-caps-seed_{}".format
+LIST_HELPERS = """
+    const listNames = () => [...rows.children].filter((row) => !row.hidden).map((row) => row.title);
+    const enterSearch = (text) => { search.value = text; search.dispatchEvent(new Event("input")); };"""
+
+
+@pytest.fixture(scope="module")
+def sweep_run(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("sweep")
+    text = (f'[[strategy]]\nname = "{LONG_NAME("").removesuffix("-seed_")}"\ntype = "observer"\n'
+            f"seeds = {list(range(40))}\n")
+    return run_spec(directory, generate_tape(directory / "day.itch", 500, 1), text)
+
+
+def test_search_accepts_globs_and_says_when_nothing_matches(sweep_run, tmp_path):
+    expected_seeds = {"SEED_39": [39], "*_3": [3], "open*_?7": [17, 27, 37], "*_[1-2]0": [10, 20],
+                      "*_[!12]0": [30], "seed_?": [], "seed.1": [], "*[z-a]": [], "(<b>": []}
+    results = evaluate_script(sweep_run, tmp_path, LIST_HELPERS + f"""
+        return {list(expected_seeds)}.map((text) => (enterSearch(text), [listNames(), document.body.innerText]));""")
+    for (text, seeds), (names, page_text) in zip(expected_seeds.items(), results):
+        assert sorted(names) == list(map(LONG_NAME, seeds))
+        assert (f'No strategy matches "{text}".' in page_text) == (not seeds)
+
+
+def test_link_keeps_the_search_the_filters_and_the_order(sweep_run, tmp_path):
+    read_list = 'return [location.hash, search.value, listNames(), detail.querySelector("h2").firstChild.data];'
+    link, *state = evaluate_script(sweep_run, tmp_path, LIST_HELPERS + """
+        enterSearch("*_?7");
+        filters.querySelector(".identical").click();
+        for (const _ of [0, 1]) headings.querySelector("[value=name]").click();
+        views.querySelector("a").click();
+        window.dispatchEvent(new Event("hashchange"));
+        document.querySelector("a.row:not([hidden])").click();
+        detail.querySelectorAll(".title button")[1].click();""" + read_list)
+    assert state == ["*_?7", list(map(LONG_NAME, (37, 27, 17))), LONG_NAME(37)] and "filter=identical" in link
+    assert evaluate_script(sweep_run, tmp_path, LIST_HELPERS + read_list, link) == [link, *state]
+
+
+def test_linked_row_is_visible_and_its_name_has_one_line(sweep_run, tmp_path):
+    is_visible, line_count = evaluate_script(sweep_run, tmp_path, """
+        const row = document.querySelector("[aria-current]"), range = new Range();
+        range.selectNode(row.firstChild.lastChild);
+        const [box, list] = [row, rows].map((element) => element.getBoundingClientRect());
+        return [box.top >= list.top && box.bottom <= list.bottom + 1, range.getClientRects().length];""",
+                                             f"#{LONG_NAME(30)}?sort=name")
+    assert (is_visible, line_count) == (True, 1)

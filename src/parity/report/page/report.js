@@ -1,7 +1,8 @@
-// The header, the list of strategies, and links of the form #NAME/COMPARISON.
+// The header, the list of strategies, and links of the form #NAME/COMPARISON?search=TEXT&filter=NAME,NAME&sort=-COLUMN.
 
 const COMPARISON_KEYS = Object.keys(run.strategies[0]).filter((key) => key.includes("_vs_"));
 const MAX_LISTED_FAILURE_COUNT = 2;
+const MAX_INLINE_NAME_LENGTH = 14; // A longer one gets a line of its own.
 const [ROW_NOUN, ROW_NOUN_PLURAL] = isServed ? ["client", "clients"] : ["strategy", "strategies"];
 
 // Views of the whole run, with links of the form #/KEY. The page has one if it has the data element KEY.
@@ -60,31 +61,56 @@ const COLUMNS = [
 ];
 
 const strategyRows = new Map(run.strategies.map((strategy) => [strategy,
-  createHtml("a", { class: "row", href: `#${strategy.name}/${getSeverestKey(strategy)}`, title: strategy.name, onclick: handleRowClick },
+  createHtml("a", { class: "row", title: strategy.name, onclick: handleRowClick },
     COLUMNS.map((column) => column.createCell(strategy)))]));
+
+// What selects and orders the rows. `sort` is a column's key, after a minus sign for the reverse order.
+let listState = { search: "", filter: "", sort: "" };
+
+const listActiveFilters = () => listState.filter.split(",").filter((name) => Object.hasOwn(FILTERS, name));
+const getSortDirection = (column) => ({ [column.key]: 1, [`-${column.key}`]: -1 })[listState.sort];
+
+function formatLink(selection) {
+  const query = Object.entries(listState).filter(([, value]) => value).map(([key, value]) => `${key}=${encodeURIComponent(value)}`);
+  return query.length > 0 ? `${selection}?${query.join("&")}` : selection;
+}
+
+function parseListState(hash) {
+  const readValue = (key) => {
+    const text = hash.match(`[?&]${key}=([^&]*)`)?.[1] ?? "";
+    try {
+      return decodeURIComponent(text);
+    } catch {
+      return text; // A typed link can have a bare percent sign.
+    }
+  };
+  return Object.fromEntries(Object.keys(listState).map((key) => [key, readValue(key)]));
+}
+
+function changeListState(changes) {
+  Object.assign(listState, changes);
+  showRows();
+  history.replaceState(null, "", formatLink(currentSelection));
+}
 
 // A second click reverses the order, and a third restores the order of importance.
 function createHeading(column) {
-  const heading = createHtml("button", { value: column.key }, column.title);
-  heading.onclick = () => {
-    const direction = { 1: -1, "-1": 0 }[heading.dataset.direction] ?? 1;
-    for (const other of getElement("headings").children) delete other.dataset.direction;
-    if (direction !== 0) heading.dataset.direction = direction;
-    const entries = [...strategyRows].map(([strategy, row]) => ({ row, rank: column.getRank(strategy) }));
-    entries.sort((first, second) => direction * ((first.rank > second.rank) - (first.rank < second.rank)));
-    getElement("rows").replaceChildren(...entries.map(({ row }) => row));
-  };
-  return heading;
+  const onclick = () => changeListState({ sort: { 1: `-${column.key}`, "-1": "" }[getSortDirection(column)] ?? column.key });
+  return createHtml("button", { value: column.key, onclick }, column.title);
 }
+
+let currentSelection = "#"; // The link without its query.
 
 // Browsers ignore history changes above a rate that a held arrow key reaches, so `hash` can differ from location.hash.
 function showSelectedStrategy(hash) {
-  const [name, key] = hash.slice(1).split("/");
+  currentSelection = hash.split("?")[0] || "#";
+  const [name, key] = currentSelection.slice(1).split("/");
   const view = !name && RUN_VIEWS.get(key);
   const strategy = name || view ? run.strategies.find((strategy) => strategy.name === name) : run.strategies[0];
   document.querySelector("[aria-current]")?.removeAttribute("aria-current");
   strategyRows.get(strategy)?.setAttribute("aria-current", "true");
   updateTabStop();
+  if (strategy) scrollToRow(strategyRows.get(strategy));
   getElement("detail").replaceChildren();
   getElement("detail").scrollTop = 0;
   fillElement(getElement("detail"), {}, view ? view.createView() : strategy
@@ -93,7 +119,7 @@ function showSelectedStrategy(hash) {
 }
 
 function selectStrategy(name, key) {
-  const hash = `#${name}/${key}`;
+  const hash = formatLink(`#${name}/${key}`);
   showSelectedStrategy(hash);
   history.pushState(null, "", hash);
 }
@@ -113,6 +139,13 @@ function handleRowClick(event) {
 
 const listVisibleRows = () => [...getElement("rows").children].filter((row) => !row.hidden);
 
+// Unlike scrollIntoView, it moves only the list, and never the page.
+function scrollToRow(row) {
+  const list = getElement("rows");
+  const offset = row.offsetTop - list.scrollTop;
+  if (!row.hidden && (offset < 0 || offset + row.offsetHeight > list.clientHeight)) list.scrollTop = row.offsetTop - list.clientHeight / 2;
+}
+
 // The list is one stop of the Tab key, and the arrow keys move within it.
 function updateTabStop() {
   const rows = listVisibleRows();
@@ -131,26 +164,62 @@ function moveSelection(event) {
   history.replaceState(null, "", row.hash);
 }
 
-function applyFilters() {
-  const names = [...document.querySelectorAll("#filters [aria-pressed=true]")].map((button) => button.value);
-  const query = getElement("search").value.trim().toLowerCase();
-  for (const [strategy, row] of strategyRows) {
-    const isSelected = names.length === 0 || names.some((name) => FILTERS[name](strategy));
-    row.hidden = !isSelected || !strategy.name.toLowerCase().includes(query);
+// Text matches any part of a name. A glob must match all of it, as in --strategy.
+function compileSearch(text) {
+  const source = text.replace(/\[(!?)([^\]]+)\]|[^\w]/g, (token, negation, characters) => {
+    if (characters) return `[${negation && "^"}${characters.replaceAll("\\", "\\\\")}]`;
+    return { "*": ".*", "?": "." }[token] ?? `\\${token}`;
+  }).replace(/(\.\*)+/g, ".*");
+  try {
+    return new RegExp(/[*?[]/.test(text) ? `^${source}$` : source, "i");
+  } catch {
+    return /(?!)/; // A range such as [z-a] matches nothing.
   }
+}
+
+function showRows() {
+  const filterNames = listActiveFilters();
+  const search = listState.search.trim();
+  const pattern = compileSearch(search);
+  const column = COLUMNS.find(getSortDirection);
+  const entries = [...strategyRows].map(([strategy, row]) => {
+    row.hidden = !pattern.test(strategy.name) || (filterNames.length > 0 && !filterNames.some((name) => FILTERS[name](strategy)));
+    row.href = formatLink(`#${strategy.name}/${getSeverestKey(strategy)}`);
+    return { row, rank: column?.getRank(strategy) };
+  });
+  if (column) entries.sort((first, second) => getSortDirection(column) * ((first.rank > second.rank) - (first.rank < second.rank)));
+  // Replacing the rows would take the focus from a clicked one.
+  if (entries.some(({ row }, index) => row !== getElement("rows").children[index])) getElement("rows").replaceChildren(...entries.map(({ row }) => row));
+  COLUMNS.forEach((other, index) => { getElement("headings").children[index].dataset.direction = getSortDirection(other) ?? ""; });
+  for (const button of getElement("filters").children) button.setAttribute("aria-pressed", filterNames.includes(button.value));
+  const conditions = [search && `"${search}"`, filterNames.length > 0 && "the selected filters"].filter(Boolean);
+  getElement("no-match").replaceChildren(entries.every(({ row }) => row.hidden) ? `No ${ROW_NOUN} matches ${conditions.join(" and ")}.` : "");
   updateTabStop();
 }
 
 function createFilter(name) {
   const count = countStrategies([name]);
-  const button = createHtml("button", { class: name, value: name, "aria-pressed": false },
-    createHtml("b", {}, formatNumber(count)), createHtml("small", {}, FILTER_TITLES[name] ?? formatVerdict(name)));
-  button.hidden = count === 0;
-  button.onclick = () => {
-    button.setAttribute("aria-pressed", button.getAttribute("aria-pressed") !== "true");
-    applyFilters();
+  const onclick = () => {
+    const names = listActiveFilters();
+    changeListState({ filter: (names.includes(name) ? names.filter((other) => other !== name) : [...names, name]).join() });
   };
+  const button = createHtml("button", { class: name, value: name, onclick },
+    createHtml("b", {}, formatNumber(count)), createHtml("small", {}, FILTER_TITLES[name] ?? formatVerdict(name)));
+  if (count === 0) button.classList.add("unused");
   return button;
+}
+
+// Links outside the list, such as those of RUN_VIEWS, must not reset it.
+function addListStateToLink({ target }) {
+  const link = target.closest('a[href^="#"]');
+  if (link) link.href = formatLink(link.hash.split("?")[0]);
+}
+
+function openLink() {
+  listState = parseListState(location.hash);
+  getElement("search").value = listState.search;
+  showRows();
+  showSelectedStrategy(location.hash);
 }
 
 function formatHeadline() {
@@ -210,10 +279,11 @@ showHeader();
 getElement("filters").append(...Object.keys(FILTERS).map(createFilter));
 getElement("views").append(...[...RUN_VIEWS].map(([key, { title }]) => createHtml("a", { href: `#/${key}`, onclick: handleRowClick }, title)));
 getElement("headings").append(...COLUMNS.map(createHeading));
-getElement("rows").append(...strategyRows.values());
 document.body.classList.toggle("served", isServed);
-fillElement(getElement("search"), { placeholder: `Search ${ROW_NOUN_PLURAL}`, "aria-label": `Search ${ROW_NOUN_PLURAL}` }, []);
+document.body.classList.toggle("long-names", run.strategies.some((strategy) => strategy.name.length > MAX_INLINE_NAME_LENGTH));
+fillElement(getElement("search"), { placeholder: `Search ${ROW_NOUN_PLURAL} by text or glob`, "aria-label": `Search ${ROW_NOUN_PLURAL}` }, []);
 getElement("rows").onkeydown = moveSelection;
-getElement("search").oninput = applyFilters;
-window.onhashchange = () => showSelectedStrategy(location.hash);
-showSelectedStrategy(location.hash);
+getElement("search").oninput = ({ target }) => changeListState({ search: target.value });
+window.onclick = addListStateToLink;
+window.onhashchange = openLink;
+openLink();
