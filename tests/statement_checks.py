@@ -22,6 +22,10 @@ def matches_duration(text, nanoseconds):
     return abs(float(number) * UNITS[unit] - nanoseconds) <= nanoseconds * 0.006
 
 
+def matches_offset(duration, direction, nanoseconds):
+    return matches_duration(duration, nanoseconds if direction == "later" else -nanoseconds)
+
+
 def parse_time(text):
     hours, minutes, seconds = text.split(":")
     return (int(hours) * 60 + int(minutes)) * 60 * 10**9 + round(float(seconds) * 10**9)
@@ -188,9 +192,14 @@ class StatementChecker:
         if match := re.search(rf"{DURATION} after the \w+ that (\w+) sent for its order (\d+)", text):
             return has_withdrawal(match[2], match[3], match[1], -1)
         if match := re.match(rf"Order (\d+) filled .* in (\w+), and reached the venue {DURATION} (\w+) in (\w+)", text):
-            arrivals = (self.sessions[path].list_arrivals(match[1], "submit", "modify") for path in match.group(2, 5))
-            return any(matches_duration(match[3], second - first if match[4] == "later" else first - second)
-                       for first, second in itertools.product(*arrivals))
+            placements = ([row for row in self.sessions[path].orders
+                           if row["client_order_id"] == int(match[1]) and row["type"] != "cancel"]
+                          for path in match.group(2, 5))
+            sending = re.search(rf"which had sent it {DURATION} (\w+)", text)
+            return any(matches_offset(*match.group(3, 4), second["arrival_timestamp"] - first["arrival_timestamp"])
+                       and matches_offset(*sending.groups() if sending else ("0ns", "later"),
+                                          second["send_timestamp"] - first["send_timestamp"])
+                       for first, second in itertools.product(*placements))
         if match := re.fullmatch(r'Only (\w+) has the report "(.*)" with the venue time (.*)\.', text):
             return [(path, fill["description"], time) for path, fill in fills.items()] == [
                 (match[1], match[2], parse_time(match[3]))]
@@ -210,10 +219,17 @@ class StatementChecker:
         report = re.search('the report "(.*)"', text)[1]
         path = re.search(r"(?:had arrived in|only) (\w+)", text)[1]
         counts = [len(select_described_rows(received[name], report)) for name in (path, OTHER_PATH[path])]
-        distance = re.search(f"still {DURATION} away", text)
-        return counts[0] > counts[1] and (not distance or any(
-            matches_duration(distance[1], row["delivery_timestamp"] - time)
-            for row in select_described_rows(self.sessions[OTHER_PATH[path]].reports, report)))
+        other = self.sessions[OTHER_PATH[path]]
+        later_reports = select_described_rows(other.reports, report)
+        order_id = int(re.search(r"order (\d+)", report)[1])
+        send_times = [row["send_timestamp"] for row in other.orders if row["client_order_id"] == order_id]
+        if match := re.search(f"still {DURATION} away", text):
+            times = [row["delivery_timestamp"] for row in later_reports if min(send_times) <= time]
+        elif match := re.search(f"that fill occurred only {DURATION} later", text):
+            times = [row["exchange_timestamp"] for row in later_reports]
+        elif match := re.search(f"that caused it only {DURATION} later", text):
+            times = send_times
+        return counts[0] > counts[1] and (not match or any(matches_duration(match[1], later - time) for later in times))
 
     def check_breach(self, breach, session):
         event = dict(breach["first_event"])

@@ -37,8 +37,8 @@ void add_received_report(OneSidedReports& reports, std::size_t side, const Sessi
 void add_later_report(OneSidedReports& reports, std::size_t side, const SessionEvent& event) {
   const auto [first, end] = reports.equal_range(get_report_identity(event));
   const auto entry = std::find_if(
-      first, end, [&](const auto& other) { return other.second.side != side && !other.second.other_delivery_time; });
-  if (entry != end) entry->second.other_delivery_time = event.time;
+      first, end, [&](const auto& other) { return other.second.side != side && !other.second.other_report; });
+  if (entry != end) entry->second.other_report = event;
 }
 
 std::uint64_t count_reports_before(const SessionScan& session, const Output& output) {
@@ -81,7 +81,7 @@ std::optional<OneSidedReport> find_one_sided_report(const SessionPair& sessions,
   std::vector<OneSidedReport> reports = list_one_sided_reports(sessions, orders);
   std::ranges::sort(reports, std::greater(), [&](const OneSidedReport& entry) {
     const SessionEvent& report = entry.report;
-    return std::tuple(entry.other_delivery_time.has_value(), report.get_symbol() == decision.get_symbol(), report.time,
+    return std::tuple(entry.other_report.has_value(), report.get_symbol() == decision.get_symbol(), report.time,
                       -static_cast<std::int64_t>(report.report_sequence), entry.side == orders.get_earlier_side());
   });
   return reports.empty() ? std::nullopt : std::optional(reports.front());

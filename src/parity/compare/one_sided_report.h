@@ -8,7 +8,7 @@ namespace lomond {
 struct OneSidedReport {
   std::size_t side = 0;  // The session that had received it.
   SessionEvent report;
-  std::optional<Timestamp> other_delivery_time;  // If the other session received an equal report later.
+  std::optional<SessionEvent> other_report;  // If the other session received an equal report later.
 };
 
 // `orders` is the first differing pair. Prefers a report that the other session received later, then one in the

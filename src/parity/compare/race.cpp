@@ -86,6 +86,24 @@ OrderLifetime find_counterpart(const SessionScan& session, const SessionEvent& p
   return order;
 }
 
+std::string format_offset(Timestamp reference, Timestamp time) {
+  return fmt::format("{} {}", format_distance(reference, time), time > reference ? "later" : "earlier");
+}
+
+// Returns when the session sent the message that `event` answers, or else the one that placed its order.
+std::optional<Timestamp> find_send_time(const SessionScan& session, const SessionEvent& event) {
+  const Report& report = event.get_report()->report;
+  std::optional<Timestamp> send_time;
+  visit_orders(session, event.time, [&](const SessionEvent& order) {
+    const OrderMessage& message = order.get_order()->message;
+    const bool is_placement = message.has_new_token() && message.token == report.token;
+    const bool is_answered = !event.is_fill() && order.arrival_time == report.timestamp &&
+                             (message.token == report.token || message.existing_token == report.token);
+    if (is_placement || is_answered) send_time = order.time;
+  });
+  return send_time;
+}
+
 std::optional<std::string> find_fill_race(const SessionPair& sessions, const UnequalPair& fills) {
   const std::size_t side = fills.get_earlier_side();
   const ReportInput& fill = *fills.events[side]->get_report();
@@ -116,9 +134,13 @@ std::optional<std::string> find_fill_race(const SessionPair& sessions, const Une
   const Timestamp arrival_time = *order.placement->arrival_time;
   const Timestamp other_arrival_time = *other.placement->arrival_time;
   if (arrival_time == other_arrival_time) return std::nullopt;
-  return fmt::format("Order {} filled {} at {} in {}, and reached the venue {} {} in {}.", id, fill.report.shares,
-                     format_price(fill.report.price), label, format_distance(arrival_time, other_arrival_time),
-                     other_arrival_time > arrival_time ? "later" : "earlier", other_label);
+  std::string text =
+      fmt::format("Order {} filled {} at {} in {}, and reached the venue {} in {}", id, fill.report.shares,
+                  format_price(fill.report.price), label, format_offset(arrival_time, other_arrival_time), other_label);
+  // Otherwise the whole difference would read as a delay on the way to the venue.
+  if (order.placement->time != other.placement->time)
+    text += fmt::format(", which had sent it {}", format_offset(order.placement->time, other.placement->time));
+  return text + '.';
 }
 
 std::string find_order_race(const SessionPair& sessions, const UnequalPair& orders) {
@@ -130,10 +152,21 @@ std::string find_order_race(const SessionPair& sessions, const UnequalPair& orde
   if (!report) return decision + ", both sessions had received the same reports; the times of their inputs differed.";
   const std::string description = describe_event(report->report);
   const std::string& label = sessions[report->side]->label;
-  if (report->other_delivery_time.value_or(time) == time)
+  if (!report->other_report || report->other_report->time == time)
     return fmt::format("{}, only {} had received the report \"{}\".", decision, label, description);
-  return fmt::format("{}, the report \"{}\" had arrived in {} but was still {} away in {}.", decision, description,
-                     label, format_distance(*report->other_delivery_time, time), sessions[1 - report->side]->label);
+  const SessionScan& other = *sessions[1 - report->side];
+  const SessionEvent& other_report = *report->other_report;
+  const std::string arrival = fmt::format("{}, the report \"{}\" had arrived in {}", decision, description, label);
+  if (const auto send_time = find_send_time(other, other_report); send_time > time) {
+    return fmt::format("{}, but {} sent the order message that caused it only {}.", arrival, other.label,
+                       format_offset(time, *send_time));
+  }
+  // A resting order can fill much later, which is no delay of a message.
+  const Timestamp venue_time = other_report.get_report()->report.timestamp;
+  if (other_report.is_fill() && venue_time > time)
+    return fmt::format("{}, but in {} that fill occurred only {}.", arrival, other.label,
+                       format_offset(time, venue_time));
+  return fmt::format("{} but was still {} away in {}.", arrival, format_distance(other_report.time, time), other.label);
 }
 
 std::string describe_fills(const SessionPair& sessions, const UnequalPair& fills) {

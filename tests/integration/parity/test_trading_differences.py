@@ -163,3 +163,29 @@ def test_fill_on_either_side_of_a_replace_is_received_by_both_paths(tmp_path):
                   "10:00:02": "context.cancel_all_orders(0)"}
     race = find_first_pair(tmp_path, "order", statements, LATE_ORDERS, encode_trades("10:00:01"))["race"]
     assert 'only sim had received the report "replaced order 1' in race
+
+
+REMOTE_BID = "context.submit_order(0, BUY, 90_000, {})".format
+
+
+def test_report_is_not_called_under_way_before_its_order_was_sent(tmp_path):
+    source = format_timed_strategy({"10:00:00": REMOTE_BID(100)}) + """\
+    def on_order_accepted(self, context, event):
+        if event.client_order_id < 3:
+            is_late = context.get_time() % 10**9 > 10**6
+            context.submit_order(0, BUY, 90_000, 100 + (is_late and event.client_order_id == 2))
+"""
+    race = run_strategy(tmp_path, source, LATE_REPORTS)["sim_vs_live"]["first_differing_order"]["race"]
+    assert re.search(r'"accepted order 2.*" had arrived in sim, but live sent the order message that caused it only '
+                     r"4\.9\dms later", race)
+
+
+def test_later_arrival_is_attributed_to_a_later_send(tmp_path):
+    source = format_timed_strategy({"10:00:00": REMOTE_BID(100)}) + f"""\
+    def on_order_accepted(self, context, event):
+        if event.client_order_id == 1:
+            {BID}
+"""
+    strategy = run_strategy(tmp_path, source, LATE_REPORTS, encode_trades("10:00:00.002"))
+    assert re.fullmatch(r"Order 2 filled .* in sim, and reached the venue (\S+) later in live, which had sent it \1 "
+                        r"later\.", strategy["sim_vs_live"]["race"])
