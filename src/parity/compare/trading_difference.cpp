@@ -38,6 +38,9 @@ class EventPairer {
         }
       }
       if (has_both) pair.extra_side = find_extra_side(events, pair);
+      if (const auto side = pair.extra_side;
+          side && events[*side]->is_fill() && has_unpaired_counterpart(*events[*side], *side, pair.index))
+        pair.extra_side.reset();
       return pair;
     }
   }
@@ -60,13 +63,14 @@ class EventPairer {
            std::ranges::max(find_later_counterparts(events, index, kMaxCandidateFillCount)) <= mutual;
   }
 
-  // Whether the other session has a fill with the terms of `fill`, within a second, that is no later fill of `side`.
+  // Whether the other session has a later fill with the terms of `fill` that is no later fill of `side`. It must be
+  // within a second, or of an order with the same identifier.
   bool has_unpaired_counterpart(const SessionEvent& fill, std::size_t side, std::uint64_t index) const {
     CounterpartFinder own_fills(*sessions_[side], is_listed_, order_split_time_);
     DeliveredTradingReader reader(*sessions_[1 - side]);
     for (std::uint64_t count = 0; const SessionEvent* other = reader.find_event(is_listed_); ++count) {
-      if (!are_close_in_time(fill, *other) && get_origin_time(*other) > get_origin_time(fill)) break;
-      if (count > index && are_close_in_time(fill, *other) && have_same_terms(fill, *other) &&
+      const bool has_same_id = fill.get_report()->client_order_id == other->get_report()->client_order_id;
+      if (count > index && (has_same_id || are_close_in_time(fill, *other)) && have_same_terms(fill, *other) &&
           own_fills.find_correspondence(*other, index + 1, SIZE_MAX) < Correspondence::kSameOrder)
         return true;
     }
@@ -86,8 +90,7 @@ class EventPairer {
     if (std::ranges::max(later) > mutual) {
       if (later[0] == later[1] || std::ranges::min(later) >= Correspondence::kSameOrder) return std::nullopt;
       const std::size_t side = later[0] < later[1] ? 0 : 1;
-      if (left->is_fill())
-        return has_unpaired_counterpart(*events[side], side, pair.index) ? std::nullopt : std::optional(side);
+      if (left->is_fill()) return side;
       // An earlier order is omitted only if the other session sends it next. A more distant one can be a coincidence.
       const bool hides_earlier_order =
           !is_simultaneous && side != pair.get_earlier_side() &&

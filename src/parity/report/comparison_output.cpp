@@ -119,7 +119,7 @@ std::string format_cell(const Cell& cell) {
 }
 
 std::string format_event(const std::optional<SessionEvent>& event, bool lacks_send_times) {
-  if (!event) return "nothing";
+  if (!event) return "nothing at that point";
   const char* prefix = lacks_send_times && event->get_output() != nullptr ? "after " : "";
   return fmt::format("{}{}  {}", prefix, format_time_of_day(event->time), describe_event(*event));
 }

@@ -189,3 +189,9 @@ def test_later_arrival_is_attributed_to_a_later_send(tmp_path):
     strategy = run_strategy(tmp_path, source, LATE_REPORTS, encode_trades("10:00:00.002"))
     assert re.fullmatch(r"Order 2 filled .* in sim, and reached the venue (\S+) later in live, which had sent it \1 "
                         r"later\.", strategy["sim_vs_live"]["race"])
+
+
+def test_fill_is_not_called_missing_if_its_order_fills_minutes_later(tmp_path):
+    statements = {"10:00:00": BID, "10:02:00": "context.submit_order(0, BUY, 100_500, 7)"}
+    pair = find_first_pair(tmp_path, "fill", statements, LATE_ORDERS, encode_trades("10:00:00.002", "10:05:00"))
+    assert [pair[side].get("client_order_id") for side in ("left", "right")] == [1, 2]

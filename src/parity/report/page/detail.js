@@ -168,7 +168,7 @@ function createEventPair(title, note, pair, labels, ...children) {
   if (!pair) return null;
   const rows = [pair.left, pair.right].map((event, side) =>
     createRow([createSideLabels(labels)[side],
-      event.description ? [event.description, createHtml("br", {}), createTime(getEventTime(event))] : "nothing"]));
+      event.description ? [event.description, createHtml("br", {}), createTime(getEventTime(event))] : "nothing at that point"]));
   return createSection("", title, `after ${formatNumber(pair.index)} equal${note}`, createTable(null, rows), children);
 }
 
