@@ -3,7 +3,7 @@
 import re
 import struct
 
-from handmade_tape import SYMBOL_FIELD, encode_deletes, encode_frame, encode_hidden_trade, encode_price
+from handmade_tape import SYMBOL_FIELD, encode_deletes, encode_frame, encode_hidden_trade, encode_price, encode_quote
 from harness import generate_tape, run_program, run_spec
 from report_page import evaluate_script
 from timed_strategy import LATE_ORDERS, LATE_REPORTS, format_timed_strategy, parse_time, run_strategy
@@ -195,3 +195,16 @@ def test_fill_is_not_called_missing_if_its_order_fills_minutes_later(tmp_path):
     statements = {"10:00:00": BID, "10:02:00": "context.submit_order(0, BUY, 100_500, 7)"}
     pair = find_first_pair(tmp_path, "fill", statements, LATE_ORDERS, encode_trades("10:00:00.002", "10:05:00"))
     assert [pair[side].get("client_order_id") for side in ("left", "right")] == [1, 2]
+
+
+def test_pnl_plot_ends_at_the_stated_total(tmp_path):
+    """The second fill values the position at a gain, and the market then falls."""
+    frames = (encode_deletes("11:00:00", 1, 2) + encode_quote("11:00:00", 3, 11, 11.05)
+              + encode_deletes("13:00:00", 3, 4) + encode_quote("13:00:00", 5, 8, 8.05))
+    buy = "context.submit_order(0, BUY, 120_000, 100)"
+    source = format_timed_strategy({"10:00:00": buy, "12:00:00": buy})
+    assert run_strategy(tmp_path, source, "", frames)["live"]["pnl"] < 0
+    offsets = evaluate_script(tmp_path / "run", tmp_path, """
+        const paths = [...detail.querySelectorAll("svg")[1].querySelectorAll(".series")];
+        return paths.map((path) => path.getPointAtLength(path.getTotalLength()).y - path.getPointAtLength(0).y);""")
+    assert len(offsets) == 2 and min(offsets) > 0  # The y axis points down, and each series starts at 0.

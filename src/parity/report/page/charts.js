@@ -53,12 +53,15 @@ const CLOCK_STEPS_MS = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 14
 
 // A limit further from the data than this factor would flatten the plot.
 const MAX_LIMIT_TO_PEAK_RATIO = 5;
+const FINAL_STEP_WIDTH = 18;
 
 // A point has `time` in milliseconds, `value` and an optional `range`. A limit has `value` and an optional `symbol`.
-function drawStepChart(seriesList, startingValue, marker, limits = []) {
+// A series ends beyond the time axis at its element of finalValues, in dollars, unless that is null.
+function drawStepChart(seriesList, startingValue, marker, { limits = [], finalValues = [] }) {
   const [width, height, left, right, top, bottom] = [460, 170, 44, 436, 18, 148];
   const times = seriesList.flat().map((point) => point.time);
-  const values = [0, startingValue, ...seriesList.flat().flatMap((point) => [point.value, ...point.range ?? []])];
+  const values = [0, startingValue, ...finalValues.filter((value) => value != null),
+    ...seriesList.flat().flatMap((point) => [point.value, ...point.range ?? []])];
   const isInRange = (limit) => limit.value <= MAX_LIMIT_TO_PEAK_RATIO * Math.max(...values.map(Math.abs));
   // The axis covers only the fills. A marker at its end stands for a time outside it.
   const markerTime = Math.min(Math.max(marker.time / 1e6, Math.min(...times)), Math.max(...times));
@@ -69,8 +72,12 @@ function drawStepChart(seriesList, startingValue, marker, limits = []) {
   const drawSeries = (points, side) => {
     const steps = points.map(({ time, value }) => `H${x.toPixel(time)}V${y.toPixel(value)}`);
     const bars = points.map(({ time, range }) => (range ? `M${x.toPixel(time)} ${y.toPixel(range[0])}V${y.toPixel(range[1])}` : ""));
+    const finalPixel = finalValues[side] == null ? null : y.toPixel(finalValues[side]);
+    const end = finalPixel === null ? `H${right}` : `H${right}L${right + FINAL_STEP_WIDTH} ${finalPixel}`;
     return [createSvg("path", { class: `bars side-${side}`, d: bars.join("") }),
-      createSvg("path", { class: `series side-${side}`, d: `M${left} ${y.toPixel(startingValue)}${steps.join("")}H${right}` })];
+      createSvg("path", { class: `series side-${side}`, d: `M${left} ${y.toPixel(startingValue)}${steps.join("")}${end}` }),
+      finalPixel !== null && createSvg("circle", { class: `total side-${side}`, cx: right + FINAL_STEP_WIDTH, cy: finalPixel, r: 4 - side },
+        createSvg("title", {}, formatMoney(finalValues[side])))];
   };
   const formatLimit = ({ symbol, value }) => `${symbol ?? ""} limit ±${formatNumber(value)}`;
   const drawLimit = (limit) => createSvg("g", { class: "limit" },

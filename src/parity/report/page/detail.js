@@ -135,15 +135,16 @@ function createDeviation({ score, measures }) {
     `about the doublings from its own sim to live${run.previous ? ", less most of the previous run's" : ""}`, createTable(null, rows));
 }
 
-function createPlots({ series, starting_position: startingPosition, position_limits: limits }, marker) {
+function createPlots({ summary, series, starting_position: startingPosition, position_limits: limits }, marker) {
   const seriesList = Object.values(series);
   if (seriesList.every((samples) => samples.length === 0)) return null;
   const createLegend = (note) => [createSideLabels(Object.keys(series)).map((label) => [label, " · "]), note];
   const selectPoints = (select) => seriesList.map((samples) => samples.map(select));
   const positions = selectPoints(([time, value, , lowest, highest]) => ({ time, value, range: [lowest, highest] }));
   return [
-    createSection("", "Position", createLegend("net shares; bars show single instruments"), drawStepChart(positions, startingPosition, marker, limits)),
-    createSection("", "P&L", createLegend("dollars, at last fill prices"), drawStepChart(selectPoints(([time, , value]) => ({ time, value })), 0, marker)),
+    createSection("", "Position", createLegend("net shares; bars show single instruments"), drawStepChart(positions, startingPosition, marker, { limits })),
+    createSection("", "P&L", createLegend("dollars, at last fill prices; a dot is the total at the close"),
+      drawStepChart(selectPoints(([time, , value]) => ({ time, value })), 0, marker, { finalValues: Object.keys(series).map((path) => summary[path].pnl) })),
   ];
 }
 
