@@ -19,6 +19,17 @@ bool may_be_caused_by_program(const SessionPair& sessions, const Finding& findin
          (strategy.kind != StrategyKind::kBundled || finding.source == Finding::Source::kResult);
 }
 
+// Event indices are comparable only while two sessions agree, so this compares the times.
+bool has_right_halted_first(const SessionPair& sessions) {
+  const Sides<const Halt*> halts{sessions[0]->get_halt(), sessions[1]->get_halt()};
+  if (halts[0] == nullptr || halts[1] == nullptr || halts[0]->reason == halts[1]->reason) return false;
+  try {
+    return locate_halt(*sessions[1]).time < locate_halt(*sessions[0]).time;
+  } catch (const Error&) {
+    return halts[1]->event_index < halts[0]->event_index;
+  }
+}
+
 }  // namespace
 
 void Evidence::add_finding(std::optional<Finding> finding) {
@@ -50,6 +61,7 @@ Alignment Evidence::check_pair(const SessionPair& sessions, bool is_same_environ
   } else {
     add_pair_finding(sessions, explain_alignment(sessions, alignment, is_same_environment));
   }
+  if (has_right_halted_first(sessions)) add_incomplete_reason(right->explain_incompleteness());
   for (const std::size_t side : {0, 1}) {
     add_finding(explain_halt(sessions, side));
     add_pair_finding(sessions, explain_one_sided_failure(sessions, side, alignment));

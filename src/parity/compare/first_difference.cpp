@@ -177,7 +177,8 @@ std::optional<std::uint64_t> find_report_event_index(const SessionScan& session,
     const Mark start = find_mark_before(session, &QueuePosition::report_count, report_sequence);
     const Difference position = locate_event(
         {session}, start, [&](const SessionEvent& event) { return event.report_sequence == report_sequence; });
-    return position.events[0] ? position.events[0]->event_index : std::nullopt;
+    const std::optional<SessionEvent> event = position.events[0] ? position.events[0] : find_failed_input(session);
+    return event && event->report_sequence == report_sequence ? event->event_index : std::nullopt;
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -205,6 +206,14 @@ Difference locate_halt(const SessionScan& session) {
     position.time = position.preceding_events.back().time;
   }
   return position;
+}
+
+std::optional<SessionEvent> find_failed_input(const SessionScan& session) {
+  const Halt* halt = session.get_halt();
+  if (halt == nullptr || !halt->is_at_input ||
+      (halt->cause != HaltCause::kStrategyFailure && halt->cause != HaltCause::kWorkerFailure))
+    return std::nullopt;
+  return locate_halt(session).events[0];
 }
 
 Difference locate_range(const ComparedSession& compared, std::uint64_t first_index, std::uint64_t last_index) {

@@ -50,6 +50,8 @@ Difference locate_input(const ComparedSession& compared, std::uint64_t event_ind
 std::optional<std::uint64_t> find_report_event_index(const SessionScan& session, std::uint64_t report_sequence);
 // Returns the input at which the session halted, if there is one, as the left event. Throws like EventReader.
 Difference locate_halt(const SessionScan& session);
+// Returns the input on which the strategy failed, which is not among the events of an EventReader. Throws like that.
+std::optional<SessionEvent> find_failed_input(const SessionScan& session);
 // Returns a difference that only a digest shows.
 Difference locate_range(const ComparedSession& compared, std::uint64_t first_index, std::uint64_t last_index);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "parity/compare/first_difference.h"
 #include "parity/source/event_reader.h"
 #include "parity/source/trading_reader.h"
 
@@ -152,15 +153,19 @@ std::optional<SessionEvent> find_fill_after_cancel(const SessionScan& session) {
   // A TradingReader cannot tell whether a cancel preceded a fill that has the same time.
   EventReader reader(session);
   boost::unordered_flat_set<ClientOrderId> canceled_ids;
+  const auto is_target = [&](const SessionEvent& event) {
+    return event.is_fill() && canceled_ids.contains(event.get_report()->client_order_id);
+  };
   while (const SessionEvent* event = reader.read_event([](const Input&) { return true; })) {
-    if (event->is_fill() && canceled_ids.contains(event->get_report()->client_order_id)) return *event;
+    if (is_target(*event)) return *event;
     const OrderOutput* order = event->get_order();
     if (order == nullptr) continue;
     if (order->message.action == OrderAction::kEnter) canceled_ids.erase(order->client_order_id);
     if (order->message.action == OrderAction::kCancel && order->message.shares == 0)
       canceled_ids.insert(order->client_order_id);
   }
-  return std::nullopt;
+  const std::optional<SessionEvent> input = find_failed_input(session);
+  return input && is_target(*input) ? input : std::nullopt;
 }
 
 std::vector<SessionEvent> read_timeline(const SessionScan& session, Timestamp time) {

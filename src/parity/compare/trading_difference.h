@@ -49,7 +49,8 @@ TradingDifference compare_results(const SessionPair& sessions);
 std::optional<UnequalPair> find_first_differing_order(const SessionPair& sessions);
 std::optional<UnequalPair> find_first_differing_fill(const SessionPair& sessions,
                                                      const std::optional<UnequalPair>& first_order);
-// Returns the first fill that was delivered after the cancel of its whole order was sent.
+// Returns the first fill that was delivered after the cancel of its whole order was sent, even if the
+// strategy failed on it.
 std::optional<SessionEvent> find_fill_after_cancel(const SessionScan& session);
 std::vector<SessionEvent> read_timeline(const SessionScan& session, Timestamp time);
 

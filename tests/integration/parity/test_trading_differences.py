@@ -208,3 +208,15 @@ def test_pnl_plot_ends_at_the_stated_total(tmp_path):
         const paths = [...detail.querySelectorAll("svg")[1].querySelectorAll(".series")];
         return paths.map((path) => path.getPointAtLength(path.getTotalLength()).y - path.getPointAtLength(0).y);""")
     assert len(offsets) == 2 and min(offsets) > 0  # The y axis points down, and each series starts at 0.
+
+
+def test_crash_on_a_fill_after_a_cancel_can_be_debugged_and_leads_the_headline(tmp_path):
+    source = format_timed_strategy({"10:00:00": BID, "10:00:00.999": "context.cancel_order(1)", "11:00:00": "1 / 0"})
+    source += "    def on_order_filled(self, context, event):\n        raise KeyError(event.client_order_id)\n"
+    strategy = run_strategy(tmp_path, source, LATE_ORDERS, encode_trades("10:00:01"), expected_status=3)
+    assert strategy["sim_vs_live"]["explanation"].startswith("live halted")
+    assert "of live: KeyError" in evaluate_script(tmp_path / "run", tmp_path, "return detail.innerText;")
+    halt = strategy["live"]["halt"]
+    for report in ("fill-after-cancel", halt["input"]["sequence"]):
+        output = run_program("replay", f"{tmp_path / 'run'}:live", "--strategy", "timed", "--until-report", report)
+        assert output.stdout.decode().startswith(f'Stopped before event {halt["event_index"]}, "filled order 1')
