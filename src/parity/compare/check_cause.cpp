@@ -62,7 +62,7 @@ std::vector<Finding> compare_feeds(const SessionPair& sessions) {
   std::uint64_t equal_count = 0;
   for (;; ++equal_count) {
     events = {readers[0].read_event(), readers[1].read_event()};
-    if (events[0] == nullptr || events[1] == nullptr || *events[0] != *events[1]) break;
+    if (events[0] == nullptr || events[1] == nullptr || !are_equal_except_ordinals(*events[0], *events[1])) break;
   }
   std::vector<Finding> findings;
   for (const std::size_t side : {0, 1}) {

@@ -73,7 +73,10 @@ Comparison evaluate_sessions(const SessionPair& sessions, const ReconciliationOp
             : fmt::format("{} The first {} events agree.", incomplete_reason, count);
   } else if (!alignment.difference) {
     comparison.verdict = Verdict::kIdentical;
-    comparison.explanation = fmt::format("All {} inputs and their outputs are equal.", sessions[0]->input_count);
+    comparison.explanation = fmt::format(
+        "All {} inputs and their outputs are equal{}.", sessions[0]->input_count,
+        alignment.has_other_ordinals ? ", except for the ordinals of feed events, which count the tape's other messages"
+                                     : "");
   } else {
     comparison.verdict = Verdict::kEnvironment;
     comparison.explanation = fmt::format(

@@ -1,5 +1,6 @@
 #include "parity/compare/evidence.h"
 
+#include "parity/compare/changed_settings.h"
 #include "parity/compare/halt_cause.h"
 
 namespace lomond {
@@ -17,6 +18,10 @@ bool may_be_caused_by_program(const SessionPair& sessions, const Finding& findin
   const StrategyConfig& strategy = sessions[0]->get_config().strategy;
   return strategy == sessions[1]->get_config().strategy &&
          (strategy.kind != StrategyKind::kBundled || finding.source == Finding::Source::kResult);
+}
+
+bool may_depend_on_ordinals(const SessionPair& sessions, const Finding& finding) {
+  return finding.verdict == Verdict::kStrategy && list_strategy_changes(sessions).empty();
 }
 
 // Event indices are comparable only while two sessions agree, so this compares the times.
@@ -59,7 +64,16 @@ Alignment Evidence::check_pair(const SessionPair& sessions, bool is_same_environ
     // This build normalized the feed that the session's digests were compared with.
     add_undecided_difference(*alignment.difference, "");
   } else {
-    add_pair_finding(sessions, explain_alignment(sessions, alignment, is_same_environment));
+    std::optional<Finding> finding = explain_alignment(sessions, alignment, is_same_environment);
+    if (finding && alignment.has_other_ordinals && may_depend_on_ordinals(sessions, *finding)) {
+      add_incomplete_reason(
+          fmt::format("At event {}, the outputs of {} and {} differ. Their feed events had other ordinals before it, "
+                      "so the strategy "
+                      "either reads the keys of events or is nondeterministic.",
+                      finding->difference.event_index, left->label, right->label));
+    } else {
+      add_pair_finding(sessions, std::move(finding));
+    }
   }
   if (has_right_halted_first(sessions)) add_incomplete_reason(right->explain_incompleteness());
   for (const std::size_t side : {0, 1}) {
@@ -68,11 +82,11 @@ Alignment Evidence::check_pair(const SessionPair& sessions, bool is_same_environ
     if (!sessions[side]->is_complete()) add_incomplete_reason(sessions[side]->explain_incompleteness());
   }
   add_read_error(alignment.read_error);
-  // Digests of different rules cannot be compared. The alignment has then compared every event, and checked each
-  // digest.
-  const bool have_equal_events = left->is_complete() && right->is_complete() && !alignment.difference &&
-                                 alignment.read_error.empty() &&
-                                 left->header->rules.digest != right->header->rules.digest;
+  // Digests of different rules or ordinals cannot be compared. The alignment has then compared every event, and checked
+  // each digest.
+  const bool have_equal_events =
+      left->is_complete() && right->is_complete() && !alignment.difference && alignment.read_error.empty() &&
+      (left->header->rules.digest != right->header->rules.digest || alignment.has_other_ordinals);
   if (have_equal_events || are_identical(*left, *right)) {
     add_pair_finding(sessions, explain_results(sessions, 0, {left->end->profit, right->end->profit}));
   } else if (left->header && right->header && (!alignment.difference || is_same_environment)) {

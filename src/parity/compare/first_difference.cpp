@@ -81,10 +81,20 @@ class SessionAligner {
   void find_difference() {
     for (Sides<const SessionEvent*> events;;) {
       for (side_ = 0; side_ < 2; ++side_) events[side_] = readers_[side_]->read_event();
-      if (events[0] == nullptr || events[1] == nullptr || *events[0] != *events[1]) return end_agreement(events);
+      if (events[0] == nullptr || events[1] == nullptr || !accept_pair(*events[0], *events[1]))
+        return end_agreement(events);
       alignment_.agreed_event_count = *events[0]->event_index;
       recent_events_.add_event(*events[0]);
     }
+  }
+
+  bool accept_pair(const SessionEvent& left, const SessionEvent& right) {
+    if (left == right) return true;
+    const bool is_equal = left.time == right.time && left.get_market_event() != nullptr &&
+                          right.get_market_event() != nullptr &&
+                          are_equal_except_ordinals(*left.get_market_event(), *right.get_market_event());
+    alignment_.has_other_ordinals |= is_equal;
+    return is_equal;
   }
 
   void end_agreement(const Sides<const SessionEvent*>& events) {
@@ -127,6 +137,12 @@ class SessionAligner {
 };
 
 }  // namespace
+
+bool are_equal_except_ordinals(MarketEvent left, MarketEvent right) {
+  for (TapeKey* key : {&left.key, &left.order_key, &right.key, &right.order_key})
+    *key = get_last_key_at(get_key_time(*key));
+  return left == right;
+}
 
 Alignment align_sessions(const SessionPair& sessions) {
   if (are_identical(*sessions[0], *sessions[1])) return {sessions[0]->input_count};

@@ -24,8 +24,12 @@ struct Alignment {
   std::optional<std::size_t> misdelivered_side;
   // The number of reports among the equal inputs, if the search reached a difference or the end of a session.
   std::optional<std::uint64_t> report_count;
-  std::string read_error;  // Why the search ended early.
+  std::string read_error;           // Why the search ended early.
+  bool has_other_ordinals = false;  // Some of the common feed events differ in those alone.
 };
+
+// An ordinal counts all messages with the same timestamp, so it depends on the tape's other symbols too.
+bool are_equal_except_ordinals(MarketEvent left, MarketEvent right);
 
 // The end of a halted, unsealed or damaged session is not a difference. Reads the feed only near the last equal mark.
 Alignment align_sessions(const SessionPair& sessions);
