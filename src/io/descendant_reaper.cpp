@@ -1,6 +1,7 @@
 #include "io/descendant_reaper.h"
 
 #include <sodium/randombytes.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <csignal>

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/utsname.h>
 
+#include "base/error.h"
 #include "base/hash.h"
 #include "base/log.h"
 

@@ -1,5 +1,7 @@
 #include "cluster/controller/node_policy.h"
 
+#include "cluster/controller/replica_policy.h"
+
 namespace lomond {
 namespace {
 

@@ -1,6 +1,7 @@
 // Starts a launch in three steps: ask each machine what it has of the run, let it join, and send the configuration.
 #include <deque>
 
+#include "base/hash.h"
 #include "base/log.h"
 #include "cluster/agent/remote_machine.h"
 #include "cluster/controller/first_configuration.h"
