@@ -14,7 +14,8 @@ waited up to 0.9 ms per step for the gateway. On one machine, gateways and engin
 | The gateway maps the images of the engines on its machine | Not built. It serves only one large machine, and needs a protocol that pins slices across processes that can die |
 | The gateway maps a host's images | Rejected. `live`'s books would check themselves, and the `sim` host can be on another machine |
 | The gateway copies all instruments of its sessions, and engines match nothing | Not built. A basket on 500 instruments with two steps a minute would double its machine's book building |
-| **The gateway copies the partitions whose requests pay for them** | Chosen. It is the earlier rent-or-buy rule, moved to where the demand arises |
+| The gateway copies whole partitions (973d7f1) | Replaced once chunks were stored by instrument. On 36 one-core machines whose hosts ran at their own pace, such copies added 1.1 GB to 2.3 GB of traffic. A basket's machine dropped and restored 1,400 of them |
+| **The gateway copies the instruments whose requests pay for them** | Chosen. It is the earlier rent-or-buy rule, moved to where the demand arises |
 
 The rule now needs no messages, so the preferred engine, the demand probes, the copies in engines and the choice of standbys are gone. A failover is a copy that starts at once.
 

@@ -2,37 +2,43 @@
 
 #include "base/counters.h"
 #include "feed/storage/book_restore.h"
-#include "feed/storage/journal_chunk_source.h"
+#include "feed/storage/chunk_tasks.h"
 #include "roles/node/node_context.h"
 
 namespace lomond {
 
+void CopyBuilder::add_manifest(const SliceManifest& manifest) {
+  const std::scoped_lock lock(mutex_);
+  catalog_.add_manifest(manifest);
+  if (!groups_.empty() && manifest.info.index < target_.end_slice) build_needed_.notify_one();
+}
+
 void CopyBuilder::set_target(const Target& target) {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(target_, target) == target) return;
-  if ((target.partitions & ~started_partitions_).any()) restore_needed_.notify_one();
+  if (target_ == target) return;
+  target_ = target;
+  if ((target.locates & ~started_locates_).any()) restore_needed_.notify_one();
   if (!groups_.empty()) build_needed_.notify_one();
 }
 
-void CopyBuilder::restore_partitions() {
+void CopyBuilder::restore_instruments() {
   set_thread_class(ThreadClass::kBulk);
   std::unique_ptr<JournalStore> store;
-  Catalog catalog;
   for (std::unique_lock lock(mutex_);;) {
-    restore_needed_.wait(lock, [this] { return (target_.partitions & ~started_partitions_).any(); });
-    const PartitionSet partitions = target_.partitions & ~started_partitions_;
-    started_partitions_ |= partitions;
+    restore_needed_.wait(lock, [this] { return (target_.locates & ~started_locates_).any(); });
+    const LocateSet locates = target_.locates & ~started_locates_;
+    started_locates_ |= locates;
     Group group{target_.first_slice, target_.generation};
+    const Catalog catalog = catalog_;
     lock.unlock();
 
-    for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-      if (partitions[partition]) group.normalizers.try_emplace(partition, SymbolSelection{.is_all = true}, true);
+    for (std::size_t locate = 0; locate < locates.size(); ++locate) {
+      if (locates[locate]) group.books.add_instrument(static_cast<Locate>(locate));
     }
     if (!store) store = directory_.open_journal();
-    extend_catalog(catalog, *store, ReadMode::kFollow, group.next_slice);
-    restore_books(*store, catalog, group.next_slice, partitions, get_bulk_thread_count(),
-                  [&](PartitionId partition, ByteSpan chunk) { group.normalizers.at(partition).apply_chunk(chunk); });
-    get_counter("partition_copies") += partitions.count();
+    restore_books(*store, catalog, group.next_slice, group.books.get_selection(), get_bulk_thread_count(),
+                  std::bind_front(&InstrumentBooks::apply_chunk, &group.books));
+    get_counter("instrument_copies") += locates.count();
 
     lock.lock();
     groups_.push_back(std::move(group));
@@ -59,21 +65,21 @@ CopyBuilder::Group* CopyBuilder::select_group() {
     const bool needs_restore = group.generation != target_.generation ||
                                group.next_slice + directory_.get_shape().checkpoint_slices < target_.first_slice;
     if (needs_restore) restore_needed_.notify_one();
-    const auto is_dropped = [&](const auto& entry) {
-      return !(started_partitions_[entry.first] = target_.partitions[entry.first] && !needs_restore);
+    const auto is_dropped = [&](Locate locate) {
+      return !(started_locates_[locate] = target_.locates[locate] && !needs_restore);
     };
     // A partition cannot return to a source that it has left.
-    if (std::erase_if(group.normalizers, is_dropped) != 0) group.source.reset();
-    if (group.normalizers.empty()) continue;
+    if (group.books.remove_instruments(is_dropped)) group.source.reset();
+    if (group.books.is_empty()) continue;
     if (previous != nullptr && previous->next_slice == group.next_slice) {
-      previous->normalizers.merge(group.normalizers);
+      previous->books.merge_books(group.books);
     } else {
       previous = &group;
     }
   }
-  groups_.remove_if([](const Group& group) { return group.normalizers.empty(); });
-  const auto group =
-      std::ranges::find_if(groups_, [&](const Group& other) { return other.next_slice < target_.end_slice; });
+  groups_.remove_if([](const Group& group) { return group.books.is_empty(); });
+  const SliceIndex end_slice = std::min(target_.end_slice, catalog_.get_slice_count());
+  const auto group = std::ranges::find_if(groups_, [&](const Group& other) { return other.next_slice < end_slice; });
   return group == groups_.end() ? nullptr : &*group;
 }
 
@@ -86,24 +92,12 @@ CopiedSlice CopyBuilder::build_slice(Group& group, SliceIndex first_slice) {
   const SliceManifest* manifest = group.source->read_manifest();
   LOMOND_CHECK(manifest != nullptr, "the journalled feed ends before slice {}", slice.index);
 
-  PartitionSet partitions;
-  for (const auto& [partition, normalizer] : group.normalizers) {
-    partitions.set(partition);
-    if (slice.index >= first_slice) slice.images.push_back({partition});
-  }
-  const auto get_image = [&](PartitionId partition) -> CopiedImage& {
-    return *std::ranges::lower_bound(slice.images, partition, {}, &CopiedImage::partition);
-  };
-  const ChunkArray chunks = group.source->read_chunks(partitions).chunks;
-  run_chunk_tasks(chunks, partitions, get_bulk_thread_count(), [&](PartitionId partition) {
-    PartitionNormalizer& normalizer = group.normalizers.at(partition);
-    if (slice.images.empty()) return normalizer.apply_chunk(chunks[partition]);
-    normalizer.normalize_chunk(chunks[partition], get_image(partition).buffer);
+  const ChunkSelection selection = group.books.get_selection();
+  const ChunkArray chunks = group.source->read_chunks(selection).chunks;
+  run_chunk_tasks(chunks, selection.get_partitions(), get_bulk_thread_count(), [&](PartitionId partition) {
+    if (slice.index < first_slice) return group.books.apply_chunk(partition, chunks[partition]);
+    group.books.normalize_chunk(partition, chunks[partition], slice.images[partition]);
   });
-  for (const ChunkInfo& chunk : manifest->chunks) {
-    if (!slice.images.empty() && partitions[chunk.partition])
-      get_image(chunk.partition).message_count = chunk.message_count;
-  }
   return slice;
 }
 

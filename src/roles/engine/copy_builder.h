@@ -1,33 +1,28 @@
-// Builds a window of slices for a changing set of partitions.
+// Builds a window of slices for a changing set of instruments.
 #pragma once
 
 #include <condition_variable>
 #include <list>
 
-#include "book/partition_normalizer.h"
 #include "cluster/supervisor/node_table.h"
+#include "roles/engine/copy_policy.h"
+#include "roles/engine/instrument_books.h"
 
 namespace lomond {
 
-struct CopiedImage {
-  PartitionId partition = 0;
-  std::uint32_t message_count = 0;
-  ImageBuffer buffer;
-};
-
 struct CopiedSlice {
   SliceIndex index = 0;
-  std::vector<CopiedImage> images;
+  std::array<std::vector<InstrumentImage>, kPartitionCount> images;
 };
 
 // All members are thread-safe.
 class CopyBuilder {
  public:
   struct Target {
-    PartitionSet partitions;
     SliceIndex first_slice = 0;
-    SliceIndex end_slice = 0;      // The journal has the slices below it.
+    SliceIndex end_slice = 0;
     std::uint32_t generation = 0;  // It increases when first_slice decreases.
+    LocateSet locates;
 
     bool operator==(const Target&) const = default;
   };
@@ -36,18 +31,20 @@ class CopyBuilder {
   CopyBuilder(const ClusterDirectory& directory, SliceHandler on_slice)
       : directory_(directory), on_slice_(std::move(on_slice)) {}
 
-  // A partition that joins gets every slice from target.first_slice on.
+  // Requires consecutive manifests from slice 0. No slice is built before its manifest is added.
+  void add_manifest(const SliceManifest& manifest);
+  // An instrument that joins gets every slice from target.first_slice on, whose manifest must have been added.
   void set_target(const Target& target);
   // Each needs its own thread, so that a restore does not delay the other copies. on_slice runs on the second.
-  [[noreturn]] void restore_partitions();
+  [[noreturn]] void restore_instruments();
   [[noreturn]] void build_slices();
 
  private:
-  // Partitions whose books are at the same slice.
+  // Instruments whose books are at the same slice.
   struct Group {
     SliceIndex next_slice = 0;
     std::uint32_t generation = 0;
-    std::map<PartitionId, PartitionNormalizer> normalizers;
+    InstrumentBooks books;
     std::unique_ptr<ChunkSource> source;
   };
 
@@ -62,9 +59,10 @@ class CopyBuilder {
   std::mutex mutex_;
   std::condition_variable restore_needed_;
   std::condition_variable build_needed_;
+  Catalog catalog_;
   Target target_;
-  PartitionSet started_partitions_;  // Being restored, or in groups_.
-  std::list<Group> groups_;          // Only the thread that builds changes or removes an element.
+  LocateSet started_locates_;  // Being restored, or in groups_.
+  std::list<Group> groups_;    // Only the thread that builds changes or removes an element.
 };
 
 }  // namespace lomond

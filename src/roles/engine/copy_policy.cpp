@@ -7,10 +7,10 @@ namespace {
 
 // The CPU time to fetch, decode and index a message, and to write an image without any, with cold caches.
 constexpr Duration kCopyCostPerMessage = 200;
-constexpr Duration kCopyCostPerImage = 80 * kMicrosecond;
+constexpr Duration kCopyCostPerImage = 20 * kMicrosecond;
 // Restoring starts half of the default checkpoint period back, on average.
 constexpr SliceIndex kRestoreSliceCount = 16;
-// The cost of a partition that is not copied returns to the mean by this fraction per slice.
+// The cost of an instrument that is not copied returns to the mean by this fraction per slice.
 constexpr Duration kCostDecayDivisor = 32;
 
 Duration estimate_slice_cost(std::uint32_t message_count) {
@@ -25,41 +25,47 @@ std::uint64_t get_session_weight(VenuePosition position) {
 
 }  // namespace
 
-CopyPolicy::CopyPolicy(std::uint32_t slice_message_count)
-    : mean_slice_cost_(estimate_slice_cost(slice_message_count / kPartitionCount)) {
-  accounts_.fill({.slice_cost = mean_slice_cost_});
-}
-
-void CopyPolicy::add_demands(const PartitionDemands& demands) {
-  const auto restored_slice_count = static_cast<Duration>(std::min(slice_index_ + 1, kRestoreSliceCount));
-  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-    if (demands[partition] == 0) continue;
-    auto& [credit, slice_cost, required_slice_count] = accounts_[partition];
-    if (required_slice_count > 0) required_slice_count = kRestoreSliceCount;
-    credit = std::min<Duration>(credit + demands[partition], 2 * kRestoreSliceCount * slice_cost);
-    if (credit > restored_slice_count * slice_cost) partitions_.set(partition);
+void CopyPolicy::add_listings(std::span<const Listing> listings) {
+  listing_count_ += listings.size();
+  mean_slice_cost_ = estimate_slice_cost(slice_message_count_ / std::max<std::uint32_t>(listing_count_, 1));
+  for (const Listing& listing : listings) {
+    accounts_.resize(std::max<std::size_t>(accounts_.size(), listing.locate + 1));
+    accounts_[listing.locate].slice_cost = mean_slice_cost_;
   }
 }
 
-void CopyPolicy::require_partition(PartitionId partition) {
-  accounts_[partition].required_slice_count = kRestoreSliceCount;
-  partitions_.set(partition);
+void CopyPolicy::add_demands(std::span<const CopyDemand> demands) {
+  const auto restored_slice_count = static_cast<Duration>(std::min(slice_index_ + 1, kRestoreSliceCount));
+  for (const auto& [locate, benefit] : demands) {
+    if (!is_listed(locate)) continue;
+    auto& [credit, slice_cost, required_slice_count] = accounts_[locate];
+    if (required_slice_count > 0) required_slice_count = kMaxIdleSliceCount;
+    credit = std::min<Duration>(credit + benefit, 2 * kRestoreSliceCount * slice_cost);
+    if (credit > restored_slice_count * slice_cost) locates_.set(locate);
+  }
 }
 
-void CopyPolicy::record_chunk(PartitionId partition, std::uint32_t message_count) {
-  Duration& cost = accounts_[partition].slice_cost;
+void CopyPolicy::require_instrument(Locate locate) {
+  if (!is_listed(locate)) return;
+  accounts_[locate].required_slice_count = kMaxIdleSliceCount;
+  locates_.set(locate);
+}
+
+void CopyPolicy::record_image(Locate locate, std::uint32_t message_count) {
+  Duration& cost = accounts_[locate].slice_cost;
   cost = (3 * cost + estimate_slice_cost(message_count)) / 4;
 }
 
 void CopyPolicy::advance_to_slice(SliceIndex index) {
   const SliceIndex previous_index = std::exchange(slice_index_, index);
   if (index <= previous_index) return;
-  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-    auto& [credit, slice_cost, required_slice_count] = accounts_[partition];
+  for (std::size_t locate = 0; locate < accounts_.size(); ++locate) {
+    auto& [credit, slice_cost, required_slice_count] = accounts_[locate];
+    if (slice_cost == 0) continue;
     credit = std::max<Duration>(credit - static_cast<Duration>(index - previous_index) * slice_cost, 0);
     required_slice_count -= std::min(required_slice_count, index - previous_index);
-    if (credit == 0 && required_slice_count == 0) partitions_.reset(partition);
-    if (!partitions_[partition]) slice_cost += (mean_slice_cost_ - slice_cost) / kCostDecayDivisor;
+    if (credit == 0 && required_slice_count == 0) locates_.reset(locate);
+    if (!locates_[locate]) slice_cost += (mean_slice_cost_ - slice_cost) / kCostDecayDivisor;
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <ranges>
+
 #include "roles/node/node_context.h"
 
 namespace lomond {
@@ -23,17 +25,17 @@ EngineCopy::EngineCopy(const ClusterDirectory& directory)
       builder_(directory, std::bind_front(&EngineCopy::add_part, this)),
       policy_(directory.get_shape().slice_messages) {
   start_thread([this] { reloader_.serve_requests(); });
-  start_thread([this] { builder_.restore_partitions(); });
+  start_thread([this] { builder_.restore_instruments(); });
   start_thread([this] { builder_.build_slices(); });
 }
 
-void EngineCopy::set_slice_count(SliceIndex slice_count) {
+void EngineCopy::add_manifest(const SliceManifest& manifest) {
   const std::scoped_lock lock(mutex_);
-  slice_count_ = slice_count;
-  update_target();
+  policy_.add_listings(manifest.new_listings);
+  builder_.add_manifest(manifest);
 }
 
-void EngineCopy::add_demands(const PartitionDemands& demands) {
+void EngineCopy::add_demands(std::span<const CopyDemand> demands) {
   const std::scoped_lock lock(mutex_);
   policy_.add_demands(demands);
   update_target();
@@ -56,27 +58,26 @@ std::shared_ptr<const SharedSlice> EngineCopy::move_session(std::optional<VenueP
                                                                  : nullptr;
 }
 
-void EngineCopy::load_image(PartitionId partition, SliceIndex index, EventLoop& loop,
-                            std::function<void(ByteSpan)> on_load) {
+void EngineCopy::load_image(Locate locate, SliceIndex index, EventLoop& loop, std::function<void(ByteSpan)> on_load) {
   const std::scoped_lock lock(mutex_);
-  if (is_in_window(index)) policy_.require_partition(partition);
+  if (is_in_window(index)) policy_.require_instrument(locate);
   update_target();
-  image_requests_.push_back({partition, index, &loop, std::move(on_load)});
+  image_requests_.push_back({locate, index, &loop, std::move(on_load)});
   serve_image_requests();
 }
 
 void EngineCopy::serve_image_requests() {
   std::erase_if(image_requests_, [this](const ImageRequest& request) {
-    const auto& [partition, index, loop, on_load] = request;
-    if (!is_in_window(index) || !target_.partitions[partition]) {
-      reloader_.load_part(partition, index, *loop,
+    const auto& [locate, index, loop, on_load] = request;
+    if (!is_in_window(index) || !target_.locates[locate] || locate >= find_or_add_slice(index)->entries_.size()) {
+      reloader_.load_part(get_partition(locate), index, *loop,
                           [on_load = on_load](const SliceReloader::Part& part) { on_load(part.image.get_bytes()); });
       return true;
     }
     const std::shared_ptr<SharedSlice>& slice = find_or_add_slice(index);
-    const ByteSpan* image = slice->find_image(partition);
-    if (image != nullptr) loop->post_callback([slice, image, on_load = on_load] { on_load(*image); });
-    return image != nullptr;
+    const ByteSpan image = slice->find_image(locate);
+    if (!image.empty()) loop->post_callback([slice, image, on_load = on_load] { on_load(image); });
+    return !image.empty();
   });
 }
 
@@ -84,28 +85,27 @@ void EngineCopy::add_part(CopiedSlice part) {
   const std::scoped_lock lock(mutex_);
   if (part.index < window_.get_first_slice()) return;
   SharedSlice& slice = *find_or_add_slice(part.index);
-  for (const CopiedImage& image : slice.parts_.emplace_back(std::move(part)).images) {
-    policy_.record_chunk(image.partition, image.message_count);
-    if (slice.find_image(image.partition) != nullptr) continue;
-    slice.images_[image.partition] = image.buffer.get_bytes();
-    slice.has_image_[image.partition].store(true, std::memory_order_release);
+  for (InstrumentImage& image : part.images | std::views::join) {
+    policy_.record_image(image.locate, image.message_count);
+    // An instrument that is listed in a later slice has no entry.
+    if (image.locate >= slice.entries_.size() || !slice.find_image(image.locate).empty()) continue;
+    const ByteSpan bytes = slice.buffers_.emplace_back(std::move(image.buffer)).get_bytes();
+    slice.entries_[image.locate].data = bytes.data();
+    slice.entries_[image.locate].size.store(bytes.size(), std::memory_order_release);
+    slice.byte_count_ += bytes.size();
   }
-  std::size_t size = 0;
-  for (const ByteSpan image : slice.images_) size += image.size();
-  slice_size_ = std::max(size, slice_size_ - slice_size_ / 8);
+  slice_size_ = std::max(slice.byte_count_, slice_size_ - slice_size_ / 8);
   serve_image_requests();
 }
 
 const std::shared_ptr<SharedSlice>& EngineCopy::find_or_add_slice(SliceIndex index) {
   std::shared_ptr<SharedSlice>& slice = slices_[index];
-  if (!slice) slice = std::make_shared<SharedSlice>();
+  if (!slice) slice = std::make_shared<SharedSlice>(policy_.get_locate_limit());
   return slice;
 }
 
-// The target includes only slices that are known to be in the journal, so the builder never waits for the sequencer.
 void EngineCopy::update_target() {
-  target_ = {policy_.get_partitions(), window_.get_first_slice(), std::min(window_.get_end_slice(), slice_count_),
-             target_.generation};
+  target_ = {window_.get_first_slice(), window_.get_end_slice(), target_.generation, policy_.get_locates()};
   builder_.set_target(target_);
 }
 

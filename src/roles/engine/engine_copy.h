@@ -1,4 +1,4 @@
-// The copy of the engines that runs in a gateway's process. It builds the partitions that the gateway's sessions trade
+// The copy of the engines that runs in a gateway's process. It builds the instruments that the gateway's sessions trade
 // often, from the journal's chunks, so that their requests are matched without a message.
 // See journal/decisions/gateway-copies.md.
 #pragma once
@@ -12,17 +12,25 @@ namespace lomond {
 // The images of one slice. An image may be added at any time, and then stays.
 class SharedSlice {
  public:
-  // Returns nullptr if the partition is not built. Any thread may call it.
-  const ByteSpan* find_image(PartitionId partition) const {
-    return has_image_[partition].load(std::memory_order_acquire) ? &images_[partition] : nullptr;
+  explicit SharedSlice(std::size_t locate_limit) : entries_(locate_limit) {}
+
+  // Returns an empty span if the instrument is not built. Any thread may call it.
+  ByteSpan find_image(Locate locate) const {
+    const std::size_t size = locate < entries_.size() ? entries_[locate].size.load(std::memory_order_acquire) : 0;
+    return {size == 0 ? nullptr : entries_[locate].data, size};
   }
 
  private:
   friend class EngineCopy;
 
-  std::array<std::atomic<bool>, kPartitionCount> has_image_{};
-  std::array<ByteSpan, kPartitionCount> images_;
-  std::vector<CopiedSlice> parts_;
+  struct Entry {
+    const std::uint8_t* data = nullptr;
+    std::atomic<std::size_t> size = 0;
+  };
+
+  std::vector<Entry> entries_;  // By locate.
+  std::vector<ImageBuffer> buffers_;
+  std::size_t byte_count_ = 0;
 };
 
 // All members are thread-safe. It starts threads, so it must never be destroyed.
@@ -30,18 +38,18 @@ class EngineCopy {
  public:
   explicit EngineCopy(const ClusterDirectory& directory);
 
-  // The journal has the slices below slice_count.
-  void set_slice_count(SliceIndex slice_count);
-  void add_demands(const PartitionDemands& demands);
+  // Requires consecutive manifests from slice 0. A slice's manifest must precede any other call for that slice.
+  void add_manifest(const SliceManifest& manifest);
+  void add_demands(std::span<const CopyDemand> demands);
   // As CopyWindow::move_session. Returns the slice at new_position, or nullptr if it is outside the window.
   std::shared_ptr<const SharedSlice> move_session(std::optional<VenuePosition> old_position,
                                                   std::optional<VenuePosition> new_position);
   // Builds the image at any cost, also outside the window, and calls on_load on the thread of `loop`.
-  void load_image(PartitionId partition, SliceIndex index, EventLoop& loop, std::function<void(ByteSpan)> on_load);
+  void load_image(Locate locate, SliceIndex index, EventLoop& loop, std::function<void(ByteSpan)> on_load);
 
  private:
   struct ImageRequest {
-    PartitionId partition = 0;
+    Locate locate = 0;
     SliceIndex index = 0;
     EventLoop* loop = nullptr;
     std::function<void(ByteSpan)> on_load;
@@ -63,7 +71,6 @@ class EngineCopy {
   std::mutex mutex_;  // Guards the remaining members.
   CopyPolicy policy_;
   CopyWindow window_;
-  SliceIndex slice_count_ = 0;
   std::size_t slice_size_ = 0;  // A decaying maximum of the bytes of one slice's images.
   CopyBuilder::Target target_;
   std::map<SliceIndex, std::shared_ptr<SharedSlice>> slices_;

@@ -42,7 +42,7 @@ void follow_manifests(const ClusterDirectory& directory, EngineCopy& copy, std::
   const auto store = directory.open_journal();
   const auto source = directory.open_feed(*store, ReadMode::kFollowInBatches);
   while (const SliceManifest* manifest = source->read_manifest()) {
-    copy.set_slice_count(manifest->info.index + 1);
+    copy.add_manifest(*manifest);
     const auto shared_manifest = std::make_shared<const SliceManifest>(*manifest);
     for (GatewayThread& thread : threads)
       thread.loop.post_callback([&thread, shared_manifest] { thread.router.add_manifest(*shared_manifest); });

@@ -127,7 +127,7 @@ def test_engine_that_pauses_during_trading_changes_no_byte(tmp_path, tape):
 
 def test_gateway_matches_the_requests_of_a_busy_session_itself(local_run):
     counters = read_summary(local_run)["counters"]
-    assert counters["partition_copies"] > 0
+    assert counters["instrument_copies"] > 0
     assert 0 < counters["engine_match_requests"] < counters["match_requests"]
 
 

@@ -78,10 +78,11 @@ bool RoutedSession::start_requests() {
     }
     const MatchRequest& request = requests_[started_count_];
     const PartitionId partition = get_partition(request.locate);
-    if (slice_) router_.demands_[partition] += router_.policy_.estimate_benefit(partition, requests_.size());
-    if (const ByteSpan* image = slice_ ? slice_->find_image(partition) : nullptr) {
+    if (slice_)
+      router_.demands_.push_back({request.locate, router_.policy_.estimate_benefit(partition, requests_.size())});
+    if (const ByteSpan image = slice_ ? slice_->find_image(request.locate) : ByteSpan(); !image.empty()) {
       turn_size_ += 1 + request.commands.size();
-      if (!match_request(*image, started_count_)) return false;
+      if (!match_request(image, started_count_)) return false;
     } else {
       ++pending_count_;
       router_.policy_.start_request({id_, static_cast<std::uint32_t>(started_count_)}, partition,
@@ -156,7 +157,7 @@ void EngineRouter::send_probe(EngineIndex engine) {
 void EngineRouter::start_failover(MatchRequestId id, RequestOrigin origin) {
   ++failover_count_;
   const MatchRequest& request = sessions_.at(origin.session_id)->requests_[origin.request_index];
-  copy_.load_image(get_partition(request.locate), request.slice_index, loop_, [this, id, origin](ByteSpan image) {
+  copy_.load_image(request.locate, request.slice_index, loop_, [this, id, origin](ByteSpan image) {
     if (!policy_.handle_failover_answer(id)) return;
     RoutedSession& session = *sessions_.at(origin.session_id);
     if (session.match_request(image, origin.request_index)) session.finish_request();
@@ -183,10 +184,10 @@ void EngineRouter::handle_frame(EngineIndex engine, ByteSpan frame) {
 }
 
 void EngineRouter::report_demands() {
-  if (request_count_ == 0) return;
+  if (request_count_ == 0 && demands_.empty()) return;
   total_request_count_ += std::exchange(request_count_, 0);
   copy_.add_demands(demands_);
-  demands_ = {};
+  demands_.clear();
 }
 
 void EngineRouter::advance_tick() {

@@ -94,7 +94,7 @@ class EngineRouter final : private RoutingOutput {
   std::uint64_t last_session_id_ = 0;
   std::uint64_t round_count_ = 0;
   // Since the last report_demands.
-  PartitionDemands demands_{};
+  std::vector<CopyDemand> demands_;
   std::uint64_t request_count_ = 0;
   Counter& total_request_count_ = get_counter("match_requests");
   Counter& engine_request_count_ = get_counter("engine_match_requests");

@@ -40,7 +40,8 @@ class RoutingPolicy {
   // Says whether the engine is on the gateway's machine.
   void set_engine_local(EngineIndex index, bool is_local) { engines_[index].is_local = is_local; }
   bool is_engine_local(EngineIndex index) const { return engines_[index].is_local; }
-  // Returns the CPU time that a copy of the partition saves for one of request_count simultaneous requests.
+  // Returns the CPU time that a copy of an instrument of the partition saves for one of request_count simultaneous
+  // requests.
   Duration estimate_benefit(PartitionId partition, std::size_t request_count) const;
   void start_request(RequestOrigin origin, PartitionId partition, Timestamp now);
   void cancel_requests(std::uint64_t session_id);

@@ -13,6 +13,7 @@
 namespace lomond {
 
 // Gateway n shares a machine with engine n, if that exists. Each session has one request in flight.
+// Each partition has one instrument, whose locate is its number.
 class SimulatedEngines {
  public:
   static constexpr Duration kRestoreTime = 300 * kMillisecond;
@@ -85,6 +86,9 @@ class SimulatedEngines {
   struct Gateway final : RoutingOutput {
     Gateway(SimulatedEngines& owner, std::uint32_t gateway_index)
         : cluster(owner), index(gateway_index), policy(owner.engines.size(), *this) {
+      std::array<Listing, kUsedPartitionCount> listings;
+      for (Locate locate = 0; locate < kUsedPartitionCount; ++locate) listings[locate].locate = locate;
+      copy_policy.add_listings(listings);
       if (index < cluster.engines.size()) policy.set_engine_local(index, true);
       for (std::uint32_t session_index = 0; session_index < kSessionCount; ++session_index) start_step(session_index);
       advance_tick();
@@ -99,11 +103,10 @@ class SimulatedEngines {
       Session& session = sessions[session_index];
       session = {session.step_index + 1, cluster.draw_partition(), cluster.now_ + 5 * kMillisecond};
       cluster.schedule_event(session.start_time, [=, this] {
-        PartitionDemands demands{};
-        demands[session.partition] = policy.estimate_benefit(session.partition, 1);
-        if (cluster.has_copies) copy_policy.add_demands(demands);
+        const CopyDemand demand{session.partition, policy.estimate_benefit(session.partition, 1)};
+        if (cluster.has_copies) copy_policy.add_demands({&demand, 1});
         const RequestOrigin origin{session.step_index, session_index};
-        if (copy_policy.get_partitions()[session.partition] &&
+        if (copy_policy.get_locates()[session.partition] &&
             copy_times.try_emplace(session.partition, cluster.now_ + kRestoreTime).first->second <= cluster.now_)
           return finish_step(origin);
         policy.start_request(origin, session.partition, cluster.now_);
@@ -168,7 +171,7 @@ class SimulatedEngines {
     const std::uint32_t index;
     RoutingPolicy policy;
     std::array<Session, kSessionCount> sessions;
-    CopyPolicy copy_policy{kChunkMessageCount * kPartitionCount};
+    CopyPolicy copy_policy{kChunkMessageCount * kUsedPartitionCount};
     std::map<PartitionId, Timestamp> copy_times;    // When each copy is complete.
     std::map<PartitionId, Timestamp> reload_times;  // Likewise for failovers.
   };
@@ -188,7 +191,7 @@ class SimulatedEngines {
     for (Gateway& gateway : gateways_) {
       gateway.copy_policy.advance_to_slice(slice_index_);
       std::erase_if(gateway.copy_times,
-                    [&](const auto& copy) { return !gateway.copy_policy.get_partitions()[copy.first]; });
+                    [&](const auto& copy) { return !gateway.copy_policy.get_locates()[copy.first]; });
     }
     schedule_event(now_ + 200 * kMillisecond, [this] { add_slice(); });
   }
