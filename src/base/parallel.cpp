@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/cpu_quota.h"
+#include "base/cgroup_limits.h"
 #include "base/error.h"
 
 namespace lomond {

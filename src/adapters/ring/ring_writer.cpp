@@ -1,7 +1,6 @@
 #include "adapters/ring/ring_writer.h"
 
 #include <sys/resource.h>
-#include <unistd.h>
 
 #include "base/codec.h"
 
@@ -40,16 +39,13 @@ Error make_full_ring_error(std::size_t ring_size) {
 
 }  // namespace
 
-RingWriter::RingWriter()
+RingWriter::RingWriter(std::size_t memory_budget)
     : size_(compute_ring_size()),
+      memory_budget_(std::min(size_ / 2, memory_budget)),
       file_(create_memory_file(size_)),
       mapping_(file_.get(), true),
       allocated_end_(align_size(sizeof(RingHeader), kHugePageSize)) {
   free_ranges_[allocated_end_] = size_ - allocated_end_;
-}
-
-std::size_t RingWriter::get_memory_budget() const {
-  return std::min<std::size_t>(size_ / 2, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 5);
 }
 
 void RingWriter::reserve_memory(std::size_t size) {
@@ -149,7 +145,9 @@ std::optional<RingSlice> SliceAssembler::add_part(std::size_t shard_index, const
   const Extent extent =
       store_bytes(shard_index, {reinterpret_cast<const std::uint8_t*>(&descriptor), sizeof(descriptor)});
   take_blocks(shard_index, slice);
-  return RingSlice{view.info.index, extent, std::move(slice.blocks)};
+  std::size_t size = extent.size;
+  for (const Extent image : slice.images) size += image.size;
+  return RingSlice{view.info.index, extent, std::move(slice.blocks), size};
 }
 
 Extent SliceAssembler::store_bytes(std::size_t shard_index, ByteSpan bytes) {

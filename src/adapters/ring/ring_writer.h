@@ -18,20 +18,21 @@ struct RingSlice {
   SliceIndex index = 0;
   Extent descriptor;
   std::vector<RingBlock> blocks;
+  std::size_t size = 0;  // Of its images and descriptor.
 };
 
 // All members are thread-safe. It must outlive its blocks.
 class RingWriter {
  public:
-  RingWriter();
+  explicit RingWriter(std::size_t memory_budget = SIZE_MAX);
 
   int get_descriptor() const { return file_.get(); }
   RingHeader& get_header() const { return *mapping_.get_data<RingHeader>(); }
   Extent get_extent(ByteSpan bytes) const;
   std::size_t get_used_size() const { return used_size_; }
-  // Returns the size up to which a host keeps slices that its main window does not need. It leaves room for the
-  // machine's other hosts, and for a window that long delays enlarge.
-  std::size_t get_memory_budget() const;
+  // Returns the size up to which a host keeps slices that no worker needs yet. It leaves room in the ring for a window
+  // that long delays enlarge.
+  std::size_t get_memory_budget() const { return memory_budget_; }
 
   // Allocates `size` more bytes of pages now instead of at their first use, or as many as the ring has.
   void reserve_memory(std::size_t size);
@@ -50,6 +51,7 @@ class RingWriter {
   void free_range(std::size_t offset, std::size_t size);
 
   std::size_t size_;
+  std::size_t memory_budget_;
   FileDescriptor file_;
   SharedMapping mapping_;
   std::atomic<std::size_t> used_size_ = 0;

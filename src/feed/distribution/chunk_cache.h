@@ -27,8 +27,7 @@ class CacheOutput {
 struct ChunkCacheConfig {
   PublisherIndex publisher_index = 0;
   PublisherCounts publisher_counts;
-  // A member of a full group leads about 230 MB of a night's slices, so it serves hosts however far apart they are.
-  std::size_t max_size = 384 << 20;
+  std::size_t max_size = 0;  // A member of a full group leads about 230 MB of a night's slices.
 };
 
 class ChunkCache {

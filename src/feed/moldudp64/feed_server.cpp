@@ -117,6 +117,7 @@ class FeedServer::Implementation final : PublisherOutput {
   std::optional<GlimpseSnapshot> take_snapshot(PartitionId partition, std::optional<Timestamp> time) {
     advance_tape_time();
     const std::optional<SnapshotPosition> position = log_.find_snapshot_position(partition, time);
+    if (!position && time && config_.refuses_future_snapshots) throw Error("time {} is not published yet", *time);
     if (!position) return std::nullopt;
     if (position->next_sequence == 1) return GlimpseSnapshot{{}, 1};
     return GlimpseSnapshot{config_.write_snapshot(partition, position->slice, position->time), position->next_sequence,

@@ -22,6 +22,8 @@ struct FeedServerConfig {
   // Returns the snapshot chunk of `partition` after all messages with a timestamp <= `time`. `slice` is the slice to
   // which `time` belongs, and is published and not released. The partition has had a message by then.
   std::function<Bytes(PartitionId partition, SliceIndex slice, Timestamp time)> write_snapshot;
+  // Otherwise a snapshot's reply waits until its time is published, which the slowest host can delay.
+  bool refuses_future_snapshots = false;
   // Standard MoldUDP64 clients expect one session per port. Hosts read all of an engine's sessions from one.
   bool has_port_per_session = false;
   GlimpseServer::JournalOpener open_journal;  // Set only if the snapshots are for outside clients.

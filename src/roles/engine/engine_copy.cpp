@@ -1,9 +1,8 @@
 #include "roles/engine/engine_copy.h"
 
-#include <unistd.h>
-
 #include <ranges>
 
+#include "roles/node/memory_budget.h"
 #include "roles/node/node_context.h"
 
 namespace lomond {
@@ -13,14 +12,10 @@ namespace {
 constexpr SliceIndex kMinCopyWindowSize = 2;
 constexpr SliceIndex kMaxCopyWindowSize = 256;
 
-std::size_t get_copy_memory_budget() {
-  return std::min<std::size_t>(std::size_t{2} << 30, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 6);
-}
-
 }  // namespace
 
 EngineCopy::EngineCopy(const ClusterDirectory& directory)
-    : memory_budget_(get_copy_memory_budget()),
+    : memory_budget_(get_memory_budget().engine_copy),
       reloader_(directory),
       builder_(directory, std::bind_front(&EngineCopy::add_part, this)),
       policy_(directory.get_shape().slice_messages) {

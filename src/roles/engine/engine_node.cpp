@@ -49,6 +49,7 @@ class SlicePublisher {
                               copy_socket(get_service_descriptor(Service::kPublic))};
     FeedServerConfig config{make_feed_network(context_, clock_), context_.get_node().role_index,
                             context_.get_launch().key};
+    config.refuses_future_snapshots = are_hosts_independent(context_);
     config.has_port_per_session = context_.get_record().kind == RunKind::kServe;
     if (context_.get_record().kind == RunKind::kServe) {
       config.open_journal = [this] { return context_.get_directory().open_journal(); };
@@ -67,6 +68,7 @@ class SlicePublisher {
     config.reload_chunk = [this](const FeedReloadRequest& request, const auto& send_reply) {
       reloader_.load_part(request.partition, request.slice_index, loop_, [=](const SliceReloader::Part& part) {
         const std::optional<Timestamp> time = request.snapshot_time;
+        if (time) ++get_counter("snapshots_served");
         send_reply({request.partition, time ? write_snapshot_at(part.image.get_bytes(), *time) : part.chunk});
       });
     };

@@ -2,11 +2,11 @@
 
 #include "feed/storage/book_restore.h"
 #include "io/scheduling.h"
+#include "roles/node/memory_budget.h"
 
 namespace lomond {
 namespace {
 
-constexpr std::size_t kMaxReloadedSize = std::size_t{1} << 30;
 // Frees the books of a trailing window that has ended, but not those of one that is only slow.
 constexpr Duration kCursorIdleTimeout = 20 * kSecond;
 
@@ -93,7 +93,7 @@ SliceReloader::Cursor& SliceReloader::find_or_add_cursor(PartitionId partition, 
   return cursor;
 }
 
-// Removes the least recently used cursors while they are idle or the parts exceed kMaxReloadedSize. The limit spares
+// Removes the least recently used cursors while they are idle or the parts exceed their memory budget. The limit spares
 // the last cursor, without which each request would restore the books again.
 void SliceReloader::evict_cursors() {
   while (!cursors_.empty()) {
@@ -105,7 +105,7 @@ void SliceReloader::evict_cursors() {
     const auto oldest =
         std::ranges::min_element(cursors_, {}, [](const auto& entry) { return entry.second.last_use_time; });
     const bool is_idle = get_monotonic_time() - oldest->second.last_use_time >= kCursorIdleTimeout;
-    if (!is_idle && (size <= kMaxReloadedSize || cursors_.size() == 1)) return;
+    if (!is_idle && (size <= get_memory_budget().reloaded_slices || cursors_.size() == 1)) return;
     const auto evicted = cursors_.extract(oldest);
     lock.unlock();  // Freeing the books must not delay find_part.
   }

@@ -79,7 +79,7 @@ void HostFeed::set_window(const FlowWindow& window) {
   window_changed_.notify_all();
 }
 
-// A session beyond the engines' window would make them build its books a second time.
+// The engines multicast only the slices of their window.
 void HostFeed::wait_for_engines(SliceIndex index) {
   std::unique_lock lock(mutex_);
   window_changed_.wait(lock, [&] { return index < window_end_; });
@@ -100,7 +100,8 @@ std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceInd
     config.first_slice = window_index == kMainWindow ? std::max(first_slice, first_window_base_) : kNoSlice;
   }
   std::function<void(SliceIndex)> wait;
-  if (window_index == kMainWindow && !has_ticks_) wait = std::bind_front(&HostFeed::wait_for_engines, this);
+  if (window_index == kMainWindow && !has_ticks_ && !uses_publisher_)
+    wait = std::bind_front(&HostFeed::wait_for_engines, this);
   return std::make_unique<LiveFeed>(store, directory, first_slice, first_live_slice, std::move(config), wait);
 }
 

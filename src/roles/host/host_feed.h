@@ -31,8 +31,7 @@ class HostFeed {
 
   NodeContext& context_;
   const bool has_ticks_;
-  const bool uses_publisher_ =
-      context_.get_spec().cluster.is_unicast && context_.get_directory().get_publisher_count() > 0;
+  const bool uses_publisher_ = are_hosts_independent(context_);
   SharedClock clock_;
   SliceIndex first_window_base_ = 0;
   std::mutex mutex_;  // Guards the remaining members.

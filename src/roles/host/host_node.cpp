@@ -2,6 +2,7 @@
 #include "roles/host/host_intervals.h"
 #include "roles/host/machine_relays.h"
 #include "roles/host/window_set.h"
+#include "roles/node/memory_budget.h"
 #include "roles/node/window_client.h"
 
 namespace lomond {
@@ -83,7 +84,7 @@ class Host {
   NodeContext& context_;
   const bool is_live_;
   const bool has_ticks_;
-  RingWriter ring_;
+  RingWriter ring_{get_memory_budget().host_slices};
   HostFeed feed_{context_, has_ticks_};
   std::atomic<bool> has_all_manifests_ = false;
   WaitMonitor manifest_wait_{WaitKind::kPeer, std::string(get_name(Role::kSequencer))};

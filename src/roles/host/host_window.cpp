@@ -6,6 +6,8 @@ namespace lomond {
 namespace {
 
 constexpr SliceIndex kWindowTicks = 4096;
+// The next slice is built while the workers read one.
+constexpr SliceIndex kMinWindowSlices = 2;
 // On the wall clock, the load of `sim` and `replay` would become part of the delays that `live` records. So while it
 // runs, they are limited to three times the mean message rate of a real day.
 constexpr std::chrono::microseconds kThrottledTimePerMessage(10);
@@ -91,7 +93,10 @@ SliceIndex HostWindow::wait_for_first_slice(SliceIndex window_base) {
 SliceIndex HostWindow::wait_for_space(SliceIndex index) {
   const ClusterShape& shape = context_.get_spec().cluster;
   std::unique_lock lock(mutex_);
-  const SliceIndex window_size = has_ticks_ && index >= first_tick_index_ ? kWindowTicks : shape.window_slices;
+  const SliceIndex fitting_count = std::max<SliceIndex>(get_max_size() / (slice_size_ + 1), kMinWindowSlices);
+  const SliceIndex window_size = has_ticks_ && index >= first_tick_index_
+                                     ? kWindowTicks
+                                     : std::min<SliceIndex>(shape.window_slices, fitting_count);
   for (;;) {
     const auto [low, end] = demand_.slices;
     for (; !retained_.empty() && retained_.front().memory.index < low; retained_.pop_front()) {
@@ -125,6 +130,7 @@ void HostWindow::publish_slice(RingSlice memory, const SliceManifest& manifest) 
   if (demand_.slices.low == kNoSlice) return;  // Another window may have this index by now.
   ring_.publish_slice(index_, slice.memory, retained_.size());
   next_slice_ = slice.memory.index + 1;
+  slice_size_ = slice.memory.size;
   retained_.push_back(std::move(slice));
 }
 

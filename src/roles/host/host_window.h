@@ -24,6 +24,9 @@ class HostWindow {
   // The window's slices have the instruments of these sessions.
   const std::vector<SessionAssignment>& get_sessions() const { return sessions_; }
 
+  // Returns the bytes of slices beyond which it builds only what its workers need. The rest of the ring's budget lets a
+  // trailing window open.
+  std::size_t get_max_size() const { return ring_.get_memory_budget() / 4 * 3; }
   // Returns whether the next slice waits for the workers.
   bool is_full();
 
@@ -84,7 +87,8 @@ class HostWindow {
   SliceProgress finished_;  // Of the last slice that all its sessions have released.
   Timestamp reported_end_time_ = 0;
   SliceIndex next_slice_ = 0;
-  bool has_books_ = false;  // wait_for_first_slice has chosen where to restore them.
+  std::size_t slice_size_ = 0;  // Of the last published slice.
+  bool has_books_ = false;      // wait_for_first_slice has chosen where to restore them.
   bool is_full_ = false;
   SliceDemand tick_demand_;  // Of the last released tick.
 };

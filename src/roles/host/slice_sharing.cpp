@@ -57,13 +57,12 @@ SliceExporter::SliceExporter(EventLoop& loop, const std::string& socket_name, co
           },
           [this](auto channel_id) { pinned_slices_.erase(channel_id); }) {}
 
-void SliceExporter::add_slice(const RingSlice& memory, const BuiltSlice& slice) {
-  ExportedSlice exported{memory, slice.manifest, sizeof(SliceDescriptor)};
-  for (const ByteSpan image : slice.view.partitions) exported.size += image.size();
+void SliceExporter::add_slice(const RingSlice& memory, const SliceManifest& manifest) {
+  ExportedSlice exported{memory, manifest};
   exported.manifest.chunks = {};
   exported.manifest.ticks = {};
   loop_.post_callback([this, exported] {
-    size_ += slices_.emplace_back(exported).size;
+    size_ += slices_.emplace_back(exported).memory.size;
     end_index_ = exported.memory.index + 1;
     update_slices();
   });
@@ -74,7 +73,7 @@ void SliceExporter::update_slices() {
     return slices_.front().memory.index >= request_.index &&
            size_ / slices_.size() * (end_index_ - request_.index) <= max_size_;
   };
-  for (; !slices_.empty() && !is_first_slice_needed(); slices_.pop_front()) size_ -= slices_.front().size;
+  for (; !slices_.empty() && !is_first_slice_needed(); slices_.pop_front()) size_ -= slices_.front().memory.size;
 
   Channel* channel = channels_.find_channel(importer_id_);
   if (channel == nullptr || !request_.needs_reply || (request_.can_wait && request_.index >= end_index_)) return;

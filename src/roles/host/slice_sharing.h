@@ -26,13 +26,12 @@ class SliceExporter {
                 std::size_t max_size);
 
   // Any thread may call it, with ascending slices.
-  void add_slice(const RingSlice& memory, const BuiltSlice& slice);
+  void add_slice(const RingSlice& memory, const SliceManifest& manifest);
 
  private:
   struct ExportedSlice {
     RingSlice memory;
     SliceManifest manifest;
-    std::size_t size = 0;
   };
 
   void update_slices();

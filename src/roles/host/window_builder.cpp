@@ -59,8 +59,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
     const std::string name = get_sharing_socket_name(key, window_.get_sessions());
     if (config_.context.get_node().path == SessionPath::kReplay) importer_.emplace(name, key, kSliceImportTimeout);
     if (config_.context.get_node().path != SessionPath::kSim) return;
-    // The rest of the budget lets a trailing window open.
-    exporter_.emplace(export_loop_.emplace(), name, key, config_.ring, config_.ring.get_memory_budget() / 4 * 3);
+    exporter_.emplace(export_loop_.emplace(), name, key, config_.ring, window_.get_max_size());
     start_thread([builder = shared_from_this()] { builder->export_loop_->run_forever(); });
   }
 
@@ -93,7 +92,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       }
       std::optional<RingSlice> slice = assembler_.add_part(shard_index, *part);
       if (!slice) continue;
-      if (exporter_) exporter_->add_slice(*slice, *part);
+      if (exporter_) exporter_->add_slice(*slice, part->manifest);
       // No later slice completes without this shard, so slices are published in order.
       window_.publish_slice(std::move(*slice), part->manifest);
       config_.on_advance();

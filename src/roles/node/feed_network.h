@@ -24,6 +24,12 @@ class SharedClock {
   TapeClock clock_;
 };
 
+// Returns whether publishers send each live host its slices on request. No host then waits for the coordinator's
+// window, which only tells the engines what to keep. See journal/decisions/independent-hosts.md.
+inline bool are_hosts_independent(const NodeContext& context) {
+  return context.get_spec().cluster.is_unicast && context.get_directory().get_publisher_count() > 0;
+}
+
 // The prefix of the run's session names.
 inline std::string get_run_tag(std::uint64_t run_id) { return fmt::format("{:07X}", run_id >> 36); }
 

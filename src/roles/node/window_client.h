@@ -2,8 +2,8 @@
 #pragma once
 
 #include "io/server_key.h"
+#include "roles/node/feed_network.h"
 #include "roles/node/flow_window.h"
-#include "roles/node/node_context.h"
 
 namespace lomond {
 
@@ -11,7 +11,8 @@ class WindowClient {
  public:
   // The first window answers a report with low = 0, so its base stays put until this node reports a higher one.
   WindowClient(EventLoop& loop, const NodeContext& context, const std::function<void(const FlowWindow&)>& on_window)
-      : channel_(
+      : is_independent_(are_hosts_independent(context)),
+        channel_(
             loop, context.get_directory().get_resolver(Role::kCoordinator, 0),
             derive_server_key(context.get_launch().key, ServerKind::kCoordinator, 0),
             [this, &launch = context.get_launch()] {
@@ -31,7 +32,7 @@ class WindowClient {
 
   void send_report(const WindowReport& report) {
     report_ = report;
-    report_.is_waiting = report_.demand.end > window_.end;
+    report_.is_waiting = !is_independent_ && report_.demand.end > window_.end;
     if (wait_monitor_) report_.is_waiting ? wait_monitor_->begin_wait() : wait_monitor_->end_wait();
     if (is_report_urgent(sent_report_, report_, window_)) flush_report();
     if (report_ != sent_report_ && !report_timer_.is_scheduled()) report_timer_.schedule_once(kWindowCoalescingDelay);
@@ -44,6 +45,7 @@ class WindowClient {
     if (std::exchange(sent_report_, report_) != report_) channel_.send_message(report_);
   }
 
+  const bool is_independent_;
   FlowWindow window_;
   WindowReport report_;
   WindowReport sent_report_;

@@ -2,6 +2,7 @@
 #include "feed/distribution/cache_server.h"
 #include "feed/distribution/host_feed_server.h"
 #include "roles/node/feed_network.h"
+#include "roles/node/memory_budget.h"
 
 namespace lomond {
 
@@ -13,7 +14,11 @@ void run_publisher_node(NodeContext& context) {
   const auto get_resolver = [&](PublisherIndex index) { return directory.get_resolver(Role::kPublisher, index); };
   EventLoop loop;
   CacheServer cache(loop, NodeContext::take_socket(Service::kInternal),
-                    {{own_index, {directory.get_publisher_count()}}, directory.get_key(), get_resolver});
+                    {{own_index,
+                      {directory.get_publisher_count(), directory.get_shape().idle_publishers},
+                      get_memory_budget().publisher_cache},
+                     directory.get_key(),
+                     get_resolver});
   start_thread([&] { cache.follow_manifests(*directory.open_journal()); });
   start_thread([&] { cache.serve_journal_reads(*directory.open_journal()); });
   start_thread([&] {

@@ -51,9 +51,11 @@ void run_sequencer_node(NodeContext& context) {
     }
     const std::chrono::nanoseconds slow_interval(
         std::max(kMinSlowSliceInterval, kSlowTimePerMessage * config.slice_messages));
+    // The window follows the slowest host, which must not set the pace of independent ones.
+    const bool is_paced = !are_hosts_independent(context) || spec.cluster.hosts == 1;
     context.get_clock_policy().configure_sequencer(config, [&](SliceIndex index) {
       std::unique_lock lock(mutex);
-      window_changed.wait_for(lock, slow_interval, [&] { return index < window_end + kLeadSlices; });
+      window_changed.wait_for(lock, slow_interval, [&] { return !is_paced || index < window_end + kLeadSlices; });
     });
     run_sequencer(*store, config);
     finish_task();

@@ -6,7 +6,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
-from harness import finish_program, read_verdicts
+from harness import finish_program, read_status, read_summary, read_verdicts
 from held_run import HeldRun
 from promises.cluster import pause_processes
 
@@ -63,3 +63,18 @@ def test_strategy_finishes_beside_more_slow_ones_than_trailing_windows(run):
     run.release_strategies()
     finish_program(run.launcher)
     assert set(read_verdicts(run.output_directory).values()) == {("identical", "identical")}
+
+
+def test_unicast_host_finishes_while_another_is_held(run):
+    """The second strategy starts from a snapshot that is far beyond the engines' window."""
+    late_strategy = '[[strategy]]\ntype = "market_maker"\nstart_time = "09:30:07"\n'
+    run.start_launcher('feed = "unicast"\nhosts = 2\n'
+                       + run.write_trader(held_fill_number=1) + late_strategy)
+    run.wait_for_hold()
+    run.wait_while_running(lambda: has_verdict(run))
+    counters = read_status(run.output_directory)["counters"]
+    assert "window_splits" not in counters
+    run.release_strategies()
+    finish_program(run.launcher)
+    assert set(read_verdicts(run.output_directory).values()) == {("identical", "identical")}
+    assert read_summary(run.output_directory)["counters"]["snapshots_served"] > 0

@@ -1,0 +1,48 @@
+// Divides a machine's memory among the caches of the feed. Each always holds what its readers need at once, and holds
+// more only within its share, so a small machine slows down instead of running out of memory.
+#pragma once
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/cgroup_limits.h"
+#include "base/error.h"
+
+namespace lomond {
+
+// A machine has three hosts, a gateway and a publisher. Their shares leave half for books, strategies and
+// replicas.
+struct MemoryBudget {
+  std::size_t host_slices = 0;
+  std::size_t engine_copy = 0;
+  std::size_t reloaded_slices = 0;
+  std::size_t publisher_cache = 0;
+};
+
+// A host's ring is a file, of which its budget may take a quarter; the rest is for long delays. The other caches serve
+// the same sessions, so they shrink with it.
+inline MemoryBudget divide_memory(std::size_t memory_size, std::size_t max_file_size) {
+  constexpr std::size_t kGibibyte = 1 << 30;
+  const std::size_t share = std::min({memory_size / 10, max_file_size / 4, 2 * kGibibyte});
+  return {.host_slices = share,
+          .engine_copy = share / 4 * 3,
+          .reloaded_slices = share / 4,
+          .publisher_cache = std::min(share / 8 * 5, kGibibyte / 2)};
+}
+
+// Divides the physical memory, or the limit of this process's cgroup if that is lower.
+inline MemoryBudget read_memory_budget() {
+  rlimit file_size{};
+  check_system_call(getrlimit(RLIMIT_FSIZE, &file_size), "getrlimit");
+  const std::size_t physical_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  return divide_memory(std::min(physical_size, read_memory_limit("/").value_or(SIZE_MAX)), file_size.rlim_cur);
+}
+
+inline const MemoryBudget& get_memory_budget() {
+  static const MemoryBudget budget = read_memory_budget();
+  return budget;
+}
+
+}  // namespace lomond
