@@ -172,7 +172,8 @@ void RemoteJournal::wait_for_group(std::size_t group_index) const {
   std::unique_lock lock(mutex_);
   status_changed_.wait(
       lock, [&] { return std::ranges::any_of(group, is_serving) || std::ranges::all_of(group, has_failed); });
-  if (std::ranges::any_of(group, is_serving)) return;
+  // Every reader needs the feed. Without a home group, only the sessions in it are unreadable.
+  if (std::ranges::any_of(group, is_serving) || group_index >= groups_.group_count - groups_.home_group_count) return;
   throw Error("no replica of journal group {} is reachable ({}; {}; {}); check that `lomond node` runs, and the secret",
               group_index, group[0].failure, group[1].failure, group[2].failure);
 }

@@ -1,6 +1,7 @@
 #include "runtime/session.h"
 
 #include "base/counters.h"
+#include "base/planted_bug.h"
 #include "base/profiling/activity_timer.h"
 #include "io/event_loop.h"
 #include "journal/last_record.h"
@@ -9,11 +10,10 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kCheckpointFormatVersion = 8;
-constexpr std::uint32_t kCheckpointVersionWithoutChecksums = 5;
+constexpr std::uint32_t kCheckpointFormatVersion = 9;
 
-// A record of the session's checkpoint stream, after kCheckpointFormatVersion. The queue's delivery stamps and the
-// FeedChecksums follow it.
+// A record of the session's checkpoint stream has kCheckpointFormatVersion, SessionEnd::recomputed_from_event and, as
+// bytes, either nothing or this, the queue's delivery stamps and the FeedChecksums.
 struct Checkpoint {
   std::uint64_t record_count = 0;  // Of the session stream.
   Mark mark;
@@ -85,7 +85,10 @@ void Session::start_or_recover(SliceSource& slices) {
   std::optional<ScopedActivity> activity;
   if (is_recovering_) activity.emplace(Activity::kRecovery);
   runner_.emplace(setup_.header, construct_strategy(setup_.create_strategy, monitor_), monitor_);
-  const std::uint64_t first_record_index = is_recovering_ ? restore_checkpoint(slices) : 1;
+  Bytes checkpoint = is_recovering_ || setup_.may_have_lost_records ? read_last_checkpoint() : Bytes();
+  const bool is_stale = !checkpoint.empty() && !is_checkpoint_covered(checkpoint);
+  if (is_stale) checkpoint.clear();
+  const std::uint64_t first_record_index = checkpoint.empty() ? 1 : restore_checkpoint(slices, checkpoint);
   if (!queue_) {
     queue_.emplace(setup_.header, slices, QueuePosition{});
     driver_.attach_session(*this);
@@ -96,23 +99,43 @@ void Session::start_or_recover(SliceSource& slices) {
     checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
   }
   if (is_recovering_) recover_records(first_record_index);
+  if (is_stale || (setup_.may_have_lost_records && input_count_ < recomputed_from_event_.value_or(UINT64_MAX))) {
+    // The new records may have other boundaries, so a stale checkpoint must be replaced before the stream reaches it.
+    recomputed_from_event_ = std::min(input_count_, recomputed_from_event_.value_or(UINT64_MAX));
+    if (!is_bug_planted("keep_stale_checkpoint")) append_checkpoint(checkpoint);
+    checkpoint_sink_->wait_for_commit();
+  }
   collect_outputs();
 }
 
-// Returns the index of the first record that the restored state does not cover.
-std::uint64_t Session::restore_checkpoint(SliceSource& slices) {
+// Returns its encoding, which is empty if there is none.
+Bytes Session::read_last_checkpoint() {
   checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
-  if (checkpoint_sink_->get_record_count() == 0) return 1;
-  std::uint32_t version = 0;
-  Checkpoint checkpoint;
-  std::vector<DeliveryStamp> stamps;
+  if (checkpoint_sink_->get_record_count() == 0) return {};
   const Bytes record = read_last_record(store_, get_checkpoint_stream(setup_), *checkpoint_sink_);
   Decoder decoder(record);
-  decoder.read_into(version);
-  LOMOND_CHECK(version >= kCheckpointVersionWithoutChecksums && version <= kCheckpointFormatVersion,
-               "checkpoint version={}", version);
-  decoder.read_into(checkpoint, stamps);
-  if (version != kCheckpointVersionWithoutChecksums) decoder.read_into(feed_checksums_);
+  const auto version = decoder.read<std::uint32_t>();
+  LOMOND_CHECK(version == kCheckpointFormatVersion, "checkpoint version={}", version);
+  decoder.read_into(recomputed_from_event_);
+  return decoder.read_last<Bytes>();
+}
+
+// Returns false if the journal has lost records to which the checkpoint refers.
+bool Session::is_checkpoint_covered(ByteSpan encoding) {
+  const auto checkpoint = Decoder(encoding).read<Checkpoint>();
+  return checkpoint.record_count <= sink_->get_record_count() && states_.has_state(checkpoint.runner_state);
+}
+
+void Session::append_checkpoint(ByteSpan encoding) {
+  if (!checkpoint_sink_) checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
+  checkpoint_sink_->append_record(encode_value(kCheckpointFormatVersion, recomputed_from_event_, encoding));
+}
+
+// Returns the index of the first record that the restored state does not cover.
+std::uint64_t Session::restore_checkpoint(SliceSource& slices, ByteSpan encoding) {
+  Checkpoint checkpoint;
+  std::vector<DeliveryStamp> stamps;
+  Decoder(encoding).read_into(checkpoint, stamps, feed_checksums_);
   input_count_ = checkpoint.mark.position.input_count;
   restored_event_indices_ = std::move(checkpoint.restored_event_indices);
   restored_event_indices_.push_back(input_count_);
@@ -290,9 +313,8 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
                               encode_value(driver_entry),
                               states_.write_state(std::move(*runner_state)),
                               restored_event_indices_};
-  if (!checkpoint_sink_) checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
   const std::vector<DeliveryStamp> stamps(queue_->get_stamps().begin(), queue_->get_stamps().end());
-  checkpoint_sink_->append_record(encode_value(kCheckpointFormatVersion, checkpoint, stamps, feed_checksums_));
+  append_checkpoint(encode_value(checkpoint, stamps, feed_checksums_));
   ++get_counter("checkpoints_written");
 }
 
@@ -367,7 +389,8 @@ SessionEnd Session::finish_session() {
                        runner_->get_context().get_profit(),
                        restored_event_indices_,
                        runner_->get_context().get_check_totals(),
-                       feed_checksums_.list_checksums(true)};
+                       feed_checksums_.list_checksums(true),
+                       recomputed_from_event_};
   // One record holds the outputs of on_stop and the end, so recovery never meets the former alone.
   writer_.write_frontier(input_count_, input_digest_);
   writer_.seal_session(end);
@@ -386,6 +409,7 @@ SessionEnd Session::halt_session(HaltCause cause, const std::string& reason, boo
     end.halt->failed_check = monitor_.failed_check.to_output();
   }
   end.restored_event_indices = restored_event_indices_;
+  end.recomputed_from_event = recomputed_from_event_;
   end.feed_checksums = feed_checksums_.list_checksums(false);
   if (!is_recovering_) {
     // Without the digest, an input that was lost after the last mark would be attributed to the strategy.

@@ -38,6 +38,7 @@ struct SessionSetup {
   bool wait_for_commits = true;
   std::uint32_t checkpoint_slices = 0;    // Slices between checkpoints of the strategy; 0 for none.
   StagedRecord* staged_record = nullptr;  // Requires wait_for_commits.
+  bool may_have_lost_records = false;  // The journal has lost copies, so what follows the stream's end is recomputed.
 };
 
 // Runs or resumes the session to its end or halt, and seals its stream.
@@ -78,7 +79,10 @@ class Session {
 
   std::optional<SessionEnd> read_end();
   void start_or_recover(SliceSource& slices);
-  std::uint64_t restore_checkpoint(SliceSource& slices);
+  Bytes read_last_checkpoint();
+  bool is_checkpoint_covered(ByteSpan encoding);
+  std::uint64_t restore_checkpoint(SliceSource& slices, ByteSpan encoding);
+  void append_checkpoint(ByteSpan encoding);
   void recover_records(std::uint64_t first_record_index);
   void recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest);
   bool deliver_feed_run(Timestamp barrier, std::uint64_t input_limit);
@@ -107,6 +111,7 @@ class Session {
   std::uint64_t output_digest_ = 0;
   FeedChecksums feed_checksums_;
   std::vector<std::uint64_t> restored_event_indices_;
+  std::optional<std::uint64_t> recomputed_from_event_;
   SliceIndex checkpoint_period_index_ = 0;
   TimerId last_timer_id_ = 0;
   TimerId saved_timer_id_ = 0;

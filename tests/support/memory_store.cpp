@@ -84,4 +84,11 @@ std::unique_ptr<RecordSink> MemoryStore::open_sink(const std::string& stream, St
   return std::make_unique<Sink>(*this, stream, streams_[stream]);
 }
 
+void MemoryStore::truncate_stream(const std::string& stream, std::uint64_t record_count) {
+  const std::scoped_lock lock(mutex_);
+  Stream& state = streams_[stream];
+  state.commit_count = std::min(state.commit_count, record_count);
+  state.is_sealed = false;
+}
+
 }  // namespace lomond

@@ -17,6 +17,8 @@ class MemoryStore final : public JournalStore {
   std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
                                             ReadMode mode) override;
   std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) override;
+  // Loses the seal and the records from record_count on, as a group that is rebuilt can.
+  void truncate_stream(const std::string& stream, std::uint64_t record_count);
 
  private:
   class Source;

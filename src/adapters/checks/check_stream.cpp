@@ -94,6 +94,16 @@ CheckWriter::CheckWriter(JournalStore& store, const std::string& stream)
 }
 
 std::unique_ptr<RecordSource> CheckWriter::open_session(const std::string& session_stream, ReadMode mode) {
+  if (!checkpoint_.empty()) {
+    RecordDigest digest;
+    DigestingSource source(store_.open_source(session_stream, 0, ReadMode::kCommitted), digest);
+    while (digest.record_count < read_records_.record_count && source.read_record()) {
+    }
+    if (digest != read_records_) {
+      checkpoint_.clear();
+      read_records_ = {};
+    }
+  }
   return std::make_unique<DigestingSource>(store_.open_source(session_stream, read_records_.record_count, mode),
                                            read_records_);
 }

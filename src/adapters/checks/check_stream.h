@@ -13,9 +13,10 @@ class CheckWriter {
   CheckWriter(JournalStore& store, const std::string& stream);
 
   bool has_result() const { return sink_->is_sealed(); }
-  // The last checkpoint of an earlier writer; empty if there is none.
+  // The last checkpoint of an earlier writer; empty if there is none. Requires open_session.
   ByteSpan get_checkpoint() const { return checkpoint_; }
-  // Opens the checked session's stream after the records that the checkpoint covers. Each later checkpoint, and the
+  // Opens the checked session's stream after the records that the checkpoint covers. It first discards the checkpoint
+  // if those records have been lost or recomputed. Each later checkpoint, and the
   // result, stores the digest of the records that were read up to then. The writer outlives the source.
   std::unique_ptr<RecordSource> open_session(const std::string& session_stream, ReadMode mode);
   void write_checkpoint(Bytes checkpoint);

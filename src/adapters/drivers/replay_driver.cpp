@@ -4,23 +4,22 @@
 
 namespace lomond {
 
-void ReplayDriver::recover_entry(const SessionEntry& entry) {
-  if (const auto* position = std::get_if<ReplayPosition>(&entry)) position_ = *position;
-}
+void ReplayDriver::recover_entry(const SessionEntry& entry) { ++recovered_counts_[entry.index()]; }
 
 void ReplayDriver::drive_session() {
   const auto source = store_.open_source(original_stream_, 1, mode_);
   SessionDecoder session_decoder;
-  // After a recovery, the consumed records are read again for their context, frontier and end.
-  std::uint64_t record_index = 1;
-  const auto is_consumed = [&] { return record_index < position_.record_count; };
   std::uint64_t frontier = 0;
   std::optional<SessionEnd> end;
   SessionEntry entry;
   const auto add_input = [&](const SessionEntry& input) {
-    if (!is_consumed()) session_->add_entry(input);
+    if (std::uint64_t& count = recovered_counts_[input.index()]; count > 0) {
+      --count;
+    } else {
+      session_->add_entry(input);
+    }
   };
-  for (; !end; ++record_index) {
+  while (!end) {
     const auto record = source->read_record();
     if (!record) throw HaltError(HaltCause::kAdapter, "stream {} is unfinished", original_stream_);
     for (Decoder decoder(*record); !decoder.is_at_end();) {
@@ -34,7 +33,6 @@ void ReplayDriver::drive_session() {
                      [&](const SessionEnd& value) { end = value; }, [](const auto&) {}},
           entry);
     }
-    if (!is_consumed()) session_->add_entry(position_ = {position_.record_count + 1});
     while (session_->deliver_inputs(kNever, frontier)) {
     }
   }

@@ -20,7 +20,9 @@ class ReplayDriver final : public SessionDriver {
   std::string original_stream_;
   ReadMode mode_;
   Session* session_ = nullptr;
-  ReplayPosition position_{1};
+  // By entry index: the recovered inputs that the original stream has not repeated yet. Unlike record boundaries, their
+  // counts stay valid if that stream is recomputed.
+  std::array<std::uint64_t, std::variant_size_v<SessionEntry>> recovered_counts_{};
 };
 
 }  // namespace lomond

@@ -114,6 +114,8 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
   if (is_stopping_) return;
   for (const Suspension& suspension : configuration.suspensions)
     supervisor_.suspend_strategy(suspension.strategy_index);
+  for (const SessionAssignment& session : configuration.recomputed_sessions)
+    supervisor_.mark_session_recomputed(session);
 
   std::set<NodeIndex> bound_nodes;
   for (const NodeProgress* node : ledger_.list_nodes()) {
@@ -126,9 +128,11 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
     }
   }
   std::vector<NodeIndex> startable_nodes;
+  const std::size_t replica_count = count_replicas(plan_.setup);
   for (NodeIndex index = 0; index < configuration.nodes.size(); ++index) {
     const NodeAssignment& node = configuration.nodes[index];
-    if (node.ports) {
+    // A replica's former address goes at once, so that no new process finds a quorum of abandoned disks.
+    if (node.ports || index < replica_count) {
       supervisor_.set_colocated(index, plan_.setup.are_colocated(node.machine, machine_));
       supervisor_.set_address(index, plan_.get_address(node));
     }
@@ -163,9 +167,15 @@ void LaunchMember::save_placement(const Configuration& configuration) {
 
 void LaunchMember::prepare_replica_directory(const NodeSpec& spec, const NodeAssignment& node) const {
   try {
+    const Path directory = directory_ / "journal" / spec.name;
     if (node.has_served) record_served_replica(directory_, spec.name);
     if (node.scope == ReplicaScope::kSeparateMachines && !has_replica_served(directory_, spec.name))
-      create_empty_replica(directory_ / "journal" / spec.name);
+      create_empty_replica(directory);
+    // Such a directory has not lost its files, which would make the group refuse to recover.
+    if (node.accepts_lost_commits && !std::filesystem::exists(directory)) {
+      create_empty_replica(directory);
+      mark_replica_unrecovered(directory);
+    }
   } catch (const std::exception& error) {
     log_error("{}", error.what());  // The replica fails on such a disk too.
   }

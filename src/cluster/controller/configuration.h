@@ -22,12 +22,19 @@ using NodePorts = std::array<std::uint16_t, kServiceCount>;
 // Random, and new whenever a machine joins a launch without memory of it. 0 if it has never joined.
 using MachineIncarnation = std::uint64_t;
 
+// The groups in which a run's streams start.
+struct StreamLayout {
+  std::uint32_t sequencer_group_count = 0;  // The sequencer and the coordinator write to the first groups.
+  std::vector<std::array<std::uint32_t, kSessionPathNames.size()>> first_groups;  // By strategy and path.
+};
+
 // What is constant during a launch.
 struct LaunchSetup {
   std::vector<MachineSpec> machines;
   std::vector<NodeSpec> topology;
   ControlTimeouts timeouts;
   bool is_local = false;
+  std::optional<StreamLayout> recomputable_streams;  // Set if all of them follow from the tape and the seed.
 
   // Returns whether two replicas on these machines are no quorum.
   bool are_colocated(MachineIndex first, MachineIndex second) const {
@@ -45,7 +52,7 @@ enum class Exclusion : std::uint8_t {
   kFaulty,  // A node kept failing there. The others stay.
   kSlow,    // Its replicas stay, and so do replays that are nearly done.
   kCutOff,  // It cannot reach a machine that stays. Its replicas stay.
-  kSilent,  // Its replicas stay.
+  kSilent,  // A replica stays if its group needs that disk.
   kLost,
 };
 
@@ -68,7 +75,8 @@ struct NodeAssignment {
   ReplicaScope scope = ReplicaScope::kJournalMachines;
   std::vector<MachineIndex> failed_machines;  // It does not return to these.
   bool has_left_slow_machine = false;         // It does so once, because the node itself could be the cause.
-  bool has_served = false;  // Of a replica: it has been ready in this launch, so its group may have commits.
+  bool has_served = false;            // Of a replica: it has been ready in this launch, so its group may have commits.
+  bool accepts_lost_commits = false;  // Of a replica: it recovers even if its peers may lack some.
 };
 
 // With kSuspended, every strategy has finished except the suspended ones.
@@ -80,6 +88,15 @@ struct ControlCounters {
   std::uint64_t node_failovers = 0;
   std::uint64_t sessions_moved = 0;
   std::uint64_t controller_changes = 0;
+};
+
+// A session has run beside a replica of a group other than its first, so its stream may have an extent there.
+struct GroupVisit {
+  std::uint32_t strategy_index = 0;
+  SessionPath path = SessionPath::kLive;
+  std::uint32_t group_index = 0;
+
+  auto operator<=>(const GroupVisit&) const = default;
 };
 
 struct Configuration {
@@ -98,6 +115,8 @@ struct Configuration {
   std::vector<Annotation> incidents;  // The first kMaxIncidentCount.
   ControlCounters counters;
   std::vector<Suspension> suspensions;
+  std::vector<GroupVisit> visited_groups;              // Sorted. Only with LaunchSetup::recomputable_streams.
+  std::vector<SessionAssignment> recomputed_sessions;  // Of `live` and `sim`. Their streams may have lost commits.
 
   const NodeSpec& get_spec(const LaunchSetup& setup, NodeIndex index) const {
     return index < setup.topology.size() ? setup.topology[index] : added_hosts.at(index - setup.topology.size());

@@ -19,11 +19,11 @@ inline constexpr Duration kMinSlowDuration = 5 * kSecond;
 struct ControlTimeouts {
   Duration failure = 10 * kSecond;  // The spec's failure_timeout.
 
-  // A machine that is silent for this long loses its nodes, except replicas.
+  // A machine that is silent for this long loses its nodes, except replicas whose disks their groups need.
   constexpr Duration get_silence_timeout() const { return std::max(3 * kSecond, failure / 10 * 3); }
   // The same if other machines wait for it too. A controller that is silent for this long is replaced.
   constexpr Duration get_suspicion_timeout() const { return get_silence_timeout() / 2; }
-  // A machine that is silent for this long also loses its replicas, which abandons their disks.
+  // A group then stops waiting for those disks too, and is rebuilt without them or ends the run.
   constexpr Duration get_loss_timeout() const { return std::max(2 * failure, get_silence_timeout()); }
   // The longest wait for machines that start, for nodes that stop, and for a controller. Also the shortest exclusion.
   constexpr Duration get_long_timeout() const { return 3 * get_loss_timeout(); }

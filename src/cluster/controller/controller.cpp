@@ -28,7 +28,8 @@ void detect_end(ConfigurationDraft& draft) {
     const bool is_done = draft.get_health(index).is_done;
     // The coordinator reports the seals of the sequencer's streams.
     if (spec.role == Role::kSequencer || spec.role == Role::kCoordinator) draft.is_tape_journalled |= is_done;
-    if (spec.role == Role::kJournal) has_work |= is_replica_recovering(draft, index);
+    if (spec.role == Role::kJournal)
+      has_work |= is_replica_recovering(draft, index) || is_group_unreachable(draft, index);
     if (spec.role == Role::kHost || spec.holds_window) has_work |= !is_done;
     merge_suspensions(draft.suspensions, draft.get_health(index).suspensions);
   }

@@ -1,12 +1,24 @@
 #include "cluster/controller/replica_policy.h"
 
 #include "base/planted_bug.h"
+#include "cluster/controller/recomputation.h"
+#include "cluster/placement/failure_domains.h"
 
 namespace lomond {
 namespace {
 
 bool is_replica_lost(const ConfigurationDraft& draft, NodeIndex replica) {
   return draft.machines[draft.nodes[replica].machine].exclusion == Exclusion::kLost;
+}
+
+bool is_replica_silent(const ConfigurationDraft& draft, NodeIndex replica) {
+  return draft.machines[draft.nodes[replica].machine].exclusion >= Exclusion::kSilent;
+}
+
+// The reserve lets the three replicas of a group move one after the other, while their disks keep filling.
+bool is_disk_low(const MachineHealth& health) {
+  constexpr std::uint64_t kMinReserveSize = std::uint64_t{2} << 30;
+  return health.free_disk_size < std::max(health.disk_size / 10, std::min(health.disk_size / 2, kMinReserveSize));
 }
 
 bool has_recovered(const ConfigurationDraft& draft, NodeIndex replica) {
@@ -29,7 +41,7 @@ bool may_need_disk(const ConfigurationDraft& draft, NodeIndex peer, NodeIndex re
 }
 
 bool needs_other_machine(const ConfigurationDraft& draft, NodeIndex replica) {
-  if (is_replica_lost(draft, replica)) return true;
+  if (is_replica_silent(draft, replica)) return true;
   const NodeAssignment& node = draft.nodes[replica];
   const NodeHealth& health = draft.get_health(replica);
   bool is_colocated = false;
@@ -48,6 +60,98 @@ const char* find_replica_outage(const ConfigurationDraft& draft, NodeIndex repli
   const NodeHealth& health = draft.get_health(replica);
   if (health.has_failed()) return "has failed";
   return health.disk_wait >= draft.setup.timeouts.get_loss_timeout() ? "waits for its disk" : nullptr;
+}
+
+// Returns whether the replica and both peers serve, so that the group can do without any one disk.
+bool is_group_healthy(const ConfigurationDraft& draft, NodeIndex replica) {
+  const auto is_healthy = [&](NodeIndex index) {
+    return is_replica_serving(draft, index) && has_recovered(draft, index);
+  };
+  return is_healthy(replica) && std::ranges::all_of(get_peers(replica), is_healthy);
+}
+
+void move_before_disk_is_full(ConfigurationDraft& draft, NodeIndex replica) {
+  const MachineIndex machine = draft.nodes[replica].machine;
+  const MachineHealth& health = draft.view.machines[machine].health;
+  if (!is_disk_low(health) || !is_group_healthy(draft, replica)) return;
+  const std::optional<MachineIndex> target = find_replica_target(draft, replica);
+  if (!target) return;
+  const MachineHealth& target_health = draft.view.machines[*target].health;
+  if (is_disk_low(target_health) || target_health.free_disk_size <= 2 * health.free_disk_size) return;
+  draft.add_incident(
+      fmt::format("the disk of {} has only {} MiB free", draft.get_machine_name(replica), health.free_disk_size >> 20));
+  draft.nodes[replica].failed_machines.push_back(machine);
+  move_replica(draft, replica, *target);
+}
+
+// A machine that has returned or joined has no replica, without which its sessions' commits wait for two round trips'
+// maximum. It gets one from a machine that has several. Only one such move runs at a time.
+void move_replica_to_sessions(ConfigurationDraft& draft) {
+  if (draft.setup.is_local || !draft.unrecovered_replicas.empty()) return;
+  std::vector<int> replica_counts(draft.machines.size());
+  std::vector<NodeIndex> surplus_replicas;
+  for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) ++replica_counts[draft.nodes[replica].machine];
+  for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
+    if (replica_counts[draft.nodes[replica].machine] > 1 && is_group_healthy(draft, replica))
+      surplus_replicas.push_back(replica);
+  }
+  if (surplus_replicas.empty()) return;
+  // The sessions of its machine are least likely to use the replica that came last.
+  std::ranges::stable_sort(surplus_replicas, std::greater(),
+                           [&](NodeIndex replica) { return draft.nodes[replica].number; });
+  const FailureDomains domains(draft.setup.machines, Role::kJournal);
+  const std::vector<bool> is_unavailable = draft.list_unavailable_machines();
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    const MachineIndex target = draft.nodes[index].machine;
+    const NodeSpec& spec = draft.get_spec(index);
+    if (spec.role != Role::kHost || spec.path == SessionPath::kReplay || target == kNoMachine ||
+        replica_counts[target] > 0 || is_unavailable[target] ||
+        !draft.setup.machines[target].has_role(Role::kJournal) || is_disk_low(draft.view.machines[target].health) ||
+        draft.get_health(index).is_nearly_done)
+      continue;
+    for (const NodeIndex replica : surplus_replicas) {
+      const NodeAssignment& node = draft.nodes[replica];
+      const auto [first_peer, second_peer] = get_peers(replica);
+      const std::array peer_machines{draft.nodes[first_peer].machine, draft.nodes[second_peer].machine};
+      if (std::ranges::count(node.failed_machines, target) == 0 &&
+          domains.count_overlap(target, peer_machines) <= domains.count_overlap(node.machine, peer_machines))
+        return move_replica(draft, replica, target);
+    }
+  }
+}
+
+// Replaces the lost disks of a group that may lack commits without them. Returns true if it has, or if it must wait
+// until a silent peer answers or is lost too.
+bool rebuild_group(ConfigurationDraft& draft, NodeIndex lost_replica) {
+  if (!draft.setup.recomputable_streams) return false;
+  std::vector<NodeIndex> replaced_replicas{lost_replica};
+  bool needs_lost_disk = false;
+  for (const NodeIndex peer : get_peers(lost_replica)) {
+    const bool is_lost = is_replica_lost(draft, peer);
+    if (!is_lost && !draft.view.is_responsive(draft.nodes[peer].machine)) return true;
+    if (is_lost || draft.get_health(peer).has_failed()) replaced_replicas.push_back(peer);
+    // A peer that restarts cannot recover without the lost one.
+    needs_lost_disk |= find_disk_problem(draft, peer) != nullptr || is_replica_recovering(draft, peer);
+  }
+  if (!needs_lost_disk) return false;
+  ConfigurationDraft trial = draft;
+  const MachineIndex lost_machine = draft.nodes[lost_replica].machine;
+  for (const NodeIndex replica : replaced_replicas) {
+    // The former disk may hold records that the new attempt writes differently.
+    trial.nodes[replica].failed_machines.push_back(trial.nodes[replica].machine);
+    const std::optional<MachineIndex> target = find_replica_target(trial, replica);
+    if (!target) return false;
+    move_replica(trial, replica, *target);
+    trial.nodes[replica].accepts_lost_commits = true;
+  }
+  const std::uint32_t group_index = lost_replica / kGroupSize;
+  const std::size_t session_count = restart_group_users(trial, group_index, lost_machine);
+  trial.add_incident(
+      fmt::format("journal group {} is rebuilt from {} of its disks; what it lacks of the feed and of {} sessions is "
+                  "computed again",
+                  group_index, kGroupSize - replaced_replicas.size(), session_count));
+  static_cast<Configuration&>(draft) = static_cast<const Configuration&>(trial);
+  return true;
 }
 
 }  // namespace
@@ -74,9 +178,17 @@ std::optional<MachineIndex> find_replica_target(const ConfigurationDraft& draft,
   for (const NodeIndex peer : get_peers(replica)) {
     if (node.scope != ReplicaScope::kAllMachines) is_excluded[draft.nodes[peer].machine] = true;
   }
-  if (std::ranges::count(is_excluded, false) == 0) return std::nullopt;
-  return find_replica_machine(draft.list_specs(), draft.setup.machines, is_excluded, draft.list_node_machines(),
-                              replica, node.scope != ReplicaScope::kJournalMachines);
+  const auto find_machine = [&](const std::vector<bool>& exclusions) -> std::optional<MachineIndex> {
+    if (std::ranges::count(exclusions, false) == 0) return std::nullopt;
+    return find_replica_machine(draft.list_specs(), draft.setup.machines, exclusions, draft.list_node_machines(),
+                                replica, node.scope != ReplicaScope::kJournalMachines);
+  };
+  std::vector<bool> is_excluded_or_low = is_excluded;
+  for (MachineIndex machine = 0; machine < is_excluded.size(); ++machine) {
+    if (is_disk_low(draft.view.machines[machine].health)) is_excluded_or_low[machine] = true;
+  }
+  const std::optional<MachineIndex> target = find_machine(is_excluded_or_low);
+  return target ? target : find_machine(is_excluded);
 }
 
 void move_replica(ConfigurationDraft& draft, NodeIndex replica, MachineIndex target) {
@@ -94,7 +206,7 @@ bool try_moving_replica(ConfigurationDraft& draft, NodeIndex replica) {
   }
   const std::optional<MachineIndex> target = find_replica_target(draft, replica);
   if (!target) return false;
-  if (!is_replica_lost(draft, replica)) draft.nodes[replica].failed_machines.push_back(draft.nodes[replica].machine);
+  if (!is_replica_silent(draft, replica)) draft.nodes[replica].failed_machines.push_back(draft.nodes[replica].machine);
   move_replica(draft, replica, *target);
   return true;
 }
@@ -110,15 +222,28 @@ std::optional<NodeIndex> find_peer_without_placement(const ConfigurationDraft& d
   return std::nullopt;
 }
 
+bool is_group_unreachable(const ConfigurationDraft& draft, NodeIndex replica) {
+  const auto is_unreachable = [&](NodeIndex index) { return !draft.view.is_responsive(draft.nodes[index].machine); };
+  return draft.setup.recomputable_streams && is_unreachable(replica) &&
+         std::ranges::all_of(get_peers(replica), is_unreachable);
+}
+
 void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
+  if (const std::size_t visit_count = draft.visited_groups.size(); draft.version != visited_version_) {
+    record_visited_groups(draft);
+    if (draft.visited_groups.size() == visit_count) visited_version_ = draft.version;
+  }
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
     if (draft.get_health(replica).state != NodeState::kReady) continue;
     draft.nodes[replica].scope = ReplicaScope::kJournalMachines;
     draft.nodes[replica].has_served = true;
+    draft.nodes[replica].accepts_lost_commits = false;
     if (std::erase(draft.unrecovered_replicas, replica) > 0) draft.placement_version = draft.version;
   }
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
     if (needs_other_machine(draft, replica) && try_moving_replica(draft, replica)) continue;
+    if (is_replica_lost(draft, replica) && rebuild_group(draft, replica)) continue;
+    move_before_disk_is_full(draft, replica);
     if (is_replica_lost(draft, replica) || draft.get_health(replica).has_failed()) check_peers(draft, replica);
     if (find_replica_outage(draft, replica) != nullptr) check_blocked_peers(draft, replica);
     check_quorum(draft, replica);
@@ -131,6 +256,7 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
                       draft.get_spec(replica).name, draft.get_machine_name(*peer), kPlacementFile));
     }
   }
+  move_replica_to_sessions(draft);
 }
 
 void ReplicaPolicy::check_quorum(ConfigurationDraft& draft, NodeIndex replica) {

@@ -19,6 +19,9 @@ bool try_moving_replica(ConfigurationDraft& draft, NodeIndex replica);
 // replica must not start until there is none, because launches and readers learn of the move from those machines.
 std::optional<NodeIndex> find_peer_without_placement(const ConfigurationDraft& draft, NodeIndex index);
 
+// Returns whether the run must wait for a rebuild of the replica's group, none of whose machines answers.
+bool is_group_unreachable(const ConfigurationDraft& draft, NodeIndex replica);
+
 class ReplicaPolicy {
  public:
   // Ends the run if a group can neither commit nor be repaired without an operator.
@@ -32,6 +35,7 @@ class ReplicaPolicy {
   ConditionTimer<NodeIndex> awaited_replicas_;
   ConditionTimer<NodeIndex> blocked_replicas_;
   ConditionTimer<NodeIndex> peers_without_placement_;
+  AssignmentNumber visited_version_ = 0;  // Its draft has no further GroupVisit.
 };
 
 }  // namespace lomond

@@ -5,6 +5,7 @@
 #include "cluster/agent/launch_files.h"
 #include "cluster/agent/launch_member.h"
 #include "cluster/controller/first_configuration.h"
+#include "cluster/controller/recomputation.h"
 #include "cluster/launcher/abandonment.h"
 
 namespace lomond {
@@ -71,7 +72,8 @@ Deployment::Deployment(Arguments arguments) : arguments_(std::move(arguments)) {
            .setup = {layout.cluster.machines,
                      layout.topology,
                      {record.spec.cluster.failure_timeout},
-                     record.cluster_file.empty()},
+                     record.cluster_file.empty(),
+                     record.cluster_file.empty() ? std::nullopt : find_recomputable_streams(record)},
            .planned_machines = layout.placement,
            .output_directory = arguments_.archive.get_directory(),
            .spec_text_hash = hash_bytes(to_bytes(record.spec.text)),

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "feed/storage/chunk_codec.h"
 #include "feed/storage/journal_chunk_source.h"
+#include "journal/stream_seal.h"
 
 namespace lomond {
 namespace {
@@ -25,7 +26,31 @@ bool have_equal_slices(ByteSpan stored_record, ByteSpan record) {
   return have_equal_bytes(stored_record, encode_manifest(manifest));
 }
 
+// Requires a complete catalog. The manifests are not in the result.
+std::vector<std::string> list_feed_streams(const Catalog& catalog) {
+  std::vector<std::string> streams{kTapeHashStream};
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    if (catalog.get_next_sequence(partition) > 1) streams.push_back(get_chunk_stream(partition));
+  }
+  if (catalog.find_checkpoint(catalog.get_slice_count())) streams.emplace_back(kCheckpointStream);
+  return streams;
+}
+
 }  // namespace
+
+bool check_feed_seals(JournalStore& store, ReadMode mode) {
+  const auto are_sealed = [&](const std::vector<std::string>& streams) {
+    std::vector<std::unique_ptr<RecordSource>> sources;
+    sources.reserve(streams.size());
+    for (const std::string& stream : streams) sources.push_back(store.open_source(stream, kIndexAfterAllRecords, mode));
+    return std::ranges::all_of(sources,
+                               [](const auto& source) { return !source->read_record() && source->is_sealed(); });
+  };
+  if (!are_sealed({kManifestStream})) return false;
+  Catalog catalog;
+  for (JournalChunkSource source(store, mode); !catalog.is_complete();) catalog.add_manifest(source.require_manifest());
+  return are_sealed(list_feed_streams(catalog));
+}
 
 std::optional<std::uint64_t> read_journalled_tape_hash(JournalStore& store) {
   const auto source = store.open_source(kTapeHashStream, 0, ReadMode::kCommitted);
@@ -39,7 +64,25 @@ std::optional<std::uint64_t> read_journalled_tape_hash(JournalStore& store) {
 }
 
 FeedWriter::FeedWriter(JournalStore& store)
-    : store_(store), inherited_slice_count_(get_sink(kManifestStream).get_record_count()) {}
+    : store_(store),
+      inherited_manifest_count_(get_sink(kManifestStream).get_record_count()),
+      inherited_slice_count_(count_intact_slices()) {}
+
+SliceIndex FeedWriter::count_intact_slices() {
+  JournalChunkSource source(store_, ReadMode::kCommitted);
+  for (SliceIndex index = 0; index < inherited_manifest_count_; ++index) {
+    const SliceManifest& manifest = source.require_manifest();
+    std::vector<const RecordSink*> sinks(manifest.chunks.size());
+    std::ranges::transform(manifest.chunks, sinks.begin(),
+                           [this](const ChunkInfo& chunk) { return &get_sink(get_chunk_stream(chunk.partition)); });
+    if (std::ranges::any_of(sinks, [index](const RecordSink* sink) { return sink->get_record_count() <= index; }))
+      return index;
+    if (!manifest.checkpoint.empty() &&
+        get_sink(kCheckpointStream).get_record_count() <= manifest.checkpoint.back().record_index)
+      return index;
+  }
+  return inherited_manifest_count_;
+}
 
 RecordSink& FeedWriter::get_sink(const std::string& stream) {
   std::unique_ptr<RecordSink>& sink = sinks_[stream];
@@ -52,6 +95,7 @@ bool FeedWriter::write_record(const std::string& stream, std::uint64_t index, By
                               RecordComparator are_equal) {
   RecordSink& sink = get_sink(stream);
   if (index < sink.get_record_count()) {
+    if (are_equal == nullptr) return true;
     const std::unique_ptr<RecordSource> source = store_.open_source(stream, index, ReadMode::kCommitted);
     const std::optional<ByteSpan> stored_record = source->read_record();
     if (!stored_record) throw Error("{}: record {} is missing", stream, index);
@@ -71,30 +115,34 @@ bool FeedWriter::write_tape_hash(std::uint64_t hash) {
 bool FeedWriter::write_slice(const EncodedSlice& slice) {
   const SliceManifest& manifest = slice.manifest;
   const SliceIndex index = manifest.info.index;
+  const auto write_manifest = [&] {
+    return write_record(kManifestStream, index, encode_manifest(manifest), have_equal_slices);
+  };
+  // A stored manifest has the hashes of the slice, so it must match before any lost record is replaced.
+  const bool has_manifest = index < inherited_manifest_count_;
+  if (has_manifest && !write_manifest()) return false;
   if (index >= inherited_slice_count_) {
+    const RecordComparator are_equal = has_manifest ? nullptr : have_equal_chunks;
     // Opening every stream before the first append overlaps the round trips.
     for (const ChunkInfo& chunk : manifest.chunks) get_sink(get_chunk_stream(chunk.partition));
     for (const ChunkInfo& chunk : manifest.chunks) {
       const Bytes& record = slice.chunk_records[chunk.partition];
-      if (!write_record(get_chunk_stream(chunk.partition), index, record, have_equal_chunks)) return false;
+      if (!write_record(get_chunk_stream(chunk.partition), index, record, are_equal)) return false;
     }
     for (const auto& [partition, record_index, hash] : manifest.checkpoint) {
-      if (!write_record(kCheckpointStream, record_index, slice.snapshot_records[partition], have_equal_chunks)) {
+      if (!write_record(kCheckpointStream, record_index, slice.snapshot_records[partition], are_equal)) {
         return false;
       }
     }
     for (const auto& [stream, sink] : sinks_) sink->wait_for_commit();
   }
-  if (!write_record(kManifestStream, index, encode_manifest(manifest), have_equal_slices)) return false;
+  if (!has_manifest && !write_manifest()) return false;
   get_sink(kManifestStream).wait_for_commit();
   return true;
 }
 
 void FeedWriter::seal_feed(const Catalog& catalog) {
-  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-    if (catalog.get_next_sequence(partition) > 1) get_sink(get_chunk_stream(partition)).seal_stream();
-  }
-  if (catalog.find_checkpoint(catalog.get_slice_count())) get_sink(kCheckpointStream).seal_stream();
+  for (const std::string& stream : list_feed_streams(catalog)) get_sink(stream).seal_stream();
   get_sink(kManifestStream).seal_stream();
 }
 

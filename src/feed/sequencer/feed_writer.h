@@ -18,13 +18,18 @@ struct EncodedSlice {
 // Returns the hash that write_tape_hash has stored, or nullopt if it has not been called for this feed.
 std::optional<std::uint64_t> read_journalled_tape_hash(JournalStore& store);
 
+// Returns whether every stream of the feed is sealed. With a mode that follows, it waits until they are. The manifests
+// are sealed last, but a group that is rebuilt can lose the end of any stream.
+bool check_feed_seals(JournalStore& store, ReadMode mode);
+
 // Writing is idempotent: a record that an earlier writer committed is compared instead of appended.
 class FeedWriter {
  public:
   // Fences earlier writers of the manifests.
   explicit FeedWriter(JournalStore& store);
 
-  // Returns the number of slices that earlier writers committed. Any thread may call it.
+  // Returns the number of slices that earlier writers committed, up to the first that has lost a record. Any thread may
+  // call it.
   SliceIndex get_inherited_slice_count() const { return inherited_slice_count_; }
   // Stores the hash of the bytes that were read, if the feed has none. Returns whether it equals the stored one.
   [[nodiscard]] bool write_tape_hash(std::uint64_t hash);
@@ -36,11 +41,14 @@ class FeedWriter {
  private:
   using RecordComparator = bool (*)(ByteSpan stored_record, ByteSpan record);
 
+  SliceIndex count_intact_slices();
   RecordSink& get_sink(const std::string& stream);
+  // Without are_equal, it trusts a stored record.
   bool write_record(const std::string& stream, std::uint64_t index, ByteSpan record, RecordComparator are_equal);
 
   JournalStore& store_;
   std::map<std::string, std::unique_ptr<RecordSink>> sinks_;
+  const SliceIndex inherited_manifest_count_;
   const SliceIndex inherited_slice_count_;
 };
 

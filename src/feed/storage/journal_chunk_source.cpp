@@ -81,7 +81,7 @@ ChunkArray JournalChunkSource::read_checkpoint(const ChunkSelection& selection) 
   for (const auto& [partition, record_index, hash] : manifest_.checkpoint) {
     if (!partitions[partition]) continue;
     if (!stream.source || record_index - stream.next_index > kMaxSkippedSnapshots) {
-      stream = {store_.open_source(kCheckpointStream, record_index, ReadMode::kCommitted), record_index};
+      stream = {store_.open_source(kCheckpointStream, record_index, mode_), record_index};
     }
     std::optional<ByteSpan> record;
     for (; stream.next_index <= record_index; ++stream.next_index) record = stream.source->read_record();

@@ -15,6 +15,16 @@ std::uint64_t count_orders_ended_by_halt(const SessionScan& session) {
   return reader.add_halt_reports();
 }
 
+std::optional<std::int64_t> find_first_recomputed_event(std::span<const SessionScan> sessions) {
+  std::optional<std::int64_t> first_index;
+  for (const SessionScan& session : sessions) {
+    if (!session.end || !session.end->recomputed_from_event) continue;
+    first_index =
+        std::min(static_cast<std::int64_t>(*session.end->recomputed_from_event), first_index.value_or(INT64_MAX));
+  }
+  return first_index;
+}
+
 std::string format_summary_entry(const StrategyVerdicts& result) {
   const StrategyOutcome& outcome = result.outcome;
   std::string text;
@@ -33,6 +43,7 @@ std::string format_summary_entry(const StrategyVerdicts& result) {
         if (verdict.previous_verdict) json.write_value("previous_verdict", get_verdict_name(*verdict.previous_verdict));
       });
     }
+    json.write_count("recomputed_from_event", find_first_recomputed_event(result.sessions));
     json.write_count("peak_position_difference", outcome.peak_position_difference);
     if (outcome.deviation) json.write_object("deviation", [&] { write_deviation_members(json, *outcome.deviation); });
     write_breach_members(json, result.limits.breaches, outcome);

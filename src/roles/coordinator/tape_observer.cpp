@@ -1,7 +1,7 @@
 #include "roles/coordinator/tape_observer.h"
 
 #include "adapters/prediction/prediction_blocks.h"
-#include "feed/storage/journal_chunk_source.h"
+#include "feed/sequencer/feed_writer.h"
 #include "journal/stream_seal.h"
 #include "runtime/stream/session_reader.h"
 
@@ -9,7 +9,7 @@ namespace lomond {
 
 void report_journalled_tape(NodeContext& context) {
   const auto store = context.get_directory().open_journal();
-  wait_for_seal(*store, kManifestStream);  // The feed's other streams are sealed before it.
+  check_feed_seals(*store, ReadMode::kFollowInBatches);
   if (const RunSpec& spec = context.get_spec(); !spec.cluster.prediction_directory.empty()) {
     for (const StrategySpec& strategy : spec.strategies) {
       for (const char* path : {"live", "sim"})

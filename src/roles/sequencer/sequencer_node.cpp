@@ -1,9 +1,8 @@
 // The sequencer: journals the tape, a little ahead of the live path.
 #include <condition_variable>
 
+#include "feed/sequencer/feed_writer.h"
 #include "feed/sequencer/sequencer.h"
-#include "feed/storage/journal_chunk_source.h"
-#include "journal/stream_seal.h"
 #include "roles/node/node_intervals.h"
 #include "roles/node/window_client.h"
 #include "roles/sequencer/prediction_import.h"
@@ -36,7 +35,7 @@ void run_sequencer_node(NodeContext& context) {
   start_thread([&] {
     set_thread_class(ThreadClass::kBulk);
     const auto store = context.get_directory().open_journal();
-    if (is_stream_sealed(*store, kManifestStream)) return finish_task();
+    if (check_feed_seals(*store, ReadMode::kCommitted)) return finish_task();
     const RunSpec& spec = context.get_spec();
     SequencerConfig config{.tape_path = spec.tape_path,
                            .slice_messages = spec.cluster.slice_messages,

@@ -213,7 +213,8 @@ template <> struct Schema<SessionEnd> : StructSchema<Positional{4},
     Field<4, &SessionEnd::profit>,
     Field<5, &SessionEnd::restored_event_indices>,
     Field<6, &SessionEnd::checks>,
-    Field<7, &SessionEnd::feed_checksums>> {};
+    Field<7, &SessionEnd::feed_checksums>,
+    Field<8, &SessionEnd::recomputed_from_event>> {};
 // clang-format on
 
 }  // namespace lomond

@@ -152,7 +152,7 @@ struct VenueCheckpoint {
   Bytes state;
 };
 
-// The number of records of the followed stream that a replay has consumed.
+// The number of records of the followed stream that a replay has consumed. Only earlier releases wrote it.
 struct ReplayPosition {
   std::uint64_t record_count = 0;
 };
@@ -258,7 +258,8 @@ struct SessionEnd {
   Money profit = 0;
   std::vector<std::uint64_t> restored_event_indices;  // Of the checkpoints from which the strategy resumed, ascending.
   CheckTotals checks;
-  std::vector<FeedChecksum> feed_checksums;  // At some of the marks, and at the end.
+  std::vector<FeedChecksum> feed_checksums;            // At some of the marks, and at the end.
+  std::optional<std::uint64_t> recomputed_from_event;  // The journal may have lost commits of the events from here on.
 };
 
 using SessionEntry =

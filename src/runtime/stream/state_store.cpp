@@ -36,6 +36,12 @@ StoredState StateStore::write_state(Bytes state) {
   return {{}, size, first_part_index};
 }
 
+bool StateStore::has_state(const StoredState& stored) {
+  if (stored.content.size() == stored.size) return true;
+  const std::uint64_t last_index = stored.first_part_index + (stored.size - 1) / kPartSize;
+  return store_.open_source(stream_, last_index, ReadMode::kCommitted)->read_record().has_value();
+}
+
 Bytes StateStore::read_state(const StoredState& stored) {
   if (stored.content.size() == stored.size) return stored.content;
   const auto source = store_.open_source(stream_, stored.first_part_index, ReadMode::kCommitted);

@@ -27,6 +27,8 @@ class StateStore {
   bool admit_checkpoint();
   // The parts are committed when it returns.
   StoredState write_state(Bytes state);
+  // False if the journal has lost a part.
+  bool has_state(const StoredState& stored);
   Bytes read_state(const StoredState& stored);
 
  private:

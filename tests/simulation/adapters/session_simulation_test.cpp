@@ -144,15 +144,48 @@ class Simulation {
     });
   }
 
-  SessionEnd replay_with_faults() {
+  SessionEnd replay_with_faults(const std::string& original_stream = "faulty") {
     SessionSetup setup = make_setup("replay");
     setup.header.is_replay = true;
     setup.wait_for_commits = false;
     return retry_after_crashes(0.2, [&](SliceSource& slices) {
-      ReplayDriver driver(store_, "faulty", ReadMode::kCommitted);
+      ReplayDriver driver(store_, original_stream, ReadMode::kCommitted);
       return run_session(setup, faulty_store_, slices, driver, monitor_);
     });
   }
+
+  // Loses the ends of a finished session's stream and of its replay's, but none of their checkpoints. The new attempt
+  // crashes, and commits at other events than the first. Returns the frontier of the surviving records.
+  std::pair<SessionEnd, std::uint64_t> recompute_lost_records() {
+    const auto truncate_stream = [this](const std::string& stream) {
+      store_.truncate_stream(stream,
+                             random_.draw_below(store_.open_sink(stream, StreamClass::kDependent)->get_record_count()));
+    };
+    truncate_stream("original");
+    truncate_stream("replay");
+    std::uint64_t input_count = 0;
+    const auto source = store_.open_source("original", 1, ReadMode::kCommitted);
+    for (SessionReader reader(*source); const SessionEntry* entry = reader.read_entry();) {
+      if (const auto* frontier = std::get_if<Frontier>(entry)) input_count = frontier->input_count;
+    }
+    SessionSetup setup = make_setup("original");
+    setup.may_have_lost_records = true;
+    setup.checkpoint_slices *= random_.draw_below(2);
+    return {run_in_process(setup, true), input_count};
+  }
+
+  // With has_local_venue, a step needs one record instead of two.
+  SessionEnd run_in_process(const SessionSetup& setup, bool has_local_venue) {
+    return retry_after_crashes(0.01, [&](SliceSource& slices) {
+      UnreliableVenue venue(config_, slices, random_);
+      OrderLoop loop(config_, venue);
+      LocalVenue local_venue(config_, slices);
+      if (has_local_venue) loop.set_local_venue(local_venue);
+      return run_session(setup, faulty_store_, slices, loop, monitor_);
+    });
+  }
+
+  SessionEnd run_first_attempt() { return run_in_process(make_setup("original"), false); }
 
   JournalStore& get_reference_store() { return reference_store_; }
 
@@ -221,6 +254,32 @@ TEST(SessionSimulation, FaultsAndSliceBoundariesChangeNoInputOrOutput) {
     fmt::print("{}: {}\n", branch, get_counter(branch).load());
     EXPECT_GT(get_counter(branch), 0U);
   }
+}
+
+// Returns the first difference from a run without faults, or an empty string.
+std::string simulate_lost_records(std::uint64_t seed) {
+  Simulation simulation(seed);
+  const std::string expected = describe_result(simulation.run_reference());
+  if (simulation.run_first_attempt().recomputed_from_event) return "the first attempt reports a recomputation";
+  simulation.replay_with_faults("original");
+  const auto [end, input_count] = simulation.recompute_lost_records();
+  if (describe_result(end) != expected) return describe_result(end);
+  if (end.recomputed_from_event != input_count) return fmt::format("recomputed_from_event is not {}", input_count);
+  const std::string replayed = describe_result(simulation.replay_with_faults("original"));
+  return replayed == expected ? "" : "replay: " + replayed;
+}
+
+TEST(SessionSimulation, LostRecordsAreRecomputedAndReported) {
+  for (const std::uint64_t seed : get_test_seeds(100))
+    EXPECT_EQ(simulate_lost_records(seed), "") << "reproduce with LOMOND_SEED_COUNT=1 LOMOND_FIRST_SEED=" << seed;
+}
+
+TEST(SessionSimulation, DetectsAStaleCheckpoint) {
+  setenv("LOMOND_PLANTED_BUG", "keep_stale_checkpoint", 1);
+  std::uint64_t seed = 0;
+  while (seed < 100 && simulate_lost_records(seed).empty()) ++seed;
+  unsetenv("LOMOND_PLANTED_BUG");
+  EXPECT_LT(seed, 100);
 }
 
 TEST(SessionSimulation, PredictionsChangeNoInputOrOutput) {

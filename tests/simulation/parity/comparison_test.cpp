@@ -195,6 +195,19 @@ TEST_F(ComparisonTest, AuditResumesFromEachCheckpointWithTheSameResult) {
   }
 }
 
+TEST_F(ComparisonTest, AuditDiscardsACheckpointOfOtherRecords) {
+  TestRun run(get_tape());
+  run.run_path("live", make_noisy_config(), {});
+  run.store_audit("live", "audit-live");
+  SessionConfig config = make_noisy_config();
+  ++config.environment_seed;
+  run.run_path("recomputed", config, {});
+  run.copy_unfinished_stream("audit-live", "resumed", 4);
+  const std::uint64_t resumed_count = get_counter("audits_resumed");
+  EXPECT_TRUE(std::holds_alternative<CheckPassed>(run.store_audit("recomputed", "resumed")));
+  EXPECT_EQ(get_counter("audits_resumed"), resumed_count);
+}
+
 // The session's digests match the inputs that it references, so only the rest of the tape shows the loss.
 TEST_F(ComparisonTest, FindsAFeedThatEndsEarlyAfterNoise) {
   SessionConfig config = make_noisy_config();

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
+#include "feed/sequencer/feed_writer.h"
 #include "feed/storage/journal_slice_source.h"
 #include "feed/storage/sequenced_tape_reader.h"
 #include "protocol/itch.h"
@@ -38,6 +39,17 @@ class ObservedStore final : public JournalStore {
       digests[stream] += source->is_sealed();
     }
     return digests;
+  }
+
+  // Cuts a random third of the streams short. Returns whether there was any.
+  bool truncate_streams(Random& random) {
+    bool is_truncated = false;
+    for (const std::string& stream : written_streams_) {
+      if (random.draw_below(3) != 0) continue;
+      memory_.truncate_stream(stream, random.draw_below(12));
+      is_truncated = true;
+    }
+    return is_truncated;
   }
 
   int commits_before_crash = -1;
@@ -188,6 +200,21 @@ TEST(SequencerTest, ResumesWithIdenticalBytesAfterACrashAtEveryCommit) {
     EXPECT_TRUE(to_text(expected_tape).starts_with(to_text(read_sequenced_tape(store)))) << commit_count;
     run_sequencer(store, config);
     EXPECT_EQ(store.hash_streams(), expected_store.hash_streams()) << commit_count;
+  }
+}
+
+TEST(SequencerTest, RestoresTheLostEndsOfAnyStreams) {
+  const TapeFile file(generate_test_tape(1000, 3));
+  const SequencerConfig config{.tape_path = file.get_path(), .slice_messages = 100, .checkpoint_slices = 3};
+  ObservedStore store;
+  run_sequencer(store, config);
+  const auto expected_digests = store.hash_streams();
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    Random random(seed);
+    const bool is_truncated = store.truncate_streams(random);
+    ASSERT_NE(check_feed_seals(store, ReadMode::kCommitted), is_truncated) << "seed=" << seed;
+    run_sequencer(store, config);
+    ASSERT_EQ(store.hash_streams(), expected_digests) << "seed=" << seed;
   }
 }
 

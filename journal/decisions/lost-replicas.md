@@ -1,0 +1,61 @@
+# Restoring copies at once, and recomputing what two lost disks held
+
+## Problem
+
+A replica waited 20 s before it left a silent machine, and the loss of two machines of one group ended the run, although the tape could give every byte again.
+[A replica on each machine](stream-extents.md) makes that worse. A group loses two copies with a probability of 2.8% when a random tenth of the machines goes, so 44 groups do in 71% of
+such faults, where 11 groups did in 27%. Three equal disks also filled together and stopped a run that had three empty spares.
+
+## Restoring the third copy
+
+| Case | Before | Now |
+|---|---|---|
+| A machine is silent | The replica moves after 20 s | After 1.5 to 3 s, with the machine's other nodes |
+| A disk fills | It moves after five failed starts, and only if both peers still work | It moves at a tenth of the disk's size, or at 2 GiB, while all three serve |
+| A machine returns or joins | It has no replica | It gets a surplus one when it gets a session |
+
+All groups copy at once, each to the machine with the least load, so there is no queue to order by protection.
+
+The early move has a price. If the first machine returns after 5 s and a second is lost for good during the copy, waiting would have kept two disks. A run that can recompute pays with
+a restart of some sessions. One that cannot ends with status 3 and needs the second machine. The opposite case, two losses for good within 20 s, is what spot machines and racks do.
+
+## Two or three lost disks
+
+The surviving disk may lack the last commits, because the other two were a quorum.
+
+| Option | Covers | Why not |
+|---|---|---|
+| The living writer confirms or completes the survivor | Wall-clock runs too, and restarts nothing | In a triple, each lost machine had writers of the group, so every double loss also kills writers. It cannot be the only mechanism |
+| A new attempt of the strategy under new stream names | Everything, with no stale record anywhere | The busiest session would start from its first event, which doubles the night. Every reader would need the attempt numbers |
+| A new launch, which restarts every node | Everything | Sessions that lost nothing would restart, and a nondeterministic one would lose its verdict |
+| **Rebuild the group from what is left, and restart its users** | Virtual time | Built |
+
+The rebuild needed no new replica protocol: new replicas recover from both peers as always, and only the refusal to recover beside another empty disk is lifted. The work was in everything that refers to a lost record:
+
+| Reference | Hazard | Remedy |
+|---|---|---|
+| A checkpoint's record count | The stream grows past it again with other record boundaries, and a later restart resumes in the wrong record | The session replaces a checkpoint that is ahead of its stream, before it appends |
+| A replay's `ReplayPosition` | The same, which would repeat or skip reports and give a wrong verdict | A replay resumes by the counts of its saved reports, stamps and timers, which are canonical. The entry is gone, and with it one entry per `live` record |
+| An audit's checkpoint | Likewise | It is used only if the digest of the records that it covers still matches |
+| A manifest whose chunk is lost | The sequencer would pad the gap with empty records | It resumes at the first slice that lacks a record, and checks the stored manifest first |
+| The seal of the manifests | It stood for all feed streams | The sequencer and the coordinator check each |
+| A host that has finished or ended | Its seal may be lost | It restarts too |
+| An extent in a group that the session has left | No process remembers it | The configuration lists each group beside which a session has run |
+| The old replicas, which may be alive behind a partition | They are a quorum for a process that still has their addresses | The version that restarts the users removes those addresses |
+
+`recomputed_from_event` is the frontier of the surviving records. It is an upper bound on the damage: a session whose survivor was complete reports it too, because nothing proves that.
+
+## Checks
+
+- The session simulation cuts a finished stream and its replay's at random records, keeps their checkpoints, and recomputes with crashes and other record boundaries, in 100 seeds. It finds the planted bug `keep_stale_checkpoint`.
+- The sequencer restores identical bytes after a random third of its streams are cut, 40 times.
+- `test_lost_replicas.py` loses one, two and all three machines of a group, lets the old disks return, and compares the exports with a run on one machine.
+
+## Not built
+
+- Confirmation by a living writer. It would spare the restart of hosts whose machines survive, make `recomputed_from_event` exact for them, and save wall-clock runs whose writers live. The writer would keep its records until
+  all three replicas have flushed them, and stop if a rebuilt group is shorter than that. It must also verify the earlier extents, its checkpoints, and the seals of finished sessions on its host.
+- A rebuild by the launcher. A resumption still needs all machines but one of each group.
+- A check that has its result is not made again. If the session that it read is recomputed with other record boundaries, the digests differ and the verdict is `incomplete`.
+- The wait of two `failure_timeout`s before a rebuild stalls the group's sessions, and through the window the others.
+- A later launch may move a replica to a machine that has a directory of the first attempt. That replica then never finishes its recovery.

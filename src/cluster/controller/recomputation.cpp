@@ -1,0 +1,100 @@
+#include "cluster/controller/recomputation.h"
+
+#include <map>
+
+namespace lomond {
+namespace {
+
+std::uint32_t get_first_group(const ConfigurationDraft& draft, SessionAssignment session) {
+  return draft.setup.recomputable_streams->first_groups[session.strategy_index][static_cast<std::size_t>(session.path)];
+}
+
+// Only this launch's moves are known.
+bool may_use_group(const ConfigurationDraft& draft, SessionAssignment session, std::uint32_t group_index) {
+  return get_launch_number(draft.version) > 1 || get_first_group(draft, session) == group_index ||
+         std::ranges::binary_search(draft.visited_groups,
+                                    GroupVisit{session.strategy_index, session.path, group_index});
+}
+
+void restart_feed_nodes(ConfigurationDraft& draft) {
+  draft.is_tape_journalled = false;
+  const auto can_sequence = [](const MachineSpec& machine) { return machine.has_role(Role::kSequencer); };
+  const auto tape_machine = std::ranges::find_if(draft.setup.machines, can_sequence) - draft.setup.machines.begin();
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    const Role role = draft.get_spec(index).role;
+    const MachineIndex machine = draft.nodes[index].machine;
+    if (role == Role::kSequencer || role == Role::kCoordinator)
+      draft.assign_node(index, machine == kNoMachine ? static_cast<MachineIndex>(tape_machine) : machine);
+  }
+}
+
+}  // namespace
+
+std::optional<StreamLayout> find_recomputable_streams(const RunRecord& record) {
+  const RunSpec& spec = record.spec;
+  if (record.kind != RunKind::kParity || spec.clock == ClockMode::kWall) return std::nullopt;
+  // Imported predictions are in the groups of their sessions.
+  const ClusterShape& shape = spec.cluster;
+  StreamLayout layout{shape.prediction_directory.empty() ? shape.count_shared_groups() : shape.journal_groups};
+  const StreamGroups groups = shape.get_stream_groups();
+  for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
+    auto& first_groups = layout.first_groups.emplace_back();
+    for (std::size_t path = 0; path < first_groups.size(); ++path)
+      first_groups[path] = groups.find_group(get_stream(spec, {static_cast<SessionPath>(path), index}));
+  }
+  return layout;
+}
+
+void record_visited_groups(ConfigurationDraft& draft) {
+  if (!draft.setup.recomputable_streams) return;
+  std::vector<std::pair<std::uint64_t, std::uint32_t>> local_groups;
+  // Machines that share an address have the same local groups.
+  const auto get_site = [&](NodeIndex index) {
+    const MachineIndex machine = draft.nodes[index].machine;
+    const std::optional<std::uint32_t> address = draft.setup.machines[machine].shared_address;
+    return address ? std::uint64_t{*address} << 32 : machine;
+  };
+  for (NodeIndex replica = 0; draft.is_replica(replica); ++replica)
+    local_groups.emplace_back(get_site(replica), replica / kGroupSize);
+  std::ranges::sort(local_groups);
+  std::vector<GroupVisit>& visits = draft.visited_groups;
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    if (draft.nodes[index].machine == kNoMachine) continue;
+    const auto groups =
+        std::ranges::equal_range(local_groups, get_site(index), {}, [](const auto& entry) { return entry.first; });
+    for (const auto& [site, group_index] : groups) {
+      for (const SessionAssignment& session : draft.get_spec(index).sessions) {
+        if (group_index != get_first_group(draft, session))
+          visits.push_back({session.strategy_index, session.path, group_index});
+      }
+    }
+  }
+  std::ranges::sort(visits);
+  visits.erase(std::ranges::unique(visits).begin(), visits.end());
+}
+
+std::size_t restart_group_users(ConfigurationDraft& draft, std::uint32_t group_index, MachineIndex lost_machine) {
+  if (group_index < draft.setup.recomputable_streams->sequencer_group_count) restart_feed_nodes(draft);
+  // By session: its running host, or else the last one that it had.
+  std::map<std::pair<std::uint32_t, SessionPath>, NodeIndex> hosts;
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    for (const SessionAssignment& session : draft.get_spec(index).sessions) {
+      const SessionAssignment original{get_original_path(session.path), session.strategy_index};
+      if (!may_use_group(draft, session, group_index) && !may_use_group(draft, original, group_index)) continue;
+      NodeIndex& host = hosts.try_emplace({session.strategy_index, session.path}, index).first->second;
+      if (draft.nodes[index].machine != kNoMachine || draft.nodes[host].machine == kNoMachine) host = index;
+    }
+  }
+  std::size_t session_count = 0;
+  for (const auto& [key, index] : hosts) {
+    const MachineIndex machine = draft.nodes[index].machine;
+    draft.assign_node(index, machine == kNoMachine ? lost_machine : machine);
+    const SessionAssignment session{key.second, key.first};
+    if (session.path != get_original_path(session.path)) continue;
+    ++session_count;
+    if (std::ranges::count(draft.recomputed_sessions, session) == 0) draft.recomputed_sessions.push_back(session);
+  }
+  return session_count;
+}
+
+}  // namespace lomond

@@ -1,0 +1,68 @@
+"""Runs that lose two or three disks of a journal group, and compute the lost records again from the tape."""
+
+import pytest
+from harness import (NOISY_ENVIRONMENT, digest_exports, finish_program, generate_tape, get_plugin_path, read_status,
+                     read_summary, run_program, wait_for_progress, wait_until)
+from machine_network import start_on_machines
+
+SPEC = NOISY_ENVIRONMENT + f"""
+[cluster]
+slice_messages = 1000
+checkpoint_slices = 4
+callback_timeout = "10min"
+failure_timeout = "2s"
+journal_groups = 1
+[[strategy]]
+type = "market_maker"
+symbols = ["S0001"]
+[[strategy]]
+type = "momentum"
+symbols = ["S0002", "S0003"]
+[[strategy]]
+library = "{get_plugin_path("failing_strategy")}"
+"""
+MACHINES = """feed = "unicast"
+machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]", roles = ["journal"] },
+           { name = "machine4", address = "192.0.2.4", roles = ["sequencer", "coordinator"] },
+           { name = "machine[5-6]", address = "192.0.2.[5-6]", roles = ["engine", "gateway", "host"] },
+           { name = "machine[7-9]", address = "192.0.2.[7-9]", roles = ["journal"], spare = true }]
+"""
+
+
+@pytest.fixture(scope="module")
+def tape(tmp_path_factory):
+    return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 40_000, 12)
+
+
+def list_replica_machines(output_directory):
+    return {node["machine"] for node in read_status(output_directory)["nodes"]
+            if node["role"] == "journal" and node["state"] == "running"}
+
+
+def list_recomputed_events(output_directory):
+    return [strategy["recomputed_from_event"] for strategy in read_summary(output_directory)["strategies"]]
+
+
+@pytest.mark.parametrize("lost_count", [1, 2, 3])
+def test_run_finishes_with_the_same_exports(network, tape, local_run, expected_digests, lost_count):
+    network.start_machines(9, MACHINES)
+    hold_file = network.directory / "hold"
+    hold_file.touch()
+    launcher, output_directory = start_on_machines(network, tape, f'{SPEC}parameters.hold_file = "{hold_file}"')
+    wait_for_progress(output_directory, 0.2)
+    lost_numbers = range(1, lost_count + 1)
+    for number in lost_numbers:
+        network.power_off_machine(number)
+    lost_machines = {f"machine{number}" for number in lost_numbers}
+    wait_until(lambda: len(list_replica_machines(output_directory) - lost_machines) == 3)
+    # The disks of the first attempt return, and must not matter.
+    for number in lost_numbers:
+        network.start_machine(number)
+    hold_file.unlink()
+    finish_program(launcher)
+    assert digest_exports(output_directory) == expected_digests
+    run_program("verify", output_directory)
+    assert list_recomputed_events(local_run) == [None] * 3
+    first_event = list_recomputed_events(output_directory)[2]
+    assert (first_event is None) == (lost_count == 1)
+    assert lost_count < 3 or first_event == 0
