@@ -1,4 +1,6 @@
 #include "base/parallel.h"
+#include "base/suggestion.h"
+#include "base/text.h"
 #include "cli/run_argument.h"
 #include "parity/compare/child_replayer.h"
 #include "parity/report/comparison_output.h"
@@ -51,12 +53,28 @@ ExitStatus diff_orders(std::span<const std::string> names, const PairScanner& sc
   return result == OrderComparison::Result::kSame ? ExitStatus::kSuccess : ExitStatus::kIncomplete;
 }
 
+// Returns the login of an imported run with which the strategy `name` is compared.
+std::string select_login(const Arguments& arguments, const RunReader& run, const std::string& name) {
+  const std::vector<std::string>& logins = run.get_contents().strategy_names;
+  const bool is_given = arguments.has_option("--login");
+  if (!is_given && logins.size() == 1) return logins[0];
+  const std::string login = to_uppercase(is_given ? arguments.get_text("--login") : name);
+  if (run.has_strategy(login)) return login;
+  throw InputError("{} has no login '{}'{}{}", run.get_location().path.string(), login,
+                   suggest_or_list_names(login, logins), is_given ? "" : ". Select one with --login");
+}
+
 ExitStatus run_diff(const Arguments& arguments) {
   const Sides<std::string> texts{arguments.get_text("LEFT"), arguments.get_text("RIGHT")};
   const PathArgument left = open_path_argument(texts[0]);
   const PathArgument right = open_path_argument(texts[1], left.run);
-  BaseNames base_names = right.run->get_base_names();
-  for (const auto& [name, base_name] : left.run->get_base_names()) {
+  const bool has_import = left.run->is_imported() || right.run->is_imported();
+  const bool has_logins = left.run->is_imported() != right.run->is_imported();
+  if (arguments.has_option("--login") && !has_logins)
+    throw InputError("--login applies only if exactly one of the runs is from `lomond import`");
+  const auto has_other_names = [&](const PathArgument& argument) { return has_logins && argument.run->is_imported(); };
+  BaseNames base_names = (has_other_names(right) ? left : right).run->get_base_names();
+  for (const auto& [name, base_name] : (has_other_names(left) ? right : left).run->get_base_names()) {
     // Bundles and older runs have no base names.
     if (base_name != name || !base_names.contains(name)) base_names[name] = base_name;
   }
@@ -67,12 +85,15 @@ ExitStatus run_diff(const Arguments& arguments) {
     Sides<SessionScan> sessions;
     run_in_parallel(sessions.size(), get_core_count() / names.size(), [&](std::size_t side) {
       const PathArgument& argument = side == 0 ? left : right;
-      sessions[side] = scan_session(*argument.run, argument.path, name);
+      sessions[side] = scan_session(*argument.run, argument.path,
+                                    has_other_names(argument) ? select_login(arguments, *argument.run, name) : name);
       if (left.run != right.run) sessions[side].label = texts[side];
     });
     return sessions;
   };
-  if (arguments.has_option("--orders")) return diff_orders(names, scan_pair, arguments.has_option("--json"));
+  // A real session has neither the code nor the inputs that a verdict needs.
+  if (arguments.has_option("--orders") || has_import)
+    return diff_orders(names, scan_pair, arguments.has_option("--json"));
 
   std::vector<Comparison> comparisons(names.size());
   std::vector<Verdict> verdicts(names.size());
@@ -102,6 +123,8 @@ const CommandRegistration kDiffRegistration({
                 {"RIGHT", OptionKind::kRequired, "DIR:PATH", "The run to compare it with"},
                 {"--strategy", OptionKind::kOptional, "NAME", "Compare only this strategy, expansion or glob"},
                 {"--orders", OptionKind::kFlag, "", "Compare only orders and fills, without their times"},
+                {"--login", OptionKind::kOptional, "NAME",
+                 "The login of an imported run with which to compare the strategies"},
                 {"--json", OptionKind::kFlag, "", "Print JSON"}},
     .run = run_diff,
 });

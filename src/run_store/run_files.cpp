@@ -11,7 +11,7 @@ namespace {
 // describe the files.
 constexpr std::string_view kTopFilePattern =
     R"(annotations\.txt|(endpoints|profile)\.json|(launch|placement|status)\.bin|report\.html|spec\.toml|summary\.json|)"
-    R"(table\.txt|verdicts\.jsonl)";
+    R"(table\.txt|verdicts\.jsonl|cleaned\.itch\.zst|(order|report)_delays\.csv)";
 constexpr std::string_view kSubdirectoryPattern =
     R"(builds|inputs|journal(\.partial)?|logs|old-disks|pending-results|served-replicas|unpacked(/package-data)?)";
 constexpr std::string_view kSubdirectoryFilePattern =

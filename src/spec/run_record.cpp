@@ -14,7 +14,7 @@ constexpr std::uint32_t kPositionalRunVersion = 1;
 
 JournalIdentity RunRecord::get_journal_identity() const {
   // The output directory of a run on a cluster can only hold the collected copy.
-  const bool has_local_replicas = kind != RunKind::kBacktest && cluster_file.empty();
+  const bool has_local_replicas = kind != RunKind::kBacktest && kind != RunKind::kImport && cluster_file.empty();
   return {run_id, has_local_replicas ? spec.cluster.get_stream_groups() : StreamGroups{0}, has_journal_identity};
 }
 

@@ -9,7 +9,7 @@ namespace lomond {
 
 inline constexpr std::string_view kRunRecordFile = "run.bin";
 
-enum class RunKind : std::uint8_t { kParity, kBacktest, kServe };
+enum class RunKind : std::uint8_t { kParity, kBacktest, kServe, kImport };
 
 // run_schema.h defines how it is stored.
 struct RunRecord {

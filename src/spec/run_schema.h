@@ -128,7 +128,8 @@ template <> struct Schema<RunSpec> : StructSchema<Positional{11},
 template <> struct Schema<RunKind> : EnumSchema<
     RunKind::kParity,
     RunKind::kBacktest,
-    RunKind::kServe> {};
+    RunKind::kServe,
+    RunKind::kImport> {};
 
 template <> struct Schema<RunRecord> : StructSchema<Positional{6},
     Field<1, &RunRecord::kind>,

@@ -165,28 +165,38 @@ class ZstdSource final : public DecompressingSource {
   ZSTD_DCtx* context_ = ZSTD_createDCtx();
 };
 
-}  // namespace
+struct FileContent {
+  std::unique_ptr<PeekableSource> source;
+  bool is_compressed = true;
+};
 
-TapeSource open_tape_source(const Path& path, TapeDigest* digest) {
+FileContent open_content(const Path& path, TapeDigest* digest) {
   constexpr std::uint16_t kGzipMagicNumber = 0x8B1F;
   FileSource file(path, digest);
   const std::uint32_t magic_number = file.peek_magic_number();
-  std::unique_ptr<PeekableSource> content;
-  bool is_compressed = true;
-  if (static_cast<std::uint16_t>(magic_number) == kGzipMagicNumber) {
-    content = std::make_unique<GzipSource>(std::move(file));
-  } else if (magic_number == ZSTD_MAGICNUMBER ||
-             (magic_number & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START) {
-    content = std::make_unique<ZstdSource>(std::move(file));
-  } else {
-    is_compressed = false;
-    content = std::make_unique<FileSource>(std::move(file));
-  }
+  if (static_cast<std::uint16_t>(magic_number) == kGzipMagicNumber)
+    return {std::make_unique<GzipSource>(std::move(file))};
+  if (magic_number == ZSTD_MAGICNUMBER || (magic_number & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START)
+    return {std::make_unique<ZstdSource>(std::move(file))};
+  return {std::make_unique<FileSource>(std::move(file)), false};
+}
+
+}  // namespace
+
+TapeSource open_tape_source(const Path& path, TapeDigest* digest) {
+  auto [content, is_compressed] = open_content(path, digest);
   const bool is_capture = is_packet_capture(content->peek_magic_number());
   TapeSource source{.content = content.get(), .is_compressed = is_compressed};
   source.messages = std::move(content);
   if (is_capture) source.messages = open_capture_source(std::move(source.messages));
   return source;
+}
+
+std::unique_ptr<ByteSource> open_capture_file(const Path& path) {
+  FileContent content = open_content(path, nullptr);
+  if (!is_packet_capture(content.source->peek_magic_number()))
+    throw Error("not a pcap or pcapng file (plain, gzip or zstd)");
+  return std::move(content.source);
 }
 
 }  // namespace lomond

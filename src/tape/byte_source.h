@@ -26,5 +26,7 @@ struct TapeSource {
 // Detects gzip and zstd by content and accepts concatenated members or frames. `path` may name a pipe.
 // `digest`, unless it is null, receives the file's bytes as they are read.
 TapeSource open_tape_source(const Path& path, TapeDigest* digest);
+// Likewise, but returns a packet capture as it is. Throws Error if the file is none.
+std::unique_ptr<ByteSource> open_capture_file(const Path& path);
 
 }  // namespace lomond

@@ -15,6 +15,7 @@ struct CapturedFrame {
   std::uint16_t link_type = 0;
   ByteSpan bytes;
   bool is_truncated = false;  // By the snapshot length.
+  std::int64_t time_ns = 0;   // Since the Unix epoch; 0 if the file does not state it.
 };
 
 // Failures throw Error.
@@ -29,10 +30,15 @@ class CaptureFile {
   struct Interface {
     std::uint16_t link_type = 0;
     std::uint32_t snapshot_length = 0;  // 0 is unlimited.
+    std::uint64_t ticks_per_second = 1'000'000;
+    std::int64_t offset_seconds = 0;
+
+    std::int64_t convert_ticks(std::uint64_t ticks) const;
   };
 
   CapturedFrame read_pcap_record();
   std::optional<CapturedFrame> read_pcapng_block();
+  Interface parse_interface_block(ByteSpan body) const;
   CapturedFrame parse_packet_block(ByteSpan body, std::size_t interface_index) const;
   const Interface& get_interface(std::size_t index) const;
   bool fill_buffer(std::size_t size);

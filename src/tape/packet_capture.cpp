@@ -4,6 +4,7 @@
 #include <linux/if_ether.h>
 #include <netinet/ip.h>
 #include <netinet/ip6.h>
+#include <netinet/tcp.h>
 #include <netinet/udp.h>
 
 #include "base/error.h"
@@ -31,11 +32,11 @@ Field load_header_field(ByteSpan packet, std::size_t offset) {
   return offset + sizeof(Field) <= packet.size() ? wire::load_field<Field>(&packet[offset]) : 0;
 }
 
-// Returns nullopt for another protocol than UDP, or for a fragment other than the first.
-std::optional<ByteSpan> skip_ipv6_headers(ByteSpan packet) {
+// Returns nullopt for another protocol, or for a fragment other than the first.
+std::optional<ByteSpan> skip_ipv6_headers(ByteSpan packet, std::uint8_t protocol) {
   constexpr std::size_t kExtensionUnitSize = 8;
   auto type = load_header_field<std::uint8_t>(packet, offsetof(ip6_hdr, ip6_nxt));
-  for (packet = skip_header(packet, sizeof(ip6_hdr)); type != IPPROTO_UDP;) {
+  for (packet = skip_header(packet, sizeof(ip6_hdr)); type != protocol;) {
     const std::size_t length = load_header_field<std::uint8_t>(packet, offsetof(ip6_ext, ip6e_len));
     std::size_t size = (length + 1) * kExtensionUnitSize;
     if (type == IPPROTO_FRAGMENT) {
@@ -54,35 +55,66 @@ std::optional<ByteSpan> skip_ipv6_headers(ByteSpan packet) {
   return packet;
 }
 
-// Returns nullopt for another protocol, or for a fragment other than the first.
-std::optional<CapturedDatagram> find_udp_datagram(ByteSpan packet) {
-  const auto first_byte = load_header_field<std::uint8_t>(packet, 0);
-  const int version = first_byte >> 4;
-  std::optional<ByteSpan> remainder;
-  if (packet.size() <= offsetof(iphdr, protocol)) {
-    remainder = ByteSpan();
-  } else if (version == 4 && load_header_field<std::uint8_t>(packet, offsetof(iphdr, protocol)) == IPPROTO_UDP &&
-             (load_header_field<std::uint16_t>(packet, offsetof(iphdr, frag_off)) & IP_OFFMASK) == 0) {
-    remainder = skip_header(packet, std::max(sizeof(iphdr), (first_byte & 15) * sizeof(std::uint32_t)));
-  } else if (version == 6) {
-    remainder = skip_ipv6_headers(packet);
+int get_ip_version(ByteSpan packet) { return load_header_field<std::uint8_t>(packet, 0) >> 4; }
+
+// Likewise, for either version.
+std::optional<ByteSpan> skip_ip_headers(ByteSpan packet, std::uint8_t protocol) {
+  if (packet.size() <= offsetof(iphdr, protocol)) return ByteSpan();
+  if (get_ip_version(packet) == 6) return skip_ipv6_headers(packet, protocol);
+  if (get_ip_version(packet) != 4 || packet[offsetof(iphdr, protocol)] != protocol ||
+      (load_header_field<std::uint16_t>(packet, offsetof(iphdr, frag_off)) & IP_OFFMASK) != 0) {
+    return std::nullopt;
   }
-  if (!remainder) return std::nullopt;
-  const ByteSpan datagram = *remainder;
-  if (datagram.size() < offsetof(udphdr, check)) return CapturedDatagram{.original_size = SIZE_MAX};
+  return skip_header(packet, std::max(sizeof(iphdr), (packet[0] & 15) * sizeof(std::uint32_t)));
+}
+
+// Returns the source and the destination. `transport` is a UDP or TCP header, which both begin with the ports.
+std::pair<CapturedEndpoint, CapturedEndpoint> load_endpoints(ByteSpan packet, ByteSpan transport) {
   const auto load_endpoint = [&](std::size_t ipv4_offset, std::size_t ipv6_offset, std::size_t port_offset) {
-    CapturedEndpoint endpoint{.is_ipv6 = version == 6, .port = load_header_field<std::uint16_t>(datagram, port_offset)};
+    CapturedEndpoint endpoint{.is_ipv6 = get_ip_version(packet) == 6,
+                              .port = load_header_field<std::uint16_t>(transport, port_offset)};
     std::ranges::copy(
         endpoint.is_ipv6 ? packet.subspan(ipv6_offset, sizeof(in6_addr)) : packet.subspan(ipv4_offset, sizeof(in_addr)),
         endpoint.address.begin());
     return endpoint;
   };
+  return {load_endpoint(offsetof(iphdr, saddr), offsetof(ip6_hdr, ip6_src), offsetof(udphdr, source)),
+          load_endpoint(offsetof(iphdr, daddr), offsetof(ip6_hdr, ip6_dst), offsetof(udphdr, dest))};
+}
+
+std::optional<CapturedDatagram> find_udp_datagram(ByteSpan packet) {
+  const std::optional<ByteSpan> remainder = skip_ip_headers(packet, IPPROTO_UDP);
+  if (!remainder) return std::nullopt;
+  const ByteSpan datagram = *remainder;
+  if (datagram.size() < offsetof(udphdr, check)) return CapturedDatagram{.original_size = SIZE_MAX};
+  const auto [source, destination] = load_endpoints(packet, datagram);
   // The length excludes Ethernet padding and the trailers of capture devices.
   const std::size_t length = load_header_field<std::uint16_t>(datagram, offsetof(udphdr, len));
-  return CapturedDatagram{load_endpoint(offsetof(iphdr, saddr), offsetof(ip6_hdr, ip6_src), offsetof(udphdr, source)),
-                          load_endpoint(offsetof(iphdr, daddr), offsetof(ip6_hdr, ip6_dst), offsetof(udphdr, dest)),
+  return CapturedDatagram{source, destination,
                           skip_header(datagram.first(std::min(length, datagram.size())), sizeof(udphdr)),
                           length - std::min(length, sizeof(udphdr))};
+}
+
+std::optional<CapturedSegment> find_tcp_segment(ByteSpan packet, std::int64_t time_ns) {
+  constexpr std::size_t kDataOffsetOffset = 12;
+  const std::optional<ByteSpan> segment = skip_ip_headers(packet, IPPROTO_TCP);
+  if (!segment || segment->size() < sizeof(tcphdr)) return std::nullopt;
+  const bool is_ipv6 = get_ip_version(packet) == 6;
+  const std::size_t length =
+      load_header_field<std::uint16_t>(packet, is_ipv6 ? offsetof(ip6_hdr, ip6_plen) : offsetof(iphdr, tot_len));
+  // A packet that was captured before its segmentation offload may have no length.
+  const std::size_t packet_size = length == 0 ? packet.size() : length + (is_ipv6 ? sizeof(ip6_hdr) : 0);
+  const std::size_t header_size =
+      packet.size() - segment->size() + ((*segment)[kDataOffsetOffset] >> 4) * sizeof(std::uint32_t);
+  const auto [source, destination] = load_endpoints(packet, *segment);
+  return CapturedSegment{source,
+                         destination,
+                         time_ns,
+                         load_header_field<std::uint32_t>(*segment, offsetof(tcphdr, th_seq)),
+                         load_header_field<std::uint32_t>(*segment, offsetof(tcphdr, th_ack)),
+                         (*segment)[offsetof(tcphdr, th_flags)],
+                         skip_header(packet.first(std::min(packet_size, packet.size())), header_size),
+                         packet_size - std::min(packet_size, header_size)};
 }
 
 }  // namespace
@@ -129,6 +161,15 @@ std::optional<CapturedDatagram> PacketCapture::read_datagram() {
     if (!datagram || datagram->original_size == 0) continue;
     has_truncated_packet_ |= frame->is_truncated;
     return datagram;
+  }
+  return std::nullopt;
+}
+
+std::optional<CapturedSegment> PacketCapture::read_segment() {
+  while (const std::optional<CapturedFrame> frame = file_.read_frame()) {
+    has_truncated_packet_ |= frame->is_truncated;
+    const std::optional<ByteSpan> packet = find_ip_packet(*frame);
+    if (const auto segment = packet ? find_tcp_segment(*packet, frame->time_ns) : std::nullopt) return segment;
   }
   return std::nullopt;
 }

@@ -1,4 +1,4 @@
-// Reads the UDP datagrams of a packet capture.
+// Reads the UDP datagrams or the TCP segments of a packet capture.
 #pragma once
 
 #include "tape/capture_file.h"
@@ -22,6 +22,17 @@ struct CapturedDatagram {
   std::size_t original_size = 0;  // Of the payload. SIZE_MAX, with zero endpoints, if the UDP length is not captured.
 };
 
+struct CapturedSegment {
+  CapturedEndpoint source;
+  CapturedEndpoint destination;
+  std::int64_t time_ns = 0;  // See CapturedFrame.
+  std::uint32_t sequence = 0;
+  std::uint32_t acknowledgement = 0;
+  std::uint8_t flags = 0;         // TH_SYN and the others of netinet/tcp.h.
+  ByteSpan payload;               // Its captured part.
+  std::size_t original_size = 0;  // Of the payload.
+};
+
 // Failures throw Error.
 class PacketCapture {
  public:
@@ -29,6 +40,8 @@ class PacketCapture {
 
   // Returns the next datagram, which is valid until the next call, or nullopt at the end.
   std::optional<CapturedDatagram> read_datagram();
+  // Likewise. It omits a segment whose fixed header is not captured.
+  std::optional<CapturedSegment> read_segment();
   // Returns clauses such as "; its snapshot length has truncated packets", for what could not be read so far.
   std::string describe_omissions() const;
 

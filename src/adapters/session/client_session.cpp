@@ -2,14 +2,10 @@
 
 #include "base/counters.h"
 #include "protocol/soupbintcp.h"
-#include "runtime/delivery/input.h"
 #include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {
-
-// The gateway cannot know when a client receives a report, so the stream records the minimum.
-constexpr Duration kReportDelay = 1;
 
 const OrderMessage& get_message(const Output& output) { return std::get<OrderOutput>(output.command).message; }
 
@@ -23,7 +19,8 @@ ClientSession::ClientSession(const SessionConfig& config, const Path& spill_dire
       messages_(spill_directory),
       pacer_(config.limits),
       log_(config.strategy.start_time),
-      time_(config.strategy.start_time) {}
+      time_(config.strategy.start_time),
+      digests_(time_) {}
 
 void ClientSession::recover_entry(const SessionEntry& entry) {
   tokens_.recover_entry(entry);
@@ -116,7 +113,7 @@ VenueExchange& ClientSession::begin_exchange(Timestamp now, Timestamp end_time) 
 Bytes ClientSession::finish_exchange(const ExchangeReply& reply) {
   const auto reports = log_.find_new_reports(reply);
   LOMOND_CHECK(reports, "after a restart, the same orders did not reproduce reports {} to {}",
-               log_.get_checkpoint().report_count + 1, report_count_);
+               log_.get_checkpoint().report_count + 1, get_report_count());
   append_bytes(record_, std::exchange(stamp_entries_, {}));
   for (const Report& report : *reports) write_report(report);
   for (AccountQueryResponse& response : std::exchange(responses_, {})) {
@@ -127,13 +124,13 @@ Bytes ClientSession::finish_exchange(const ExchangeReply& reply) {
   next_report_time_ = reply.next_report_time;
 
   if (!reply.state.empty() && !has_day_ended_) write_entry(log_.make_checkpoint(reply.slice_index, reply.state));
-  if (!record_.empty()) write_entry(Frontier{report_count_});
+  if (!record_.empty()) write_entry(Frontier{get_report_count()});
   queue_deferred_messages();
   return std::exchange(record_, {});
 }
 
 Bytes ClientSession::end_session() {
-  write_entry(SessionEnd{std::nullopt, make_mark(), totals_});
+  write_entry(digests_.make_end());
   return std::exchange(record_, {});
 }
 
@@ -142,10 +139,10 @@ Bytes ClientSession::halt_session(const std::string& reason, HaltCause cause) {
     for (const QueuedOrder& order : std::exchange(queue_, {})) {
       if (!order.response) write_order(order);
     }
-    write_entry(Frontier{report_count_});
+    write_entry(Frontier{get_report_count()});
     queue_deferred_messages();
   } while (!queue_.empty());
-  write_entry(SessionEnd{Halt{cause, report_count_, reason, false}});
+  write_entry(SessionEnd{Halt{cause, get_report_count(), reason, false}});
   return std::exchange(record_, {});
 }
 
@@ -157,20 +154,18 @@ void ClientSession::append_message(Bytes& output, std::uint64_t sequence) const 
 void ClientSession::write_order(const QueuedOrder& queued_order) {
   static Counter& order_count = get_counter("order_messages");
   const OrderMessage& order = queued_order.message;
-  if (queued_order.committed_count < report_count_) write_entry(DeliveredReports{queued_order.committed_count});
+  if (queued_order.committed_count < get_report_count()) write_entry(DeliveredReports{queued_order.committed_count});
   const ClientTokens::Record record = tokens_.get_record(order.token);
   if (order.has_new_token() && record.label.text != ouch::Attribution().label) write_entry(record.label);
   if (order.has_new_token()) write_entry(record.token);
-  // The stream attributes an order to the last report before it.
-  write_entry(Output{report_count_, get_last_delivery_time(), OrderOutput{record.client_order_id, order}});
+  write_entry(digests_.make_output({record.client_order_id, order}));
   ++order_count;
 }
 
 void ClientSession::write_report(const Report& report) {
-  // A mark follows the outputs of its last input, so it is written only before the next input.
-  if (report_count_ > 0 && report_count_ % kMarkInterval == 0) write_entry(make_mark());
+  if (digests_.is_mark_due()) write_entry(digests_.get_mark());
   const auto record = report.type == ReportType::kSystem ? ClientTokens::Record() : tokens_.get_record(report.token);
-  write_entry(ReportInput{report, kReportDelay, record.client_order_id, record.symbol, record.side});
+  write_entry(ReportInput{report, ClientDigests::kReportDelay, record.client_order_id, record.symbol, record.side});
 }
 
 void ClientSession::write_entry(const SessionEntry& entry) {
@@ -193,10 +188,7 @@ void ClientSession::apply_entry(const SessionEntry& entry) {
 }
 
 void ClientSession::apply_order(const Output& output) {
-  scratch_.clear();
-  Encoder(scratch_).write(output);
-  output_digest_ = mix_bits(output_digest_ ^ hash_bytes(scratch_));
-  ++totals_.order_messages;
+  digests_.add_order(output);
   const OrderMessage& order = get_message(output);
   log_.add_order({kNever, order});
   if (order.has_new_token()) last_written_token_ = order.token;
@@ -206,8 +198,7 @@ void ClientSession::apply_order(const Output& output) {
 
 void ClientSession::apply_report(const ReportInput& input) {
   log_.add_report(input);
-  input_digest_ = extend_digest(input_digest_, Input{InputSource::kReport, get_last_delivery_time(), nullptr, &input});
-  totals_.fills += input.report.type == ReportType::kFilled ? 1 : 0;
+  digests_.add_report(input);
   unanswered_replacements_.erase(input.report.token);
   has_day_ended_ = has_day_ended_ || is_end_of_day(input.report);
   if (input.report.type != ReportType::kSystem) update_open_order(input);
@@ -246,7 +237,6 @@ void ClientSession::update_open_order(const ReportInput& input) {
 void ClientSession::sequence_report(const Report& report) {
   scratch_.clear();
   codec_.append_report(scratch_, report, tokens_);
-  ++report_count_;
   sequence_message();
 }
 
@@ -261,12 +251,6 @@ void ClientSession::sequence_message() {
   LOMOND_CHECK(scratch_.size() <= message.bytes.size(), "an OUCH message has {} bytes", scratch_.size());
   std::ranges::copy(scratch_, message.bytes.begin());
   messages_.append_element(message);
-}
-
-Mark ClientSession::make_mark() const {
-  return {{.input_count = report_count_, .report_count = report_count_, .time = get_last_delivery_time()},
-          input_digest_,
-          output_digest_};
 }
 
 }  // namespace lomond

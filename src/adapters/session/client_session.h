@@ -7,6 +7,7 @@
 #include <set>
 
 #include "adapters/session/arrival_pacer.h"
+#include "adapters/session/client_digests.h"
 #include "adapters/session/client_tokens.h"
 #include "adapters/session/venue_exchange.h"
 #include "adapters/session/venue_log.h"
@@ -62,7 +63,7 @@ class ClientSession {
   bool is_ended() const { return is_ended_; }
   std::uint64_t get_message_count() const { return messages_.size(); }
   // Excludes the responses to account queries.
-  std::uint64_t get_report_count() const { return report_count_; }
+  std::uint64_t get_report_count() const { return digests_.get_report_count(); }
   // Appends a sequenced packet. `sequence` counts from 1.
   void append_message(Bytes& output, std::uint64_t sequence) const;
 
@@ -117,7 +118,6 @@ class ClientSession {
   // Takes the message in scratch_.
   void sequence_message();
   Timestamp get_last_delivery_time() const { return log_.get_position().last_delivery_time; }
-  Mark make_mark() const;
 
   std::size_t max_open_order_count_;
   VenueExchange exchange_;
@@ -130,7 +130,6 @@ class ClientSession {
   VenueLog log_;
   std::set<Token> unanswered_replacements_;      // Of the current record.
   std::vector<AccountQueryResponse> responses_;  // They follow the reports of the running exchange.
-  std::uint64_t report_count_ = 0;
   std::uint64_t committed_count_ = UINT64_MAX;
   std::uint64_t checkpoint_size_ = 0;
   Token last_written_token_ = 0;
@@ -138,9 +137,7 @@ class ClientSession {
   std::map<ClientOrderId, OpenOrder> open_orders_;
   Timestamp time_;
   Timestamp next_report_time_ = 0;
-  std::uint64_t input_digest_ = 0;
-  std::uint64_t output_digest_ = 0;
-  TradingTotals totals_;
+  ClientDigests digests_;
   Bytes record_;
   Bytes stamp_entries_;  // Of the running exchange. A halt omits them, because its orders never reached the venue.
   Bytes scratch_;

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "parity/compare/share_pairing.h"
 #include "parity/source/trading_reader.h"
 #include "protocol/ouch.h"
 
@@ -44,12 +45,19 @@ class OrderSequence {
 
   bool is_order_overload() const { return is_marked_as_overload(order_->get_order()->message); }
 
-  SessionEvent normalize_order(bool omits_display) const {
+  // With has_strategy, it omits what only an outside client can state.
+  SessionEvent normalize_order(bool omits_display, bool has_strategy) const {
     SessionEvent event = *order_;
     auto& order = std::get<OrderOutput>(std::get<Output>(event.content).command);
     order.client_order_id = renumber_token(order.client_order_id);  // It is the token of a client's Enter.
     order.message.token = renumber_token(order.message.token);
     order.message.existing_token = renumber_token(order.message.existing_token);
+    if (has_strategy) {
+      order.client_order_id = 0;  // The token identifies the order.
+      if (order.message.side == 'T' || order.message.side == 'E') order.message.side = 'S';
+      if (order.message.display == 'A') order.message.display = 'Y';
+      if (order.message.display == 'L') order.message.display = 'P';
+    }
     if (omits_display) order.message.display = 0;
     return event;
   }
@@ -79,11 +87,13 @@ std::optional<UnequalPair> find_unmatched_order(const SessionPair& sessions, Sid
                                                 bool& has_overload) {
   OrderSequence& left = sequences[0];
   OrderSequence& right = sequences[1];
+  const bool has_strategy = sessions[0]->coverage.is_replayable != sessions[1]->coverage.is_replayable;
   UnequalPair pair;
   while (left.get_order() != nullptr || right.get_order() != nullptr) {
     const bool has_both = left.get_order() != nullptr && right.get_order() != nullptr;
     const bool is_overload = has_both && (left.is_order_overload() || right.is_order_overload());
-    if (has_both && have_same_message(left.normalize_order(is_overload), right.normalize_order(is_overload))) {
+    if (has_both && have_same_message(left.normalize_order(is_overload, has_strategy),
+                                      right.normalize_order(is_overload, has_strategy))) {
       has_overload |= is_overload;
       left.read_order();
       right.read_order();
@@ -131,6 +141,37 @@ std::optional<UnequalPair> find_unmatched_fill(const SessionPair& sessions, cons
   return pair.events[0] || pair.events[1] ? std::optional(pair) : std::nullopt;
 }
 
+// Returns the earliest difference in the shares or prices of one token's fills.
+std::optional<UnequalPair> find_unpaired_share(const SessionPair& sessions, const Sides<OrderSequence>& sequences) {
+  std::map<Token, Sides<std::vector<SessionEvent>>> fills_by_token;
+  for (const std::size_t side : {0, 1}) {
+    for (const SessionEvent& fill : read_fills_by_order(*sessions[side]))
+      fills_by_token[sequences[side].renumber_token(fill.get_report()->report.token)][side].push_back(fill);
+  }
+  std::optional<UnequalPair> first_pair;
+  Timestamp first_time = kNever;
+  for (std::uint64_t index = 0; const auto& [token, events] : fills_by_token) {
+    Sides<std::vector<ComparedFill>> fills;
+    for (const std::size_t side : {0, 1}) {
+      for (const SessionEvent& event : events[side]) {
+        const Report& report = event.get_report()->report;
+        fills[side].push_back({report.timestamp, report.price, report.shares});
+      }
+    }
+    const Sides<std::size_t> indices = pair_shares({fills[0], fills[1]}).indices;
+    UnequalPair pair{index + indices[0]};
+    Timestamp time = kNever;
+    for (const std::size_t side : {0, 1}) {
+      if (indices[side] == fills[side].size()) continue;
+      pair.events[side] = events[side][indices[side]];
+      time = std::min(time, fills[side][indices[side]].time);
+    }
+    if (time < first_time) std::tie(first_time, first_pair) = std::pair(time, pair);
+    index += fills[0].size();
+  }
+  return first_pair;
+}
+
 }  // namespace
 
 bool match_orders(const SessionPair& sessions, bool are_both_whole, TradingDifference& trading) {
@@ -138,7 +179,9 @@ bool match_orders(const SessionPair& sessions, bool are_both_whole, TradingDiffe
   Sides<OrderSequence> sequences{OrderSequence(*sessions[0], are_clients), OrderSequence(*sessions[1], are_clients)};
   bool has_overload = false;
   trading.first_order = find_unmatched_order(sessions, sequences, has_overload);
-  if (are_both_whole) trading.first_fill = find_unmatched_fill(sessions, sequences);
+  const bool has_import = sessions[0]->run->is_imported() || sessions[1]->run->is_imported();
+  if (are_both_whole)
+    trading.first_fill = (has_import ? find_unpaired_share : find_unmatched_fill)(sessions, sequences);
   return has_overload;
 }
 

@@ -22,4 +22,10 @@ std::string fill_report_template(std::string_view data_elements) {
                      fmt::arg("profile", kReportProfile), fmt::arg("script", kReportScript));
 }
 
+std::string fill_page_template(std::string_view page, std::string_view run_json, std::string_view script) {
+  return fmt::format(fmt::runtime(page), fmt::arg("style", kReportStyle), fmt::arg("run", run_json),
+                     fmt::arg("charts", kReportCharts), fmt::arg("elements", kReportElements),
+                     fmt::arg("script", script));
+}
+
 }  // namespace lomond

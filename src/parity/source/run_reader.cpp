@@ -24,8 +24,9 @@ RunContents describe_archive(const RunArchive& archive) {
   if (archive.get_record().kind == RunKind::kBacktest) contents.paths = {"sim"};
   for (const StrategySpec& strategy : archive.get_spec().strategies)
     contents.strategy_names.push_back(strategy.sim.strategy.name);
-  if (archive.get_record().kind == RunKind::kServe) {
-    contents.paths = {"live"};
+  if (archive.get_record().kind == RunKind::kServe) contents.paths = {"live"};
+  if (archive.get_record().kind == RunKind::kImport) contents.paths = {kProductionPath, "sim"};
+  if (archive.get_record().kind == RunKind::kServe || archive.get_record().kind == RunKind::kImport) {
     for (const OutsideSession& session : archive.get_spec().sessions)
       contents.strategy_names.push_back(session.username);
   }

@@ -15,6 +15,8 @@
 namespace lomond {
 
 inline constexpr std::array kPathNames{"sim", "live", "replay"};
+// What the real venue did, in the run of `lomond import`. Its `sim` has the same orders.
+inline constexpr const char* kProductionPath = "production";
 // The checks that a run stores if its environments differ. The `replay` path is the replay of `live`.
 inline constexpr std::array kCheckPathNames{"replay-sim", "audit-sim", "audit-live"};
 
@@ -55,7 +57,8 @@ class RunReader {
   }
 
   // Whether exports have a column for text tokens, even if no session has started.
-  bool has_text_tokens() const { return contents_.paths == std::vector<std::string>{"live"}; }
+  bool has_text_tokens() const { return contents_.paths == std::vector<std::string>{"live"} || is_imported(); }
+  bool is_imported() const { return std::ranges::count(contents_.paths, kProductionPath) > 0; }
 
   // The calling thread's store. It reads through a cache that all threads share.
   JournalStore& get_store() const;

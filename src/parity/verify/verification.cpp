@@ -44,6 +44,8 @@ bool are_equivalent(const SessionScan& left, const SessionScan& right) {
 std::string find_order_violation(const SessionScan& session) {
   // A replay's reports answer the orders of the session that it follows, not its own.
   if (session.header->is_replay) return "";
+  // A real venue promises less, and a capture can end while orders are open.
+  if (session.run->is_imported()) return "";
   TradingReader reader(session);
   while (reader.read_event() != nullptr) {
   }

@@ -5,7 +5,7 @@ const readData = (id) => JSON.parse(getElement(id).textContent);
 const run = readData("run");
 
 // A run of `lomond serve` has outside clients, with no code to debug and no measured send times.
-const isServed = "live_vs_audit" in run.strategies[0];
+const isServed = "live_vs_audit" in (run.strategies[0] ?? {});
 
 const getEventTime = (event) => event.delivery_timestamp ?? event.send_timestamp;
 const quoteForShell = (text) => (/^[\w./:+-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
