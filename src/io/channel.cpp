@@ -4,11 +4,20 @@
 
 #include <cstring>
 
+#include "base/hash.h"
 #include "io/io_intervals.h"
+#include "io/local_socket.h"
 
 namespace lomond {
 namespace {
 constexpr std::size_t kKeySize = sizeof(SecretKey);
+// Linux caps it at net.core.wmem_max. The default would split a large frame among several wake-ups.
+constexpr int kLocalSendBufferSize = 1 << 20;
+
+std::string get_local_socket_name(const SecretKey& key, std::uint16_t port) {
+  return fmt::format("lomond-channel-{:x}-{}", hash_bytes(derive_key(key, to_bytes("local socket"))), port);
+}
+
 }  // namespace
 
 SecretKey generate_key() {
@@ -107,9 +116,13 @@ void ChannelClient::schedule_relocation_check() {
 }
 
 void ChannelClient::connect() {
-  if (const Endpoint previous = std::exchange(endpoint_, resolve_endpoint_()); previous != endpoint_)
+  const bool is_local = local_socket_.is_open();
+  if (const Endpoint previous = std::exchange(endpoint_, is_local ? endpoint_ : resolve_endpoint_());
+      previous != endpoint_)
     failure_monitor_.reset();
-  channel_ = std::make_unique<Channel>(loop_, connect_tcp(endpoint_), key_, false, on_frame_, [this](const auto&) {
+  if (is_local) set_socket_option(local_socket_.get(), SOL_SOCKET, SO_SNDBUF, kLocalSendBufferSize);
+  FileDescriptor socket = is_local ? std::exchange(local_socket_, {}) : connect_tcp(endpoint_);
+  channel_ = std::make_unique<Channel>(loop_, std::move(socket), key_, false, on_frame_, [this](const auto&) {
     channel_.reset();
     if (!is_connected_ && !failure_monitor_)
       failure_monitor_.emplace(WaitKind::kConnection, "", [endpoint = endpoint_] { return endpoint; }).begin_wait();
@@ -117,7 +130,12 @@ void ChannelClient::connect() {
     reconnect_timer_.schedule_once(backoff_);
     if (std::exchange(is_connected_, false) && on_disconnect_) on_disconnect_();
   });
-  channel_->on_authenticated_ = [this] {
+  channel_->connection_.apply_network_faults();
+  channel_->on_authenticated_ = [this, is_local] {
+    if (prefers_local_socket_ && !is_local) {
+      local_socket_ = connect_local(get_local_socket_name(key_, endpoint_.port), SOCK_STREAM);
+      if (local_socket_.is_open()) return reconnect_timer_.schedule_once(0);
+    }
     is_connected_ = true;
     backoff_ = 0;
     failure_monitor_.reset();
@@ -131,9 +149,18 @@ ChannelServer::ChannelServer(EventLoop& loop, FileDescriptor listening_socket, c
       key_(key),
       on_frame_(std::move(on_frame)),
       on_close_(std::move(on_close)),
+      port_(get_local_endpoint(listening_socket.get()).port),
       listener_(loop, std::move(listening_socket), std::bind_front(&ChannelServer::add_channel, this)) {}
 
-void ChannelServer::add_channel(FileDescriptor socket) {
+void ChannelServer::offer_local_socket() {
+  FileDescriptor socket = listen_local(get_local_socket_name(key_, port_), SOCK_STREAM);
+  if (!socket.is_open()) return;
+  local_listener_.emplace(loop_, std::move(socket), [this](FileDescriptor accepted) {
+    add_channel(std::move(accepted)).connection_.apply_network_faults();
+  });
+}
+
+Channel& ChannelServer::add_channel(FileDescriptor socket) {
   const ChannelId id = next_channel_id_++;
   channels_[id] = std::make_unique<Channel>(
       loop_, std::move(socket), key_, true, [this, id](ByteSpan frame) { on_frame_(id, frame); },
@@ -141,6 +168,7 @@ void ChannelServer::add_channel(FileDescriptor socket) {
         channels_.erase(id);
         if (on_close_) on_close_(id);
       });
+  return *channels_[id];
 }
 
 Channel* ChannelServer::find_channel(ChannelId channel_id) const {

@@ -47,6 +47,7 @@ class Channel {
 
  private:
   friend class ChannelClient;
+  friend class ChannelServer;
 
   static void write_frame_size(Bytes& output, std::size_t offset);
   SecretKey compute_proof(bool is_server) const;
@@ -71,6 +72,10 @@ class ChannelClient {
  public:
   ChannelClient(EventLoop& loop, EndpointResolver resolve_endpoint, const SecretKey& key,
                 EventLoop::Callback on_connect, Channel::FrameHandler on_frame, EventLoop::Callback on_disconnect = {});
+
+  // From now on, a server that offers a local socket in this network namespace is reached through that, which takes a
+  // third of TCP's CPU time. TCP still finds the server, and waits for its start.
+  void prefer_local_socket() { prefers_local_socket_ = true; }
 
   // Returns nullptr between on_disconnect and on_connect.
   Channel* get_channel() const { return is_connected_ ? channel_.get() : nullptr; }
@@ -98,6 +103,8 @@ class ChannelClient {
   std::optional<WaitMonitor> failure_monitor_;  // While attempts to connect fail.
   Duration backoff_ = 0;
   bool is_connected_ = false;
+  bool prefers_local_socket_ = false;
+  FileDescriptor local_socket_;  // Replaces the TCP connection in the next call of `connect`.
 };
 
 // Accepts channels and numbers them. A number is never reused.
@@ -108,11 +115,14 @@ class ChannelServer {
   ChannelServer(EventLoop& loop, FileDescriptor listening_socket, const SecretKey& key,
                 std::function<void(ChannelId, ByteSpan frame)> on_frame, std::function<void(ChannelId)> on_close = {});
 
+  // See ChannelClient::prefer_local_socket.
+  void offer_local_socket();
+
   // Returns nullptr if the channel has closed.
   Channel* find_channel(ChannelId channel_id) const;
 
  private:
-  void add_channel(FileDescriptor socket);
+  Channel& add_channel(FileDescriptor socket);
 
   EventLoop& loop_;
   SecretKey key_;
@@ -120,7 +130,9 @@ class ChannelServer {
   std::function<void(ChannelId)> on_close_;
   std::map<ChannelId, std::unique_ptr<Channel>> channels_;
   ChannelId next_channel_id_ = 1;
+  std::uint16_t port_;
   Listener listener_;
+  std::optional<Listener> local_listener_;
 };
 
 }  // namespace lomond

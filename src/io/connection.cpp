@@ -34,13 +34,18 @@ Connection::Connection(EventLoop& loop, FileDescriptor socket, InputHandler on_i
       fault_retry_(loop, [this] { handle_readiness(EPOLLIN | EPOLLOUT); }),
       input_(kInitialInputSize),
       events_(EPOLLIN),
-      faults_(find_faults(socket_.get())),
-      reset_count_(faults_.reset_count) {
+      faults_(&find_faults(socket_.get())),
+      reset_count_(faults_->reset_count) {
   loop_.watch_descriptor(socket_.get(), events_, [this](std::uint32_t events) { handle_readiness(events); });
 }
 
 Connection::~Connection() {
   if (is_open()) loop_.unwatch_descriptor(socket_.get());
+}
+
+void Connection::apply_network_faults() {
+  faults_ = &get_injected_faults();
+  reset_count_ = faults_->reset_count;
 }
 
 Bytes& Connection::get_output() {
@@ -54,7 +59,7 @@ Bytes& Connection::get_output() {
 
 void Connection::flush_output() {
   if (!is_open()) return;
-  if (get_backlog_size() > 0 && faults_.is_send_blocked) {
+  if (get_backlog_size() > 0 && faults_->is_send_blocked) {
     if (!fault_retry_.is_scheduled()) fault_retry_.schedule_once(kSocketRetryDelay);
   } else if (get_backlog_size() > 0) {
     const ssize_t size = time_send(
@@ -88,14 +93,14 @@ void Connection::close(std::string reason) {
 }
 
 void Connection::handle_readiness(std::uint32_t events) {
-  if (faults_.reset_count != reset_count_) {
+  if (faults_->reset_count != reset_count_) {
     output_.resize(sent_size_);
     return close("injected reset");
   }
-  const bool can_read = !is_input_paused_ && !faults_.is_receive_blocked;
+  const bool can_read = !is_input_paused_ && !faults_->is_receive_blocked;
   // epoll reports these two conditions even when no event is requested.
   if ((events & (EPOLLERR | EPOLLHUP)) != 0 && !can_read) return close("connection lost");
-  if (faults_.is_receive_blocked) fault_retry_.schedule_once(kSocketRetryDelay);
+  if (faults_->is_receive_blocked) fault_retry_.schedule_once(kSocketRetryDelay);
   if ((events & ~EPOLLOUT) != 0 && can_read) read_input();
   if ((events & EPOLLOUT) != 0) flush_output();
   update_events();

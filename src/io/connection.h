@@ -30,6 +30,8 @@ class Connection {
   void flush_output();
   // Collects later output for this long before it is sent.
   void set_send_delay(Duration delay) { send_delay_ = delay; }
+  // Makes the injected network faults affect this connection, even if its socket is local.
+  void apply_network_faults();
   // Bytes that the socket has not accepted yet.
   std::size_t get_backlog_size() const { return output_.size() - sent_size_; }
   // Reads at most this much per turn of the loop, so that a burst does not delay other connections.
@@ -61,7 +63,7 @@ class Connection {
   std::size_t sent_size_ = 0;
   std::string close_reason_;
   std::uint32_t events_;
-  const InjectedFaults& faults_;
+  const InjectedFaults* faults_;
   std::uint32_t reset_count_;
   bool is_input_paused_ = false;
   bool is_input_resumed_ = false;

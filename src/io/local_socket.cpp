@@ -18,12 +18,12 @@ constexpr std::size_t kMaxLocalMessageSize = 4096;
 struct alignas(cmsghdr) ControlBuffer : std::array<char, CMSG_SPACE(kMaxPassedDescriptorCount * sizeof(int))> {};
 
 // Returns the socket if `attach`, which is bind or connect, succeeds, and a closed descriptor after expected_error.
-FileDescriptor attach_local_socket(const std::string& name, int flags, int (*attach)(int, const sockaddr*, socklen_t),
+FileDescriptor attach_local_socket(const std::string& name, int type, int (*attach)(int, const sockaddr*, socklen_t),
                                    int expected_error) {
   sockaddr_un address{.sun_family = AF_UNIX};
   const std::size_t size =
       offsetof(sockaddr_un, sun_path) + 1 + name.copy(&address.sun_path[1], sizeof(address.sun_path) - 1);
-  FileDescriptor result(check_system_call(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0), "socket"));
+  FileDescriptor result(check_system_call(socket(AF_UNIX, type | SOCK_CLOEXEC, 0), "socket"));
   if (TEMP_FAILURE_RETRY(attach(result.get(), reinterpret_cast<const sockaddr*>(&address), size)) == 0) return result;
   if (errno != expected_error) throw_system_error("cannot use the local socket " + name);
   return {};
@@ -42,8 +42,8 @@ FileDescriptor reject_other_user(FileDescriptor socket) {
 
 }  // namespace
 
-FileDescriptor listen_local(const std::string& name) {
-  FileDescriptor listener = attach_local_socket(name, SOCK_NONBLOCK, bind, EADDRINUSE);
+FileDescriptor listen_local(const std::string& name, int type) {
+  FileDescriptor listener = attach_local_socket(name, type | SOCK_NONBLOCK, bind, EADDRINUSE);
   if (listener.is_open()) check_system_call(listen(listener.get(), SOMAXCONN), "listen");
   return listener;
 }
@@ -54,8 +54,8 @@ FileDescriptor accept_local(const FileDescriptor& listener) {
   return reject_other_user(std::move(socket));
 }
 
-FileDescriptor connect_local(const std::string& name) {
-  return reject_other_user(attach_local_socket(name, 0, connect, ECONNREFUSED));
+FileDescriptor connect_local(const std::string& name, int type) {
+  return reject_other_user(attach_local_socket(name, type, connect, ECONNREFUSED));
 }
 
 bool send_local_message(const FileDescriptor& socket, ByteSpan bytes, std::span<const int> descriptors) {

@@ -2,6 +2,8 @@
 // a name is free again as soon as its listener's process has ended.
 #pragma once
 
+#include <sys/socket.h>
+
 #include <optional>
 #include <vector>
 
@@ -17,11 +19,11 @@ struct LocalMessage {
 };
 
 // Returns a non-blocking listener, or a closed descriptor if another socket has the name.
-FileDescriptor listen_local(const std::string& name);
+FileDescriptor listen_local(const std::string& name, int type = SOCK_SEQPACKET);
 // Returns a non-blocking socket, or a closed descriptor if no process of this user is connecting.
 FileDescriptor accept_local(const FileDescriptor& listener);
 // Returns a blocking socket, or a closed descriptor if no process of this user listens.
-FileDescriptor connect_local(const std::string& name);
+FileDescriptor connect_local(const std::string& name, int type = SOCK_SEQPACKET);
 
 // Returns false if the socket does not accept the message. `bytes` is not empty, and has at most 4 KiB.
 bool send_local_message(const FileDescriptor& socket, ByteSpan bytes, std::span<const int> descriptors = {});

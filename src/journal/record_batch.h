@@ -36,6 +36,11 @@ class RecordBuffer {
   void append_record(ByteSpan record);
   // Throws Error unless `batch` continues the hash chain.
   void append_batch(const RecordBatch& batch);
+  // Starts again after `index` records with this digest, and keeps the capacity.
+  void remove_records(std::uint64_t index, std::uint64_t digest) {
+    bounds_ = {index, index, digest, digest};
+    records_.clear();
+  }
   void reserve(std::size_t size) { records_.reserve(size); }
   RecordBatch get_batch() const;
   std::size_t get_size() const { return records_.size(); }

@@ -69,7 +69,9 @@ void GroupClient::handle_reply(int replica_index, const Reply& reply) {
 void GroupClient::handle_flushes(int replica_index, const FlushReply& reply) {
   const Timestamp now = environment.get_time();
   Timestamp first_send_time = kNever;
-  for (const FlushedLength& flush : reply.lengths) {
+  // A round was held for its last records, so those are the most urgent.
+  for (auto next = reply.lengths.rbegin(); next != reply.lengths.rend(); ++next) {
+    const FlushedLength& flush = *next;
     const auto position = writers_.find(flush.session_id);
     if (position == writers_.end()) continue;
     first_send_time = std::min(first_send_time, position->second->handle_flush(replica_index, flush, now));
@@ -90,9 +92,16 @@ void GroupClient::change_view(int replica_index, std::optional<Incarnations> vie
   send_round();
 }
 
+void GroupClient::send_round_part(RoundPart part) {
+  part_ = part;
+  send_round();
+  if (part != RoundPart::kPartial) part_ = RoundPart::kWhole;
+}
+
 void GroupClient::send_round() {
   round_time_ = kNever;
-  if (std::ranges::all_of(queues_, [](const ReplicaQueues& queues) { return queues.unsent.empty(); })) return;
+  const auto is_idle = [](const ReplicaQueues& queues) { return queues.unsent.empty() && !queues.has_open_round; };
+  if (std::ranges::all_of(queues_, is_idle)) return;
   const Timestamp now = environment.get_time();
   const StandbySelector::Waits waits = get_waits(now);
   standby_index_ = standby_selector_.select_standby(waits);
@@ -100,10 +109,14 @@ void GroupClient::send_round() {
   std::array indices{first_index, (first_index + 1) % kReplicaCount};
   // The local flush overlaps the round trip, so it starts last, and the commit takes the first of the two peers.
   if (environment.is_local(indices[0])) std::swap(indices[0], indices[1]);
-  send_appends(indices[0], now);
+  const auto send_now = [&](int index) {
+    send_appends(index, now, part_);
+    if (options_.standby_index) environment.flush_output(index);
+  };
+  send_now(indices[0]);
   if (environment.is_local(indices[1]) && standby_selector_.can_answer_first(waits, standby_index_))
-    send_appends(standby_index_, now);
-  send_appends(indices[1], now);
+    send_now(standby_index_);
+  send_now(indices[1]);
   if (!options_.standby_index || !defer_batch(get_waits(now), now)) send_appends(standby_index_, now);
 }
 
@@ -125,17 +138,22 @@ bool GroupClient::defer_batch(const StandbySelector::Waits& waits, Timestamp now
   ReplicaQueues& queues = queues_[standby_index_];
   if (queues.unsent.empty() || is_required(standby_index_)) return false;
   queues.batch_deadline = std::min(queues.batch_deadline, now + kMaxBatchDelay);
-  if (queues.batch_deadline <= now || queues.unsent_size >= kMaxRoundSize) return false;
+  // Sending a batch delays no step while the other replicas flush, so a full one waits for the end of a round.
+  const bool awaits_round_end = options_.has_shared_disk && part_ != RoundPart::kLast;
+  const bool is_full = queues.unsent_size >= kMaxRoundSize * (awaits_round_end ? 2 : 1);
+  if (queues.batch_deadline <= now || is_full || queues.has_open_round) return false;
   const Duration switch_delay =
       std::max(standby_selector_.get_time_to_switch(waits, standby_index_), kMinSwitchCheckDelay);
   round_time_ = std::min(round_time_, now + std::min(switch_delay, queues.batch_deadline - now));
   return true;
 }
 
-void GroupClient::send_appends(int replica_index, Timestamp now) {
+void GroupClient::send_appends(int replica_index, Timestamp now, RoundPart part) {
   ReplicaQueues& queues = queues_[replica_index];
-  std::vector<Append>& appends = std::get<RoundRequest>(round_).appends;
-  while (!queues.unsent.empty()) {
+  auto& [appends, message_part] = std::get<RoundRequest>(round_);
+  const auto must_end_round = [&] { return queues.has_open_round && part != RoundPart::kPartial; };
+  if (must_end_round()) part = RoundPart::kLast;
+  while (!queues.unsent.empty() || must_end_round()) {
     queues.is_congested = environment.is_congested(replica_index);
     if (queues.is_congested) {
       round_time_ = std::min(round_time_, now + kCongestionRetryDelay);
@@ -147,7 +165,9 @@ void GroupClient::send_appends(int replica_index, Timestamp now) {
         size += appends.emplace_back(*append).batch.records.size();
       }
     }
-    if (appends.empty()) break;
+    if (appends.empty() && !must_end_round()) break;
+    message_part = part == RoundPart::kLast && !queues.unsent.empty() ? RoundPart::kPartial : part;
+    queues.has_open_round = message_part == RoundPart::kPartial;
     ++message_count_;
     environment.send_request(replica_index, round_);
     for (const Append& append : appends) {

@@ -18,6 +18,8 @@ class ClientEnvironment {
  public:
   virtual ~ClientEnvironment() = default;
   virtual void send_request(int replica_index, const Request& request) = 0;
+  // Sends the replica's queued requests now.
+  virtual void flush_output(int /*replica_index*/) {}
   // Whether so much output waits for the replica that appends should skip it.
   virtual bool is_congested(int replica_index) const = 0;
   // Whether the replica is on the client's machine, in a cluster of several.
@@ -76,6 +78,8 @@ class GroupClient {
   Timestamp get_wakeup_time() const { return std::min(wakeup_time_, round_time_); }
   // Sends the records that the writers have appended since the last call, in one message per replica.
   void send_round();
+  // As send_round, for a round in several parts. Replicas flush it after a call with another `part` than kPartial.
+  void send_round_part(RoundPart part);
 
   bool is_available(int replica_index) const { return views_[replica_index].has_value(); }
   Timestamp get_last_records_time(int replica_index) const { return last_records_times_[replica_index]; }
@@ -133,7 +137,8 @@ class GroupClient {
     WriterQueue unflushed;
     std::size_t unsent_size = 0;
     Timestamp batch_deadline = kNever;
-    bool is_congested = false;  // As of the last attempt to send.
+    bool is_congested = false;    // As of the last attempt to send.
+    bool has_open_round = false;  // Its last RoundRequest was partial.
   };
 
   void change_view(int replica_index, std::optional<Incarnations> view);
@@ -141,7 +146,7 @@ class GroupClient {
   void advance_sessions();
   StandbySelector::Waits get_waits(Timestamp now) const;
   bool defer_batch(const StandbySelector::Waits& waits, Timestamp now);
-  void send_appends(int replica_index, Timestamp now);
+  void send_appends(int replica_index, Timestamp now, RoundPart part = RoundPart::kWhole);
 
   const ClientOptions options_;
   std::array<std::optional<Incarnations>, kReplicaCount> views_;
@@ -150,7 +155,8 @@ class GroupClient {
   StandbySelector standby_selector_;
   int standby_index_ = 0;
   Request round_ = RoundRequest{};
-  Timestamp round_time_ = kNever;  // When send_round has work without any further event.
+  RoundPart part_ = RoundPart::kWhole;  // Of the messages that send_round sends.
+  Timestamp round_time_ = kNever;       // When send_round has work without any further event.
   Counter& message_count_ = get_counter("journal_append_messages");
   std::map<SessionId, ClientSession*> sessions_;
   boost::unordered_flat_map<SessionId, StreamWriter*> writers_;

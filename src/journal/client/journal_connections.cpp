@@ -25,6 +25,7 @@ GroupConnection::GroupConnection(EventLoop& loop, const ReplicaResolvers& replic
         [this, index] { client.handle_connect(index); },
         [this, index](ByteSpan frame) { client.handle_reply(index, decode_reply(frame)); },
         [this, index] { client.handle_disconnect(index); });
+    if (standby_index) channels_[index]->prefer_local_socket();
   }
 }
 

@@ -17,6 +17,9 @@ class GroupConnection final : public ClientEnvironment {
   void send_request(int replica_index, const Request& request) override {
     send_message(channels_[replica_index]->get_channel(), request);
   }
+  void flush_output(int replica_index) override {
+    if (Channel* channel = channels_[replica_index]->get_channel()) channel->flush_output();
+  }
   bool is_congested(int replica_index) const override { return get_backlog_size(replica_index) > kMaxBacklogSize; }
   bool is_local(int replica_index) const override { return is_local_ && is_local_(first_replica_ + replica_index); }
   Timestamp get_time() const override { return get_monotonic_time(); }

@@ -76,6 +76,7 @@ void StreamWriter::set_uncommitted_size(std::size_t size) {
 Timestamp StreamWriter::handle_flush(int replica_index, const FlushedLength& flush, Timestamp now) {
   if (phase_ > Phase::kWriting || flush.epoch_number != epoch_.number) return kNever;
   ReplicaProgress& replica = replicas_[replica_index];
+  if (replica.flushed_length > flush.length) return kNever;
   const bool has_advanced = std::exchange(replica.flushed_length, flush.length) != flush.length;
   Timestamp send_time = kNever;
   if (WriterLink& link = replica.unflushed_link; link.is_linked() && has_advanced) {

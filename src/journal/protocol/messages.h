@@ -14,7 +14,7 @@ using SessionId = std::uint64_t;
 // The latest incarnation of each replica that the sender knows. Each start of a replica is a new incarnation.
 using Incarnations = std::array<std::uint64_t, kReplicaCount>;
 
-inline constexpr std::uint32_t kProtocolVersion = 6;
+inline constexpr std::uint32_t kProtocolVersion = 7;
 
 // A client's first request. It sends no other before the ViewReply.
 struct HelloRequest {
@@ -42,9 +42,17 @@ struct Append {
   Seal seal = kNoSeal;  // Set if the batch is empty.
 };
 
+// A client that has one round in flight sends the next one's records early, so that only the flush remains at its end.
+enum class RoundPart : std::uint8_t {
+  kWhole,
+  kPartial,  // The replica flushes it with the next round that ends, or after at most two ticks.
+  kLast,     // May have no appends.
+};
+
 // The records of any number of a client's writers.
 struct RoundRequest {
   std::vector<Append> appends;
+  RoundPart part = RoundPart::kWhole;
 };
 
 // Answered by a StateReply.

@@ -9,7 +9,7 @@
 #include "journal/client/journal_connections.h"
 #include "journal/relay/mailbox_relay.h"
 #include "journal/relay/relay_protocol.h"
-#include "journal/relay/stream_tail.h"
+#include "journal/relay/tail_publisher.h"
 #include "journal/writer_epoch.h"
 
 namespace lomond {
@@ -29,23 +29,19 @@ class CommitRelay::Implementation final : RelayEnvironment {
 
   void run_once(Duration timeout) {
     const Timestamp now = get_monotonic_time();
-    connections_.run_loop(now + std::min(timeout, relay_.prepare_sleep(now) - now));
-    relay_.run_pass(get_monotonic_time());
+    const Timestamp due_time = std::min(relay_.prepare_sleep(now), tails_.get_due_time());
+    connections_.run_loop(now + std::min(timeout, due_time - now));
+    const Timestamp pass_time = get_monotonic_time();
+    relay_.run_pass(pass_time);
+    tails_.publish_due_records(pass_time);
   }
 
  private:
-  struct SharedTail {
-    explicit SharedTail(std::size_t size) : file(create_memory_file(size)), tail(file, true) {}
-
-    FileDescriptor file;
-    StreamTail tail;
-  };
-
   // A writer, a follower, or a process that waits to take over.
   struct Peer {
     std::optional<ScheduledTask> task;
     std::optional<SharedMapping> mailbox;
-    std::shared_ptr<SharedTail> tail;
+    std::shared_ptr<TailPublisher::Tail> tail;
     std::optional<MailboxIndex> mailbox_index;
     std::uint32_t host_id = 0;
     FileDescriptor socket;
@@ -76,7 +72,7 @@ class CommitRelay::Implementation final : RelayEnvironment {
 
   bool answer_hello(Peer& peer, const WriterHello& hello) {
     const FileDescriptor file = create_memory_file(sizeof(RelayMailbox));
-    if (hello.has_steps) peer.tail = get_tail(hello.stream);
+    if (hello.has_steps) peer.tail = tails_.open_tail(hello.stream);
     peer.task.emplace(tasks_, hello.has_steps ? Stage::kSession : Stage::kBulk, get_peer_process_id(peer.socket));
     peer.host_id = hello.host_id;
     peer.mailbox.emplace(file.get(), true);
@@ -90,22 +86,16 @@ class CommitRelay::Implementation final : RelayEnvironment {
   }
 
   bool answer_hello(Peer& peer, const FollowerHello& hello) {
-    peer.tail = get_tail(hello.stream);
+    peer.tail = tails_.open_tail(hello.stream);
     const FileDescriptor file = open_file(fmt::format("/proc/self/fd/{}", peer.tail->file.get()), O_RDONLY);
     return send_local_message(peer.socket, encode_value(true), std::array{file.get()});
-  }
-
-  std::shared_ptr<SharedTail> get_tail(const std::string& stream) {
-    std::shared_ptr<SharedTail> tail = tails_[stream].lock();
-    if (!tail) tails_[stream] = tail = std::make_shared<SharedTail>(config_.tail_size);
-    return tail;
   }
 
   void remove_peer(Peer& peer) {
     if (peer.mailbox_index) {
       relay_.remove_mailbox(*peer.mailbox_index);
-      if (peer.tail && peer.tail->tail.get_state() == StreamTail::State::kWriting) {
-        peer.tail->tail.publish_records({}, StreamTail::State::kWithoutWriter);
+      if (peer.tail && peer.tail->state == StreamTail::State::kWriting) {
+        tails_.add_records(peer.tail, {}, StreamTail::State::kWithoutWriter, get_loop().get_time());
       }
     }
     get_loop().unwatch_descriptor(peer.socket.get());
@@ -114,8 +104,6 @@ class CommitRelay::Implementation final : RelayEnvironment {
 
   GroupRouter& get_router() override { return connections_; }
 
-  void flush_output() override { get_loop().run_due_timers(); }
-
   void publish_commit(MailboxIndex index, const RecordBatch& records, const ChainWriter& writer) override {
     using enum StreamTail::State;
     const Peer& peer = *writers_[index];
@@ -123,9 +111,10 @@ class CommitRelay::Implementation final : RelayEnvironment {
     if (status.is_superseded && peer.host_id == config_.host_id) report_later_assignment();
     if (!peer.tail) return;
     const bool is_sealed = status.is_sealed && writer.is_committed();
-    peer.tail->tail.publish_records(records, status.phase != StreamWriter::Phase::kWriting ? kWithoutWriter
-                                             : is_sealed                                   ? kSealed
-                                                                                           : kWriting);
+    const StreamTail::State state = status.phase != StreamWriter::Phase::kWriting ? kWithoutWriter
+                                    : is_sealed                                   ? kSealed
+                                                                                  : kWriting;
+    tails_.add_records(peer.tail, records, state, get_loop().get_time());
   }
 
   void wake_writer(MailboxIndex index, double slack) override {
@@ -139,7 +128,7 @@ class CommitRelay::Implementation final : RelayEnvironment {
   FileDescriptor wakeup_{check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
   FileDescriptor doorbell_file_ = create_memory_file(sizeof(RelayDoorbell));
   SharedMapping doorbell_{doorbell_file_.get(), true};
-  std::map<std::string, std::weak_ptr<SharedTail>> tails_;
+  TailPublisher tails_{config_.tail_size};
   std::map<int, Peer> peers_;   // By socket.
   std::vector<Peer*> writers_;  // By mailbox index.
   MailboxRelay relay_{*this, *doorbell_.get_data<RelayDoorbell>()};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "journal/relay/local_round_policy.h"
+#include "journal/relay/remote_round_policy.h"
 #include "journal/store.h"
 
 namespace lomond::journal {
@@ -10,6 +12,13 @@ namespace {
 
 // Each reply wakes a process, so a long series of them would delay the next record of the first.
 constexpr std::size_t kMaxRepliesPerPass = 16;
+// Leaves the scheduler's highest priority to the critical writers.
+constexpr double kMinSlack = 1.0 / 64;
+
+std::unique_ptr<RoundPolicy> make_round_policy(const GroupClient& group) {
+  if (group.has_shared_disk()) return std::make_unique<LocalRoundPolicy>();
+  return std::make_unique<RemoteRoundPolicy>();
+}
 
 }  // namespace
 
@@ -30,15 +39,14 @@ void MailboxRelay::join_group(Client& client) {
   GroupClient& group_client = client.writer->get_group();
   auto group = std::ranges::find(groups_, &group_client, [](const auto& known) { return &known->client; });
   if (group == groups_.end()) {
-    group = groups_.insert(group,
-                           std::make_unique<Group>(Group{group_client, RoundPolicy(!group_client.has_shared_disk())}));
+    group = groups_.insert(group, std::make_unique<Group>(Group{group_client, make_round_policy(group_client)}));
   }
   ++(*group)->mailbox_count;
   client.group = group->get();
 }
 
 void MailboxRelay::leave_group(Client& client) {
-  client.group->policy.remove_writer(client);
+  client.group->policy->remove_writer(client);
   --client.group->mailbox_count;
   std::erase_if(groups_, [](const auto& group) { return group->mailbox_count == 0; });
 }
@@ -56,6 +64,7 @@ std::span<std::atomic<std::uint64_t>> MailboxRelay::get_request_bits() const {
 
 void MailboxRelay::run_pass(Timestamp now) {
   doorbell_.quiet_progress.store(RelayDoorbell::kAwake, std::memory_order_relaxed);
+  queue_replies(now);
   for (std::size_t first_index = 0; std::atomic<std::uint64_t> & word : get_request_bits()) {
     for (std::uint64_t bits = word == 0 ? 0 : word.exchange(0); bits != 0; bits &= bits - 1) {
       const std::size_t index = first_index + std::countr_zero(bits);
@@ -63,21 +72,9 @@ void MailboxRelay::run_pass(Timestamp now) {
     }
     first_index += 64;
   }
-  if (!committed_clients_.empty()) {
-    for (Client* client : committed_clients_) {
-      if (client->writer && &client->writer->get_group() != &client->group->client) {
-        leave_group(*client);
-        join_group(*client);
-      }
-      client->group->policy.handle_commit(*client, now, client->group->client.get_commit_latency());
-      replies_.push_back(client);
-    }
-    committed_clients_.clear();
-    std::ranges::sort(replies_, std::greater(),
-                      [](const Client* client) { return std::pair(client->progress, client->commit_time); });
-  }
+  queue_replies(now);
   for (const auto& group : groups_) {
-    if (group->policy.get_send_time() <= now) send_round(*group, now);
+    if (group->policy->get_send_time() <= now) send_round(*group, now);
   }
   for (std::size_t count = 0; count < kMaxRepliesPerPass && !replies_.empty(); ++count) {
     send_reply(*replies_.back());
@@ -85,14 +82,29 @@ void MailboxRelay::run_pass(Timestamp now) {
   }
 }
 
+void MailboxRelay::queue_replies(Timestamp now) {
+  if (committed_clients_.empty()) return;
+  for (Client* client : committed_clients_) {
+    if (client->writer && &client->writer->get_group() != &client->group->client) {
+      leave_group(*client);
+      join_group(*client);
+    }
+    client->group->policy->handle_commit(*client, now, client->group->client.get_commit_latency());
+    if (client->state == State::kWaitingForReply) replies_.push_back(client);
+  }
+  committed_clients_.clear();
+  std::ranges::sort(replies_, std::greater(),
+                    [](const Client* client) { return std::pair(client->progress, client->commit_time); });
+}
+
 Timestamp MailboxRelay::prepare_sleep(Timestamp now) {
   if (!replies_.empty() || !committed_clients_.empty()) return now;
   Timestamp due_time = kNever;
   double quiet_progress = kRealTimeProgress;
   for (const auto& group : groups_) {
-    const RoundPolicy::QuietPeriod period = group->policy.get_quiet_period(now);
+    const RoundPolicy::QuietPeriod period = group->policy->get_quiet_period(now);
     quiet_progress = std::max(quiet_progress, period.min_progress);
-    due_time = std::min({due_time, period.end_time, group->policy.get_send_time()});
+    due_time = std::min({due_time, period.end_time, group->policy->get_send_time()});
   }
   // A writer sets its bit before it reads this, so either it wakes the relay or the relay sees the bit.
   doorbell_.quiet_progress = quiet_progress;
@@ -104,7 +116,7 @@ void MailboxRelay::read_request(Client& client, Timestamp now) {
   if (client.state != State::kIdle || request == RelayRequest::kNone) return;
   if (request == RelayRequest::kRecordEnd) {
     client.state = State::kWaitingForRound;
-    client.group->policy.add_record(client, client.mailbox.progress, now);
+    client.group->policy->add_record(client, client.mailbox.progress, now);
     if (++period_request_count_ > 2 * clients_.size()) {
       min_progress_ = {kBackgroundProgress, min_progress_[0]};
       period_request_count_ = 0;
@@ -120,7 +132,7 @@ void MailboxRelay::read_request(Client& client, Timestamp now) {
     return queue_reply(client);
   }
   client.writer->append_seal();
-  client.group->client.send_round();
+  client.group->client.send_round_part(RoundPart::kWhole);
 }
 
 // Returns false, and queues the reply, if the stream cannot take the request.
@@ -134,7 +146,7 @@ bool MailboxRelay::accept_request(Client& client, std::size_t payload_size) {
 }
 
 void MailboxRelay::send_round(Group& group, Timestamp now) {
-  group.policy.start_round(round_, now, group.client.get_commit_latency());
+  const RoundPart part = group.policy->start_round(round_, now, group.client.get_commit_latency());
   for (RoundPolicy::Writer* writer : round_) {
     auto& client = static_cast<Client&>(*writer);
     const ByteSpan payload = client.mailbox.get_payload();
@@ -147,16 +159,21 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
       client.writer->append_record(std::exchange(client.record_parts, {}));
     }
   }
-  ++round_count_;
-  group.client.send_round();
-  environment_.flush_output();
+  round_count_ += part == RoundPart::kPartial ? 0 : 1;
+  group.client.send_round_part(part);
+  if (part == RoundPart::kLast) group.policy->select_critical_writers();
 }
 
 void MailboxRelay::handle_commit(Client& client, const RecordBatch& records) {
   const ChainWriter& writer = *client.writer;
   environment_.publish_commit(client.index, records, writer);
   const bool is_finished = writer.is_committed() || writer.get_phase() != StreamWriter::Phase::kWriting;
-  if (client.state == State::kCommitting && is_finished) queue_reply(client);
+  if (client.state != State::kCommitting || !is_finished) return;
+  queue_reply(client);
+  // The next round waits for its turn, which can overlap the other commits of this one.
+  if (!client.is_critical) return;
+  client.commit_time = client.group->client.environment.get_time();
+  send_reply(client);
 }
 
 void MailboxRelay::queue_reply(Client& client) {
@@ -170,7 +187,8 @@ void MailboxRelay::send_reply(Client& client) {
   client.mailbox.commit_time = client.commit_time;
   client.mailbox.request.store(RelayRequest::kNone, std::memory_order_release);
   const double slack = client.has_steps() ? client.progress - std::ranges::min(min_progress_) : client.progress;
-  environment_.wake_writer(client.index, std::max(slack, 0.0));
+  const bool is_urgent = client.is_critical || client.progress == kRealTimeProgress;
+  environment_.wake_writer(client.index, is_urgent ? 0 : std::max(slack, kMinSlack));
 }
 
 }  // namespace lomond::journal

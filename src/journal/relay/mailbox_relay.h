@@ -14,8 +14,6 @@ class RelayEnvironment {
  public:
   virtual ~RelayEnvironment() = default;
   virtual GroupRouter& get_router() = 0;
-  // Sends the messages of a round before any writer is woken.
-  virtual void flush_output() = 0;
   // Called for each commit, with its records, and when the stream's writer stops.
   virtual void publish_commit(MailboxIndex index, const RecordBatch& records, const ChainWriter& writer) = 0;
   // The mailbox has its reply. `slack` is how far its writer is ahead of the slowest one, in units of progress.
@@ -35,11 +33,14 @@ class MailboxRelay {
   void run_pass(Timestamp now);
   // Tells the writers which requests need a wake-up. Returns when the next pass is due without one.
   Timestamp prepare_sleep(Timestamp now);
+  bool has_work(Timestamp) const {
+    return !replies_.empty() || std::ranges::any_of(get_request_bits(), [](std::uint64_t bits) { return bits != 0; });
+  }
 
  private:
   struct Group {
     GroupClient& client;
-    RoundPolicy policy;
+    std::unique_ptr<RoundPolicy> policy;
     std::size_t mailbox_count = 0;
   };
 
@@ -59,6 +60,7 @@ class MailboxRelay {
   std::span<std::atomic<std::uint64_t>> get_request_bits() const;
   void join_group(Client& client);
   void leave_group(Client& client);
+  void queue_replies(Timestamp now);
   void read_request(Client& client, Timestamp now);
   bool accept_request(Client& client, std::size_t payload_size);
   void send_round(Group& group, Timestamp now);

@@ -1,20 +1,22 @@
-// Decides when the waiting records of one journal group leave as a round. It does no I/O, and its only unit of time is
-// the measured commit latency. See journal/decisions/rounds.md.
-//
-// A record waits for the next round of a writer that is further behind, if that writer needs several more steps to
-// reach it. Any other record is on the critical path, and starts a round.
+// Decides when the waiting records of one journal group leave as a round. It does no I/O.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <limits>
 #include <vector>
 
+#include "journal/protocol/messages.h"
 #include "lomond/types.h"
 
 namespace lomond::journal {
 
-// Progress is how far a writer has come, in any unit that all writers share. These two values are special.
+// Progress is how far a writer has come. The flow control lets none get further than this ahead of the slowest.
+inline constexpr double kProgressPerWindow = 2;
 inline constexpr double kRealTimeProgress = std::numeric_limits<double>::lowest();  // Its records never wait.
 inline constexpr double kBackgroundProgress = std::numeric_limits<double>::max();   // No step waits for its records.
+// Such a record has about 32 KiB, which the steps in its round must wait for.
+inline constexpr std::size_t kMaxBackgroundRecordCount = 2;
 
 class RoundPolicy {
  public:
@@ -25,48 +27,43 @@ class RoundPolicy {
     Timestamp commit_time = 0;
     Duration turn_duration = kNever;  // From its previous commit to its last record.
     std::uint64_t hold_number = 0;
+    std::uint64_t round_number = 0;
+    double step_count = 0;     // Of the steps in step_size.
+    double return_rate = 1;    // The share of its recent turns that were short enough for a hold.
+    bool is_critical = false;  // The round after its commit waits for its next record.
 
     bool has_steps() const { return kRealTimeProgress < progress && progress < kBackgroundProgress; }
+
+    // Ends its turn. step_size covers about the last max_step_count steps.
+    void update_progress(double new_progress, double max_step_count, Timestamp now) {
+      const bool had_steps = has_steps();
+      const double previous_progress = progress;
+      progress = std::isfinite(new_progress) ? new_progress : kBackgroundProgress;
+      turn_duration = now - commit_time;
+      if (!had_steps || !has_steps()) return;
+      step_count = std::min(step_count + 1, max_step_count);
+      step_size += (std::max(progress - previous_progress, 0.0) - step_size) / step_count;
+    }
   };
-
-  // With saves_packets, even a critical record waits briefly for the writers that committed together with it.
-  explicit RoundPolicy(bool saves_packets) : saves_packets_(saves_packets) {}
-
-  void add_record(Writer& writer, double progress, Timestamp now);
-  // Returns kNever if no record waits.
-  Timestamp get_send_time() const;
-  // Replaces `writers` with those whose records form the round.
-  void start_round(std::vector<Writer*>& writers, Timestamp now, Duration commit_latency);
-  void handle_commit(Writer& writer, Timestamp now, Duration commit_latency);
-  void remove_writer(Writer& writer);
 
   // Until the next commit or until `end_time`, a record with at least min_progress cannot start a round.
   struct QuietPeriod {
     double min_progress = std::numeric_limits<double>::infinity();
     Timestamp end_time = kNever;
   };
-  QuietPeriod get_quiet_period(Timestamp now) const;
 
- private:
-  // The writer that was furthest behind in its round, until it sends its next record.
-  struct Leader {
-    const Writer* writer;
-    double horizon;      // Records with at least this progress wait for it,
-    Timestamp deadline;  // but no longer than this.
-    bool is_committed = false;
-  };
+  virtual ~RoundPolicy() = default;
 
-  void end_turn(Writer& writer);
-  void update_min_progress();
-
-  const bool saves_packets_;
-  std::vector<Writer*> waiting_writers_;
-  double min_progress_ = kBackgroundProgress;  // Of waiting_writers_.
-  std::vector<Leader> leaders_;
-  // The current hold ends when its writers have all sent their next records, or at its deadline.
-  std::uint64_t hold_number_ = 1;
-  std::size_t held_writer_count_ = 0;
-  Timestamp hold_deadline_ = 0;
+  virtual void add_record(Writer& writer, double progress, Timestamp now) = 0;
+  // Returns kNever if no record waits.
+  virtual Timestamp get_send_time() const = 0;
+  // Replaces `writers` with those whose records leave now, and returns which part of a round they are.
+  virtual RoundPart start_round(std::vector<Writer*>& writers, Timestamp now, Duration commit_latency) = 0;
+  // Follows the sending of a RoundPart::kLast, so that the replicas flush meanwhile.
+  virtual void select_critical_writers() {}
+  virtual void handle_commit(Writer& writer, Timestamp now, Duration commit_latency) = 0;
+  virtual void remove_writer(Writer& writer) = 0;
+  virtual QuietPeriod get_quiet_period(Timestamp now) const = 0;
 };
 
 }  // namespace lomond::journal

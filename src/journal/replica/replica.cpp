@@ -62,7 +62,9 @@ void Replica::finish_batch() {
     repair_storage();
   }
   if (!is_serving_) restore_salvaged_updates();
-  if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes();
+  const LogWrite log_write = std::exchange(requested_write_, std::nullopt)
+                                 .value_or(tick_ < open_round_end_tick_ ? LogWrite::kDeferred : LogWrite::kBySize);
+  if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes(log_write);
   send_flush_replies();
   if (!is_serving_) finish_recovery();
   if (std::exchange(are_transfers_due_, false)) request_transfers();
@@ -87,7 +89,9 @@ void Replica::handle_tick() {
   finish_batch();
 }
 
-bool Replica::is_tick_needed() const { return !changed_streams_.empty() || !lagging_streams_.empty(); }
+bool Replica::is_tick_needed() const {
+  return !changed_streams_.empty() || !lagging_streams_.empty() || tick_ < open_round_end_tick_;
+}
 
 void Replica::mark_changed(Stream& stream, bool is_urgent) {
   if (is_urgent || stream.state.is_bulk || stream.state.is_sealed()) {
@@ -144,8 +148,16 @@ void Replica::handle_message(ConnectionId connection_id, const AdoptRequest& req
 void Replica::handle_message(ConnectionId connection_id, const RoundRequest& request) {
   const Client& client = clients_[connection_id];
   for (const Append& append : request.appends) {
-    if (Stream* stream = find_written_stream(client, append.session_id)) append_batch(*stream, append);
+    Stream* stream = find_written_stream(client, append.session_id);
+    if (stream == nullptr) continue;
+    append_batch(*stream, append);
+    // It must not wait for the open round of another client.
+    if (request.part == RoundPart::kWhole && !stream->state.is_bulk) requested_write_ = LogWrite::kBySize;
   }
+  if (request.part == RoundPart::kPartial && tick_ >= open_round_end_tick_) open_round_end_tick_ = tick_ + 2;
+  if (request.part != RoundPart::kLast) return;
+  open_round_end_tick_ = 0;
+  requested_write_ = LogWrite::kBlocking;
 }
 
 void Replica::append_batch(Stream& stream, const Append& append) {

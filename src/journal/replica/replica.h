@@ -185,6 +185,8 @@ class Replica {
   Incarnations view_{};  // Of the last ViewReply.
   bool is_serving_ = false;
   std::uint64_t tick_ = 0;
+  std::uint64_t open_round_end_tick_ = 0;    // Until then, writes to the log wait for a RoundPart::kLast.
+  std::optional<LogWrite> requested_write_;  // By a round of the current batch.
 
   std::deque<Stream> streams_;  // Parallel to Storage::get_streams.
   boost::unordered_flat_map<std::string, Stream*> streams_by_name_;

@@ -75,6 +75,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
           gossip_backlogs_.erase(id);
           deliver_event(&Replica::handle_disconnect, id);
         });
+    server_->offer_local_socket();
     for (int index = 0; index < kReplicaCount; ++index) {
       if (index == config_.replica_index) continue;
       peers_[index].emplace(

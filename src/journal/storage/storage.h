@@ -61,8 +61,8 @@ class Storage {
   static void write_batch(StoredStream& stream, const RecordBatch& batch);
   // Includes the stream in the next flush_changes.
   void save_stream(StoredStream& stream);
-  // Starts the writes that are due. It may block for a small write to the log.
-  void flush_changes();
+  // Starts the writes that are due. It may block for a write to the log.
+  void flush_changes(LogWrite log_write = LogWrite::kBySize);
   std::size_t get_block_size() const { return limits_.block_size; }
   bool is_backlog_full() const { return std::max(backlog_size_, log_.get_backlog_size()) >= limits_.max_backlog_size; }
 

@@ -9,6 +9,8 @@
 namespace lomond::journal {
 namespace {
 constexpr std::size_t kMaxLogGrowth = 1 << 20;
+// A larger submission neither waits for the rest of its round nor blocks the replica's thread.
+constexpr std::size_t kMaxRoundWriteSize = 1 << 20;
 }  // namespace
 
 void WriteAheadLog::add_update(std::size_t stream_index, const StreamLog& log, std::uint64_t first_index) {
@@ -19,9 +21,11 @@ void WriteAheadLog::add_update(std::size_t stream_index, const StreamLog& log, s
   added_.states.push_back({stream_index, log.state.fence_epoch, log.state.get_position()});
 }
 
-void WriteAheadLog::submit_updates() {
-  if (added_.states.empty()) return;
-  const bool is_blocking = backlog_size_ == 0 && added_.updates.size() <= max_blocking_write_size_;
+void WriteAheadLog::submit_updates(LogWrite log_write) {
+  const bool is_small = added_.updates.size() <= kMaxRoundWriteSize;
+  if (added_.states.empty() || (log_write == LogWrite::kDeferred && is_small)) return;
+  const bool is_blocking = backlog_size_ == 0 && (added_.updates.size() <= max_blocking_write_size_ ||
+                                                  (log_write == LogWrite::kBlocking && is_small));
   std::unique_lock lock(queue_mutex_);
   const bool has_waiting_task = !queued_.states.empty();
   queue_updates();

@@ -16,6 +16,12 @@ struct FlushedState {
   LogPosition position;
 };
 
+enum class LogWrite : std::uint8_t {
+  kBySize,    // An idle log writes a small submission before it returns, which saves two wake-ups.
+  kBlocking,  // It also writes a large one that way, because the client sends nothing urgent meanwhile.
+  kDeferred,  // The updates wait for a later submission.
+};
+
 class WriteAheadLog {
  public:
   using FlushHandler = std::function<void(std::span<const FlushedState>)>;
@@ -26,9 +32,8 @@ class WriteAheadLog {
 
   // Adds the state of `log`, and its records from first_index on, to the next submission.
   void add_update(std::size_t stream_index, const StreamLog& log, std::uint64_t first_index);
-  // Starts a write in the background. An idle log writes a small submission before it returns, which saves two
-  // wake-ups.
-  void submit_updates();
+  // Writes the added updates, in the background unless `log_write` says otherwise.
+  void submit_updates(LogWrite log_write);
   // Later submissions overwrite the other file.
   void switch_file();
 

@@ -1,5 +1,6 @@
 #include "roles/host/machine_relays.h"
 
+#include <sys/prctl.h>
 #include <sys/stat.h>
 
 #include "base/parallel.h"
@@ -10,16 +11,18 @@
 namespace lomond {
 namespace {
 
-// One thread would delay the records of more cores.
-constexpr std::size_t kCoresPerRelay = 16;
+// One thread would delay the records of more cores. In virtual time, a second relay also has a second round in flight.
+constexpr std::size_t kCoresPerWallClockRelay = 16;
+constexpr std::size_t kCoresPerRelay = 32;
 // Of all `live` and `sim` streams of a host's strategies together.
 constexpr std::size_t kTotalTailSize = 256 << 20;
 constexpr std::size_t kMinTailSize = 128 << 10;
 constexpr std::size_t kMaxTailSize = 16 << 20;
 
-std::size_t get_relay_count() {
-  static const std::size_t count = std::max<std::size_t>(get_core_count() / kCoresPerRelay, 1);
-  return count;
+std::size_t get_relay_count(const NodeContext& context) {
+  static const std::size_t core_count = get_core_count();
+  const bool has_wall_clock = context.get_spec().clock == ClockMode::kWall;
+  return std::max<std::size_t>(core_count / (has_wall_clock ? kCoresPerWallClockRelay : kCoresPerRelay), 1);
 }
 
 RelayConfig make_relay_config(const NodeContext& context) {
@@ -39,13 +42,14 @@ RelayConfig make_relay_config(const NodeContext& context) {
 
 void start_machine_relays(NodeContext& context) {
   const Duration delay = context.get_node().path == SessionPath::kLive ? 0 : kRelayTakeoverDelay;
-  for (std::uint32_t index = 0; index < get_relay_count(); ++index) {
+  for (std::uint32_t index = 0; index < get_relay_count(context); ++index) {
     start_thread([&context, delay, name = get_relay_name(context, index)] {
       pthread_setname_np(pthread_self(), "lomond-relay");
       FileDescriptor listener = acquire_relay_name(name, delay);
       context.mark_relay_owner();
       CommitRelay relay(std::move(listener), context.get_tasks(), make_relay_config(context));
       join_service_stage(Stage::kCommit);
+      prctl(PR_SET_TIMERSLACK, kMicrosecond);  // The default would lengthen a round's hold by a quarter.
       for (;;) relay.run_once();
     });
   }
@@ -56,7 +60,7 @@ std::string get_relay_name(const NodeContext& context, std::uint32_t strategy_in
   struct stat node_table{};
   check_system_call(fstat(kNodeTableDescriptor, &node_table), "fstat");
   return fmt::format("lomond-relay-{:x}-{}-{}", context.get_record().run_id, node_table.st_ino,
-                     strategy_index % get_relay_count());
+                     strategy_index % get_relay_count(context));
 }
 
 double read_session_position(const RingHeader& ring, const WorkerPage& page) {

@@ -108,9 +108,9 @@ class Worker {
     if (launch_.has_ticks()) {
       relayed.read_progress = [] { return journal::kRealTimeProgress; };
     } else if (launch_.has_dependent_steps()) {
-      // In half windows, which is the scheduler's unit of slack.
       relayed.read_progress = [this] {
-        return 2 * read_session_position(*ring_.get_data<RingHeader>(), get_page()) / launch_.shape.window_slices;
+        return journal::kProgressPerWindow * read_session_position(*ring_.get_data<RingHeader>(), get_page()) /
+               launch_.shape.window_slices;
       };
     }
     return relayed;

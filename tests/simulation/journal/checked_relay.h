@@ -86,7 +86,6 @@ class CheckedRelay final : RelayEnvironment {
   }
 
   GroupRouter& get_router() override { return router_; }
-  void flush_output() override {}
 
   void publish_commit(MailboxIndex index, const RecordBatch& records, const ChainWriter& /*writer*/) override {
     sessions_.at(index)->oracle.observe_batch(records);

@@ -81,6 +81,33 @@ TEST(RoundsTest, BesideALocalReplicaBothPeersGetEachRoundUnlessOneIsSlow) {
   EXPECT_LT(counts[2], kStepCount / 4);
 }
 
+// The last client has a shared disk. Its rounds are large enough to leave in parts.
+TEST(RoundsTest, RoundsInPartsSurviveTheFailureOfEachReplica) {
+  constexpr std::size_t kSessionCount = 80;
+  constexpr std::uint64_t kSessionStepCount = 30;
+  for (int failed_index = 0; failed_index < 2 * kReplicaCount; ++failed_index) {
+    SCOPED_TRACE(failed_index);
+    RelayScenario scenario;
+    SimulatedRouter router{{&scenario.clients.back()}};
+    CheckedRelay relay(scenario.simulator, router);
+    for (std::size_t index = 0; index < kSessionCount; ++index) {
+      scenario.oracles.push_back({fmt::format("local-{}", index)});
+      relay.add_session(scenario.oracles.back(), {kSessionStepCount, 300 * kMicrosecond, 0, 1e-4 * (index + 1)});
+    }
+    scenario.measure_wait([&] { return scenario.oracles.back().get_length() >= kSessionStepCount / 4; });
+    ReplicaNode& replica = scenario.replicas[failed_index % kReplicaCount];
+    if (failed_index < kReplicaCount) {
+      replica.crash();
+    } else {
+      replica.paused_until = scenario.simulator.get_time() + 3600 * kSecond;
+    }
+    scenario.measure_wait([&] { return relay.get_session_count() == 0; });
+    for (std::size_t index = 1; index <= kSessionCount; ++index)
+      EXPECT_EQ(scenario.oracles[index].get_length(), kSessionStepCount);
+    EXPECT_GT(scenario.clients.back().partial_round_count, 0);
+  }
+}
+
 TEST(RoundsTest, TwoReplicasOfOneMachineCommitOnlyWithTheThird) {
   RelayScenario scenario;
   const Duration separate_duration = scenario.run_sessions(1);

@@ -157,6 +157,7 @@ class ClientNode final : public Node, ClientEnvironment {
   GroupClient group;
   std::function<void()> on_event = [] {};  // Follows each event of `group`.
   std::array<std::size_t, kReplicaCount> round_counts{};
+  std::size_t partial_round_count = 0;
   std::size_t sent_seal_count = 0;
   std::optional<int> local_replica_index;
 
@@ -173,6 +174,7 @@ class ClientNode final : public Node, ClientEnvironment {
   void send_request(int replica_index, const Request& request) override {
     if (const auto* round = std::get_if<RoundRequest>(&request)) {
       ++round_counts[replica_index];
+      partial_round_count += round->part == RoundPart::kPartial ? 1 : 0;
       sent_seal_count += round->appends.size() - std::ranges::count(round->appends, kNoSeal, &Append::seal);
     }
     send_to_replica(replica_index, request);

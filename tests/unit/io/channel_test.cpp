@@ -1,6 +1,8 @@
 #include "io/channel.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 namespace lomond {
 namespace {
@@ -46,6 +48,31 @@ TEST_F(ChannelTest, PassesNoFrameWithoutTheKey) {
 TEST_F(ChannelTest, ClosesOnlyTheChannelOfAMalformedFrame) {
   EXPECT_EQ(request_echo(key, "malformed"), std::nullopt);
   EXPECT_EQ(request_echo(key, "hello"), "hello");
+}
+
+TEST_F(ChannelTest, ClientThatPrefersALocalSocketUsesOneOnlyIfItIsOffered) {
+  const auto count_local_sockets = [] {
+    const std::string table = read_all(open_file("/proc/net/unix", O_RDONLY).get());
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [&](const auto& entry) {
+      struct stat status{};
+      return stat(entry.path().c_str(), &status) == 0 && S_ISSOCK(status.st_mode) &&
+             table.find(fmt::format(" {} @lomond-channel-", status.st_ino)) != std::string::npos;
+    });
+  };
+  for (const bool is_offered : {false, true}) {
+    if (is_offered) server.offer_local_socket();
+    int connect_count = 0;
+    std::string echo;
+    ChannelClient client(
+        loop, [this] { return endpoint; }, key, [&] { ++connect_count; },
+        [&](ByteSpan frame) { echo = decode_value<std::string>(frame); });
+    client.prefer_local_socket();
+    while (connect_count == 0) loop.run_once();
+    client.send_message(std::string("hello"));
+    while (echo.empty()) loop.run_once();
+    EXPECT_EQ(connect_count, 1);
+    EXPECT_EQ(count_local_sockets(), is_offered ? 2 : 0);  // The listener and the accepted socket.
+  }
 }
 
 }  // namespace

@@ -57,6 +57,33 @@ class ReplicaDeathTest : public testing::Test, ReplicaNetwork, TaskRunner {
   Replica replica_{0, 1, storage_, *this};
 };
 
+using ReplicaRoundTest = ReplicaDeathTest;
+
+TEST_F(ReplicaRoundTest, PartialRoundIsFlushedWithItsLastPart) {
+  send_request(RoundRequest{{{kSessionId, 2, get_records(3, 4)}}, RoundPart::kPartial});
+  finish_tasks();
+  EXPECT_EQ(get_stream().flushed_position.length, 3);
+  send_request(RoundRequest{{}, RoundPart::kLast});
+  EXPECT_EQ(get_stream().flushed_position.length, 4);
+}
+
+TEST_F(ReplicaRoundTest, WholeRoundDoesNotWaitForAnOpenOne) {
+  send_request(RoundRequest{{}, RoundPart::kPartial});
+  append_fourth_record();
+  finish_tasks();
+  EXPECT_EQ(get_stream().flushed_position.length, 4);
+}
+
+TEST_F(ReplicaRoundTest, AbandonedRoundIsFlushedAfterTwoTicks) {
+  send_request(RoundRequest{{{kSessionId, 2, get_records(3, 4)}}, RoundPart::kPartial});
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_TRUE(replica_.is_tick_needed());
+    replica_.handle_tick();
+  }
+  finish_tasks();
+  EXPECT_EQ(get_stream().flushed_position.length, 4);
+}
+
 TEST_F(ReplicaDeathTest, ValidAppendPassesAllChecks) {
   append_fourth_record();
   finish_tasks();

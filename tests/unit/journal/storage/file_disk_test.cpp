@@ -58,7 +58,7 @@ class FileDiskTest : public testing::Test {
     WriteAheadLog log(disk, tasks, SIZE_MAX, [](auto) {});
     for (int count = 0; count < 3; ++count) {
       log.add_update(0, StreamLog("a"), 0);
-      log.submit_updates();
+      log.submit_updates(LogWrite::kBySize);
     }
   }
 

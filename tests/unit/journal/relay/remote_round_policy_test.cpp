@@ -1,4 +1,4 @@
-#include "journal/relay/round_policy.h"
+#include "journal/relay/remote_round_policy.h"
 
 #include <gtest/gtest.h>
 
@@ -8,11 +8,11 @@ namespace lomond::journal {
 namespace {
 
 // The leader advances by 1 per step, returns a tenth of the latency after each commit, and has a record in flight.
-class RoundPolicyTest : public testing::TestWithParam<bool> {
+class RemoteRoundPolicyTest : public testing::Test {
  protected:
   static constexpr Duration kLatency = 1000;
 
-  RoundPolicyTest() {
+  RemoteRoundPolicyTest() {
     for (int step = 0; step <= 50; ++step) {
       if (step > 0) commit_records({&leader});
       now += kLatency / 10;
@@ -35,13 +35,13 @@ class RoundPolicyTest : public testing::TestWithParam<bool> {
 
   bool is_round_due() const { return policy.get_send_time() <= now; }
 
-  RoundPolicy policy{GetParam()};
+  RemoteRoundPolicy policy;
   RoundPolicy::Writer leader;
   RoundPolicy::Writer other;
   Timestamp now = kSecond;
 };
 
-TEST_P(RoundPolicyTest, RecordWithSlackJoinsTheLeadersNextRound) {
+TEST_F(RemoteRoundPolicyTest, RecordWithSlackJoinsTheLeadersNextRound) {
   EXPECT_NEAR(policy.get_quiet_period(now).min_progress, 58, 0.1);
   policy.add_record(other, 70, now);
   EXPECT_FALSE(is_round_due());
@@ -52,7 +52,7 @@ TEST_P(RoundPolicyTest, RecordWithSlackJoinsTheLeadersNextRound) {
   EXPECT_EQ(start_round(), 2);
 }
 
-TEST_P(RoundPolicyTest, RecordWithoutSlackStartsARound) {
+TEST_F(RemoteRoundPolicyTest, RecordWithoutSlackStartsARound) {
   for (const double progress : {40.0, 55.0, kRealTimeProgress}) {
     policy.add_record(other, progress, now);
     EXPECT_EQ(start_round(), 1);
@@ -60,14 +60,14 @@ TEST_P(RoundPolicyTest, RecordWithoutSlackStartsARound) {
   }
 }
 
-TEST_P(RoundPolicyTest, StuckOrRemovedLeaderHoldsNoRecordForLong) {
+TEST_F(RemoteRoundPolicyTest, StuckOrRemovedLeaderHoldsNoRecordForLong) {
   policy.add_record(other, std::nan(""), now);
   EXPECT_EQ(policy.get_send_time(), now + 4 * kLatency);
   policy.remove_writer(leader);
   EXPECT_EQ(start_round(), 1);
 }
 
-TEST_P(RoundPolicyTest, NoRecordWaitsForTheTurnOfASlowStrategy) {
+TEST_F(RemoteRoundPolicyTest, NoRecordWaitsForTheTurnOfASlowStrategy) {
   commit_records({&leader});
   now += 2 * kLatency;
   policy.add_record(leader, 51, now);
@@ -77,19 +77,19 @@ TEST_P(RoundPolicyTest, NoRecordWaitsForTheTurnOfASlowStrategy) {
   EXPECT_TRUE(is_round_due());
 }
 
-TEST_P(RoundPolicyTest, LeaderWaitsForTheOthersOnlyToSavePackets) {
+TEST_F(RemoteRoundPolicyTest, LeaderWaitsForTheOthersToSavePackets) {
   commit_records({&leader, &other});
   policy.add_record(other, 70, now);
   policy.add_record(leader, 51, now);
   EXPECT_EQ(start_round(), 2);
   commit_records({&leader, &other});
   policy.add_record(leader, 52, now);
-  EXPECT_EQ(policy.get_send_time(), GetParam() ? now + kLatency / 2 : 0);
+  EXPECT_EQ(policy.get_send_time(), now + kLatency / 2);
   policy.add_record(other, 71, now);
   EXPECT_EQ(start_round(), 2);
 }
 
-TEST_P(RoundPolicyTest, RoundHasFewBackgroundRecords) {
+TEST_F(RemoteRoundPolicyTest, RoundHasFewBackgroundRecords) {
   std::array<RoundPolicy::Writer, 5> replays;
   for (RoundPolicy::Writer& replay : replays) policy.add_record(replay, kBackgroundProgress, now);
   commit_records({&leader});
@@ -97,8 +97,6 @@ TEST_P(RoundPolicyTest, RoundHasFewBackgroundRecords) {
   EXPECT_EQ(start_round(), 3);
   EXPECT_FALSE(is_round_due());
 }
-
-INSTANTIATE_TEST_SUITE_P(SavesPackets, RoundPolicyTest, testing::Bool());
 
 }  // namespace
 }  // namespace lomond::journal

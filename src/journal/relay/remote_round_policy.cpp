@@ -1,7 +1,6 @@
-#include "journal/relay/round_policy.h"
+#include "journal/relay/remote_round_policy.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace lomond::journal {
@@ -14,29 +13,22 @@ constexpr double kSmoothedStepCount = 8;
 constexpr int kMaxCommitWait = 4;
 // A hold lasts at most the commit latency divided by this.
 constexpr int kLatencyPerHold = 2;
-// Such a record has about 32 KiB, which the steps in its round must wait for.
-constexpr std::size_t kMaxBackgroundRecordCount = 2;
 
 }  // namespace
 
-void RoundPolicy::add_record(Writer& writer, double progress, Timestamp now) {
+void RemoteRoundPolicy::add_record(Writer& writer, double progress, Timestamp now) {
   end_turn(writer);
-  const Writer previous = writer;
-  writer.progress = std::isfinite(progress) ? progress : kBackgroundProgress;
-  if (previous.has_steps() && writer.has_steps()) {
-    writer.step_size += (std::max(progress - previous.progress, 0.0) - writer.step_size) / kSmoothedStepCount;
-  }
-  writer.turn_duration = now - writer.commit_time;
+  writer.update_progress(progress, kSmoothedStepCount, now);
   waiting_writers_.push_back(&writer);
   min_progress_ = std::min(min_progress_, writer.progress);
 }
 
-void RoundPolicy::end_turn(Writer& writer) {
+void RemoteRoundPolicy::end_turn(Writer& writer) {
   if (std::exchange(writer.hold_number, 0) == hold_number_) --held_writer_count_;
   std::erase_if(leaders_, [&](const Leader& leader) { return leader.writer == &writer; });
 }
 
-Timestamp RoundPolicy::get_send_time() const {
+Timestamp RemoteRoundPolicy::get_send_time() const {
   if (waiting_writers_.empty()) return kNever;
   if (min_progress_ == kRealTimeProgress) return 0;
   Timestamp time = held_writer_count_ > 0 ? hold_deadline_ : 0;
@@ -46,7 +38,7 @@ Timestamp RoundPolicy::get_send_time() const {
   return time;
 }
 
-void RoundPolicy::start_round(std::vector<Writer*>& writers, Timestamp now, Duration commit_latency) {
+RoundPart RemoteRoundPolicy::start_round(std::vector<Writer*>& writers, Timestamp now, Duration commit_latency) {
   writers.clear();
   std::size_t background_count = 0;
   std::erase_if(waiting_writers_, [&](Writer* writer) {
@@ -57,13 +49,14 @@ void RoundPolicy::start_round(std::vector<Writer*>& writers, Timestamp now, Dura
   update_min_progress();
   std::erase_if(leaders_, [now](const Leader& leader) { return leader.deadline <= now; });
   const Writer* leader = std::ranges::min(writers, {}, &Writer::progress);
-  if (leader->progress == kRealTimeProgress) return;
+  if (leader->progress == kRealTimeProgress) return RoundPart::kWhole;
   leaders_.push_back(
       {leader, leader->progress + kMinSlackStepCount * leader->step_size, now + kMaxCommitWait * commit_latency});
+  return RoundPart::kWhole;
 }
 
 // A writer's next turn is expected to be as long as its last one.
-void RoundPolicy::handle_commit(Writer& writer, Timestamp now, Duration commit_latency) {
+void RemoteRoundPolicy::handle_commit(Writer& writer, Timestamp now, Duration commit_latency) {
   writer.commit_time = now;
   const auto returns_within = [&](Duration duration) { return writer.has_steps() && writer.turn_duration <= duration; };
   if (const auto leader = std::ranges::find(leaders_, &writer, &Leader::writer); leader != leaders_.end()) {
@@ -71,7 +64,7 @@ void RoundPolicy::handle_commit(Writer& writer, Timestamp now, Duration commit_l
     leader->is_committed = true;
   }
   const Duration hold_duration = commit_latency / kLatencyPerHold;
-  if (!saves_packets_ || !returns_within(hold_duration)) return;
+  if (!returns_within(hold_duration)) return;
   if (held_writer_count_ == 0 || hold_deadline_ <= now) {
     ++hold_number_;
     held_writer_count_ = 0;
@@ -81,18 +74,18 @@ void RoundPolicy::handle_commit(Writer& writer, Timestamp now, Duration commit_l
   ++held_writer_count_;
 }
 
-void RoundPolicy::remove_writer(Writer& writer) {
+void RemoteRoundPolicy::remove_writer(Writer& writer) {
   end_turn(writer);
   std::erase(waiting_writers_, &writer);
   update_min_progress();
 }
 
-void RoundPolicy::update_min_progress() {
+void RemoteRoundPolicy::update_min_progress() {
   min_progress_ = kBackgroundProgress;
   for (const Writer* writer : waiting_writers_) min_progress_ = std::min(min_progress_, writer->progress);
 }
 
-RoundPolicy::QuietPeriod RoundPolicy::get_quiet_period(Timestamp now) const {
+RoundPolicy::QuietPeriod RemoteRoundPolicy::get_quiet_period(Timestamp now) const {
   QuietPeriod period;
   for (const Leader& leader : leaders_) {
     if (leader.is_committed || leader.deadline <= now) continue;
