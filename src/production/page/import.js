@@ -50,7 +50,7 @@ function createLoginSections(login) {
     createHtml("div", { class: "wide title" }, createHtml("h2", {}, login.name)),
     createDifferenceSection(login),
     createSection("", "Filled shares", createSideLabels(["production ", "sim"]), login.share_series.length > 0
-      ? drawStepChart(series, 0, { time: login.first_differences[0]?.timestamp ?? 0, label: "first difference" }) : "No order filled."),
+      ? drawStepChart(series, 0, { time: login.first_differences[0]?.timestamp ?? 0, label: "first difference" }, {}) : "No order filled."),
     createSection("", "Session", login.protocol, createTable(null, [
       ["Connections", login.connection_count], ["Order messages", login.order_message_count], ["Reports", login.report_count],
       ["Resent order messages", login.repeated_order_message_count], ["Repeated reports", login.repeated_report_count],
