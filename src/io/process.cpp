@@ -198,6 +198,12 @@ FileDescriptor watch_signals(EventLoop& loop, std::initializer_list<int> signals
   return result;
 }
 
+std::size_t get_max_descriptor_count() {
+  rlimit limit{};
+  check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  return limit.rlim_max;
+}
+
 void raise_descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

@@ -113,5 +113,7 @@ sigset_t block_signals(std::initializer_list<int> signals);
 FileDescriptor watch_signals(EventLoop& loop, std::initializer_list<int> signals, EventLoop::Callback on_signal);
 
 void raise_descriptor_limit();
+// Returns the hard limit on open files.
+std::size_t get_max_descriptor_count();
 
 }  // namespace lomond

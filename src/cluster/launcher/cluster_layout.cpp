@@ -5,7 +5,9 @@
 #include "cluster/launcher/cluster_file_change.h"
 #include "cluster/launcher/fault_schedule.h"
 #include "cluster/launcher/preflight/remote_tape.h"
+#include "cluster/placement/descriptor_limit.h"
 #include "cluster/placement/layout_planner.h"
+#include "io/process.h"
 #include "runtime/stream/session_reader.h"
 #include "telemetry/run_status.h"
 
@@ -13,7 +15,9 @@ namespace lomond {
 namespace {
 
 ClusterLayout prepare_local_layout(RunSpec& spec, RunKind kind) {
+  const bool has_default_hosts = spec.cluster.hosts == 0;
   apply_default_shape(spec);
+  if (kind == RunKind::kParity) fit_hosts_to_descriptor_limit(spec, has_default_hosts, get_max_descriptor_count());
   assign_journal_groups(spec);
   ClusterLayout layout{{generate_key(), false, 0, {{"localhost"}}}, build_topology(spec, kind), {}};
   layout.placement.resize(layout.topology.size());

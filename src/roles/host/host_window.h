@@ -27,6 +27,8 @@ class HostWindow {
   // Returns the bytes of slices beyond which it builds only what its workers need. The rest of the ring's budget lets a
   // trailing window open.
   std::size_t get_max_size() const { return ring_.get_memory_budget() / 4 * 3; }
+  // Of the last published slice.
+  std::size_t get_slice_size() const { return slice_size_; }
   // Returns whether the next slice waits for the workers.
   bool is_full();
 
@@ -78,6 +80,7 @@ class HostWindow {
   const WindowIndex index_;
   const std::vector<SessionAssignment> sessions_;
   const bool has_ticks_;
+  std::atomic<std::size_t> slice_size_ = 0;
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable demand_changed_;
   bool is_throttled_;
@@ -87,8 +90,7 @@ class HostWindow {
   SliceProgress finished_;  // Of the last slice that all its sessions have released.
   Timestamp reported_end_time_ = 0;
   SliceIndex next_slice_ = 0;
-  std::size_t slice_size_ = 0;  // Of the last published slice.
-  bool has_books_ = false;      // wait_for_first_slice has chosen where to restore them.
+  bool has_books_ = false;  // wait_for_first_slice has chosen where to restore them.
   bool is_full_ = false;
   SliceDemand tick_demand_;  // Of the last released tick.
 };

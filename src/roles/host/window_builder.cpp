@@ -33,6 +33,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   explicit WindowBuilder(WindowBuilderConfig config) : config_(std::move(config)) {}
 
   void start_shards() {
+    pthread_setname_np(pthread_self(), "lomond-books");
     if (has_ticks_) {
       config_.ring.reserve_memory(shard_count_ * kReservedTickMemorySize);
     } else {

@@ -10,6 +10,8 @@ constexpr std::uint32_t kSamplesPerPeriod = 80;
 constexpr std::uint32_t kMinFullSampleCount = kSamplesPerPeriod * 3 / 4;
 // The last trailing window has the instruments of all sessions, so that it can take every further lagging one.
 constexpr WindowIndex kSharedWindow = kMaxWindowCount - 1;
+// The least memory of a trailing window with all the instruments of its parent, in slices. Half of it is for books.
+constexpr std::size_t kTrailingWindowSliceCount = 4;
 
 }  // namespace
 
@@ -26,7 +28,13 @@ WindowSet::WindowSet(EventLoop& loop, NodeContext& context, RingWriter& ring, Ho
   if (has_ticks_) tick_waker_.emplace(window.get_slice_signal(), context.get_node().sessions.size());
   start_window_builder(
       {context, ring, feed, slots_[kMainWindow].window, std::nullopt, [this] { handle_main_advance(); }});
-  if (context.get_clock_policy().has_trailing_windows()) sample_timer_.schedule_periodic(kActivitySampleInterval);
+  // A single strategy can hold back only other hosts.
+  const std::vector<SessionAssignment>& sessions = context.get_node().sessions;
+  const bool is_alone =
+      std::ranges::adjacent_find(sessions, std::not_equal_to(), &SessionAssignment::strategy_index) == sessions.end() &&
+      (are_hosts_independent(context) || !context.get_node().holds_window);
+  if (context.get_clock_policy().has_trailing_windows() && !is_alone)
+    sample_timer_.schedule_periodic(kActivitySampleInterval);
 }
 
 std::optional<WindowIndex> WindowSet::find_free_index() const {
@@ -102,7 +110,9 @@ void WindowSet::split_window(WindowIndex index, std::span<const SessionActivity>
   const bool is_peer_waiting = index == kMainWindow && 2 * peer_wait_count_ >= kSamplesPerPeriod;
   const std::set<std::uint32_t> strategies =
       slots_[index].lag_policy.select_strategies(activity, is_peer_waiting, context_.get_spec().cluster.hosts);
-  if (ring_.get_used_size() <= ring_.get_memory_budget()) move_to_trailing_window(index, strategies);
+  if (strategies.empty()) return;
+  const std::size_t added_size = kTrailingWindowSliceCount * slots_[index].window->get_slice_size();
+  if (ring_.get_used_size() + added_size <= ring_.get_memory_budget()) move_to_trailing_window(index, strategies);
 }
 
 // A session with a long delay needs many slices at once. In the main window, each has the books of all strategies.

@@ -235,3 +235,15 @@ def test_strategy_that_closes_and_reuses_descriptors_is_halted_alone(tmp_path, t
     [halt] = [strategy["live"]["halt"] for strategy in summary["strategies"] if strategy["name"] == "closing"]
     assert halt["cause"] == "worker_failure" and "stop_reason" not in summary["run"]
     assert read_verdicts(directory)["correct"] == ("identical", "identical")
+
+
+@pytest.mark.parametrize("max_open_files, expected_status", [(512, 0), (256, 2)])
+def test_run_fits_the_limit_on_open_files_or_is_refused(tmp_path, tape, max_open_files, expected_status):
+    """One `replay` host would need about 600."""
+    spec, output_directory = write_spec(tmp_path, tape, f"""
+        environment.live.report_delay = "1ms"
+        strategy = [{{ type = "twap", symbols = ["S0001"], seeds = {list(range(24))} }}]""")
+    launcher = start_program("run", spec, "--output", output_directory,
+                             prefix=("prlimit", f"--nofile={max_open_files}"))
+    assert ("raise `ulimit -Hn`" in finish_program(launcher, expected_status).stderr) == (expected_status == 2)
+    assert not any("Too many open files" in path.read_text() for path in output_directory.glob("logs/*.log"))
