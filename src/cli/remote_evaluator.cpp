@@ -49,6 +49,16 @@ bool RemoteEvaluator::is_feed_intact(const RunReader& run) {
   return is_feed_intact_;
 }
 
+MachineSpec RemoteEvaluator::find_machine(const std::string& name) const {
+  std::vector<MachineSpec> machines = cluster_.machines;
+  // The machine may have been added during the run.
+  if (std::ranges::count(machines, name, &MachineSpec::name) == 0)
+    machines = load_cluster_file(archive_.get_record().cluster_file).machines;
+  const auto machine = std::ranges::find(machines, name, &MachineSpec::name);
+  if (machine == machines.end()) throw Error("machine {} is no longer in the cluster file", name);
+  return *machine;
+}
+
 StrategyResult RemoteEvaluator::run_task(const std::string& machine_name, std::size_t strategy_index,
                                          const RunContents& contents, bool is_feed_checked) {
   std::call_once(journal_flag_, [this] { journal_.emplace(archive_); });
@@ -61,7 +71,7 @@ StrategyResult RemoteEvaluator::run_task(const std::string& machine_name, std::s
                          .timeouts = {record.spec.cluster.failure_timeout, kThirdReplicaTimeout},
                          .groups = record.spec.cluster.get_stream_groups()};
   if (previous_ != nullptr) request.previous = previous_->select_strategy(request.strategy.sim.strategy.name);
-  const MachineSpec& machine = *std::ranges::find(cluster_.machines, machine_name, &MachineSpec::name);
+  const MachineSpec machine = find_machine(machine_name);
   journal_->wait_for_groups();
   for (;;) {
     // The task does not learn that a server has started or failed since, so each such change restarts it.

@@ -19,6 +19,7 @@ class RemoteEvaluator {
   StrategyResult evaluate_on_machine(const std::string& machine_name, std::size_t strategy_index, const RunReader& run);
 
  private:
+  MachineSpec find_machine(const std::string& name) const;
   bool is_feed_intact(const RunReader& run);
   StrategyResult run_task(const std::string& machine_name, std::size_t strategy_index, const RunContents& contents,
                           bool is_feed_checked);

@@ -38,9 +38,12 @@ std::uint64_t read_last_frontier(RecordSource& source) {
 SessionEnd run_session(const SessionSetup& setup, JournalStore& store, SliceSource& slices, SessionDriver& driver,
                        CallMonitor& monitor) {
   Session session(setup, store, driver, monitor);
-  if (const auto end = session.read_end()) return *end;
+  const bool is_follower = setup.handover != nullptr && setup.handover->is_follower();
+  if (!is_follower) session.open_stream();
+  if (const auto end = is_follower ? session.follow_stream(slices) : session.read_end()) return *end;
   try {
-    session.start_or_recover(slices);
+    if (!is_follower) session.start_or_recover(slices);
+    session.collect_outputs();
     driver.drive_session();
     return session.finish_session();
   } catch (const InputHaltError& error) {
@@ -51,18 +54,59 @@ SessionEnd run_session(const SessionSetup& setup, JournalStore& store, SliceSour
 }
 
 Session::Session(const SessionSetup& setup, JournalStore& store, SessionDriver& driver, CallMonitor& monitor)
-    : setup_(setup),
-      store_(store),
-      driver_(driver),
-      monitor_(monitor),
-      sink_(store.open_sink(setup.stream, StreamClass::kDependent)),
-      writer_(*sink_) {
-  if (sink_->get_record_count() == 0) sink_->append_record(encode_session_header(setup.header));
-  if (setup.staged_record == nullptr) return;
-  if (const ByteSpan record = setup.staged_record->find_record(sink_->get_record_count()); !record.empty()) {
+    : setup_(setup), store_(store), driver_(driver), monitor_(monitor) {}
+
+void Session::open_stream() {
+  sink_ = store_.open_sink(setup_.stream, StreamClass::kDependent);
+  writer_.emplace(*sink_);
+  if (sink_->get_record_count() == 0) sink_->append_record(encode_session_header(setup_.header));
+  if (setup_.staged_record == nullptr) return;
+  if (const ByteSpan record = setup_.staged_record->find_record(sink_->get_record_count()); !record.empty()) {
     sink_->append_record(record);
     sink_->wait_for_commit();
   }
+}
+
+// It restores no checkpoint, so that a defect in on_load cannot change a session that was running well.
+std::optional<SessionEnd> Session::follow_stream(SliceSource& slices) {
+  const ScopedActivity activity(Activity::kRecovery);
+  is_recovering_ = true;
+  runner_.emplace(setup_.header, construct_strategy(setup_.create_strategy, monitor_), monitor_);
+  start_strategy(slices);
+  FollowerSource source(store_, setup_.stream, *setup_.handover);
+  SessionReader reader(source);
+  try {
+    if (auto end = recover_entries(reader)) return end;
+  } catch (const HaltError&) {
+    // The last record has the outputs of on_stop, or those before a halt, which no recovery reproduces.
+    source.stop_waiting();
+    const SessionEntry* entry = reader.read_entry();
+    while (entry != nullptr && !std::holds_alternative<SessionEnd>(*entry)) entry = reader.read_entry();
+    if (entry == nullptr) throw;
+    store_.open_source(setup_.stream, source.get_record_count(), ReadMode::kFollow)->verify_remaining_records();
+    return std::get<SessionEnd>(*entry);
+  }
+  open_stream();
+  // After a fault, the previous writer may have continued. The next process then recovers as usual.
+  if (sink_->get_record_count() != source.get_record_count()) {
+    throw Error("{} has {} records at the handover; expected {}", setup_.stream, sink_->get_record_count(),
+                source.get_record_count());
+  }
+  read_last_checkpoint();  // For recomputed_from_event_.
+  return std::nullopt;
+}
+
+void Session::pause_for_handover() {
+  append_record();
+  sink_->wait_for_commit();
+  const ScopedActivity activity(Activity::kRecovery);
+  setup_.handover->pause_session(sink_->get_record_count());
+}
+
+void Session::start_strategy(SliceSource& slices) {
+  queue_.emplace(setup_.header, slices, QueuePosition{});
+  driver_.attach_session(*this);
+  runner_->start_strategy();
 }
 
 std::optional<SessionEnd> Session::read_end() {
@@ -89,23 +133,23 @@ void Session::start_or_recover(SliceSource& slices) {
   const bool is_stale = !checkpoint.empty() && !is_checkpoint_covered(checkpoint);
   if (is_stale) checkpoint.clear();
   const std::uint64_t first_record_index = checkpoint.empty() ? 1 : restore_checkpoint(slices, checkpoint);
-  if (!queue_) {
-    queue_.emplace(setup_.header, slices, QueuePosition{});
-    driver_.attach_session(*this);
-    runner_->start_strategy();
-  }
+  if (!queue_) start_strategy(slices);
   // A takeover at the first checkpoint would become part of the recorded delays.
   if (!checkpoint_sink_ && setup_.checkpoint_slices > 0 && setup_.header.config.clock == ClockMode::kWall) {
     checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
   }
-  if (is_recovering_) recover_records(first_record_index);
+  if (is_recovering_) {
+    const auto source = store_.open_source(setup_.stream, first_record_index, ReadMode::kCommitted);
+    SessionReader reader(*source);
+    recover_entries(reader);
+    ++get_counter("sessions_recovered");
+  }
   if (is_stale || (setup_.may_have_lost_records && input_count_ < recomputed_from_event_.value_or(UINT64_MAX))) {
     // The new records may have other boundaries, so a stale checkpoint must be replaced before the stream reaches it.
     recomputed_from_event_ = std::min(input_count_, recomputed_from_event_.value_or(UINT64_MAX));
     if (!is_bug_planted("keep_stale_checkpoint")) append_checkpoint(checkpoint);
     checkpoint_sink_->wait_for_commit();
   }
-  collect_outputs();
 }
 
 // Returns its encoding, which is empty if there is none.
@@ -154,13 +198,15 @@ std::uint64_t Session::restore_checkpoint(SliceSource& slices, ByteSpan encoding
   return checkpoint.record_count;
 }
 
-void Session::recover_records(std::uint64_t first_record_index) {
-  const auto source = store_.open_source(setup_.stream, first_record_index, ReadMode::kCommitted);
-  SessionReader reader(*source);
+// Returns the session's end if the stream has one.
+std::optional<SessionEnd> Session::recover_entries(SessionReader& reader) {
+  std::optional<SessionEnd> end;
   std::optional<FrontierDigest> digest;
   while (const SessionEntry* entry = reader.read_entry()) {
     queue_->add_entry(*entry);
-    if (const auto* output = std::get_if<Output>(entry)) {
+    if (const auto* session_end = std::get_if<SessionEnd>(entry)) {
+      end = *session_end;
+    } else if (const auto* output = std::get_if<Output>(entry)) {
       expected_outputs_.push_back(*output);
     } else if (const auto* frontier_digest = std::get_if<FrontierDigest>(entry)) {
       digest = *frontier_digest;
@@ -170,7 +216,7 @@ void Session::recover_records(std::uint64_t first_record_index) {
     driver_.recover_entry(*entry);
   }
   is_recovering_ = false;
-  ++get_counter("sessions_recovered");
+  return end;
 }
 
 // Other outputs prove nondeterminism only if the inputs were the same.
@@ -199,13 +245,13 @@ void Session::recover_inputs(std::uint64_t frontier, std::optional<FrontierDiges
 }
 
 void Session::add_entry(const SessionEntry& entry) {
-  writer_.write_entry(entry);
+  writer_->write_entry(entry);
   queue_->add_entry(entry);
   has_unsaved_inputs_ = setup_.wait_for_commits;
 }
 
 void Session::add_saved_report(const ReportInput& report) {
-  writer_.write_entry(report);
+  writer_->write_entry(report);
   queue_->add_report(report);
   has_unstaged_inputs_ = true;
 }
@@ -242,6 +288,7 @@ bool Session::deliver_feed_run(Timestamp barrier, std::uint64_t input_limit) {
 DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t input_limit) {
   const std::vector<Output>& outputs = runner_->get_context().get_outputs();
   while (input_count_ < input_limit) {
+    if (setup_.handover != nullptr && !is_recovering_ && setup_.handover->is_pause_requested()) pause_for_handover();
     bool has_delivered_report = false;
     if (!deliver_feed_run(barrier, input_limit)) {
       const Input* input =
@@ -265,9 +312,9 @@ DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t inpu
       check_recovered_outputs();
     } else if (!outputs.empty() || input_count_ % kMarkInterval == 0) {
       collect_outputs();
-      if (input_count_ % kMarkInterval == 0) writer_.write_entry(make_mark());
+      if (input_count_ % kMarkInterval == 0) writer_->write_entry(make_mark());
       if (has_delivered_report) stage_record(queue_->get_report_count());
-      if (writer_.is_record_full()) append_record();
+      if (writer_->is_record_full()) append_record();
       return DeliveryStop::kOutputs;
     } else if (has_delivered_report) {
       stage_record(queue_->get_report_count());
@@ -304,7 +351,7 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
   if (!runner_state) return;
   // A checkpoint must never refer to records that a crash can lose.
   append_record();
-  writer_.reset_context();
+  writer_->reset_context();
   sink_->wait_for_commit();
   const auto& reports = queue_->get_pending_reports();
   const Checkpoint checkpoint{sink_->get_record_count(),
@@ -322,15 +369,15 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
 void Session::append_record() {
   const bool has_unsaved_report = unsaved_input_ != nullptr && unsaved_input_->source == InputSource::kReport;
   if (has_unsaved_report || !queue_->get_pending_reports().empty())
-    writer_.write_entry(DeliveredReports{queue_->get_report_count() - (has_unsaved_report ? 1 : 0)});
-  writer_.append_record(input_count_, input_digest_);
+    writer_->write_entry(DeliveredReports{queue_->get_report_count() - (has_unsaved_report ? 1 : 0)});
+  writer_->append_record(input_count_, input_digest_);
 }
 
 // It also follows each report's callback, so that a halt in recovery counts every report that the strategy has handled.
 void Session::stage_record(std::uint64_t delivered_report_count) {
   has_unstaged_inputs_ = false;
   if (setup_.staged_record == nullptr) return;
-  writer_.stage_record(*setup_.staged_record, {delivered_report_count}, input_count_, input_digest_);
+  writer_->stage_record(*setup_.staged_record, {delivered_report_count}, input_count_, input_digest_);
 }
 
 void Session::collect_outputs() {
@@ -348,7 +395,7 @@ void Session::collect_outputs() {
     }
     digest_output(output);
     const SessionEntry entry = std::move(output);
-    writer_.write_entry(entry);
+    writer_->write_entry(entry);
     queue_->add_entry(entry);
   }
   outputs.clear();
@@ -357,7 +404,7 @@ void Session::collect_outputs() {
 void Session::write_delivered_reports(Timestamp output_time) {
   const auto& reports = queue_->get_pending_reports();
   if (!reports.empty() && reports.front().get_delivery_time() <= output_time)
-    writer_.write_entry(DeliveredReports{queue_->get_report_count()});
+    writer_->write_entry(DeliveredReports{queue_->get_report_count()});
 }
 
 void Session::digest_output(const Output& output) { output_digest_ = mix_bits(output_digest_ ^ hash_output(output)); }
@@ -392,8 +439,8 @@ SessionEnd Session::finish_session() {
                        feed_checksums_.list_checksums(true),
                        recomputed_from_event_};
   // One record holds the outputs of on_stop and the end, so recovery never meets the former alone.
-  writer_.write_frontier(input_count_, input_digest_);
-  writer_.seal_session(end);
+  writer_->write_frontier(input_count_, input_digest_);
+  writer_->seal_session(end);
   return end;
 }
 
@@ -416,9 +463,9 @@ SessionEnd Session::halt_session(HaltCause cause, const std::string& reason, boo
     end.mark = {{.input_count = input_count_}, input_digest_};
     if (runner_) end.mark.position.time = runner_->get_context().get_delivery_time();
     if (queue_) end.halt->report_count = queue_->get_report_count();
-    writer_.write_frontier(input_count_, input_digest_);
+    writer_->write_frontier(input_count_, input_digest_);
   }
-  writer_.seal_session(end);
+  writer_->seal_session(end);
   return end;
 }
 

@@ -7,6 +7,7 @@
 #include "runtime/delivery/feed_checksums.h"
 #include "runtime/delivery/input_queue.h"
 #include "runtime/strategy/strategy_runner.h"
+#include "runtime/stream/handover.h"
 #include "runtime/stream/session_writer.h"
 #include "runtime/stream/state_store.h"
 
@@ -38,10 +39,12 @@ struct SessionSetup {
   bool wait_for_commits = true;
   std::uint32_t checkpoint_slices = 0;    // Slices between checkpoints of the strategy; 0 for none.
   StagedRecord* staged_record = nullptr;  // Requires wait_for_commits.
+  SessionHandover* handover = nullptr;    // Likewise.
   bool may_have_lost_records = false;  // The journal has lost copies, so what follows the stream's end is recomputed.
 };
 
-// Runs or resumes the session to its end or halt, and seals its stream.
+// Runs or resumes the session to its end or halt, and seals its stream. A follower that does not reproduce the stream
+// throws HaltError, and writes nothing.
 SessionEnd run_session(const SessionSetup& setup, JournalStore& store, SliceSource& slices, SessionDriver& driver,
                        CallMonitor& monitor);
 
@@ -77,13 +80,17 @@ class Session {
 
   Session(const SessionSetup& setup, JournalStore& store, SessionDriver& driver, CallMonitor& monitor);
 
+  void open_stream();
   std::optional<SessionEnd> read_end();
+  std::optional<SessionEnd> follow_stream(SliceSource& slices);
+  void pause_for_handover();
+  void start_strategy(SliceSource& slices);
   void start_or_recover(SliceSource& slices);
   Bytes read_last_checkpoint();
   bool is_checkpoint_covered(ByteSpan encoding);
   std::uint64_t restore_checkpoint(SliceSource& slices, ByteSpan encoding);
   void append_checkpoint(ByteSpan encoding);
-  void recover_records(std::uint64_t first_record_index);
+  std::optional<SessionEnd> recover_entries(SessionReader& reader);
   void recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest);
   bool deliver_feed_run(Timestamp barrier, std::uint64_t input_limit);
   void append_record();
@@ -102,7 +109,7 @@ class Session {
   CallMonitor& monitor_;
   std::unique_ptr<RecordSink> sink_;
   std::unique_ptr<RecordSink> checkpoint_sink_;
-  SessionWriter writer_;
+  std::optional<SessionWriter> writer_;  // A follower has no sink yet.
   StateStore states_{store_, setup_.stream};
   std::optional<InputQueue> queue_;
   std::optional<StrategyRunner> runner_;

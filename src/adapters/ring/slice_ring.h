@@ -71,6 +71,10 @@ struct WorkerPage {
   std::atomic<WindowIndex> window_index;
   std::atomic<std::uint32_t> move_count;
   CheckedWord is_ready;
+  // The host sets a SessionMode. The worker answers with a HandoverState, after it has set the record count.
+  CheckedWord session_mode;
+  CheckedWord handover_state;
+  CheckedWord handover_record_count;
   CallMonitor monitor;
 };
 

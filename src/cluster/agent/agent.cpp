@@ -49,6 +49,16 @@ class Agent {
     expiry_timer_.schedule_periodic(kSecond);
   }
 
+  void begin_leaving() {
+    is_leaving_ = true;
+    for (auto& [run_id, launch] : launches_) launch.get_member().begin_leaving();
+  }
+
+  bool has_left() const {
+    return is_leaving_ &&
+           std::ranges::all_of(launches_, [](const auto& entry) { return entry.second.get_member().may_exit(); });
+  }
+
  private:
   using ChannelId = ChannelServer::ChannelId;
 
@@ -146,6 +156,7 @@ class Agent {
     const Path directory = get_run_directory(run_id);
     if (const std::string& name = request.plan.setup.machines.at(request.machine).name; name != name_)
       throw Error("its address leads to `lomond node --name {}`; expected {}", name_, name);
+    if (is_leaving_) throw Error("it has got SIGTERM");
     if (request.plan.number <= get_last_closed_launch(run_id) || request.plan.number < read_joined_launch(directory))
       throw Error("launch {} of the run has ended", request.plan.number);
     if (JoinedLaunch* launch = find_launch(run_id);
@@ -270,6 +281,7 @@ class Agent {
   Endpoint endpoint_;
   Path data_directory_;
   const std::uint32_t core_count_ = get_core_count();
+  bool is_leaving_ = false;
   std::map<ChannelId, Reader> readers_;
   std::map<ChannelId, LaunchWatcher> watchers_;
   std::map<std::uint64_t, JoinedLaunch> launches_;  // By run.
@@ -294,11 +306,18 @@ void run_agent(const ClusterFile& cluster, const std::string& machine_name, cons
   std::filesystem::create_directories(data_directory);
   EventLoop loop;
   bool is_stopping = false;
-  const FileDescriptor signals = watch_signals(loop, {SIGINT, SIGTERM}, [&] { is_stopping = true; });
+  std::optional<Agent> agent;
+  Timer leaving_deadline(loop, [&] { is_stopping = true; });
+  const FileDescriptor interrupts = watch_signals(loop, {SIGINT}, [&] { is_stopping = true; });
+  const FileDescriptor terminations = watch_signals(loop, {SIGTERM}, [&] {
+    is_stopping = leaving_deadline.is_scheduled();
+    leaving_deadline.schedule_once(kMaxLeavingDuration);
+    agent->begin_leaving();
+  });
   const Endpoint endpoint = resolve_listening_endpoint(cluster, *machine);
-  Agent agent(loop, cluster.secret, machine_name, endpoint, std::filesystem::absolute(data_directory));
+  agent.emplace(loop, cluster.secret, machine_name, endpoint, std::filesystem::absolute(data_directory));
   log_info("listening on {}", format_endpoint(endpoint));
-  while (!is_stopping) loop.run_once();
+  while (!is_stopping && !agent->has_left()) loop.run_once();
 }
 
 }  // namespace lomond

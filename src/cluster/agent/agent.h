@@ -136,7 +136,7 @@ void send_agent_reply(Channel& channel, const AgentReply& reply);
 AgentRequest decode_agent_request(ByteSpan frame);
 AgentReply decode_agent_reply(ByteSpan frame);
 
-// Returns after SIGINT or SIGTERM.
+// Returns after SIGINT. After SIGTERM, it first hands its work over to other machines, unless a second one follows.
 void run_agent(const ClusterFile& cluster, const std::string& machine_name, const Path& data_directory);
 
 }  // namespace lomond

@@ -20,7 +20,7 @@ Duration sum_cpu_time(const CounterTotals& counters) {
 
 }  // namespace
 
-LaunchMember::LaunchMember(EventLoop& loop, const LaunchPlan& plan, MachineIndex machine, const SecretKey& key,
+LaunchMember::LaunchMember(EventLoop& loop, LaunchPlan& plan, MachineIndex machine, const SecretKey& key,
                            const Path& directory, Endpoint first_endpoint, Handlers handlers)
     : plan_(plan),
       machine_(machine),
@@ -52,6 +52,11 @@ void LaunchMember::handle_command(const LaunchCommand& command) {
                         [&](const InjectFault& fault) {
                           if (!is_stopping_) supervisor_.inject_fault(fault);
                         },
+                        [&](const MembershipChange& change) {
+                          if (change.launch != plan_.number) return;
+                          membership_change_ = change;
+                          peer_.report_health();
+                        },
                         [&](const StopLaunch& stop) {
                           if (stop.number != plan_.number) return;
                           stop_nodes();
@@ -63,6 +68,19 @@ void LaunchMember::handle_command(const LaunchCommand& command) {
 void LaunchMember::handle_message(MachineIndex sender, const PeerMessage& message) {
   advance_peer();
   peer_.handle_message(sender, message);
+}
+
+void LaunchMember::begin_leaving() {
+  is_leaving_ = true;
+  health_timer_.schedule_once(0);
+}
+
+bool LaunchMember::may_exit() const {
+  if (is_stopping_) return has_stopped_;
+  const Configuration& configuration = peer_.get_configuration();
+  return configuration.version == 0 || configuration.machines[machine_].may_exit ||
+         configuration.machines[machine_].exclusion == Exclusion::kCutOff ||
+         peer_.get_controller_silence() > 2 * plan_.setup.timeouts.get_silence_timeout();
 }
 
 MachineProgress LaunchMember::collect_progress(Cursor& cursor) const {
@@ -128,9 +146,11 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
     }
   }
   std::vector<NodeIndex> startable_nodes;
+  std::vector<bool> is_window_holder;
   const std::size_t replica_count = count_replicas(plan_.setup);
   for (NodeIndex index = 0; index < configuration.nodes.size(); ++index) {
     const NodeAssignment& node = configuration.nodes[index];
+    is_window_holder.push_back(configuration.is_window_holder(plan_.setup, index));
     // A replica's former address goes at once, so that no new process finds a quorum of abandoned disks.
     if (node.ports || index < replica_count) {
       supervisor_.set_colocated(index, plan_.setup.are_colocated(node.machine, machine_));
@@ -145,8 +165,10 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
       ledger_.add_node(spec, health);
       health_timer_.schedule_once(0);
     }
+    supervisor_.set_session_modes(index, configuration.list_session_modes(plan_.setup, index));
     if (node.ports) startable_nodes.push_back(index);
   }
+  supervisor_.set_window_holders(is_window_holder);
   for (const NodeIndex index : startable_nodes) supervisor_.start_node(index);
 }
 
@@ -192,8 +214,12 @@ void LaunchMember::handle_event(const MachineEvent& event) {
     has_stopped_ = true;
     handlers_.on_news();
   }
-  const bool is_report = std::holds_alternative<NodeReport>(event);
-  const Timestamp tape_time = is_report ? 0 : std::max(ledger_.get_live_tape_time(), peer_.get_tape_time());
+  const auto* report = std::get_if<NodeReport>(&event);
+  if (report != nullptr && !plan_.setup.is_local) {
+    session_load_meter_.add_status(peer_.get_configuration().get_spec(plan_.setup, report->node_index), report->status,
+                                   get_monotonic_time());
+  }
+  const Timestamp tape_time = report != nullptr ? 0 : std::max(ledger_.get_live_tape_time(), peer_.get_tape_time());
   if (ledger_.handle_event(event, tape_time) && !health_timer_.is_scheduled())
     health_timer_.schedule_once(kHealthReportDelay);
 }
@@ -207,6 +233,12 @@ MachineHealth LaunchMember::get_health() {
   health.broken_links = broken_links_;
   health.awaited_nodes = awaited_nodes_;
   health.load = load_meter_->get_load();
+  health.is_leaving = is_leaving_;
+  health.core_count = core_count_;
+  if (membership_change_ &&
+      membership_change_->previous_change_count >= peer_.get_configuration().membership_change_count)
+    health.membership_change = membership_change_;
+  session_load_meter_.complete_health(health, get_monotonic_time());
   std::error_code error;
   if (const std::filesystem::space_info space = std::filesystem::space(directory_, error); !error) {
     health.disk_size = space.capacity;

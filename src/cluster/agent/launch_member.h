@@ -1,9 +1,11 @@
 // This machine's part in one launch: it makes its nodes match the configuration, and reports their health and progress.
 #pragma once
 
+#include "base/parallel.h"
 #include "cluster/agent/launch_plan.h"
 #include "cluster/agent/load_meter.h"
 #include "cluster/agent/node_ledger.h"
+#include "cluster/agent/session_load_meter.h"
 #include "cluster/controller/control_peer.h"
 #include "cluster/supervisor/supervisor.h"
 #include "io/tcp_monitor.h"
@@ -25,11 +27,15 @@ class LaunchMember final : PeerEnvironment {
   };
 
   // Nodes listen from first_endpoint on; see Supervisor.
-  LaunchMember(EventLoop& loop, const LaunchPlan& plan, MachineIndex machine, const SecretKey& key,
-               const Path& directory, Endpoint first_endpoint, Handlers handlers);
+  LaunchMember(EventLoop& loop, LaunchPlan& plan, MachineIndex machine, const SecretKey& key, const Path& directory,
+               Endpoint first_endpoint, Handlers handlers);
 
   void handle_command(const LaunchCommand& command);
   void handle_message(MachineIndex sender, const PeerMessage& message);
+  // Asks the controller to move this machine's work.
+  void begin_leaving();
+  // Whether the controller can move nothing more.
+  bool may_exit() const;
   MachineProgress collect_progress(Cursor& cursor) const;
   // Of the nodes on this machine that still have work.
   double sum_planned_load() const;
@@ -44,6 +50,7 @@ class LaunchMember final : PeerEnvironment {
  private:
   void send_message(MachineIndex machine, const PeerMessage& message) override;
   void apply_configuration(const Configuration& configuration) override;
+  void update_machines(const Configuration& configuration) override { plan_.update_machines(configuration); }
   MachineHealth get_health() override;
 
   void advance_peer();
@@ -54,12 +61,13 @@ class LaunchMember final : PeerEnvironment {
   void update_dependencies();
   void disconnect_isolated_clients();
 
-  const LaunchPlan& plan_;
+  LaunchPlan& plan_;
   const MachineIndex machine_;
   const MachineIncarnation incarnation_;
   const Path directory_;
   const Handlers handlers_;
   const bool has_tape_;
+  const std::uint32_t core_count_ = get_core_count();
   NodeLedger ledger_;
   Supervisor supervisor_;
   ControlPeer peer_;
@@ -70,11 +78,14 @@ class LaunchMember final : PeerEnvironment {
   Timer dependency_timer_;
   Timer placement_retry_timer_;
   std::optional<LoadMeter> load_meter_;  // Absent in a local run.
+  SessionLoadMeter session_load_meter_{plan_.cluster.record.spec};
+  std::optional<MembershipChange> membership_change_;
   TcpMonitor tcp_monitor_;
   std::vector<BrokenLink> broken_links_;
   std::vector<NodeIndex> awaited_nodes_;
   AssignmentNumber saved_placement_version_ = 0;
   bool is_isolated_ = false;
+  bool is_leaving_ = false;
   bool is_stopping_ = false;
   bool has_stopped_ = false;
 };

@@ -2,6 +2,12 @@
 
 namespace lomond {
 
+void LaunchPlan::update_machines(const Configuration& configuration) {
+  configuration.update_machine_specs(setup.machines);
+  agents.resize(configuration.machines.size() - configuration.added_machines.size());
+  std::ranges::transform(configuration.added_machines, std::back_inserter(agents), &AddedMachine::agent);
+}
+
 NodeAddress LaunchPlan::get_address(const NodeAssignment& node) const {
   NodeAddress address;
   for (std::size_t service = 0; service < kServiceCount && node.machine != kNoMachine; ++service)

@@ -19,6 +19,8 @@ struct LaunchPlan {
   std::uint64_t tape_size = 0;
   DirectoryId launcher_directory;
 
+  // Makes setup.machines and `agents` match the configuration.
+  void update_machines(const Configuration& configuration);
   // Its ports are 0 while the node has none.
   NodeAddress get_address(const NodeAssignment& node) const;
   std::optional<NodeIndex> find_node(const Configuration& configuration, Endpoint endpoint) const;
@@ -29,6 +31,6 @@ struct StopLaunch {
 };
 
 // From the launcher. A Configuration is the launch's first.
-using LaunchCommand = std::variant<Configuration, InjectFault, StopLaunch>;
+using LaunchCommand = std::variant<Configuration, InjectFault, StopLaunch, MembershipChange>;
 
 }  // namespace lomond

@@ -11,7 +11,8 @@ constexpr Duration kMinUpdateIntervalPerSession = kMillisecond;
 
 void NodeLedger::add_node(const NodeSpec& spec, const NodeHealth& health) {
   remove_node(health.index);
-  const bool has_run = health.assignment != get_first_assignment(get_launch_number(health.assignment));
+  const bool has_run =
+      !spec.is_added_for_move && health.assignment != get_first_assignment(get_launch_number(health.assignment));
   entries_[health.index] = {{health}, spec.name, spec.holds_window, has_run};
 }
 
@@ -30,7 +31,7 @@ bool NodeLedger::handle_event(const MachineEvent& event, Timestamp tape_time) {
   Entry& entry = entries_.at(index);
   NodeHealth& health = entry.progress.health;
   const Bytes previous_progress = encode_value(entry.progress);
-  const std::pair previous_state(health.state, health.is_done);
+  const std::tuple previous_state(health.state, health.is_done, health.handovers);
   std::visit(Overloaded{[&](const NodeStarted& started) { record_start(entry, started.pid, tape_time); },
                         [&](const NodeReport& report) { record_status(entry, report.status); },
                         [&](const NodePaused&) {
@@ -49,7 +50,7 @@ bool NodeLedger::handle_event(const MachineEvent& event, Timestamp tape_time) {
                         [](const auto&) {}},
              event);
   if (encode_value(entry.progress) != previous_progress) entry.revision = ++revision_;
-  return std::pair(health.state, health.is_done) != previous_state;
+  return std::tie(health.state, health.is_done, health.handovers) != previous_state;
 }
 
 void NodeLedger::record_start(Entry& entry, int pid, Timestamp tape_time) {
@@ -60,6 +61,7 @@ void NodeLedger::record_start(Entry& entry, int pid, Timestamp tape_time) {
     if (!node.health.has_failed()) notes_.emplace_back(Annotation{tape_time, entry.name + " restarted"});
   }
   node.pid = pid;
+  node.health.handovers.clear();
   node.health.state = node.health.has_failed() ? NodeState::kRetrying : NodeState::kStarting;
   add_counters(ended_counters_, std::exchange(entry.counters, {}));
 }
@@ -89,6 +91,7 @@ void NodeLedger::record_status(Entry& entry, const NodeStatus& status) {
   if (status.is_ready) node.health.state = NodeState::kReady;
   node.session_positions = status.session_positions;
   node.waits = status.waits;
+  node.health.handovers = status.handovers;
   merge_suspensions(node.health.suspensions, status.suspensions);
   node.health.disk_wait = status.get_disk_wait();
 }

@@ -49,6 +49,7 @@ bool PeerTransport::is_overdue(MachineIndex machine) {
 }
 
 void PeerTransport::queue_request(MachineIndex machine, PeerRequest request) {
+  if (machine >= plan_.agents.size()) return;  // This machine lacks the configuration that has added it.
   Link& link = links_[machine];
   link.unsent_requests.emplace_back(std::move(request));
   if (link.unsent_requests.size() > kMaxUnsentRequestCount) link.unsent_requests.pop_front();
@@ -79,7 +80,7 @@ void PeerTransport::handle_reply(MachineIndex machine, const AgentReply& reply) 
   link.reconnection_time = std::max(message != nullptr ? 0 : reconnection_time, now + timeouts.get_silence_timeout());
 
   if (const auto* refusal = std::get_if<std::string>(&reply))
-    log_error("machine {} refused a request: {}", plan_.setup.machines[machine].name, *refusal);
+    log_error("machine {} refused a request: {}", plan_.setup.machines.at(machine).name, *refusal);
   const auto* absence = std::get_if<LaunchAbsent>(&reply);
   if (absence == nullptr || now < link.next_invitation_time) return;
   link.next_invitation_time = now + timeouts.get_silence_timeout();

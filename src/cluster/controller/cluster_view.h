@@ -12,6 +12,7 @@ struct MachineView {
   static constexpr std::size_t kRoundTripCount = 8;
 
   MachineIncarnation incarnation = 0;  // 0 until its first report.
+  AssignmentNumber version = 0;        // Of the configuration to which `health` refers.
   MachineHealth health;
   Timestamp report_time = 0;
   // After an outage, TCP waits about as long again before it retransmits. Until then, its links only seem broken.

@@ -28,13 +28,15 @@ struct StreamLayout {
   std::vector<std::array<std::uint32_t, kSessionPathNames.size()>> first_groups;  // By strategy and path.
 };
 
-// What is constant during a launch.
+// What is constant during a launch, except that machines are appended.
 struct LaunchSetup {
   std::vector<MachineSpec> machines;
   std::vector<NodeSpec> topology;
   ControlTimeouts timeouts;
   bool is_local = false;
   std::optional<StreamLayout> recomputable_streams;  // Set if all of them follow from the tape and the seed.
+  bool has_virtual_clock = true;                     // Only then can a session pause without changing its results.
+  bool has_multicast_feed = false;
 
   // Returns whether two replicas on these machines are no quorum.
   bool are_colocated(MachineIndex first, MachineIndex second) const {
@@ -49,16 +51,24 @@ inline std::size_t count_replicas(const LaunchSetup& setup) {
 // Why a machine gets no further nodes.
 enum class Exclusion : std::uint8_t {
   kNone,
-  kFaulty,  // A node kept failing there. The others stay.
-  kSlow,    // Its replicas stay, and so do replays that are nearly done.
-  kCutOff,  // It cannot reach a machine that stays. Its replicas stay.
-  kSilent,  // A replica stays if its group needs that disk.
+  kFaulty,   // A node kept failing there. The others stay.
+  kSlow,     // It hands its sessions over. Its replicas stay, and so do replays that are nearly done.
+  kLeaving,  // It hands everything over.
+  kCutOff,   // It cannot reach a machine that stays. Its replicas stay.
+  kSilent,   // A replica stays if its group needs that disk.
   kLost,
 };
 
 struct MachineEntry {
   MachineIncarnation incarnation = 0;
   Exclusion exclusion = Exclusion::kNone;
+  bool is_removed = false;  // From the launcher's cluster file.
+  bool may_exit = false;    // It is leaving, and has nothing left that another machine could take.
+};
+
+struct AddedMachine {
+  MachineSpec spec;
+  Endpoint agent;
 };
 
 // The machines to which a replica may move. It returns to the first value once the replica is ready.
@@ -77,6 +87,30 @@ struct NodeAssignment {
   bool has_left_slow_machine = false;         // It does so once, because the node itself could be the cause.
   bool has_served = false;            // Of a replica: it has been ready in this launch, so its group may have commits.
   bool accepts_lost_commits = false;  // Of a replica: it recovers even if its peers may lack some.
+  std::vector<SessionAssignment> departed_sessions;  // Of a host: it has handed them over, or never got them.
+};
+
+enum class MovePhase : std::uint8_t {
+  kFollowing,  // The successor replays the streams, while the source continues them.
+  kPausing,    // The source commits what it has and waits, until the successor has reproduced exactly that.
+  kReleasing,  // The source ends its workers. The move can no longer be cancelled.
+};
+
+// A move that nothing forces. It concerns all sessions of the host `successor`, which is added for it.
+struct SessionMove {
+  NodeIndex source = 0;
+  NodeIndex successor = 0;
+  MovePhase phase = MovePhase::kFollowing;
+  AssignmentNumber phase_version = 0;  // The version that began the phase.
+};
+
+// What a host does with one of its sessions.
+enum class SessionMode : std::uint8_t {
+  kRun,
+  kPause,
+  kFollow,
+  kVerify,  // As kFollow, and it reports how many records it has reproduced.
+  kAbsent,
 };
 
 // With kSuspended, every strategy has finished except the suspended ones.
@@ -87,6 +121,7 @@ struct ControlCounters {
   std::uint64_t machines_excluded = 0;
   std::uint64_t node_failovers = 0;
   std::uint64_t sessions_moved = 0;
+  std::uint64_t sessions_handed_over = 0;
   std::uint64_t controller_changes = 0;
 };
 
@@ -104,13 +139,18 @@ struct Configuration {
 
   AssignmentNumber version = 0;
   RunPhase phase = RunPhase::kRunning;
-  std::string failure;               // With kFailed, and with kRejected, whose cause is the user's input.
-  std::vector<MachineIndex> voters;  // In the order in which they become the controller.
+  std::string failure;                      // With kFailed, and with kRejected, whose cause is the user's input.
+  std::vector<MachineIndex> voters;         // In the order in which they become the controller.
+  std::vector<MachineIndex> former_voters;  // While the voters change, each quorum includes a majority of these too.
   std::vector<MachineEntry> machines;
-  std::vector<NodeAssignment> nodes;  // Those of the topology, and then added_hosts.
-  std::vector<NodeSpec> added_hosts;
-  std::vector<NodeIndex> unrecovered_replicas;  // Moved to another disk, and not ready since.
-  AssignmentNumber placement_version = 0;       // The last version that changed the result of get_placement.
+  std::vector<AddedMachine> added_machines;  // The last of `machines`.
+  std::uint32_t membership_change_count = 0;
+  std::vector<NodeAssignment> nodes;  // Those of the topology, and then added_nodes.
+  std::vector<NodeSpec> added_nodes;
+  std::vector<SessionMove> moves;
+  std::vector<SessionAssignment> pinned_sessions;  // A successor did not reproduce them, so they move only by force.
+  std::vector<NodeIndex> unrecovered_replicas;     // Moved to another disk, and not ready since.
+  AssignmentNumber placement_version = 0;          // The last version that changed the result of get_placement.
   bool is_tape_journalled = false;
   std::vector<Annotation> incidents;  // The first kMaxIncidentCount.
   ControlCounters counters;
@@ -119,8 +159,22 @@ struct Configuration {
   std::vector<SessionAssignment> recomputed_sessions;  // Of `live` and `sim`. Their streams may have lost commits.
 
   const NodeSpec& get_spec(const LaunchSetup& setup, NodeIndex index) const {
-    return index < setup.topology.size() ? setup.topology[index] : added_hosts.at(index - setup.topology.size());
+    return index < setup.topology.size() ? setup.topology[index] : added_nodes.at(index - setup.topology.size());
   }
+
+  const SessionMove* find_move_to(NodeIndex successor) const {
+    const auto move = std::ranges::find(moves, successor, &SessionMove::successor);
+    return move == moves.end() ? nullptr : &*move;
+  }
+
+  // In the order of the host's NodeSpec::sessions.
+  std::vector<SessionMode> list_session_modes(const LaunchSetup& setup, NodeIndex host) const;
+  // Returns whether the coordinator must wait for the node.
+  bool is_window_holder(const LaunchSetup& setup, NodeIndex index) const;
+  // Returns whether the machines that satisfy is_member can elect a controller, or commit this configuration.
+  bool is_quorum(const std::function<bool(MachineIndex)>& is_member) const;
+  // Makes `specs`, which has at least the machines of the launch's start, match `machines`.
+  void update_machine_specs(std::vector<MachineSpec>& specs) const;
 
   StoredPlacement get_placement(const LaunchSetup& setup) const {
     StoredPlacement placement{.unrecovered_replicas = unrecovered_replicas};

@@ -24,6 +24,12 @@ std::vector<NodeIndex> ConfigurationDraft::list_stateless_nodes(MachineIndex mac
   return indices;
 }
 
+std::vector<SessionAssignment> ConfigurationDraft::list_sessions(NodeIndex host) const {
+  std::vector<SessionAssignment> sessions = get_spec(host).sessions;
+  for (const SessionAssignment session : nodes[host].departed_sessions) std::erase(sessions, session);
+  return sessions;
+}
+
 std::vector<bool> ConfigurationDraft::list_unavailable_machines(Exclusion max_exclusion) const {
   std::vector<bool> is_unavailable(machines.size());
   for (MachineIndex machine = 0; machine < machines.size(); ++machine)
@@ -33,7 +39,7 @@ std::vector<bool> ConfigurationDraft::list_unavailable_machines(Exclusion max_ex
 
 std::vector<NodeSpec> ConfigurationDraft::list_specs() const {
   std::vector<NodeSpec> specs = setup.topology;
-  specs.insert(specs.end(), added_hosts.begin(), added_hosts.end());
+  specs.insert(specs.end(), added_nodes.begin(), added_nodes.end());
   return specs;
 }
 
@@ -49,10 +55,60 @@ void ConfigurationDraft::assign_node(NodeIndex index, MachineIndex machine) {
   nodes[index].ports.reset();
 }
 
+NodeIndex ConfigurationDraft::add_node(NodeSpec spec, MachineIndex machine) {
+  const NodeIndex index = nodes.size();
+  spec.role_index = index - (std::ranges::find(setup.topology, spec.role, &NodeSpec::role) - setup.topology.begin());
+  spec.name = fmt::format("{}-{}", get_name(spec.role), spec.role_index);
+  added_nodes.push_back(std::move(spec));
+  nodes.emplace_back();
+  assign_node(index, machine);
+  return index;
+}
+
+NodeIndex ConfigurationDraft::add_host(NodeIndex origin, const std::vector<SessionAssignment>& sessions,
+                                       MachineIndex machine) {
+  NodeSpec spec = get_spec(origin);
+  spec.load *= static_cast<double>(sessions.size()) / static_cast<double>(spec.sessions.size());
+  spec.sessions = sessions;
+  spec.is_added_for_move = false;
+  std::vector<std::uint32_t> local_gateways;
+  for (const NodeIndex other : list_stateless_nodes(machine)) {
+    if (get_spec(other).role == Role::kGateway) local_gateways.push_back(get_spec(other).role_index);
+  }
+  if (spec.holds_window && !local_gateways.empty()) spec.gateway_indices = local_gateways;
+  const NodeIndex index = add_node(std::move(spec), machine);
+  nodes[index].failed_machines = nodes[origin].failed_machines;
+  nodes[index].has_left_slow_machine = nodes[origin].has_left_slow_machine;
+  return index;
+}
+
+void ConfigurationDraft::end_move(NodeIndex successor) {
+  const SessionMove move = *find_move_to(successor);
+  std::erase_if(moves, [&](const SessionMove& other) { return other.successor == successor; });
+  const std::vector<SessionAssignment>& sessions = get_spec(successor).sessions;
+  if (move.phase != MovePhase::kReleasing) {
+    nodes[successor].departed_sessions = sessions;
+    return assign_node(successor, kNoMachine);
+  }
+  counters.sessions_handed_over += sessions.size();
+  std::ranges::copy(sessions, std::back_inserter(nodes[move.source].departed_sessions));
+  if (list_sessions(move.source).empty()) assign_node(move.source, kNoMachine);
+}
+
+void ConfigurationDraft::end_moves_of(NodeIndex index) {
+  for (const SessionMove& move : std::vector(moves)) {
+    if (move.source == index || move.successor == index) end_move(move.successor);
+  }
+}
+
 void ConfigurationDraft::exclude_machine(MachineIndex machine, Exclusion exclusion, std::string_view reason) {
   if (exclusion <= machines[machine].exclusion) return;
+  const Exclusion previous = std::exchange(machines[machine].exclusion, exclusion);
+  if (exclusion == Exclusion::kLeaving)
+    return add_incident(fmt::format("{} is leaving: {}", setup.machines[machine].name, reason));
+  if (machines[machine].may_exit && std::ranges::count(nodes, machine, &NodeAssignment::machine) == 0) return;
   if (exclusion == Exclusion::kLost) ++counters.machines_lost;
-  if (std::exchange(machines[machine].exclusion, exclusion) == Exclusion::kNone) ++counters.machines_excluded;
+  if (previous == Exclusion::kNone) ++counters.machines_excluded;
   add_incident(fmt::format("{} failed: {}", setup.machines[machine].name, reason));
 }
 

@@ -16,14 +16,24 @@ class ConfigurationDraft : public Configuration {
   const NodeHealth& get_health(NodeIndex index) const;
   // Returns the machine's nodes, except replicas.
   std::vector<NodeIndex> list_stateless_nodes(MachineIndex machine) const;
+  // Returns the host's sessions that it has not handed over.
+  std::vector<SessionAssignment> list_sessions(NodeIndex host) const;
   // By machine: whether it is unresponsive, or has an exclusion beyond max_exclusion.
   std::vector<bool> list_unavailable_machines(Exclusion max_exclusion = Exclusion::kNone) const;
-  // These two are arguments for layout/placement.h.
+  // These two are arguments for placement/placement.h.
   std::vector<NodeSpec> list_specs() const;
   std::vector<MachineIndex> list_node_machines() const;
 
   // Gives the node a new assignment, also if it stays on its machine.
   void assign_node(NodeIndex index, MachineIndex machine);
+  // Gives `spec` the next index and a name. Its role index is the one that leads to that index.
+  NodeIndex add_node(NodeSpec spec, MachineIndex machine);
+  // Adds a host for some sessions of `origin`, which uses the gateways of its machine if there are any.
+  NodeIndex add_host(NodeIndex origin, const std::vector<SessionAssignment>& sessions, MachineIndex machine);
+  // Gives the sessions to the successor if the source is releasing them, and otherwise ends the successor.
+  void end_move(NodeIndex successor);
+  // Calls end_move for the moves from or to a node whose process is about to be replaced. That may end the node.
+  void end_moves_of(NodeIndex index);
   void exclude_machine(MachineIndex machine, Exclusion exclusion, std::string_view reason);
   void add_incident(std::string text);
   // Only the first call has an effect.

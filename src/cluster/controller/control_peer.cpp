@@ -1,11 +1,26 @@
 #include "cluster/controller/control_peer.h"
 
+#include "base/compression.h"
 #include "base/planted_bug.h"
 
 namespace lomond {
 namespace {
 // Between the candidacies of two voters. It covers a connection's handshake and an election.
 constexpr Duration kCandidacyOffset = 2 * kControlTickInterval;
+// Planning costs time in proportion to the machines, each of which may send news at once.
+constexpr Duration kPlanIntervalPerMachine = 20 * kMicrosecond;
+constexpr std::size_t kMaxConfigurationSize = 64 << 20;
+
+MachineIncarnation get_known_incarnation(const Configuration& configuration, MachineIndex machine) {
+  return machine < configuration.machines.size() ? configuration.machines[machine].incarnation : 0;
+}
+
+std::set<MachineIndex> list_all_voters(const Configuration& configuration) {
+  std::set voters(configuration.voters.begin(), configuration.voters.end());
+  voters.insert(configuration.former_voters.begin(), configuration.former_voters.end());
+  return voters;
+}
+
 }  // namespace
 
 ControlPeer::ControlPeer(const LaunchSetup& setup, MachineIndex machine, MachineIncarnation incarnation,
@@ -20,7 +35,7 @@ void ControlPeer::start_launch(const Configuration& first) {
   if (term.machine != machine_) return;
   leadership_.emplace(
       Leadership{.term = term, .controller = {setup_, now_}, .commit_time = now_, .next_heartbeat_time = now_});
-  for (MachineIndex machine = 0; machine < setup_.machines.size(); ++machine) send_heartbeat(machine, false);
+  for (MachineIndex machine = 0; machine < setup_.machines.size(); ++machine) send_heartbeat(machine);
 }
 
 void ControlPeer::handle_message(MachineIndex sender, const PeerMessage& message) {
@@ -36,11 +51,11 @@ void ControlPeer::handle_message(MachineIndex sender, const PeerMessage& message
 void ControlPeer::advance_time(Duration elapsed) {
   now_ += elapsed;
   while (leadership_ && leadership_->next_heartbeat_time <= now_) {
-    const MachineIndex machine = leadership_->next_machine++ % setup_.machines.size();
-    leadership_->next_heartbeat_time += kControlHeartbeatInterval / std::ssize(setup_.machines);
-    send_heartbeat(machine, false);
+    const MachineIndex machine = leadership_->next_machine++ % committed_.machines.size();
+    leadership_->next_heartbeat_time += kControlHeartbeatInterval / std::ssize(committed_.machines);
+    send_heartbeat(machine);
     if (leadership_->proposal && !leadership_->acceptors.contains(machine) &&
-        std::ranges::count(committed_.voters, machine) > 0)
+        list_all_voters(leadership_->proposal->configuration).contains(machine))
       environment_.send_message(machine, *leadership_->proposal);
   }
   if (now_ < next_tick_time_) return;
@@ -60,7 +75,7 @@ Duration ControlPeer::get_timer_delay() const {
 // While a voter hears its controller, it ignores the other candidates, so that one bad link starts no election.
 void ControlPeer::handle_request(MachineIndex sender, const VoteRequest& request) {
   const Duration lease = setup_.timeouts.get_suspicion_timeout() - kControlHeartbeatInterval;
-  if (!is_voter() || (sender != get_controller() && get_controller_silence() < lease)) return;
+  if (!is_admitted() || (sender != get_controller() && get_controller_silence() < lease)) return;
   if (request.term > promised_) {
     promised_ = request.term;
     next_candidacy_time_ = std::max(next_candidacy_time_, now_ + lease);
@@ -69,14 +84,19 @@ void ControlPeer::handle_request(MachineIndex sender, const VoteRequest& request
 }
 
 void ControlPeer::handle_proposal(MachineIndex sender, const Proposal& proposal) {
-  if (!is_voter() || (proposal.term < promised_ && !is_bug_planted("accept_old_controller"))) return;
+  if (!is_admitted() || (proposal.term < promised_ && !is_bug_planted("accept_old_controller"))) return;
   follow_controller(proposal.term);
   if (proposal.get_rank() > accepted_.get_rank()) accepted_ = proposal;
   environment_.send_message(sender, Acceptance{proposal.term, proposal.configuration.version});
 }
 
 void ControlPeer::handle_heartbeat(MachineIndex sender, const ControlHeartbeat& heartbeat) {
-  if (heartbeat.committed) learn_commit({heartbeat.term, *heartbeat.committed});
+  if (const auto& patch = heartbeat.committed;
+      patch && heartbeat.version > committed_.version &&
+      (patch->base_version == 0 || patch->base_version == committed_.version)) {
+    const Bytes base = patch->base_version == 0 ? Bytes() : encode_value(committed_);
+    learn_commit({heartbeat.term, decode_value<Configuration>(apply_patch(base, patch->data, kMaxConfigurationSize))});
+  }
   follow_controller(heartbeat.term);
   if (heartbeat.version <= committed_.version) confirmation_time_ = now_;
   tape_time_ = std::max(tape_time_, heartbeat.tape_time);
@@ -95,28 +115,41 @@ void ControlPeer::handle_acceptance(MachineIndex sender, const Acceptance& accep
       leadership_->proposal->get_rank() != std::pair(acceptance.term, acceptance.version))
     return;
   leadership_->acceptors.insert(sender);
-  if (!is_majority(leadership_->acceptors.size())) return;
+  const auto has_accepted = [this](MachineIndex voter) { return leadership_->acceptors.contains(voter); };
+  if (!leadership_->proposal->configuration.is_quorum(has_accepted)) return;
+  const ConfigurationPatch patch{
+      committed_.version, make_patch(encode_value(committed_), encode_value(leadership_->proposal->configuration))};
   learn_commit(*std::exchange(leadership_->proposal, std::nullopt));
   leadership_->commit_time = now_;
-  for (MachineIndex machine = 0; machine < setup_.machines.size(); ++machine)
-    send_heartbeat(machine, committed_.machines[machine].exclusion < Exclusion::kSilent);
+  leadership_->full_patch.reset();
+  for (MachineIndex machine = 0; machine < committed_.machines.size(); ++machine)
+    send_heartbeat(machine,
+                   committed_.machines[machine].exclusion < Exclusion::kSilent ? std::optional(patch) : std::nullopt);
   propose_change();
 }
 
 void ControlPeer::handle_report(MachineIndex sender, const MachineReport& report) {
-  if (!leadership_ || is_outdated(sender, report)) return;
+  if (!leadership_ ||
+      sender >= std::min(committed_.machines.size(), leadership_->controller.get_view().machines.size()) ||
+      is_outdated(sender, report))
+    return;
   if (report.promised > leadership_->term) {
     // If that candidate has lost, the other voters elect this machine again.
     max_term_number_ = std::max(max_term_number_, report.promised.number);
     return start_candidacy();
   }
   if (report.version < committed_.version) {
-    if (report.heartbeat_time >= leadership_->commit_time.value_or(kNever)) send_heartbeat(sender, true);
+    if (report.heartbeat_time >= leadership_->commit_time.value_or(kNever)) {
+      if (!leadership_->full_patch) leadership_->full_patch = {0, make_patch({}, encode_value(committed_))};
+      send_heartbeat(sender, leadership_->full_patch);
+    }
     // With a wrong MTU, a machine answers heartbeats but never receives a configuration.
     if (committed_.machines[sender].exclusion >= Exclusion::kSilent && leadership_->commit_time) return;
   }
   if (report.heartbeat_time) leadership_->controller.add_round_trip(sender, now_ - *report.heartbeat_time);
-  if (leadership_->controller.handle_report(sender, report.incarnation, report.health, now_)) propose_change();
+  if (!leadership_->controller.handle_report(sender, report, now_)) return;
+  if (now_ >= leadership_->next_plan_time) return propose_change();
+  next_tick_time_ = std::min(next_tick_time_, leadership_->next_plan_time);
 }
 
 bool ControlPeer::is_outdated(MachineIndex sender, const MachineReport& report) {
@@ -126,13 +159,13 @@ bool ControlPeer::is_outdated(MachineIndex sender, const MachineReport& report) 
   // Only an answer to a heartbeat that followed the last report of the known incarnation proves that this one is later.
   const MachineView& known = leadership_->controller.get_view().machines[sender];
   const MachineIncarnation incarnation =
-      known.incarnation != 0 ? known.incarnation : accepted_.configuration.machines[sender].incarnation;
+      known.incarnation != 0 ? known.incarnation : get_known_incarnation(accepted_.configuration, sender);
   return report.incarnation != incarnation && report.heartbeat_time <= known.report_time;
 }
 
 // A restarted voter has forgotten its promises, so it abstains until the others have committed its new incarnation.
-bool ControlPeer::is_voter() const {
-  return std::ranges::count(committed_.voters, machine_) > 0 &&
+bool ControlPeer::is_admitted() const {
+  return committed_.version != 0 &&
          (committed_.machines[machine_].incarnation == incarnation_ || is_bug_planted("vote_after_restart"));
 }
 
@@ -145,9 +178,11 @@ void ControlPeer::follow_controller(Term term) {
 }
 
 void ControlPeer::learn_commit(const Proposal& proposal) {
-  if (proposal.configuration.version <= committed_.version) return;
+  if (proposal.configuration.version <= committed_.version || machine_ >= proposal.configuration.machines.size())
+    return;
   if (proposal.get_rank() > accepted_.get_rank()) accepted_ = proposal;
   committed_ = proposal.configuration;
+  environment_.update_machines(committed_);
   environment_.apply_configuration(committed_);
 }
 
@@ -157,8 +192,10 @@ void ControlPeer::send_report(MachineIndex controller, std::optional<Timestamp> 
 }
 
 void ControlPeer::check_controller() {
-  if (!is_voter() || committed_.phase != RunPhase::kRunning || now_ < next_candidacy_time_) return;
-  std::vector<MachineIndex> successors = committed_.voters;
+  std::vector<MachineIndex> successors = accepted_.configuration.voters;
+  if (!is_admitted() || std::ranges::count(successors, machine_) == 0 || committed_.phase != RunPhase::kRunning ||
+      now_ < next_candidacy_time_)
+    return;
   std::erase(successors, get_controller());
   const std::ptrdiff_t rank = std::ranges::find(successors, machine_) - successors.begin();
   if (get_controller_silence() >= setup_.timeouts.get_suspicion_timeout() + rank * kCandidacyOffset) start_candidacy();
@@ -169,10 +206,14 @@ void ControlPeer::start_candidacy() {
   max_term_number_ = std::max(max_term_number_, promised_.number) + 1;
   candidacy_ = Candidacy{{max_term_number_, machine_}};
   next_candidacy_time_ = now_ + kCandidacyOffset * std::ssize(committed_.voters);
-  for (const MachineIndex voter : committed_.voters) {
-    if (voter != machine_) environment_.send_message(voter, VoteRequest{candidacy_->term});
-  }
   count_votes();
+}
+
+void ControlPeer::request_votes(const Configuration& configuration) {
+  for (const MachineIndex voter : list_all_voters(configuration)) {
+    if (voter != machine_ && candidacy_->asked_voters.insert(voter).second)
+      environment_.send_message(voter, VoteRequest{candidacy_->term});
+  }
 }
 
 // The candidate's own vote comes last, so that a machine that is cut off promises nothing.
@@ -182,16 +223,20 @@ void ControlPeer::count_votes() {
   for (const auto& [voter, vote] : candidacy_->votes) {
     if (vote.accepted.get_rank() > latest->get_rank()) latest = &vote.accepted;
   }
+  request_votes(latest->configuration);
   // A vote of an incarnation that has been replaced binds nobody.
-  const auto is_valid = [&](const auto& entry) {
-    return entry.second.incarnation == latest->configuration.machines[entry.first].incarnation;
+  const auto has_voted = [&](MachineIndex voter) {
+    const auto vote = candidacy_->votes.find(voter);
+    return voter == machine_ || (vote != candidacy_->votes.end() &&
+                                 vote->second.incarnation == latest->configuration.machines[voter].incarnation);
   };
-  if (term < promised_ || !is_majority(std::ranges::count_if(candidacy_->votes, is_valid) + 1)) return;
+  if (term < promised_ || !latest->configuration.is_quorum(has_voted)) return;
 
   Configuration configuration = latest->configuration;
   candidacy_.reset();
+  environment_.update_machines(configuration);
   leadership_.emplace(Leadership{.term = term, .controller = {setup_, now_, tape_time_}, .next_heartbeat_time = now_});
-  if (get_controller() != machine_) {
+  if (get_controller() != machine_ && get_controller() < setup_.machines.size()) {
     // The limit leaves a machine that has returned the time to answer.
     const Duration max_silence = setup_.timeouts.get_suspicion_timeout() - kCandidacyOffset;
     leadership_->controller.set_last_contact(get_controller(), std::max(contact_time_, now_ - max_silence));
@@ -202,21 +247,25 @@ void ControlPeer::count_votes() {
   send_proposal(std::move(configuration));
 }
 
-// A controller without a majority stops its heartbeats, so that the voters which it still reaches can elect another.
+// A controller without a quorum stops its heartbeats, so that the voters which it still reaches can elect another. So
+// does one that is no longer a voter.
 void ControlPeer::check_leadership() {
   const auto is_heard = [this](MachineIndex voter) {
-    return now_ - leadership_->controller.get_view().machines[voter].report_time <
-           setup_.timeouts.get_suspicion_timeout();
+    const std::vector<MachineView>& machines = leadership_->controller.get_view().machines;
+    return voter < machines.size() && now_ - machines[voter].report_time < setup_.timeouts.get_suspicion_timeout();
   };
   // Voters that have restarted answer, but accept nothing.
   const bool is_stuck =
       leadership_->proposal && now_ - leadership_->proposal_time >= setup_.timeouts.get_silence_timeout();
-  if (is_majority(std::ranges::count_if(committed_.voters, is_heard)) && !is_stuck) return propose_change();
+  const Configuration& latest = leadership_->proposal ? leadership_->proposal->configuration : committed_;
+  if (latest.is_quorum(is_heard) && !is_stuck && (leadership_->proposal || list_all_voters(latest).contains(machine_)))
+    return propose_change();
   leadership_.reset();
 }
 
 void ControlPeer::propose_change() {
   if (leadership_->proposal) return;
+  leadership_->next_plan_time = now_ + kPlanIntervalPerMachine * std::ssize(committed_.machines);
   if (auto next = leadership_->controller.plan_configuration(committed_, now_)) send_proposal(std::move(*next));
 }
 
@@ -225,13 +274,14 @@ void ControlPeer::send_proposal(Configuration configuration) {
   leadership_->proposal_time = now_;
   leadership_->acceptors.clear();
   const PeerMessage message = *leadership_->proposal;
-  for (const MachineIndex voter : committed_.voters) environment_.send_message(voter, message);
+  for (const MachineIndex voter : list_all_voters(leadership_->proposal->configuration))
+    environment_.send_message(voter, message);
 }
 
-void ControlPeer::send_heartbeat(MachineIndex machine, bool includes_configuration) {
-  ControlHeartbeat heartbeat{leadership_->term, now_, leadership_->controller.get_view().tape_time, committed_.version};
-  if (includes_configuration) heartbeat.committed = committed_;
-  environment_.send_message(machine, std::move(heartbeat));
+void ControlPeer::send_heartbeat(MachineIndex machine, std::optional<ConfigurationPatch> patch) {
+  environment_.send_message(machine,
+                            ControlHeartbeat{leadership_->term, now_, leadership_->controller.get_view().tape_time,
+                                             committed_.version, std::move(patch)});
 }
 
 }  // namespace lomond

@@ -18,6 +18,8 @@ class PeerEnvironment {
   virtual void send_message(MachineIndex machine, const PeerMessage& message) = 0;
   // Receives committed configurations with increasing versions, and may miss some.
   virtual void apply_configuration(const Configuration& configuration) = 0;
+  // Must call update_machine_specs for the peer's LaunchSetup. It precedes apply_configuration and a leadership.
+  virtual void update_machines(const Configuration& configuration) = 0;
   virtual MachineHealth get_health() = 0;
 };
 
@@ -48,6 +50,7 @@ class ControlPeer {
  private:
   struct Candidacy {
     Term term;
+    std::set<MachineIndex> asked_voters;
     std::map<MachineIndex, Vote> votes;
   };
 
@@ -61,6 +64,8 @@ class ControlPeer {
     // Heartbeats go to one machine after another, so that no burst adds to their round trips.
     MachineIndex next_machine = 0;
     Timestamp next_heartbeat_time = 0;
+    Timestamp next_plan_time = 0;
+    std::optional<ConfigurationPatch> full_patch;  // Of the last commit.
   };
 
   void handle_request(MachineIndex sender, const VoteRequest& request);
@@ -71,18 +76,18 @@ class ControlPeer {
   void handle_report(MachineIndex sender, const MachineReport& report);
 
   bool is_outdated(MachineIndex sender, const MachineReport& report);
-  bool is_voter() const;
-  bool is_majority(std::size_t voter_count) const { return 2 * voter_count > committed_.voters.size(); }
+  bool is_admitted() const;
   void follow_controller(Term term);
   void learn_commit(const Proposal& proposal);
   void send_report(MachineIndex controller, std::optional<Timestamp> heartbeat_time);
   void check_controller();
   void start_candidacy();
+  void request_votes(const Configuration& configuration);
   void count_votes();
   void check_leadership();
   void propose_change();
   void send_proposal(Configuration configuration);
-  void send_heartbeat(MachineIndex machine, bool includes_configuration);
+  void send_heartbeat(MachineIndex machine, std::optional<ConfigurationPatch> patch = std::nullopt);
 
   const LaunchSetup& setup_;
   const MachineIndex machine_;

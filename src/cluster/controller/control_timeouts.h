@@ -16,6 +16,12 @@ inline constexpr Duration kLoadPeriod = 3 * kSecond / 2;
 // A machine must be slow for this long. It exceeds a burst of the feed and the start of a host's workers.
 inline constexpr Duration kMinSlowDuration = 5 * kSecond;
 
+// A session's load is the mean of about this long.
+inline constexpr Duration kSessionLoadPeriod = 5 * kSecond;
+inline constexpr Duration kBalanceInterval = kSecond;
+// After SIGTERM, a machine hands over for at most this long. Clouds announce a preemption at least 30 s ahead.
+inline constexpr Duration kMaxLeavingDuration = 25 * kSecond;
+
 struct ControlTimeouts {
   Duration failure = 10 * kSecond;  // The spec's failure_timeout.
 
@@ -29,6 +35,12 @@ struct ControlTimeouts {
   constexpr Duration get_long_timeout() const { return 3 * get_loss_timeout(); }
   // After the loss timeout, a run waits this long for a machine or disk that it cannot replace.
   constexpr Duration get_return_timeout() const { return get_long_timeout() - get_loss_timeout(); }
+  // A successor replays the day so far. One that needs longer than this is hardly faster than its source.
+  constexpr Duration get_follower_timeout() const { return 3 * get_long_timeout(); }
+  // The longest stall that one phase of a handover may cause.
+  constexpr Duration get_pause_timeout() const { return get_silence_timeout(); }
+  // A session stays this long after the start of a move, so that its load is measured on its new machine.
+  constexpr Duration get_move_interval() const { return get_loss_timeout(); }
 };
 
 }  // namespace lomond

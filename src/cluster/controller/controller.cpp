@@ -1,5 +1,6 @@
 #include "cluster/controller/controller.h"
 
+#include "cluster/controller/membership_policy.h"
 #include "cluster/controller/node_policy.h"
 
 namespace lomond {
@@ -20,6 +21,12 @@ void add_ports(ConfigurationDraft& draft) {
   for (const NodeIndex index : bound_nodes) draft.nodes[index].ports = draft.get_health(index).ports;
 }
 
+// Its source still has the sessions.
+bool is_follower(const ConfigurationDraft& draft, NodeIndex index) {
+  const SessionMove* move = draft.find_move_to(index);
+  return move != nullptr && move->phase != MovePhase::kReleasing;
+}
+
 void detect_end(ConfigurationDraft& draft) {
   bool has_work = false;
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
@@ -30,7 +37,7 @@ void detect_end(ConfigurationDraft& draft) {
     if (spec.role == Role::kSequencer || spec.role == Role::kCoordinator) draft.is_tape_journalled |= is_done;
     if (spec.role == Role::kJournal)
       has_work |= is_replica_recovering(draft, index) || is_group_unreachable(draft, index);
-    if (spec.role == Role::kHost || spec.holds_window) has_work |= !is_done;
+    if (spec.role == Role::kHost || spec.holds_window) has_work |= !is_done && !is_follower(draft, index);
     merge_suspensions(draft.suspensions, draft.get_health(index).suspensions);
   }
   if (draft.is_tape_journalled && !has_work)
@@ -48,15 +55,17 @@ void detect_end(ConfigurationDraft& draft) {
 Controller::Controller(const LaunchSetup& setup, Timestamp now, Timestamp tape_time)
     : setup_(setup), view_{now, std::vector(setup.machines.size(), MachineView{.report_time = now}), tape_time} {}
 
-bool Controller::handle_report(MachineIndex machine, MachineIncarnation incarnation, const MachineHealth& health,
-                               Timestamp now) {
+bool Controller::handle_report(MachineIndex machine, const MachineReport& report, Timestamp now) {
+  const MachineHealth& health = report.health;
   MachineView& view = view_.machines.at(machine);
-  const bool has_news =
-      incarnation != view.incarnation || health.nodes != view.health.nodes || health.is_stop_requested;
+  const bool has_news = report.incarnation != view.incarnation || health.nodes != view.health.nodes ||
+                        health.is_stop_requested || health.is_leaving != view.health.is_leaving ||
+                        health.membership_change;
   const Duration silence = now - std::exchange(view.report_time, now);
   if (silence >= 2 * kControlHeartbeatInterval)
     view.link_recovery_time = now + std::min(silence, setup_.timeouts.get_loss_timeout()) + kSecond;
-  view.incarnation = incarnation;
+  view.incarnation = report.incarnation;
+  view.version = report.version;
   view.health = health;
   view_.tape_time = std::max(view_.tape_time, health.tape_time);
   return has_news;
@@ -71,17 +80,24 @@ void Controller::add_round_trip(MachineIndex machine, Duration round_trip) {
 std::optional<Configuration> Controller::plan_configuration(const Configuration& current, Timestamp now) {
   if (current.phase != RunPhase::kRunning) return std::nullopt;
   view_.now = now;
+  view_.machines.resize(current.machines.size(), {.report_time = now});
   ConfigurationDraft draft(setup_, view_, current);
   detect_end(draft);
   if (draft.phase == RunPhase::kRunning) {
     machine_policy_.update_membership(draft);
     machine_policy_.exclude_slow_machines(draft);
+    move_policy_.advance_moves(draft);
     handle_failed_nodes(draft);
     replica_policy_.repair_groups(draft);
+    move_policy_.drain_machines(draft);
     evacuate_machines(draft);
     limit_sequencer_wait(draft, sequencer_waits_);
     link_policy_.avoid_broken_links(draft);
+    balance_policy_.balance_sessions(draft);
+    replace_voters(draft);
+    release_leaving_machines(draft);
     add_ports(draft);
+    apply_membership_change(draft);
   }
   Configuration& next = draft;
   const AssignmentNumber version = std::exchange(next.version, current.version);

@@ -1,8 +1,11 @@
 // Derives each configuration of a launch from the previous one and the machines' reports. It does no I/O.
 #pragma once
 
+#include "cluster/controller/balance_policy.h"
 #include "cluster/controller/link_policy.h"
 #include "cluster/controller/machine_policy.h"
+#include "cluster/controller/move_policy.h"
+#include "cluster/controller/peer_messages.h"
 #include "cluster/controller/replica_policy.h"
 
 namespace lomond {
@@ -14,7 +17,7 @@ class Controller {
   // Counts the machine's silence from `time` instead of from this controller's start.
   void set_last_contact(MachineIndex machine, Timestamp time) { view_.machines[machine].report_time = time; }
   // Returns whether the report may change the configuration without any timeout.
-  bool handle_report(MachineIndex machine, MachineIncarnation incarnation, const MachineHealth& health, Timestamp now);
+  bool handle_report(MachineIndex machine, const MachineReport& report, Timestamp now);
   void add_round_trip(MachineIndex machine, Duration round_trip);
   // Returns nullopt if `current` needs no change.
   std::optional<Configuration> plan_configuration(const Configuration& current, Timestamp now);
@@ -25,6 +28,8 @@ class Controller {
   const LaunchSetup& setup_;
   ClusterView view_;
   MachinePolicy machine_policy_;
+  MovePolicy move_policy_;
+  BalancePolicy balance_policy_;
   LinkPolicy link_policy_;
   ReplicaPolicy replica_policy_;
   ConditionTimer<NodeIndex> sequencer_waits_;

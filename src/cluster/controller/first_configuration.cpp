@@ -1,33 +1,12 @@
 #include "cluster/controller/first_configuration.h"
 
 #include "base/suggestion.h"
+#include "cluster/controller/membership_policy.h"
 #include "cluster/controller/node_policy.h"
 #include "cluster/controller/replica_policy.h"
 
 namespace lomond {
 namespace {
-
-// Any two may fail at once.
-constexpr std::size_t kMaxVoterCount = 5;
-
-// The controller's heartbeats should delay no step, so machines without a replica and with little load come first.
-void choose_voters(ConfigurationDraft& draft) {
-  const std::vector<double> loads = sum_loads(draft.list_specs(), draft.list_node_machines(), draft.machines.size());
-  std::vector<bool> has_replica(draft.machines.size());
-  for (const MachineIndex machine : draft.get_placement(draft.setup).machines) has_replica[machine] = true;
-  std::vector<MachineIndex> candidates;
-  for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
-    if (draft.view.is_responsive(machine)) candidates.push_back(machine);
-  }
-  const FailureDomains domains(draft.setup.machines);
-  for (const std::size_t count = std::min(kMaxVoterCount, (candidates.size() - 1) | 1); draft.voters.size() < count;) {
-    draft.voters.push_back(std::ranges::min(candidates, {}, [&](MachineIndex machine) {
-      return std::tuple<DomainOverlap, bool, double>(domains.count_overlap(machine, draft.voters), has_replica[machine],
-                                                     loads[machine] / draft.setup.machines[machine].core_count);
-    }));
-    std::erase(candidates, draft.voters.back());
-  }
-}
 
 void place_new_replica(ConfigurationDraft& draft, NodeIndex replica,
                        const std::set<MachineIndex>& unwritable_machines) {

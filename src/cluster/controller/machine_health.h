@@ -15,6 +15,23 @@ enum class NodeState : std::uint8_t {
 // From this progress on, a machine that is five times slower finishes a replay sooner than another can repeat it.
 inline constexpr double kNearlyDoneProgress = 0.8;
 
+enum class HandoverState : std::uint8_t {
+  kNone,
+  kCaughtUp,  // A follower has reproduced the stream up to its recent end.
+  kPaused,    // The stream has all that the strategy has received.
+  kEnded,     // The host runs no worker for it any more.
+  kFailed,    // A follower has not reproduced the stream.
+};
+
+// Of a session whose mode is not kRun.
+struct HandoverStatus {
+  SessionAssignment session;
+  HandoverState state = HandoverState::kNone;
+  std::uint64_t record_count = 0;  // With kPaused, and with kCaughtUp in the mode kVerify.
+
+  bool operator==(const HandoverStatus&) const = default;
+};
+
 struct NodeHealth {
   NodeIndex index = 0;
   AssignmentNumber assignment = 0;
@@ -26,6 +43,7 @@ struct NodeHealth {
   bool is_input_error = false;
   Duration disk_wait = 0;
   std::vector<Suspension> suspensions;
+  std::vector<HandoverStatus> handovers;
 
   bool has_failed() const { return state >= NodeState::kFailed; }
   bool operator==(const NodeHealth&) const = default;
@@ -47,6 +65,23 @@ struct MachineLoad {
   double packet_rate = 0;      // Per second, to and from other machines. A large packet counts several times.
 };
 
+// The recent cost of one slice to a `live` or `sim` session. Times are in seconds.
+struct SessionLoad {
+  SessionAssignment session;
+  double step_count = 0;
+  double cpu_time = 0;
+  double active_time = 0;  // Its computation, and its waits for commits and for the gateway.
+  double total_time = 0;   // Also its waits for the feed.
+};
+
+// From the launcher, after an edit of its cluster file.
+struct MembershipChange {
+  LaunchNumber launch = 0;
+  std::uint32_t previous_change_count = 0;  // It applies only to a configuration with this membership_change_count.
+  std::vector<AddedMachine> added_machines;
+  std::vector<MachineIndex> removed_machines;  // All that the file lacks.
+};
+
 struct MachineHealth {
   std::vector<NodeHealth> nodes;
   std::vector<BrokenLink> broken_links;
@@ -55,6 +90,11 @@ struct MachineHealth {
   Timestamp tape_time = 0;  // Of its slowest live host, or 0.
   bool has_tape = true;
   bool is_stop_requested = false;
+  bool is_leaving = false;  // Its `lomond node` has got SIGTERM.
+  std::optional<MembershipChange> membership_change;
+  std::uint32_t core_count = 1;
+  std::vector<SessionLoad> session_loads;
+  double step_latency = 0;  // In seconds: the mean wait of its sessions' steps, as last measured; 0 if it is unknown.
   AssignmentNumber saved_placement_version = 0;  // Of the last placement that it has flushed.
   std::uint64_t disk_size = 0;                   // Of the file system of its run directory; 0 if it is unknown.
   std::uint64_t free_disk_size = 0;

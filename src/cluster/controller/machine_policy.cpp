@@ -40,7 +40,10 @@ void admit_incarnation(ConfigurationDraft& draft, MachineIndex machine) {
   if (std::exchange(entry.incarnation, draft.view.machines[machine].incarnation) != 0 &&
       entry.exclusion < Exclusion::kSilent)
     draft.add_incident(draft.setup.machines[machine].name + " restarted");
+  if (const std::size_t first_added = draft.machines.size() - draft.added_machines.size(); machine >= first_added)
+    draft.added_machines[machine - first_added].spec.core_count = draft.view.machines[machine].health.core_count;
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    if (draft.nodes[index].machine == machine) draft.end_moves_of(index);
     if (draft.nodes[index].machine != machine) continue;
     const bool has_ended = draft.get_spec(index).role == Role::kSequencer && draft.is_tape_journalled;
     draft.assign_node(index, has_ended ? kNoMachine : machine);
@@ -81,17 +84,25 @@ void MachinePolicy::update_membership(ConfigurationDraft& draft) {
     if (!draft.view.is_responsive(machine)) continue;
     MachineEntry& entry = draft.machines[machine];
     if (entry.incarnation != draft.view.machines[machine].incarnation) admit_incarnation(draft, machine);
-    if (entry.exclusion != Exclusion::kNone && entry.exclusion != Exclusion::kSlow) admit_when_due(draft, machine);
+    const bool is_leaving = entry.is_removed || draft.view.machines[machine].health.is_leaving;
+    if (is_leaving && entry.exclusion >= Exclusion::kSilent) entry.exclusion = Exclusion::kLeaving;
+    if (is_leaving) {
+      draft.exclude_machine(machine, Exclusion::kLeaving,
+                            entry.is_removed ? "it is no longer in the cluster file" : "it has got SIGTERM");
+    } else if (entry.exclusion != Exclusion::kNone && entry.exclusion != Exclusion::kSlow) {
+      admit_when_due(draft, machine);
+    }
   }
 }
 
 // Only silence shows its end. A machine without nodes has no broken links or failures, and may not look slow.
 void MachinePolicy::admit_when_due(ConfigurationDraft& draft, MachineIndex machine) {
   Exclusion& exclusion = draft.machines[machine].exclusion;
-  if (exclusion < Exclusion::kSilent &&
+  if (exclusion < Exclusion::kSilent && exclusion != Exclusion::kLeaving &&
       excluded_machines_.observe_condition(machine, draft.view.now) < draft.setup.timeouts.get_long_timeout())
     return;
   exclusion = Exclusion::kNone;
+  draft.machines[machine].may_exit = false;
   draft.add_incident(draft.setup.machines[machine].name + " can take nodes again");
 }
 

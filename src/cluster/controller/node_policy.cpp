@@ -26,6 +26,8 @@ std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeInde
   return targets;
 }
 
+}  // namespace
+
 // Any machine that answers is better than one that does not.
 std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeIndex index) {
   std::vector<MachineIndex> targets = list_targets(draft, index, Exclusion::kNone);
@@ -33,12 +35,38 @@ std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeInde
   return list_targets(draft, index, Exclusion::kCutOff);
 }
 
-// A restarted coordinator needs a report from the hosts of all live sessions, also of finished ones.
+namespace {
+
+// Strategies' workers are the only clients of a gateway that is planned beside a host.
+bool is_gateway_used(const ConfigurationDraft& draft, const NodeSpec& gateway) {
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    if (draft.nodes[index].machine != kNoMachine &&
+        std::ranges::count(draft.get_spec(index).gateway_indices, gateway.role_index) > 0)
+      return true;
+  }
+  return !gateway.live_host;
+}
+
+// The coordinator learns the end of the live path from the hosts of its sessions, also of finished ones.
 bool has_ended(const ConfigurationDraft& draft, NodeIndex index) {
   const NodeSpec& spec = draft.get_spec(index);
   if (spec.role == Role::kCoordinator) return false;
+  if (spec.role == Role::kGateway && !is_gateway_used(draft, spec)) return true;
+  // Only the publishers of the topology forward the feed.
+  if (spec.role == Role::kPublisher && spec.is_added_for_move) return true;
   return spec.role == Role::kSequencer ? draft.is_tape_journalled
                                        : draft.get_health(index).is_done && !spec.holds_window;
+}
+
+// `loads` is by machine, and empty until its first use.
+MachineIndex reserve_machine(const ConfigurationDraft& draft, const std::vector<MachineIndex>& targets, double load,
+                             std::vector<double>& loads) {
+  if (loads.empty()) loads = sum_loads(draft.list_specs(), draft.list_node_machines(), draft.machines.size());
+  const MachineIndex target = std::ranges::min(targets, {}, [&](MachineIndex machine) {
+    return (loads[machine] + load) / draft.setup.machines[machine].core_count;
+  });
+  loads[target] += load;
+  return target;
 }
 
 class NodeMover {
@@ -47,75 +75,50 @@ class NodeMover {
 
   // Returns false if no machine can take the node.
   bool move_node(NodeIndex index) {
+    draft_.end_moves_of(index);
+    if (draft_.nodes[index].machine == kNoMachine) return true;
     if (has_ended(draft_, index)) {
       draft_.assign_node(index, kNoMachine);
       return true;
     }
     const std::vector<MachineIndex> targets = list_targets(draft_, index);
     if (targets.empty()) return false;
-    if (loads_.empty()) loads_ = sum_loads(draft_.list_specs(), draft_.list_node_machines(), draft_.machines.size());
-    ++draft_.counters.node_failovers;
+    if (draft_.machines[draft_.nodes[index].machine].exclusion != Exclusion::kLeaving) ++draft_.counters.node_failovers;
     NodeAssignment& node = draft_.nodes[index];
     node.has_left_slow_machine |= draft_.machines[node.machine].exclusion == Exclusion::kSlow;
     const NodeSpec spec = draft_.get_spec(index);
     if (spec.role == Role::kHost) {
-      spread_host(index, spec, targets);
+      spread_host(index, targets);
     } else {
       const MachineIndex host_machine = spec.live_host ? draft_.nodes[*spec.live_host].machine : kNoMachine;
       const bool follows_host = std::ranges::count(targets, host_machine) > 0;
-      draft_.assign_node(index, reserve_machine(follows_host ? std::vector{host_machine} : targets, spec.load));
+      draft_.assign_node(
+          index, reserve_machine(draft_, follows_host ? std::vector{host_machine} : targets, spec.load, loads_));
     }
     return true;
   }
 
  private:
-  MachineIndex reserve_machine(const std::vector<MachineIndex>& targets, double load) {
-    const MachineIndex target = std::ranges::min(targets, {}, [&](MachineIndex machine) {
-      return (loads_[machine] + load) / draft_.setup.machines[machine].core_count;
-    });
-    loads_[target] += load;
-    return target;
-  }
-
-  // A strategy's replay and checks stay together, because they need the same books.
-  void spread_host(NodeIndex index, const NodeSpec& spec, std::vector<MachineIndex> targets) {
-    std::map<std::uint32_t, std::vector<SessionAssignment>> strategies;
-    for (const SessionAssignment& session : spec.sessions) strategies[session.strategy_index].push_back(session);
-    const double strategy_load = spec.load / static_cast<double>(strategies.size());
-    const std::size_t max_host_count = draft_.nodes.size() + kMaxHostsPerSplit <= kMaxNodeCount ? kMaxHostsPerSplit : 1;
-    std::map<MachineIndex, std::vector<SessionAssignment>> hosts;
-    for (const auto& [strategy_index, sessions] : strategies) {
-      if (hosts.size() == max_host_count)
-        std::erase_if(targets, [&](MachineIndex machine) { return !hosts.contains(machine); });
-      std::ranges::copy(sessions,
-                        std::back_inserter(hosts[reserve_machine(targets, kCatchUpLoadFactor * strategy_load)]));
-    }
-    draft_.counters.sessions_moved += spec.sessions.size();
-    // The coordinator takes a host's index to stand for all its sessions, so no part of a split keeps it.
+  void spread_host(NodeIndex index, const std::vector<MachineIndex>& targets) {
+    const std::vector<SessionAssignment> sessions = draft_.list_sessions(index);
+    draft_.counters.sessions_moved += sessions.size();
+    const auto hosts = spread_sessions(draft_, index, sessions, targets, loads_);
     if (hosts.size() == 1) return draft_.assign_node(index, hosts.begin()->first);
-    for (const auto& [machine, sessions] : hosts) add_host(index, spec, sessions, machine);
+    for (const auto& [machine, part] : hosts) draft_.add_host(index, part, machine);
     draft_.assign_node(index, kNoMachine);
   }
 
-  void add_host(NodeIndex origin, NodeSpec spec, const std::vector<SessionAssignment>& sessions, MachineIndex machine) {
-    const NodeIndex index = draft_.nodes.size();
-    spec.role_index += index - origin;
-    spec.name = fmt::format("{}-{}", get_name(spec.role), spec.role_index);
-    spec.load *= static_cast<double>(sessions.size()) / static_cast<double>(spec.sessions.size());
-    spec.sessions = sessions;
-    std::vector<std::uint32_t> local_gateways;
-    for (const NodeIndex other : draft_.list_stateless_nodes(machine)) {
-      if (draft_.get_spec(other).role == Role::kGateway) local_gateways.push_back(draft_.get_spec(other).role_index);
-    }
-    if (!local_gateways.empty()) spec.gateway_indices = local_gateways;
-    draft_.added_hosts.push_back(std::move(spec));
-    draft_.nodes.push_back(draft_.nodes[origin]);
-    draft_.assign_node(index, machine);
-  }
-
   ConfigurationDraft& draft_;
-  std::vector<double> loads_;  // By machine; empty until a node moves.
+  std::vector<double> loads_;
 };
+
+// A gateway or publisher stays as long as its machine has hosts that use it.
+bool awaits_handover(const ConfigurationDraft& draft, NodeIndex index) {
+  const Role role = draft.get_spec(index).role;
+  if (role != Role::kGateway && role != Role::kPublisher) return can_hand_over(draft, index);
+  return std::ranges::any_of(draft.list_stateless_nodes(draft.nodes[index].machine),
+                             [&](NodeIndex other) { return can_hand_over(draft, other); });
+}
 
 // Returns whether the sequencer's machine lacks the tape, and another one has it or has not said.
 bool may_find_tape_elsewhere(const ConfigurationDraft& draft, MachineIndex machine) {
@@ -128,6 +131,32 @@ bool may_find_tape_elsewhere(const ConfigurationDraft& draft, MachineIndex machi
 }
 
 }  // namespace
+
+// A strategy's replay and checks stay together, because they need the same books.
+SessionsByMachine spread_sessions(const ConfigurationDraft& draft, NodeIndex host,
+                                  const std::vector<SessionAssignment>& sessions, std::vector<MachineIndex> targets,
+                                  std::vector<double>& loads) {
+  std::map<std::uint32_t, std::vector<SessionAssignment>> strategies;
+  for (const SessionAssignment session : sessions) strategies[session.strategy_index].push_back(session);
+  const double strategy_load = draft.get_spec(host).load / static_cast<double>(strategies.size());
+  const std::size_t max_host_count = draft.nodes.size() + kMaxHostsPerSplit <= kMaxNodeCount ? kMaxHostsPerSplit : 1;
+  SessionsByMachine hosts;
+  for (const auto& [strategy_index, part] : strategies) {
+    if (hosts.size() == max_host_count)
+      std::erase_if(targets, [&](MachineIndex machine) { return !hosts.contains(machine); });
+    std::ranges::copy(
+        part, std::back_inserter(hosts[reserve_machine(draft, targets, kCatchUpLoadFactor * strategy_load, loads)]));
+  }
+  return hosts;
+}
+
+bool can_hand_over(const ConfigurationDraft& draft, NodeIndex index) {
+  const NodeSpec& spec = draft.get_spec(index);
+  return spec.role == Role::kHost && has_dependent_steps(spec.path) && draft.setup.has_virtual_clock &&
+         !draft.get_health(index).is_done && draft.find_move_to(index) == nullptr;
+}
+
+bool force_move(ConfigurationDraft& draft, NodeIndex index) { return NodeMover(draft).move_node(index); }
 
 bool can_leave_machine(const ConfigurationDraft& draft, NodeIndex index) {
   return has_ended(draft, index) || !list_targets(draft, index).empty();
@@ -166,18 +195,20 @@ void evacuate_machines(ConfigurationDraft& draft) {
   const auto get_exclusion = [&](NodeIndex index) { return draft.machines[draft.nodes[index].machine].exclusion; };
   std::vector<NodeIndex> indices;
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
-    if (draft.nodes[index].machine == kNoMachine || draft.is_replica(index)) continue;
+    if (draft.nodes[index].machine == kNoMachine || draft.is_replica(index) || get_exclusion(index) < Exclusion::kSlow)
+      continue;
+    if (get_exclusion(index) <= Exclusion::kLeaving && awaits_handover(draft, index)) continue;
     const bool is_late_replay =
         draft.get_spec(index).path == SessionPath::kReplay && draft.get_health(index).is_nearly_done;
     const bool stays_if_slow = draft.nodes[index].has_left_slow_machine || is_late_replay;
-    if (get_exclusion(index) >= (stays_if_slow ? Exclusion::kCutOff : Exclusion::kSlow)) indices.push_back(index);
+    if (get_exclusion(index) >= (stays_if_slow ? Exclusion::kLeaving : Exclusion::kSlow)) indices.push_back(index);
   }
   // Nodes that follow a live host come last. The others keep their order, so engines and live hosts get the spares.
   std::ranges::stable_sort(indices, {}, [&](NodeIndex index) { return draft.get_spec(index).live_host.has_value(); });
   NodeMover mover(draft);
   for (const NodeIndex index : indices) {
-    if (mover.move_node(index) || get_exclusion(index) != Exclusion::kLost ||
-        draft.get_spec(index).role == Role::kSequencer)
+    if (draft.nodes[index].machine == kNoMachine || mover.move_node(index) ||
+        get_exclusion(index) != Exclusion::kLost || draft.get_spec(index).role == Role::kSequencer)
       continue;
     draft.end_run(RunPhase::kFailed, fmt::format("machine {} does not answer, and no other reachable machine can run "
                                                  "{}; check the roles, that `lomond node` runs, and the secret",

@@ -18,7 +18,7 @@ struct VoteRequest {
   Term term;
 };
 
-// Answered by an Acceptance, or not at all. It is committed once a majority of the voters have accepted it.
+// Answered by an Acceptance, or not at all. It is committed once a quorum of its own configuration has accepted it.
 struct Proposal {
   Term term;
   Configuration configuration;
@@ -26,13 +26,19 @@ struct Proposal {
   std::pair<Term, AssignmentNumber> get_rank() const { return {term, configuration.version}; }
 };
 
+// The encoding of a configuration, compressed against that of base_version, or against nothing if that is 0.
+struct ConfigurationPatch {
+  AssignmentNumber base_version = 0;
+  Bytes data;
+};
+
 // From the controller to every machine. Answered by a MachineReport.
 struct ControlHeartbeat {
   Term term;
   Timestamp send_time = 0;
   Timestamp tape_time = 0;
-  AssignmentNumber version = 0;            // Of the controller's last commit.
-  std::optional<Configuration> committed;  // In this term. Absent if the machine is expected to have it.
+  AssignmentNumber version = 0;                 // Of the controller's last commit.
+  std::optional<ConfigurationPatch> committed;  // In this term. Absent if the machine is expected to have it.
 };
 
 // The voter will accept nothing below `promised`. It is a refusal if that exceeds the requested term.

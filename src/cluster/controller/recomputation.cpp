@@ -75,10 +75,11 @@ void record_visited_groups(ConfigurationDraft& draft) {
 
 std::size_t restart_group_users(ConfigurationDraft& draft, std::uint32_t group_index, MachineIndex lost_machine) {
   if (group_index < draft.setup.recomputable_streams->sequencer_group_count) restart_feed_nodes(draft);
+  while (!draft.moves.empty()) draft.end_move(draft.moves.back().successor);
   // By session: its running host, or else the last one that it had.
   std::map<std::pair<std::uint32_t, SessionPath>, NodeIndex> hosts;
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
-    for (const SessionAssignment& session : draft.get_spec(index).sessions) {
+    for (const SessionAssignment& session : draft.list_sessions(index)) {
       const SessionAssignment original{get_original_path(session.path), session.strategy_index};
       if (!may_use_group(draft, session, group_index) && !may_use_group(draft, original, group_index)) continue;
       NodeIndex& host = hosts.try_emplace({session.strategy_index, session.path}, index).first->second;

@@ -125,11 +125,14 @@ class LaunchFinder {
   std::map<std::pair<LaunchNumber, std::uint64_t>, std::vector<MachineIndex>, std::greater<>> holders_;
 };
 
-bool has_same_machines(const ClusterFile& cluster, const LaunchPlan& plan) {
-  const auto get_fields = [](const MachineSpec& machine) {
-    return std::tie(machine.name, machine.host, machine.port, machine.roles, machine.zone);
-  };
-  return std::ranges::equal(cluster.machines, plan.setup.machines, {}, get_fields, get_fields);
+bool has_same_machines(const ClusterFile& cluster, const LaunchState& launch) {
+  std::vector<MachineSpec> machines;
+  for (MachineIndex machine = 0; machine < launch.plan.setup.machines.size(); ++machine) {
+    const std::vector<MachineEntry>& entries = launch.configuration.machines;
+    if (machine >= entries.size() || !entries[machine].is_removed)
+      machines.push_back(launch.plan.setup.machines[machine]);
+  }
+  return std::ranges::is_permutation(cluster.machines, machines, &MachineSpec::has_same_settings);
 }
 
 void restore_directory(const Path& directory, const Path& cluster_file, const SecretKey& run_key,
@@ -177,7 +180,7 @@ LaunchSearch find_running_layout(RunSpec& spec, RunKind kind, const Path& cluste
 
   const LaunchPlan& plan = launch->plan;
   if (launch->configuration.phase > RunPhase::kFinished || plan.spec_text_hash != hash_bytes(to_bytes(spec.text)) ||
-      !has_same_machines(cluster, plan))
+      !has_same_machines(cluster, *launch))
     return {.has_found_launch = true};
   const bool is_serving = kind == RunKind::kServe && launch->configuration.phase == RunPhase::kRunning;
   if (is_serving && !has_same_passwords(directory, spec, run_key, plan)) return {.has_found_launch = true};

@@ -6,6 +6,7 @@
 #include "cluster/agent/remote_machine.h"
 #include "cluster/controller/first_configuration.h"
 #include "cluster/launcher/abandonment.h"
+#include "cluster/launcher/cluster_file_watcher.h"
 #include "cluster/launcher/deployment.h"
 #include "cluster/supervisor/control_intervals.h"
 #include "io/process.h"
@@ -21,9 +22,13 @@ class ClusterDeployment final : public Deployment {
   explicit ClusterDeployment(Arguments arguments)
       : Deployment(std::move(arguments)),
         watch_request_(make_watch_request()),
-        tape_hash_timer_(arguments_.loop, [this] { share_tape_hash(); }) {
+        tape_hash_timer_(arguments_.loop, [this] { share_tape_hash(); }),
+        cluster_file_timer_(arguments_.loop, [this] { apply_cluster_file_edit(); }) {
     raise_descriptor_limit();
-    for (MachineIndex machine = 0; machine < plan_.setup.machines.size(); ++machine) connect_machine(machine);
+    for (const MachineSpec& machine : plan_.setup.machines)
+      plan_.agents.push_back(find_agent(machine).value_or(Endpoint{}));
+    connect_new_machines();
+    cluster_file_timer_.schedule_periodic(kClusterFilePollInterval);
     plan_.launcher_id = hash_bytes(generate_key());
     plan_.launcher_directory = identify_output_directory();
     plan_.number = arguments_.layout.running_launch;
@@ -87,11 +92,25 @@ class ClusterDeployment final : public Deployment {
     step_time_ = get_monotonic_time();
   }
 
+  void connect_new_machines() {
+    if (machines_.size() >= plan_.setup.machines.size()) return;
+    watch_request_ = make_watch_request();
+    survey_.answers.resize(plan_.setup.machines.size());
+    while (machines_.size() < plan_.setup.machines.size()) connect_machine(machines_.size());
+  }
+
+  // Any voter passes the request on to the controller.
+  void apply_cluster_file_edit() {
+    if (step_ != Step::kRunning || get_configuration().version == 0) return;
+    const std::optional<MembershipChange> change = cluster_file_watcher_.poll_change(plan_, get_configuration());
+    if (!change) return;
+    for (const MachineIndex voter : get_configuration().voters) send_command(voter, *change);
+  }
+
   void connect_machine(MachineIndex machine) {
     const MachineSpec& spec = plan_.setup.machines[machine];
-    plan_.agents.push_back(find_agent(spec).value_or(Endpoint{}));
     MachineState& state = machines_.emplace_back();
-    if (plan_.agents.back().port == 0) return;
+    if (plan_.agents[machine].port == 0) return;
     RemoteMachine::Handlers handlers{
         .on_connect = [this, machine] { handle_connection(machine); },
         .on_refusal =
@@ -120,6 +139,7 @@ class ClusterDeployment final : public Deployment {
     machines_[machine].incarnation = progress->incarnation;
     if (progress->controller_silence < get_timeouts().get_suspicion_timeout()) controller_silence_ = 0;
     handle_progress(machine, *progress);
+    connect_new_machines();
   }
 
   bool has_refused(MachineIndex machine) const { return !machines_[machine].refusal.empty(); }
@@ -291,7 +311,12 @@ class ClusterDeployment final : public Deployment {
     std::size_t answering_count = 0;
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine)
       answering_count += is_answering(machine) ? 1 : 0;
-    const std::size_t present_count = std::ranges::count(plan_.setup.machines, false, &MachineSpec::is_absent);
+    const std::vector<MachineEntry>& entries = get_configuration().machines;
+    std::size_t present_count = 0;
+    for (MachineIndex machine = 0; machine < plan_.setup.machines.size(); ++machine) {
+      const bool has_left = machine < entries.size() && entries[machine].may_exit;
+      present_count += has_left || plan_.setup.machines[machine].is_absent ? 0 : 1;
+    }
     if (2 * answering_count <= present_count) step_time_ = now;
     if (get_step_duration() >= get_timeouts().get_silence_timeout()) return launch_again();
     if (controller_silence_ < get_timeouts().get_long_timeout()) return;
@@ -336,7 +361,7 @@ class ClusterDeployment final : public Deployment {
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) send_request(machine, SetTapeHash{*hash});
   }
 
-  const AgentRequest watch_request_;
+  AgentRequest watch_request_;
   std::deque<MachineState> machines_;
   PlacementSurvey survey_ = make_survey();
   bool has_announced_wait_ = false;
@@ -351,6 +376,8 @@ class ClusterDeployment final : public Deployment {
   int failed_launch_count_ = 0;
   bool is_superseded_ = false;
   Timer tape_hash_timer_;
+  ClusterFileWatcher cluster_file_watcher_{arguments_.archive.get_record().cluster_file};
+  Timer cluster_file_timer_;
 };
 
 }  // namespace

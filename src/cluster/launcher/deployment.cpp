@@ -73,7 +73,9 @@ Deployment::Deployment(Arguments arguments) : arguments_(std::move(arguments)) {
                      layout.topology,
                      {record.spec.cluster.failure_timeout},
                      record.cluster_file.empty(),
-                     record.cluster_file.empty() ? std::nullopt : find_recomputable_streams(record)},
+                     record.cluster_file.empty() ? std::nullopt : find_recomputable_streams(record),
+                     record.spec.clock == ClockMode::kVirtual,
+                     !record.spec.cluster.is_unicast},
            .planned_machines = layout.placement,
            .output_directory = arguments_.archive.get_directory(),
            .spec_text_hash = hash_bytes(to_bytes(record.spec.text)),
@@ -94,6 +96,7 @@ void Deployment::adopt_configuration(const Configuration& configuration) {
   if (configuration.version <= configuration_.version) return;
   const bool is_first = configuration_.version == 0;
   configuration_ = configuration;
+  plan_.update_machines(configuration);
   if (saved_placement_version_ == configuration.placement_version) return;
   try {
     write_launch_files(arguments_.archive.get_directory(), plan_.setup, configuration);

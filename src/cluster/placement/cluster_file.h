@@ -24,6 +24,10 @@ struct MachineSpec {
   // Machines with the same one count as one; see resolve_shared_addresses.
   std::optional<std::uint32_t> shared_address;
 
+  bool has_same_settings(const MachineSpec& other) const {
+    return std::tie(name, host, port, roles, zone) ==
+           std::tie(other.name, other.host, other.port, other.roles, other.zone);
+  }
   bool has_role(Role role) const {
     return std::ranges::count(roles, role == Role::kPublisher ? Role::kHost : role) > 0;
   }

@@ -59,6 +59,7 @@ struct NodeSpec {
   std::vector<std::uint32_t> gateway_indices;  // Hosts only: the gateways that its workers may use.
   std::optional<NodeIndex> live_host;          // Gateways and publishers: the node whose machine it should share.
   double load = 1;                             // For placement; see load_model.h.
+  bool is_added_for_move = false;              // Its first process replaces none that has failed.
 };
 
 // Sets `field` only if it is 0.

@@ -8,6 +8,10 @@ namespace lomond {
 // Hashing a tape takes seconds or minutes, and overlaps the run.
 constexpr Duration kTapeHashPollInterval = kSecond;
 
+// A program that writes the cluster file in several parts finishes within this time.
+constexpr Duration kClusterFileSettleTime = kSecond;
+constexpr Duration kClusterFilePollInterval = 250 * kMillisecond;
+
 // A launch that ended without a launcher waits this long for the repeated command. It covers a long weekend.
 constexpr Duration kUnattendedRetention = 7 * 24 * 3600 * kSecond;
 

@@ -3,7 +3,7 @@
 
 #include "base/counters.h"
 #include "base/profiling/commit_hops.h"
-#include "cluster/controller/configuration.h"
+#include "cluster/controller/machine_health.h"
 #include "cluster/placement/suspension.h"
 #include "io/channel.h"
 #include "io/wait_monitor.h"
@@ -34,7 +34,11 @@ struct NodeLaunch {
   NodeIndex node_index = 0;
   NodeSpec node;  // A host's sessions can differ from the topology's, and its index can be beyond it.
   AssignmentNumber assignment = 0;
+  std::vector<SessionMode> session_modes;  // In the order of node.sessions.
 };
+
+// From a supervisor to its node.
+using NodeCommand = std::variant<FaultAction, std::vector<SessionMode>>;
 
 constexpr bool is_peak_counter(std::string_view name) { return name.starts_with("peak_"); }
 
@@ -76,6 +80,7 @@ struct NodeStatus {
 
   std::vector<SessionAssignment> sealed_sessions;  // Since the previous status.
   std::vector<Suspension> suspensions;             // Since the process started.
+  std::vector<HandoverStatus> handovers;
 
   Duration get_disk_wait() const {
     Duration duration = 0;

@@ -11,6 +11,20 @@ void NodeTable::set_publishers(const std::vector<NodeSpec>& topology) {
   publisher_count = std::ranges::count(topology, Role::kPublisher, &NodeSpec::role);
 }
 
+// Sessions move only to nodes with higher indices, and list_window_holders reads in the opposite order.
+void NodeTable::set_window_holders(const std::vector<bool>& is_holder) {
+  for (NodeIndex index = node_count; index < is_holder.size(); ++index) is_window_holder.at(index) = is_holder[index];
+  node_count = is_holder.size();
+  for (NodeIndex index = is_holder.size(); index-- > 0;) is_window_holder[index] = is_holder[index];
+}
+
+std::vector<bool> ClusterDirectory::list_window_holders() const {
+  const NodeTable& table = *node_table_.get_data<NodeTable>();
+  std::vector<bool> is_holder;
+  while (is_holder.size() < table.node_count) is_holder.push_back(table.is_window_holder[is_holder.size()]);
+  return is_holder;
+}
+
 ClusterDirectory::ClusterDirectory(const ClusterShape& shape, const SecretKey& key, NodeIndex node_index)
     : shape_(shape), key_(key), node_index_(node_index), node_table_(kNodeTableDescriptor, false) {
   attach_injected_faults(node_table_.get_data<NodeTable>()->faults.at(node_index));
@@ -48,6 +62,8 @@ std::optional<std::uint32_t> ClusterDirectory::find_local_publisher() const {
     const std::uint32_t index = (node_index_ + offset) % get_publisher_count();
     if (get_resolver(Role::kPublisher, index)().address == own_endpoint.address) return index;
   }
+  const NodeTable& table = *node_table_.get_data<NodeTable>();
+  if (const NodeIndex index = table.added_publisher; index != 0) return index - table.first_publisher;
   return std::nullopt;
 }
 

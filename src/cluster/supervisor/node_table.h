@@ -15,7 +15,10 @@ namespace lomond {
 struct NodeTable {
   std::array<std::array<std::atomic<Endpoint>, kServiceCount>, kMaxNodeCount> endpoints;
   NodeIndex first_publisher;
-  std::uint32_t publisher_count;
+  std::uint32_t publisher_count;           // Of the topology. Only those forward the feed.
+  std::atomic<NodeIndex> added_publisher;  // One on this machine, or 0.
+  std::atomic<NodeIndex> node_count;
+  std::array<std::atomic<bool>, kMaxNodeCount> is_window_holder;
   std::array<InjectedFaults, kMaxNodeCount> faults;
   std::array<WriterAssignment, kMaxNodeCount> assignments;  // Of this machine's nodes. Constant while the node runs.
   std::array<std::atomic<bool>, kMaxStrategyCount> is_suspended;
@@ -26,6 +29,7 @@ struct NodeTable {
   std::array<std::atomic<bool>, kMaxNodeCount> owns_relay;
 
   void set_publishers(const std::vector<NodeSpec>& topology);
+  void set_window_holders(const std::vector<bool>& is_holder);
 };
 
 // Nodes and workers inherit the node table as this descriptor.
@@ -47,6 +51,8 @@ class ClusterDirectory {
   std::unique_ptr<ChunkSource> open_feed(JournalStore& store, ReadMode mode, SliceIndex first_slice = 0,
                                          std::size_t thread_count = 1) const;
   std::unique_ptr<JournalStore> open_journal() const;
+  // By node. During a change, the result has the former holder of each session or its new one.
+  std::vector<bool> list_window_holders() const;
   const TaskTable& get_tasks() const { return node_table_.get_data<NodeTable>()->tasks; }
   bool is_strategy_suspended(std::uint32_t strategy_index) const {
     return node_table_.get_data<NodeTable>()->is_suspended.at(strategy_index);

@@ -87,6 +87,7 @@ void SupervisedNode::start_process() {
   const FileDescriptor log = open_node_log(log_path_);
   machine_.launch.node_index = index_;
   machine_.launch.node = spec_;
+  machine_.launch.session_modes = session_modes_;
   machine_.launch.assignment = machine_.node_table.assignments[index_].number;
   ChildOptions options{{"internal-node", spec_.name},
                        encode_value(machine_.launch),
@@ -127,6 +128,12 @@ void SupervisedNode::kill_process() {
   stop_process([] {});
 }
 
+void SupervisedNode::set_session_modes(std::vector<SessionMode> modes) {
+  if (modes == session_modes_) return;
+  session_modes_ = std::move(modes);
+  if (channel_) channel_->send_message(NodeCommand(session_modes_));
+}
+
 void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
   InjectedFaults& faults = machine_.node_table.faults[index_];
   switch (action) {
@@ -134,7 +141,7 @@ void SupervisedNode::inject_fault(FaultAction action, Duration duration) {
     case FaultAction::kPowerLoss:  // Replicas of such a run keep unflushed writes in process memory.
       return send_signal(SIGKILL);
     case FaultAction::kKillWorker:
-      if (channel_) channel_->send_message(action);
+      if (channel_) channel_->send_message(NodeCommand(action));
       return;
     case FaultAction::kPause:
       send_signal(SIGSTOP);

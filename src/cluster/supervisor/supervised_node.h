@@ -47,6 +47,7 @@ class SupervisedNode {
   void kill_process();
   bool has_process() const { return process_.has_value(); }
   bool is_live_host() const { return spec_.role == Role::kHost && spec_.path == SessionPath::kLive; }
+  void set_session_modes(std::vector<SessionMode> modes);
   void inject_fault(FaultAction action, Duration duration);
   // Restarts a node that has been silent for the failure timeout, or is paused while others wait. Counting calls
   // instead of reading a clock keeps a stall of the whole machine from looking like a failure.
@@ -64,6 +65,7 @@ class SupervisedNode {
   MachineContext& machine_;
   NodeIndex index_;
   NodeSpec spec_;
+  std::vector<SessionMode> session_modes_{spec_.sessions.size(), SessionMode::kRun};
   Path log_path_;
   Path data_directory_;
   std::vector<FileDescriptor> sockets_;

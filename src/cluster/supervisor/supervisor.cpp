@@ -71,6 +71,7 @@ NodeAddress Supervisor::bind_node(NodeIndex index, const NodeSpec& spec, Assignm
   context_.node_table.assignments.at(index) = {assignment, get_monotonic_time()};
   nodes_.try_emplace(index, context_, index, spec, std::move(sockets));
   unstarted_nodes_.insert(index);
+  if (spec.role == Role::kPublisher && spec.is_added_for_move) context_.node_table.added_publisher = index;
   return address;
 }
 
@@ -84,6 +85,7 @@ void Supervisor::start_node(NodeIndex index) {
 
 void Supervisor::remove_node(NodeIndex index) {
   unstarted_nodes_.erase(index);
+  if (context_.node_table.added_publisher == index) context_.node_table.added_publisher = 0;
   if (nodes_.contains(index)) removed_nodes_.insert(nodes_.extract(index))->second.kill_process();
 }
 

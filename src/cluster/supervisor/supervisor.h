@@ -20,6 +20,11 @@ class Supervisor final : public Machine {
   void set_address(NodeIndex index, const NodeAddress& address);
   // Must precede set_address, because a replica reads it when it connects to a peer.
   void set_colocated(NodeIndex index, bool is_colocated) { context_.node_table.is_colocated.at(index) = is_colocated; }
+  // By node.
+  void set_window_holders(const std::vector<bool>& is_holder) { context_.node_table.set_window_holders(is_holder); }
+  void set_session_modes(NodeIndex host, std::vector<SessionMode> modes) {
+    nodes_.at(host).set_session_modes(std::move(modes));
+  }
   // Does nothing if the node has started since bind_node.
   void start_node(NodeIndex index);
   // Kills the node, which then has no further events.

@@ -44,17 +44,19 @@ class Coordinator {
                        is_start_overdue_ = true;
                        update_window();
                      }),
+        holder_timer_(loop, [this] { update_window(); }),
         coalescing_timer_(loop, [this] { send_windows(kWindowCoalescingDelay); }) {
     for (const NodeSpec& node : context.get_topology()) {
       const bool serves_feed = node.role == Role::kEngine && context.get_record().kind == RunKind::kServe;
       nodes_.push_back({.spec = node, .report = {.trailing_low = serves_feed ? 0 : kNoSlice}});
     }
+    holder_timer_.schedule_periodic(kWindowCoalescingDelay);
     if (sink_->get_record_count() > 0) window_ = decode_stored_window(read_last_record(*store_, kWindowStream, *sink_));
   }
 
  private:
   struct NodeState {
-    NodeSpec spec;  // Without the sessions that have a later assignment.
+    NodeSpec spec;
     AssignmentNumber assignment = 0;
     ChannelServer::ChannelId channel_id = 0;
     WindowReport report;
@@ -76,20 +78,10 @@ class Coordinator {
     update_timer_.schedule_once(0);
   }
 
-  // A host that was split holds the window until each of its sessions has a new host.
   void add_node(NodeIndex index, const NodeState& added) {
     nodes_.resize(std::max<std::size_t>(nodes_.size(), index + 1));
     NodeState& node = nodes_[index];
-    if (std::tie(added.assignment, added.channel_id) < std::tie(node.assignment, node.channel_id)) return;
-    node = added;
-    for (NodeState& other : nodes_) {
-      if (&other == &node) continue;
-      auto [earlier, later] = other.assignment < node.assignment ? std::tie(other, node) : std::tie(node, other);
-      std::size_t moved_count = 0;
-      for (const SessionAssignment& session : later.spec.sessions)
-        moved_count += std::erase(earlier.spec.sessions, session);
-      if (moved_count > 0 && earlier.spec.sessions.empty()) earlier = {.assignment = later.assignment};
-    }
+    if (std::tie(added.assignment, added.channel_id) >= std::tie(node.assignment, node.channel_id)) node = added;
   }
 
   void add_subscriber(ChannelServer::ChannelId channel_id) {
@@ -104,9 +96,18 @@ class Coordinator {
     bool is_live_path_ready = true;
     bool are_hosts_ready = true;
     Timestamp first_tick_time = 0;
-    for (const auto& [node, assignment, channel_id, report] : nodes_) {
-      if (node.holds_window) demand.merge_demand(report.demand);
-      if (node.holds_window) is_live_path_ready &= report.is_ready;
+    // A holder that has not reported yet holds the window where it is.
+    const std::vector<bool> is_holder = context_.get_directory().list_window_holders();
+    nodes_.resize(std::max(nodes_.size(), is_holder.size()));
+    for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+      const auto& [node, assignment, channel_id, report] = nodes_[index];
+      // This machine may not have the configuration that has added the node.
+      if (index < is_holder.size() ? is_holder[index] : node.holds_window) {
+        demand.merge_demand(report.demand);
+        is_live_path_ready &= report.is_ready;
+      } else if (node.holds_window) {
+        continue;
+      }
       if (node.role == Role::kHost) are_hosts_ready &= report.is_ready;
       trailing_low = std::min(trailing_low, report.trailing_low);
       first_tick_time = std::max(first_tick_time, report.first_tick_time);
@@ -166,6 +167,7 @@ class Coordinator {
   ChannelServer server_;
   Timer update_timer_;
   Timer start_timer_;
+  Timer holder_timer_;  // No message announces that a node holds the window no longer.
   Timer coalescing_timer_;
   std::vector<NodeState> nodes_;
   std::map<ChannelServer::ChannelId, NodeIndex> node_indices_;

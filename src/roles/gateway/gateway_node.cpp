@@ -20,8 +20,8 @@ std::size_t choose_gateway_thread_count(const NodeContext& context) {
   const std::size_t gateway_count = context.get_spec().cluster.gateways;
   const std::size_t local_count = std::ranges::count(std::views::iota(std::size_t{0}, gateway_count),
                                                      get_address(context.get_node().role_index), get_address);
-  const std::size_t core_count =
-      std::min(get_core_count() / local_count, context.get_spec().strategies.size() / gateway_count);
+  const std::size_t core_count = std::min(get_core_count() / std::max<std::size_t>(local_count, 1),
+                                          context.get_spec().strategies.size() / gateway_count);
   return std::max<std::size_t>(core_count / kCoresPerGatewayThread, 1);
 }
 

@@ -21,7 +21,8 @@ std::string format_usage_counter_name(std::string_view resource, const WorkerLau
 bool has_valid_words(const WorkerPage& page) {
   return std::ranges::none_of(
       std::array{&page.low, &page.end, &page.predictor_low, &page.predictor_end, &page.needs_prediction,
-                 &page.venue_slice, &page.recovery_slice, &page.is_ready},
+                 &page.venue_slice, &page.recovery_slice, &page.is_ready, &page.session_mode, &page.handover_state,
+                 &page.handover_record_count},
       [](const CheckedWord* word) { return *word == CheckedWord::kInvalid; });
 }
 
@@ -87,6 +88,7 @@ void HostedSession::record_failure(const ProcessExit& process_exit) {
   page_->is_ready = demand_.is_ready;
   page_->window_index = window_index_;
   page_->move_count = move_count_;
+  set_mode(mode_);
   failures_.record_exit(process_exit, launch_.has_ticks() ? demand_.venue_slice : demand_.slices.low);
   if (!get_suspension() && process_exit.kind != ProcessExit::Kind::kShiftedClock)
     ++host_counters_->get_counter("worker_restarts");
@@ -111,6 +113,17 @@ bool HostedSession::read_demand() {
   demand_ = demand;
   std::erase_if(pinned_slices_, [&](const RingSlice& slice) { return slice.index < demand.slices.low; });
   return true;
+}
+
+void HostedSession::set_mode(SessionMode mode) {
+  mode_ = mode;
+  page_->session_mode = static_cast<std::uint64_t>(mode);
+}
+
+HandoverStatus HostedSession::read_handover() const {
+  const HandoverState expected = is_follower() ? HandoverState::kCaughtUp : HandoverState::kPaused;
+  if (page_->handover_state != static_cast<std::uint64_t>(expected)) return {launch_.assignment};
+  return {launch_.assignment, expected, page_->handover_record_count};
 }
 
 void HostedSession::move_to_window(WindowIndex index,

@@ -50,6 +50,12 @@ class HostedSession {
   // Updates the demand from the page. Returns false, and keeps it, if the page is damaged.
   bool read_demand();
 
+  SessionMode get_mode() const { return mode_; }
+  void set_mode(SessionMode mode);
+  bool is_follower() const { return mode_ == SessionMode::kFollow || mode_ == SessionMode::kVerify; }
+  // Returns what the running worker has reported.
+  HandoverStatus read_handover() const;
+
   WindowIndex get_window_index() const { return window_index_; }
   // Keeps the result of list_source_slices until the worker has released those slices.
   void move_to_window(WindowIndex index, const std::function<std::vector<RingSlice>()>& list_source_slices);
@@ -65,6 +71,7 @@ class HostedSession {
   FileDescriptor staged_record_file_ =
       launch_.staged_record_offset ? FileDescriptor() : create_memory_file(sizeof(StagedRecord));
   SessionDemand demand_;
+  SessionMode mode_ = SessionMode::kRun;
   WindowIndex window_index_ = kMainWindow;
   std::uint32_t move_count_ = 0;
   std::vector<RingSlice> pinned_slices_;  // Of the windows that it has left.

@@ -62,7 +62,14 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
   std::ranges::for_each(builds, unpack_run_build);
   check_package_data(context.get_launch().directory);
   for (const auto& [process_template, count] : worker_counts) process_template->reserve_children(count);
-  for (Worker& worker : workers_) start_worker(worker);
+  for (Worker& worker : workers_) {
+    worker.set_mode(context.get_launch().session_modes.at(worker.get_launch().session_index));
+    worker.has_ended = worker.get_mode() == SessionMode::kAbsent;
+    if (!worker.has_ended) start_worker(worker);
+  }
+  report_handovers();
+  context.set_mode_handler(
+      [this](const std::vector<SessionMode>& modes) { loop_.post_callback([this, modes] { apply_modes(modes); }); });
   limit_check_.schedule_periodic(HangDetector::kCheckInterval);
   position_timer_.schedule_periodic(kSessionPositionInterval);
 }
@@ -136,6 +143,7 @@ std::array<PoolDemand, kMaxWindowCount> WorkerPool::update_demand() {
 
 // Every worker wakes the host for every slice, and update_demand visits all of them. Most wake-ups change no total.
 void WorkerPool::handle_wakeup(Worker& worker) {
+  if (worker.get_mode() != SessionMode::kRun) report_handovers();
   worker.read_demand();
   const WindowIndex index = worker.get_window_index();
   SliceDemand total = demands_[index].slices;
@@ -205,15 +213,48 @@ void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
     if (is_sealed) {
       context_.update_status(
           [&](NodeStatus& status) { status.sealed_sessions.push_back(worker.get_launch().assignment); });
-    } else if (!is_awaiting_suspended_session(worker)) {
+    } else if (worker.is_follower()) {
+      worker.follower_exit = process_exit;
+      const std::string warning = fmt::format("{} stays on its machine, because {} did not reproduce it: {}",
+                                              worker.get_stream(), context_.get_node().name, process_exit.reason);
+      context_.update_status([&](NodeStatus& status) { status.warnings.push_back(warning); });
+      return report_handovers();
+    } else if (worker.get_mode() != SessionMode::kAbsent && !is_awaiting_suspended_session(worker)) {
       worker.record_failure(process_exit);
       if (!worker.get_suspension()) return start_worker(worker);
       suspend_session(worker);
     }
-    worker.has_ended = true;
-    report_positions();
-    on_demand_change_();
+    end_session(worker);
   });
+}
+
+void WorkerPool::end_session(Worker& worker) {
+  worker.has_ended = true;
+  report_positions();
+  report_handovers();
+  on_demand_change_();
+}
+
+void WorkerPool::apply_modes(const std::vector<SessionMode>& modes) {
+  for (Worker& worker : workers_) {
+    worker.set_mode(modes.at(worker.get_launch().session_index));
+    if (worker.get_mode() == SessionMode::kAbsent && worker.get_process().is_running())
+      worker.get_process().kill_process();
+    if (worker.follower_exit && !worker.is_follower()) handle_exit(worker, *std::exchange(worker.follower_exit, {}));
+  }
+  report_handovers();
+}
+
+void WorkerPool::report_handovers() {
+  std::vector<HandoverStatus> handovers;
+  for (const Worker& worker : workers_) {
+    if (worker.get_mode() == SessionMode::kRun) continue;
+    HandoverStatus& status = handovers.emplace_back(worker.read_handover());
+    if (worker.follower_exit) status.state = HandoverState::kFailed;
+    if (worker.has_ended) status.state = HandoverState::kEnded;
+  }
+  if (std::exchange(reported_handovers_, handovers) != handovers)
+    context_.update_status([&](NodeStatus& status) { status.handovers = handovers; });
 }
 
 // A replay or a check would wait forever for the end of a suspended session's stream.
@@ -237,6 +278,7 @@ void WorkerPool::report_positions() {
   std::vector<ReportedPosition> positions(workers_.size());
   for (const Worker& worker : workers_) {
     ReportedPosition& position = positions.at(worker.get_launch().session_index);
+    if (worker.get_mode() == SessionMode::kAbsent) continue;
     if (worker.has_ended) {
       position = std::numeric_limits<double>::infinity();
     } else if (worker.has_feed) {

@@ -51,7 +51,8 @@ class WorkerPool {
     Worker(WorkerPool& pool, SessionAssignment session);
 
     bool has_feed = false;
-    bool has_ended = false;  // It is sealed or suspended.
+    bool has_ended = false;                    // It is sealed, suspended or handed over.
+    std::optional<ProcessExit> follower_exit;  // It is not restarted unless it gets the session.
     SessionActivity activity;
     std::uint64_t taken_step_count = read_step_count();  // This and the next are as of the last take_activity.
     SliceIndex taken_slice = 0;
@@ -65,6 +66,9 @@ class WorkerPool {
   void handle_exit(Worker& worker, const ProcessExit& process_exit);
   bool is_awaiting_suspended_session(const Worker& worker) const;
   void suspend_session(const Worker& worker);
+  void end_session(Worker& worker);
+  void apply_modes(const std::vector<SessionMode>& modes);
+  void report_handovers();
   void report_positions();
   void enforce_limits();
 
@@ -78,6 +82,7 @@ class WorkerPool {
   SealChecker seal_checker_;
   std::list<Worker> workers_;
   SliceIndex suspended_slice_ = kNoSlice;
+  std::vector<HandoverStatus> reported_handovers_;
   // As of the last update_demand.
   std::array<PoolDemand, kMaxWindowCount> demands_;
   std::array<const Worker*, kMaxWindowCount> slowest_workers_{};

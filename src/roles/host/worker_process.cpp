@@ -24,6 +24,7 @@
 #include "io/scheduling.h"
 #include "journal/relay/relayed_store.h"
 #include "roles/host/machine_relays.h"
+#include "roles/host/page_handover.h"
 #include "roles/host/predictor.h"
 #include "roles/host/reload_client.h"
 #include "roles/host/worker_launch.h"
@@ -67,6 +68,8 @@ class Worker {
         .checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0,
         .staged_record = launch_.has_dependent_steps() ? staged_record_.get_data<StagedRecord>() : nullptr,
         .may_have_lost_records = directory_.is_session_recomputed(launch_.assignment)};
+    PageHandover handover(get_page(), kHostWakeupDescriptor, {launch_.shape.failure_timeout});
+    if (launch_.has_dependent_steps()) setup.handover = &handover;
     if (is_bug_planted("change_recovered_delay") && store_.open_source(stream_, 0, ReadMode::kCommitted)->read_record())
       setup.header.config.environment.feed_delay = DelayDistribution::make_constant(21 * kMicrosecond);
     set_log_name(setup.stream);

@@ -54,7 +54,7 @@ NodeContext::NodeContext(NodeLaunch launch)
       signals_(watch_signals(loop_, {SIGTERM}, [this] { on_termination_(); })),
       supervisor_(
           loop_, FileDescriptor(kSupervisorDescriptor), launch_.key, false,
-          [this](ByteSpan frame) { on_fault_(decode_value<FaultAction>(frame)); }, [](const auto&) { _exit(0); }),
+          [this](ByteSpan frame) { handle_command(decode_value<NodeCommand>(frame)); }, [](const auto&) { _exit(0); }),
       heartbeat_timer_(loop_, [this] { send_status(); }),
       change_timer_(loop_, [this] { send_status(); }),
       on_fault_([](FaultAction) {}),
@@ -80,6 +80,19 @@ void NodeContext::set_ready() {
 
 void NodeContext::set_fault_handler(std::function<void(FaultAction)> handler) {
   loop_.post_callback([this, handler = std::move(handler)] { on_fault_ = handler; });
+}
+
+void NodeContext::set_mode_handler(std::function<void(const std::vector<SessionMode>&)> handler) {
+  loop_.post_callback([this, handler = std::move(handler)] {
+    on_modes_ = handler;
+    on_modes_(session_modes_);
+  });
+}
+
+void NodeContext::handle_command(const NodeCommand& command) {
+  if (const auto* action = std::get_if<FaultAction>(&command)) return on_fault_(*action);
+  session_modes_ = std::get<std::vector<SessionMode>>(command);
+  if (on_modes_) on_modes_(session_modes_);
 }
 
 void NodeContext::set_termination_handler(EventLoop::Callback handler) {

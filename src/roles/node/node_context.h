@@ -32,12 +32,15 @@ class NodeContext {
   void update_status(const std::function<void(NodeStatus&)>& update);
   void set_ready();
   void set_fault_handler(std::function<void(FaultAction)> handler);
+  // Calls `handler` with the current modes of the host's sessions, and after each change.
+  void set_mode_handler(std::function<void(const std::vector<SessionMode>&)> handler);
   // Replaces the immediate exit on SIGTERM. The handler must lead to a call of exit_process.
   void set_termination_handler(EventLoop::Callback handler);
   // Sends a last status and ends the process.
   void exit_process();
 
  private:
+  void handle_command(const NodeCommand& command);
   void send_status();
 
   NodeLaunch launch_;
@@ -51,6 +54,8 @@ class NodeContext {
   Timer heartbeat_timer_;
   Timer change_timer_;
   std::function<void(FaultAction)> on_fault_;
+  std::vector<SessionMode> session_modes_ = launch_.session_modes;
+  std::function<void(const std::vector<SessionMode>&)> on_modes_;
   EventLoop::Callback on_termination_;
   WaitMonitor log_wait_{WaitKind::kDisk, "logs"};
   std::mutex status_mutex_;

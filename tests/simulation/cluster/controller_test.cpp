@@ -155,6 +155,8 @@ TEST(ControllerTest, MovesAllButLateReplaysOffASlowMachine) {
     for (auto& [index, node] : launch.machines[kWorker].nodes) node.is_nearly_done = is_late;
     slow_down(launch.machines[kWorker]);
     launch.run_for(10 * kSecond);
+    EXPECT_EQ(launch.list_excluded_machines(), Machines{kWorker});
+    launch.run_for(4 * kSecond);  // Each phase of the handover waits for the slow link.
     EXPECT_FALSE(launch.list_session_machines(SessionPath::kLive).contains(kWorker));
     EXPECT_EQ(launch.list_session_machines(SessionPath::kReplay).contains(kWorker), is_late);
   }

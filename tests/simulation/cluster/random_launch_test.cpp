@@ -29,7 +29,7 @@ void inject_random_fault(SimulatedLaunch& launch) {
   Random& random = launch.random;
   const MachineIndex index = draw_victim(launch);
   SimulatedMachine& machine = launch.machines[index];
-  switch (random.draw_below(8)) {
+  switch (random.draw_below(11)) {
     case 0:
       return machine.start_agent();
     case 1:
@@ -48,6 +48,15 @@ void inject_random_fault(SimulatedLaunch& launch) {
                              (index + 1 + random.draw_below(launch.machines.size() - 1)) % launch.machines.size());
     case 5:
       return split_network(launch, random.draw_bits());
+    case 6:
+      machine.is_leaving = true;
+      return;
+    case 7:
+      if (launch.machines.size() < 12) launch.add_machine();
+      return;
+    case 8:
+      machine.step_latency = 1e-3 * (0.5 + 4 * random.draw_fraction());
+      return;
     default:
       return launch.cut_links.clear();
   }
@@ -60,14 +69,20 @@ bool has_lost_voters(const SimulatedLaunch& launch) {
     const Configuration& known = launch.machines[voter].peer->get_configuration();
     return known.version != 0 && known.machines[voter].incarnation == launch.machines[voter].incarnation;
   };
+  // A voter may have accepted a change of the voters that nobody has committed.
   return launch.count_controllers() == 0 &&
-         2 * std::ranges::count_if(launch.get_latest().voters, can_vote) < std::ssize(launch.get_latest().voters);
+         (!launch.get_latest().is_quorum(can_vote) || launch.has_proposal_without_quorum(can_vote));
 }
 
 // Returns the names of the rare situations that occurred.
 std::vector<std::string> simulate_random_launch(std::uint64_t seed) {
   SimulatedLaunch launch(seed, 2 + seed % 2, 1 + seed / 2 % 2);
   launch.setup.timeouts.failure = 3 * kSecond;
+  const std::vector<MachineIndex> first_voters = launch.get_latest().voters;
+  for (auto& [session, stream] : launch.streams) {
+    stream.step_count = static_cast<double>(launch.random.draw_below(300));
+    if (launch.random.draw_boolean(0.2)) stream.reproducible_count = launch.random.draw_below(2000);
+  }
   launch.loss_probability = 0.1 * launch.random.draw_fraction();
   launch.max_delay = static_cast<Duration>(launch.random.draw_below(kSecond));
   for (int count = 0; count < 25 && launch.get_latest().phase == RunPhase::kRunning; ++count) {
@@ -81,17 +96,21 @@ std::vector<std::string> simulate_random_launch(std::uint64_t seed) {
   for (SimulatedMachine& machine : launch.machines) {
     machine.clock_rate = 1;
     machine.paused_until = 0;
+    machine.is_leaving = false;
     if (!machine.peer) machine.start_agent();
   }
   const auto has_converged = [&] { return launch.count_controllers() == 1 && launch.are_all_nodes_ready(); };
-  const auto has_failed = [&] { return launch.get_latest().phase == RunPhase::kFailed; };
+  const auto has_failed = [&] { return launch.get_latest().phase != RunPhase::kRunning; };
   if (!launch.run_until([&] { return has_converged() || has_failed(); }, 20 * kSecond) && !has_lost_voters(launch))
     throw Error("the launch neither converged nor ended");
 
   const Configuration& latest = launch.get_latest();
   std::vector<std::string> situations{has_failed() ? "failed" : has_converged() ? "converged" : "lost_voters"};
   if (launch.has_had_two_controllers) situations.emplace_back("two_controllers");
-  if (!latest.added_hosts.empty()) situations.emplace_back("split_host");
+  if (!latest.added_nodes.empty()) situations.emplace_back("split_host");
+  if (latest.counters.sessions_handed_over > 0) situations.emplace_back("handed_over");
+  if (!latest.added_machines.empty()) situations.emplace_back("added_machine");
+  if (latest.voters != first_voters) situations.emplace_back("replaced_voter");
   if (latest.placement_version != get_first_assignment(1)) situations.emplace_back("moved_replica");
   return situations;
 }
@@ -109,7 +128,8 @@ TEST(RandomLaunchTest, CommitsOneSequenceOfConfigurationsAndConverges) {
   }
   for (const auto& [situation, count] : counts) fmt::print("{}={}\n", situation, count);
   if (seeds.size() < kDefaultSeedCount) return;
-  for (const char* situation : {"converged", "two_controllers", "split_host", "moved_replica"})
+  for (const char* situation : {"converged", "two_controllers", "split_host", "moved_replica", "handed_over",
+                                "added_machine", "replaced_voter"})
     EXPECT_GT(counts[situation], std::ssize(seeds) / 4) << situation;
 }
 
@@ -128,7 +148,7 @@ bool finds_control_violation() {
 }
 
 TEST(RandomLaunchTest, CatchesPlantedBugs) {
-  for (const char* bug : {"accept_old_controller", "move_two_replicas"}) {
+  for (const char* bug : {"accept_old_controller", "move_two_replicas", "ignore_former_voters"}) {
     setenv("LOMOND_PLANTED_BUG", bug, 1);
     EXPECT_TRUE(finds_control_violation()) << bug;
   }

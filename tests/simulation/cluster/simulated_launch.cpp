@@ -13,14 +13,78 @@ void SimulatedMachine::start_agent() {
 void SimulatedMachine::power_off() {
   peer.reset();
   nodes.clear();
+  followers_.clear();
+  is_leaving = false;
   inbox.clear();
 }
 
 void SimulatedMachine::run_step(Duration elapsed) {
   if (!peer) inbox.clear();
   if (!peer || launch_.now < paused_until) return;
+  // All peers share the setup.
+  if (machine_count_ != 0 && machine_count_ != launch_.setup.machines.size()) launch_.resize_setup(machine_count_);
   peer->advance_time(static_cast<Duration>(clock_rate * static_cast<double>(elapsed)));
   for (const auto& [sender, message] : std::exchange(inbox, {})) peer->handle_message(sender, message);
+  for (auto& [index, node] : nodes) {
+    if (node.state == NodeState::kReady && peer->get_configuration().get_spec(launch_.setup, index).holds_window)
+      run_host(node);
+  }
+  if (is_leaving && peer->get_configuration().version != 0 && peer->get_configuration().machines[index_].may_exit)
+    power_off();
+}
+
+// A writer adds one record per step, and a follower reproduces four.
+void SimulatedMachine::run_host(NodeHealth& host) {
+  const std::vector<SessionAssignment>& sessions =
+      peer->get_configuration().get_spec(launch_.setup, host.index).sessions;
+  const std::vector<SessionMode> modes = peer->get_configuration().list_session_modes(launch_.setup, host.index);
+  const std::vector<HandoverStatus> previous_handovers = std::exchange(host.handovers, {});
+  for (std::size_t index = 0; index < sessions.size(); ++index) {
+    const SessionAssignment session = sessions[index];
+    SimulatedStream& stream = launch_.streams[session];
+    if (modes[index] == SessionMode::kAbsent) {
+      host.handovers.push_back({session, HandoverState::kEnded});
+    } else if (modes[index] == SessionMode::kFollow || modes[index] == SessionMode::kVerify) {
+      std::uint64_t& count = followers_[{host.assignment, session}];
+      count = std::min(count + 4, stream.record_count);
+      const HandoverState state = count > stream.reproducible_count ? HandoverState::kFailed
+                                  : count == stream.record_count    ? HandoverState::kCaughtUp
+                                                                    : HandoverState::kNone;
+      host.handovers.push_back({session, state, modes[index] == SessionMode::kVerify ? count : 0});
+    } else if (const auto follower = followers_.extract({host.assignment, session}); host.assignment >= stream.fence) {
+      if (follower && (follower.mapped() != stream.record_count || follower.mapped() > stream.reproducible_count)) {
+        throw ControlViolation("strategy {} is handed over with {} of {} records", session.strategy_index,
+                               follower.mapped(), stream.record_count);
+      }
+      stream.fence = host.assignment;
+      if (modes[index] == SessionMode::kRun) ++stream.record_count;
+      if (modes[index] == SessionMode::kPause)
+        host.handovers.push_back({session, HandoverState::kPaused, stream.record_count});
+    }
+  }
+  if (host.handovers != previous_handovers) peer->report_health();
+}
+
+// Each step waits for the machine's latency, and for a part of each other session's steps.
+void SimulatedMachine::add_session_loads(MachineHealth& health) const {
+  constexpr double kStepWork = 200e-6;
+  double total_step_count = 0;
+  for (const auto& [index, node] : nodes) {
+    const NodeSpec& spec = peer->get_configuration().get_spec(launch_.setup, index);
+    if (!spec.holds_window) continue;
+    const std::vector<SessionMode> modes = peer->get_configuration().list_session_modes(launch_.setup, index);
+    for (std::size_t session = 0; session < modes.size(); ++session) {
+      const double step_count = launch_.streams[spec.sessions[session]].step_count;
+      if (modes[session] == SessionMode::kRun && step_count > 0)
+        health.session_loads.push_back({spec.sessions[session], step_count});
+      if (modes[session] == SessionMode::kRun) total_step_count += step_count;
+    }
+  }
+  for (SessionLoad& load : health.session_loads) {
+    load.active_time = load.step_count * step_latency + (total_step_count - load.step_count) * kStepWork;
+    load.total_time = load.active_time;
+  }
+  health.step_latency = total_step_count > 0 ? step_latency : 0;
 }
 
 void SimulatedMachine::send_message(MachineIndex machine, const PeerMessage& message) {
@@ -41,11 +105,21 @@ void SimulatedMachine::apply_configuration(const Configuration& configuration) {
   }
 }
 
+void SimulatedMachine::update_machines(const Configuration& configuration) {
+  launch_.resize_setup(configuration.machines.size() - configuration.added_machines.size());
+  configuration.update_machine_specs(launch_.setup.machines);
+  machine_count_ = configuration.machines.size();
+}
+
 // Hosts use every replica, the coordinator and every engine. A replica becomes ready while it reaches both peers.
 MachineHealth SimulatedMachine::get_health() {
   const Configuration& configuration = peer->get_configuration();
   MachineHealth health{
       .load = load, .tape_time = tape_time, .has_tape = has_tape, .saved_placement_version = stored.version};
+  health.is_leaving = is_leaving;
+  if (std::ranges::count(configuration.voters, index_) > 0)
+    health.membership_change = launch_.get_membership_change(configuration);
+  add_session_loads(health);
   const auto can_reach = [&](NodeIndex server) {
     const NodeAssignment& node = configuration.nodes[server];
     if (!launch_.is_cut(index_, node.machine) && launch_.machines[node.machine].peer) return true;
@@ -104,11 +178,45 @@ SimulatedLaunch::SimulatedLaunch(std::uint64_t seed, std::size_t worker_count, s
       NodeSpec& host = add_node(Role::kHost, kFirstWorker + worker);
       host.path = path;
       host.holds_window = path == SessionPath::kLive;
-      for (std::uint32_t index = 0; index < 4; ++index) host.sessions.push_back({path, 4 * worker + index});
+      for (std::uint32_t index = 0; index < 4; ++index) {
+        host.sessions.push_back({path, 4 * worker + index});
+        if (host.holds_window) streams[host.sessions.back()] = {};
+      }
     }
   }
   while (machines.size() < setup.machines.size()) machines.emplace_back(*this, machines.size());
+  cluster_file_ = setup.machines;
   start_launch();
+}
+
+void SimulatedLaunch::resize_setup(std::size_t machine_count) {
+  while (setup.machines.size() < machine_count) setup.machines.push_back(cluster_file_[setup.machines.size()]);
+  setup.machines.resize(machine_count);
+}
+
+MachineIndex SimulatedLaunch::add_machine() {
+  cluster_file_.push_back({.name = fmt::format("added{}", machines.size()),
+                           .roles = {Role::kJournal, Role::kCoordinator, Role::kEngine, Role::kGateway, Role::kHost}});
+  machines.emplace_back(*this, machines.size()).start_agent();
+  return machines.size() - 1;
+}
+
+std::optional<MembershipChange> SimulatedLaunch::get_membership_change(const Configuration& configuration) const {
+  MembershipChange change{.previous_change_count = configuration.membership_change_count};
+  for (const MachineSpec& spec : std::span(cluster_file_).subspan(configuration.machines.size()))
+    change.added_machines.push_back({spec});
+  return change.added_machines.empty() ? std::nullopt : std::optional(change);
+}
+
+MachineIndex SimulatedLaunch::find_session_machine(SessionAssignment session) const {
+  for (NodeIndex index = 0; index < latest_.nodes.size(); ++index) {
+    const NodeAssignment& node = latest_.nodes[index];
+    if (node.machine != kNoMachine && latest_.find_move_to(index) == nullptr &&
+        std::ranges::count(latest_.get_spec(setup, index).sessions, session) >
+            std::ranges::count(node.departed_sessions, session))
+      return node.machine;
+  }
+  return kNoMachine;
 }
 
 bool SimulatedLaunch::start_launch(std::span<const std::string> abandoned_disks) {
@@ -166,6 +274,9 @@ void SimulatedLaunch::run_for(Duration duration) {
 
 void SimulatedLaunch::transmit_message(MachineIndex sender, MachineIndex receiver, const PeerMessage& message) {
   ++message_count;
+  if (const auto* proposal = std::get_if<Proposal>(&message); proposal != nullptr && sender == receiver)
+    open_proposals_.push_back(proposal->configuration);
+  if (sent_size) *sent_size += encode_value(message).size();
   if (sender == receiver) {
     machines[receiver].inbox.emplace_back(sender, message);
   } else if (!is_cut(sender, receiver) && !random.draw_boolean(loss_probability)) {
@@ -187,6 +298,7 @@ void SimulatedLaunch::check_commit(const Configuration& configuration) {
   if (entry != commits_.begin()) check_successor(std::prev(entry)->second, configuration);
   if (std::next(entry) != commits_.end()) check_successor(configuration, std::next(entry)->second);
   latest_ = commits_.rbegin()->second;
+  std::erase_if(open_proposals_, [&](const Configuration& proposal) { return proposal.version <= latest_.version; });
 }
 
 void SimulatedLaunch::check_successor(const Configuration& earlier, const Configuration& later) const {
@@ -205,8 +317,11 @@ void SimulatedLaunch::check_invariants(const Configuration& configuration) const
   std::map<std::pair<SessionPath, std::uint32_t>, int> host_counts;
   for (NodeIndex index = 0; index < configuration.nodes.size(); ++index) {
     const MachineIndex machine = configuration.nodes[index].machine;
-    for (const auto& [path, strategy_index] : configuration.get_spec(setup, index).sessions)
-      host_counts[{path, strategy_index}] += machine == kNoMachine ? 0 : 1;
+    const bool is_owner = machine != kNoMachine && configuration.find_move_to(index) == nullptr;
+    for (const SessionAssignment session : configuration.get_spec(setup, index).sessions) {
+      const bool has_departed = std::ranges::count(configuration.nodes[index].departed_sessions, session) > 0;
+      host_counts[{session.path, session.strategy_index}] += is_owner && !has_departed ? 1 : 0;
+    }
     if (index < kGroupSize && configuration.nodes[get_peers(index)[0]].machine == machine)
       throw ControlViolation("version {} has two replicas on machine {}", configuration.version, machine);
   }
@@ -218,7 +333,7 @@ void SimulatedLaunch::check_invariants(const Configuration& configuration) const
 
 std::vector<MachineIndex> SimulatedLaunch::list_excluded_machines() const {
   std::vector<MachineIndex> indices;
-  for (MachineIndex machine = 0; machine < machines.size(); ++machine) {
+  for (MachineIndex machine = 0; machine < latest_.machines.size(); ++machine) {
     if (latest_.machines[machine].exclusion != Exclusion::kNone) indices.push_back(machine);
   }
   return indices;
@@ -235,6 +350,11 @@ bool SimulatedLaunch::are_all_nodes_ready() const {
     if (latest_.nodes[index].machine != kNoMachine && !is_node_ready(index)) return false;
   }
   return true;
+}
+
+bool SimulatedLaunch::has_proposal_without_quorum(const std::function<bool(MachineIndex)>& is_member) const {
+  return std::ranges::any_of(open_proposals_,
+                             [&](const Configuration& proposal) { return !proposal.is_quorum(is_member); });
 }
 
 std::size_t SimulatedLaunch::count_controllers() const {

@@ -14,6 +14,13 @@ class ControlViolation : public Error {
 
 class SimulatedLaunch;
 
+struct SimulatedStream {
+  std::uint64_t record_count = 0;
+  AssignmentNumber fence = 0;
+  std::uint64_t reproducible_count = UINT64_MAX;  // A follower fails beyond it.
+  double step_count = 0;                          // Per slice.
+};
+
 class SimulatedMachine final : PeerEnvironment {
  public:
   SimulatedMachine(SimulatedLaunch& launch, MachineIndex index) : launch_(launch), index_(index) {}
@@ -31,6 +38,8 @@ class SimulatedMachine final : PeerEnvironment {
   double clock_rate = 1;
   Duration link_delay = 0;
   MachineLoad load;
+  double step_latency = 1e-3;
+  bool is_leaving = false;  // It then powers off once it may exit.
   bool has_tape = true;
   Timestamp tape_time = 0;
   StoredLaunch stored;
@@ -40,11 +49,17 @@ class SimulatedMachine final : PeerEnvironment {
  private:
   void send_message(MachineIndex machine, const PeerMessage& message) override;
   void apply_configuration(const Configuration& configuration) override;
+  void update_machines(const Configuration& configuration) override;
   MachineHealth get_health() override;
   void recover_replica(NodeIndex replica);
+  void run_host(NodeHealth& host);
+  void add_session_loads(MachineHealth& health) const;
 
   SimulatedLaunch& launch_;
   MachineIndex index_;
+  std::size_t machine_count_ = 0;  // That its peer knows.
+  std::map<std::pair<AssignmentNumber, SessionAssignment>, std::uint64_t>
+      followers_;  // With the reproduced record count.
 };
 
 class SimulatedLaunch {
@@ -62,6 +77,11 @@ class SimulatedLaunch {
   // Adds a record to the ready replicas, except lagging_replica, if they are a quorum.
   void commit_record(std::optional<NodeIndex> lagging_replica = std::nullopt);
 
+  // Starts a machine with the roles of a spare, and has the launcher request it.
+  MachineIndex add_machine();
+  // Gives `setup` the first machines of the cluster file.
+  void resize_setup(std::size_t machine_count);
+
   // These throw ControlViolation.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
   void run_for(Duration duration);
@@ -77,6 +97,10 @@ class SimulatedLaunch {
   bool is_node_ready(NodeIndex index) const;
   bool are_all_nodes_ready() const;
   std::size_t count_controllers() const;
+  // Of those beyond the latest commit.
+  bool has_proposal_without_quorum(const std::function<bool(MachineIndex)>& is_member) const;
+  MachineIndex find_session_machine(SessionAssignment session) const;
+  std::optional<MembershipChange> get_membership_change(const Configuration& configuration) const;
 
   LaunchSetup setup;
   Random random;
@@ -85,7 +109,9 @@ class SimulatedLaunch {
   std::set<std::pair<MachineIndex, MachineIndex>> cut_links;
   double loss_probability = 0;  // Also that of a duplicate.
   Duration max_delay = 0;
+  std::map<SessionAssignment, SimulatedStream> streams;
   std::uint64_t message_count = 0;
+  std::optional<std::size_t> sent_size;  // Set it to count the bytes.
   std::uint64_t committed_record_count = 0;
   StoredLaunch output_directory;  // Its launcher dies after the first configuration.
   bool has_had_two_controllers = false;
@@ -103,7 +129,9 @@ class SimulatedLaunch {
   std::multimap<Timestamp, Packet> packets_;  // By arrival time.
   std::map<AssignmentNumber, Configuration> commits_;
   Configuration latest_;
+  std::vector<Configuration> open_proposals_;
   std::vector<MachineIndex> planned_machines_;
+  std::vector<MachineSpec> cluster_file_;
 };
 
 }  // namespace lomond

@@ -179,6 +179,7 @@ CounterTotals RunTracker::sum_counters() const {
                                       {"machines_excluded", control.machines_excluded},
                                       {"node_failovers", control.node_failovers},
                                       {"sessions_moved", control.sessions_moved},
+                                      {"sessions_handed_over", control.sessions_handed_over},
                                       {"controller_changes", control.controller_changes}}) {
     if (counter.value > 0) sums[counter.name] = counter.value;
   }

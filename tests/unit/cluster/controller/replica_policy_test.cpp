@@ -50,7 +50,8 @@ class ReplicaPolicyTest : public testing::Test {
   void run_for(Duration duration) {
     for (const Timestamp end_time = now_ + duration; now_ < end_time; now_ += kControlTickInterval) {
       for (MachineIndex machine = 0; machine < healths_.size(); ++machine) {
-        if (!dead_machines_.contains(machine)) controller_->handle_report(machine, 1, make_health(machine), now_);
+        if (!dead_machines_.contains(machine))
+          controller_->handle_report(machine, {.incarnation = 1, .health = make_health(machine)}, now_);
       }
       configuration_ = controller_->plan_configuration(configuration_, now_).value_or(configuration_);
       max_unrecovered_count_ = std::max(max_unrecovered_count_, configuration_.unrecovered_replicas.size());

@@ -1,0 +1,36 @@
+// Measures what one slice has recently cost each `live` and `sim` session of this machine.
+#pragma once
+
+#include <map>
+
+#include "cluster/supervisor/control_messages.h"
+
+namespace lomond {
+
+class SessionLoadMeter {
+ public:
+  explicit SessionLoadMeter(const RunSpec& spec) : spec_(spec) {}
+
+  void add_status(const NodeSpec& host, const NodeStatus& status, Timestamp now);
+  // Sets session_loads and step_latency.
+  void complete_health(MachineHealth& health, Timestamp now);
+
+ private:
+  // Sums whose terms lose weight with their age.
+  struct SessionSums {
+    SessionLoad load;
+    double slice_count = 0;
+    double step_wait_time = 0;
+    double position = 0;
+    Timestamp start_time = 0;
+    Timestamp update_time = 0;
+
+    void scale_sums(double factor);
+  };
+
+  const RunSpec& spec_;
+  std::map<SessionAssignment, SessionSums> sessions_;
+  double step_latency_ = 0;
+};
+
+}  // namespace lomond

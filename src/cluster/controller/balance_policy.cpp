@@ -1,0 +1,160 @@
+#include "cluster/controller/balance_policy.h"
+
+#include "cluster/controller/move_policy.h"
+#include "cluster/controller/node_policy.h"
+
+namespace lomond {
+namespace {
+
+// In seconds: what one step costs its machine outside the worker, in the relay, replicas, gateway and network stack.
+constexpr double kStepOverhead = 200e-6;
+// A machine is relieved only if its time per slice is this near to the longest.
+constexpr double kMinCriticalShare = 0.85;
+// A session that waits longer for the feed is not what the run waits for.
+constexpr double kMinActiveShare = 0.7;
+// Of the machine's time per slice. It exceeds the noise of the measurements.
+constexpr double kMinGain = 0.08;
+// Of the source's time. A slower follower would need longer than the day so far to catch up.
+constexpr double kMaxFollowerShare = 0.55;
+constexpr std::size_t kMachinesPerMove = 8;
+
+// All times are per slice.
+struct MachineModel {
+  std::vector<std::pair<NodeIndex, SessionLoad>> sessions;  // With their hosts.
+  double time = 0;                                          // Of its slowest session.
+  double work = 0;                                          // Per core.
+  double core_count = 1;
+  double step_latency = 0;
+  double probe_time = 1;
+  double unmeasured_load = 0;  // The planned load per core of its other nodes.
+  bool is_critical = false;
+  bool is_settled = true;
+};
+
+double get_work(const SessionLoad& load) { return load.cpu_time + kStepOverhead * load.step_count; }
+
+std::vector<MachineModel> model_machines(const ConfigurationDraft& draft) {
+  std::vector<MachineModel> models(draft.machines.size());
+  std::vector<double> latencies;
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    const MachineIndex machine = draft.nodes[index].machine;
+    if (machine == kNoMachine) continue;
+    MachineModel& model = models[machine];
+    if (!can_hand_over(draft, index)) {
+      if (!draft.get_health(index).is_done) model.unmeasured_load += draft.get_spec(index).load;
+      continue;
+    }
+    const std::vector<SessionLoad>& loads = draft.view.machines[machine].health.session_loads;
+    for (const SessionAssignment session : draft.list_sessions(index)) {
+      const auto load = std::ranges::find(loads, session, &SessionLoad::session);
+      if (load == loads.end()) {
+        model.unmeasured_load += draft.get_spec(index).load;
+      } else {
+        model.sessions.emplace_back(index, *load);
+      }
+    }
+  }
+  for (MachineIndex machine = 0; machine < models.size(); ++machine) {
+    const MachineHealth& health = draft.view.machines[machine].health;
+    MachineModel& model = models[machine];
+    model.core_count = draft.setup.machines[machine].core_count;
+    model.step_latency = health.step_latency;
+    model.probe_time = static_cast<double>(health.load.probe_time);
+    if (health.step_latency > 0) latencies.push_back(health.step_latency);
+    for (const auto& [host, load] : model.sessions) {
+      model.work += get_work(load) / model.core_count;
+      if (load.active_time <= model.time) continue;
+      model.time = load.active_time;
+      model.is_critical =
+          load.active_time >= kMinActiveShare * load.total_time && !draft.get_health(host).is_nearly_done;
+    }
+  }
+  std::ranges::sort(latencies);
+  for (MachineModel& model : models) {
+    if (model.step_latency == 0 && !latencies.empty()) model.step_latency = latencies[latencies.size() / 2];
+  }
+  for (const SessionMove& move : draft.moves) {
+    for (const NodeIndex host : {move.source, move.successor}) models[draft.nodes[host].machine].is_settled = false;
+  }
+  return models;
+}
+
+// Sessions delay each other by their work, as far as they share a core.
+double predict_source_time(const MachineModel& source, const SessionLoad& moved) {
+  double time = 0;
+  for (const auto& [host, load] : source.sessions) {
+    if (load.session != moved.session)
+      time = std::max(time, std::max(load.cpu_time, load.active_time - get_work(moved) / source.core_count));
+  }
+  return time;
+}
+
+// It includes the time that the strategy sleeps or reads files, which is what the other terms do not explain.
+double predict_compute_time(const MachineModel& source, const MachineModel& target, const SessionLoad& moved) {
+  const double explained_time =
+      moved.cpu_time + moved.step_count * source.step_latency + source.work - get_work(moved) / source.core_count;
+  return moved.cpu_time * target.probe_time / source.probe_time + std::max(0.0, moved.active_time - explained_time);
+}
+
+double predict_target_time(const MachineModel& source, const MachineModel& target, const SessionLoad& moved) {
+  const double own_time = predict_compute_time(source, target, moved) + moved.step_count * target.step_latency;
+  return std::max(own_time + target.work, target.time + get_work(moved) / target.core_count);
+}
+
+struct MoveCandidate {
+  // The longer time of both machines, that of the target, and then the target's other load.
+  std::tuple<double, double, double> rank;
+  NodeIndex host = 0;
+  SessionAssignment session;
+  MachineIndex target = 0;
+};
+
+std::optional<MoveCandidate> find_best_move(const ConfigurationDraft& draft, const std::vector<MachineModel>& models,
+                                            const MachineModel& source,
+                                            const std::function<bool(SessionAssignment)>& is_due) {
+  const double max_time = (1 - kMinGain) * source.time;
+  std::optional<MoveCandidate> best;
+  for (const auto& [host, load] : source.sessions) {
+    const double source_time = predict_source_time(source, load);
+    if (source_time > max_time || !is_due(load.session) || !is_session_movable(draft, host, load.session)) continue;
+    for (const MachineIndex machine : list_targets(draft, host)) {
+      const MachineModel& target = models[machine];
+      if (predict_compute_time(source, target, load) > kMaxFollowerShare * load.total_time) continue;
+      const double target_time = predict_target_time(source, target, load);
+      const std::tuple rank{std::max(source_time, target_time), target_time,
+                            target.unmeasured_load / target.core_count};
+      if (target.is_settled && target_time <= max_time && (!best || rank < best->rank))
+        best = MoveCandidate{rank, host, load.session, machine};
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+void BalancePolicy::balance_sessions(ConfigurationDraft& draft) {
+  const Timestamp now = draft.view.now;
+  if (draft.setup.is_local || now < next_time_) return;
+  next_time_ = now + kBalanceInterval;
+  std::vector<MachineModel> models = model_machines(draft);
+  std::vector<MachineIndex> sources;
+  for (MachineIndex machine = 0; machine < models.size(); ++machine) {
+    MachineModel& model = models[machine];
+    if (!model.is_settled) settle_times_[machine] = now + kSessionLoadPeriod;
+    model.is_settled = now >= settle_times_[machine];
+    if (model.is_critical && draft.machines[machine].exclusion == Exclusion::kNone) sources.push_back(machine);
+  }
+  std::ranges::sort(sources, std::greater(), [&](MachineIndex machine) { return models[machine].time; });
+  const double min_time = kMinCriticalShare * std::ranges::max(models, {}, &MachineModel::time).time;
+  for (const MachineIndex machine : sources) {
+    if (models[machine].time < min_time || draft.moves.size() > draft.machines.size() / kMachinesPerMove) break;
+    if (!models[machine].is_settled) continue;
+    const std::optional<MoveCandidate> move = find_best_move(
+        draft, models, models[machine], [&](SessionAssignment session) { return now >= next_move_times_[session]; });
+    if (!move || !start_move(draft, move->host, {move->session}, move->target)) continue;
+    next_move_times_[move->session] = now + draft.setup.timeouts.get_move_interval();
+    models[move->target].is_settled = false;
+  }
+}
+
+}  // namespace lomond

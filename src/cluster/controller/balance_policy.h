@@ -1,0 +1,20 @@
+// Moves sessions by their measured load, so that the one which will finish last gets a faster or quieter machine.
+// journal/decisions/session-moves.md derives the model.
+#pragma once
+
+#include "cluster/controller/configuration_draft.h"
+
+namespace lomond {
+
+class BalancePolicy {
+ public:
+  void balance_sessions(ConfigurationDraft& draft);
+
+ private:
+  Timestamp next_time_ = 0;
+  std::map<SessionAssignment, Timestamp> next_move_times_;
+  // After a move, the measurements of both machines describe their former sessions for a while.
+  std::map<MachineIndex, Timestamp> settle_times_;
+};
+
+}  // namespace lomond

@@ -1,0 +1,47 @@
+#include "cluster/controller/configuration.h"
+
+#include "base/planted_bug.h"
+
+namespace lomond {
+
+std::vector<SessionMode> Configuration::list_session_modes(const LaunchSetup& setup, NodeIndex host) const {
+  const std::vector<SessionAssignment>& sessions = get_spec(setup, host).sessions;
+  if (const SessionMove* move = find_move_to(host))
+    return std::vector(sessions.size(),
+                       move->phase == MovePhase::kFollowing ? SessionMode::kFollow : SessionMode::kVerify);
+  std::vector modes(sessions.size(), SessionMode::kRun);
+  const auto set_modes = [&](const std::vector<SessionAssignment>& selection, SessionMode mode) {
+    for (const SessionAssignment session : selection)
+      modes.at(std::ranges::find(sessions, session) - sessions.begin()) = mode;
+  };
+  set_modes(nodes[host].departed_sessions, SessionMode::kAbsent);
+  for (const SessionMove& move : moves) {
+    if (move.source == host && move.phase != MovePhase::kFollowing) {
+      set_modes(get_spec(setup, move.successor).sessions,
+                move.phase == MovePhase::kPausing ? SessionMode::kPause : SessionMode::kAbsent);
+    }
+  }
+  return modes;
+}
+
+// A publisher has every slice, so a follower would only hold the others back. Engines have only the window.
+bool Configuration::is_window_holder(const LaunchSetup& setup, NodeIndex index) const {
+  const SessionMove* move = find_move_to(index);
+  return nodes[index].machine != kNoMachine && get_spec(setup, index).holds_window &&
+         (move == nullptr || move->phase != MovePhase::kFollowing || setup.has_multicast_feed);
+}
+
+bool Configuration::is_quorum(const std::function<bool(MachineIndex)>& is_member) const {
+  const auto has_majority = [&](const std::vector<MachineIndex>& group) {
+    return 2 * std::ranges::count_if(group, is_member) > std::ssize(group);
+  };
+  return has_majority(voters) &&
+         (former_voters.empty() || has_majority(former_voters) || is_bug_planted("ignore_former_voters"));
+}
+
+void Configuration::update_machine_specs(std::vector<MachineSpec>& specs) const {
+  specs.resize(machines.size() - added_machines.size());
+  std::ranges::transform(added_machines, std::back_inserter(specs), &AddedMachine::spec);
+}
+
+}  // namespace lomond

@@ -1,0 +1,102 @@
+#include "cluster/controller/membership_policy.h"
+
+#include "cluster/controller/node_policy.h"
+#include "cluster/controller/replica_policy.h"
+
+namespace lomond {
+namespace {
+
+// Any two may fail at once.
+constexpr std::size_t kMaxVoterCount = 5;
+
+std::vector<MachineIndex> list_voter_candidates(const ConfigurationDraft& draft) {
+  const std::vector<bool> is_unavailable = draft.list_unavailable_machines();
+  std::vector<MachineIndex> candidates;
+  for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
+    if (!is_unavailable[machine] && std::ranges::count(draft.voters, machine) == 0) candidates.push_back(machine);
+  }
+  return candidates;
+}
+
+// The controller's heartbeats should delay no step, so machines without a replica and with little load come first.
+void add_voters(ConfigurationDraft& draft, std::vector<MachineIndex> candidates, std::size_t voter_count) {
+  const std::vector<double> loads = sum_loads(draft.list_specs(), draft.list_node_machines(), draft.machines.size());
+  std::vector<bool> has_replica(draft.machines.size());
+  for (const MachineIndex machine : draft.get_placement(draft.setup).machines) has_replica[machine] = true;
+  const FailureDomains domains(draft.setup.machines);
+  while (draft.voters.size() < voter_count) {
+    draft.voters.push_back(std::ranges::min(candidates, {}, [&](MachineIndex machine) {
+      return std::tuple<DomainOverlap, bool, double>(domains.count_overlap(machine, draft.voters), has_replica[machine],
+                                                     loads[machine] / draft.setup.machines[machine].core_count);
+    }));
+    std::erase(candidates, draft.voters.back());
+  }
+}
+
+bool can_leave(const ConfigurationDraft& draft, NodeIndex index) {
+  return draft.is_replica(index) ? find_replica_target(draft, index).has_value() : can_leave_machine(draft, index);
+}
+
+}  // namespace
+
+void choose_voters(ConfigurationDraft& draft) {
+  const std::vector<MachineIndex> candidates = list_voter_candidates(draft);
+  add_voters(draft, candidates, std::min(kMaxVoterCount, (candidates.size() - 1) | 1));
+}
+
+void replace_voters(ConfigurationDraft& draft) {
+  if (!draft.former_voters.empty()) return draft.former_voters.clear();
+  const auto is_gone = [&](MachineIndex voter) {
+    const Exclusion exclusion = draft.machines[voter].exclusion;
+    return exclusion == Exclusion::kLeaving || exclusion >= Exclusion::kSilent;
+  };
+  if (std::ranges::none_of(draft.voters, is_gone)) return;
+  const std::vector<MachineIndex> candidates = list_voter_candidates(draft);
+  if (candidates.empty()) return;
+  draft.former_voters = draft.voters;
+  std::size_t removed_count = 0;
+  std::erase_if(draft.voters,
+                [&](MachineIndex voter) { return is_gone(voter) && ++removed_count <= candidates.size(); });
+  add_voters(draft, candidates, draft.former_voters.size());
+}
+
+void release_leaving_machines(ConfigurationDraft& draft) {
+  const auto is_leaving = [&](MachineIndex machine) {
+    return machine != kNoMachine && draft.machines[machine].exclusion == Exclusion::kLeaving;
+  };
+  std::vector<bool> is_needed(draft.machines.size());
+  bool has_stranded_node = false;
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    const MachineIndex machine = draft.nodes[index].machine;
+    if (!is_leaving(machine) || (draft.is_replica(index) && try_moving_replica(draft, index))) continue;
+    const bool has_destination = can_leave(draft, index);
+    is_needed[machine] = is_needed[machine] || has_destination;
+    has_stranded_node |= !has_destination;
+  }
+  for (const MachineIndex voter : draft.former_voters) is_needed[voter] = true;
+  std::size_t signalled_count = 0;
+  for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
+    if (!is_leaving(machine)) continue;
+    draft.machines[machine].may_exit = !is_needed[machine];
+    if (draft.view.machines[machine].health.is_leaving && draft.view.is_responsive(machine)) ++signalled_count;
+  }
+  if (has_stranded_node && 2 * signalled_count > draft.machines.size()) draft.end_run(RunPhase::kStopped);
+}
+
+void apply_membership_change(ConfigurationDraft& draft) {
+  for (const MachineView& view : draft.view.machines) {
+    const std::optional<MembershipChange>& change = view.health.membership_change;
+    if (!change || change->previous_change_count != draft.membership_change_count) continue;
+    ++draft.membership_change_count;
+    for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine)
+      draft.machines[machine].is_removed = std::ranges::count(change->removed_machines, machine) > 0;
+    for (const AddedMachine& machine : change->added_machines) {
+      draft.added_machines.push_back(machine);
+      draft.machines.push_back({.exclusion = Exclusion::kSilent});
+      draft.add_incident(machine.spec.name + " is added to the cluster");
+    }
+    return;
+  }
+}
+
+}  // namespace lomond

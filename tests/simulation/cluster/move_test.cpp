@@ -1,0 +1,171 @@
+// Moves that nothing forces, and machines that join or leave.
+#include <gtest/gtest.h>
+
+#include "tests/simulation/cluster/simulated_launch.h"
+
+namespace lomond {
+namespace {
+
+constexpr MachineIndex kFirstWorker = SimulatedLaunch::kFirstWorker;
+constexpr SessionAssignment kFirstSession{SessionPath::kLive, 0};
+
+// Each session takes 10 steps per slice.
+struct SteppingLaunch : SimulatedLaunch {
+  explicit SteppingLaunch(std::size_t worker_count) : SimulatedLaunch(1, worker_count) {
+    for (auto& [session, stream] : streams) stream.step_count = 10;
+    run_for(3 * kSecond);
+  }
+
+  const ControlCounters& get_counters() const { return get_latest().counters; }
+
+  bool remove_machine(MachineIndex machine) {
+    machines[machine].is_leaving = true;
+    return run_until([&] { return !machines[machine].peer; }, kMaxLeavingDuration);
+  }
+};
+
+TEST(MoveTest, LeavesEqualMachinesAlone) {
+  SteppingLaunch launch(8);
+  launch.run_for(30 * kSecond);
+  EXPECT_TRUE(launch.get_latest().added_nodes.empty());
+}
+
+TEST(MoveTest, MovesTheBusiestSessionToTheFastestMachineOnce) {
+  SteppingLaunch launch(8);
+  launch.streams[kFirstSession].step_count = 300;
+  launch.machines[kFirstWorker].step_latency = 2e-3;
+  launch.machines[kFirstWorker + 5].step_latency = 0.7e-3;
+  const std::uint64_t record_count = launch.streams[kFirstSession].record_count;
+  launch.run_for(60 * kSecond);
+  EXPECT_EQ(launch.find_session_machine(kFirstSession), kFirstWorker + 5);
+  EXPECT_EQ(launch.get_counters().sessions_handed_over, 1);
+  EXPECT_EQ(launch.get_counters().node_failovers, 0);
+  const auto running_time =
+      static_cast<Duration>(launch.streams[kFirstSession].record_count - record_count) * launch.kStep;
+  EXPECT_GE(running_time, 59 * kSecond);
+}
+
+TEST(MoveTest, FollowsALoadThatShifts) {
+  SteppingLaunch launch(4);
+  for (const std::uint32_t first_index : {0U, 8U}) {
+    for (auto& [session, stream] : launch.streams)
+      stream.step_count = session.strategy_index / 2 == first_index / 2 ? 300 : 10;
+    launch.run_for(20 * kSecond);
+    EXPECT_NE(launch.find_session_machine({SessionPath::kLive, first_index}),
+              launch.find_session_machine({SessionPath::kLive, first_index + 1}));
+  }
+}
+
+TEST(MoveTest, PinsASessionThatItsFollowerDoesNotReproduce) {
+  SteppingLaunch launch(6);
+  launch.streams[kFirstSession].reproducible_count = 50;
+  launch.machines[kFirstWorker].load.probe_time = 5;
+  launch.run_for(30 * kSecond);
+  EXPECT_EQ(launch.get_latest().pinned_sessions, std::vector{kFirstSession});
+  for (std::uint32_t index = 0; index < 4; ++index)
+    EXPECT_EQ(launch.find_session_machine({SessionPath::kLive, index}) == kFirstWorker, index == 0);
+}
+
+TEST(MoveTest, ResumesASessionWhoseSuccessorIsLostDuringThePause) {
+  SteppingLaunch launch(6);
+  launch.streams[kFirstSession].step_count = 300;
+  launch.machines[kFirstWorker].step_latency = 2e-3;
+  const std::vector<SessionMove>& moves = launch.get_latest().moves;
+  ASSERT_TRUE(launch.run_until([&] { return !moves.empty() && moves[0].phase == MovePhase::kPausing; }, 20 * kSecond));
+  launch.machines[launch.get_latest().nodes[moves[0].successor].machine].power_off();
+  launch.run_for(4 * kSecond);
+  const std::uint64_t record_count = launch.streams[kFirstSession].record_count;
+  launch.run_for(kSecond);
+  EXPECT_GT(launch.streams[kFirstSession].record_count, record_count);
+  EXPECT_EQ(launch.find_session_machine(kFirstSession), kFirstWorker);
+}
+
+// The follower's machine stalls when the pause begins, and the last records before it are not reproducible.
+void simulate_mismatch_before_the_pause() {
+  SteppingLaunch launch(6);
+  SimulatedStream& stream = launch.streams[kFirstSession];
+  stream.step_count = 300;
+  launch.machines[kFirstWorker].step_latency = 2e-3;
+  launch.machines[kFirstWorker].link_delay = launch.kStep;
+  const std::vector<SessionMove>& moves = launch.get_latest().moves;
+  ASSERT_TRUE(launch.run_until([&] { return !moves.empty() && moves[0].phase == MovePhase::kPausing; }, 20 * kSecond));
+  stream.reproducible_count = stream.record_count - 1;
+  launch.machines[launch.get_latest().nodes[moves[0].successor].machine].paused_until = launch.now + kSecond;
+  launch.run_for(5 * kSecond);
+}
+
+TEST(MoveTest, HandsOverOnlyWhatTheFollowerHasReproducedToTheLastRecord) {
+  EXPECT_NO_THROW(simulate_mismatch_before_the_pause());
+  setenv("LOMOND_PLANTED_BUG", "hand_over_before_verification", 1);
+  EXPECT_THROW(simulate_mismatch_before_the_pause(), ControlViolation);
+  unsetenv("LOMOND_PLANTED_BUG");
+}
+
+TEST(MoveTest, GivesAnAddedMachineLoadWithinTenSeconds) {
+  SteppingLaunch launch(2);
+  const MachineIndex added = launch.add_machine();
+  const auto is_on_added = [&](const auto& entry) { return launch.find_session_machine(entry.first) == added; };
+  EXPECT_TRUE(launch.run_until([&] { return std::ranges::any_of(launch.streams, is_on_added); }, 10 * kSecond));
+}
+
+TEST(MoveTest, ReplacesEveryMachineButTheSequencersWithoutAFailure) {
+  SteppingLaunch launch(3);
+  for (const MachineIndex machine : {0U, 1U, 2U, kFirstWorker, kFirstWorker + 1, kFirstWorker + 2}) {
+    launch.add_machine();
+    launch.run_for(3 * kSecond);
+    launch.commit_record();
+    ASSERT_TRUE(launch.remove_machine(machine)) << machine;
+  }
+  launch.run_for(30 * kSecond);
+  EXPECT_EQ(launch.get_latest().phase, RunPhase::kRunning);
+  EXPECT_TRUE(launch.are_all_nodes_ready());
+  EXPECT_EQ(std::pair(launch.get_counters().machines_excluded, launch.get_counters().node_failovers),
+            std::pair(0UL, 0UL));
+  EXPECT_GE(launch.get_counters().sessions_handed_over, launch.streams.size());
+}
+
+TEST(MoveTest, ReleasesAMachineWhoseNodesHaveNoDestination) {
+  SteppingLaunch launch(2);
+  const Timestamp start_time = launch.now;
+  EXPECT_TRUE(launch.remove_machine(0));
+  EXPECT_LT(launch.now - start_time, 2 * kSecond);
+}
+
+TEST(MoveTest, StopsTheRunIfEveryMachineIsLeaving) {
+  SteppingLaunch launch(4);
+  for (SimulatedMachine& machine : launch.machines) machine.is_leaving = true;
+  for (SimulatedMachine& machine : launch.machines) machine.peer->report_health();
+  launch.run_for(2 * kSecond);
+  EXPECT_EQ(launch.get_latest().phase, RunPhase::kStopped);
+}
+
+TEST(MoveTest, KeepsAControllerWhileItsVotersAreLostOneAfterAnother) {
+  SteppingLaunch launch(12);
+  for (int count = 0; count < 6; ++count) {
+    const std::vector<MachineIndex>& voters = launch.get_latest().voters;
+    launch.machines[*std::ranges::find_if(voters, [](MachineIndex voter) { return voter >= kFirstWorker; })]
+        .power_off();
+    launch.run_for(6 * kSecond);
+    ASSERT_EQ(launch.count_controllers(), 1);
+    for (const MachineIndex voter : voters) EXPECT_TRUE(launch.machines[voter].peer);
+  }
+}
+
+TEST(MoveTest, SendsEachOfAThousandMachinesLittleForALostOne) {
+  SimulatedLaunch launch(1, 996);
+  launch.streams.clear();
+  launch.run_for(2 * kSecond);
+  const auto measure_bytes = [&] {
+    launch.sent_size = 0;
+    launch.run_for(2500 * kMillisecond);
+    return *launch.sent_size;
+  };
+  const std::size_t quiet_size = measure_bytes();
+  launch.machines[500].power_off();
+  const std::size_t size = measure_bytes();
+  EXPECT_EQ(launch.list_excluded_machines(), std::vector<MachineIndex>{500});
+  EXPECT_LT((size - quiet_size) / launch.machines.size(), encode_value(launch.get_latest()).size() / 20);
+}
+
+}  // namespace
+}  // namespace lomond
