@@ -112,6 +112,17 @@ TEST_F(FeedReceiverTest, IgnoresOtherRunsAndMalformedPackets) {
   EXPECT_EQ(take_bytes(chunk_), make_messages(1, 10));
 }
 
+TEST_F(FeedReceiverTest, AcceptsOnlyZerosAfterTheLastMessage) {
+  subscribe_to(chunk_);
+  Bytes packet = make_packet(1, 10);
+  append_bytes(packet, Bytes{0, 0, 1});
+  receiver_.handle_packet(packet);
+  EXPECT_FALSE(receiver_.is_chunk_ready(chunk_));
+  packet.back() = 0;
+  receiver_.handle_packet(packet);
+  EXPECT_EQ(take_bytes(chunk_), make_messages(1, 10));
+}
+
 TEST_F(FeedReceiverTest, AppliesMessagesAfterASnapshotOnce) {
   const ChunkInfo info = describe_messages(101, 110);
   subscribe_to(info);
