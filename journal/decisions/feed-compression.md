@@ -1,3 +1,5 @@
+Superseded by [feed-by-instrument.md](feed-by-instrument.md). Runs of earlier releases have this format.
+
 # Compressing the journalled feed
 
 ## Problem

@@ -1,3 +1,5 @@
+Partly superseded by [feed-by-instrument.md](feed-by-instrument.md) for what is sent and the size of groups, and by [independent-hosts.md](independent-hosts.md) for the window and the sequencer's pace.
+
 # Distributing the feed to many small machines
 
 ## Problem

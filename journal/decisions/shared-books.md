@@ -1,3 +1,5 @@
+Superseded by [memory-budget.md](memory-budget.md) for the memory limits.
+
 # Sharing books between paths
 
 ## Problem
