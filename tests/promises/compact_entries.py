@@ -8,7 +8,7 @@ from promises.encoding import Decoder, encode_fields
 
 FRONTIER, OUTPUT, REPORT_INPUT, FRONTIER_DIGEST, SAVED_FORECAST, DELIVERED_REPORTS = 0, 1, 2, 11, 12, 15
 (RESET, CONFIRMED_REPORT, COMPACT_FORECAST, COMPACT_FRONTIER, COMPACT_DIGEST, COMPACT_DELIVERED_REPORTS,
- COMPACT_REPLAY_POSITION, COMPACT_TIMER) = range(17, 25)
+ COMPACT_TIMER) = range(17, 24)
 FIRST_ORDER, FIRST_REPORT = 64, 72
 ENTER, REPLACE = 0, 1
 ACCEPTED, REJECTED, REPLACED, FILLED = range(4)
@@ -84,7 +84,6 @@ class EntryContext:
             return encode_fields("uu", FRONTIER_DIGEST, *decoder.read_fields("4"))
         if index == COMPACT_DELIVERED_REPORTS:
             return encode_fields("uu", DELIVERED_REPORTS, self._report_count + decoder.read_fields("s")[0])
-        assert index != COMPACT_REPLAY_POSITION
         fields = FieldReader(decoder)
         self._input_count, self._time = fields.read_field(0, self._input_count), fields.read_field(1, self._time)
         command = self._read_timer(fields) if index == COMPACT_TIMER else self._read_order(index - FIRST_ORDER, fields)

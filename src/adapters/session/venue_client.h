@@ -4,8 +4,8 @@
 #pragma once
 
 #include "adapters/prediction/prediction_reader.h"
-#include "adapters/prediction/prediction_tracker.h"
 #include "adapters/session/forecast_policy.h"
+#include "adapters/session/speculation.h"
 #include "adapters/session/venue_log.h"
 #include "runtime/session.h"
 
@@ -24,7 +24,7 @@ class VenueClient : public SessionDriver {
   void recover_entry(const SessionEntry& entry) override;
   void handle_order(Timestamp send_time, const OrderOutput& order) override;
   bool is_timer_saved(const TimerOutput& timer) const override {
-    return prediction_mode_.is_reproducible && prediction_.has_timer(timer);
+    return speculation_.is_reproducible() && speculation_.get_prediction().has_timer(timer);
   }
 
   // Each exchange first runs on `venue`, whose reports commit while the orders travel. Only the venue's own
@@ -73,31 +73,17 @@ class VenueClient : public SessionDriver {
   void set_request(Timestamp watermark, Duration forecast_duration, bool is_prediction_new = false);
   void save_local_reports();
   std::span<const Report> select_forecast(const ExchangeReply& reply) const;
-  std::span<const Report> select_expected_reports(const ExchangeReply& reply) const;
-  bool save_reports(std::span<const Report> reports);
-  std::size_t count_saved_reports(std::span<const Report> reports) const;
+  bool save_reports(std::span<const Report> new_reports, const ExchangeReply& reply);
   void add_saved_report();
-  void clear_saved_reports();
+  bool is_predicting() const { return speculation_.get_prediction().is_active(); }
 
   VenueLink& link_;
   VenueLink* local_venue_ = nullptr;
   std::unique_ptr<PredictionReader> prediction_reader_;
-  PredictionTracker prediction_;
-  PredictionMode prediction_mode_;
-  bool is_prediction_binding_ = false;  // An earlier worker may have followed it further than the stream shows.
   SessionStep step_;
-  std::optional<SessionEntry> uncommitted_checkpoint_;
-
-  // The reports after the log's last one that the stream holds in a SavedForecast, latest first.
-  std::vector<ReportInput> saved_reports_;
-  std::uint64_t recovered_report_count_ = 0;  // An earlier worker may have delivered this many reports.
-  std::size_t forecast_count_ = 0;            // Of saved_reports_, those that the venue itself has forecast.
-  Timestamp forecast_end_time_ = 0;
   ForecastPolicy forecast_policy_;
-
-  // Kept for their capacity.
-  std::vector<Report> local_reports_;
-  SessionEntry forecast_entry_ = SavedForecast{};
+  Speculation speculation_;  // Its reports follow the log's last one.
+  std::optional<SessionEntry> uncommitted_checkpoint_;
 };
 
 }  // namespace lomond

@@ -13,7 +13,6 @@ enum CompactIndex : std::uint8_t {
   kFrontierIndex,
   kFrontierDigestIndex,
   kDeliveredReportsIndex,
-  kReplayPositionIndex,
   kTimerIndex,
   kInheritedTimerIndex,
   kFirstOrderIndex = 64,   // Plus the OrderAction.
@@ -214,11 +213,6 @@ bool EntryContext::write_entry(const SessionEntry& entry, Bytes& record) {
           [&](const DeliveredReports& reports) {
             return write_values(kDeliveredReportsIndex, subtract_counts(reports.report_count, state_.report_count));
           },
-          [&](const ReplayPosition& position) {
-            return write_values(kReplayPositionIndex,
-                                subtract_counts(position.record_count,
-                                                std::exchange(state_.replay_record_count, position.record_count)));
-          },
           [](const auto&) { return false; }},
       entry);
 }
@@ -279,9 +273,6 @@ bool EntryContext::read_entry(Decoder& record, SessionEntry& entry) {
       break;
     case kDeliveredReportsIndex:
       entry = DeliveredReports{read_count(record, state_.report_count)};
-      break;
-    case kReplayPositionIndex:
-      entry = ReplayPosition{state_.replay_record_count = read_count(record, state_.replay_record_count)};
       break;
     case kTimerIndex:
     case kInheritedTimerIndex: {

@@ -54,7 +54,6 @@ class EntryContext {
     std::uint64_t report_count = 0;
     std::uint64_t timer_id = 0;
     std::uint64_t timer_duration = 0;
-    std::uint64_t replay_record_count = 0;
     std::uint64_t confirmed_count = 0;  // Of `forecast`.
     std::vector<ReportInput> forecast;
     std::array<OrderSlot, kOrderSlotCount> orders{};

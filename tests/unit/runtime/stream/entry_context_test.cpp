@@ -117,7 +117,7 @@ TEST_F(EntryContextTest, AnyEntriesAreDecodedExactly) {
                          draw_value<TimerOutput>(random)};
       const SavedForecast forecast{draw_value<std::uint64_t>(random),
                                    {draw_value<ReportInput>(random), draw_value<ReportInput>(random)}};
-      const std::array<SessionEntry, 10> entries{
+      const std::array<SessionEntry, 9> entries{
           Output{draw_value<std::uint64_t>(random), draw_value<Timestamp>(random), draw_value<OrderOutput>(random)},
           timer,
           InheritedTimer{timer},
@@ -126,8 +126,7 @@ TEST_F(EntryContextTest, AnyEntriesAreDecodedExactly) {
           forecast.reports[1],
           draw_value<Frontier>(random),
           draw_value<FrontierDigest>(random),
-          draw_value<DeliveredReports>(random),
-          draw_value<ReplayPosition>(random)};
+          draw_value<DeliveredReports>(random)};
       for (const SessionEntry& entry : entries) {
         if (random.draw_boolean(0.7)) write_entry(entry);
       }
