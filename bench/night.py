@@ -19,7 +19,7 @@ from night_spec import (ENVIRONMENT, FULL_MESSAGE_COUNT, Strategy, draw_news, dr
 TOTALS = ["feed_events", "order_messages", "fills", "cancel_fill_races",
           "peak_orders_in_flight", "timer_events", "one_shot_timer_events", "packets_sent", "packets_dropped",
           "gap_requests", "snapshots_served", "node_restarts", "dependent_commits", "venue_exchanges", "startup_ms",
-          "machines_excluded", "sessions_moved", "controller_changes"]
+          "machines_excluded", "sessions_moved", "sessions_handed_over", "controller_changes"]
 
 
 def parse_arguments() -> argparse.Namespace:
