@@ -100,7 +100,8 @@ class Agent {
               },
               [&](const StartTask& task) { start_task(id, task); },
               [&](const ReleaseRun& request) { release_run(id, request); },
-              [&](const DeleteRun& request) { delete_run(id, request); }},
+              [&](const DeleteRun& request) { delete_run(id, request); },
+              [](const CompressedRequest&) { throw Error("the request is compressed twice"); }},
           decode_agent_request(frame));
       if (const auto reader = readers_.find(id); reader != readers_.end())
         reader->second.close_timer->schedule_once(reader->second.failure_timeout);

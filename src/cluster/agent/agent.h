@@ -117,9 +117,15 @@ struct Heartbeat {
   double load = 0;  // The planned load of the unfinished nodes of all runs.
 };
 
-using AgentRequest =
-    std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun, StartTask, JoinLaunch, WatchRun, LaunchCommand,
-                 SetTapeHash, CloseLaunch, PeerRequest, ListLaunches, FetchLaunch, FetchPlacement, ReleaseRun>;
+// A request that goes to many machines, so that it is encoded and compressed only once.
+struct CompressedRequest {
+  Bytes data;
+  MachineIndex receiver = 0;  // Replaces JoinLaunch::machine.
+};
+
+using AgentRequest = std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun, StartTask, JoinLaunch, WatchRun,
+                                  LaunchCommand, SetTapeHash, CloseLaunch, PeerRequest, ListLaunches, FetchLaunch,
+                                  FetchPlacement, ReleaseRun, CompressedRequest>;
 // A string is the reason for a refusal.
 using AgentReply = std::variant<std::string, Heartbeat, MachineEvent, TaskResult, StoredLaunch, MachineProgress,
                                 PeerMessage, LaunchAbsent, std::vector<LaunchSummary>, LaunchState>;
@@ -132,7 +138,8 @@ inline constexpr std::string_view kClaimedRunRefusal =
 // The codecs of the two variants are large, so only one file instantiates them.
 void send_agent_request(Channel& channel, const AgentRequest& request);
 void send_agent_reply(Channel& channel, const AgentReply& reply);
-// Throws Error if the sender is another build.
+CompressedRequest compress_request(const AgentRequest& request);
+// Never returns a CompressedRequest. Throws Error if the sender is another build.
 AgentRequest decode_agent_request(ByteSpan frame);
 AgentReply decode_agent_reply(ByteSpan frame);
 

@@ -1,3 +1,4 @@
+#include "base/compression.h"
 #include "base/hash.h"
 #include "cluster/agent/agent.h"
 
@@ -25,10 +26,23 @@ void send_agent_request(Channel& channel, const AgentRequest& request) {
 
 void send_agent_reply(Channel& channel, const AgentReply& reply) { channel.send_message(reply); }
 
+CompressedRequest compress_request(const AgentRequest& request) {
+  CompressedRequest compressed;
+  compress_bytes(encode_value(request), 1, compressed.data);
+  return compressed;
+}
+
 AgentRequest decode_agent_request(ByteSpan frame) {
   Decoder decoder(frame);
   if (decoder.read<std::uint64_t>() != get_program_hash()) throw Error("{}", kDifferentBuildRefusal);
-  return decoder.read<AgentRequest>();
+  auto outer_request = decoder.read<AgentRequest>();
+  const auto* compressed = std::get_if<CompressedRequest>(&outer_request);
+  if (compressed == nullptr) return outer_request;
+  Bytes encoding;
+  decompress_bytes(compressed->data, kMaxFrameSize, encoding);
+  auto request = decode_value<AgentRequest>(encoding);
+  if (auto* join = std::get_if<JoinLaunch>(&request)) join->machine = compressed->receiver;
+  return request;
 }
 
 AgentReply decode_agent_reply(ByteSpan frame) { return decode_value<AgentReply>(frame); }

@@ -82,11 +82,11 @@ void PeerTransport::handle_reply(MachineIndex machine, const AgentReply& reply) 
   if (const auto* refusal = std::get_if<std::string>(&reply))
     log_error("machine {} refused a request: {}", plan_.setup.machines.at(machine).name, *refusal);
   const auto* absence = std::get_if<LaunchAbsent>(&reply);
-  if (absence == nullptr || now < link.next_invitation_time) return;
-  link.next_invitation_time = now + timeouts.get_silence_timeout();
-  if (std::optional<JoinLaunch> invitation = handlers_.on_absence(machine, *absence)) {
+  if (absence == nullptr || now < link.next_join_time) return;
+  link.next_join_time = now + timeouts.get_silence_timeout();
+  if (std::optional<JoinLaunch> join_request = handlers_.on_absence(machine, *absence)) {
     link.reconnection_time = now + timeouts.get_long_timeout();  // Its files can be large.
-    send_agent_request(*link.client->get_channel(), std::move(*invitation));
+    send_agent_request(*link.client->get_channel(), std::move(*join_request));
   }
 }
 

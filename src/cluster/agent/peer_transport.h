@@ -29,7 +29,7 @@ class PeerTransport {
     std::deque<AgentRequest> unsent_requests;
     Timestamp reconnection_time = 0;  // A new connection is faster than the retransmissions after an outage.
     Timestamp first_unanswered_time = kNever;
-    Timestamp next_invitation_time = 0;
+    Timestamp next_join_time = 0;
     // A reply takes the way of the peer's last request.
     ChannelServer::ChannelId reply_channel_id = 0;
     std::optional<MachineIndex> reply_forwarder;

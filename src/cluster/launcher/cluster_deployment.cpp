@@ -38,7 +38,7 @@ class ClusterDeployment final : public Deployment {
 
   void advance_launch() override {
     if (is_superseded_) throw Error("{}", kOtherLauncherRefusal);
-    if (step_ == Step::kSurvey && is_survey_complete()) invite_machines();
+    if (step_ == Step::kQuery && is_query_complete()) send_join_requests();
     if (step_ == Step::kJoin && have_machines_joined()) start_launch();
     if (step_ == Step::kRunning) check_controller();
   }
@@ -58,7 +58,7 @@ class ClusterDeployment final : public Deployment {
   }
 
  private:
-  enum class Step : std::uint8_t { kSurvey, kJoin, kRunning, kStopping };
+  enum class Step : std::uint8_t { kQuery, kJoin, kRunning, kStopping };
 
   struct MachineState {
     std::optional<RemoteMachine> connection;
@@ -70,10 +70,10 @@ class ClusterDeployment final : public Deployment {
     return identify_directory(std::filesystem::canonical(arguments_.archive.get_directory()));
   }
 
-  WatchRun make_watch_request() const {
+  CompressedRequest make_watch_request() const {
     WatchRun request{{get_plan().record.run_id, plan_.setup.machines, count_replicas(plan_.setup)}};
     if (arguments_.layout.running_launch != 0) request.attached_directory = identify_output_directory();
-    return request;
+    return compress_request(request);
   }
 
   const ControlTimeouts& get_timeouts() const { return plan_.setup.timeouts; }
@@ -95,7 +95,7 @@ class ClusterDeployment final : public Deployment {
   void connect_new_machines() {
     if (machines_.size() >= plan_.setup.machines.size()) return;
     watch_request_ = make_watch_request();
-    survey_.answers.resize(plan_.setup.machines.size());
+    query_.answers.resize(plan_.setup.machines.size());
     while (machines_.size() < plan_.setup.machines.size()) connect_machine(machines_.size());
   }
 
@@ -124,14 +124,14 @@ class ClusterDeployment final : public Deployment {
                              get_timeouts().get_loss_timeout(), std::move(handlers));
   }
 
-  // The machine may have restarted, or the previous connection may have lost the invitation.
+  // The machine may have restarted, or the previous connection may have lost the join request.
   void handle_connection(MachineIndex machine) {
     machines_[machine].incarnation = 0;
-    if (step_ == Step::kJoin) invite_machine(machine);
+    if (step_ == Step::kJoin) send_join_request(machine);
   }
 
   void handle_reply(MachineIndex machine, const AgentReply& reply) {
-    if (const auto* stored = std::get_if<StoredLaunch>(&reply)) survey_.answers[machine] = *stored;
+    if (const auto* stored = std::get_if<StoredLaunch>(&reply)) query_.answers[machine] = *stored;
     const auto* progress = std::get_if<MachineProgress>(&reply);
     if (progress == nullptr || plan_.number == 0) return;
     is_superseded_ |= progress->launch > plan_.number;
@@ -145,12 +145,12 @@ class ClusterDeployment final : public Deployment {
   bool has_refused(MachineIndex machine) const { return !machines_[machine].refusal.empty(); }
 
   bool has_joined(MachineIndex machine) const {
-    const std::optional<StoredLaunch>& answer = survey_.answers[machine];
+    const std::optional<StoredLaunch>& answer = query_.answers[machine];
     return machines_[machine].incarnation != 0 && answer && answer->last_number == plan_.number;
   }
 
   std::set<NodeIndex> list_abandoned_replicas() const {
-    return find_abandoned_replicas(plan_.setup, survey_.find_latest_launch().placement, arguments_.abandoned_disks);
+    return find_abandoned_replicas(plan_.setup, query_.find_latest_launch().placement, arguments_.abandoned_disks);
   }
 
   // A group cannot start without the machine of any of its replicas, so these machines get the long timeout.
@@ -160,10 +160,10 @@ class ClusterDeployment final : public Deployment {
   }
 
   // The layout has waited for the machines already. Only a machine with a replica is worth a second wait.
-  bool is_survey_complete() {
-    const std::optional<StoredPlacement>& placement = survey_.find_latest_launch().placement;
+  bool is_query_complete() {
+    const std::optional<StoredPlacement>& placement = query_.find_latest_launch().placement;
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
-      if (survey_.answers[machine] || has_refused(machine)) continue;
+      if (query_.answers[machine] || has_refused(machine)) continue;
       const MachineSpec& spec = plan_.setup.machines[machine];
       if (get_step_duration() < (spec.is_absent ? 0 : get_timeouts().get_silence_timeout())) return false;
       if (!is_required(machine, placement) || get_step_duration() >= get_timeouts().get_long_timeout()) continue;
@@ -175,34 +175,34 @@ class ClusterDeployment final : public Deployment {
     return true;
   }
 
-  void invite_machines() {
+  void send_join_requests() {
     const auto has_closed_launch = [this](const auto& answer) {
       return answer && answer->last_closed_number >= plan_.number;
     };
-    if (plan_.number != 0 && std::ranges::any_of(survey_.answers, has_closed_launch))
+    if (plan_.number != 0 && std::ranges::any_of(query_.answers, has_closed_launch))
       throw Error("another command has ended or resumed the run");
-    request_ = {std::max(plan_.number, survey_.find_last_number()) + 1,
+    request_ = {std::max(plan_.number, query_.find_last_number()) + 1,
                 {},
                 plan_.planned_machines,
-                survey_.find_latest_launch().placement,
+                query_.find_latest_launch().placement,
                 list_abandoned_replicas(),
                 get_configuration().is_tape_journalled};
-    // An invitation ends the launch that may be running, so these checks precede it.
+    // A join request ends the launch that may be running, so these checks precede it.
     abandon_dispensable_disks();
     require_replicas();
     if (request_.stored)
       check_remaining_disks(arguments_.archive, plan_.setup, *request_.stored, request_.abandoned_replicas);
     plan_.number = request_.launch;
-    invitation_ = make_join_request(plan_, 0, arguments_.archive.get_directory());
+    join_request_ = compress_request(make_join_request(plan_, 0, arguments_.archive.get_directory()));
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
       machines_[machine].incarnation = 0;
-      if (survey_.answers[machine]) invite_machine(machine);
+      if (query_.answers[machine]) send_join_request(machine);
     }
     start_step(Step::kJoin);
   }
 
   void abandon_dispensable_disks() {
-    const std::vector<NodeIndex> missing_replicas = survey_.list_missing_replicas(request_.abandoned_replicas);
+    const std::vector<NodeIndex> missing_replicas = query_.list_missing_replicas(request_.abandoned_replicas);
     const auto is_absent = [&](NodeIndex peer) {
       return request_.abandoned_replicas.contains(peer) || std::ranges::count(missing_replicas, peer) > 0;
     };
@@ -214,22 +214,22 @@ class ClusterDeployment final : public Deployment {
       request_.abandoned_replicas.insert(missing_replicas.begin(), missing_replicas.end());
   }
 
-  // An earlier launch can move replicas until their peers' machines have left it, so the survey is repeated.
-  void invite_machine(MachineIndex machine) {
-    std::get<JoinLaunch>(invitation_).machine = machine;
-    invited_machines_.insert(machine);
-    send_request(machine, invitation_);
+  // An earlier launch can move replicas until their peers' machines have left it, so the query is repeated.
+  void send_join_request(MachineIndex machine) {
+    std::get<CompressedRequest>(join_request_).receiver = machine;
+    joining_machines_.insert(machine);
+    send_request(machine, join_request_);
     send_request(machine, watch_request_);
   }
 
   // Large inputs take long on all machines, and a stalled disk on one. A machine that joins late is like a spare.
   bool have_machines_joined() {
     const std::size_t joined_count = std::erase_if(
-        invited_machines_, [this](MachineIndex machine) { return has_joined(machine) || has_refused(machine); });
+        joining_machines_, [this](MachineIndex machine) { return has_joined(machine) || has_refused(machine); });
     if (joined_count > 0) join_timeout_ = 2 * get_step_duration() + get_timeouts().failure;
     const bool lacks_replica = std::ranges::any_of(
-        invited_machines_, [this](MachineIndex machine) { return is_required(machine, request_.stored); });
-    return invited_machines_.empty() ||
+        joining_machines_, [this](MachineIndex machine) { return is_required(machine, request_.stored); });
+    return joining_machines_.empty() ||
            get_step_duration() >= std::max(join_timeout_, lacks_replica ? get_timeouts().get_long_timeout() : 0);
   }
 
@@ -255,7 +255,7 @@ class ClusterDeployment final : public Deployment {
   // Without them, a later placement could exist, which this launch would hide by storing its own under a higher
   // version.
   void require_replicas() {
-    if (const std::optional<NodeIndex> replica = survey_.find_deleted_quorum()) {
+    if (const std::optional<NodeIndex> replica = query_.find_deleted_quorum()) {
       const auto get_machine_name = [this](NodeIndex index) {
         return plan_.setup.machines[request_.stored->machines[index]].name;
       };
@@ -264,21 +264,21 @@ class ClusterDeployment final : public Deployment {
                       "data directories, or choose another --output",
                       get_machine_name(*replica), get_machine_name(get_peers(*replica)[0])));
     }
-    const std::vector<NodeIndex> missing_replicas = survey_.list_missing_replicas(request_.abandoned_replicas);
+    const std::vector<NodeIndex> missing_replicas = query_.list_missing_replicas(request_.abandoned_replicas);
     if (!missing_replicas.empty()) fail_launch(explain_missing_replicas(plan_.setup, request_, missing_replicas));
   }
 
   void start_launch() {
-    invitation_ = {};
-    survey_.own = survey_.find_latest_launch();
-    if (encode_value(survey_.own.placement) != encode_value(request_.stored)) return repeat_survey();
+    join_request_ = {};
+    query_.own = query_.find_latest_launch();
+    if (encode_value(query_.own.placement) != encode_value(request_.stored)) return repeat_query();
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
       request_.incarnations.push_back(machines_[machine].incarnation);
-      if (!has_joined(machine)) survey_.answers[machine].reset();
-      if (!survey_.answers[machine] || survey_.answers[machine]->is_number_stored) continue;
+      if (!has_joined(machine)) query_.answers[machine].reset();
+      if (!query_.answers[machine] || query_.answers[machine]->is_number_stored) continue;
       // Later launches learn this one's number from the machines of its replicas.
       request_.unwritable_machines.insert(machine);
-      survey_.answers[machine].reset();
+      query_.answers[machine].reset();
     }
     require_replicas();
     Configuration first;
@@ -293,7 +293,7 @@ class ClusterDeployment final : public Deployment {
     log_refusals();
     arguments_.abandoned_disks = {};
     adopt_configuration(first);
-    const AgentRequest request = LaunchCommand(first);
+    const AgentRequest request = compress_request(LaunchCommand(first));
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
       if (machines_[machine].incarnation != 0) send_request(machine, request);
     }
@@ -334,20 +334,20 @@ class ClusterDeployment final : public Deployment {
           "the machines cannot elect a controller; check that each reaches the port of the others' `lomond node`");
     }
     log_error("the machines cannot elect a controller, so the run starts again from its journal");
-    repeat_survey();
+    repeat_query();
   }
 
-  void repeat_survey() {
-    survey_ = make_survey();
+  void repeat_query() {
+    query_ = make_query();
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
       machines_[machine].refusal.clear();
       send_request(machine, watch_request_);
     }
-    invited_machines_.clear();
-    start_step(Step::kSurvey);
+    joining_machines_.clear();
+    start_step(Step::kQuery);
   }
 
-  PlacementSurvey make_survey() const {
+  PlacementSurvey make_query() const {
     return {read_launch_files(arguments_.archive.get_directory(), plan_.setup.machines, count_replicas(plan_.setup)),
             std::vector<std::optional<StoredLaunch>>(plan_.setup.machines.size())};
   }
@@ -363,13 +363,13 @@ class ClusterDeployment final : public Deployment {
 
   AgentRequest watch_request_;
   std::deque<MachineState> machines_;
-  PlacementSurvey survey_ = make_survey();
+  PlacementSurvey query_ = make_query();
   bool has_announced_wait_ = false;
-  Step step_ = Step::kSurvey;
+  Step step_ = Step::kQuery;
   Timestamp step_time_ = get_monotonic_time();
   LaunchRequest request_;
-  AgentRequest invitation_;                  // During Step::kJoin.
-  std::set<MachineIndex> invited_machines_;  // That have not answered.
+  AgentRequest join_request_;                // During Step::kJoin.
+  std::set<MachineIndex> joining_machines_;  // That have not answered.
   Duration join_timeout_ = get_timeouts().get_long_timeout();
   Timestamp check_time_ = step_time_;
   Duration controller_silence_ = 0;  // For how long no machine has reported a controller. A pause does not count.
