@@ -1,4 +1,6 @@
 // `lomond run` and `lomond backtest`.
+#include <future>
+
 #include "base/diagnostic.h"
 #include "base/units.h"
 #include "cli/remote_evaluator.h"
@@ -12,6 +14,7 @@
 #include "parity/report/run_evaluator.h"
 #include "parity/report/run_results.h"
 #include "parity/report/verdict_table.h"
+#include "portfolio/portfolio_output.h"
 #include "roles/backtest/backtest.h"
 #include "run_store/open_run.h"
 #include "spec/tape_check.h"
@@ -109,7 +112,8 @@ class ParityJob {
         evaluator_.write_results({.result = tape_errors_.empty() ? RunResult::kPassed : RunResult::kIncomplete,
                                   .counters = status.counters,
                                   .stop_reason = tape_errors_,
-                                  .previous_error = previous_error_});
+                                  .previous_error = previous_error_,
+                                  .firm = firm_});
     status.state = "finished";
     write_run_status(archive_.get_directory(), status);
     fmt::print("{}", format_verdict_table(outcome));
@@ -130,11 +134,13 @@ class ParityJob {
 
   void evaluate_run() {
     const RunArchive finished_run = open_run(archive_.get_directory());
+    std::future<FirmOutcome> firm = std::async(std::launch::async, evaluate_firm, std::cref(finished_run));
     evaluator_.wait_for_started_strategies();
     const std::optional<std::uint64_t> tape_hash = evaluator_.get_confirmed_tape_hash();
     archive_.confirm_tape(tape_hash ? tape_hash : read_journalled_tape_hash(*finished_run.open_store()));
     tape_errors_ = check_against_journalled_tape(archive_.get_spec(), *finished_run.open_store());
     evaluator_.evaluate_remaining_strategies(finished_run);
+    firm_ = firm.get();
   }
 
   std::string explain_stop(const std::string& reason) const {
@@ -175,6 +181,7 @@ class ParityJob {
   std::optional<double> earlier_progress_;  // Of the attempt that this one resumes.
   bool is_evaluating_ = false;
   std::string tape_errors_;
+  FirmOutcome firm_;
 };
 
 ExitStatus run_parity_job(const Arguments& arguments) {
@@ -211,7 +218,8 @@ ExitStatus run_backtest_job(const Arguments& arguments) {
   const std::string suspension = is_finished ? "" : run_backtest(archive);
   archive.confirm_tape(read_journalled_tape_hash(*archive.open_store()));
   const std::string tape_errors = check_against_journalled_tape(archive.get_spec(), *archive.open_store());
-  const BacktestOutcome outcome = write_backtest_summary(archive, tape_errors.empty() ? suspension : tape_errors);
+  const BacktestOutcome outcome =
+      write_backtest_summary(archive, tape_errors.empty() ? suspension : tape_errors, evaluate_firm(archive));
   if (suspension.empty()) write_run_status(archive.get_directory(), {.state = "finished", .progress = 1});
   fmt::print("{}", outcome.table);
   return get_exit_status(outcome.result);

@@ -5,6 +5,7 @@
 #include "feed/sequencer/feed_writer.h"
 #include "parity/report/run_results.h"
 #include "parity/report/verdict_table.h"
+#include "portfolio/portfolio_output.h"
 #include "roles/gateway/serve/client_endpoints.h"
 #include "run_store/open_run.h"
 #include "spec/tape_check.h"
@@ -46,8 +47,10 @@ ExitStatus serve_venue(const Arguments& arguments) {
     if (status.state == "finished" || tape_hash) archive.confirm_journalled_tape(tape_hash);
     // It throws for the run's settings, and returns only errors of strategies.
     if (status.state == "finished") std::ignore = check_against_journalled_tape(spec, *served_run.open_store());
-    const RunOutcome outcome = write_served_results(
-        open_run(archive.get_directory()), {.counters = status.counters, .is_final = status.state == "finished"});
+    const RunOutcome outcome = write_served_results(open_run(archive.get_directory()),
+                                                    {.counters = status.counters,
+                                                     .is_final = status.state == "finished",
+                                                     .firm = tape_hash ? evaluate_firm(served_run) : FirmOutcome()});
     fmt::print("{}", format_verdict_table(outcome));
     result = outcome.result;
     is_audit_pending = outcome.has_damaged_session || (status.state == "finished" && !outcome.is_final);

@@ -251,6 +251,7 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
     if (is_finished(directory)) {
       if (std::ranges::equal(stored.spec.strategies, spec.strategies, {}, &StrategySpec::limits,
                              &StrategySpec::limits) &&
+          stored.spec.firm_limits == spec.firm_limits &&
           (kind != RunKind::kServe || stored.spec.session_limits == spec.session_limits))
         return archive;
       throw InputError("{} holds a finished run with different [limits]; choose another --output or delete it",

@@ -96,6 +96,11 @@ template <> struct Schema<DivergenceLimits> : StructSchema<Positional{2},
     Field<8, &DivergenceLimits::max_rejects>,
     Field<9, &DivergenceLimits::min_order_messages>> {};
 
+template <> struct Schema<FirmLimits> : StructSchema<Positional{0},
+    Field<1, &FirmLimits::max_peak_position>,
+    Field<2, &FirmLimits::max_peak_notional>,
+    Field<3, &FirmLimits::max_self_crosses>> {};
+
 template <> struct Schema<StrategySpec> : StructSchema<Positional{5},
     Field<1, &StrategySpec::sim>,
     Field<2, &StrategySpec::live>,
@@ -123,7 +128,8 @@ template <> struct Schema<RunSpec> : StructSchema<Positional{11},
     Field<9, &RunSpec::feed_loss>,
     Field<10, &RunSpec::strategies>,
     Field<11, &RunSpec::sessions>,
-    Field<12, &RunSpec::session_limits>> {};
+    Field<12, &RunSpec::session_limits>,
+    Field<13, &RunSpec::firm_limits>> {};
 
 template <> struct Schema<RunKind> : EnumSchema<
     RunKind::kParity,

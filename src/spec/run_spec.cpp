@@ -180,6 +180,8 @@ RunSpec load_run_spec(const Path& path, const SpecOverrides& overrides) {
   spec.session_limits = defaults.strategy.limits;
   spec.feed_loss = defaults.strategy.live.environment.feed_loss;
   if (const TomlValue* entries = root.find_value("strategy")) spec.strategies = parse_strategies(*entries, defaults);
+  if (const TomlValue* firm = root.find_value("firm"))
+    spec.firm_limits = parse_firm_limits(firm->get_value("limits"), spec.strategies);
   spec.tape_path = resolve_tape_path(root, overrides);
   root.check_unknown_keys();
   if (spec.strategies.empty() && overrides.is_strategy_required) {

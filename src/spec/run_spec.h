@@ -121,6 +121,15 @@ struct DivergenceLimits {
   bool operator==(const DivergenceLimits&) const = default;
 };
 
+// [firm.limits]. They apply to the sums over all sessions.
+struct FirmLimits {
+  std::optional<Quantity> max_peak_position;
+  std::optional<Money> max_peak_notional;
+  std::optional<std::int64_t> max_self_crosses;
+
+  bool operator==(const FirmLimits&) const = default;
+};
+
 struct StrategySpec {
   SessionConfig sim;
   SessionConfig live;
@@ -155,6 +164,7 @@ struct RunSpec {
   std::vector<StrategySpec> strategies;
   std::vector<OutsideSession> sessions;
   DivergenceLimits session_limits;  // The spec's [limits], for each of `sessions`.
+  FirmLimits firm_limits;
 
   // Returns `wall` if it applies to the run, and otherwise the defaults, which cover the whole tape.
   WallClockConfig get_clock_config() const { return clock == ClockMode::kWall ? wall : WallClockConfig(); }

@@ -177,7 +177,6 @@ void apply_limits(const TomlValue& table, DivergenceLimits& limits) {
 
 // Until its first fill, only starting_prices gives a position a notional value.
 void check_notional_prices(const TomlValue& entry, const StrategySpec& strategy) {
-  if (!strategy.limits.max_peak_notional) return;
   for (const StartingPosition& position : strategy.sim.strategy.starting_positions) {
     if (position.quantity == 0 || position.price != 0) continue;
     throw entry.make_error(
@@ -322,7 +321,7 @@ class StrategyExpander {
     if (const TomlValue* prices = entry.find_value("starting_prices")) {
       parse_starting_prices(*prices, config.starting_positions);
     }
-    check_notional_prices(entry, strategy);
+    if (strategy.limits.max_peak_notional) check_notional_prices(entry, strategy);
     strategy.live.strategy = config;
     total_size_ = compute_total_size(entry, strategy);
     strategies_.push_back(std::move(strategy));
@@ -391,6 +390,18 @@ std::vector<StrategySpec> parse_strategies(const TomlValue& entries, const Strat
   std::vector<StrategySpec> strategies = expander.take_strategies();
   check_limited_symbols(strategies);
   return strategies;
+}
+
+FirmLimits parse_firm_limits(const TomlValue& table, std::span<const StrategySpec> strategies) {
+  constexpr std::int64_t kMaxFirmCount = 1'000'000'000'000;
+  FirmLimits limits;
+  table.read_integer("max_peak_position", limits.max_peak_position, 0, kMaxFirmCount);
+  table.read_integer("max_self_crosses", limits.max_self_crosses, 0, kMaxFirmCount);
+  if (const TomlValue* value = table.find_value("max_peak_notional")) {
+    limits.max_peak_notional = parse_dollars(*value, kDollar, 0, 1e11);
+    for (const StrategySpec& strategy : strategies) check_notional_prices(*value, strategy);
+  }
+  return limits;
 }
 
 }  // namespace lomond

@@ -25,4 +25,7 @@ CollectedBuild collect_strategy_build(const StrategySpec& strategy);
 // Returns the content to archive as the strategy's build. Throws InputError if it no longer has the hash in its name.
 std::string read_strategy_build(const StrategySpec& strategy);
 
+// Parses [firm.limits].
+FirmLimits parse_firm_limits(const TomlValue& table, std::span<const StrategySpec> strategies);
+
 }  // namespace lomond

@@ -156,6 +156,8 @@ void write_html_report(const RunArchive& archive, const RunOutcome& outcome, std
                        [&](const StrategyOutcome& row) { write_overview_row(json, row); });
   });
   data += format_profile_element(archive.get_directory() / kProfileFile);
+  if (!outcome.firm.report_json.empty())
+    data += format_start_tag("portfolio") + outcome.firm.report_json + "</script>\n";
   for (const StrategyResult& result : results) data += result.report_section;
   replace_file_durably(archive.get_directory() / "report.html", fill_report_template(data));
 }

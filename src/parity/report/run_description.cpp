@@ -83,6 +83,8 @@ void write_run_members(JsonWriter& json, const RunArchive& archive, const RunOut
   });
   if (outcome.previous != nullptr) json.write_object("previous", [&] { write_previous_run(json, outcome); });
   if (!outcome.previous_error.empty()) json.write_value("previous_error", outcome.previous_error);
+  if (!outcome.firm.totals_json.empty()) json.write_json("portfolio", outcome.firm.totals_json);
+  json.write_array("firm_notices", outcome.firm.notices, [&](const std::string& text) { json.write_value({}, text); });
   json.write_object("counters", [&] {
     for (const CounterValue& counter : outcome.counters) json.write_value(counter.name, counter.value);
   });

@@ -139,6 +139,14 @@ struct SessionWarning {
   std::string text;  // It starts with the paths.
 };
 
+// All strategies together; see portfolio/portfolio_output.h.
+struct FirmOutcome {
+  RunResult result = RunResult::kPassed;  // Of [firm.limits]; kIncomplete if they could not be checked.
+  std::string totals_json;                // Both are empty if the run has no portfolio.
+  std::string report_json;
+  std::vector<std::string> notices;  // Each breach, or why the portfolio is unknown.
+};
+
 struct RunOutcome {
   RunResult result = RunResult::kPassed;
   std::vector<CounterValue> counters;       // Those of summary.json, in name order.
@@ -150,6 +158,7 @@ struct RunOutcome {
   bool has_damaged_session = false;  // Set only for `serve`.
   std::string previous_error;        // Why --previous was ignored; otherwise empty.
   std::vector<SessionWarning> session_warnings;
+  FirmOutcome firm;
 };
 
 // Throws InputError if the directory has no readable summary.json.

@@ -67,6 +67,11 @@ void write_summary(const RunArchive& archive, std::span<const std::string> strat
   replace_file_durably(archive.get_directory() / kSummaryFile, text + "\n");
 }
 
+void apply_firm_result(RunOutcome& outcome) {
+  outcome.result = std::max(outcome.result, outcome.firm.result);
+  if (outcome.firm.result == RunResult::kIncomplete) outcome.is_final = false;
+}
+
 auto get_importance(const StrategyOutcome& strategy) {
   const Verdict verdict = strategy.get_severest_verdict();
   const bool is_new_problem = strategy.change == Change::kNew && strategy.get_result() != RunResult::kPassed;
@@ -89,6 +94,7 @@ RunOutcome write_run_results(const RunArchive& archive, std::span<const Strategy
   }
   if (outcome.result != RunResult::kPassed && std::ranges::any_of(results, &StrategyResult::has_read_error))
     outcome.is_final = false;
+  apply_firm_result(outcome);
   outcome.session_warnings = read_session_warnings(archive);
   for (StrategyOutcome& strategy : outcome.strategies) {
     for (const SessionWarning& warning :
@@ -128,7 +134,7 @@ RunOutcome write_served_results(const RunArchive& archive, RunOutcome outcome) {
   return outcome;
 }
 
-BacktestOutcome write_backtest_summary(const RunArchive& archive, const std::string& stop_reason) {
+BacktestOutcome write_backtest_summary(const RunArchive& archive, const std::string& stop_reason, FirmOutcome firm) {
   const RunReader run(archive);
   const std::vector<StrategySpec>& strategies = archive.get_spec().strategies;
   RunCounters counters({});
@@ -165,6 +171,9 @@ BacktestOutcome write_backtest_summary(const RunArchive& archive, const std::str
   if (has_incomplete || !stop_reason.empty()) outcome.result = RunResult::kIncomplete;
   if (is_limit_exceeded) outcome.result = RunResult::kFailed;
   outcome.is_final = !has_read_error;
+  outcome.firm = std::move(firm);
+  apply_firm_result(outcome);
+  std::ranges::copy(outcome.firm.notices, std::back_inserter(lines));
   if (const std::string warning = outcome.tape_end.format_warning(); !warning.empty())
     lines.push_back("Warning: " + warning);
   std::string text;

@@ -19,6 +19,6 @@ struct BacktestOutcome {
 };
 
 // Writes summary.json and table.txt for the `sim` path alone. A stop_reason makes the result incomplete.
-BacktestOutcome write_backtest_summary(const RunArchive& archive, const std::string& stop_reason);
+BacktestOutcome write_backtest_summary(const RunArchive& archive, const std::string& stop_reason, FirmOutcome firm);
 
 }  // namespace lomond

@@ -73,6 +73,7 @@ std::string format_verdict_table(const RunOutcome& outcome) {
   }
   if (!outcome.previous_error.empty())
     text += fmt::format("Warning: --previous was ignored: {}\n", make_printable(outcome.previous_error));
+  for (const std::string& notice : outcome.firm.notices) text += make_printable(notice) + '\n';
   std::vector<Verdict> verdicts;
   std::ranges::transform(outcome.strategies, std::back_inserter(verdicts), &StrategyOutcome::get_severest_verdict);
   text += is_served ? format_audit_counts(verdicts) : format_verdict_counts(verdicts);
@@ -80,6 +81,7 @@ std::string format_verdict_table(const RunOutcome& outcome) {
     text += fmt::format("; {} with a failed check", count);
   if (const auto count = std::ranges::count_if(outcome.strategies, &StrategyOutcome::is_limit_exceeded))
     text += fmt::format("; {} beyond a limit", count);
+  if (outcome.firm.result == RunResult::kFailed) text += "; the firm is beyond a limit";
   if (const std::string warning = outcome.tape_end.format_warning(); !warning.empty()) text += ". Warning: " + warning;
   return text + '\n';
 }

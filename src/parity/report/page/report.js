@@ -7,6 +7,7 @@ const [ROW_NOUN, ROW_NOUN_PLURAL] = isServed ? ["client", "clients"] : ["strateg
 
 // Views of the whole run, with links of the form #/KEY. The page has one if it has the data element KEY.
 const RUN_VIEWS = new Map([
+  ["portfolio", { title: "All strategies together", createView: createPortfolioView }],
   ["profile", { title: "Where the time went", createView: createProfileView }],
 ].filter(([key]) => getElement(key)));
 
@@ -230,7 +231,8 @@ function formatHeadline() {
     [countStrategies(["incomplete"]), isServed ? "unfinished session for" : "no verdict for"],
   ].filter(([count]) => count > 0).map(([count, text]) => `${text} ${formatNumber(count)}`);
   const total = `${formatNumber(run.strategies.length)} ${run.strategies.length === 1 ? ROW_NOUN : ROW_NOUN_PLURAL}`;
-  return problems.length > 0 ? `${problems.join(", ")} of ${total}` : `${isServed ? "venue audit of" : "no real divergence in"} ${total}`;
+  const firmProblem = run.portfolio?.limit_breaches.length > 0 ? "firm limit exceeded; " : "";
+  return firmProblem + (problems.length > 0 ? `${problems.join(", ")} of ${total}` : `${isServed ? "venue audit of" : "no real divergence in"} ${total}`);
 }
 
 function listNotices() {
@@ -238,6 +240,7 @@ function listNotices() {
   return [
     isServed && "Only the venue was checked: its reports must follow from the orders that it received. A client's code and market data are not recorded, so this is no parity verdict.",
     run.previous_error && `--previous was ignored, so nothing is marked as new or fixed: ${run.previous_error}.`,
+    ...run.firm_notices,
     stopReason && `The run stopped early: ${stopReason}.`,
     isTapeComplete === false && `The tape ends${tapeEndTime == null ? "" : ` at ${formatTime(tapeEndTime)}`} without system event C, so it may be truncated.`,
     run.run.raised_timestamp_count > 0 && `Timestamps that went back on the tape, and were raised to the highest before them: ${formatNumber(run.run.raised_timestamp_count)}.`,

@@ -1,0 +1,13 @@
+// Reads all sessions of one path together with the tape.
+#pragma once
+
+#include "parity/source/run_reader.h"
+#include "portfolio/firm_ledger.h"
+
+namespace lomond {
+
+// The result depends only on the tape and the sessions' reports. Throws Error if a session or the feed is unfinished or
+// damaged.
+FirmPortfolio analyze_portfolio(const RunReader& run, const std::string& path, const FirmLimits& limits);
+
+}  // namespace lomond
