@@ -1,6 +1,7 @@
 // `lomond portfolio`.
 #include "base/allocator.h"
 #include "cli/run_argument.h"
+#include "portfolio/firm_analysis.h"
 #include "portfolio/portfolio_output.h"
 
 namespace lomond {
@@ -14,7 +15,7 @@ ExitStatus run_portfolio(const Arguments& arguments) {
       std::filesystem::is_directory(location) ? RunArchive(location).get_spec().firm_limits : FirmLimits();
   retain_freed_memory();
   const FirmPortfolio portfolio = analyze_portfolio(*run, path, limits);
-  fmt::print("{}", arguments.has_option("--json") ? format_portfolio_json(portfolio) + '\n'
+  fmt::print("{}", arguments.has_option("--json") ? format_portfolio_json(portfolio, true) + '\n'
                                                   : format_portfolio_text(portfolio));
   return portfolio.breaches.empty() ? ExitStatus::kSuccess : ExitStatus::kDivergence;
 }

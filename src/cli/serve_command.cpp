@@ -5,7 +5,7 @@
 #include "feed/sequencer/feed_writer.h"
 #include "parity/report/run_results.h"
 #include "parity/report/verdict_table.h"
-#include "portfolio/portfolio_output.h"
+#include "portfolio/firm_evaluator.h"
 #include "roles/gateway/serve/client_endpoints.h"
 #include "run_store/open_run.h"
 #include "spec/tape_check.h"

@@ -4,9 +4,10 @@
 
 namespace lomond {
 
-FirmEventReader::FirmEventReader(JournalStore& store, std::string stream, std::uint32_t strategy_index)
+FirmEventReader::FirmEventReader(JournalStore& store, std::string stream, std::uint32_t strategy_index, bool is_running)
     : stream_(std::move(stream)),
       strategy_index_(strategy_index),
+      is_running_(is_running),
       source_(store.open_source(stream_, 0, ReadMode::kCommitted)),
       reader_(*source_) {
   std::optional<SessionHeader> header = read_session_header(*source_);
@@ -14,11 +15,11 @@ FirmEventReader::FirmEventReader(JournalStore& store, std::string stream, std::u
   header_ = std::move(*header);
 }
 
-void FirmEventReader::fill_buffer(const SharedInstruments& instruments, std::size_t min_count) {
-  while (needs_events(min_count)) read_entry(instruments);
+void FirmEventReader::fill_buffer(const SharedSymbols& symbols, std::size_t min_count, Timestamp end_time) {
+  while (needs_events(min_count, end_time)) read_entry(symbols);
 }
 
-void FirmEventReader::read_entry(const SharedInstruments& instruments) {
+void FirmEventReader::read_entry(const SharedSymbols& symbols) {
   const SessionEntry* entry = reader_.read_entry();
   if (entry == nullptr) {
     if (!get_session_coverage(header_).is_whole_without_seal || !source_->is_end_proven())
@@ -31,36 +32,43 @@ void FirmEventReader::read_entry(const SharedInstruments& instruments) {
   } else if (const auto* output = std::get_if<Output>(entry)) {
     if (std::holds_alternative<OrderOutput>(output->command)) max_delivered_count_ = UINT64_MAX;
   } else if (std::holds_alternative<Frontier>(*entry)) {
-    deliver_reports(instruments, std::exchange(max_delivered_count_, UINT64_MAX));
+    deliver_reports(symbols, std::exchange(max_delivered_count_, UINT64_MAX));
+  } else if (const auto* checkpoint = std::get_if<VenueCheckpoint>(entry); checkpoint != nullptr && is_running_) {
+    // The venue is ahead of the strategy, which can still halt, by at most an order's delay.
+    const Timestamp next_time = undelivered_reports_.empty() ? kNever : undelivered_reports_.front().report.timestamp;
+    idle_horizon_ = std::max(idle_horizon_, std::min(next_time, checkpoint->watermark - kMaxDelay));
   } else if (const auto* end = std::get_if<SessionEnd>(entry)) {
-    const SessionCoverage coverage = get_session_coverage(header_);
-    const bool has_all_reports = !end->halt || !coverage.is_replayable;
-    deliver_reports(instruments, has_all_reports ? UINT64_MAX : end->halt->report_count.value_or(0));
-    // A halt cancels the open orders.
-    for (const auto& [id, order] : open_orders_) remove_order(order, std::max(time_, end->mark.position.time));
-    if (!end->halt && coverage.has_profit) profit_ = end->profit;
-    is_at_end_ = true;
+    end_session(symbols, *end);
   }
 }
 
-void FirmEventReader::deliver_reports(const SharedInstruments& instruments, std::uint64_t report_count) {
+void FirmEventReader::end_session(const SharedSymbols& symbols, const SessionEnd& end) {
+  if (is_running_ && end.recomputed_from_event) throw Error("session {} was recomputed while it was read", stream_);
+  const SessionCoverage coverage = get_session_coverage(header_);
+  deliver_reports(symbols, !end.halt || !coverage.is_replayable ? UINT64_MAX : end.halt->report_count.value_or(0));
+  // A halt cancels the open orders.
+  const Timestamp end_time = std::max(time_, end.mark.position.time);
+  if (!open_orders_.empty() && end_time < idle_horizon_)
+    throw Error("session {} halted long before its venue's time", stream_);
+  for (const auto& [id, order] : open_orders_) remove_order(order, end_time);
+  if (!end.halt && coverage.has_profit) profit_ = end.profit;
+  is_at_end_ = true;
+}
+
+void FirmEventReader::deliver_reports(const SharedSymbols& symbols, std::uint64_t report_count) {
   for (; !undelivered_reports_.empty() && delivered_count_ < report_count; undelivered_reports_.pop_front()) {
     ++delivered_count_;
-    add_report(instruments, undelivered_reports_.front());
+    add_report(symbols, undelivered_reports_.front());
   }
 }
 
-void FirmEventReader::add_report(const SharedInstruments& instruments, const ReportInput& input) {
+void FirmEventReader::add_report(const SharedSymbols& symbols, const ReportInput& input) {
   const Report& report = input.report;
   if (report.type == ReportType::kSystem || report.type == ReportType::kRejected) return;
   time_ = std::max(time_, report.timestamp);
   auto order = open_orders_.find(input.client_order_id);
-  if (report.type == ReportType::kAccepted) {
-    const auto instrument = instruments.find(input.symbol.get_bits());
-    if (instrument == instruments.end()) return;
+  if (report.type == ReportType::kAccepted && symbols.has_symbol(input.symbol))
     order = open_orders_.try_emplace(input.client_order_id).first;
-    order->second.instrument_index = instrument->second;
-  }
   FirmEvent event = order == open_orders_.end() ? FirmEvent() : order->second;
   event.time = time_;
   event.client_order_id = input.client_order_id;

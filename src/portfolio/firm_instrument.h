@@ -28,7 +28,6 @@ class FirmInstrument {
  public:
   explicit FirmInstrument(const Listing& listing) : listing_(listing) {}
 
-  const Listing& get_listing() const { return listing_; }
   // Takes each session's events in their order, and the sessions in theirs.
   void add_event(const FirmEvent& event) { events_.push_back(event); }
   bool has_events() const { return !events_.empty(); }

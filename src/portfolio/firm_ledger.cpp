@@ -5,7 +5,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::int64_t kFirmSampleCount = 300;
+constexpr std::size_t kMaxFirmSampleCount = 400;
 constexpr std::int64_t kFeeUnitsPerMoney = 1'000'000 / kDollar;
 
 Money saturate_money(__int128_t amount) {
@@ -23,9 +23,8 @@ auto get_firm_order(const FirmEvent& event) {
 
 }  // namespace
 
-FirmLedger::FirmLedger(std::string path, std::vector<const StrategyConfig*> strategies, const FirmLimits& limits,
-                       Timestamp end_time)
-    : strategies_(std::move(strategies)), end_time_(end_time), portfolio_{.path = std::move(path), .limits = limits} {
+FirmLedger::FirmLedger(std::string path, std::vector<const StrategyConfig*> strategies, const FirmLimits& limits)
+    : strategies_(std::move(strategies)), portfolio_{.path = std::move(path), .limits = limits} {
   for (const StrategyConfig* strategy : strategies_) {
     portfolio_.strategies.push_back({strategy->name});
     for (const StartingPosition& start : strategy->starting_positions) {
@@ -89,17 +88,23 @@ void FirmLedger::measure_exposure(Symbol symbol, const FirmEvent* fill) {
   check_limit("max_peak_position", portfolio_.limits.max_peak_position, position.value, symbol, fill);
   check_limit("max_peak_notional", portfolio_.limits.max_peak_notional, notional, symbol, fill);
   if (fill == nullptr) return;
+  add_sample({time, notional, saturate_money(net_notional_), std::min<Quantity>(totals.position, 0),
+              std::max<Quantity>(totals.position, 0), portfolio_.shares});
+  while (portfolio_.samples.size() > kMaxFirmSampleCount) {
+    ++interval_bits_;
+    for (const FirmSample& sample : std::exchange(portfolio_.samples, {})) add_sample(sample);
+  }
+}
 
+void FirmLedger::add_sample(FirmSample sample) {
   std::vector<FirmSample>& samples = portfolio_.samples;
-  if (samples.empty()) sample_interval_ = std::max<Duration>(1, (end_time_ - time) / kFirmSampleCount);
-  if (samples.empty() || time / sample_interval_ != samples.back().time / sample_interval_) samples.emplace_back();
-  FirmSample& sample = samples.back();
-  sample = {time,
-            std::max(sample.max_notional, notional),
-            saturate_money(net_notional_),
-            std::min(sample.lowest_position, totals.position),
-            std::max(sample.highest_position, totals.position),
-            portfolio_.shares};
+  if (!samples.empty() && sample.time >> interval_bits_ == samples.back().time >> interval_bits_) {
+    sample.max_notional = std::max(sample.max_notional, samples.back().max_notional);
+    sample.lowest_position = std::min(sample.lowest_position, samples.back().lowest_position);
+    sample.highest_position = std::max(sample.highest_position, samples.back().highest_position);
+    samples.pop_back();
+  }
+  samples.push_back(sample);
 }
 
 void FirmLedger::add_self_cross(const SelfCross& cross) {

@@ -74,8 +74,7 @@ struct FirmPortfolio {
 class FirmLedger {
  public:
   // The configurations outlive the ledger.
-  FirmLedger(std::string path, std::vector<const StrategyConfig*> strategies, const FirmLimits& limits,
-             Timestamp end_time);
+  FirmLedger(std::string path, std::vector<const StrategyConfig*> strategies, const FirmLimits& limits);
 
   // Requires that `trades` follow the earlier ones in time. It reorders them.
   void add_trades(FirmTrades& trades);
@@ -93,16 +92,16 @@ class FirmLedger {
   void add_fill(const AllocatedFill& allocated);
   void change_position(FirmSymbolTotals& totals, Quantity change, Price price);
   void measure_exposure(Symbol symbol, const FirmEvent* fill);
+  void add_sample(FirmSample sample);
   void add_self_cross(const SelfCross& cross);
   void check_limit(std::string_view key, std::optional<std::int64_t> limit, std::int64_t value, Symbol symbol,
                    const FirmEvent* event);
 
   std::vector<const StrategyConfig*> strategies_;
-  Timestamp end_time_;
   FirmPortfolio portfolio_;
   __int128_t notional_ = 0;
   __int128_t net_notional_ = 0;
-  Duration sample_interval_ = 0;
+  int interval_bits_ = 0;                                               // A sample covers 2^interval_bits_ ns.
   std::map<std::pair<std::uint32_t, std::uint64_t>, Excess> excesses_;  // By strategy index and Symbol::get_bits.
 };
 

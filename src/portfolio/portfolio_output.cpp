@@ -145,16 +145,6 @@ void write_firm_details(JsonWriter& json, const FirmPortfolio& portfolio) {
   });
 }
 
-std::string format_json_object(const FirmPortfolio& portfolio, bool has_details) {
-  std::string text;
-  JsonWriter json(text);
-  json.write_object({}, [&] {
-    write_firm_totals(json, portfolio);
-    if (has_details) write_firm_details(json, portfolio);
-  });
-  return text;
-}
-
 std::string format_optional_money(std::optional<Money> amount) { return amount ? format_price(*amount) : "-"; }
 
 std::string describe_peak_position(const FirmPeak& peak) {
@@ -184,7 +174,15 @@ std::string format_strategy_rows(const FirmPortfolio& portfolio) {
 
 }  // namespace
 
-std::string format_portfolio_json(const FirmPortfolio& portfolio) { return format_json_object(portfolio, true); }
+std::string format_portfolio_json(const FirmPortfolio& portfolio, bool has_details) {
+  std::string text;
+  JsonWriter json(text);
+  json.write_object({}, [&] {
+    write_firm_totals(json, portfolio);
+    if (has_details) write_firm_details(json, portfolio);
+  });
+  return text;
+}
 
 std::string format_portfolio_text(const FirmPortfolio& portfolio) {
   std::string text = fmt::format(
@@ -209,26 +207,10 @@ std::string format_portfolio_text(const FirmPortfolio& portfolio) {
   return make_printable(text);
 }
 
-FirmOutcome evaluate_firm(const RunArchive& archive) {
-  const FirmLimits& limits = archive.get_spec().firm_limits;
-  const RunReader run(archive);
-  if (limits == FirmLimits() && run.get_contents().strategy_names.size() < 2) return {};
-  FirmOutcome outcome;
-  try {
-    const FirmPortfolio portfolio =
-        analyze_portfolio(run, archive.get_record().kind == RunKind::kBacktest ? "sim" : "live", limits);
-    outcome.totals_json = format_json_object(portfolio, false);
-    outcome.report_json = format_json_object(portfolio, true);
-    for (const FirmBreach& breach : portfolio.breaches)
-      outcome.notices.push_back(describe_firm_breach(portfolio, breach));
-    if (!portfolio.breaches.empty()) outcome.result = RunResult::kFailed;
-  } catch (const Error& error) {
-    outcome.result = limits == FirmLimits() ? RunResult::kPassed : RunResult::kIncomplete;
-    outcome.notices.push_back(fmt::format("The firm's portfolio is unknown{}: {}.",
-                                          limits == FirmLimits() ? "" : ", so [firm.limits] was not checked",
-                                          error.what()));
-  }
-  return outcome;
+std::vector<std::string> describe_firm_breaches(const FirmPortfolio& portfolio) {
+  std::vector<std::string> sentences;
+  for (const FirmBreach& breach : portfolio.breaches) sentences.push_back(describe_firm_breach(portfolio, breach));
+  return sentences;
 }
 
 }  // namespace lomond

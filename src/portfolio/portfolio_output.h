@@ -1,16 +1,14 @@
-// A portfolio as JSON and as text, and as a part of a run's results.
+// A portfolio as JSON and as text.
 #pragma once
 
-#include "parity/report/run_outcome.h"
-#include "portfolio/firm_analysis.h"
+#include "portfolio/firm_ledger.h"
 
 namespace lomond {
 
-std::string format_portfolio_json(const FirmPortfolio& portfolio);
+// Without has_details, it omits the lists of strategies, symbols, pairs and samples.
+std::string format_portfolio_json(const FirmPortfolio& portfolio, bool has_details);
 std::string format_portfolio_text(const FirmPortfolio& portfolio);
-
-// Analyzes `live`, or the `sim` of a backtest, if the run has several sessions or [firm.limits]. An unreadable journal
-// throws nothing.
-FirmOutcome evaluate_firm(const RunArchive& archive);
+// Returns a sentence for each exceeded limit.
+std::vector<std::string> describe_firm_breaches(const FirmPortfolio& portfolio);
 
 }  // namespace lomond

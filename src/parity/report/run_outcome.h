@@ -139,7 +139,7 @@ struct SessionWarning {
   std::string text;  // It starts with the paths.
 };
 
-// All strategies together; see portfolio/portfolio_output.h.
+// All strategies together; see portfolio/firm_evaluator.h.
 struct FirmOutcome {
   RunResult result = RunResult::kPassed;  // Of [firm.limits]; kIncomplete if they could not be checked.
   std::string totals_json;                // Both are empty if the run has no portfolio.
