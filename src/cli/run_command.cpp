@@ -88,8 +88,7 @@ class ParityJob {
         layout_(layout),
         previous_error_(previous.error),
         remote_evaluator_(archive, layout.cluster, previous.get_outcome()),
-        evaluator_(archive, previous.get_outcome(), [&archive] { return open_run(archive.get_directory()); }),
-        firm_evaluator_(archive, [directory = archive.get_directory()] { return open_run(directory); }) {}
+        evaluator_(archive, previous.get_outcome(), [&archive] { return open_run(archive.get_directory()); }) {}
 
   // With finished_status, it only evaluates.
   RunResult run_to_end(const std::optional<RunStatus>& finished_status) {
@@ -129,15 +128,13 @@ class ParityJob {
       evaluator_.start_strategy(
           index, std::bind_front(&RemoteEvaluator::evaluate_on_machine, &remote_evaluator_, machine_name, index));
     }};
-    observer.on_ready = [this](const Deployment&) { firm_evaluator_.start_following(); };
     observer.on_finish = [this](std::function<void()> release_run) { release_run_ = std::move(release_run); };
     return run_cluster(archive_, layout_, arguments_.values.at("--abandon-disk"), observer);
   }
 
   void evaluate_run() {
     const RunArchive finished_run = open_run(archive_.get_directory());
-    std::future<FirmOutcome> firm =
-        std::async(std::launch::async, [&] { return firm_evaluator_.finish_evaluation(finished_run); });
+    std::future<FirmOutcome> firm = std::async(std::launch::async, evaluate_firm, std::cref(finished_run));
     evaluator_.wait_for_started_strategies();
     const std::optional<std::uint64_t> tape_hash = evaluator_.get_confirmed_tape_hash();
     archive_.confirm_tape(tape_hash ? tape_hash : read_journalled_tape_hash(*finished_run.open_store()));
@@ -180,7 +177,6 @@ class ParityJob {
   const std::string previous_error_;
   RemoteEvaluator remote_evaluator_;
   RunEvaluator evaluator_;
-  FirmEvaluator firm_evaluator_;
   std::function<void()> release_run_ = [] {};
   std::optional<double> earlier_progress_;  // Of the attempt that this one resumes.
   bool is_evaluating_ = false;

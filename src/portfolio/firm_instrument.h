@@ -1,6 +1,7 @@
 // All sessions' orders in one instrument: their fills with shared liquidity, and their crosses with each other.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "portfolio/shared_liquidity.h"

@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 #include <netinet/tcp.h>
 
+#include <deque>
+#include <map>
 #include <set>
 
 #include "base/text.h"

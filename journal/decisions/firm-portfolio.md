@@ -1,0 +1,41 @@
+# The firm's portfolio
+
+**Problem.** Each strategy trades alone against the tape. On the reference night at scale 0.01, 42% of the filled shares did not exist for all who got them, 52,031 orders would have met another strategy's, and the firm held
+162,765 shares of one symbol. Nothing showed this. The analysis may add 3% to a night.
+
+## What it reads
+
+| Option | Result |
+|---|---|
+| The fills alone | Cannot work: two fills of 100 from a trade of 1,000 look like two from a trade of 100 |
+| The trades of the tape, without books | A sweep's executions share a timestamp, so those ahead of our orders would count as supply. Takers need the sizes of tape orders |
+| A second matching of all orders in one overlay | The strategies' later orders assume fills that they no longer get. It also costs a whole `sim` path |
+| **The reports, and the indexed books of the instruments that two sessions can trade** | Chosen. It only takes shares away, so it is labelled an estimate |
+
+The streams are merged through bounded buffers. Instruments run in parallel, one slice at a time while the next is built; only the sums over instruments are serial. The result does not depend on slices or threads,
+which the tests check with one message per slice.
+
+A self-cross counts only if the tape's orders ahead of the resting one would not have filled the incoming order. Prices alone would count every taker at a level where the firm also rests.
+
+## When it runs
+
+Single runs of the reference night at scale 0.01 (8 M messages, 300 strategies), on a machine whose load was 50 to 80 on 32 cores.
+
+| | Time | CPU seconds |
+|---|---|---|
+| The night on 8 cores | 47 to 61 s | 161 to 181 in its nodes |
+| `lomond portfolio` on its journal, 8 cores | 1.07 and 1.11 s | 3.6 and 3.8 |
+| The same with the full night's slices of 524,288 messages: 1 core; 8 cores | 1.71 s; 0.65 s | 1.7; 2.3 |
+
+That is about 2% of this night, and it runs beside the last verdicts. It extrapolates to 170 CPU seconds for a full night, or 15 to 30 s if 6 to 10 cores are kept busy. **The full night was not measured.** The profile is flat; building the books is the largest part.
+
+**Rejected: following the run.** The commit "Compute the portfolio of a long run while it runs" polled the journal's files every 3 s, and left 0.08 s after the last verdict. But reading a running journal
+through its files scans every replica's log, which holds all paths' commits. The launcher's other threads then took 21 CPU seconds in 36 s, six times the analysis itself. On a cluster that scan would run on the
+journal machines, whose CPU time sets the pace. The next commit removed it.
+
+## Not built
+
+- Following the run through the replicas' own protocol, as replays do, which needs a reader that can be canceled and can continue from the files. That would remove the time after the last seal.
+- Tape orders at a cross's price are not deducted from its shares, and on-open and on-close orders are not checked for self-crosses.
+- A taker passes over the exhausted orders of a level one by one, so two strategies that sweep a very deep level in many small orders cost quadratic time.
+- `--previous` does not mark the firm's breaches, and its limits have no values per symbol.
