@@ -37,4 +37,5 @@ An unlisted system call thus costs one restart. An unlisted way to read the cloc
 
 ## Not built
 
-A strategy that subtracts a reading of `ftime`, or of a private vDSO call, from one of `time` sees 400 days on a replay. Patching the vDSO would close that.
+A strategy that subtracts a reading of `ftime`, of a raw system call or of a private vDSO call from one of `time` sees 400 days on a replay. Patching the vDSO would close that.
+So does one that compares the clock with the boot time in `/proc/stat`, or with a [file time](../bugs/strategy-process/file-time-met-shifted-clock.md) from `fstat` or of a program file.

@@ -5,6 +5,7 @@
 #include <linux/futex.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <ucontext.h>
@@ -16,6 +17,7 @@
 #include <cerrno>
 #include <csignal>
 #include <ctime>
+#include <string_view>
 
 #include "base/next_definition.h"
 #include "base/planted_bug.h"
@@ -69,6 +71,24 @@ bool is_clock_independent(long number, const SystemCallArguments& arguments) {
   }
 }
 
+// The loaders of modules, time zones and OpenSSL query these files, and never compare their times with the clock.
+bool is_program_file(std::string_view path) {
+  return path.starts_with("/usr/") || path.starts_with("/etc/") || path.ends_with(".py") || path.ends_with(".pyc") ||
+         path.ends_with(".so");
+}
+
+// Whether a successful call has returned the real times of a data file that it names. Every `fopen` queries its
+// descriptor, so that does not count.
+bool has_returned_file_time(long number, const SystemCallArguments& arguments) {
+  const bool has_directory = number == SYS_newfstatat || number == SYS_statx;
+  if (!has_directory && number != SYS_stat && number != SYS_lstat) return false;
+  const char* path = std::bit_cast<const char*>(arguments[has_directory ? 1 : 0]);
+  const mode_t mode = number == SYS_statx
+                          ? std::bit_cast<const struct statx*>(arguments[4])->stx_mode
+                          : std::bit_cast<const struct stat*>(arguments[has_directory ? 2 : 1])->st_mode;
+  return S_ISREG(mode) && path != nullptr && *path != 0 && !is_program_file(path);
+}
+
 // The destructor follows the last output.
 bool is_in_compared_call() {
   const CallId call = shift_monitor->current_call.load(std::memory_order_relaxed);
@@ -80,6 +100,12 @@ bool is_in_compared_call() {
   shift_monitor->has_requested_real_clock = 1;
   kill(shifted_pid, SIGKILL);  // This process can be a child of the strategy.
   _exit(0);
+}
+
+void end_clock_shift() {
+  exit_if_clock_was_shifted();
+  has_only_independent_calls = false;
+  prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF, 0, 0, 0);
 }
 
 void handle_system_call(int, siginfo_t* information, void* context) {
@@ -94,11 +120,10 @@ void handle_system_call(int, siginfo_t* information, void* context) {
     const long result = syscall(information->si_syscall, arguments[0], arguments[1], arguments[2], arguments[3],
                                 arguments[4], arguments[5]);
     registers[REG_RAX] = result == -1 ? -errno : result;
-    is_dispatching_system_calls = true;
+    if (result == 0 && has_returned_file_time(information->si_syscall, arguments)) end_clock_shift();
+    is_dispatching_system_calls = has_only_independent_calls.load();
   } else {
-    exit_if_clock_was_shifted();
-    has_only_independent_calls = false;
-    prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF, 0, 0, 0);
+    end_clock_shift();
     registers[REG_RIP] -= kSyscallInstructionSize;
   }
   errno = saved_errno;

@@ -9,6 +9,8 @@ SLOW_LIVE_PATH = '[environment.live]\norder_delay = "5ms"\n'
 DEPENDENT_SOURCES = {
     "date": "import datetime\nSEED = datetime.date.today().toordinal()",
     "date_and_logging": "import logging, random, time\nprint('started')\nSEED = int(time.time() // 86_400)",
+    "date_and_data": "import time\nopen('/etc/passwd').read()\nSEED = int(time.time() // 86_400)",
+    "date_and_openssl": "import hashlib, time\nSEED = int(time.time() // 86_400)",
     "second": "import time\nSEED = int(time.time())",
     "second_then_thread": "import threading, time\nSEED = int(time.time())\nthreading.Thread().start()",
     "thread_then_second": "import threading, time\nthreading.Thread().start()\nSEED = int(time.time())",
@@ -19,6 +21,8 @@ INDEPENDENT_SOURCES = {
     "exception": "import os, time\nassert time.time() > os.stat(os.__file__).st_mtime and time.time() > {now}",
     "crash": "import ctypes, time\nif time.time() < {now}: ctypes.string_at(1)",
     "exit": "import os, time\nif time.time() < {now}: os._exit(1)",
+    "file_time_then_clock": "import os, time\nSEED = int(os.path.getmtime('{tape}') <= time.time())",
+    "clock_then_file_time": "import os, time\nSEED = int(0 <= time.time() - os.path.getmtime('{tape}'))",
     "new_file": "import os, tempfile, time\nSEED = abs(time.time() - os.stat(tempfile.mkstemp(dir='{directory}')[1])"
                 ".st_mtime) // 86_400",
 }
@@ -47,5 +51,6 @@ def test_seed_from_the_time_is_a_divergence(tmp_path, small_tape, environment):
 
 def test_failure_under_the_shifted_clock_is_no_divergence(tmp_path, small_tape):
     now = int(small_tape.stat().st_mtime) - 1
-    sources = {name: source.format(now=now, directory=tmp_path) for name, source in INDEPENDENT_SOURCES.items()}
+    sources = {name: source.format(now=now, directory=tmp_path, tape=small_tape)
+               for name, source in INDEPENDENT_SOURCES.items()}
     assert read_verdicts(run_sources(tmp_path, small_tape, sources)) == dict.fromkeys(sources, IDENTICAL)
