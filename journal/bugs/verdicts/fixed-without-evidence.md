@@ -11,6 +11,6 @@ of an earlier release can be the previous one. A verdict is `unchanged` only wit
 **Rejected.** Replaying the failed session with the new build would allow `fixed` on a new tape. A repair usually changes the orders, after which the recorded reports
 no longer apply, so the replay proves nothing. A sixth mark, `worse`, would have broken readers of `change`; `new` with `previous_value` tells the same.
 
-**Limit.** Two segmentation faults of a C++ strategy on the same kind of input have one signature, because a halt records no stack.
+**Limit.** A halt records no stack; see [the later correction](other-segmentation-fault-was-unchanged.md).
 
 **Test.** `tests/integration/parity/test_previous_marks.py`.

@@ -50,12 +50,15 @@ std::string remove_variable_numbers(std::string_view text) {
 }
 
 // After a real divergence, a replay's own halt depends on the events of the night.
-std::set<std::string> collect_halts(const StrategyOutcome& strategy, const VerdictOutcome& verdict) {
+std::set<std::string> collect_halts(const StrategyOutcome& strategy, const VerdictOutcome& verdict,
+                                    const Revision& revision) {
   std::set<std::string> signatures;
   for (const HaltOutcome& halt : strategy.halts) {
     const bool is_compared = verdict.key.starts_with(halt.path + "_") || verdict.key.ends_with("_" + halt.path);
-    if (is_compared && (verdict.verdict == Verdict::kIncomplete || halt.path != "replay"))
-      signatures.insert(halt.signature);
+    if (!is_compared || (verdict.verdict != Verdict::kIncomplete && halt.path == "replay")) continue;
+    // A signal names no statement, so after an edit only the event tells one crash from another.
+    const bool needs_event = revision.has_new_code && halt.signature.find("ended with signal") != std::string::npos;
+    signatures.insert(needs_event ? fmt::format("{}\n{}", halt.signature, halt.event_index) : halt.signature);
   }
   return signatures;
 }
@@ -63,8 +66,10 @@ std::set<std::string> collect_halts(const StrategyOutcome& strategy, const Verdi
 Change get_verdict_change(const StrategyOutcome& earlier, const StrategyOutcome& strategy,
                           const VerdictOutcome& current, const Revision& revision) {
   const std::optional<Verdict> previous = current.previous_verdict;
-  if (previous == current.verdict)
-    return collect_halts(earlier, current) == collect_halts(strategy, current) ? Change::kUnchanged : Change::kNew;
+  if (previous == current.verdict) {
+    const bool has_same_halts = collect_halts(earlier, current, revision) == collect_halts(strategy, current, revision);
+    return has_same_halts ? Change::kUnchanged : Change::kNew;
+  }
   if (previous < Verdict::kIncomplete || current.verdict >= Verdict::kIncomplete) return Change::kNew;
   const bool is_program_defect = previous == Verdict::kAdapter || previous == Verdict::kVenue;
   return revision.proves_repair(is_program_defect ? revision.has_new_program : revision.has_new_code)

@@ -89,6 +89,7 @@ struct Deviation {
 struct HaltOutcome {
   std::string path;
   std::string signature;  // See make_halt_signature.
+  std::uint64_t event_index = 0;
 };
 
 // Each `change` is set only by mark_changes.

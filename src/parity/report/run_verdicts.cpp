@@ -93,7 +93,8 @@ StrategyResult evaluate_strategy(const RunReader& run, const StrategySpec& strat
   if (previous != nullptr) {
     verdicts.outcome.inputs_hash = hash_strategy_inputs(strategy, run.read_tape_hash());
     for (const SessionScan& session : verdicts.sessions) {
-      if (session.get_halt() != nullptr) verdicts.outcome.halts.push_back({session.path, make_halt_signature(session)});
+      if (const Halt* halt = session.get_halt())
+        verdicts.outcome.halts.push_back({session.path, make_halt_signature(session), halt->event_index});
     }
     mark_changes(*previous, verdicts.limits.measurements, verdicts.outcome);
   }

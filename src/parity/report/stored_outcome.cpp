@@ -47,7 +47,8 @@ StrategyOutcome parse_strategy_outcome(const nlohmann::json& entry) {
     if (!entry.contains(path) || !entry.at(path).contains("halt")) continue;
     const nlohmann::json& halt = entry.at(path).at("halt");
     const std::string source = halt.value("/input/source"_json_pointer, "");
-    strategy.halts.push_back({path, make_halt_signature(halt.value("cause", ""), halt.value("reason", ""), source)});
+    strategy.halts.push_back({path, make_halt_signature(halt.value("cause", ""), halt.value("reason", ""), source),
+                              halt.value("event_index", std::uint64_t{0})});
   }
   for (const nlohmann::json& breach : entry.value("limit_breaches", nlohmann::json::array()))
     strategy.breaches.push_back(parse_breach(breach));

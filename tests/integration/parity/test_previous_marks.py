@@ -73,7 +73,8 @@ FAILURES = {  # The statement of on_trade in each night, and the second night's 
                          "pass\n        if self.count == 12: raise ValueError(self.count)", "unchanged"),
     "other-exception": ("raise ValueError()", "raise KeyError()", "new"),
     "other-assertion": ("assert event is None", "assert context is None", "new"),
-    "same-signal": ("if self.count == 3: os.abort()", "if self.count == 12: os.abort()", "unchanged"),
+    "same-signal": ("if self.count == 3: os.abort()", "if self.count == 3: os.abort()  # Edited.", "unchanged"),
+    "same-signal-elsewhere": ("if self.count == 3: os.abort()", "if self.count == 12: os.abort()", "new"),
     "other-signal": ("os.abort()", "ctypes.string_at(0)", "new"),
     "other-callback": ("os.abort()", "context.set_timer(context.get_time() + 1)", "new"),
 }

@@ -52,7 +52,7 @@ function describePreviousVerdict({ verdict, previous_verdict: previousVerdict, c
   if (!previousVerdict) return "The previous run has no such verdict.";
   const statement = `The previous run's verdict was ${previousVerdict}`;
   if (change === "not_triggered") return `${statement}, which did not recur. ${NOT_TRIGGERED_NOTE}`;
-  return change === "new" && verdict === previousVerdict ? `${statement} too, but it did not halt in the same way.` : `${statement}.`;
+  return change === "new" && verdict === previousVerdict ? `${statement} too, but it did not halt in the same way or at the same event.` : `${statement}.`;
 }
 
 function createExplanation(comparison, labels, haltSummaries) {
