@@ -54,6 +54,7 @@ void Replica::handle_disconnect(ConnectionId connection_id) {
     close_session(*stream, {connection_id, session_id});
   clients_.erase(connection_id);
   std::erase(flushed_client_ids_, connection_id);
+  std::erase(appending_client_ids_, connection_id);
 }
 
 void Replica::finish_batch() {
@@ -62,14 +63,29 @@ void Replica::finish_batch() {
     repair_storage();
   }
   if (!is_serving_) restore_salvaged_updates();
-  const LogWrite log_write = std::exchange(requested_write_, std::nullopt)
-                                 .value_or(tick_ < open_round_end_tick_ ? LogWrite::kDeferred : LogWrite::kBySize);
-  if (!is_bug_planted("acknowledge_before_flush")) storage_.flush_changes(log_write);
+  if (!is_bug_planted("acknowledge_before_flush")) flush_changes();
   send_flush_replies();
   if (!is_serving_) finish_recovery();
   if (std::exchange(are_transfers_due_, false)) request_transfers();
   request_resends();
   publish_changes(urgent_streams_);
+}
+
+// Visiting a round's streams again takes about a tenth as long as the write. If they have only been appended to, the
+// lengths that append_batch has noted are their votes, and can leave first.
+void Replica::flush_changes() {
+  const LogWrite log_write = std::exchange(requested_write_, std::nullopt)
+                                 .value_or(tick_ < open_round_end_tick_ ? LogWrite::kDeferred : LogWrite::kBySize);
+  storage_.flush_changes(log_write, [this] {
+    if (!has_only_appends_) return;
+    for (const ConnectionId id : appending_client_ids_) network_.send_reply(id, clients_.at(id).appended_lengths);
+    are_lengths_sent_ = true;
+  });
+  are_lengths_sent_ = false;
+  if (storage_.has_deferred_updates()) return;
+  for (const ConnectionId id : appending_client_ids_) std::get<FlushReply>(clients_.at(id).appended_lengths).lengths.clear();
+  appending_client_ids_.clear();
+  has_only_appends_ = true;
 }
 
 void Replica::send_flush_replies() {
@@ -132,6 +148,7 @@ void Replica::handle_message(ConnectionId connection_id, const FenceRequest& req
   Client& client = clients_[connection_id];
   client.sessions[request.session_id] = &stream;
   stream.writer = WriterSession{key, request.epoch, &client};
+  has_only_appends_ = false;  // The lengths of its earlier appends are noted for another connection.
   acknowledge_flush(stream);
 }
 
@@ -179,7 +196,11 @@ void Replica::append_batch(Stream& stream, const Append& append) {
   Storage::write_batch(stream.stored, slice_batch(batch, position.length, batch.end_index));
   state.seal = append.seal;
   state.commit_length = std::max(state.commit_length, std::min(append.commit_length, batch.end_index));
-  save_stream(stream);
+  save_stream(stream, true);
+  if (state.is_bulk) return;
+  std::vector<FlushedLength>& lengths = std::get<FlushReply>(stream.writer->client->appended_lengths).lengths;
+  if (lengths.empty()) appending_client_ids_.push_back(stream.writer->key.first);
+  lengths.push_back({append.session_id, epoch.number, state.get_length()});
 }
 
 void Replica::drop_append(Stream& stream, std::uint64_t index) {
@@ -287,7 +308,8 @@ void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBa
   save_stream(stream);
 }
 
-void Replica::save_stream(Stream& stream) {
+void Replica::save_stream(Stream& stream, bool is_append) {
+  has_only_appends_ &= is_append || stream.state.is_bulk;
   storage_.save_stream(stream.stored);
   if (is_bug_planted("acknowledge_before_flush")) {
     stream.stored.flushed_fence = stream.state.fence_epoch;
@@ -311,7 +333,7 @@ void Replica::acknowledge_flush(Stream& stream) {
   }
   if (auto& writer = stream.writer; writer && writer->epoch == stored.flushed_fence) {
     if (!std::exchange(writer->is_fence_sent, true)) send_state(stream, writer->key, writer->epoch);
-    if (stream.vote.epoch == writer->epoch) {
+    if (stream.vote.epoch == writer->epoch && !are_lengths_sent_) {
       std::vector<FlushedLength>& lengths = std::get<FlushReply>(writer->client->flushes).lengths;
       if (lengths.empty()) flushed_client_ids_.push_back(writer->key.first);
       lengths.push_back({writer->key.second, writer->epoch.number, stream.vote.length});

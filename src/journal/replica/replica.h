@@ -76,6 +76,7 @@ class Replica {
   struct Client {
     boost::unordered_flat_map<SessionId, Stream*> sessions;
     Reply flushes = FlushReply{};  // Sent at the end of the batch.
+    Reply appended_lengths = FlushReply{};  // Of the appends that the next write to the log will hold.
   };
 
   struct WriterSession {
@@ -137,12 +138,13 @@ class Replica {
   void handle_message(ConnectionId connection_id, const ReadRequest& request);
   void handle_message(ConnectionId connection_id, const CloseRequest& request);
   void append_batch(Stream& stream, const Append& append);
+  void flush_changes();
   void send_flush_replies();
   static void close_session(Stream& stream, SessionKey key);
   void send_state(const Stream& stream, SessionKey key, Epoch requested_epoch, bool is_preempted = false);
   void raise_fence(Stream& stream, Epoch epoch, bool is_bulk);
   void copy_log(Stream& stream, const StreamState& source, const RecordBatch& batch);
-  void save_stream(Stream& stream);
+  void save_stream(Stream& stream, bool is_append = false);
   void acknowledge_flush(Stream& stream);
   void drop_append(Stream& stream, std::uint64_t index);
   void request_resends();
@@ -192,6 +194,9 @@ class Replica {
   boost::unordered_flat_map<std::string, Stream*> streams_by_name_;
   std::map<ConnectionId, Client> clients_;
   std::vector<ConnectionId> flushed_client_ids_;  // These have an unsent FlushReply.
+  std::vector<ConnectionId> appending_client_ids_;  // These have appended_lengths.
+  bool has_only_appends_ = true;  // The next write to the log holds no other change.
+  bool are_lengths_sent_ = false;  // Of the write whose streams are being visited.
   std::map<ConnectionId, std::uint64_t> subscriber_incarnations_;
   std::array<Peer, kReplicaCount> peers_;
 

@@ -93,7 +93,7 @@ void Storage::save_stream(StoredStream& stream) {
   if (stream.log.state.is_bulk && stream.log.get_tail_size() >= limits_.block_size) queue_segment(stream);
 }
 
-void Storage::flush_changes(LogWrite log_write) {
+void Storage::flush_changes(LogWrite log_write, const std::function<void()>& on_durable) {
   for (StoredStream* stream : dirty_streams_) {
     const StreamLog& log = stream->log;
     stream->is_dirty = false;
@@ -105,7 +105,7 @@ void Storage::flush_changes(LogWrite log_write) {
     if (is_block_full || log.state.is_bulk) queue_segment(*stream);
   }
   dirty_streams_.clear();
-  log_.submit_updates(log_write);
+  log_.submit_updates(log_write, on_durable);
   const bool is_checkpoint_due = log_.get_written_size() >= limits_.log_file_size ||
                                  size_since_checkpoint_ >= kCheckpointSizeFactor * limits_.log_file_size;
   // The manifest must describe the end of its write, and the other log file is in use until that write completes.

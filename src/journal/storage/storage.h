@@ -61,8 +61,10 @@ class Storage {
   static void write_batch(StoredStream& stream, const RecordBatch& batch);
   // Includes the stream in the next flush_changes.
   void save_stream(StoredStream& stream);
-  // Starts the writes that are due. It may block for a write to the log.
-  void flush_changes(LogWrite log_write = LogWrite::kBySize);
+  // Starts the writes that are due. If it blocks for a write to the log, all saved changes of dependent streams are
+  // then durable, and it calls the optional on_durable before the flush handler.
+  void flush_changes(LogWrite log_write = LogWrite::kBySize, const std::function<void()>& on_durable = {});
+  bool has_deferred_updates() const { return log_.has_added_updates(); }
   std::size_t get_block_size() const { return limits_.block_size; }
   bool is_backlog_full() const { return std::max(backlog_size_, log_.get_backlog_size()) >= limits_.max_backlog_size; }
 

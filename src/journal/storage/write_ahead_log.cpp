@@ -21,7 +21,7 @@ void WriteAheadLog::add_update(std::size_t stream_index, const StreamLog& log, s
   added_.states.push_back({stream_index, log.state.fence_epoch, log.state.get_position()});
 }
 
-void WriteAheadLog::submit_updates(LogWrite log_write) {
+void WriteAheadLog::submit_updates(LogWrite log_write, const std::function<void()>& on_durable) {
   const bool is_small = added_.updates.size() <= kMaxRoundWriteSize;
   if (added_.states.empty() || (log_write == LogWrite::kDeferred && is_small)) return;
   const bool is_blocking = backlog_size_ == 0 && (added_.updates.size() <= max_blocking_write_size_ ||
@@ -31,7 +31,9 @@ void WriteAheadLog::submit_updates(LogWrite log_write) {
   queue_updates();
   lock.unlock();
   if (is_blocking) {
-    write_queued_updates()();
+    const TaskRunner::Completion report_flush = write_queued_updates();
+    if (on_durable) on_durable();
+    report_flush();
   } else if (!has_waiting_task) {
     tasks_.start_task(kLogQueue, [this] { return write_queued_updates(); });
   }

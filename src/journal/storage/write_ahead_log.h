@@ -32,11 +32,13 @@ class WriteAheadLog {
 
   // Adds the state of `log`, and its records from first_index on, to the next submission.
   void add_update(std::size_t stream_index, const StreamLog& log, std::uint64_t first_index);
-  // Writes the added updates, in the background unless `log_write` says otherwise.
-  void submit_updates(LogWrite log_write);
+  // Writes the added updates, in the background unless `log_write` says otherwise. A blocking write leaves every update
+  // durable, and then calls the optional on_durable before on_flush.
+  void submit_updates(LogWrite log_write, const std::function<void()>& on_durable = {});
   // Later submissions overwrite the other file.
   void switch_file();
 
+  bool has_added_updates() const { return !added_.states.empty(); }
   // Of the current file, as of the last completed write.
   std::uint64_t get_written_size() const { return written_size_; }
   // Submitted and not yet written.
