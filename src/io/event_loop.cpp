@@ -81,6 +81,7 @@ void EventLoop::run_once(Duration timeout) {
   if (event_count < 0 && errno != EINTR) throw_system_error("epoll_pwait2");
   time_ = get_monotonic_time();
   for (int index = 0; index < event_count; ++index) {
+    ++event_count_;
     if (const auto handler = handlers_[events[index].data.fd]) (*handler)(events[index].events);
   }
   run_timers();

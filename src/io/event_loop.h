@@ -41,6 +41,8 @@ class EventLoop {
   [[noreturn]] void run_forever();
   // Returns the monotonic time at which the current handlers or timers began to run.
   Timestamp get_time() const { return time_; }
+  // Rises with each ready descriptor.
+  std::uint64_t get_event_count() const { return event_count_; }
 
  private:
   friend class Timer;
@@ -55,6 +57,7 @@ class EventLoop {
   // Those without a delay. Each send schedules one, so they need neither the clock nor an allocation.
   boost::intrusive::list<TimerHook, boost::intrusive::constant_time_size<false>> immediate_timers_;
   Timestamp time_ = get_monotonic_time();
+  std::uint64_t event_count_ = 0;
   std::mutex posted_mutex_;
   std::vector<Callback> posted_callbacks_;
 };

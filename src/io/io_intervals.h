@@ -24,6 +24,8 @@ constexpr Duration kTemplateTimeout = 60 * kSecond;
 // The request blocks its host, so a running template is first given less. If it was only slow, that costs one start.
 constexpr Duration kFirstTemplateTimeout = 5 * kSecond;
 
+// A thread on a reserved core polls for this long after its last work, which exceeds the gaps within a round.
+constexpr Duration kBusyPollDuration = kMillisecond;
 // Long enough for the kernel's 10 ms idle counts, and short against a burst.
 constexpr Duration kSchedulingInterval = 200 * kMillisecond;
 // A session whose turns are longer than a commit is limited by CPU time, and the kernel shares that well.

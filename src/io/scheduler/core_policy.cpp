@@ -48,11 +48,12 @@ StageArray<double> CorePolicy::compute_shares() const {
   };
   using enum Stage;
   add_spare_cores({kCommit, kGateway, kEngine, kSession, kBulk}, 1);
-  // A commit waits for this stage's cores six times, and hides the waits of gateways and engines. See
-  // journal/measurements/commit-hops.md.
-  add_spare_cores({kCommit}, 2);
+  // A round waits for its relay and both replicas, and then for the turns of its critical sessions, which all start
+  // together. See journal/decisions/local-rounds.md.
+  add_spare_cores({kCommit}, 1);
+  add_spare_cores({kSession}, 1);
   // At a total factor of 2, about 3% of a stage's work waits for a core, so further cores would only poll.
-  add_spare_cores({kGateway, kEngine, kSession, kBulk}, 1);
+  add_spare_cores({kGateway, kEngine, kBulk}, 1);
   return shares;
 }
 

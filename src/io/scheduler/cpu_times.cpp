@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <iterator>
 #include <sstream>
 
 namespace lomond {
@@ -39,6 +40,14 @@ CoreTimes read_core_times(const CoreList& cores) {
     times.stolen += steal * tick;
   }
   return times;
+}
+
+int find_disk_interrupt_core(std::istream&& table) {
+  for (std::string word; table >> word && word != "BLOCK:";) {
+  }
+  const std::vector<std::uint64_t> counts(std::istream_iterator<std::uint64_t>(table), {});
+  const auto count = std::ranges::max_element(counts);
+  return count == counts.end() || *count == 0 ? -1 : static_cast<int>(count - counts.begin());
 }
 
 }  // namespace lomond

@@ -1,6 +1,7 @@
 // The CPU time that the kernel has counted.
 #pragma once
 
+#include <istream>
 #include <optional>
 
 #include "io/scheduling.h"
@@ -21,5 +22,8 @@ struct CoreTimes {
 
 // Returns the sums for `cores`.
 CoreTimes read_core_times(const CoreList& cores);
+
+// Returns the core that has completed most disk requests, or -1. `table` has the content of /proc/softirqs.
+int find_disk_interrupt_core(std::istream&& table);
 
 }  // namespace lomond

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <map>
 #include <set>
 
@@ -42,6 +43,8 @@ class MachineScheduler {
     pid_t id = 0;
     Stage stage = Stage::kBulk;  // A session that takes no short turns counts as bulk work.
     Duration cpu_time = 0;
+    Duration work_time = 0;  // Without polling.
+    double polling_load = 0;
     std::uint32_t turn_count = 0;
     double mean_load = 0;
     double mean_turn_rate = 0;
@@ -62,7 +65,7 @@ class MachineScheduler {
       loads.stages[task.stage] += load;
       loads.task_counts[task.stage] += load > 0 ? 1 : 0;
       // A service thread's time is also in that of its node.
-      (is_service(task.stage) ? loads.stages[Stage::kBulk] : loads.foreign) -= load;
+      (is_service(task.stage) ? loads.stages[Stage::kBulk] : loads.foreign) -= load + task.polling_load;
     }
     loads.stages[Stage::kBulk] = std::max(loads.stages[Stage::kBulk], 0.0);
     return loads;
@@ -85,7 +88,10 @@ class MachineScheduler {
       }
       return 0;
     }
-    const double load = static_cast<double>(*cpu_time - std::exchange(task.cpu_time, *cpu_time)) / interval;
+    const Duration work_time = std::max(*cpu_time - slot.polling_time, task.work_time);
+    task.polling_load = static_cast<double>(*cpu_time - std::exchange(task.cpu_time, *cpu_time)) / interval;
+    const double load = static_cast<double>(work_time - std::exchange(task.work_time, work_time)) / interval;
+    task.polling_load -= load;
     task.mean_load = update_mean(task.mean_load, load);
     task.mean_turn_rate =
         update_mean(task.mean_turn_rate, (turn_count - std::exchange(task.turn_count, turn_count)) / interval);
@@ -201,6 +207,9 @@ CoreList get_reservable_cores(std::uint64_t run_id) {
   // Under a lower CPU quota the cores are shared with other jobs, and polling would consume the quota.
   if (get_core_count() < cores.size()) return {};
   std::ranges::rotate(cores, cores.begin() + static_cast<std::ptrdiff_t>(run_id % cores.size()));
+  // The commit stage takes the first core. Each flush interrupts this one twice, and must not find it halted.
+  const auto disk_core = std::ranges::find(cores, find_disk_interrupt_core(std::ifstream("/proc/softirqs")));
+  if (disk_core != cores.end()) std::iter_swap(cores.begin(), disk_core);
   return cores;
 }
 

@@ -11,6 +11,7 @@ namespace lomond {
 namespace {
 
 TaskTable* attached_table = nullptr;
+thread_local std::optional<ScheduledTask> service_thread;
 
 // Each priority covers four times the slack of the one before it.
 std::size_t get_priority(double slack) {
@@ -28,6 +29,7 @@ ScheduledTask::ScheduledTask(TaskTable& table, Stage stage, pid_t task_id) : tab
   TaskSlot& slot = table.slots[index_];
   slot.stage = stage;
   slot.core = kNoCore;
+  slot.polling_time = 0;
   slot.task_id = task_id;
   for (TaskIndex count = table.slot_count; count <= index_;) table.slot_count.compare_exchange_weak(count, index_ + 1);
 }
@@ -51,9 +53,10 @@ void attach_to_scheduler(TaskTable& table) {
 }
 
 void join_service_stage(Stage stage) {
-  thread_local std::optional<ScheduledTask> thread;
   set_thread_class(ThreadClass::kUrgent);
-  if (attached_table != nullptr) thread.emplace(*attached_table, stage, gettid());
+  if (attached_table != nullptr) service_thread.emplace(*attached_table, stage, gettid());
 }
+
+TaskSlot* find_thread_slot() { return service_thread ? &service_thread->get_slot() : nullptr; }
 
 }  // namespace lomond

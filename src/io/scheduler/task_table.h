@@ -21,6 +21,7 @@ struct alignas(64) TaskSlot {
   std::atomic<bool> is_dispatched;  // Its turns wait for a core of Stage::kSession.
   std::atomic<int> core;            // To which it is pinned, or kNoCore.
   Futex turn_signal;
+  std::atomic<Duration> polling_time;  // The part of its CPU time that is no load; see BusyPoller.
 };
 
 struct TaskTable {
@@ -41,6 +42,7 @@ class ScheduledTask {
   ~ScheduledTask();
 
   TaskIndex get_index() const { return index_; }
+  TaskSlot& get_slot() const { return table_.slots[index_]; }
   void set_task_id(pid_t task_id) { table_.slots[index_].task_id = task_id; }
   // Wakes the waiter of the slot's turn_signal. `slack` is 0 for a session on the run's critical path, and 1 for one
   // that is as far ahead as it may be.
@@ -55,5 +57,7 @@ class ScheduledTask {
 void attach_to_scheduler(TaskTable& table);
 // Makes the calling thread urgent and, if the process is attached, a task of `stage` until the thread ends.
 void join_service_stage(Stage stage);
+// Returns the slot that join_service_stage gave the calling thread, or nullptr.
+TaskSlot* find_thread_slot();
 
 }  // namespace lomond

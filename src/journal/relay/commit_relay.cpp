@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "io/local_socket.h"
+#include "io/scheduler/busy_poller.h"
 #include "journal/client/journal_connections.h"
 #include "journal/relay/mailbox_relay.h"
 #include "journal/relay/relay_protocol.h"
@@ -29,11 +30,12 @@ class CommitRelay::Implementation final : RelayEnvironment {
 
   void run_once(Duration timeout) {
     const Timestamp now = get_monotonic_time();
-    const Timestamp due_time = std::min(relay_.prepare_sleep(now), tails_.get_due_time());
+    const Timestamp due_time = poller_.is_polling() ? now : std::min(relay_.prepare_sleep(now), tails_.get_due_time());
     connections_.run_loop(now + std::min(timeout, due_time - now));
     const Timestamp pass_time = get_monotonic_time();
     relay_.run_pass(pass_time);
     tails_.publish_due_records(pass_time);
+    poller_.finish_pass(get_loop().get_event_count() + relay_.get_event_count(), pass_time);
   }
 
  private:
@@ -128,6 +130,7 @@ class CommitRelay::Implementation final : RelayEnvironment {
   FileDescriptor wakeup_{check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
   FileDescriptor doorbell_file_ = create_memory_file(sizeof(RelayDoorbell));
   SharedMapping doorbell_{doorbell_file_.get(), true};
+  BusyPoller poller_;
   TailPublisher tails_{config_.tail_size};
   std::map<int, Peer> peers_;   // By socket.
   std::vector<Peer*> writers_;  // By mailbox index.

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kMaxHoldDuration = 200 * kMicrosecond;
 // A writer is critical if it has this share of the steps that the most urgent one has left in the window.
-constexpr double kCriticalShare = 0.8;
+constexpr double kCriticalShare = 0.65;
 // About a third of the steps that the busiest session of a night makes in one window.
 constexpr double kStepSizeSampleCount = 1024;
 // Fewer records cost less at the end of their round than in a message of their own.

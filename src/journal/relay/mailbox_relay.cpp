@@ -63,7 +63,7 @@ std::span<std::atomic<std::uint64_t>> MailboxRelay::get_request_bits() const {
 }
 
 void MailboxRelay::run_pass(Timestamp now) {
-  doorbell_.quiet_progress.store(RelayDoorbell::kAwake, std::memory_order_relaxed);
+  if (doorbell_.quiet_progress != RelayDoorbell::kAwake) doorbell_.quiet_progress = RelayDoorbell::kAwake;
   queue_replies(now);
   for (std::size_t first_index = 0; std::atomic<std::uint64_t> & word : get_request_bits()) {
     for (std::uint64_t bits = word == 0 ? 0 : word.exchange(0); bits != 0; bits &= bits - 1) {
@@ -114,6 +114,7 @@ Timestamp MailboxRelay::prepare_sleep(Timestamp now) {
 void MailboxRelay::read_request(Client& client, Timestamp now) {
   const RelayRequest request = client.mailbox.request;
   if (client.state != State::kIdle || request == RelayRequest::kNone) return;
+  ++event_count_;
   if (request == RelayRequest::kRecordEnd) {
     client.state = State::kWaitingForRound;
     client.group->policy->add_record(client, client.mailbox.progress, now);
@@ -182,6 +183,7 @@ void MailboxRelay::queue_reply(Client& client) {
 }
 
 void MailboxRelay::send_reply(Client& client) {
+  ++event_count_;
   client.state = State::kIdle;
   client.mailbox.status = client.writer ? client.writer->get_status() : StreamWriter::Status();
   client.mailbox.commit_time = client.commit_time;

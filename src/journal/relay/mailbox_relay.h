@@ -33,6 +33,8 @@ class MailboxRelay {
   void run_pass(Timestamp now);
   // Tells the writers which requests need a wake-up. Returns when the next pass is due without one.
   Timestamp prepare_sleep(Timestamp now);
+  // Rises with each request and each reply.
+  std::uint64_t get_event_count() const { return event_count_; }
   bool has_work(Timestamp) const {
     return !replies_.empty() || std::ranges::any_of(get_request_bits(), [](std::uint64_t bits) { return bits != 0; });
   }
@@ -78,6 +80,7 @@ class MailboxRelay {
   // The least progress among the requests of the current period, and of the previous one.
   std::array<double, 2> min_progress_{kBackgroundProgress, kBackgroundProgress};
   std::size_t period_request_count_ = 0;
+  std::uint64_t event_count_ = 0;
   Counter& round_count_ = get_counter("journal_rounds");
 };
 

@@ -83,7 +83,8 @@ void Replica::flush_changes() {
   });
   are_lengths_sent_ = false;
   if (storage_.has_deferred_updates()) return;
-  for (const ConnectionId id : appending_client_ids_) std::get<FlushReply>(clients_.at(id).appended_lengths).lengths.clear();
+  for (const ConnectionId id : appending_client_ids_)
+    std::get<FlushReply>(clients_.at(id).appended_lengths).lengths.clear();
   appending_client_ids_.clear();
   has_only_appends_ = true;
 }

@@ -75,7 +75,7 @@ class Replica {
 
   struct Client {
     boost::unordered_flat_map<SessionId, Stream*> sessions;
-    Reply flushes = FlushReply{};  // Sent at the end of the batch.
+    Reply flushes = FlushReply{};           // Sent at the end of the batch.
     Reply appended_lengths = FlushReply{};  // Of the appends that the next write to the log will hold.
   };
 
@@ -193,10 +193,10 @@ class Replica {
   std::deque<Stream> streams_;  // Parallel to Storage::get_streams.
   boost::unordered_flat_map<std::string, Stream*> streams_by_name_;
   std::map<ConnectionId, Client> clients_;
-  std::vector<ConnectionId> flushed_client_ids_;  // These have an unsent FlushReply.
+  std::vector<ConnectionId> flushed_client_ids_;    // These have an unsent FlushReply.
   std::vector<ConnectionId> appending_client_ids_;  // These have appended_lengths.
-  bool has_only_appends_ = true;  // The next write to the log holds no other change.
-  bool are_lengths_sent_ = false;  // Of the write whose streams are being visited.
+  bool has_only_appends_ = true;                    // The next write to the log holds no other change.
+  bool are_lengths_sent_ = false;                   // Of the write whose streams are being visited.
   std::map<ConnectionId, std::uint64_t> subscriber_incarnations_;
   std::array<Peer, kReplicaCount> peers_;
 

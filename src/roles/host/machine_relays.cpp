@@ -47,8 +47,8 @@ void start_machine_relays(NodeContext& context) {
       pthread_setname_np(pthread_self(), "lomond-relay");
       FileDescriptor listener = acquire_relay_name(name, delay);
       context.mark_relay_owner();
-      CommitRelay relay(std::move(listener), context.get_tasks(), make_relay_config(context));
       join_service_stage(Stage::kCommit);
+      CommitRelay relay(std::move(listener), context.get_tasks(), make_relay_config(context));
       prctl(PR_SET_TIMERSLACK, kMicrosecond);  // The default would lengthen a round's hold by a quarter.
       for (;;) relay.run_once();
     });

@@ -2,6 +2,7 @@
 #include "base/log.h"
 #include "cluster/agent/launch_files.h"
 #include "io/directory_guard.h"
+#include "io/scheduler/busy_poller.h"
 #include "io/server_key.h"
 #include "journal/directory/directory_server.h"
 #include "journal/directory/replica_markers.h"
@@ -106,7 +107,8 @@ void run_journal_node(NodeContext& context) {
   mark_replica_recovered(directory);
   disk_wait.end_wait();
   context.set_ready();
-  loop.run_forever();
+  for (BusyPoller poller;; poller.finish_pass(loop.get_event_count(), loop.get_time()))
+    loop.run_once(poller.is_polling() ? 0 : kNever);
 }
 
 }  // namespace lomond

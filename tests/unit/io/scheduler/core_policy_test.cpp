@@ -85,11 +85,12 @@ TEST(CorePolicyTest, ReleasesAllCoresWhenIdleOrWhenOtherProgramsNeedThem) {
   }
 }
 
-TEST(CorePolicyTest, GivesCommitsMoreCoresThanAnotherStageOfEqualLoad) {
+TEST(CorePolicyTest, GivesCommitsAndSessionsMoreCoresThanAnotherStageOfEqualLoad) {
   SimulatedMachine machine(32);
-  machine.demands.fill(3);
+  machine.demands.fill(3.7);
   machine.run_intervals(20);
-  EXPECT_GT(machine.count_cores(Stage::kCommit), machine.count_cores(Stage::kGateway) + 1);
+  EXPECT_GT(machine.count_cores(Stage::kCommit), machine.count_cores(Stage::kGateway));
+  EXPECT_GT(machine.count_cores(Stage::kSession), machine.count_cores(Stage::kGateway));
   EXPECT_GT(machine.count_cores(Stage::kBulk), machine.demands[Stage::kBulk]);
 }
 
