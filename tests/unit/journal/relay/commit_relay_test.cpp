@@ -11,6 +11,7 @@
 #include "io/process.h"
 #include "journal/relay/relay_protocol.h"
 #include "journal/relay/relayed_store.h"
+#include "journal/relay/stream_tail.h"
 #include "tests/unit/journal/replica_processes.h"
 
 namespace lomond {
@@ -71,6 +72,14 @@ class CommitRelayTest : public testing::Test {
     replicas_.stop_replica(replica_index, SIGKILL);
     append_records(*writer, 5);
     EXPECT_EQ(read_stream("a"), expected_);
+  }
+
+  // A commit enters the tail some milliseconds after its reply.
+  void wait_for_tail(const std::string& stream, std::uint64_t end_index) {
+    const FileDescriptor socket = connect_local(relay_name_);
+    send_local_message(socket, encode_value(journal::RelayHello(journal::FollowerHello{stream})));
+    const journal::StreamTail tail(receive_local_message(socket).value().descriptors.at(0), false);
+    while (tail.get_end_index() < end_index) sleep_for(kMillisecond);
   }
 
   // Returns how many of the expected records, which it then forgets, the follower got from the relay's memory.
@@ -202,9 +211,11 @@ TEST_F(CommitRelayTest, FollowerReadsFromAReplicaOnlyWhatTheTailLacks) {
     EXPECT_EQ(follow_expected_records(*follower), 5);
   }
   append_records(*writer, 40, 1000);
+  wait_for_tail("a", writer->get_record_count());
   EXPECT_EQ(follow_expected_records(*follower), 7);
   append_records(*writer, 1, kTailSize);
   append_records(*writer, 2);
+  wait_for_tail("a", writer->get_record_count());
   EXPECT_EQ(follow_expected_records(*follower), 2);
   writer->seal_stream();
   EXPECT_FALSE(follower->read_record());
