@@ -10,7 +10,7 @@ BUILD_PACKAGES := g++ ccache cmake ninja-build libboost1.81-dev libcli11-dev lib
   libprotozero-dev libxxhash-dev libzstd-dev nlohmann-json3-dev zlib1g-dev pybind11-dev python3-dev
 # Debian's npm conflicts with other distributions of Node.js, which include their own.
 TEST_PACKAGES := libgtest-dev clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19 flake8 mypy \
-  python3-pandas python3-pytest python3-pytest-xdist chromium dpkg-dev file gdb git iproute2 nftables spin strace tshark zstd \
+  python3-joblib python3-pandas python3-pytest python3-pytest-xdist chromium dpkg-dev file gdb git iproute2 nftables spin strace tshark zstd \
   prometheus slurm-client systemd $(if $(shell command -v npm),,npm)
 QUICK_TESTS := tests/test_source_layout.py tests/sanitizer/whole_runs.py tests/integration/python tests/integration/spec
 

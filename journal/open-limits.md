@@ -16,11 +16,6 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 | On the wall clock, a report that an adapter delays gets `environment` | `test_report_that_the_host_delays_on_the_wall_clock_is_blamed_on_the_adapter` | None: the same delay from the network or the scheduler gives the same journal, so `adapter` would be wrong for that run. A second stamp at the socket would show where the time went |
 | An exception after a caught allocation failure gets `incomplete` | `test_exception_after_a_caught_allocation_failure_is_a_divergence` | [None: it can be that failure's consequence](bugs/strategy-process/caught-allocation-failure-hid-a-divergence.md) |
 | The command that reproduces a random strategy's divergence can match by chance | `test_reproducing_command_repeats_the_divergence_of_a_random_strategy` | None while a strategy can read randomness that Lomond does not record. The verdict and its event are right |
-| An edit after a kill with a file open for writing is not noticed | `test_edit_after_a_kill_with_an_open_stream_refuses_the_resume` | [Wrapping `write` failed](bugs/strategy-package/edit-of-a-written-file-was-resumed.md). For a database, an async-signal-safe wrapper could append one prepared record. Nothing covers streams and mappings |
-| An edit behind a link that the constructor recreates is not noticed | `test_edit_behind_a_recreated_link_refuses_the_command` | Trace the link's target at the time of the read. See [the bug](bugs/strategy-package/edit-behind-a-recreated-link.md) |
-| A helper program's write to a closed data file refuses the resume | `test_write_of_a_helper_program_allows_the_command` | Trace that program. Otherwise its write equals a user's edit, and the refusal is the safe answer |
-| A write by `link`, or through a duplicate of a closed descriptor, refuses the resume | `test_file_that_a_link_has_replaced_allows_the_command` | Wrap `link`, `linkat`, `dup` and `fcntl` |
-| A cache that is rebuilt with other bytes refuses the resume | `test_cache_with_a_new_timestamp_allows_the_command` | Store fingerprints of the sources that only the first check read. See [the bug](bugs/strategy-package/stale-cache-stayed-outside-the-build.md) |
 | A truncated packet at a gap that another channel fills is taken for that copy | `test_truncated_last_packet_at_a_gap_that_another_channel_fills_is_reported` | [None: the capture can equal a complete one](bugs/tape/truncated-header-before-late-packets.md) |
 | An order that arrives after the seal has no report | `test_order_that_arrives_after_the_seal_is_rejected` | [None: the venue has to end](bugs/venue/orders-unanswered-at-the-seal.md). The order has no effect |
 | After a crash, two intact replicas need `--abandon-disk` | `test_crashed_run_resumes_on_two_intact_replicas` | [No safe fix exists](bugs/journal/lost-disk-needed-consent.md) |

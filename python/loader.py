@@ -10,9 +10,10 @@ _SCRIPT_MODULE_NAME = "__strategy__"
 # multiprocessing.set_executable can select another version of Python, which cannot load the plugin.
 _SPAWN_CODE = """import sys
 from importlib import util
-if sys.implementation.cache_tag == cache_tag:
-    lomond = sys.modules["lomond"] = util.module_from_spec(util.spec_from_file_location("lomond", plugin_path))
-    lomond._prepare_spawning(plugin_path, script_path, lomond._SpawnedBuild(script_path, copy_paths))
+if sys.implementation.cache_tag == cache_tag and "__strategy__" not in sys.modules:
+    if "lomond" not in sys.modules:
+        sys.modules["lomond"] = util.module_from_spec(util.spec_from_file_location("lomond", plugin_path))
+    sys.modules["lomond"]._prepare_child_processes(plugin_path, snapshot_arguments)
 """
 
 
@@ -37,82 +38,36 @@ class Strategy:
     def on_load(self, state: bytes) -> None: ...
 
 
-class _ArchiveFinder(machinery.FileFinder):
-    """Finds the modules that the build has in one directory, which need not exist on this machine."""
+class _Snapshot:
+    """Finds the script under its module name, and the copy of an original directory or zip file in sys.path."""
 
-    def __init__(self, path: str, build: "_Build") -> None:
-        super().__init__(path, (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
-                         (machinery.SourceFileLoader, machinery.SOURCE_SUFFIXES))
-        self.build = build
-
-    def find_spec(self, fullname: str, target: types.ModuleType | None = None) -> machinery.ModuleSpec | None:
-        if self.build.prefers_standard_library and fullname in sys.stdlib_module_names:
-            return None
-        stem = os.path.join(self.path, fullname.rpartition(".")[2])
-        for prefix in (f"{stem}/__init__", stem):
-            for suffix in (*machinery.EXTENSION_SUFFIXES, ".py", ".pyc"):
-                if prefix + suffix in self.build.paths:
-                    return self.build.create_spec(fullname, prefix + suffix)
-        if stem in self.build.ancestors:
-            namespace = machinery.ModuleSpec(fullname, None)
-            namespace.submodule_search_locations = [stem]
-            return namespace
-        # The build has all that the constructor imports from its directories, so any other module there is newer.
-        is_complete = self.build.is_constructing and self.path in self.build.directories
-        return None if is_complete else super().find_spec(fullname, target)
-
-
-class _Build:
-    def __init__(self, paths: set[str], prefers_standard_library: bool) -> None:
-        self.paths = paths
-        self.prefers_standard_library = prefers_standard_library
-        self.directories = {os.path.dirname(path) for path in paths}
-        self.ancestors = {path.rsplit("/", count)[0] for path in self.directories for count in range(path.count("/"))}
-        self.is_constructing = True
-
-    def install_finders(self) -> None:
-        sys.path_hooks.insert(0, self.create_finder)
-        sys.path_importer_cache.clear()
-
-    def create_spec(self, name: str, path: str) -> machinery.ModuleSpec | None:
-        return util.spec_from_file_location(name, path)
-
-    def create_finder(self, path: str) -> _ArchiveFinder:
-        """An entry of sys.path_hooks."""
-        if os.path.abspath(path) not in self.ancestors:
-            raise ImportError(f"the build has no file in {path}")
-        return _ArchiveFinder(os.path.abspath(path), self)
-
-
-class _CopyLoader(machinery.SourceFileLoader):
-    """Gives a module the archived source and the original path."""
-
-    def __init__(self, name: str, path: str, copy_path: str) -> None:
-        super().__init__(name, path)
-        self.copy_path = copy_path
-
-    def get_code(self, fullname: str) -> types.CodeType:
-        return self.source_to_code(self.get_data(self.copy_path), self.path)
-
-
-class _SpawnedBuild(_Build):
-    """The build in an interpreter that multiprocessing has spawned, where no overlay redirects paths."""
-
-    def __init__(self, script_path: str, copy_paths: dict[str, str]) -> None:
-        super().__init__(set(copy_paths), prefers_standard_library=False)
-        self.script_path = script_path
-        self.copy_paths = copy_paths
-        self.is_constructing = False
-        self.install_finders()
+    def __init__(self, script_path: str, root: str, archived_paths: list[str]) -> None:
+        self.script_path, self.root = script_path, root
+        self.files = set(archived_paths)
+        self.ancestors = {path.rsplit("/", count)[0] for path in archived_paths for count in range(path.count("/"))}
         sys.meta_path.append(self)
+        if root:
+            sys.path_hooks.insert(0, self.create_finder)
+            sys.path_importer_cache.clear()
+            sys.path[:] = map(self.locate_copy, sys.path)
 
-    def create_spec(self, name: str, path: str) -> machinery.ModuleSpec | None:
-        if path.endswith((".so", ".pyc")):
-            return super().create_spec(name, self.copy_paths[path])
-        return util.spec_from_file_location(name, path, loader=_CopyLoader(name, path, self.copy_paths[path]))
+    def locate_copy(self, path: str) -> str:
+        original = os.path.abspath(path)
+        is_in_zip_file = any(original.startswith(f"{file}/") for file in self.files)
+        return self.root + original if original in self.ancestors or is_in_zip_file else path
+
+    def create_finder(self, path: str) -> machinery.FileFinder:
+        """An entry of sys.path_hooks. It also replaces the entry of sys.path, which child processes inherit."""
+        if (copy_path := self.locate_copy(path)) == path:
+            raise ImportError(f"the snapshot has no file in {path}")
+        sys.path[:] = [copy_path if entry == path else entry for entry in sys.path]
+        finder: machinery.FileFinder = getattr(machinery.PathFinder, "_path_hooks")(copy_path)
+        return finder
 
     def find_spec(self, fullname: str, path: object, target: object = None) -> machinery.ModuleSpec | None:
-        return self.create_spec(fullname, self.script_path) if fullname == _SCRIPT_MODULE_NAME else None
+        if fullname != _SCRIPT_MODULE_NAME:
+            return None
+        return util.spec_from_loader(fullname, machinery.SourceFileLoader(fullname, self.script_path))
 
 
 class _PackageWatcher:
@@ -145,28 +100,29 @@ class _PackageWatcher:
 _package_watcher = _PackageWatcher()
 
 
-def _prepare_spawning(plugin_path: str, script_path: str, build: _Build) -> None:
-    """A spawned interpreter first unpickles the name of its parent's main module, which thereby runs _SPAWN_CODE.
+def _prepare_child_processes(plugin_path: str, snapshot_arguments: tuple[str, str, list[str]]) -> _Snapshot:
+    """An interpreter that multiprocessing or joblib spawns first unpickles sys.argv, which thereby runs _SPAWN_CODE.
 
-    This needs no import of multiprocessing, which would be slow and could hide a module of the strategy.
+    This needs no import of either, which would be slow and could hide a module of the strategy.
     """
-    def find_copy_path(path: str) -> str:
-        with open(path, "rb") as file:
-            return os.readlink(f"/proc/self/fd/{file.fileno()}")
-
     class SpawnSetup:
         def __reduce__(self) -> tuple[object, ...]:
             _package_watcher.report_all_names()
-            copy_paths = (build.copy_paths if isinstance(build, _SpawnedBuild)
-                          else {path: find_copy_path(path) for path in build.paths | {script_path}})
+            for name, module in list(sys.modules.items()):
+                # As for a script, joblib then sends the functions instead of importing their file again.
+                if name.endswith("cloudpickle") and _SCRIPT_MODULE_NAME in sys.modules:
+                    getattr(module, "register_pickle_by_value", id)(sys.modules[_SCRIPT_MODULE_NAME])
             return exec, (_SPAWN_CODE, {"cache_tag": sys.implementation.cache_tag, "plugin_path": plugin_path,
-                                        "script_path": script_path, "copy_paths": copy_paths})
+                                        "snapshot_arguments": snapshot_arguments})
 
-    class MainModuleName(str):
+    class FirstArgument(str):
+        """The child keeps the one that _SPAWN_CODE has made, for its own children."""
+
         def __reduce__(self) -> tuple[object, ...]:
-            return str.format, ("__main__", SpawnSetup())
+            return eval, ("__import__('sys').argv[0]", {"setup": SpawnSetup()})
 
-    sys.modules["__main__"].__spec__ = machinery.ModuleSpec(MainModuleName("__main__"), None)
+    sys.argv[:] = [FirstArgument(snapshot_arguments[0])]
+    return _Snapshot(*snapshot_arguments)
 
 
 class _StandardImports:
@@ -212,13 +168,15 @@ def _start_pdb_on_trap() -> None:
     signal.signal(signal.SIGTRAP, lambda _, frame: pdb.Pdb(skip=[__name__]).set_trace(frame))
 
 
-def _create_strategy(script_path: str, import_roots: list[str], build: _Build, startup_modules: set[str],
-                     plugin_path: str, parameters: object) -> Strategy:
+def _create_strategy(snapshot_arguments: tuple[str, str, list[str]], import_roots: list[str],
+                     prefers_standard_library: bool, startup_modules: set[str], plugin_path: str,
+                     parameters: object) -> Strategy:
     if "LOMOND_PDB" in os.environ:
         _start_pdb_on_trap()
-    sys.path[:0] = [os.path.dirname(script_path), *import_roots]
-    build.install_finders()
-    _prepare_spawning(plugin_path, script_path, build)
+    script_path = snapshot_arguments[0]
+    snapshot = _prepare_child_processes(plugin_path, snapshot_arguments)
+    index = len(sys.path) if prefers_standard_library else 0
+    sys.path[index:index] = [os.path.dirname(script_path), *map(snapshot.locate_copy, import_roots)]
     _forget_shadowed_modules(startup_modules)
     module = sys.modules[_SCRIPT_MODULE_NAME] = types.ModuleType(_SCRIPT_MODULE_NAME)
     module.__file__ = script_path
@@ -227,9 +185,7 @@ def _create_strategy(script_path: str, import_roots: list[str], build: _Build, s
     exec(code, vars(module))
     strategy_class = _find_strategy_class(module)
     _check_callbacks(strategy_class)
-    strategy = strategy_class(parameters)
-    build.is_constructing = False
-    return strategy
+    return strategy_class(parameters)
 
 
 def _forget_shadowed_modules(startup_modules: set[str]) -> None:

@@ -11,9 +11,10 @@ namespace lomond {
 struct PythonScript {
   std::string path;
   std::vector<std::string> import_roots;    // They follow the script's directory in sys.path.
-  std::vector<std::string> archived_paths;  // They can be opened, even if their directories no longer list them.
-  bool prefers_standard_library = false;    // True for a build archive of version 1.
-  bool binds_callbacks_once = false;        // If so, assignments after the constructor have no effect.
+  std::vector<std::string> archived_paths;  // Their originals. Each copy has that path below snapshot_root.
+  std::string snapshot_root;
+  bool prefers_standard_library = false;  // True for a build archive of version 1.
+  bool binds_callbacks_once = false;      // If so, assignments after the constructor have no effect.
   std::vector<std::string> expected_packages;
   bool expects_named_packages = false;  // If so, it also expects each package that an import statement names.
   // Receives an expected package before any thread first tries to import it, also after the constructor.

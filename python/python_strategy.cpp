@@ -224,12 +224,12 @@ std::string get_plugin_path() {
 
 Strategy* create_python_strategy(PythonScript& script, const std::set<std::string>& startup_modules,
                                  const Parameters& parameters) {
-  const py::object build =
-      get_loader_function("_Build")(py::set(decode_paths(script.archived_paths)), script.prefers_standard_library);
+  const py::tuple snapshot_arguments =
+      py::make_tuple(decode_path(script.path), decode_path(script.snapshot_root), decode_paths(script.archived_paths));
   const py::object handle = py::cast(ParametersHandle{&parameters});
-  const py::object instance =
-      get_loader_function("_create_strategy")(decode_path(script.path), decode_paths(script.import_roots), build,
-                                              startup_modules, decode_path(get_plugin_path()), handle);
+  const py::object instance = get_loader_function("_create_strategy")(
+      snapshot_arguments, decode_paths(script.import_roots), script.prefers_standard_library, startup_modules,
+      decode_path(get_plugin_path()), handle);
   handle.cast<ParametersHandle&>().parameters = nullptr;
   script.final_import_roots = get_loader_function("_list_import_roots")().cast<std::vector<std::string>>();
   return new PythonStrategy(instance,

@@ -1,5 +1,7 @@
 # What belongs to a strategy's build
 
+[snapshots](snapshots.md) supersedes the loading, and [shifted-clock](shifted-clock.md) the system time.
+
 A build was a library alone, or a script with the modules that a lexical scan found. A linked library or a module on an added `sys.path` entry could
 change without changing the hash. `diff` then called the change nondeterminism, and the earlier run stopped replaying. `$ORIGIN` and `__file__`
 pointed into `builds/`, where a strategy with an optional `weights.csv` found none and traded on its defaults.

@@ -4,7 +4,6 @@
 #include "cluster/agent/agent.h"
 #include "cluster/launcher/preflight/preflight.h"
 #include "cluster/launcher/preflight/remote_tape.h"
-#include "cluster/launcher/preflight/remote_writes.h"
 #include "io/descendant_reaper.h"
 #include "roles/backtest/backtest.h"
 #include "roles/node/node_context.h"
@@ -41,7 +40,6 @@ CommandRegistration register_process(const char* name, void (*run_process)()) {
                                              register_process("internal-predictor", run_predictor_process),
                                              register_process("internal-check", run_strategy_check_process),
                                              register_process(kTapeTaskCommand, run_tape_task),
-                                             register_process(kWrittenFilesTaskCommand, run_written_files_task),
                                              register_process(kVerdictTaskCommand, run_verdict_task),
                                              register_process("internal-backtest", run_backtest_process)};
 

@@ -55,7 +55,7 @@ inline RunSpec load_checked_spec(const Arguments& arguments, RunKind kind) {
                           .is_local_tape_required = cluster_file.empty()};
   if (arguments.has_option("--tape")) overrides.tape = arguments.get_text("--tape");
   RunSpec spec = load_run_spec(arguments.get_text("SPEC"), overrides);
-  check_strategies(spec, arguments.get_text("--output"), cluster_file);
+  check_strategies(spec, arguments.get_text("--output"));
   if (!is_tape_remote(spec, cluster_file)) check_against_tape(spec);
   return spec;
 }

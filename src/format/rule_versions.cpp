@@ -20,6 +20,7 @@ constexpr auto kRuleDefinitions = std::to_array<RuleDefinition>({
     {"digest", &RuleVersions::digest},
     {"valuation", &RuleVersions::valuation},
     {"allocation", &RuleVersions::allocation},
+    {"files", &RuleVersions::files},
 });
 static_assert(kRuleDefinitions.size() * sizeof(std::uint32_t) == sizeof(RuleVersions));
 

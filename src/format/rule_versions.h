@@ -15,6 +15,7 @@ struct RuleVersions {
   std::uint32_t digest = 1;         // The digests of inputs and outputs.
   std::uint32_t valuation = 1;      // The prices at which P&L values positions.
   std::uint32_t allocation = 1;     // The order of the addresses of a strategy's heap blocks.
+  std::uint32_t files = 1;          // The working directory of a strategy's process.
 
   bool operator==(const RuleVersions&) const = default;
 };
@@ -29,13 +30,14 @@ inline constexpr RuleVersions kCurrentRules{
     .digest = 2,
     .valuation = 4,
     .allocation = 2,
+    .files = 2,
 };
 
 // Covers the state that only a resumed run reads: checkpoints of sessions, trading contexts, bundled strategies and the
 // venue. Increment it in each release that changes one of their layouts. A run with another version does not resume.
 inline constexpr std::uint32_t kRecoveryStateVersion = 6;
 
-enum class Rule : std::uint8_t { kMatching, kNormalization, kDelay, kDigest, kValuation, kAllocation };
+enum class Rule : std::uint8_t { kMatching, kNormalization, kDelay, kDigest, kValuation, kAllocation, kFiles };
 
 // Returns the rules whose versions differ, such as "matching (version 1 and 2), valuation (version 1 and 2)", or an
 // empty string. Pass kCurrentRules to compare a run with this program.

@@ -105,7 +105,8 @@ template <> struct Schema<RuleVersions> : StructSchema<Positional{0},
     Field<3, &RuleVersions::delay>,
     Field<4, &RuleVersions::digest>,
     Field<5, &RuleVersions::valuation>,
-    Field<6, &RuleVersions::allocation>> {};
+    Field<6, &RuleVersions::allocation>,
+    Field<7, &RuleVersions::files>> {};
 // clang-format on
 
 }  // namespace lomond

@@ -18,7 +18,6 @@ namespace {
 // A strategy's process has far fewer descriptors of Lomond.
 constinit std::array<std::atomic<bool>, 4096> is_descriptor_owned{};
 constinit std::atomic<void (*)()> foreign_close_handler = nullptr;
-constinit std::atomic<void (*)(int)> close_observer = nullptr;
 constinit std::array<std::atomic<bool>, is_descriptor_owned.size()> is_disabled_in_children{};
 
 // It bypasses the wrappers, whose locks the forking thread may still hold.
@@ -49,8 +48,6 @@ void set_descriptor_owned(int descriptor, bool is_owned) {
 
 void set_foreign_close_handler(void (*handler)()) { foreign_close_handler = handler; }
 
-void set_close_observer(void (*observer)(int descriptor)) { close_observer = observer; }
-
 void disable_descriptor_in_children(int descriptor) {
   [[maybe_unused]] static const int status = pthread_atfork(nullptr, nullptr, disable_inherited_descriptors);
   if (descriptor < std::ssize(is_disabled_in_children)) is_disabled_in_children[descriptor] = true;
@@ -63,7 +60,6 @@ extern "C" {
 
 int close(int descriptor) {
   lomond::check_closed_range(descriptor, descriptor);
-  if (const auto observer = lomond::close_observer.load()) observer(descriptor);
   return LOMOND_NEXT_DEFINITION(close)(descriptor);
 }
 

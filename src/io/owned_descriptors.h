@@ -9,9 +9,6 @@ void set_descriptor_owned(int descriptor, bool is_owned);
 // do so in a child of fork or vfork too.
 void set_foreign_close_handler(void (*handler)());
 
-// From now on, close first calls `observer`, for any descriptor.
-void set_close_observer(void (*observer)(int descriptor));
-
 // A child of fork gets an unusable descriptor instead of this owned one, so that it cannot prolong a lock.
 void disable_descriptor_in_children(int descriptor);
 

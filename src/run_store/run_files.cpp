@@ -13,7 +13,7 @@ constexpr std::string_view kTopFilePattern =
     R"(annotations\.txt|(endpoints|profile)\.json|(launch|placement|status)\.bin|report\.html|spec\.toml|summary\.json|)"
     R"(table\.txt|verdicts\.jsonl|cleaned\.itch\.zst|(order|report)_delays\.csv)";
 constexpr std::string_view kSubdirectoryPattern =
-    R"(builds|inputs|journal(\.partial)?|logs|old-disks|pending-results|served-replicas|unpacked(/package-data)?)";
+    R"(builds|inputs|journal(\.partial)?|logs|old-disks|pending-results|served-replicas|unpacked(/package-data)?|work)";
 constexpr std::string_view kSubdirectoryFilePattern =
     R"(inputs/[0-9a-f]{16}|logs/(journal|coordinator|sequencer|engine|gateway|host|publisher)-\d+\.log|)"
     R"(pending-results/\d+|served-replicas/journal-\d+|)"
@@ -29,7 +29,8 @@ struct RunFilePatterns {
   std::regex directory{fmt::format("{}|{}", kSubdirectoryPattern, kReplicaPattern)};
   std::regex file{fmt::format(R"(({}|{}|builds/{}|{}/({}))(\.tmp)?)", kTopFilePattern, kSubdirectoryFilePattern,
                               kBuildPattern, kReplicaPattern, kReplicaFilePattern)};
-  std::regex unpacked_build{fmt::format("unpacked/{}", kBuildPattern)};  // Its files can have any names.
+  std::regex unpacked_build{
+      fmt::format("unpacked/{}|work/[a-z_-]+", kBuildPattern)};  // Their files can have any names.
 };
 
 void check_no_nested_run(const Path& run_directory) {

@@ -16,7 +16,6 @@
 #include "strategy_package/build_archive.h"
 #include "strategy_package/installed_packages.h"
 #include "strategy_package/load_trace.h"
-#include "strategy_package/written_files.h"
 
 namespace lomond {
 namespace {
@@ -84,25 +83,15 @@ void archive_builds(const Path& directory, const RunSpec& spec) {
     const Path target = directory / strategy.sim.strategy.build;
     if (strategy.build_path.empty() || !targets.insert(target).second) continue;
     if (std::filesystem::exists(target) && has_named_hash(target, read_file(target))) continue;
-    // The strategies that share the build can each write other files.
+    // The strategies that share the build can each examine and write other files.
     StrategySpec combined = strategy;
     for (const StrategySpec& other : spec.strategies) {
-      if (other.sim.strategy.build == strategy.sim.strategy.build)
-        std::ranges::copy_if(other.loaded_paths, std::back_inserter(combined.loaded_paths), is_write_entry);
+      if (other.sim.strategy.build == strategy.sim.strategy.build && other.loaded_paths != strategy.loaded_paths)
+        std::ranges::copy(other.loaded_paths, std::back_inserter(combined.loaded_paths));
     }
+    remove_duplicates(combined.loaded_paths);
     replace_file_durably(target, read_strategy_build(combined));
   }
-}
-
-// A resume then tells an edit of these files from what the check before the run has left in them.
-void record_constructor_outputs(const Path& directory, const RunSpec& spec) {
-  std::set<Path> paths;
-  for (const StrategySpec& strategy : spec.strategies) {
-    for (const std::string& entry : strategy.loaded_paths) {
-      if (is_change_entry(entry)) paths.insert(entry.substr(1));
-    }
-  }
-  for (const Path& path : paths) record_written_file(directory / "unpacked", path);
 }
 
 // A rejection would halt the strategy's sessions for good.
@@ -279,7 +268,6 @@ RunArchive RunArchive::create_or_resume(const Path& directory, RunKind kind, con
   replace_file_durably(directory / "spec.toml", spec.text);
   RunArchive archive = open_locked_archive();
   archive_builds(archive.get_builds_directory(), spec);
-  if (!is_resumed) record_constructor_outputs(directory, spec);
   write_shared_inputs(list_shared_inputs(spec), directory);
   if (!record.tape_hash) archive.tape_hasher_ = std::make_shared<TapeHasher>(archive.directory_, record, tape);
   return archive;

@@ -42,6 +42,15 @@ std::string sanitize_name(std::string name) {
   return fmt::format("{}-{:08x}", name.substr(0, kMaxNameLength - 9), hash_bytes(to_bytes(name)) >> 32);
 }
 
+void parse_file_globs(const TomlValue& globs, StrategySpec& strategy) {
+  for (const TomlValue& glob : globs.get_elements()) {
+    const Path pattern = normalize_path(glob.get_path());
+    if (expand_file_glob(pattern).empty())
+      throw glob.make_error("'files': no file matches {}; a directory stands for all files below it", pattern.string());
+    strategy.loaded_paths.push_back(make_trace_entry(TraceKind::kDeclared, pattern));
+  }
+}
+
 // Sets the kind, the name, and the build as far as it is known before the constructor has run.
 void parse_identity(const TomlValue& entry, StrategySpec& strategy) {
   StrategyConfig& config = strategy.sim.strategy;
@@ -55,6 +64,7 @@ void parse_identity(const TomlValue& entry, StrategySpec& strategy) {
     config.name = path.stem().string();
     config.build = format_build_name(path, source.get_file_content(kMaxBuildSize));
     strategy.build_path = path.string();
+    if (const TomlValue* files = entry.find_value("files")) parse_file_globs(*files, strategy);
   }
   if (const TomlValue* name = entry.find_value("name")) {
     config.name = name->get_string();
@@ -334,13 +344,13 @@ class StrategyExpander {
 
 }  // namespace
 
-CollectedBuild collect_strategy_build(const StrategySpec& strategy) {
+BuildSources get_build_sources(const StrategySpec& strategy) {
   const StrategyConfig& config = strategy.sim.strategy;
   BuildSources sources{strategy.build_path, config.kind == StrategyKind::kPython, strategy.loaded_paths};
   for (const Parameter& parameter : config.parameters) {
     if (const auto content = read_parameter_file(parameter)) sources.parameter_files.push_back(*content);
   }
-  return collect_build(sources);
+  return sources;
 }
 
 std::string read_strategy_build(const StrategySpec& strategy) {
@@ -348,7 +358,7 @@ std::string read_strategy_build(const StrategySpec& strategy) {
   if (std::string content = read_file(strategy.build_path); format_build_name(strategy.build_path, content) == name) {
     return content;
   }
-  CollectedBuild build = collect_strategy_build(strategy);
+  CollectedBuild build = collect_build(get_build_sources(strategy));
   if (build.name != name) throw InputError("the build {} changed while the run was starting", strategy.build_path);
   return std::move(build.content);
 }

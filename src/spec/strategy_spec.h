@@ -20,7 +20,7 @@ void apply_inherited_tables(const TomlValue& parent, StrategyTemplate& base);
 std::vector<StrategySpec> parse_strategies(const TomlValue& entries, const StrategyTemplate& defaults);
 
 // Requires a library or a Python strategy, with its loaded_paths.
-CollectedBuild collect_strategy_build(const StrategySpec& strategy);
+BuildSources get_build_sources(const StrategySpec& strategy);
 
 // Returns the content to archive as the strategy's build. Throws InputError if it no longer has the hash in its name.
 std::string read_strategy_build(const StrategySpec& strategy);

@@ -4,20 +4,32 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
+#include <sstream>
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "io/mapped_file.h"
+#include "strategy_package/elf_library.h"
 #include "strategy_package/search_paths.h"
 
 namespace lomond {
 namespace {
 
-constexpr std::string_view kArchiveHeader = "lomond build, version 5\n";
-constexpr std::string_view kArchiveHeaderVersion4 = "lomond build, version 4\n";
-constexpr std::string_view kArchiveHeaderVersion3 = "lomond build, version 3\n";
-constexpr std::string_view kArchiveHeaderVersion2 = "lomond build, version 2\n";
+constexpr std::string_view kArchiveHeaderPrefix = "lomond build, version ";
 constexpr std::string_view kArchiveHeaderVersion1 = "lomond python build, version 1\n";
+
+// The keys of the sets that the hash does not cover. The last two are those of versions 2 to 5.
+constexpr std::array<std::pair<std::string_view, std::set<Path> BuildArchive::*>, 7> kPathSetKeys{{
+    {"placeholder", &BuildArchive::placeholders},
+    {"empty_directory", &BuildArchive::directories},
+    {"external", &BuildArchive::external_paths},
+    {"writable", &BuildArchive::writable_paths},
+    {"named_library", &BuildArchive::library_paths},
+    {"omitted", &BuildArchive::placeholders},
+    {"omitted_directory", &BuildArchive::directories},
+}};
 
 using ArchiveEntries = std::vector<std::pair<std::string_view, std::string_view>>;
 
@@ -54,12 +66,19 @@ void write_hashed_entries(const auto& write_text, const BuildArchive& archive) {
     write_path("file", path);
     write_archive_entry(write_text, "content", file_content);
   }
+  if (archive.version < 6) return;
+  for (const auto& [path, target] : archive.links) {
+    if (!archive.has_file_within(target)) continue;
+    write_path("path", path);
+    write_path("link_to", target);
+  }
 }
 
 // Version 1 has paths below an unnamed import root. A module that PYTHONPATH has is located there, beside its data.
 BuildArchive convert_archive_version_1(const ArchiveEntries& entries, const Path& path) {
   const Path directory = "/" / path.filename();
-  BuildArchive archive{.entry_path = directory / "__strategy__.py", .import_roots = read_search_path("PYTHONPATH")};
+  BuildArchive archive{
+      .entry_path = directory / "__strategy__.py", .import_roots = read_search_path("PYTHONPATH"), .version = 1};
   for (const auto& [key, content] : entries) {
     const Path name = key == "<script>" ? archive.entry_path.filename() : Path(key);
     const auto root = std::ranges::find_if(archive.import_roots, [&](const Path& candidate) {
@@ -70,55 +89,42 @@ BuildArchive convert_archive_version_1(const ArchiveEntries& entries, const Path
   return archive;
 }
 
-BuildArchive decode_archive_entries(const ArchiveEntries& entries, const Path& path) {
-  BuildArchive archive;
+FileStatus decode_file_status(std::string_view text, const Path& path) {
+  FileStatus status;
+  std::int64_t seconds = 0;
+  if (!(std::istringstream(std::string(text)) >> status.mode >> status.size >> seconds >> status.modification_time))
+    throw InputError("{} is damaged: it has the invalid status {:?}", path.string(), text);
+  status.modification_time += seconds * kSecond;
+  return status;
+}
+
+BuildArchive decode_archive_entries(const ArchiveEntries& entries, const Path& path, int version) {
+  BuildArchive archive{.version = version};
   Path directory = "/";
-  Path file_path;
   Path subject_path;
   for (const auto& [key, value] : entries) {
-    if (key == "content" && !file_path.empty()) {
-      archive.files[file_path] = value;
-      continue;
-    }
-    if (key == "status") {
-      const std::optional<FileStatus> status = decode_file_status(value);
-      if (!status) throw InputError("{} is damaged: it has the invalid status {:?}", path.string(), value);
-      archive.statuses[subject_path] = *status;
-      continue;
-    }
-    if (key == "fingerprint") {
-      const std::optional<FileFingerprint> fingerprint = decode_file_fingerprint(value);
-      if (!fingerprint) throw InputError("{} is damaged: it has the invalid fingerprint {:?}", path.string(), value);
-      archive.fingerprints[subject_path] = *fingerprint;
-      continue;
-    }
-    if (key == "omitted_trees") {
-      std::optional<DirectoryIndex> index = DirectoryIndex::decode_hashes(value);
-      if (!index) throw InputError("{} is damaged: its entry omitted_trees is invalid", path.string());
-      archive.omitted_trees = std::move(*index);
-      continue;
-    }
+    if (key == "content" && !subject_path.empty()) archive.files[subject_path] = value;
+    if (key == "status") archive.statuses[subject_path] = decode_file_status(value, path);
+    if (key == "content" || key == "status" || key == "fingerprint" || key == "omitted_trees") continue;
     const Path value_path = normalize_path(directory / value);
-    if (key == "directory" || key == "location") {
+    const auto* path_set = std::ranges::find(kPathSetKeys, key, [](const auto& entry) { return entry.first; });
+    if (path_set != kPathSetKeys.end()) {
+      (archive.*path_set->second).insert(value_path);
+    } else if (key == "directory" || key == "location") {
       directory = value_path;
       archive.is_location_dependent = key == "location";
-    } else if (key == "omitted") {
-      archive.omitted_paths.insert(value_path);
-    } else if (key == "omitted_directory") {
-      archive.omitted_paths.insert(value_path);
-      archive.omitted_directories.insert(value_path);
-    } else if (key == "output") {
-      archive.output_paths.insert(value_path);
-    } else if (key == "path") {
+    } else if (key == "path" || key == "file") {
       subject_path = value_path;
-    } else if (key == "alias_of") {
-      archive.aliases[subject_path] = value_path;
+    } else if (key == "link_to" || key == "alias_of") {
+      archive.links[subject_path] = value_path;
+    } else if (key == "output") {
+      archive.writable_paths.insert(value_path);
+    } else if (key == "working_directory") {
+      archive.working_directory = value_path;
     } else if (key == "entry") {
       archive.entry_path = value_path;
     } else if (key == "import_root") {
       archive.import_roots.push_back(value_path);
-    } else if (key == "file") {
-      file_path = value_path;
     } else {
       throw InputError("{} is damaged: it has the unexpected key {:?}", path.string(), key);
     }
@@ -128,9 +134,9 @@ BuildArchive decode_archive_entries(const ArchiveEntries& entries, const Path& p
 
 }  // namespace
 
-bool BuildArchive::has_output_within(const Path& path) const {
-  const auto output = output_paths.lower_bound(path);
-  return output != output_paths.end() && is_within(*output, path);
+bool BuildArchive::has_file_within(const Path& directory) const {
+  const auto file = files.lower_bound(directory);
+  return file != files.end() && is_within(file->first, directory);
 }
 
 bool is_build_archive(const Path& path) {
@@ -141,50 +147,72 @@ bool is_python_build(const Path& path) {
   return path.extension() == ".py" || path.extension() == kPythonArchiveExtension;
 }
 
-bool is_build_archive_version_1(std::string_view content) { return content.starts_with(kArchiveHeaderVersion1); }
-
 std::string encode_build_archive(const BuildArchive& archive) {
   const Path directory = archive.entry_path.parent_path();
-  std::string content(kArchiveHeader);
+  std::string content = fmt::format("{}{}\n", kArchiveHeaderPrefix, archive.version);
   const auto append_text = [&](std::string_view text) { content += text; };
   write_archive_entry(append_text, archive.is_location_dependent ? "location" : "directory", directory.native());
   const auto append_path = [&](std::string_view key, const Path& path) {
     write_archive_entry(append_text, key, path.lexically_relative(directory).native());
   };
-  for (const Path& path : archive.omitted_paths)
-    append_path(archive.omitted_directories.contains(path) ? "omitted_directory" : "omitted", path);
-  for (const Path& path : archive.output_paths) append_path("output", path);
+  if (!archive.working_directory.empty()) append_path("working_directory", archive.working_directory);
+  for (const auto& [key, member] : std::span(kPathSetKeys).first(5)) {
+    for (const Path& path : archive.*member) append_path(key, path);
+  }
+  for (const auto& [path, target] : archive.links) {
+    if (archive.has_file_within(target)) continue;
+    append_path("path", path);
+    append_path("link_to", target);
+  }
   for (const auto& [path, status] : archive.statuses) {
     append_path("path", path);
-    write_archive_entry(append_text, "status", encode_file_status(status));
+    write_archive_entry(append_text, "status",
+                        fmt::format("{} {} {} {}", status.mode, status.size, status.modification_time / kSecond,
+                                    status.modification_time % kSecond));
   }
-  for (const auto& [alias, path] : archive.aliases) {
-    append_path("path", alias);
-    append_path("alias_of", path);
-  }
-  for (const auto& [path, fingerprint] : archive.fingerprints) {
-    append_path("path", path);
-    write_archive_entry(append_text, "fingerprint", encode_file_fingerprint(fingerprint));
-  }
-  if (!archive.omitted_trees.empty())
-    write_archive_entry(append_text, "omitted_trees", archive.omitted_trees.encode_hashes());
   write_hashed_entries(append_text, archive);
   return content;
 }
 
 BuildArchive decode_build_archive(std::string_view content, const Path& path) {
-  const bool is_version_1 = is_build_archive_version_1(content);
-  if (!is_version_1 && !content.starts_with(kArchiveHeaderVersion2) && !content.starts_with(kArchiveHeaderVersion3) &&
-      !content.starts_with(kArchiveHeaderVersion4) && !content.starts_with(kArchiveHeader)) {
-    throw InputError("{} is not a build of format version 1 to 5", path.string());
+  int version = content.starts_with(kArchiveHeaderVersion1) ? 1 : 0;
+  for (int candidate = 2; candidate <= BuildArchive().version; ++candidate) {
+    if (content.starts_with(fmt::format("{}{}\n", kArchiveHeaderPrefix, candidate))) version = candidate;
   }
+  if (version == 0) throw InputError("{} is not a build of format version 1 to 6", path.string());
   const ArchiveEntries entries = split_archive_entries(content.substr(content.find('\n') + 1), path);
   BuildArchive archive =
-      is_version_1 ? convert_archive_version_1(entries, path) : decode_archive_entries(entries, path);
+      version == 1 ? convert_archive_version_1(entries, path) : decode_archive_entries(entries, path, version);
   if (!archive.files.contains(archive.entry_path)) {
     throw InputError("{} is damaged: it has no script or library", path.string());
   }
   return archive;
+}
+
+void convert_earlier_archive(BuildArchive& archive) {
+  if (archive.version >= 6) return;
+  // A file was stored under the path that the constructor used, and its canonical path was an alias of that.
+  for (const auto& [canonical_path, path] : std::exchange(archive.links, {})) {
+    if (!archive.files.contains(path) || is_code_path(path)) continue;
+    archive.files[canonical_path] = archive.files.extract(path).mapped();
+    archive.links[path] = canonical_path;
+  }
+  for (const auto& [path, content] : archive.files) {
+    if (archive.version == 1) {
+      for (const Path& neighbour : list_paths(path.parent_path())) archive.placeholders.insert(neighbour);
+    }
+    if (is_elf_image(content) && !is_python_extension(content) && path != archive.entry_path)
+      archive.library_paths.insert(path);
+  }
+  std::erase_if(archive.placeholders, [&](const Path& path) {
+    return archive.files.contains(path) || archive.writable_paths.contains(path) || path.extension() == ".py";
+  });
+  for (std::set<Path>* paths : {&archive.placeholders, &archive.directories}) {
+    std::erase_if(*paths,
+                  [&](const Path& path) { return has_path(path) && archive.external_paths.insert(path).second; });
+  }
+  for (const Path& path : archive.placeholders) archive.statuses.try_emplace(path, FileStatus{.size = 1});
+  std::erase_if(archive.external_paths, [](const Path& path) { return path.filename() == "__pycache__"; });
 }
 
 std::uint64_t hash_build_archive(const BuildArchive& archive) {
@@ -207,6 +235,11 @@ bool has_named_hash(const Path& path, std::string_view content) {
   } catch (const InputError&) {
     return false;
   }
+}
+
+void check_run_build(const Path& path) {
+  if (!has_named_hash(path, MappedFile(path).get_content()))
+    throw Error("the build {} is damaged: it does not have the hash in its name", path.string());
 }
 
 }  // namespace lomond

@@ -1,30 +1,21 @@
-// Compares two builds of a strategy, and tells the files that a run's strategies have written from edits.
+// Compares two builds of a strategy.
 #pragma once
 
-#include "strategy_package/build_archive.h"
+#include <optional>
+
 #include "strategy_package/build_collector.h"
-#include "strategy_package/written_files.h"
 
 namespace lomond {
 
-// Returns those of archive.fingerprints that something other than the run has changed.
-std::set<Path> list_edited_files(const BuildArchive& archive, const WrittenFiles& written_files);
-// The same for the build stored_name of the run in run_directory, or none if that is unreadable.
-std::set<Path> list_edited_files(const Path& run_directory, const std::string& stored_name,
-                                 const WrittenFiles& written_files);
-std::string describe_edited_file(const Path& path);
+// Compares a run's build with the one that its original files give now. Returns a file that differs or that only one
+// has, or an empty path if none is known. Returns nullopt if only the constructor's own writes have changed the build.
+std::optional<Path> find_edited_file(const Path& stored_path, const LoadTrace& stored_trace,
+                                     const BuildSources& sources);
 
-// Returns whether two builds with the same hash give their data files another order by time, which no hash covers.
+// These take two runs' copies of a build with the same hash, which covers neither neighbouring names nor file times.
+// Whether they may give a deterministic strategy different outputs. Throws if a copy is missing or damaged.
+bool have_different_surroundings(const Path& left_path, const Path& right_path);
+// Whether they give their data files another order by time.
 bool has_reordered_data_files(const Path& left_path, const Path& right_path);
-
-struct BuildChange {
-  Path path;  // A file that differs, or that only one build has. Empty if none is known.
-  bool is_own_write =
-      false;  // The run's strategies have written its content, and that of every other file that is new or differs.
-};
-
-// Compares the build stored_name of the run in run_directory with the one that its original files give now.
-BuildChange find_build_change(const Path& run_directory, const std::string& stored_name, const CollectedBuild& current,
-                              const WrittenFiles& written_files);
 
 }  // namespace lomond

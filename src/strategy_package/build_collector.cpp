@@ -7,9 +7,10 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "io/mapped_file.h"
 #include "strategy_package/build_archive.h"
+#include "strategy_package/build_neighbours.h"
 #include "strategy_package/elf_library.h"
-#include "strategy_package/mapped_file.h"
 #include "strategy_package/python_imports.h"
 
 namespace lomond {
@@ -17,11 +18,8 @@ namespace {
 
 // A larger data file stays outside the build, so every machine must have it.
 constexpr std::size_t kMaxDataFileSize = 64 << 20;
-// A parent directory with more entries, such as /tmp, is not taken for part of a project.
-constexpr std::size_t kMaxParentEntryCount = 1000;
-// Of the entries in omitted directories: those that a script names, and all others. Each build of a run reads them.
-constexpr std::size_t kMaxNamedTreeEntryCount = 20'000;
-constexpr std::size_t kMaxOtherTreeEntryCount = 2'000;
+// A placeholder has at most this size, unless the constructor has examined its file.
+constexpr std::int64_t kMaxPlaceholderSize = 1 << 20;
 
 std::string format_build_name(const Path& path, std::uint64_t hash, std::string_view extension) {
   return fmt::format("{}-{:016x}{}", path.stem().string(), hash, extension);
@@ -81,7 +79,7 @@ bool asks_for_location(std::string_view code) {
                             : std::ranges::any_of(kPythonNames, is_named);
 }
 
-// Returns the string constants of `code` that could be paths: of libraries, if `code` is a library itself.
+// Returns the string constants of `code` that could be paths.
 std::set<std::string_view> list_path_constants(std::string_view code) {
   const bool is_library = is_elf_image(code);
   const std::string delimiters = is_library ? std::string(1, '\0') : "'\"";
@@ -89,7 +87,7 @@ std::set<std::string_view> list_path_constants(std::string_view code) {
   for (std::size_t size = 0; (size = code.find_first_of(delimiters)) != code.npos; code.remove_prefix(size + 1)) {
     const std::string_view text = code.substr(0, size);
     if (text.empty() || std::ranges::any_of(text, [](unsigned char character) { return character < ' '; })) continue;
-    if (!is_library || text.find(".so") != text.npos) constants.insert(text);
+    if (!is_library || text.find_first_of("./") != text.npos) constants.insert(text);
   }
   return constants;
 }
@@ -98,70 +96,85 @@ class BuildCollector {
  public:
   explicit BuildCollector(const BuildSources& sources)
       : is_python_(sources.is_python),
+        trace_(sources.trace),
         archive_{get_entry_path(sources.path, sources.is_python)},
         installed_files_(archive_.entry_path.parent_path()) {
     add_code_file(archive_.entry_path);
-    std::vector<Path> data_paths;
-    std::vector<Path> output_paths;
-    std::vector<Path> updated_paths;
-    std::vector<Path> unchanged_paths;
-    for (const std::string& entry : sources.trace) {
-      if (is_write_entry(entry)) {
-        (entry.front() == kOutputPrefix ? output_paths : updated_paths).emplace_back(entry.substr(1));
-        if (entry.front() == kUnchangedPrefix) unchanged_paths.push_back(updated_paths.back());
-      } else if (const Path path = entry; !path.has_filename()) {
-        add_import_root(path.parent_path());
-      } else if (const auto signature = read_file_signature(path)) {
-        const bool is_code = is_elf_image(*signature) || path.extension() == ".py" || path.extension() == ".pyc";
-        is_code ? add_code_file(path) : data_paths.push_back(path);
-      }
+    for (const Path& path : list_paths_of(kRead)) {
+      const std::string signature = read_file_signature(path).value_or("");
+      const bool is_library = is_elf_image(signature) && path.filename().native().find(".so") != std::string::npos;
+      if (is_library || path.extension() == ".py" || path.extension() == ".pyc") add_code_file(path);
     }
+    for (const Path& root : list_trace_paths(trace_, kImportRoot)) add_import_root(root);
     if (is_python_) {
       add_import_root(archive_.entry_path.parent_path());
       for (const Path& root : read_search_path("PYTHONPATH")) add_import_root(root);
       for (const std::string_view content : sources.parameter_files) modules_.find_pickle_imports(content);
     }
+    add_declared_files();
     // Scanning a file can add more.
     for (std::size_t index = 0; index < code_paths_.size(); ++index) scan_code_file(Path(code_paths_[index]));
+    for (const Path& text : list_paths_of(kParameter)) add_constant(text.native(), true);
     if (is_python_) store_import_roots();
-    if (archive_.is_location_dependent) add_surroundings(data_paths, output_paths, unchanged_paths);
-    index_omitted_directories();
-    // A strategy that uses the content of an omitted file needs the real one, with its real status.
-    for (const Path& path : data_paths) erase_omitted_status(path);
-    for (const Path& path : updated_paths) erase_omitted_status(path);
+    add_data_files();
+    add_neighbours();
+    for (const Path& link : list_paths_of(kLink)) add_link(link);
+    find_named_libraries();
   }
 
   const BuildArchive& get_archive() const { return archive_; }
+  const std::vector<Path>& get_incomplete_directories() const { return incomplete_directories_; }
 
  private:
+  using enum TraceKind;
+
+  std::set<Path> list_paths_of(TraceKind kind) const {
+    const std::vector<Path> paths = list_trace_paths(trace_, kind);
+    return {paths.begin(), paths.end()};
+  }
+
   bool has_space_for(const Path& path) const { return total_size_ + std::filesystem::file_size(path) <= kMaxBuildSize; }
 
-  void add_file(const Path& path) {
-    archive_.files[path] = contents_[path] = read_file(path);
-    total_size_ += contents_[path].size();
-    add_status(path);
-    if (const Path canonical_path = std::filesystem::weakly_canonical(path); canonical_path != path) {
-      archive_.aliases.emplace(canonical_path, path);
-      add_status(canonical_path);
-    }
-  }
-
-  void add_status(const Path& path) {
-    if (const std::optional<FileStatus> status = read_file_status(path)) archive_.statuses.emplace(path, *status);
-  }
-
-  void erase_omitted_status(const Path& path) {
-    if (archive_.omitted_paths.contains(path) && !archive_.aliases.contains(path)) archive_.statuses.erase(path);
-  }
-
-  void add_code_file(const Path& path) {
-    if (contents_.contains(path)) return;
+  // Returns false if the snapshot has the file already.
+  bool add_file(const Path& path) {
+    if (contents_.contains(path)) return false;
     if (!has_space_for(path)) {
-      throw InputError("with {}, the build exceeds the limit of {} MiB; install large libraries on every machine",
+      throw InputError("with {}, the build exceeds the limit of {} MiB; install large files on every machine",
                        path.string(), kMaxBuildSize >> 20);
     }
-    add_file(path);
-    code_paths_.push_back(path);
+    archive_.files[path] = contents_[path] = read_file(path);
+    total_size_ += contents_[path].size();
+    add_file_status(archive_, path);
+    return true;
+  }
+
+  // The entry keeps its name, which can be that of a link.
+  void add_code_file(const Path& given_path) {
+    const Path path = given_path == archive_.entry_path ? given_path : resolve_links(given_path, trace_);
+    std::error_code ignored;
+    if (!contents_.empty() && std::filesystem::equivalent(path, archive_.entry_path, ignored)) return;
+    if (add_file(path)) code_paths_.push_back(path);
+  }
+
+  void add_declared_files() {
+    for (const Path& pattern : list_paths_of(kDeclared)) {
+      for (const Path& path : expand_file_glob(pattern)) {
+        if (is_within(path, working_directory_)) archive_.working_directory = working_directory_;
+        is_code_path(path) ? add_code_file(path) : void(add_file(resolve_links(path, trace_)));
+      }
+    }
+  }
+
+  void add_constant(std::string_view text, bool can_name_directory) {
+    for (const Path& name : Path(text)) constant_names_.insert(name);
+    // Of "data/{symbol}.csv", only the directory exists.
+    for (Path path = text; path.is_relative() && path.has_filename(); path = path.parent_path()) {
+      const Path name = path.filename();
+      if (name == "." || name == ".." || is_code_path(name)) break;
+      const bool exists = can_name_directory ? has_path(path) : has_regular_file(path);
+      if (exists) relative_constants_.insert(resolve_links(normalize_path(path), trace_));
+      if (exists || !can_name_directory) break;
+    }
   }
 
   void add_import_root(const Path& directory) {
@@ -186,8 +199,8 @@ class BuildCollector {
       if (text.find(".so") != text.npos) {
         for (const Path& directory : library_directories) add_named_library(normalize_path(directory / text));
       }
+      add_constant(text, is_source);
       if (!is_source) continue;
-      for (const Path& name : Path(text)) constant_names_.insert(name);
       const Path named_path = normalize_path(path.parent_path() / text);
       if (is_pickle(read_file_signature(named_path).value_or("")) && has_space_for(named_path)) {
         modules_.find_pickle_imports(read_file(named_path));
@@ -207,84 +220,175 @@ class BuildCollector {
     if (is_elf_image(read_file_signature(path).value_or("")) && !installed_files_.contains(path)) add_code_file(path);
   }
 
-  bool has_file_within(const Path& directory) const {
-    const auto file = archive_.files.lower_bound(directory);
-    return file != archive_.files.end() && is_within(file->first, directory);
-  }
-
   void store_import_roots() {
     for (const Path& root : read_search_path("PYTHONPATH")) {
-      if (root != archive_.entry_path.parent_path() && has_file_within(find_zip_file(root).value_or(root)))
+      if (root != archive_.entry_path.parent_path() && archive_.has_file_within(find_zip_file(root).value_or(root)))
         archive_.import_roots.push_back(root);
     }
   }
 
-  // Adds those of data_paths that are near the code, and the names of the files that are left out. Hidden files stay
-  // out unless they are beside the code, because the parent directory can be a home directory with credentials.
-  void add_surroundings(const std::vector<Path>& data_paths, const std::vector<Path>& output_paths,
-                        const std::vector<Path>& unchanged_paths) {
-    std::set<Path> code_directories;
-    for (const Path& path : code_paths_) code_directories.insert(path.parent_path());
-    std::set<Path> directories = code_directories;
-    for (const Path& directory : code_directories) {
-      const Path parent = directory.parent_path();
-      if (parent.has_filename() && list_paths(parent).size() <= kMaxParentEntryCount) directories.insert(parent);
+  // Whether `path` lies in a hidden directory other than those above the code. A home directory has credentials there.
+  bool is_in_hidden_directory(const Path& path) const {
+    const Path directory = path.parent_path().lexically_relative(archive_.entry_path.parent_path());
+    return std::ranges::any_of(
+        directory, [](const Path& name) { return name.native().starts_with('.') && name != "." && name != ".."; });
+  }
+
+  // Near are the paths below the parent of a directory with code, or reached from the working directory.
+  bool is_near(const Path& path) const {
+    if (relative_paths_.contains(path)) return true;
+    if (!archive_.is_location_dependent) return false;
+    const bool is_hidden = path.filename().native().starts_with('.');
+    return std::ranges::any_of(near_directories_, [&](const Path& directory) { return is_within(path, directory); }) &&
+           !is_in_hidden_directory(path) && (!is_hidden || code_directories_.contains(path.parent_path()));
+  }
+
+  bool is_listed_by_import(const Path& directory) const {
+    return is_python_ && !relative_paths_.contains(directory) &&
+           (code_directories_.contains(directory) || has_trace_entry(trace_, kImportRoot, directory));
+  }
+
+  // The code may reach any path from its own location, so one that the snapshot lacks leads to the original.
+  void add_external_path(const Path& path) {
+    const bool is_reachable = archive_.is_location_dependent || relative_paths_.contains(path);
+    const auto is_ancestor = [&](const Path& other) { return is_within(path, other); };
+    const bool is_private = is_in_hidden_directory(path) && std::ranges::none_of(code_directories_, is_ancestor);
+    if (is_reachable && !is_private && !archive_.has_file_within(path) &&
+        std::ranges::none_of(archive_.external_paths, is_ancestor))
+      archive_.external_paths.insert(path);
+  }
+
+  void add_data_files() {
+    for (const Path& path : code_paths_) {
+      const Path directory = *code_directories_.insert(path.parent_path()).first;
+      near_directories_.insert(directory.parent_path().has_filename() ? directory.parent_path() : directory);
     }
-    const auto is_near_code = [&](const Path& path) {
-      const auto is_hidden = [](const Path& name) { return name.native().starts_with('.'); };
-      return code_directories.contains(path.parent_path()) ||
-             std::ranges::any_of(code_directories, [&](const Path& base) {
-               const Path parent = base.parent_path().has_filename() ? base.parent_path() : base;
-               return std::ranges::none_of(path.lexically_relative(is_within(path, base) ? base : parent), is_hidden);
-             });
-    };
-    for (const Path& path : data_paths) {
-      if (contents_.contains(path) || !is_near_code(path)) continue;
-      if (std::filesystem::file_size(path) <= kMaxDataFileSize && has_space_for(path)) add_file(path);
-      directories.insert(path.parent_path());
+    for (const Path& link : list_paths_of(kLink)) {
+      if (is_near(link) && has_path(link)) near_directories_.insert(std::filesystem::canonical(link));
     }
-    std::ranges::copy_if(output_paths, std::inserter(archive_.output_paths, archive_.output_paths.end()), is_near_code);
-    for (const Path& path : unchanged_paths) {
-      // An empty file is a lock or a log.
-      if (const auto status = read_file_status(path); status && status->size > 0 && is_near_code(path))
-        archive_.fingerprints.emplace(path, read_file_fingerprint(path));
+    for (const Path& root : list_paths_of(kImportRoot)) {
+      if (installed_files_.contains(root) && is_near(root) && has_path(root)) add_external_path(root);
     }
-    // A subdirectory sorts after its parent, so the loop reaches those that it inserts.
-    for (const Path& directory : directories) {
-      add_status(directory);
-      for (const Path& path : list_paths(directory)) {
-        if (has_file_within(path)) {
-          directories.insert(path);
-        } else if (is_near_code(path) && has_path(path)) {
-          archive_.omitted_paths.insert(path);
-          if (!archive_.has_output_within(path)) add_status(path);
-          if (std::filesystem::is_directory(std::filesystem::symlink_status(path)))
-            archive_.omitted_directories.insert(path);
-        }
+    for (const Path& directory : list_paths_of(kListed)) {
+      if (!is_near(directory) && !is_listed_by_import(directory)) add_external_path(directory);
+    }
+    for (const Path& path : list_paths_of(kRead)) {
+      if (contents_.contains(path) || !read_file_signature(path)) continue;
+      const bool is_small = std::filesystem::file_size(path) <= kMaxDataFileSize && has_space_for(path);
+      is_near(path) && is_small ? void(add_file(path)) : add_external_path(path);
+    }
+    archive_.writable_paths = list_paths_of(kWritable);
+    std::erase_if(archive_.writable_paths, [&](const Path& path) { return !contents_.contains(path); });
+  }
+
+  void add_neighbours() {
+    const std::set<Path> outputs = list_paths_of(kChanged);
+    const std::set<Path> examined_paths = list_paths_of(kExamined);
+    NeighbourCollector neighbours(archive_, installed_files_, constant_names_, outputs);
+    std::vector<Path> directories;
+    std::erase_if(relative_constants_, [&](const Path& path) {
+      return installed_files_.contains(path) || is_run_directory(path) || outputs.contains(path);
+    });
+    for (const Path& path : relative_constants_) {
+      neighbours.add_path(path);
+      if (has_path(path / "")) directories.push_back(path);
+    }
+    const auto is_used = [&](const Path& path) { return path != working_directory_ && !outputs.contains(path); };
+    const auto needs_directory = [&](const Path& path) { return path.parent_path() != working_directory_; };
+    const std::set<Path> listed_directories = list_paths_of(kListed);
+    if (!relative_constants_.empty() || std::ranges::any_of(relative_paths_, [&](const Path& path) {
+          return is_used(path) ||
+                 (path == working_directory_ ? listed_directories.contains(path) : needs_directory(path));
+        }))
+      archive_.working_directory = working_directory_;
+    for (const Path& path : examined_paths) {
+      if (is_near(path) && (is_used(path) || !archive_.working_directory.empty() || archive_.is_location_dependent)) {
+        neighbours.add_path(path);
+      } else if (has_regular_file(path)) {
+        add_external_path(path);
       }
+    }
+    for (const Path& path : outputs) {
+      if (is_near(path) && (archive_.is_location_dependent || needs_directory(path)))
+        neighbours.add_path(path.parent_path());
+    }
+    for (const Path& directory : listed_directories) {
+      if (is_near(directory) && !is_listed_by_import(directory) && !is_run_directory(directory))
+        neighbours.add_entries(directory);
+    }
+    if (archive_.is_location_dependent) {
+      for (const auto& [path, content] : archive_.files) directories.push_back(path.parent_path());
+      for (const Path& directory : code_directories_) {
+        if (directory.parent_path().has_filename()) neighbours.add_entries(directory.parent_path(), true);
+      }
+      std::ranges::copy_if(archive_.directories, std::back_inserter(directories), [&](const Path& path) {
+        return constant_names_.contains(path.filename()) && !archive_.has_file_within(path);
+      });
+    }
+    for (const auto& [link, target] : archive_.links) {
+      if (constant_names_.contains(link.filename()) && archive_.directories.contains(target))
+        directories.push_back(target);
+    }
+    incomplete_directories_ = neighbours.add_trees(std::move(directories));
+    for (const Path& path : archive_.external_paths) {
+      for (std::set<Path>* paths : {&archive_.placeholders, &archive_.directories})
+        std::erase_if(*paths, [&](const Path& other) { return is_within(other, path); });
+    }
+    for (const Path& path : archive_.placeholders) {
+      std::int64_t& size = archive_.statuses[path].size;
+      if (!examined_paths.contains(path)) size = std::min(size, kMaxPlaceholderSize);
     }
   }
 
-  void index_omitted_directories() {
-    std::vector<Path> named_directories;
-    std::vector<Path> other_directories;
-    for (const Path& path : archive_.omitted_paths) {
-      if (has_path(path / ""))
-        (constant_names_.contains(path.filename()) ? named_directories : other_directories).push_back(path);
+  void add_link(const Path& link) {
+    if (!has_path(link) || link == archive_.entry_path) return;
+    const Path target = std::filesystem::canonical(link);
+    if (!archive_.has_file_within(target) && !archive_.placeholders.contains(target) &&
+        !archive_.directories.contains(target) && !archive_.external_paths.contains(target))
+      return;
+    const bool has_code = std::ranges::any_of(code_paths_, [&](const Path& path) { return is_within(path, target); });
+    if (is_within(archive_.entry_path.parent_path(), target) && !is_near(link)) return;
+    const bool is_relative = !archive_.working_directory.empty() && is_within(link, working_directory_);
+    if (!has_code && !is_near(link) && !is_relative) return;
+    archive_.links[link] = target;
+    for (std::set<Path>* paths : {&archive_.placeholders, &archive_.directories})
+      std::erase_if(*paths, [&](const Path& other) { return is_within(other, link); });
+  }
+
+  // The dynamic linker would find the originals of these.
+  void find_named_libraries() {
+    std::vector<Path> directories = read_search_path("LD_LIBRARY_PATH");
+    std::set<std::string> needed_names;
+    for (const Path& path : code_paths_) {
+      std::ranges::move(list_run_path(contents_.at(path), "/$ORIGIN"), std::back_inserter(directories));
+      std::ranges::move(list_needed_libraries(contents_.at(path)), std::inserter(needed_names, needed_names.end()));
     }
-    std::ranges::stable_partition(other_directories,
-                                  [&](const Path& path) { return is_within(path, archive_.entry_path.parent_path()); });
-    archive_.omitted_trees.add_trees(named_directories, kMaxNamedTreeEntryCount);
-    archive_.omitted_trees.add_trees(other_directories, kMaxOtherTreeEntryCount);
+    const auto add_library = [&](const Path& path, const Path& target) {
+      if (!contents_.contains(target) || !is_elf_image(contents_.at(target)) || path == archive_.entry_path) return;
+      const bool is_needed = needed_names.contains(path.filename());
+      const bool is_searched =
+          !archive_.is_location_dependent || std::ranges::count(directories, path.parent_path()) > 0;
+      if (is_needed ? is_python_ || is_searched : is_searched && !is_python_extension(contents_.at(target)))
+        archive_.library_paths.insert(path);
+    };
+    for (const Path& path : code_paths_) add_library(path, path);
+    for (const auto& [path, target] : archive_.links) add_library(path, target);
   }
 
   bool is_python_;
+  LoadTrace trace_;
   BuildArchive archive_;
   InstalledFiles installed_files_;
+  Path working_directory_ = normalize_path(".");
+  std::set<Path> relative_paths_ = list_paths_of(kRelative);
+  std::set<Path> code_directories_;
+  std::set<Path> near_directories_;
+  std::set<Path> relative_constants_;  // The existing paths that constants name from the working directory.
+  std::vector<Path> incomplete_directories_;
   ModuleFinder modules_{[this](const Path& path) { add_code_file(path); }};
   std::map<Path, std::string> contents_;
   std::vector<Path> code_paths_;
-  std::set<Path> constant_names_;  // The components of the scripts' string constants.
+  std::set<Path> constant_names_;  // The components of the string constants and parameters.
   std::size_t total_size_ = 0;
 };
 
@@ -306,11 +410,12 @@ CollectedBuild collect_build(const BuildSources& sources) {
   if (is_build_archive(sources.path)) return make_single_file(read_file(sources.path));
   const BuildCollector collector(sources);
   const BuildArchive& archive = collector.get_archive();
-  if (archive.files.size() == 1 && !archive.is_location_dependent) {
+  if (archive.files.size() == 1 && !archive.is_location_dependent && archive.working_directory.empty()) {
     return make_single_file(std::string(archive.files.at(archive.entry_path)));
   }
   const std::string_view extension = sources.is_python ? kPythonArchiveExtension : kLibraryArchiveExtension;
-  return {format_build_name(sources.path, hash_build_archive(archive), extension), encode_build_archive(archive)};
+  return {format_build_name(sources.path, hash_build_archive(archive), extension), encode_build_archive(archive),
+          collector.get_incomplete_directories()};
 }
 
 }  // namespace lomond

@@ -1,4 +1,4 @@
-// Selects the files of a strategy's build. journal/decisions/strategy-builds.md gives the reasons for the rules.
+// Selects the files of a strategy's build. journal/decisions/snapshots.md gives the reasons for the rules.
 #pragma once
 
 #include "strategy_package/load_trace.h"
@@ -17,6 +17,7 @@ struct BuildSources {
 struct CollectedBuild {
   std::string name;  // The file name in the run's builds/ directory, which includes the build's hash.
   std::string content;
+  std::vector<Path> incomplete_directories;  // Its code names them, and it lacks some of their names.
 };
 
 // Returns the path under which the script or library at `path` runs. As in Python, that of a script has no symbolic

@@ -78,8 +78,10 @@ std::vector<Path> list_run_path(std::string_view image, const Path& origin) {
 }
 
 std::string remove_needed_directories(std::string_view image) {
-  std::string result(image);
+  std::string result;
   for (const auto& [entry_offset, name] : list_dynamic_strings(image, DT_NEEDED)) {
+    if (name.find('/') == name.npos) continue;
+    if (result.empty()) result = image;
     auto entry = read_elf_value<Elf64_Dyn>(image, entry_offset);
     entry.d_un.d_val += name.rfind('/') + 1;
     result.replace(entry_offset, sizeof(entry), reinterpret_cast<const char*>(&entry), sizeof(entry));
@@ -88,7 +90,7 @@ std::string remove_needed_directories(std::string_view image) {
 }
 
 std::string make_stub_library(std::string_view model_image, const std::vector<std::string>& needed_names,
-                              const std::string& run_path) {
+                              const std::string& run_path, const std::string& own_name) {
   // The image has the headers, the null symbol, the strings and the dynamic section, each at its own file offset.
   constexpr std::size_t kSegmentCount = 3;
   constexpr std::size_t kSymbolOffset = sizeof(Elf64_Ehdr) + kSegmentCount * sizeof(Elf64_Phdr);
@@ -102,6 +104,7 @@ std::string make_stub_library(std::string_view model_image, const std::vector<st
     strings += text + '\0';
   };
   for (const std::string& name : needed_names) add_string(DT_NEEDED, name);
+  if (!own_name.empty()) add_string(DT_SONAME, own_name);
   add_string(DT_RPATH, run_path);  // Unlike DT_RUNPATH, it precedes LD_LIBRARY_PATH.
   strings.append(-strings.size() % alignof(Elf64_Dyn), '\0');
   entries.insert(entries.end(), {{DT_STRTAB, {kStringOffset}},

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "strategy_package/mapped_file.h"
+#include "io/mapped_file.h"
 #include "strategy_package/search_paths.h"
 
 namespace lomond {
@@ -97,6 +97,13 @@ std::string describe_package_change(const PythonScript& script, const InstalledP
 
 bool is_package_data(const Path& path) {
   return path.extension() != ".py" && path.extension() != ".pyc" && path.extension() != ".so";
+}
+
+bool is_in_python_package(const Path& path) {
+  for (Path directory = path.parent_path(); directory.has_filename(); directory = directory.parent_path()) {
+    if (has_path(directory / "__init__.py")) return true;
+  }
+  return false;
 }
 
 std::uint64_t hash_package_file(const Path& path) {

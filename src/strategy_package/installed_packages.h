@@ -11,6 +11,7 @@
 namespace lomond {
 
 bool is_package_data(const Path& path);
+bool is_in_python_package(const Path& path);
 // A file above 16 MiB counts by its size.
 std::uint64_t hash_package_file(const Path& path);
 

@@ -1,129 +1,131 @@
 #include "strategy_package/load_trace.h"
 
-#include <link.h>
+#include <fmt/core.h>
 
 #include <algorithm>
-#include <map>
-#include <ranges>
 
-#include "strategy_package/file_fingerprint.h"
-#include "strategy_package/unpacked_build.h"
+#include "io/file_observer.h"
+#include "strategy_package/installed_packages.h"
 
 namespace lomond {
 namespace {
 
-// A record is one of these, a path and a null byte.
-constexpr char kReadRecord = 'R';
-constexpr char kWriteRecord = 'W';
-constexpr char kImportRootRecord = 'I';
-constexpr char kMissingRecord = 'M';
-constexpr char kInspectRecord = 'S';
-constexpr char kPackageRecord = 'P';  // Its path is NAME/HASH.
-constexpr char kUpdateRecord = 'U';   // The file's fingerprint precedes its path.
+struct PathHistory {
+  std::optional<std::int64_t> first_time;  // Of modification, before the first access.
+  bool is_read = false;                    // Before it was replaced.
+  bool is_replaced = false;
+  bool is_writable = false;
+};
 
-std::set<Path> list_loaded_libraries() {
-  std::set<Path> libraries;
-  const auto add_library = [](dl_phdr_info* library, std::size_t, void* result) {
-    const Path path = library->dlpi_name;
-    if (path.has_parent_path()) static_cast<std::set<Path>*>(result)->insert(normalize_path(path));
-    return 0;
-  };
-  dl_iterate_phdr(add_library, &libraries);
-  return libraries;
+// Python reads a module's bytecode instead of its source.
+Path replace_cached_bytecode(const Path& path) {
+  if (path.extension() != ".pyc" || path.parent_path().filename() != "__pycache__") return path;
+  const std::string name = path.filename();
+  return path.parent_path().parent_path() / (name.substr(0, name.find('.')) + ".py");
+}
+
+// A recursive listing can find the copies that earlier runs have of the strategy's files.
+bool is_copy_in_run(const Path& path) {
+  for (Path ancestor = path; ancestor.has_filename(); ancestor = ancestor.parent_path()) {
+    const Path name = ancestor.filename();
+    if ((name == "unpacked" || name == "work" || name == "builds") && is_run_directory(ancestor.parent_path()))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace
 
-LoadRecorder::LoadRecorder(const Path& entry_path, int output_descriptor)
-    : output_descriptor_(output_descriptor),
-      installed_files_(entry_path.parent_path()),
-      earlier_libraries_(list_loaded_libraries()) {
-  set_path_hook(this);
-}
-
-LoadRecorder::~LoadRecorder() {
-  set_path_hook(nullptr);
-  record_libraries();
-}
-
-void LoadRecorder::record_libraries() {
-  for (const Path& path : list_loaded_libraries()) {
-    if (earlier_libraries_.insert(path).second) write_record(kReadRecord, path);
+std::vector<Path> list_trace_paths(const LoadTrace& trace, TraceKind kind) {
+  std::vector<Path> paths;
+  for (const std::string& entry : trace) {
+    if (entry.starts_with(static_cast<char>(kind)))
+      paths.emplace_back(entry.substr(kind == TraceKind::kFingerprint ? entry.find('/') : 1));
   }
+  return paths;
 }
 
-void LoadRecorder::record_import_roots(const std::vector<std::string>& directories) const {
-  for (const std::string& directory : directories) write_record(kImportRootRecord, normalize_path(directory));
+void remove_duplicates(LoadTrace& trace) {
+  std::set<std::string> entries;
+  std::erase_if(trace, [&](const std::string& entry) { return !entries.insert(entry).second; });
 }
 
-void LoadRecorder::record_packages(const std::vector<InstalledPackage>& packages) const {
-  for (const auto& [name, hash] : packages) write_record(kPackageRecord, Path(name) / std::to_string(hash));
+std::string make_fingerprint_entry(const Path& path) {
+  return fmt::format("{}{:x}{}", static_cast<char>(TraceKind::kFingerprint),
+                     has_regular_file(path) ? hash_package_file(path) : 0, path.string());
 }
 
-std::optional<Path> LoadRecorder::redirect_path(const Path& path, PathUse use) {
-  if (use == PathUse::kLocateDirectory) return std::nullopt;
-  if (auto replacement = !is_modification(use) ? hide_unpacked_build(path) : std::nullopt) return replacement;
-  if (use == PathUse::kList || use == PathUse::kLoad || use == PathUse::kLocate || installed_files_.contains(path))
-    return std::nullopt;
-  if (!has_path(path)) write_record(kMissingRecord, path);
-  if (use == PathUse::kInspect) write_record(kInspectRecord, path);
-  if (use == PathUse::kInspect || use == PathUse::kMakeDirectory) return std::nullopt;
-  std::optional<Path> replacement = hide_cached_bytecode(path);
-  if (!replacement && use != PathUse::kWrite) write_record(kReadRecord, path);
-  if (!replacement && use == PathUse::kWrite) write_record(kWriteRecord, path);
-  if (!replacement && use == PathUse::kUpdate)
-    write_record(kUpdateRecord, encode_file_fingerprint(read_file_fingerprint(path, 0)) + path.native());
-  return replacement;
+std::set<Path> list_fingerprinted_paths(const LoadTrace& trace, bool is_matching) {
+  std::set<Path> paths;
+  for (const Path& path : list_trace_paths(trace, TraceKind::kFingerprint)) {
+    if ((std::ranges::count(trace, make_fingerprint_entry(path)) > 0) == is_matching) paths.insert(path);
+  }
+  return paths;
 }
 
-void LoadRecorder::write_record(char kind, const Path& path) const {
-  write_all(output_descriptor_, to_bytes(kind + path.string() + '\0'));
+Path resolve_links(const Path& path, LoadTrace& trace) {
+  Path result;
+  std::error_code ignored;
+  for (const Path& name : path) {
+    result = normalize_path(result / name);
+    if (!std::filesystem::is_symlink(result, ignored) || !has_path(result)) continue;
+    trace.push_back(make_trace_entry(TraceKind::kLink, result));
+    result = std::filesystem::canonical(result, ignored);
+  }
+  return result;
 }
 
-ConstructorTrace decode_constructor_trace(std::string_view records, const Path& entry_path) {
+void observe_constructor(const Path& entry_path, int output_descriptor) {
+  std::vector<std::string> prefixes{"/dev/", "/etc/", "/lib/", "/proc/", "/sys/", "/usr/lib/"};
+  std::erase_if(prefixes, [&](const std::string& prefix) { return entry_path.native().starts_with(prefix); });
+  observe_file_accesses(output_descriptor, std::move(prefixes));
+}
+
+LoadTrace decode_load_trace(std::string_view records, const Path& entry_path) {
+  using enum FileUse;
   InstalledFiles installed_files(entry_path.parent_path());
-  std::set<std::string> read_paths;
-  std::set<std::string> written_paths;
-  std::set<std::string> missing_paths;
-  std::set<std::string> inspected_paths;
-  std::map<std::string, FileFingerprint> updated_files;  // Before their first update.
-  LoadTrace import_roots;
-  ConstructorTrace trace;
-  for (const auto record : std::views::split(records, '\0')) {
-    if (record.empty()) continue;
-    const std::string_view text(record.begin() + 1, record.end());
-    const std::size_t path_offset = record.front() == kUpdateRecord ? std::min(text.find('/'), text.size()) : 0;
-    const Path value = text.substr(path_offset);
-    if (record.front() == kPackageRecord)
-      trace.installed_packages.push_back({value.parent_path(), std::strtoull(value.filename().c_str(), nullptr, 10)});
-    const Path path = normalize_path(value);
-    if (installed_files.contains(path)) continue;
-    if (record.front() == kReadRecord) read_paths.insert(path);
-    if (record.front() == kWriteRecord) written_paths.insert(path);
-    if (const auto fingerprint = decode_file_fingerprint(text.substr(0, path_offset)))
-      updated_files.emplace(path, *fingerprint);
-    if (record.front() == kMissingRecord) missing_paths.insert(path);
-    if (record.front() == kInspectRecord) inspected_paths.insert(path);
-    if (record.front() == kImportRootRecord) import_roots.push_back(path / "");
+  LoadTrace trace;
+  const auto add_entry = [&](TraceKind kind, const Path& path) { trace.push_back(make_trace_entry(kind, path)); };
+  std::map<Path, PathHistory> histories;
+  for (const FileAccess& access : decode_file_accesses(records)) {
+    // Most accesses are to the code of installed packages.
+    if (access.path.native().find("/site-packages/") != std::string::npos && is_code_path(access.path)) continue;
+    const Path given_path = access.use == kRead ? replace_cached_bytecode(access.path) : access.path;
+    const bool is_lookup = access.use == kExamine || access.use == kList || access.use == kRead;
+    if (installed_files.contains(normalize_path(given_path))) {
+      const bool is_data = access.use == kRead && is_package_data(given_path) && is_in_python_package(given_path);
+      if (is_data && has_regular_file(given_path)) trace.push_back(make_fingerprint_entry(given_path));
+      if (!is_lookup) add_entry(TraceKind::kChanged, given_path);
+      continue;
+    }
+    if (std::ranges::count(given_path, "__pycache__") > 0 || is_copy_in_run(given_path)) continue;
+    if (is_lookup && !has_path(given_path)) continue;
+    const Path path = resolve_links(given_path, trace);
+    if (access.is_relative) add_entry(TraceKind::kRelative, path);
+    const auto [entry, is_new] = histories.try_emplace(path);
+    PathHistory& history = entry->second;
+    if (is_new)
+      history.first_time = given_path == access.path ? access.modification_time : read_modification_time(path.c_str());
+    const bool is_opened = access.use == kRead || access.use == kUpdate || access.use == kList;
+    if (access.use == kExamine || (access.use == kRead && !access.modification_time && given_path == access.path))
+      add_entry(TraceKind::kExamined, path);
+    if (is_opened && has_path(path / "")) add_entry(TraceKind::kListed, path);
+    history.is_read |= is_opened && !history.is_replaced && (access.modification_time || given_path != access.path);
+    // Deleting a symbolic link leaves its target as it is.
+    history.is_replaced |= access.use == kReplace && access.modification_time != read_modification_time(path.c_str());
+    history.is_writable |= !is_lookup;
   }
-  std::set<std::string> unchanged_paths;
-  for (const auto& [path, fingerprint] : updated_files) {
-    if (written_paths.insert(path).second && fingerprint.matches(read_file_fingerprint(path, 0)))
-      unchanged_paths.insert(path);
+  for (const auto& [path, history] : histories) {
+    const bool is_changed = history.is_replaced || history.first_time != read_modification_time(path.c_str());
+    const bool is_file = has_regular_file(path);
+    if ((history.is_writable && (is_changed || !history.is_read)) || (!history.first_time && has_path(path)))
+      add_entry(TraceKind::kChanged, path);
+    // SQLite rebuilds its shared memory file, which every reader changes.
+    if (!history.is_read || !is_file || path.native().ends_with("-shm")) continue;
+    add_entry(TraceKind::kRead, path);
+    if (history.is_writable) add_entry(TraceKind::kWritable, path);
   }
-  std::ranges::set_difference(read_paths, written_paths, std::back_inserter(trace.loaded_paths));
-  std::ranges::move(import_roots, std::back_inserter(trace.loaded_paths));
-  std::ranges::copy_if(missing_paths, std::back_inserter(trace.created_paths), has_path);
-  written_paths.insert(trace.created_paths.begin(), trace.created_paths.end());
-  for (const std::string& path : written_paths) {
-    if (!has_path(path)) continue;
-    const bool is_existing_file = !missing_paths.contains(path) && !has_path(Path(path) / "");
-    const bool is_update = is_existing_file && read_paths.contains(path);
-    const char update_prefix = unchanged_paths.contains(path) ? kUnchangedPrefix : kUpdatePrefix;
-    trace.loaded_paths.push_back((is_update ? update_prefix : kOutputPrefix) + path);
-    // Like a new cache, a refreshed one is only read by the next constructor. Its time can have made it stale.
-    if (is_update || (is_existing_file && inspected_paths.contains(path))) trace.created_paths.push_back(path);
-  }
+  remove_duplicates(trace);
   return trace;
 }
 

@@ -1,62 +1,48 @@
-// Records what a strategy loads while it is constructed from its original files.
+// What a strategy's constructor has done with its original files.
 #pragma once
 
+#include <algorithm>
 #include <set>
 
-#include "runtime/stream/session_config.h"
-#include "strategy_package/path_hook.h"
 #include "strategy_package/search_paths.h"
 
 namespace lomond {
 
-// Paths of the libraries and other files that were read, sorted. Then the directories of sys.path in their order, each
-// with a trailing separator. Then the paths that the strategy wrote, each after one of the prefixes below. Installed
-// files are left out.
+// Each entry is a TraceKind and a canonical path. run.bin stores it.
 using LoadTrace = std::vector<std::string>;
 
-inline constexpr char kOutputPrefix = '>';     // It has created the path, or has not read it.
-inline constexpr char kUpdatePrefix = '+';     // It can depend on the earlier content.
-inline constexpr char kUnchangedPrefix = '=';  // It has opened the file for an update, and has only read it.
-
-inline bool is_change_entry(std::string_view entry) {
-  return entry.starts_with(kOutputPrefix) || entry.starts_with(kUpdatePrefix);
-}
-
-// These entries of a LoadTrace have no effect on a build's hash.
-inline bool is_write_entry(std::string_view entry) {
-  return is_change_entry(entry) || entry.starts_with(kUnchangedPrefix);
-}
-
-struct ConstructorTrace {
-  LoadTrace loaded_paths;
-  std::vector<std::string>
-      created_paths;  // The files that were missing when the constructor first used them, and exist now.
-  std::vector<InstalledPackage> installed_packages;
+enum class TraceKind : char {
+  kRead = 'r',
+  kWritable = '=',     // A read file that it has opened for writing too.
+  kChanged = '+',      // It has created or changed the path.
+  kExamined = '?',     // An existing path whose content it has not read.
+  kListed = '*',       // A directory.
+  kLink = '@',         // A symbolic link that it has followed.
+  kRelative = '.',     // It has reached the path from its working directory.
+  kImportRoot = 'i',   // An entry of sys.path, in their order.
+  kDeclared = '&',     // A glob of the spec's `files`.
+  kParameter = 'p',    // Its text is a string parameter, which can name a path.
+  kFingerprint = '!',  // A hash and then the path of a file that it has read, and that no snapshot has.
 };
 
-// Records from its construction to its destruction. It writes each path at once, so that a crash loses none.
-class LoadRecorder final : private PathHook {
- public:
-  LoadRecorder(const Path& entry_path, int output_descriptor);
-  LoadRecorder(const LoadRecorder&) = delete;
-  LoadRecorder& operator=(const LoadRecorder&) = delete;
-  ~LoadRecorder() override;
+inline std::string make_trace_entry(TraceKind kind, const Path& path) {
+  return static_cast<char>(kind) + path.string();
+}
+inline bool has_trace_entry(const LoadTrace& trace, TraceKind kind, const Path& path) {
+  return std::ranges::count(trace, make_trace_entry(kind, path)) > 0;
+}
+std::vector<Path> list_trace_paths(const LoadTrace& trace, TraceKind kind);
+void remove_duplicates(LoadTrace& trace);
+std::string make_fingerprint_entry(const Path& path);
+// Returns the paths of the kFingerprint entries that still match, or of the others.
+std::set<Path> list_fingerprinted_paths(const LoadTrace& trace, bool is_matching);
 
-  // The dynamic linker bypasses the hook, so this reads its list of libraries.
-  void record_libraries();
-  void record_import_roots(const std::vector<std::string>& directories) const;
-  void record_packages(const std::vector<InstalledPackage>& packages) const;
+// Returns the canonical path, and adds a kLink entry for each symbolic link on the way.
+Path resolve_links(const Path& path, LoadTrace& trace);
 
- private:
-  std::optional<Path> redirect_path(const Path& path, PathUse use) override;
-  void write_record(char kind, const Path& path) const;
-
-  int output_descriptor_;
-  InstalledFiles installed_files_;  // Only for redirect_path.
-  std::set<Path> earlier_libraries_;
-};
-
-// `records` is the output of a LoadRecorder.
-ConstructorTrace decode_constructor_trace(std::string_view records, const Path& entry_path);
+// Starts to write the file accesses of this process to output_descriptor, except most of those to the system's files.
+void observe_constructor(const Path& entry_path, int output_descriptor);
+// `records` is that output.
+LoadTrace decode_load_trace(std::string_view records, const Path& entry_path);
 
 }  // namespace lomond

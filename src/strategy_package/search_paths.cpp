@@ -1,5 +1,7 @@
 #include "strategy_package/search_paths.h"
 
+#include <glob.h>
+
 #include <algorithm>
 #include <array>
 #include <sstream>
@@ -8,8 +10,9 @@ namespace lomond {
 namespace {
 
 constexpr std::array kSystemDirectories{
-    "/dev",     "/etc",       "/lib",           "/lib64",           "/proc",     "/run", "/sys",
-    "/usr/lib", "/usr/lib64", "/usr/local/lib", "/usr/local/share", "/usr/share"};
+    "/dev",     "/etc",       "/lib",           "/lib64",           "/proc",         "/run", "/sys",
+    "/usr/lib", "/usr/lib64", "/usr/local/lib", "/usr/local/share", "/usr/share",    "/bin", "/sbin",
+    "/usr/bin", "/usr/sbin",  "/usr/libexec",   "/usr/include",     "/usr/local/bin"};
 
 // Whether ldconfig has registered the library. Its cache holds each path as a null-terminated string.
 bool is_registered_library(const Path& path) {
@@ -33,6 +36,35 @@ bool is_within(const Path& path, const Path& directory) {
 bool has_path(const Path& path) {
   std::error_code ignored;
   return std::filesystem::exists(path, ignored);
+}
+
+bool has_regular_file(const Path& path) {
+  std::error_code ignored;
+  return std::filesystem::is_regular_file(path, ignored);
+}
+
+bool is_code_path(const Path& path) {
+  constexpr std::array kExtensions{".py", ".pyc", ".so", ".c", ".cc", ".cpp", ".h", ".hpp", ".o"};
+  return std::ranges::count(kExtensions, path.extension().native()) > 0;
+}
+
+bool is_run_directory(const Path& path) { return has_path(path / "run.bin") && has_path(path / "spec.toml"); }
+
+std::vector<Path> expand_file_glob(const Path& pattern) {
+  std::vector<Path> paths{pattern};
+  if (glob_t matches{}; !has_path(pattern) && glob(pattern.c_str(), 0, nullptr, &matches) == 0) {
+    paths.assign(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
+    globfree(&matches);
+  }
+  const std::size_t match_count = paths.size();
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    if (is_run_directory(paths[index]) || (index >= match_count && std::filesystem::is_symlink(paths[index]))) continue;
+    for (const Path& path : list_paths(paths[index])) {
+      if (!path.filename().native().starts_with('.') && path.filename() != "__pycache__") paths.push_back(path);
+    }
+  }
+  std::erase_if(paths, [](const Path& path) { return !has_regular_file(path); });
+  return paths;
 }
 
 std::vector<Path> list_paths(const Path& directory) {
@@ -71,7 +103,8 @@ bool InstalledFiles::is_package_directory(const Path& directory) {
   const auto [entry, is_new] = package_directories_.try_emplace(directory);
   if (is_new) {
     entry->second = std::ranges::any_of(list_paths(directory), [](const Path& path) {
-      return path.extension() == ".dist-info" || path.filename() == "conda-meta";
+      return path.extension() == ".dist-info" || path.filename() == "conda-meta" || path.filename() == "pyvenv.cfg" ||
+             path.filename() == "lib-dynload";
     });
   }
   return entry->second;

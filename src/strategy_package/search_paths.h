@@ -14,6 +14,12 @@ Path normalize_path(const Path& path);
 bool is_within(const Path& path, const Path& directory);
 // False also if `path` cannot be examined.
 bool has_path(const Path& path);
+bool has_regular_file(const Path& path);
+// By its name: a module, a library or a source file.
+bool is_code_path(const Path& path);
+bool is_run_directory(const Path& path);
+// Returns the regular files that a glob matches or that are below a directory which it matches, except hidden ones.
+std::vector<Path> expand_file_glob(const Path& pattern);
 // Returns the sorted paths in `directory`, or none if it cannot be listed.
 std::vector<Path> list_paths(const Path& directory);
 

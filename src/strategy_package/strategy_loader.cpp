@@ -4,88 +4,23 @@
 #include <sys/statvfs.h>
 #include <unwind.h>
 
-#include "base/error.h"
-#include "base/suggestion.h"
-#include "base/units.h"
+#include "base/diagnostic.h"
+#include "base/log.h"
+#include "io/mapped_file.h"
+#include "io/temporary_directory.h"
+#include "io/wait_monitor.h"
 #include "python/python_script.h"
 #include "runtime/strategy/error_recording.h"
+#include "runtime/strategy/spec_parameters.h"
+#include "runtime/strategy/strategy_runner.h"
 #include "runtime/stream/halt_error.h"
-#include "runtime/stream/shared_inputs.h"
 #include "strategies/bundled.h"
-#include "strategy_package/archive_file.h"
 #include "strategy_package/build_collector.h"
-#include "strategy_package/build_overlay.h"
 #include "strategy_package/installed_packages.h"
+#include "strategy_package/private_directory.h"
 
 namespace lomond {
 namespace {
-
-// Remembers which names the strategy asks for, so that the others can be reported as unknown.
-class SpecParameters final : public Parameters {
- public:
-  explicit SpecParameters(const std::vector<Parameter>& parameters) : parameters_(parameters) {}
-
-  std::int64_t get_integer(std::string_view name, std::int64_t default_value) const override {
-    return get_value(name, default_value, "an integer");
-  }
-
-  double get_number(std::string_view name, double default_value) const override {
-    const Parameter* parameter = find_parameter(name);
-    const auto* integer = parameter != nullptr ? std::get_if<std::int64_t>(&parameter->value) : nullptr;
-    return integer != nullptr ? static_cast<double>(*integer) : get_value(name, default_value, "a number");
-  }
-
-  bool get_boolean(std::string_view name, bool default_value) const override {
-    return get_value(name, default_value, "true or false");
-  }
-
-  std::string get_string(std::string_view name, std::string_view default_value) const override {
-    return get_value(name, std::string(default_value), "a string");
-  }
-
-  Duration get_duration(std::string_view name, Duration default_value) const override {
-    if (find_parameter(name) == nullptr) return default_value;
-    const std::string text = get_value(name, std::string(), "a duration such as \"5ms\"");
-    try {
-      return parse_duration(text);
-    } catch (const InputError& error) {
-      throw InputError("parameter '{}': {}", name, error.what());
-    }
-  }
-
-  std::string get_file_content(std::string_view name) const override {
-    const Parameter* parameter = find_parameter(name);
-    const auto content = parameter != nullptr ? read_parameter_file(*parameter) : std::nullopt;
-    if (!content) throw InputError("parameter '{}' must be given, with a file name", name);
-    return std::string(*content);
-  }
-
-  void check_all_used() const {
-    for (const Parameter& parameter : parameters_) {
-      if (std::ranges::find(requested_names_, parameter.name) == requested_names_.end()) {
-        throw InputError("unknown parameter '{}'{}", parameter.name, suggest_name(parameter.name, requested_names_));
-      }
-    }
-  }
-
- private:
-  const Parameter* find_parameter(std::string_view name) const {
-    requested_names_.emplace_back(name);
-    const auto parameter = std::ranges::find(parameters_, name, &Parameter::name);
-    return parameter == parameters_.end() ? nullptr : &*parameter;
-  }
-
-  template <typename Type>
-  Type get_value(std::string_view name, Type default_value, std::string_view type_name) const {
-    const Parameter* parameter = find_parameter(name);
-    if (parameter == nullptr) return default_value;
-    if (!std::holds_alternative<Type>(parameter->value)) throw InputError("parameter '{}' must be {}", name, type_name);
-    return std::get<Type>(parameter->value);
-  }
-
-  const std::vector<Parameter>& parameters_;
-  mutable std::vector<std::string> requested_names_;
-};
 
 template <typename Function>
 Function* find_function(void* library, const Path& path, const char* name) {
@@ -132,8 +67,10 @@ PythonFactory* load_python_plugin() {
 }
 
 struct LoadOptions {
-  std::optional<int> trace_descriptor;
-  bool is_legacy = false;
+  std::string_view process_name;  // If it is empty, the private directory is temporary.
+  RuleVersions rules = kCurrentRules;
+  ConstructorReport* report = nullptr;
+  int trace_descriptor = -1;              // With `report`.
   std::string* package_change = nullptr;  // If it is null, the import of a changed package is an error.
 };
 
@@ -153,56 +90,95 @@ class ConstructorError : public Error {
   using Error::Error;
 };
 
-// The library or script of this process. A run's build is overlaid on the file system until the process exits.
+Path get_cache_directory(const Path& build_path) {
+  return build_path.parent_path().parent_path() / "unpacked" / build_path.filename();
+}
+
+// The library or script of this process. Unless it is the original file, the process runs in a private directory.
 class ProcessBuild {
  public:
   ProcessBuild(const StrategyConfig& config, const Path& builds_directory, const LoadOptions& options)
-      : is_run_build_(Path(config.build).is_relative()), builds_directory_(builds_directory) {
+      : is_run_build_(Path(config.build).is_relative()) {
+    const bool was_dispatching = is_dispatching_system_calls.exchange(false);  // These calls are Lomond's.
     try {
-      const bool records_data = options.package_change == nullptr && !config.installed_packages.empty();
-      open_build(std::filesystem::absolute(builds_directory / config.build), config.kind == StrategyKind::kPython,
-                 records_data, options.package_change);
+      open_build(std::filesystem::absolute(builds_directory / config.build), config, options);
     } catch (const std::exception& error) {
       if (!is_run_build_) throw;
       throw InfrastructureError("{}", error.what());
     }
+    is_dispatching_system_calls = was_dispatching;
   }
-  ProcessBuild(const ProcessBuild&) = delete;
-  ProcessBuild& operator=(const ProcessBuild&) = delete;
-  ~ProcessBuild() { set_path_hook(nullptr); }
 
   Strategy* create_strategy(const StrategyConfig& config, const Parameters& parameters, const LoadOptions& options) {
-    std::optional<LoadRecorder> recorder;
-    if (options.trace_descriptor && !overlay_) recorder.emplace(entry_path_, *options.trace_descriptor);
-    Strategy* strategy = nullptr;
-    if (create_python_strategy_ != nullptr) {
-      PythonScript script = describe_script();
-      strategy = construct_script(script, config, parameters, options);
-      if (recorder) {
-        recorder->record_import_roots(script.final_import_roots);
-        recorder->record_packages(list_installed_packages(script, config.installed_packages));
-      }
-    } else {
-      void* library = load_entry_library();
-      if (recorder) recorder->record_libraries();
-      auto* factory = find_function<Strategy*(const Parameters&)>(library, entry_path_, "lomond_create_strategy");
-      strategy = call_constructor([&] { return factory(parameters); });
-    }
-    if (overlay_ && !options.is_legacy) overlay_->finish_construction();
-    return strategy;
+    if (options.report != nullptr) observe_constructor(entry_path_, options.trace_descriptor);
+    // A library that the strategy never loads may be unloadable.
+    for (const Path& path : named_library_paths_) dlopen(path.c_str(), RTLD_LAZY | RTLD_LOCAL);
+    if (create_python_strategy_ != nullptr) return construct_script(config, parameters, options);
+    runs_exit_handlers_ = true;
+    void* library = load_entry_library();
+    auto* factory = find_function<Strategy*(const Parameters&)>(library, entry_path_, "lomond_create_strategy");
+    return call_constructor([&] { return factory(parameters); });
+  }
+
+  void check_file_use() const {
+    const bool was_dispatching = is_dispatching_system_calls.exchange(false);
+    if (const std::optional<std::string> message = directory_->find_use_of_omitted_file())
+      throw HaltError(HaltCause::kStrategyFailure, "{}", *message);
+    is_dispatching_system_calls = was_dispatching;
+  }
+
+  bool has_archive() const { return archive_file_.has_value(); }
+  bool runs_exit_handlers() const { return runs_exit_handlers_; }
+
+  void close_directory() try {
+    if (pid_ != getpid()) return;
+    if (temporary_directory_) std::filesystem::remove_all(temporary_directory_->get_path());
+    if (directory_ && !temporary_directory_) directory_->keep_only_outputs();
+  } catch (const std::exception& error) {
+    log_error("cannot clean the private directory: {}", error.what());
   }
 
  private:
-  void open_build(const Path& path, bool is_python, bool records_package_data, std::string* package_change) {
+  void open_build(const Path& path, const StrategyConfig& config, const LoadOptions& options) {
+    const bool is_python = config.kind == StrategyKind::kPython;
     if (is_python) create_python_strategy_ = load_python_plugin();
     if (is_run_build_) check_run_build(path);
-    const UnpackedBuild* build = is_build_archive(path) ? &archive_file_.emplace(path).get_build() : nullptr;
-    entry_path_ = build != nullptr ? build->get_archive().entry_path : get_entry_path(path, is_python);
-    if (is_run_build_ && records_package_data) package_data_.emplace(path.parent_path().parent_path());
-    if (build == nullptr && !is_run_build_) return;
-    overlay_.emplace(entry_path_, build, package_data_ ? &*package_data_ : nullptr);
-    if (package_change != nullptr) *package_change = overlay_->find_edited_file();
-    set_path_hook(&*overlay_);
+    entry_path_ = get_entry_path(path, is_python);
+    if (is_build_archive(path)) {
+      archive_ = decode_build_archive(archive_file_.emplace(path).get_content(), path);
+      convert_earlier_archive(archive_);
+    } else if (!is_run_build_ || options.rules.files == 1) {
+      return;
+    }
+    if (options.process_name.empty()) {
+      const Path& parent = temporary_directory_.emplace().get_path();
+      directory_.emplace(archive_, parent / config.name, parent / "+unpacked");
+    } else {
+      const Path parent = path.parent_path().parent_path() / "work" / options.process_name;
+      directory_.emplace(archive_, parent / config.name, get_cache_directory(path));
+    }
+    if (has_archive()) {
+      entry_path_ = is_python ? directory_->get_copy_path(archive_.entry_path)
+                              : directory_->make_loadable_path(archive_.entry_path, false);
+    }
+    for (const Path& library_path : archive_.library_paths) {
+      if (is_python || !directory_->is_needed_by(archive_.entry_path, library_path))
+        named_library_paths_.push_back(directory_->make_loadable_path(library_path, true));
+    }
+    if (options.rules.files > 1) enter_directory();
+  }
+
+  void enter_directory() const {
+    for (const char* name : {"PYTHONPATH", "LD_LIBRARY_PATH"}) {
+      const std::vector<Path> directories = read_search_path(name);
+      std::string text;
+      for (const Path& directory : directories) text += (text.empty() ? "" : ":") + directory.string();
+      if (!directories.empty()) setenv(name, text.c_str(), 1);
+    }
+    const Path directory = directory_->get_copy_path(
+        archive_.working_directory.empty() ? archive_.entry_path.parent_path() : archive_.working_directory);
+    std::filesystem::current_path(directory);
+    setenv("PWD", directory.c_str(), 1);
   }
 
   void* load_entry_library() const {
@@ -217,9 +193,9 @@ class ProcessBuild {
   // The launcher has loaded this build, so the cause is a property of this machine.
   [[noreturn]] void throw_load_error(std::string_view message) const {
     struct statvfs file_system{};
-    if (statvfs(builds_directory_.c_str(), &file_system) == 0 && (file_system.f_flag & ST_NOEXEC) != 0) {
+    if (statvfs(entry_path_.c_str(), &file_system) == 0 && (file_system.f_flag & ST_NOEXEC) != 0) {
       throw InfrastructureError("{} is on a file system that is mounted noexec; choose another directory: {}",
-                                builds_directory_.string(), message);
+                                entry_path_.parent_path().string(), message);
     }
     throw InfrastructureError("this machine cannot load the strategy: {}", message);
   }
@@ -231,15 +207,16 @@ class ProcessBuild {
       throw;
     } catch (const std::exception& error) {
       if (!is_run_build_) throw;
+      if (has_archive()) check_file_use();
       if (!load_error_.empty()) throw_load_error(load_error_);
       throw ConstructorError("{}", error.what());
     }
   }
 
-  Strategy* construct_script(PythonScript& script, const StrategyConfig& config, const Parameters& parameters,
-                             const LoadOptions& options) {
-    script.binds_callbacks_once = options.is_legacy;
-    script.expects_named_packages = options.trace_descriptor.has_value();
+  Strategy* construct_script(const StrategyConfig& config, const Parameters& parameters, const LoadOptions& options) {
+    PythonScript script = describe_script();
+    script.binds_callbacks_once = options.rules.matching < 3;
+    script.expects_named_packages = options.report != nullptr;
     for (const InstalledPackage& package : config.installed_packages) script.expected_packages.push_back(package.name);
     script.on_package_use = [this, options](const std::string& name) {
       report_package_change(package_changes_.use_package(name), options);
@@ -256,28 +233,44 @@ class ProcessBuild {
       throw;
     }
     check_packages();
+    runs_exit_handlers_ = options.report == nullptr;  // The interpreter of a check is not finalized.
+    if (options.report != nullptr)
+      *options.report = {script.final_import_roots, list_installed_packages(script, config.installed_packages)};
     return strategy;
   }
 
   PythonScript describe_script() const {
-    if (!archive_file_) return {entry_path_};
-    const BuildArchive& archive = archive_file_->get_build().get_archive();
-    PythonScript script{entry_path_, {archive.import_roots.begin(), archive.import_roots.end()}};
-    for (const auto& [path, content] : archive.files) script.archived_paths.push_back(path);
-    script.prefers_standard_library = archive_file_->is_version_1();
+    PythonScript script{entry_path_, {archive_.import_roots.begin(), archive_.import_roots.end()}};
+    if (has_archive()) script.snapshot_root = directory_->get_root();
+    for (const auto& [path, content] : archive_.files) script.archived_paths.push_back(path);
+    for (const auto& [path, target] : archive_.links) script.archived_paths.push_back(path);
+    script.prefers_standard_library = archive_.version == 1;
     return script;
   }
 
   bool is_run_build_;
-  Path builds_directory_;
+  pid_t pid_ = getpid();
+  bool runs_exit_handlers_ = false;
   std::string load_error_;
   PythonFactory* create_python_strategy_ = nullptr;
-  std::optional<ArchiveFile> archive_file_;
+  std::optional<MappedFile> archive_file_;
+  BuildArchive archive_;  // It is empty for a single file.
+  std::optional<TemporaryDirectory> temporary_directory_;
+  std::optional<PrivateDirectory> directory_;
   Path entry_path_;
-  std::optional<PackageDataRecorder> package_data_;
-  std::optional<BuildOverlay> overlay_;
+  std::vector<Path> named_library_paths_;
   PackageChanges package_changes_;
 };
+
+constinit ProcessBuild* process_build = nullptr;  // It is never destroyed, because the strategy's threads can use it.
+constinit bool is_finishing_process = false;
+
+// It runs after the exit handlers and static destructors of the strategy, and before most of Lomond's.
+void finish_process_exit() {
+  if (is_finishing_process) fcloseall();  // fflush(nullptr) would wait for a stream that another thread is reading.
+  if (process_build != nullptr) process_build->close_directory();
+  if (is_finishing_process) _exit(0);
+}
 
 std::unique_ptr<Strategy> create_strategy(const StrategyConfig& config, const Path& builds_directory,
                                           const LoadOptions& options) {
@@ -287,15 +280,19 @@ std::unique_ptr<Strategy> create_strategy(const StrategyConfig& config, const Pa
     if (config.kind == StrategyKind::kBundled) {
       strategy = create_bundled_strategy(config.build, parameters);
     } else {
-      static std::optional<ProcessBuild> build;
-      LOMOND_CHECK(!build, "build={} is the second of this process", config.build);
-      strategy.reset(build.emplace(config, builds_directory, options).create_strategy(config, parameters, options));
+      LOMOND_CHECK(process_build == nullptr, "build={} is the second of this process", config.build);
+      process_build = new ProcessBuild(config, builds_directory, options);
+      std::atexit(finish_process_exit);
+      if (process_build->has_archive()) set_file_use_check([] { process_build->check_file_use(); });
+      strategy.reset(process_build->create_strategy(config, parameters, options));
     }
     parameters.check_all_used();
     return strategy;
   } catch (const InfrastructureError&) {
     throw;
   } catch (const ConstructorError&) {
+    throw;
+  } catch (const HaltError&) {
     throw;
   } catch (const std::exception& error) {
     if (Path(config.build).is_relative() && dynamic_cast<const std::bad_alloc*>(&error) != nullptr) throw;
@@ -306,19 +303,40 @@ std::unique_ptr<Strategy> create_strategy(const StrategyConfig& config, const Pa
 }  // namespace
 
 std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path& builds_directory,
-                                        std::string_view rejection) {
+                                        std::string_view process_name, std::string_view rejection) {
   if (!rejection.empty()) throw InputError("{}", rejection);
-  return create_strategy(config, builds_directory, {});
+  return create_strategy(config, builds_directory, {.process_name = process_name});
 }
 
 std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, const Path& builds_directory,
-                                               bool is_legacy, std::string& package_change) {
-  return create_strategy(config, builds_directory, {.is_legacy = is_legacy, .package_change = &package_change});
+                                               const RuleVersions& rules, std::string& package_change) {
+  return create_strategy(config, builds_directory, {.rules = rules, .package_change = &package_change});
 }
 
-std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, int trace_descriptor) {
-  static std::string ignored_change;  // The trace shows it.
-  return create_strategy(config, {}, {.trace_descriptor = trace_descriptor, .package_change = &ignored_change});
+std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, int trace_descriptor,
+                                         ConstructorReport& report) {
+  static std::string ignored_change;  // The report shows it.
+  return create_strategy(config, {},
+                         {.report = &report, .trace_descriptor = trace_descriptor, .package_change = &ignored_change});
+}
+
+void exit_after_strategy() {
+  is_finishing_process = true;
+  if (process_build != nullptr && process_build->runs_exit_handlers()) std::exit(0);
+  finish_process_exit();
+  __builtin_unreachable();
+}
+
+void unpack_run_build(const Path& path) {
+  WaitMonitor disk_wait(WaitKind::kDisk, path.parent_path().string());
+  const ScopedWait wait(disk_wait);
+  try {
+    if (!is_build_archive(path)) return;
+    check_run_build(path);
+    unpack_build(decode_build_archive(MappedFile(path).get_content(), path), get_cache_directory(path));
+  } catch (const std::exception& error) {
+    log_error("cannot unpack a build: {}", error.what());
+  }
 }
 
 }  // namespace lomond

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "format/rule_versions.h"
 #include "io/file.h"
 #include "lomond/strategy.h"
 #include "runtime/stream/session_config.h"
@@ -10,21 +11,35 @@
 namespace lomond {
 
 // config.build names an archived build in builds_directory, unless it is absolute. A process can load only one library
-// or script. Throws InfrastructureError if an archived build is damaged or cannot be unpacked, and std::bad_alloc or
+// or script, and then runs in its private directory, work/PROCESS_NAME/STRATEGY beside builds_directory.
+//
+// Throws InfrastructureError if an archived build is damaged or this machine cannot load it, and std::bad_alloc or
 // Error if its constructor throws. Throws InputError for any other failure, such as an unknown parameter. If
 // `rejection` is not empty, it loads nothing and throws that. The import of a changed installed package ends the
 // process as an infrastructure error.
 std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path& builds_directory,
-                                        std::string_view rejection = {});
+                                        std::string_view process_name = {}, std::string_view rejection = {});
 
-// For the replay of a stored session, which can still match after an installed package has changed. Instead of
-// ending the process, an import then stores the message in package_change, which must outlive the strategy. It also
-// receives that of an edited database. `is_legacy`
-// selects the behaviour of the releases that looked up Python callbacks once and let a callback load any code.
+// For the replay of a stored session, whose private directory is temporary. It can still match after an installed
+// package has changed, so an import only stores the message in package_change, which must outlive the strategy.
 std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, const Path& builds_directory,
-                                               bool is_legacy, std::string& package_change);
+                                               const RuleVersions& rules, std::string& package_change);
 
-// Loads a strategy whose config.build is absolute, and writes the records of a LoadRecorder to trace_descriptor.
-std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, int trace_descriptor);
+// What only the interpreter knows of a constructor.
+struct ConstructorReport {
+  std::vector<std::string> import_roots;
+  std::vector<InstalledPackage> installed_packages;
+};
+
+// Loads a strategy whose config.build is absolute, under observe_constructor.
+std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, int trace_descriptor, ConstructorReport& report);
+
+// Runs the strategy's exit handlers and static destructors, flushes its files, deletes all but its outputs from the
+// private directory, and exits with status 0. It waits for no thread.
+[[noreturn]] void exit_after_strategy();
+
+// If `path` is a build archive, unpacks it, so that the processes which are about to load it do not all try to. It
+// leaves any error for them to report.
+void unpack_run_build(const Path& path);
 
 }  // namespace lomond

@@ -9,7 +9,7 @@
 #include "base/parallel.h"
 #include "base/units.h"
 #include "runtime/strategy/error_recording.h"
-#include "strategy_package/path_hook.h"
+#include "strategy_package/strategy_loader.h"
 
 namespace lomond {
 namespace {
@@ -42,10 +42,7 @@ void configure_strategy_process() {
 
 void exit_strategy_process(CallMonitor& monitor) {
   monitor.begin_call(make_call_id(CallKind::kDestructor, 0));  // A write to one of the strategy's files can block.
-  fcloseall();  // fflush(nullptr) would wait for the lock of a stream that another thread is reading.
-  end_all_file_changes();
-  monitor.end_call();
-  _exit(0);
+  exit_after_strategy();
 }
 
 StrategyProcess::StrategyProcess(EventLoop& loop, CallMonitor& monitor, StrategyLimits limits,
@@ -153,15 +150,11 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   record_usage(process_->read_usage());
   process_.reset();
   const int recorded_error = monitor_.has_infrastructure_error.exchange(0);
-  // That depends on the machine, so is_exception_or_crash must not match its reason.
-  const bool is_file_missing =
-      recorded_error == kMissingFileError && (is_error_status(wait_status) || is_termination_request(wait_status));
-  std::string reason =
-      is_file_missing ? "the build lacks a file" : "the worker ended with " + describe_wait_status(wait_status);
-  ProcessExit::Kind kind = is_termination_request(wait_status) && !is_file_missing ? kOutsideKill : kOwnExit;
+  std::string reason = "the worker ended with " + describe_wait_status(wait_status);
+  ProcessExit::Kind kind = is_termination_request(wait_status) ? kOutsideKill : kOwnExit;
   if (const std::string error = log_.flush_output(); !error.empty()) reason += ": " + error;
   // Only Lomond's code runs before the first call, which is the constructor's.
-  const bool is_lomond_error = (recorded_error != 0 && !is_file_missing) || monitor_.other_call_count == 0;
+  const bool is_lomond_error = recorded_error != 0 || monitor_.other_call_count == 0;
   if (is_lomond_error && is_error_status(wait_status)) kind = kInfrastructureError;
   const bool is_lomond_crash = monitor_.has_internal_error.exchange(0) != 0 || monitor_.other_call_count == 0;
   if (is_lomond_crash && kind == kOwnExit && WIFSIGNALED(wait_status)) {
@@ -169,6 +162,7 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
     reason += " after an internal error of Lomond";
   }
   if (monitor_.has_failed_allocation.exchange(0) != 0 && kind == kOwnExit) reason.insert(0, kFailedAllocationPrefix);
+  if (wait_status == 0 && get_call_kind(monitor_.current_call) == CallKind::kDestructor) monitor_.end_call();
   ProcessExit result{kind, monitor_.current_call, reason};
   if (monitor_.has_crashed_in_lomond.exchange(0) != 0 && kind == kOwnExit) {
     result.reason += " in Lomond's code, after a defect there or a stray write or invalid pointer of the strategy";

@@ -40,7 +40,7 @@ struct ProcessExit {
 
 // Prepares the calling process for a strategy's code.
 void configure_strategy_process();
-// Flushes the open files and exits with status 0, without waiting for a strategy's threads or running exit handlers.
+// Calls exit_after_strategy, under the limits of a call.
 [[noreturn]] void exit_strategy_process(CallMonitor& monitor);
 
 class StrategyProcess {

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "strategy_package/build_change.h"
-#include "strategy_package/build_copies.h"
 #include "strategy_package/installed_packages.h"
 
 namespace lomond {

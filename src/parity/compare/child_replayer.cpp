@@ -103,8 +103,7 @@ void serve_replay_request() {
                        : open_bundle(request.run_path);
   std::string package_change;
   const auto load_build = [&] {
-    return load_stored_strategy(request.strategy, request.builds_directory, has_legacy_loader(request.strategy_rules),
-                                package_change);
+    return load_stored_strategy(request.strategy, request.builds_directory, request.strategy_rules, package_change);
   };
   const auto write_result = [&](const CheckResult& result) {
     // Other code than the run's proves nothing by a difference.

@@ -26,8 +26,7 @@ std::unique_ptr<Strategy> load_build(const SessionScan& session, const Path& bui
     strategy.build = std::filesystem::absolute(build_path);
   }
   return load_stored_strategy(apply_defaults_of_rules(strategy, session.header->rules),
-                              session.run->get_location().builds_directory, has_legacy_loader(session.header->rules),
-                              package_change);
+                              session.run->get_location().builds_directory, session.header->rules, package_change);
 }
 
 // A strategy that reads uninitialized memory may reach an event or repeat a halt only in a process of its own path.

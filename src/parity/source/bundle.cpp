@@ -15,7 +15,7 @@
 #include "parity/source/session_coverage.h"
 #include "protocol/wire.h"
 #include "runtime/stream/session_reader.h"
-#include "strategy_package/archive_file.h"
+#include "strategy_package/build_archive.h"
 
 namespace lomond {
 namespace {

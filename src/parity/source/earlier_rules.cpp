@@ -107,8 +107,6 @@ StrategyConfig apply_defaults_of_rules(StrategyConfig strategy, const RuleVersio
 
 PathVariations get_path_variations(const RuleVersions& rules) { return {.sorts_blocks = rules.allocation > 1}; }
 
-bool has_legacy_loader(const RuleVersions& rules) { return rules.matching < 3; }
-
 bool has_fee_and_auction_columns(const RuleVersions& rules) { return rules.normalization > 1; }
 
 std::string get_second_simulation_path(std::string_view path) {

@@ -15,8 +15,6 @@ std::unique_ptr<SliceSource> convert_slices(std::unique_ptr<SliceSource> slices,
 // Adds the parameters that a bundled strategy had by default in the runs with these rules.
 StrategyConfig apply_defaults_of_rules(StrategyConfig strategy, const RuleVersions& rules);
 PathVariations get_path_variations(const RuleVersions& rules);
-// Returns the argument `is_legacy` of load_stored_strategy.
-bool has_legacy_loader(const RuleVersions& rules);
 // The export of an earlier release's run stays byte for byte what that release wrote.
 bool has_fee_and_auction_columns(const RuleVersions& rules);
 

@@ -7,7 +7,7 @@
 #include "parity/source/shared_feed.h"
 #include "parity/source/trading_reader.h"
 #include "parity/verify/session_audit.h"
-#include "strategy_package/archive_file.h"
+#include "strategy_package/build_archive.h"
 
 namespace lomond {
 namespace {

@@ -134,7 +134,7 @@ std::string run_strategies(const RunArchive& archive) {
   const SessionSetup setup{
       .header = {launch.config},
       .stream = get_session_stream("sim", strategy.name),
-      .create_strategy = [&] { return load_strategy(strategy, launch.builds_directory, launch.rejection); },
+      .create_strategy = [&] { return load_strategy(strategy, launch.builds_directory, "sim", launch.rejection); },
       .wait_for_commits = false};
   set_log_name(setup.stream);
   const HeapFill heap_fill(monitor, "sim");

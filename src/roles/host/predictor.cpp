@@ -193,7 +193,11 @@ void run_predictor_process() {
   PredictorStore store(*page);
   // Its commits cost nothing, and end a record at each slice.
   run_simulation({.header = {launch.config},
-                  .create_strategy = [&] { return load_strategy(strategy, launch.builds_directory); },
+                  .create_strategy =
+                      [&] {
+                        return load_strategy(strategy, launch.builds_directory,
+                                             fmt::format("{}-predictor", get_name(launch.path)));
+                      },
                   .wait_for_commits = true},
                  store, slices, monitor);
   _exit(0);

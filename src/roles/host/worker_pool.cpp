@@ -7,22 +7,13 @@
 #include "cluster/supervisor/staged_record_file.h"
 #include "cluster/supervisor/supervised_node.h"
 #include "roles/host/machine_relays.h"
-#include "strategy_package/archive_file.h"
-#include "strategy_package/package_data.h"
+#include "strategy_package/strategy_loader.h"
 
 namespace lomond {
 namespace {
 
 FileDescriptor reopen_read_only(int descriptor) {
   return open_file(fmt::format("/proc/self/fd/{}", descriptor), O_RDONLY);
-}
-
-// The launcher checks only its own machine.
-void check_package_data(const Path& run_directory) {
-  WaitMonitor disk_wait(WaitKind::kDisk, run_directory.string());
-  const ScopedWait wait(disk_wait);
-  if (const std::string change = describe_changed_package_data(run_directory); !change.empty())
-    throw Error("{}", change);
 }
 
 // A session with a late start_time skips to its first slice at once, and waits there until the window reaches it.
@@ -60,7 +51,6 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
     ++worker_counts[&get_template(worker)];
   }
   std::ranges::for_each(builds, unpack_run_build);
-  check_package_data(context.get_launch().directory);
   for (const auto& [process_template, count] : worker_counts) process_template->reserve_children(count);
   for (Worker& worker : workers_) {
     worker.set_mode(context.get_launch().session_modes.at(worker.get_launch().session_index));

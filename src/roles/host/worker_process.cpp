@@ -62,7 +62,10 @@ class Worker {
     SessionSetup setup{
         .header = {config, path_ == SessionPath::kReplay},
         .stream = stream_,
-        .create_strategy = [&] { return load_strategy(config.strategy, launch_.builds_directory, launch_.rejection); },
+        .create_strategy =
+            [&] {
+              return load_strategy(config.strategy, launch_.builds_directory, get_name(path_), launch_.rejection);
+            },
         .wait_for_commits = launch_.has_dependent_steps(),
         // A replay always starts at on_start, so that it checks the checkpoints of the other paths.
         .checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0,

@@ -4,7 +4,7 @@
 #include "base/parallel.h"
 #include "run_store/open_run.h"
 #include "runtime/stream/session_reader.h"
-#include "strategy_package/build_copies.h"
+#include "strategy_package/build_change.h"
 
 namespace lomond {
 namespace {

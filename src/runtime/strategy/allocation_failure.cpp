@@ -13,7 +13,6 @@ namespace lomond {
 namespace {
 
 constinit std::atomic<std::atomic<int>*> allocation_failure_flag = nullptr;
-constinit std::atomic<void (*)(int)> file_mapping_observer = nullptr;
 
 // Allocators probe for reserved huge pages, which most machines lack, and then use ordinary ones.
 [[maybe_unused]] void* check_mapping(void* address, int flags) {
@@ -24,8 +23,6 @@ constinit std::atomic<void (*)(int)> file_mapping_observer = nullptr;
 }  // namespace
 
 void set_allocation_failure_flag(std::atomic<int>* flag) { allocation_failure_flag = flag; }
-
-void set_file_mapping_observer(void (*observer)(int descriptor)) { file_mapping_observer = observer; }
 
 void record_allocation_failure() {
   if (std::atomic<int>* flag = allocation_failure_flag) *flag = 1;
@@ -42,8 +39,6 @@ void* calloc(std::size_t count, std::size_t size) noexcept {
 }
 
 void* mmap(void* address, std::size_t size, int protection, int flags, int descriptor, off_t offset) noexcept {
-  const auto observer = lomond::file_mapping_observer.load();
-  if (observer != nullptr && (protection & PROT_WRITE) != 0 && (flags & MAP_SHARED) != 0) observer(descriptor);
   return lomond::check_mapping(LOMOND_NEXT_DEFINITION(mmap)(address, size, protection, flags, descriptor, offset),
                                flags);
 }

@@ -9,9 +9,6 @@ namespace lomond {
 // From now on, a failed allocation of memory or of a thread sets *flag, on any thread. `flag` may be null.
 void set_allocation_failure_flag(std::atomic<int>* flag);
 
-// From now on, the wrapper of mmap calls `observer` before it maps a file for writing.
-void set_file_mapping_observer(void (*observer)(int descriptor));
-
 [[gnu::cold]] void record_allocation_failure();
 
 // Returns `block`, which is the result of allocating `size` bytes.

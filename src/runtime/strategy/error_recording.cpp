@@ -94,19 +94,10 @@ void record_infrastructure_error(const std::exception& error) {
     monitor->has_infrastructure_error = 1;
 }
 
-void record_missing_file() {
-  CallMonitor* monitor = recording_monitor;
-  const bool is_child = getppid() == recording_pid;
-  if (monitor == nullptr || (getpid() != recording_pid && !is_child)) return;
-  monitor->has_infrastructure_error = kMissingFileError;
-  if (is_child) kill(recording_pid, SIGKILL);
-}
-
 bool has_closed_descriptor(pid_t pid, const CallMonitor& monitor) {
   if (monitor.has_lost_descriptor != 0) return true;
   const int descriptor = monitor.sentinel_descriptor;
   if (descriptor < 0) return false;
-  // The program wraps stat for the files of builds.
   struct statx status{};
   if (statx(AT_FDCWD, fmt::format("/proc/{}/fd/{}", pid, descriptor).c_str(), 0, STATX_INO, &status) != 0)
     return errno == ENOENT;

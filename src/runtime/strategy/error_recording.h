@@ -20,12 +20,6 @@ void run_with_error_recording(CallMonitor& monitor, const std::function<void()>&
 // strategy has closed or leaked descriptors. The process must then exit with status 2 or 3.
 void record_infrastructure_error(const std::exception& error);
 
-// The value of has_infrastructure_error for an error that halts only the strategy, and is no crash of it.
-inline constexpr int kMissingFileError = 2;
-// Precedes an exit with status 3 for a file that the strategy needs and its build lacks. In a strategy's child, it also
-// kills the strategy, which would otherwise see an ordinary failure of that child.
-void record_missing_file();
-
 // Passes a failed check to the parent, if run_with_error_recording is active. Its memory is read-only at all other
 // times, so that no stray write erases it.
 void record_failed_check(const CallMonitor::CheckRecord& check);

@@ -25,11 +25,14 @@ std::string truncate_exception_text(std::string_view text) {
                      text.substr(tail_offset));
 }
 
+void (*file_use_check)() = nullptr;
+
 // Converts the current exception, which ended the monitor's current call. Rethrows an InfrastructureError.
 HaltError convert_call_failure(CallMonitor& monitor, const std::string& call) {
   exit_if_clock_was_shifted();
   const std::string_view prefix = monitor.has_failed_allocation != 0 ? kFailedAllocationPrefix : "";
   try {
+    if (file_use_check != nullptr) file_use_check();
     throw;
   } catch (const InfrastructureError&) {
     monitor.end_call();
@@ -84,6 +87,8 @@ std::unique_ptr<Strategy> construct_strategy(const std::function<std::unique_ptr
   }
 }
 
+void set_file_use_check(void (*check)()) { file_use_check = check; }
+
 void destroy_strategy(std::unique_ptr<Strategy> strategy, std::uint64_t input_count, CallMonitor& monitor) {
   monitor.begin_call(make_call_id(CallKind::kDestructor, input_count));
   strategy.reset();
@@ -114,6 +119,7 @@ void StrategyRunner::call_strategy(CallKind kind, const std::function<void()>& c
   monitor_.begin_call(call_id);
   try {
     call();
+    if (file_use_check != nullptr && (kind == CallKind::kStart || kind == CallKind::kStop)) file_use_check();
     context_.check_output_rate();
   } catch (...) {
     throw convert_call_failure(monitor_, describe_call(call_id));

@@ -12,6 +12,9 @@
 
 namespace lomond {
 
+// `check` runs after on_start, on_stop and each exception of the strategy, and may throw HaltError.
+void set_file_use_check(void (*check)());
+
 // Returns create_strategy(), which `monitor` shows as a call. Throws HaltError if it throws.
 std::unique_ptr<Strategy> construct_strategy(const std::function<std::unique_ptr<Strategy>()>& create_strategy,
                                              CallMonitor& monitor);

@@ -173,7 +173,7 @@ def test_retention_keeps_a_users_files_in_the_subdirectories_of_a_run(tmp_path):
     (tmp_path / "idle.py").write_text("import lomond, settings\nclass Idle(lomond.Strategy):\n"
                                       "    def on_start(self, context): open(__file__ + '.log', 'a').close()\n")
     run = run_spec(tmp_path, generate_tape(tmp_path / "day.itch", 1000, 1), '[[strategy]]\npython = "idle.py"\n')
-    assert (run / "unpacked/written-paths").exists()
+    assert (run / "work/live/idle/idle.py.log").exists()
     expected_files = {run / name for name in ("logs/notes.txt", "logs/mine.log", "builds/idle.py", "unpacked/a/b",
                                               "journal/notes.txt", "journal/journal-0/segments.copy")}
     for path in expected_files:

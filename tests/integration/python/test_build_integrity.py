@@ -1,10 +1,11 @@
 """A strategy runs only the code that its run has recorded, and other code is never blamed on it."""
 
+import os
 import shutil
 import zipfile
 
 import pytest
-from harness import read_summary, read_verdicts, run_program, run_spec, write_spec
+from harness import read_verdicts, run_program, run_spec, write_spec
 from test_python_modules import list_builds, make_entries, make_script, read_signals, write_files, write_strategy
 
 SPEC = make_entries("a")
@@ -12,8 +13,8 @@ DATA_READER = make_script("import pathlib\nPATHS = pathlib.Path(__file__).parent
                           "X = sum(int(path.read_text()) for path in PATHS)", "X")
 
 
-def run_backtest(directory, tape, name="run", text=SPEC):
-    return run_spec(directory, tape, text, name=name, command="backtest")
+def run_backtest(directory, tape, name="run", text=SPEC, **options):
+    return run_spec(directory, tape, text, name=name, command="backtest", **options)
 
 
 def run_replay(output_directory, expected_status=0):
@@ -183,31 +184,29 @@ def test_changed_package_data_refuses_the_command(tmp_path, small_tape, monkeypa
     run_backtest(tmp_path, small_tape)
 
 
-def test_package_may_update_its_own_data(tmp_path, small_tape, monkeypatch):
+def test_diff_with_another_program_does_not_assert_a_changed_package(tmp_path, small_tape, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
-    script = make_script("import desk\nLOT = desk.PATH.read_text()", "desk.PATH.write_text('200')")
-    write_files(tmp_path, {"a/subject.py": script})
-    write_data_package(tmp_path, "100", "old")
-    for _ in range(2):
-        run = run_backtest(tmp_path, small_tape)
-    run_program("runs", tmp_path, "--delete-older-than", 0)
-    assert not run.exists()
+    write_files(tmp_path, {"a/subject.py": make_script("import desk", "desk.X")})
+    runs = []
+    for size, planted_bug in enumerate((None, "wrong_fill_price")):  # It only selects the other program.
+        write_files(tmp_path, {"site-packages/desk.py": f"X = {size}"})
+        runs.append(run_backtest(tmp_path, small_tape, f"run{size}", planted_bug=planted_bug))
+    output = run_program("diff", f"{runs[0]}:sim", f"{runs[1]}:sim", "--json", expected_status=None).stdout
+    assert b"possibly installed package 'desk'" in output
 
 
-def test_host_that_restarts_with_changed_package_data_seals_nothing(tmp_path, small_tape, monkeypatch):
-    """Another program edits the file, so the launcher's check has passed and the write is not the strategy's."""
+def test_restored_package_with_generated_code_allows_the_command(tmp_path, small_tape, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
-    write_data_package(tmp_path, "100", "old")
-    write_files(tmp_path, {"a/subject.py": make_script("""import desk, os, signal, time
-def get_size():
-    lot = int(desk.PATH.read_text())
-    if lot == 100 and open('/proc/self/comm').read() == 'lomond-live\\n':
-        os.system(f'echo 200 > {desk.PATH}')
-        os.kill(os.getppid(), signal.SIGKILL)
-        time.sleep(60)
-    return 1""", "get_size()")})
-    run = run_spec(tmp_path, small_tape, SPEC, expected_status=3)
-    assert "desk/lot.txt has changed" in read_summary(run)["run"]["stop_reason"]
+    package = tmp_path / "site-packages/grammar"
+    write_files(package, {"__init__.py": "", "rules.py": "X = 1"})
+    write_files(tmp_path, {"a/subject.py": make_script("import grammar", "1")})
+    run_backtest(tmp_path, small_tape)
+    write_files(package, {"table.py": "", "later_table.py": ""})
+    for time, name in enumerate(["__init__.py", "table.py", "rules.py", "later_table.py"]):
+        os.utime(package / name, (time, time))
+    run_backtest(tmp_path, small_tape)
+    (package / "rules.py").write_text("X = 2")
+    run_backtest(tmp_path, small_tape, expected_status=2)
 
 
 # The first `count` constructions run `failure` before they read their data.
@@ -236,7 +235,7 @@ def test_interrupted_constructor_check_is_repeated(tmp_path, small_tape, count, 
 
 @pytest.mark.parametrize("count, failure, expected_status", [(2, "os.abort()", 0), (1, "raise ConnectionError()", 3)])
 def test_failed_first_check_does_not_refuse_the_command(tmp_path, small_tape, count, failure, expected_status):
-    text = write_failing_reader(tmp_path, count, failure)
+    text = write_failing_reader(tmp_path, count, failure).replace('.py"\n', '.py"\nfiles = ["project/a/lot.txt"]\n')
     for _ in range(2):
         run_spec(tmp_path, small_tape, text, command="backtest", expected_status=expected_status)
     with open(tmp_path / "project/a/subject.py", "a") as script:

@@ -13,23 +13,15 @@ def run_backtest(directory, tape, **options):
     return run_spec(directory, tape, make_entries("a"), command="backtest", **options)
 
 
-def test_exit_with_an_error_message_halts_only_its_strategy(tmp_path, small_tape, monkeypatch):
-    monkeypatch.setenv("MODEL_DIRECTORY", f"{tmp_path}/models")
-    write_files(tmp_path, {"models/sizing.py": ""})
+def test_exit_with_an_error_message_halts_only_its_strategy(tmp_path, small_tape):
     text = write_strategies(tmp_path, {"exiting": """
         def on_start(self, context):
             import ctypes
             ctypes.CDLL(None).errx(2, b"invalid model")
-        """, "importing": """
-        def on_start(self, context):
-            import sys
-            sys.path.append(os.environ["MODEL_DIRECTORY"])
-            import sizing
         """}) + '[[strategy]]\nname = "correct"\ntype = "twap"\n'
     run = run_spec(tmp_path, small_tape, text, expected_status=3)
-    for strategy, reason in zip(read_summary(run)["strategies"], ("invalid model", "is not in the strategy's build")):
-        for path in ("sim", "live"):
-            assert reason in strategy[path]["halt"]["reason"]
+    for path in ("sim", "live"):
+        assert "invalid model" in read_summary(run)["strategies"][0][path]["halt"]["reason"]
     assert read_verdicts(run)["correct"] == ("identical", "identical")
 
 
@@ -38,12 +30,6 @@ def test_directory_that_the_strategy_removed_is_not_missing(tmp_path, small_tape
     write_files(tmp_path, {"a/subject.py": script})
     (tmp_path / "a/cache").mkdir()
     assert read_signals(run_backtest(tmp_path, small_tape)) == {"a": 0}
-
-
-def test_child_process_reads_real_files_after_fchdir(tmp_path, small_tape):
-    expression = "os.fchdir(os.open(DIRECTORY, os.O_DIRECTORY)) or len(subprocess.check_output(['cat', 'weights.csv']))"
-    write_files(tmp_path / "a", {"subject.py": make_script(HEADER, expression), "weights.csv": "1,2,3\n"})
-    assert read_signals(run_backtest(tmp_path, small_tape)) == {"a": 6}
 
 
 def test_package_hash_covers_only_distributed_files(tmp_path, small_tape, monkeypatch):

@@ -118,25 +118,6 @@ def test_parameter_file_adds_the_modules_that_a_callback_unpickles(tmp_path, tap
     assert read_signals(run_spec(tmp_path, tape, text, command="backtest")) == {"a": 7}
 
 
-def test_data_file_that_only_a_callback_reads_is_never_silently_absent(tmp_path, tape):
-    script = make_script("import pathlib\nPATH = pathlib.Path(__file__).parent.parent / 'data/size.txt'",
-                         "int(PATH.read_text()) if PATH.exists() else 1")
-    script += "    def on_stop(self, context): pathlib.Path(__file__).with_name('output.txt').write_text('done')\n"
-    write_files(tmp_path, {"a/subject.py": script, "data/size.txt": "7"})
-    output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest")
-    assert read_signals(output_directory) == {"a": 7} and (tmp_path / "a/output.txt").read_text() == "done"
-    shutil.rmtree(tmp_path / "data")
-    result = run_program("replay", f"{output_directory}:sim", "--strategy", "a", expected_status=3)
-    assert f"{tmp_path}/data existed when the run started" in result.stderr
-
-
-def test_code_that_the_build_lacks_halts_the_strategy(tmp_path, tape):
-    script = make_script("import runpy", f"runpy.run_path('{tmp_path}/' + 'late.py')['X']")
-    write_files(tmp_path, {"a/subject.py": script, "late.py": "X = 7"})
-    output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest", expected_status=3)
-    assert "late.py is not in the strategy" in (output_directory / "summary.json").read_text()
-
-
 def test_archive_of_version_1_keeps_the_precedence_of_the_standard_library(tmp_path, tape):
     write_strategy(tmp_path / "a", 7)
     output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest")
@@ -168,7 +149,7 @@ def test_traceback_shows_the_archived_source_of_a_module(tmp_path, tape):
     assert "sizing.py" in summary and "return 100 // 0" in summary and "sizing.get_size()" in summary
 
 
-@pytest.mark.parametrize("old, new, expected", [("version 5", "version 9", "version 1"), ("SIZE = 1", "", "damaged")])
+@pytest.mark.parametrize("old, new, expected", [("version 6", "version 9", "version 1"), ("SIZE = 1", "", "damaged")])
 def test_invalid_archived_build_is_refused(tmp_path, tape, old, new, expected):
     write_strategy(tmp_path / "a", 1)
     output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest")

@@ -147,7 +147,8 @@ def test_recursive_listing_finds_each_file_once(tmp_path, small_tape, expression
     write_files(tmp_path / "a", {"subject.py": make_script(imports, expression), "first.csv": "3",
                                  "models/deep/second.csv": "4", "runs/notes.txt": ""})
     (tmp_path / "a/link").symlink_to("models")
-    run = run_spec(tmp_path / "a/runs", small_tape, SPEC.replace("a/", "../"), command="backtest")
+    run = run_spec(tmp_path / "a/runs", small_tape, SPEC.replace("a/", "../") + 'files = ["../models"]',
+                   command="backtest")
     assert read_signals(run) == {"a": 7}
 
 

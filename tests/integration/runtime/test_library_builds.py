@@ -92,8 +92,7 @@ class Subject(lomond.Strategy):
     check_changed_size(tmp_path, tape, 'python = "source/subject.py"')
 
 
-def test_library_reaches_what_its_build_omits(tmp_path, tape, strategy_object):
-    """The dynamic linker and other programs bypass the overlay."""
+def test_library_reaches_an_installed_library_and_a_declared_file(tmp_path, tape, strategy_object):
     source = """int get_base(); int get_size() {
       Dl_info library; dladdr(get_size, &library);
       char command[4096]; sprintf(command, "cat %s/size.txt", dirname(strdup(library.dli_fname)));
@@ -105,5 +104,24 @@ def test_library_reaches_what_its_build_omits(tmp_path, tape, strategy_object):
     compile_library(installed_directory / "libbase.so", "int get_base() { return 3; }")
     compile_library(tmp_path / "source/libsubject.so", source, strategy_object, f"-L{installed_directory}", "-lbase",
                     "-lstdc++", "-Wl,-rpath,$ORIGIN/site-packages")
-    run = run_spec(tmp_path, tape, '[[strategy]]\nlibrary = "source/libsubject.so"\n', command="backtest")
+    text = '[[strategy]]\nlibrary = "source/libsubject.so"\nfiles = ["source/*.txt"]\nparameters.is_lazy = true'
+    run = run_spec(tmp_path, tape, text, command="backtest")
+    assert [row["value"] for row in export_rows(run, "sim", "outputs")] == [7]
+
+
+def test_exit_handlers_and_static_destructors_run(tmp_path, tape, strategy_object):
+    source = """int __cxa_atexit(void (*)(void*), void*, void*);
+    static void write_row(void* name) { fputs("row", fopen(name, "w")); }
+    int get_size() { return __cxa_atexit(write_row, "static.csv", 0); }"""
+    compile_library(tmp_path / "libsubject.so", source, strategy_object, "-lstdc++")
+    run = run_spec(tmp_path, tape, '[[strategy]]\nname = "a"\nlibrary = "libsubject.so"', cwd=tmp_path)
+    assert [path.read_text() for path in run.glob("work/*/a/static.csv")] == ["row"] * 3
+
+
+def test_directories_may_have_any_characters(tmp_path, tape, strategy_object):
+    directory = tmp_path / "a b:$c é"
+    directory.mkdir()
+    compile_library(directory / "libsizing.so", "int get_size() { return 7; }")
+    compile_library(directory / "libsubject.so", "", strategy_object, "-lsizing", "-lstdc++", "-Wl,-rpath,$ORIGIN")
+    run = run_spec(directory, tape, '[[strategy]]\nlibrary = "libsubject.so"', command="backtest")
     assert [row["value"] for row in export_rows(run, "sim", "outputs")] == [7]

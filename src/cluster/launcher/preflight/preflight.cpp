@@ -16,7 +16,6 @@
 #include "spec/strategy_rejection.h"
 #include "spec/strategy_spec.h"
 #include "strategy_package/build_collector.h"
-#include "strategy_package/package_data.h"
 #include "strategy_package/strategy_loader.h"
 
 namespace lomond {
@@ -25,6 +24,7 @@ namespace {
 constexpr int kCheckMonitorDescriptor = kFirstInheritedDescriptor;
 constexpr int kCheckErrorDescriptor = kFirstInheritedDescriptor + 1;
 constexpr int kCheckTraceDescriptor = kFirstInheritedDescriptor + 2;
+constexpr int kCheckReportDescriptor = kFirstInheritedDescriptor + 3;
 
 // Bounds the memory and descriptors of constructors that wait.
 constexpr std::size_t kMaxWaitingCheckCount = 64;
@@ -46,7 +46,6 @@ struct ConstructorResult {
   // Why the constructor neither returned nor threw. A crash or a hang is no error here: the run reports it with its
   // call.
   std::optional<ProcessExit> interruption;
-  std::vector<std::string> created_paths;
 };
 
 bool is_constructor_interrupted(const ProcessExit& process_exit) {
@@ -59,6 +58,30 @@ void set_installed_packages(StrategySpec& strategy, const std::vector<InstalledP
   strategy.sim.strategy.installed_packages = strategy.live.strategy.installed_packages = packages;
 }
 
+// Of an earlier construction, it keeps the writes, and the hashes of the files that only it has read.
+void update_trace(StrategySpec& strategy, LoadTrace trace, const std::vector<std::string>& import_roots) {
+  using enum TraceKind;
+  for (const Path& path : list_trace_paths(strategy.loaded_paths, kRead)) {
+    if (!has_trace_entry(trace, kRead, path)) trace.push_back(make_fingerprint_entry(path));
+  }
+  // Callbacks may read a file that the constructor creates only if it is missing.
+  for (const Path& path : list_trace_paths(strategy.loaded_paths, kChanged)) {
+    if (has_regular_file(path) && has_trace_entry(trace, kExamined, path) && !has_trace_entry(trace, kChanged, path))
+      trace.push_back(make_trace_entry(kRead, path));
+  }
+  for (const TraceKind kind : {kDeclared, kChanged}) {
+    for (const Path& path : list_trace_paths(strategy.loaded_paths, kind))
+      trace.push_back(make_trace_entry(kind, path));
+  }
+  for (const std::string& root : import_roots) trace.push_back(make_trace_entry(kImportRoot, normalize_path(root)));
+  for (const Parameter& parameter : strategy.sim.strategy.parameters) {
+    const auto* text = std::get_if<std::string>(&parameter.value);
+    if (text != nullptr && !read_parameter_file(parameter)) trace.push_back(make_trace_entry(kParameter, *text));
+  }
+  remove_duplicates(trace);
+  strategy.loaded_paths = std::move(trace);
+}
+
 // Runs one constructor in a child process.
 class ConstructorCheck {
  public:
@@ -69,18 +92,20 @@ class ConstructorCheck {
     const Path entry_path = get_entry_path(strategy.build_path, request.config.kind == StrategyKind::kPython);
     const ChildOptions options{{"internal-check", request.config.name},
                                encode_value(request),
-                               {monitor_.get_descriptor(), error_file_.get(), trace_file_.get()}};
+                               {monitor_.get_descriptor(), error_file_.get(), trace_file_.get(), report_file_.get()}};
     process_.start_process(options, [this, &strategy, &result, entry_path](const ProcessExit& process_exit) {
       result = {read_from_start(error_file_)};
       strategy.is_trace_partial = is_constructor_interrupted(process_exit);
-      ConstructorTrace trace = decode_constructor_trace(read_from_start(trace_file_), entry_path);
-      strategy.loaded_paths = std::move(trace.loaded_paths);
+      const std::string report_bytes = read_from_start(report_file_);
+      const auto report = strategy.is_trace_partial || report_bytes.empty()
+                              ? ConstructorReport()
+                              : decode_value<ConstructorReport>(to_bytes(report_bytes));
+      update_trace(strategy, decode_load_trace(read_from_start(trace_file_), entry_path), report.import_roots);
       if (strategy.is_trace_partial) {
         result.interruption = process_exit;
       } else {
-        set_installed_packages(strategy, trace.installed_packages);
+        set_installed_packages(strategy, report.installed_packages);
       }
-      result.created_paths = std::move(trace.created_paths);
     });
   }
 
@@ -89,6 +114,7 @@ class ConstructorCheck {
  private:
   FileDescriptor error_file_ = create_memory_file(0);
   FileDescriptor trace_file_ = create_memory_file(0);
+  FileDescriptor report_file_ = create_memory_file(0);
   SharedPage<CallMonitor> monitor_;
   StrategyProcess process_;
 };
@@ -144,26 +170,31 @@ void run_constructors_to_end(RunSpec& spec, std::vector<std::size_t> indices, st
   }
 }
 
-// A constructor may read the cache that it has just written when it runs again, as it does for a resume.
-bool can_build_grow(StrategySpec strategy, const ConstructorResult& result) {
-  if (result.created_paths.empty() || !result.error.empty() || result.interruption) return false;
-  try {
-    const std::string name = collect_strategy_build(strategy).name;
-    std::ranges::copy(result.created_paths, std::back_inserter(strategy.loaded_paths));
-    return collect_strategy_build(strategy).name != name;
-  } catch (const InputError&) {
-    return false;  // name_build reports it.
-  }
+// A session finds what the constructor has written, such as a cache, and may then read other files than it did.
+bool can_see_own_writes(const StrategySpec& strategy, const ConstructorResult& result) {
+  if (!result.error.empty() || result.interruption) return false;
+  return std::ranges::any_of(list_trace_paths(strategy.loaded_paths, TraceKind::kChanged), [&](const Path& path) {
+    return has_regular_file(path) && (has_trace_entry(strategy.loaded_paths, TraceKind::kRead, path) ||
+                                      has_trace_entry(strategy.loaded_paths, TraceKind::kExamined, path));
+  });
 }
 
 // `names` has the earlier results by their sources, because the strategies of a sweep mostly share one build.
 void name_build(StrategySpec& strategy, std::map<Bytes, std::string>& names) {
   std::vector<Parameter> files = strategy.sim.strategy.parameters;
   std::erase_if(files, [](const Parameter& parameter) { return !read_parameter_file(parameter); });
-  LoadTrace trace = strategy.loaded_paths;
-  std::erase_if(trace, is_write_entry);
-  std::string& name = names[encode_value(strategy.build_path, strategy.sim.strategy.kind, trace, files)];
-  if (name.empty()) name = collect_strategy_build(strategy).name;
+  std::string& name =
+      names[encode_value(strategy.build_path, strategy.sim.strategy.kind, strategy.loaded_paths, files)];
+  if (name.empty()) {
+    const CollectedBuild build = collect_build(get_build_sources(strategy));
+    name = build.name;
+    for (const Path& directory : build.incomplete_directories) {
+      print_diagnostic(
+          "warning: {0} has too many entries to give '{1}' their names. If its callbacks look for files there, add "
+          "files = [{0:?}] to its [[strategy]] entry\n",
+          directory.string(), strategy.sim.strategy.name);
+    }
+  }
   strategy.sim.strategy.build = strategy.live.strategy.build = name;
 }
 
@@ -198,9 +229,9 @@ std::string complete_strategy(StrategySpec& strategy, const ConstructorResult& r
 
 }  // namespace
 
-void check_strategies(RunSpec& spec, const Path& output_directory, const Path& cluster_file) {
+void check_strategies(RunSpec& spec, const Path& output_directory) {
   raise_descriptor_limit();
-  StoredBuilds stored_builds(output_directory, cluster_file);
+  StoredBuilds stored_builds(output_directory);
   stored_builds.check_unarchived_files();
   // Each check then recognizes the packages with which the run started; see list_installed_packages.
   for (StrategySpec& strategy : spec.strategies) {
@@ -211,12 +242,9 @@ void check_strategies(RunSpec& spec, const Path& output_directory, const Path& c
   std::vector<std::size_t> indices(results.size());
   std::iota(indices.begin(), indices.end(), 0);
   run_constructors_to_end(spec, indices, results);
-  stored_builds.record_constructor_writes(spec);
-  std::erase_if(indices, [&](std::size_t index) { return !can_build_grow(spec.strategies[index], results[index]); });
+  std::erase_if(indices,
+                [&](std::size_t index) { return !can_see_own_writes(spec.strategies[index], results[index]); });
   run_constructors_to_end(spec, indices, results);
-  if (!indices.empty()) stored_builds.record_constructor_writes(spec);
-  if (const std::string change = describe_changed_package_data(output_directory); !change.empty())
-    throw InputError("{}", change);
   std::map<Bytes, std::string> build_names;
   StrategyErrors errors;
   bool has_valid_strategy = false;
@@ -244,7 +272,10 @@ void run_strategy_check_process() {
   CallMonitor& monitor = *page;
   std::unique_ptr<Strategy> strategy;
   try {
-    strategy = construct_strategy([&] { return trace_strategy(request.config, kCheckTraceDescriptor); }, monitor);
+    ConstructorReport report;
+    strategy =
+        construct_strategy([&] { return trace_strategy(request.config, kCheckTraceDescriptor, report); }, monitor);
+    write_all(kCheckReportDescriptor, encode_value(report));
   } catch (const HaltError& error) {
     write_all(kCheckErrorDescriptor, to_bytes(std::string_view(error.what())));
   }

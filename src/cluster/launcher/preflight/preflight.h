@@ -7,8 +7,8 @@ namespace lomond {
 
 // Constructs the strategies in parallel, and completes each build with the files that its constructor loads. Rejects a
 // strategy whose build does not load or whose constructor throws; see reject_strategies. output_directory may hold a
-// run to resume, and cluster_file may be empty.
-void check_strategies(RunSpec& spec, const Path& output_directory, const Path& cluster_file);
+// run to resume.
+void check_strategies(RunSpec& spec, const Path& output_directory);
 
 // A child process of check_strategies: constructs the strategy on its standard input.
 void run_strategy_check_process();

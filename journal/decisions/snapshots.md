@@ -1,0 +1,60 @@
+# Running a strategy from a real snapshot
+
+[strategy-builds](strategy-builds.md) imitated a strategy's directory by wrapping 42 functions of the C library. The list was never complete: a fortified `open`, `realpath`, `glob`, the dynamic
+linker and every child process bypassed it. Sessions also wrote to the original directory, so a resume had to tell their writes from edits. That took five files, and caused four known issues.
+
+## Observing the constructor
+
+| Option | Outcome |
+|---|---|
+| `ptrace` | Rejected. A process has one tracer, so it fails under `gdb` and `strace` |
+| fanotify, a mount namespace, FUSE | Rejected. They need a privilege or user namespaces |
+| inotify | Rejected. It does not report `stat`, or which process acted |
+| **seccomp user notification** | Chosen. It needs only `no_new_privs`, and threads and children inherit it |
+
+The listener is a thread of the constructor's own process. In the launcher it would serialize all constructors, and Yama lets a forked sibling read no grandchild's memory.
+The observed thread can hold the dynamic linker's lock, so the listener does not allocate. It records a file's modification time before the call, which shows what the constructor has changed.
+
+The kernel cannot tell Python's listing of a `sys.path` entry from a `glob`. Names are therefore outside the hash, as before: a new output directory would otherwise refuse every resume.
+
+## The private directory
+
+Each process gets a real tree, with every file at its original absolute path below the tree's root. A root at the files' common ancestor would break `parents[2] / "project"`, which the kernel
+sees only resolved. At the end, the process deletes what it has not changed and drops the empty ancestors, so `trades.csv` is in `work/live/NAME/`.
+
+| Files | Method | Reason |
+|---|---|---|
+| Up to 1 MiB, or opened for writing by the constructor | Copied | A write through a hard link would reach every process |
+| Libraries and other large files | Read-only hard links | 900 copies of 64 MiB are 56 GiB, and a library's pages must be shared |
+| A bundled strategy | No directory | It writes nothing |
+| A single file that does not ask for its location | An empty directory | One `mkdir` and one `rmdir` |
+
+Absolute paths still lead to the originals. For `sys.path`, an entry of `sys.path_hooks` substitutes the copy. For `dlopen`, a generated library whose `SONAME` is the original path is loaded first,
+because the dynamic linker compares names before it opens a file. A data file at a fixed absolute path is external state.
+
+## Omitted neighbours
+
+A callback that tests `weights.csv` with `exists` must not trade on its defaults silently, and a callback that overwrites last night's `trades.csv` must work.
+
+| Placeholder | Outcome |
+|---|---|
+| None, a dangling link or an unreadable file | Rejected. `exists` and `std::ifstream` hide the error, and root reads anything |
+| A link to the original | Rejected. Writes reach it, and `cp -rL` of a run copies secrets |
+| A file with a lease | Rejected. It is synchronous, but needs a descriptor for each and takes SQLite's `O_RDWR` for a write |
+| inotify | Rejected. A user has 128 instances, and a host's single one would race with the seal |
+| **A sparse file whose access time is 0** | Chosen. The kernel records the first read for free, also by a child or `mmap`. Under `noatime`, `mincore` shows it |
+
+The times are checked after `on_start`, after `on_stop` and at an exception, so every path halts at the same event. A first read at 09:30 is thus reported only at the close.
+
+## Wrong guesses
+
+- `/usr/bin` was no system directory, because the wrappers had never seen an `execve`. The first snapshots contained `cat` and `python3`.
+- `unlink` of a link, resolved afterwards, made its target an output, which a session then read as an empty file. A path now counts as replaced only if its time has changed.
+- joblib needs the script's functions by value. Importing the script in its workers repeats a top-level `Parallel` without end.
+
+## Not built
+
+- `collect` does not fetch `work/` from a cluster's machines.
+- A lookup below a directory that exceeds the placeholder limits is silent, unless a constant names that directory.
+- Root can write through a shared file. The next process repairs the cache, but the running ones see the change.
+- The data files that callbacks read from installed packages are no longer hashed.

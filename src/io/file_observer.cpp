@@ -1,0 +1,229 @@
+#include "io/file_observer.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <csignal>
+#include <future>
+#include <ranges>
+#include <thread>
+
+#include "base/error.h"
+
+namespace lomond {
+namespace {
+
+// The indices of a system call's arguments. A call with two paths has two entries.
+struct PathArgument {
+  int call_number;
+  FileUse use;
+  int path_index;
+  int directory_index = -1;
+  int open_flags_index = -1;
+};
+
+using enum FileUse;
+constexpr auto kPathArguments = std::to_array<PathArgument>({
+    {SYS_open, kRead, 0, -1, 1},
+    {SYS_openat, kRead, 1, 0, 2},
+    {SYS_openat2, kRead, 1, 0, 2},
+    {SYS_execve, kRead, 0},
+    {SYS_execveat, kRead, 1, 0},
+    {SYS_stat, kExamine, 0},
+    {SYS_lstat, kExamine, 0},
+    {SYS_newfstatat, kExamine, 1, 0},
+    {SYS_statx, kExamine, 1, 0},
+    {SYS_access, kExamine, 0},
+    {SYS_faccessat, kExamine, 1, 0},
+    {SYS_faccessat2, kExamine, 1, 0},
+    {SYS_readlink, kExamine, 0},
+    {SYS_readlinkat, kExamine, 1, 0},
+    {SYS_chdir, kExamine, 0},
+    {SYS_creat, kReplace, 0},
+    {SYS_truncate, kAppend, 0},
+    {SYS_mkdir, kExamine, 0},
+    {SYS_mkdirat, kExamine, 1, 0},
+    {SYS_rmdir, kReplace, 0},
+    {SYS_unlink, kReplace, 0},
+    {SYS_unlinkat, kReplace, 1, 0},
+    {SYS_rename, kReplace, 0},
+    {SYS_rename, kReplace, 1},
+    {SYS_renameat, kReplace, 1, 0},
+    {SYS_renameat, kReplace, 3, 2},
+    {SYS_renameat2, kReplace, 1, 0},
+    {SYS_renameat2, kReplace, 3, 2},
+    {SYS_link, kRead, 0},
+    {SYS_link, kReplace, 1},
+    {SYS_linkat, kRead, 1, 0},
+    {SYS_linkat, kReplace, 3, 2},
+    {SYS_symlink, kExamine, 1},
+    {SYS_symlinkat, kExamine, 2, 1},
+});
+
+std::vector<sock_filter> make_observer_filter() {
+  const auto load = [](std::uint32_t offset) { return sock_filter{BPF_LD | BPF_W | BPF_ABS, 0, 0, offset}; };
+  const auto skip_unless = [](std::uint32_t value, std::uint8_t count) {
+    return sock_filter{BPF_JMP | BPF_JEQ | BPF_K, 0, count, value};
+  };
+  const auto finish = [](std::uint32_t action) { return sock_filter{BPF_RET | BPF_K, 0, 0, action}; };
+  std::vector<sock_filter> filter{
+      load(offsetof(seccomp_data, arch)),
+      {BPF_JMP | BPF_JEQ | BPF_K, 1, 0, AUDIT_ARCH_X86_64},
+      finish(SECCOMP_RET_ALLOW),
+      load(offsetof(seccomp_data, nr)),
+      // A ring would open files unobserved. Libraries fall back to system calls, as on older kernels.
+      skip_unless(SYS_io_uring_setup, 1),
+      finish(SECCOMP_RET_ERRNO | ENOSYS),
+      // This is how the C library implements fstat.
+      skip_unless(SYS_newfstatat, 4),
+      load(offsetof(seccomp_data, args[3])),
+      skip_unless(AT_EMPTY_PATH, 1),
+      finish(SECCOMP_RET_ALLOW),
+      finish(SECCOMP_RET_USER_NOTIF)};
+  for (const PathArgument& argument : kPathArguments)
+    filter.insert(filter.end(), {skip_unless(argument.call_number, 1), finish(SECCOMP_RET_USER_NOTIF)});
+  filter.push_back(finish(SECCOMP_RET_ALLOW));
+  return filter;
+}
+
+FileUse get_open_use(std::uint64_t flags) {
+  if ((flags & O_PATH) != 0 || (flags & O_TMPFILE) == O_TMPFILE) return kExamine;
+  if ((flags & O_DIRECTORY) != 0) return kList;
+  if ((flags & (O_TRUNC | O_EXCL)) != 0) return kReplace;
+  if ((flags & O_ACCMODE) == O_WRONLY) return kAppend;
+  return (flags & (O_RDWR | O_CREAT)) != 0 ? kUpdate : kRead;
+}
+
+// The observed thread can hold a lock of the allocator or the dynamic linker while it waits, so this uses neither.
+class FileObserver {
+ public:
+  FileObserver(int output_descriptor, std::vector<std::string> ignored_prefixes)
+      : output_descriptor_(output_descriptor), ignored_prefixes_(std::move(ignored_prefixes)) {}
+
+  void serve_notifications(int listener) {
+    while (true) {
+      seccomp_notif call{};
+      if (ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call) != 0) {
+        if (errno == EINTR || errno == ENOENT) continue;
+        return;
+      }
+      for (const PathArgument& argument : kPathArguments) {
+        if (argument.call_number == call.data.nr) record_access(call, argument);
+      }
+      seccomp_notif_resp response{.id = call.id, .val = 0, .error = 0, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+      ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
+    }
+  }
+
+ private:
+  // It stops at the first unmapped page.
+  static std::size_t read_memory(const seccomp_notif& call, int argument_index, void* data, std::size_t size) {
+    const iovec local{data, size};
+    const iovec remote{std::bit_cast<void*>(call.data.args[argument_index]), size};
+    return std::max<ssize_t>(process_vm_readv(static_cast<pid_t>(call.pid), &local, 1, &remote, 1, 0), 0);
+  }
+
+  std::string_view read_directory(const seccomp_notif& call, int descriptor) {
+    std::array<char, 64> link{};
+    if (descriptor == AT_FDCWD) {
+      fmt::format_to(link.data(), "/proc/{}/cwd", call.pid);
+    } else {
+      fmt::format_to(link.data(), "/proc/{}/fd/{}", call.pid, descriptor);
+    }
+    const std::size_t size = std::max<ssize_t>(readlink(link.data(), directory_.data(), directory_.size()), 0);
+    return {directory_.data(), size};
+  }
+
+  // A record has the use, '.' for a relative path or a space, the modification time if any, the path and a null byte.
+  void record_access(const seccomp_notif& call, const PathArgument& argument) {
+    name_[read_memory(call, argument.path_index, name_.data(), PATH_MAX)] = 0;
+    if (name_[0] == 0) return;
+    const int descriptor =
+        argument.directory_index < 0 ? AT_FDCWD : static_cast<int>(call.data.args[argument.directory_index]);
+    const std::string_view directory = name_[0] == '/' ? "" : read_directory(call, descriptor);
+    *fmt::format_to(path_.data(), "{}{}{}", directory, directory.empty() ? "" : "/", name_.data()) = 0;
+    const std::string_view path = path_.data();
+    const auto is_prefix = [path](const std::string& prefix) { return path.starts_with(prefix); };
+    if (!path.starts_with('/') || std::ranges::any_of(ignored_prefixes_, is_prefix)) return;
+    FileUse use = argument.use;
+    if (argument.open_flags_index >= 0) {
+      std::uint64_t flags = call.data.args[argument.open_flags_index];
+      if (call.data.nr == SYS_openat2) read_memory(call, argument.open_flags_index, &flags, sizeof(flags));
+      use = get_open_use(flags);
+    }
+    const bool is_relative = descriptor == AT_FDCWD && directory == working_directory_;
+    char* end = fmt::format_to(record_.data(), "{}{}", static_cast<char>(use), is_relative ? '.' : ' ');
+    if (const auto time = read_modification_time(path_.data())) end = fmt::format_to(end, "{}", *time);
+    end = fmt::format_to(end, "{}{}", path, '\0');
+    if (write(output_descriptor_, record_.data(), end - record_.data()) != end - record_.data()) std::abort();
+  }
+
+  int output_descriptor_;
+  std::vector<std::string> ignored_prefixes_;
+  std::string working_directory_ = [] {
+    std::error_code ignored;
+    return std::filesystem::current_path(ignored).string();
+  }();
+  std::array<char, PATH_MAX + 1> name_{};
+  std::array<char, PATH_MAX> directory_{};
+  std::array<char, 2 * PATH_MAX + 2> path_{};
+  std::array<char, 2 * PATH_MAX + 32> record_{};
+};
+
+}  // namespace
+
+std::optional<std::int64_t> read_modification_time(const char* path) {
+  struct stat status{};
+  if (stat(path, &status) != 0) return std::nullopt;
+  return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+}
+
+void observe_file_accesses(int output_descriptor, std::vector<std::string> ignored_prefixes) {
+  // The thread starts before the filter, which it would inherit, and takes none of the process's signals.
+  std::promise<int> listener;
+  sigset_t all_signals;
+  sigset_t previous_mask;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  std::thread([observer = std::make_unique<FileObserver>(output_descriptor, std::move(ignored_prefixes)),
+               descriptor = listener.get_future()]() mutable {
+    observer->serve_notifications(descriptor.get());
+  }).detach();
+  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+
+  std::vector<sock_filter> filter = make_observer_filter();
+  const sock_fprog program{static_cast<unsigned short>(filter.size()), filter.data()};
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  const long descriptor = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                                  SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program);
+  const int error = errno;
+  listener.set_value(static_cast<int>(descriptor));
+  errno = error;
+  if (descriptor < 0) throw_system_error("cannot observe file accesses by seccomp user notification");
+}
+
+std::vector<FileAccess> decode_file_accesses(std::string_view records) {
+  std::vector<FileAccess> accesses;
+  for (const auto range : std::views::split(records, '\0')) {
+    const std::string_view record(range.begin(), range.end());
+    const std::size_t path_offset = record.find('/');
+    if (path_offset == record.npos) continue;
+    accesses.push_back({static_cast<FileUse>(record[0]), record[1] == '.', std::nullopt, record.substr(path_offset)});
+    if (path_offset > 2) accesses.back().modification_time = std::strtoll(&record[2], nullptr, 10);
+  }
+  return accesses;
+}
+
+}  // namespace lomond
