@@ -26,6 +26,11 @@ std::optional<std::size_t> read_group_memory_limit(const std::filesystem::path& 
   return lowest_limit;
 }
 
+std::optional<std::size_t> read_group_process_limit(const std::filesystem::path& directory) {
+  std::size_t limit = 0;
+  return std::ifstream(directory / "pids.max") >> limit ? std::optional(limit) : std::nullopt;
+}
+
 std::optional<std::size_t> read_lowest_limit(const std::filesystem::path& root, const std::string& controller,
                                              decltype(read_group_quota) read_group_limit) {
   std::optional<std::size_t> lowest_limit;
@@ -54,6 +59,10 @@ std::optional<std::size_t> read_cpu_quota(const std::filesystem::path& root) {
 
 std::optional<std::size_t> read_memory_limit(const std::filesystem::path& root) {
   return read_lowest_limit(root, "memory", read_group_memory_limit);
+}
+
+std::optional<std::size_t> read_process_limit(const std::filesystem::path& root) {
+  return read_lowest_limit(root, "pids", read_group_process_limit);
 }
 
 }  // namespace lomond

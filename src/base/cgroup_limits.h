@@ -6,9 +6,10 @@
 
 namespace lomond {
 
-// Both return the lowest limit of this process's cgroup (version 1 or 2) and its ancestors. `root` holds the
+// All return the lowest limit of this process's cgroup (version 1 or 2) and its ancestors. `root` holds the
 // directories proc and sys. The quota is in cores, rounded up, and the memory limit in bytes.
 std::optional<std::size_t> read_cpu_quota(const std::filesystem::path& root);
 std::optional<std::size_t> read_memory_limit(const std::filesystem::path& root);
+std::optional<std::size_t> read_process_limit(const std::filesystem::path& root);
 
 }  // namespace lomond

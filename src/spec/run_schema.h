@@ -30,7 +30,8 @@ template <> struct Schema<ClusterShape> : StructSchema<Positional{10},
     Field<16, &ClusterShape::home_groups>,
     Field<17, &ClusterShape::sim_hosts>,
     Field<18, &ClusterShape::publishers>,
-    Field<19, &ClusterShape::idle_publishers>> {};
+    Field<19, &ClusterShape::idle_publishers>,
+    Field<20, &ClusterShape::batch_size>> {};
 
 template <> struct Schema<PacketFaultRates> : StructSchema<Positional{5},
     Field<1, &PacketFaultRates::loss>,

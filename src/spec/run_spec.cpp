@@ -38,6 +38,7 @@ ClusterShape parse_cluster(const TomlValue& table) {
   table.read_integer("engines", shape.engines, 1, kMaxNodeCount);
   table.read_integer("gateways", shape.gateways, 1, kMaxNodeCount);
   table.read_integer("hosts", shape.hosts, 1, kMaxNodeCount);
+  table.read_integer("batch_size", shape.batch_size, 1, 1'000'000);
   table.read_integer("journal_groups", shape.journal_groups, 1, kMaxNodeCount / 3);
   table.read_integer("slice_messages", shape.slice_messages, 1, 16'000'000);
   table.read_integer("window_slices", shape.window_slices, 1, 1'000'000);

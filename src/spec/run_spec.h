@@ -22,6 +22,7 @@ struct ClusterShape {
   Duration callback_timeout = 20 * kSecond;  // A strategy that spends this long in one call is halted.
   std::uint32_t strategy_memory_mib = 4096;
   std::uint32_t strategy_log_mib = 8;
+  std::uint32_t batch_size = 0;  // The most strategies that run at once on one machine, in virtual time.
   // Predicted orders remove the commit from a step; see journal/decisions/predicted-orders.md. They suit a run that
   // waits for its busiest strategies. They are off by default, because a restart then assumes that a strategy is
   // deterministic, and because a predictor costs a backtest's CPU time and sees unsaved inputs.

@@ -5,22 +5,28 @@
 #include "cluster/launcher/cluster_file_change.h"
 #include "cluster/launcher/fault_schedule.h"
 #include "cluster/launcher/preflight/remote_tape.h"
-#include "cluster/placement/descriptor_limit.h"
 #include "cluster/placement/layout_planner.h"
-#include "io/process.h"
+#include "cluster/placement/local_limits.h"
 #include "runtime/stream/session_reader.h"
 #include "telemetry/run_status.h"
 
 namespace lomond {
 namespace {
 
+void set_local_topology(ClusterLayout& layout, const RunSpec& spec, RunKind kind) {
+  layout.topology = build_topology(layout.batch ? select_batch(spec, *layout.batch) : spec, kind);
+  layout.placement.assign(layout.topology.size(), 0);
+}
+
 ClusterLayout prepare_local_layout(RunSpec& spec, RunKind kind) {
-  const bool has_default_hosts = spec.cluster.hosts == 0;
+  ClusterLayout layout{{generate_key(), false, 0, {{"localhost"}}}};
+  if (kind == RunKind::kParity) {
+    fit_run_to_limits(spec, read_local_limits());
+    if (spec.cluster.batch_size < spec.strategies.size()) layout.batch = {0, spec.cluster.batch_size};
+  }
   apply_default_shape(spec);
-  if (kind == RunKind::kParity) fit_hosts_to_descriptor_limit(spec, has_default_hosts, get_max_descriptor_count());
   assign_journal_groups(spec);
-  ClusterLayout layout{{generate_key(), false, 0, {{"localhost"}}}, build_topology(spec, kind), {}};
-  layout.placement.resize(layout.topology.size());
+  set_local_topology(layout, spec, kind);
   return layout;
 }
 
@@ -80,6 +86,18 @@ ClusterLayout prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_fi
                                               : prepare_remote_layout(spec, kind, cluster_file, run_directory);
   const FaultSchedule schedule(spec.faults, layout.topology);
   return layout;
+}
+
+RunSpec select_batch(RunSpec spec, StrategyBatch batch) {
+  const auto strategies = std::span(spec.strategies).subspan(batch.first_index, batch.size);
+  spec.strategies = std::vector(strategies.begin(), strategies.end());
+  return spec;
+}
+
+void advance_to_next_batch(ClusterLayout& layout, const RunSpec& spec) {
+  const std::size_t first_index = layout.batch->first_index + layout.batch->size;
+  layout.batch = {first_index, std::min(layout.batch->size, spec.strategies.size() - first_index)};
+  set_local_topology(layout, spec, RunKind::kParity);
 }
 
 }  // namespace lomond

@@ -80,7 +80,12 @@ Deployment::Deployment(Arguments arguments) : arguments_(std::move(arguments)) {
            .output_directory = arguments_.archive.get_directory(),
            .spec_text_hash = hash_bytes(to_bytes(record.spec.text)),
            .tape_size = arguments_.archive.get_tape_size()};
-  plan_.cluster.record.spec.text.clear();
+  RunSpec& spec = plan_.cluster.record.spec;
+  spec.text.clear();
+  if (const std::optional<StrategyBatch> batch = layout.batch) {
+    spec = select_batch(std::move(spec), *batch);
+    plan_.cluster.window_stream += fmt::format("-{}-{}", batch->first_index, batch->size);
+  }
   if (record.kind != RunKind::kServe) return;
   const SecretKey& secret = layout.cluster.secret;
   prepare_client_logins(arguments_.archive.get_directory(),

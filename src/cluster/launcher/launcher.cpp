@@ -16,17 +16,33 @@
 namespace lomond {
 namespace {
 
+// What the launches of earlier batches have left.
+struct LaunchHistory {
+  Timestamp start_time = get_monotonic_time();
+  std::string suspension;  // The first.
+  RunTracker::History tracker;
+  ProfileRecorder::History profile;
+};
+
+// Runs one batch of strategies.
 class Launcher {
  public:
   Launcher(const RunArchive& archive, const ClusterLayout& layout, std::span<const std::string> abandoned_disks,
-           const RunObserver& observer)
+           const RunObserver& observer, LaunchHistory history)
       : archive_(archive),
         observer_(observer),
+        batch_(layout.batch.value_or(StrategyBatch{0, archive.get_spec().strategies.size()})),
+        run_start_time_(history.start_time),
+        suspension_(std::move(history.suspension)),
         is_attached_(layout.running_launch != 0),
         signals_(watch_signals(loop_, {SIGINT, SIGTERM}, [this] { is_interrupted_ = true; })),
         deployment_((archive.get_record().cluster_file.empty() ? deploy_locally : deploy_on_cluster)(
             {loop_, archive, layout, abandoned_disks, std::bind_front(&Launcher::handle_progress, this)})),
-        faults_(archive.get_spec().faults, layout.topology),
+        tracker_(deployment_->get_launch_plan(), configuration_, std::move(history.tracker)),
+        profile_(deployment_->get_launch_plan(), configuration_, tracker_, archive.get_directory(),
+                 std::move(history.profile)),
+        // A second loss of a disk could precede the recovery from the first.
+        faults_(batch_.first_index == 0 ? archive.get_spec().faults : FaultConfig(), layout.topology),
         seals_(layout.topology) {
     status_.launcher_pid = getpid();
     for (const NodeSpec& node : layout.topology) status_.nodes.push_back({node.name, node.role});
@@ -35,7 +51,8 @@ class Launcher {
       stored_annotations_.emplace(annotation.time, annotation.text);
   }
 
-  RunStatus run_to_end() {
+  // Returns the run's last status, or nullopt if the next batch must follow.
+  std::optional<RunStatus> run_to_end() {
     Timer status_timer(loop_, [this] { publish_status(); });
     status_timer.schedule_periodic(std::max(kMinStatusInterval, get_progress_interval(setup_.machines.size())));
     publish_status();
@@ -46,23 +63,40 @@ class Launcher {
     stop_nodes();
     follow_run();
     const RunPhase phase = configuration_.phase;
-    status_.state = phase == RunPhase::kFinished ? "judging" : "interrupted";
+    if (phase == RunPhase::kSuspended && suspension_.empty()) suspension_ = configuration_.suspensions.front().reason;
+    const bool has_batch_ended = phase == RunPhase::kFinished || phase == RunPhase::kSuspended;
+    if (has_batch_ended && !is_last_batch() && !is_interrupted_) return std::nullopt;
+    const bool has_run_ended = has_batch_ended && is_last_batch();
+    status_.state = has_run_ended && suspension_.empty() ? "judging" : "interrupted";
     if (phase == RunPhase::kFinished) status_.progress = 1;
     status_.session_timings = tracker_.list_session_timings();
-    publish_status();
+    RunStatus status = publish_status();
     if (is_terminal_) print_diagnostic("\r\33[K");
     if (phase == RunPhase::kRejected) throw InputError("{}", configuration_.failure);
     if (phase == RunPhase::kFailed) throw Error("{}", configuration_.failure);
-    if (phase == RunPhase::kSuspended)
-      throw SuspensionError("{}; the same command resumes the run", configuration_.suspensions.front().reason);
-    if (phase != RunPhase::kFinished && archive_.get_record().kind != RunKind::kServe)
+    if (has_run_ended && !suspension_.empty())
+      throw SuspensionError("{}; the same command resumes the run", suspension_);
+    if (!has_run_ended && archive_.get_record().kind != RunKind::kServe)
       throw Error("interrupted; the same command resumes the run");
-    return status_;
+    return status;
+  }
+
+  LaunchHistory take_history() {
+    ProfileRecorder::History profile = profile_.take_history(get_monotonic_time());
+    return {run_start_time_, suspension_, tracker_.take_history(), std::move(profile)};
   }
 
   void release_run() { deployment_->close_launch(); }
 
  private:
+  bool is_last_batch() const { return batch_.first_index + batch_.size == archive_.get_spec().strategies.size(); }
+
+  double convert_to_run_progress(double batch_progress) const {
+    if (batch_.first_index == 0 && is_last_batch()) return batch_progress;
+    return (static_cast<double>(batch_.first_index) + batch_progress * static_cast<double>(batch_.size)) /
+           static_cast<double>(archive_.get_spec().strategies.size());
+  }
+
   void poll_until(const std::function<bool()>& is_done) {
     bool has_ended = false;
     Timer poll_timer(loop_, [&] {
@@ -90,7 +124,8 @@ class Launcher {
         timeout = std::min(timeout, 2 * elapsed + setup_.timeouts.get_silence_timeout());
       return running_machines.empty() || elapsed >= timeout;
     });
-    if (configuration_.phase != RunPhase::kFinished || !observer_.on_finish) release_run();
+    if (configuration_.phase != RunPhase::kFinished || !observer_.on_finish || !is_last_batch() || !suspension_.empty())
+      release_run();
   }
 
   std::set<MachineIndex> list_running_machines() const {
@@ -155,7 +190,7 @@ class Launcher {
     }
     if (configuration_.is_tape_journalled && observer_.on_strategy_sealed) {
       for (const std::uint32_t index : seals_.take_sealed_strategies())
-        observer_.on_strategy_sealed(index, sealing_machines_.at(index));
+        observer_.on_strategy_sealed(batch_.first_index + index, sealing_machines_.at(index));
     }
     if (configuration_.version == 0 || configuration_.phase != RunPhase::kRunning || is_interrupted_) return;
     announce_readiness();
@@ -165,7 +200,8 @@ class Launcher {
   void announce_readiness() {
     if (ready_version_ == configuration_.version || !tracker_.are_nodes_ready()) return;
     const AssignmentNumber previous_version = std::exchange(ready_version_, configuration_.version);
-    if (previous_version == 0) get_counter("startup_ms") = (get_monotonic_time() - start_time_) / kMillisecond;
+    if (previous_version == 0 && batch_.first_index == 0)
+      get_counter("startup_ms") = (get_monotonic_time() - start_time_) / kMillisecond;
     const auto has_moved = [&](const NodeAssignment& node) { return node.number > previous_version; };
     if (!observer_.on_ready || std::ranges::none_of(configuration_.nodes, has_moved)) return;
     publish_status();
@@ -190,32 +226,40 @@ class Launcher {
     }
   }
 
-  void publish_status() {
+  // Returns the status of the whole run.
+  RunStatus publish_status() {
     const Timestamp now = get_monotonic_time();
     status_.elapsed_seconds = static_cast<double>(now - start_time_ + 1) / kSecond;
     tracker_.update_status(status_);
-    status_.remaining_seconds = status_.progress > 0 ? status_.elapsed_seconds * (1 / status_.progress - 1) : 0;
+    RunStatus status = status_;
+    status.elapsed_seconds = static_cast<double>(now - run_start_time_ + 1) / kSecond;
+    status.progress = convert_to_run_progress(status_.progress);
+    status.remaining_seconds = status.progress > 0 ? status.elapsed_seconds * (1 / status.progress - 1) : 0;
     CounterTotals totals = tracker_.sum_counters();
     add_counters(totals, read_counters());
-    status_.counters = list_counters(totals);
+    status.counters = list_counters(totals);
     try {
-      write_run_status(archive_.get_directory(), status_);
-      profile_.update_profile(status_, now);
+      write_run_status(archive_.get_directory(), status);
+      profile_.update_profile(status, convert_to_run_progress(tracker_.get_median_progress()), now);
     } catch (const std::exception& error) {
       if (!std::exchange(has_status_error_, true)) log_error("`lomond status` may be out of date: {}", error.what());
     }
 
     // Unlike fmt::print, std::fputs does not throw if the log's disk is full.
     if (is_terminal_) {
-      std::fputs(fmt::format("\r{}\33[K", format_progress_line(status_)).c_str(), stderr);
+      std::fputs(fmt::format("\r{}\33[K", format_progress_line(status)).c_str(), stderr);
     } else if (now - last_logged_time_ >= kLoggedProgressInterval) {
       last_logged_time_ = now;
-      std::fputs((format_progress_line(status_) + '\n').c_str(), stderr);
+      std::fputs((format_progress_line(status) + '\n').c_str(), stderr);
     }
+    return status;
   }
 
   const RunArchive& archive_;
   const RunObserver& observer_;
+  const StrategyBatch batch_;
+  const Timestamp run_start_time_;
+  std::string suspension_;
   const bool is_attached_;
   const Timestamp start_time_ = get_monotonic_time();
   const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
@@ -224,19 +268,19 @@ class Launcher {
   const std::unique_ptr<Deployment> deployment_;
   const LaunchSetup& setup_ = deployment_->get_launch_plan().setup;
   const Configuration& configuration_ = deployment_->get_configuration();
-  RunTracker tracker_{deployment_->get_launch_plan(), configuration_};
-  ProfileRecorder profile_{deployment_->get_launch_plan(), configuration_, tracker_, archive_.get_directory()};
+  RunTracker tracker_;
+  ProfileRecorder profile_;
   FaultSchedule faults_;
   SealTracker seals_;
   std::map<std::uint32_t, std::string> sealing_machines_;  // By strategy.
   // Those that an earlier launcher of the same launch has stored, and that the machines will repeat.
   std::multiset<std::pair<Timestamp, std::string>> stored_annotations_;
-  RunStatus status_;
+  RunStatus status_;  // Of this batch.
   LaunchNumber launch_number_ = 0;
   std::size_t incident_count_ = 0;
   NodeIndex started_node_count_ = 0;
   AssignmentNumber ready_version_ = 0;  // The last configuration whose nodes were all ready.
-  Timestamp last_logged_time_ = start_time_;
+  Timestamp last_logged_time_ = start_time_ - (start_time_ - run_start_time_) % kLoggedProgressInterval;
   bool has_status_error_ = false;
   bool is_interrupted_ = false;
 };
@@ -247,11 +291,21 @@ RunStatus run_cluster(const RunArchive& archive, const ClusterLayout& layout,
                       std::span<const std::string> abandoned_disks, const RunObserver& observer) {
   sigset_t mask;
   pthread_sigmask(SIG_SETMASK, nullptr, &mask);
-  const auto launcher = std::make_shared<Launcher>(archive, layout, abandoned_disks, observer);
-  RunStatus status = launcher->run_to_end();
+  if (layout.batch)
+    print_diagnostic("Running {} strategies in batches of {}.\n", archive.get_spec().strategies.size(),
+                     layout.batch->size);
+  auto launcher = std::make_shared<Launcher>(archive, layout, abandoned_disks, observer, LaunchHistory());
+  std::optional<RunStatus> status = launcher->run_to_end();
+  ClusterLayout batch_layout = layout;
+  for (; !status; status = launcher->run_to_end()) {
+    LaunchHistory history = std::exchange(launcher, nullptr)->take_history();
+    advance_to_next_batch(batch_layout, archive.get_spec());
+    launcher =
+        std::make_shared<Launcher>(archive, batch_layout, std::span<const std::string>(), observer, std::move(history));
+  }
   if (observer.on_finish) observer.on_finish([launcher] { launcher->release_run(); });
   pthread_sigmask(SIG_SETMASK, &mask, nullptr);
-  return status;
+  return *status;
 }
 
 }  // namespace lomond

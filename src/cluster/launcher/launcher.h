@@ -24,9 +24,9 @@ class SuspensionError : public Error {
   using Error::Error;
 };
 
-// Returns after every stream is sealed and the nodes have stopped. Throws Error if the run is interrupted or a node
-// keeps failing; the same call then resumes it. An interrupt is the normal end of `lomond serve`, so it returns then
-// too. abandoned_disks holds the values of --abandon-disk.
+// Launches each batch of strategies in turn. Returns after every stream is sealed and the nodes have stopped. Throws
+// Error if the run is interrupted or a node keeps failing; the same call then resumes it. An interrupt is the normal
+// end of `lomond serve`, so it returns then too. abandoned_disks holds the values of --abandon-disk.
 RunStatus run_cluster(const RunArchive& archive, const ClusterLayout& layout,
                       std::span<const std::string> abandoned_disks, const RunObserver& observer);
 

@@ -66,6 +66,10 @@ void set_default(std::uint32_t& field, std::uint64_t value, std::uint64_t minimu
   if (field == 0) field = static_cast<std::uint32_t>(std::clamp(value, minimum, maximum));
 }
 
+std::uint32_t count_default_hosts(std::size_t strategy_count) {
+  return std::min<std::size_t>(strategy_count / 400 + 1, 16);
+}
+
 void apply_default_shape(RunSpec& spec) {
   constexpr std::uint64_t kBytesPerMessage = 32;
   constexpr std::uint64_t kTargetSliceCount = 64;
@@ -74,7 +78,7 @@ void apply_default_shape(RunSpec& spec) {
   ClusterShape& shape = spec.cluster;
   set_default(shape.engines, get_core_count() / 4, 2, 8);
   set_default(shape.gateways, 1);
-  set_default(shape.hosts, spec.strategies.size() / 400 + 1, 1, 16);
+  set_default(shape.hosts, count_default_hosts(spec.strategies.size()));
   set_default(shape.journal_groups, 1);
   set_default(shape.slice_messages, std::bit_floor(tape_size / kBytesPerMessage / kTargetSliceCount), 1 << 14, 1 << 19);
   set_default(shape.window_slices, 6);

@@ -66,6 +66,7 @@ struct NodeSpec {
 void set_default(std::uint32_t& field, std::uint64_t value, std::uint64_t minimum = 1,
                  std::uint64_t maximum = UINT32_MAX);
 
+std::uint32_t count_default_hosts(std::size_t strategy_count);
 // Replaces each 0 in spec.cluster with a value for this tape and machine.
 void apply_default_shape(RunSpec& spec);
 

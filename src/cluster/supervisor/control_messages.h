@@ -22,8 +22,9 @@ struct ClusterPlan {
   RunRecord record;
   Endpoint multicast_group;
   int multicast_ttl = 0;
-  std::vector<SecretKey> login_digests;  // Of the spec's outside sessions.
-  bool is_read_only = false;             // A reader's plan: its journal nodes only serve the replicas' files.
+  std::vector<SecretKey> login_digests;       // Of the spec's outside sessions.
+  bool is_read_only = false;                  // A reader's plan: its journal nodes only serve the replicas' files.
+  std::string window_stream = "coordinator";  // Each batch of strategies passes through the tape with its own.
 };
 
 // The standard input of a node process.

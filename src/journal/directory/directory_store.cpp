@@ -28,13 +28,15 @@ class DirectoryIndex {
     return !groups_.empty();
   }
 
-  // Returns nullopt if no replica has started yet. Unless is_rescan_forced, a sealed stream needs no further scan.
+  // Returns nullopt if no replica has started yet. Unless is_rescan_forced, neither a sealed stream nor a group that is
+  // still shut down needs a further scan.
   std::optional<StreamCopies> find_copies(const std::string& stream, bool is_rescan_forced) {
     if (!find_groups()) return std::nullopt;
     ReplicaGroup& group = groups_[groups_.size() == 1 ? 0 : identity_.groups.find_group(stream)];
     if (!is_rescan_forced) {
       const auto lock = exclude_scans();
-      if (StreamCopies copies(group, stream); copies.is_sealed()) return copies;
+      StreamCopies copies(group, stream);
+      if (copies.is_sealed() || std::ranges::all_of(group, &ReplicaDirectory::is_still_shut_down)) return copies;
     }
     const std::scoped_lock entry_lock(entry_mutex_);
     const std::scoped_lock scan_lock(scan_mutex_);

@@ -47,7 +47,14 @@ Error make_unrelated_copies_error(const std::string& stream) {
   return Error("stream {}: the replicas disagree on its first record, so they belong to different runs", stream);
 }
 
+bool ReplicaDirectory::is_still_shut_down() const {
+  std::error_code error;
+  return is_final && scanner.is_shut_down() && std::filesystem::last_write_time(path, error) == write_time && !error;
+}
+
 void ReplicaDirectory::scan_files() {
+  std::error_code time_error;  // The scan reports an unreadable directory.
+  write_time = std::filesystem::last_write_time(path, time_error);
   try {
     if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
       constexpr std::string_view kDeletionHint =

@@ -31,7 +31,10 @@ struct ReplicaDirectory {
   bool is_foreign = false;           // The failure is a ForeignReplicaError.
   bool is_final = false;             // At the last scan, the replica was neither running, damaged nor unrecovered.
   std::optional<std::string> shutdown_incarnations;  // If is_final; see FinalCopy.
+  std::filesystem::file_time_type write_time;        // Of the directory, before the last scan.
 
+  // Whether the replica had shut down at the last scan, and has not started since. A start creates its logs.
+  bool is_still_shut_down() const;
   // Throws InputError for an unknown format version.
   void scan_files();
   StreamLog load_stream(const std::string& stream) const;

@@ -27,6 +27,8 @@ bool have_same_slices(const SessionPair& sessions) {
 
 std::optional<StoredCheck> read_stored_check(const SessionScan& session, CheckKind kind) {
   const std::string path = fmt::format("{}-{}", kind == CheckKind::kReplay ? "replay" : "audit", session.path);
+  // A search for a missing stream scans the replicas again.
+  if (std::ranges::count(kCheckPathNames, path) == 0) return std::nullopt;
   return read_check_result(session.run->get_store(), get_session_stream(path, session.strategy_name));
 }
 

@@ -10,7 +10,6 @@ namespace lomond {
 namespace {
 
 constexpr std::uint32_t kWindowFormatVersion = 2;
-const std::string kWindowStream = "coordinator";
 
 FlowWindow decode_stored_window(ByteSpan record) {
   Decoder decoder(record);
@@ -29,7 +28,7 @@ class Coordinator {
   Coordinator(EventLoop& loop, NodeContext& context)
       : context_(context),
         store_(context.get_directory().open_journal()),
-        sink_(store_->open_sink(kWindowStream, StreamClass::kDependent)),
+        sink_(store_->open_sink(context.get_launch().plan.window_stream, StreamClass::kDependent)),
         server_(
             loop, NodeContext::take_socket(Service::kInternal),
             derive_server_key(context.get_launch().key, ServerKind::kCoordinator, 0),
@@ -51,7 +50,8 @@ class Coordinator {
       nodes_.push_back({.spec = node, .report = {.trailing_low = serves_feed ? 0 : kNoSlice}});
     }
     holder_timer_.schedule_periodic(kWindowCoalescingDelay);
-    if (sink_->get_record_count() > 0) window_ = decode_stored_window(read_last_record(*store_, kWindowStream, *sink_));
+    if (sink_->get_record_count() > 0)
+      window_ = decode_stored_window(read_last_record(*store_, context.get_launch().plan.window_stream, *sink_));
   }
 
  private:

@@ -121,3 +121,12 @@ def test_memory_kill_of_another_process_is_no_failure_of_a_node(tmp_path, tape, 
         """})
     directory = run_spec(tmp_path, tape, text, prefix=replace_vmstat(statistics))
     assert read_summary(directory)["counters"]["node_restarts"] >= 5
+
+
+def test_suspension_does_not_prevent_later_batches(tmp_path, tape):
+    text = SMALL_SLICES.replace("{", "{ batch_size = 1,") + write_killed_trader(tmp_path, "live") + OBSERVER
+    directory = run_spec(tmp_path, tape, text, expected_status=3)
+    check_suspension(directory, "32 times without progress")
+    assert read_verdicts(directory)["correct"] == ("identical", "identical")
+    (tmp_path / "repaired").touch()
+    assert read_verdicts(run_spec(tmp_path, tape, text))["trader"] == ("identical", "identical")

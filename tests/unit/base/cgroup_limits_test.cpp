@@ -54,5 +54,10 @@ TEST(MemoryLimit, IsTheLowestOfAllAncestorsInEitherVersion) {
   EXPECT_EQ(read_limit_of("0::/", {{"memory.max", "max"}}, read_memory_limit), std::nullopt);
 }
 
+TEST(ProcessLimit, IsTheLowestOfAllAncestors) {
+  EXPECT_EQ(read_limit_of("0::/a/b", {{"a/pids.max", "4915"}, {"a/b/pids.max", "max"}}, read_process_limit), 4915U);
+  EXPECT_EQ(read_limit_of("0::/", {{"pids.max", "max"}}, read_process_limit), std::nullopt);
+}
+
 }  // namespace
 }  // namespace lomond

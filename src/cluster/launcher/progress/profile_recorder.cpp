@@ -23,46 +23,61 @@ void ProfileRecorder::add_seal(SessionAssignment session, Timestamp now) {
   seal_times_.try_emplace({session.path, session.strategy_index}, now);
 }
 
-void ProfileRecorder::update_profile(const RunStatus& status, Timestamp now) {
+void ProfileRecorder::update_profile(const RunStatus& status, double median_progress, Timestamp now) {
   profile_start_time = std::min(profile_start_time, tracker_.get_launch_time());
-  if (configuration_.is_tape_journalled) tape_time_ = std::min(tape_time_, now);
+  if (configuration_.is_tape_journalled) history_.tape_time = std::min(history_.tape_time, now);
   const bool has_stopped = status.state != "running";
-  if (has_stopped || samples_.empty() || now >= samples_.back().time + sample_interval_) {
-    if (samples_.size() == kMaxSampleCount) {
-      std::erase_if(samples_, [is_removed = false](const auto&) mutable { return is_removed = !is_removed; });
-      sample_interval_ *= 2;
+  if (has_stopped || history_.samples.empty() || now >= history_.samples.back().time + history_.sample_interval) {
+    if (history_.samples.size() == kMaxSampleCount) {
+      std::erase_if(history_.samples, [is_removed = false](const auto&) mutable { return is_removed = !is_removed; });
+      history_.sample_interval *= 2;
     }
-    ProgressSample& sample = samples_.emplace_back(now, status.progress, tracker_.get_median_progress());
+    ProgressSample& sample = history_.samples.emplace_back(now, status.progress, median_progress);
     for (const MachineRecord& machine : tracker_.list_machine_usage()) {
       sample.total.usage.add_usage(machine.usage);
       sample.total.send_time += machine.send_time;
     }
   }
-  if (!has_stopped && now < next_write_time_) return;
+  if (!has_stopped && now < history_.next_write_time) return;
   RunProfile profile = analyze_run(collect_measurements(now));
   profile.state = status.state;
-  next_write_time_ = now + std::max(kMinProfileInterval, kProfileIntervalPerCost * (get_monotonic_time() - now));
+  history_.next_write_time =
+      now + std::max(kMinProfileInterval, kProfileIntervalPerCost * (get_monotonic_time() - now));
   write_run_profile(directory_, profile);
 }
 
 RunMeasurements ProfileRecorder::collect_measurements(Timestamp now) const {
-  RunMeasurements run{.tape_time = get_offset(tape_time_),
+  RunMeasurements run{.ready_nodes = list_ready_nodes(),
+                      .tape_time = get_offset(history_.tape_time),
+                      .sessions = history_.sessions,
                       .machines = tracker_.list_machine_usage(),
-                      .samples = samples_,
+                      .samples = history_.samples,
                       .counters = tracker_.sum_counters(),
                       .hop_latencies = tracker_.sum_hop_latencies()};
   for (ProgressSample& sample : run.samples) sample.time = get_offset(sample.time);
-  for (NodeIndex index = 0; index < std::min(plan_.setup.topology.size(), configuration_.nodes.size()); ++index) {
-    if (const MachineIndex machine = configuration_.nodes[index].machine; machine != kNoMachine) {
-      run.ready_nodes.push_back({plan_.setup.topology[index].name, plan_.setup.machines[machine].name,
-                                 get_offset(tracker_.get_first_ready_time(index))});
-    }
-  }
-  add_sessions(run, now);
+  add_sessions(run.sessions, now);
   return run;
 }
 
-void ProfileRecorder::add_sessions(RunMeasurements& run, Timestamp now) const {
+ProfileRecorder::History ProfileRecorder::take_history(Timestamp now) {
+  history_.ready_nodes = list_ready_nodes();
+  add_sessions(history_.sessions, now);
+  return std::move(history_);
+}
+
+std::vector<Completion> ProfileRecorder::list_ready_nodes() const {
+  if (!history_.ready_nodes.empty()) return history_.ready_nodes;
+  std::vector<Completion> nodes;
+  for (NodeIndex index = 0; index < std::min(plan_.setup.topology.size(), configuration_.nodes.size()); ++index) {
+    if (const MachineIndex machine = configuration_.nodes[index].machine; machine != kNoMachine) {
+      nodes.push_back({plan_.setup.topology[index].name, plan_.setup.machines[machine].name,
+                       get_offset(tracker_.get_first_ready_time(index))});
+    }
+  }
+  return nodes;
+}
+
+void ProfileRecorder::add_sessions(std::vector<SessionRecord>& sessions, Timestamp now) const {
   std::map<std::string, SessionTotals> totals = tracker_.sum_session_totals();
   for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
     const MachineIndex machine = configuration_.nodes[index].machine;
@@ -75,9 +90,9 @@ void ProfileRecorder::add_sessions(RunMeasurements& run, Timestamp now) const {
       Duration unmeasured_time = session.machine_count > 1 ? get_offset(std::min(seal_time, now)) : 0;
       for (const std::string_view counter : kActivityCounters)
         unmeasured_time -= static_cast<Duration>(session.counters[std::string(counter)]);
-      run.sessions.push_back({name, path, plan_.setup.machines[machine].name, get_offset(seal_time),
-                              std::max<Duration>(unmeasured_time, 0), std::move(session.counters),
-                              std::move(session.hop_latencies)});
+      sessions.push_back({name, path, plan_.setup.machines[machine].name, get_offset(seal_time),
+                          std::max<Duration>(unmeasured_time, 0), std::move(session.counters),
+                          std::move(session.hop_latencies)});
     }
   }
 }

@@ -2,7 +2,6 @@
 
 #include "base/profiling/send_timer.h"
 #include "cluster/launcher/progress/bottleneck.h"
-#include "runtime/stream/session_reader.h"
 
 namespace lomond {
 namespace {
@@ -186,13 +185,17 @@ CounterTotals RunTracker::sum_counters() const {
   return sums;
 }
 
+std::map<std::string, Duration> RunTracker::list_longest_stalls() const {
+  std::map<std::string, Duration> stalls = earlier_stalls_;
+  for (const auto& [session, pace] : paces_)
+    stalls[get_stream(plan_.cluster.record.spec, {session.first, session.second})] = pace.longest_stall;
+  return stalls;
+}
+
 std::vector<SessionTiming> RunTracker::list_session_timings() const {
   std::map<std::string, SessionTotals> sums = sum_session_totals();
-  for (const auto& [session, pace] : paces_) {
-    const std::string& name = plan_.cluster.record.spec.strategies[session.second].sim.strategy.name;
-    sums[get_session_stream(get_name(session.first), name)].counters[kLongestStallCounter] =
-        pace.longest_stall / kMillisecond;
-  }
+  for (const auto& [stream, stall] : list_longest_stalls())
+    sums[stream].counters[kLongestStallCounter] = stall / kMillisecond;
   std::vector<SessionTiming> timings;
   timings.reserve(sums.size());
   for (const auto& [stream, totals] : sums) timings.push_back({stream, list_counters(totals.counters)});

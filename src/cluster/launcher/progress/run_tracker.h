@@ -11,8 +11,28 @@ namespace lomond {
 
 class RunTracker {
  public:
-  // Both arguments outlive it, and may change.
-  RunTracker(const LaunchPlan& plan, const Configuration& configuration) : plan_(plan), configuration_(configuration) {}
+  // Of one incarnation of a machine.
+  struct Totals {
+    MachineIndex machine = 0;
+    std::uint64_t note_count = 0;
+    CounterTotals counters;
+    std::vector<SessionMeasurement> sessions;
+    MachineMeasurement measurement;
+  };
+
+  // What a launch passes to that of the next batch.
+  struct History {
+    std::map<MachineIncarnation, Totals> totals;
+    std::map<std::string, Duration> longest_stalls;  // By stream.
+  };
+
+  // `plan` and `configuration` outlive it, and may change.
+  RunTracker(const LaunchPlan& plan, const Configuration& configuration, History history = {})
+      : plan_(plan),
+        configuration_(configuration),
+        totals_(std::move(history.totals)),
+        earlier_stalls_(std::move(history.longest_stalls)) {}
+  History take_history() { return {std::move(totals_), list_longest_stalls()}; }
 
   // Returns the notes that it has not seen before.
   std::span<const MachineNote> add_progress(MachineIndex machine, const MachineProgress& progress, Timestamp now);
@@ -42,15 +62,6 @@ class RunTracker {
   Timestamp get_first_ready_time(NodeIndex index) const;
 
  private:
-  // Of one incarnation of a machine.
-  struct Totals {
-    MachineIndex machine = 0;
-    std::uint64_t note_count = 0;
-    CounterTotals counters;
-    std::vector<SessionMeasurement> sessions;
-    MachineMeasurement measurement;
-  };
-
   struct MachineState {
     MachineIndex controller = 0;
     Timestamp controller_time = 0;  // When it last heard from that controller.
@@ -65,6 +76,7 @@ class RunTracker {
   };
 
   void measure_stalls(const NodeProgress& node, Timestamp now);
+  std::map<std::string, Duration> list_longest_stalls() const;
   const NodeProgress& find_slowest_node(bool (*is_selected)(const NodeSpec&)) const;
   void update_progress(RunStatus& status) const;
   bool is_lost(NodeIndex index) const;
@@ -74,6 +86,7 @@ class RunTracker {
   const Configuration& configuration_;
   std::map<std::pair<NodeIndex, AssignmentNumber>, NodeProgress> nodes_;
   std::map<MachineIncarnation, Totals> totals_;
+  std::map<std::string, Duration> earlier_stalls_;
   std::map<MachineIndex, MachineState> machines_;
   std::map<std::pair<SessionPath, std::uint32_t>, SessionPace> paces_;
   std::map<NodeIndex, Timestamp> first_ready_times_;

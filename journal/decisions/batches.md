@@ -1,0 +1,36 @@
+# Thousands of strategies run in batches
+
+## Problem
+
+In release 5b9f063, 3,000 strategies cost 18 times the CPU time of 300, and their last verdict came 71 s after the last seal. A reconciled strategy has six processes, so 10,000 need 60,000,
+and the kernel's default `pid_max` is 32,768. At 1,500, the relay's host already ran out of its 20,000 descriptors.
+
+A profile of 1,500 strategies on 400,000 messages, on a loaded machine with 32 cores, showed two kinds of growth:
+
+| Cost | Share of the samples | Why it grows faster than the strategies |
+|---|---|---|
+| The launcher's verdicts | 22% | Each looked for the check `replay-live`, which no run has. A missing stream made the reader scan the replicas again, and decode their manifests of all streams |
+| Hosts, the scheduler and the relay's sort | 19% | Each visits all its sessions, periodically or in each round. With more sessions, there are more visits and each is longer |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| One process for a strategy's two audits, or no process for them | Not built. An audit must not share a process with a strategy, so four processes remain, which is 40,000 |
+| Start replays and checks only after their sessions | Not built. 20,000 processes remain, and no verdict could start before the end |
+| Make each loop over the sessions incremental | Not built. It removes no process, and 10,000 Python strategies would still need over 200 GB |
+| Give hosts new sessions within one launch | Not built. The engines' window, the publishers and the gateways' copies would all have to return to the tape's start |
+| **Launch the nodes once per batch of strategies** | Chosen |
+
+A strategy's results do not depend on the others, and a launch that finds the feed sealed already exists: it is a resume. So the launcher gives the nodes a record with only the batch's strategies.
+No node knows of batches, except that the coordinator's stream is named after the batch. Its window thus starts at 0, and `live` gets its whole feed from the sockets again. The name has the batch's first index and size,
+so a resume may use other batches. Verdicts run during the next batch, and only those of the last one follow the last seal.
+
+Readers no longer look for `replay-live`, and do not scan a group that is still shut down. `diff` of 1,500 strategies took 16.6 ms of CPU time per verdict before, and takes 1.3 ms, as with 150.
+
+## Not built
+
+- Batches do not overlap, so a slow strategy delays the later ones, and cores idle at each batch's end.
+- The replicas restart with each batch and scan their segments, as does the launcher's reader.
+- Clusters have one batch, because their runs must continue without the launcher.
+- A strategy still has three or six processes, and a session six descriptors in its host.
