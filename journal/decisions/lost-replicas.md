@@ -45,6 +45,12 @@ The rebuild needed no new replica protocol: new replicas recover from both peers
 
 `recomputed_from_event` is the frontier of the surviving records. It is an upper bound on the damage: a session whose survivor was complete reports it too, because nothing proves that.
 
+### Without a controller
+
+**Wrong guess:** that the controller's rebuild was enough. Two of the first three runs that lost a random third of 24 machines also lost three of the five voters. The launcher then starts a new launch, which
+needed the machine of every replica, and now every machine has one. A launch of such a run therefore abandons the missing disks if most replicas answer, checks the peers' files in parallel, and rebuilds the groups that need it.
+The majority keeps a command that reaches few machines, or has the wrong cluster file, from starting the night again.
+
 ## Checks
 
 - The session simulation cuts a finished stream and its replay's at random records, keeps their checkpoints, and recomputes with crashes and other record boundaries, in 100 seeds. It finds the planted bug `keep_stale_checkpoint`.
@@ -55,7 +61,6 @@ The rebuild needed no new replica protocol: new replicas recover from both peers
 
 - Confirmation by a living writer. It would spare the restart of hosts whose machines survive, make `recomputed_from_event` exact for them, and save wall-clock runs whose writers live. The writer would keep its records until
   all three replicas have flushed them, and stop if a rebuilt group is shorter than that. It must also verify the earlier extents, its checkpoints, and the seals of finished sessions on its host.
-- A rebuild by the launcher. A resumption still needs all machines but one of each group.
 - A check that has its result is not made again. If the session that it read is recomputed with other record boundaries, the digests differ and the verdict is `incomplete`.
 - The wait of two `failure_timeout`s before a rebuild stalls the group's sessions, and through the window the others.
 - A later launch may move a replica to a machine that has a directory of the first attempt. That replica then never finishes its recovery.

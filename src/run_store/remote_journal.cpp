@@ -66,6 +66,11 @@ void RemoteJournal::wait_for_groups() const {
 
 std::unique_ptr<RemoteDirectoryStore> RemoteJournal::open_store() const {
   wait_for_groups();
+  return open_group(0);
+}
+
+std::unique_ptr<RemoteDirectoryStore> RemoteJournal::open_group(std::size_t group_index) const {
+  wait_for_group(group_index);
   return std::make_unique<RemoteDirectoryStore>(groups_, key_, std::bind_front(&RemoteJournal::get_status, this),
                                                 DirectoryTimeouts{failure_timeout_});
 }

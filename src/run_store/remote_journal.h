@@ -20,6 +20,8 @@ class RemoteJournal {
   void wait_for_groups() const;
   // Calls wait_for_groups.
   std::unique_ptr<RemoteDirectoryStore> open_store() const;
+  // As open_store, but other groups may be unreachable.
+  std::unique_ptr<RemoteDirectoryStore> open_group(std::size_t group_index) const;
   // By replica.
   std::vector<DirectoryServerStatus> get_statuses() const;
   // Writes one verified copy of every stream, except the sessions' checkpoints, as a local journal.

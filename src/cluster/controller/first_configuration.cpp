@@ -3,6 +3,7 @@
 #include "base/suggestion.h"
 #include "cluster/controller/membership_policy.h"
 #include "cluster/controller/node_policy.h"
+#include "cluster/controller/recomputation.h"
 #include "cluster/controller/replica_policy.h"
 
 namespace lomond {
@@ -37,6 +38,19 @@ void abandon_disk(ConfigurationDraft& draft, NodeIndex replica) {
   move_replica(draft, replica, *target);
 }
 
+void rebuild_groups(ConfigurationDraft& draft, const LaunchRequest& request) {
+  const auto may_lack_commits = [&](NodeIndex peer) {
+    return request.damaged_replicas.contains(peer) || std::ranges::count(draft.unrecovered_replicas, peer) > 0;
+  };
+  std::set<std::uint32_t> group_indices;
+  for (const NodeIndex replica : request.abandoned_replicas) {
+    if (std::ranges::none_of(get_peers(replica), may_lack_commits)) continue;
+    draft.nodes[replica].accepts_lost_commits = true;
+    group_indices.insert(replica / kGroupSize);
+  }
+  for (const std::uint32_t group_index : group_indices) recompute_group(draft, group_index, kNoMachine);
+}
+
 }  // namespace
 
 std::set<NodeIndex> find_abandoned_replicas(const LaunchSetup& setup, const std::optional<StoredPlacement>& stored,
@@ -61,6 +75,9 @@ std::set<NodeIndex> find_abandoned_replicas(const LaunchSetup& setup, const std:
     throw InputError("--abandon-disk: there is no {} '{}'{}", setup.is_local ? "replica" : "machine", name,
                      suggest_or_list_names(name, known_names));
   }
+  // A cluster file without most of the replicas' machines is probably the wrong one.
+  if (setup.recomputable_streams && 2 * std::ranges::count(stored->machines, kNoMachine) < std::ssize(stored->machines))
+    return replicas;
   for (const NodeIndex replica : replicas) {
     for (const NodeIndex peer : get_peers(replica)) {
       if (std::ranges::count(stored->unrecovered_replicas, peer) == 0 && !replicas.contains(peer)) continue;
@@ -118,6 +135,7 @@ Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchReq
     if (!request.stored) place_new_replica(draft, replica, request.unwritable_machines);
     if (request.abandoned_replicas.contains(replica)) abandon_disk(draft, replica);
   }
+  if (setup.recomputable_streams) rebuild_groups(draft, request);
   evacuate_machines(draft);
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
     const Role role = draft.get_spec(index).role;

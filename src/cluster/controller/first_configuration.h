@@ -15,10 +15,11 @@ struct LaunchRequest {
   std::set<NodeIndex> abandoned_replicas;
   bool is_tape_journalled = false;             // If so, the sequencer needs no machine.
   std::set<MachineIndex> unwritable_machines;  // They have joined, but could not store the launch's number.
+  std::set<NodeIndex> damaged_replicas;        // Peers of abandoned ones that may lack commits.
 };
 
 // disk_names holds the values of --abandon-disk. The result includes the replicas whose machines have left the cluster
-// file. Throws InputError if a name is unknown, or if a group would be left with one disk.
+// file. Throws InputError if a name is unknown, or if a group would be left with one disk and cannot be rebuilt.
 std::set<NodeIndex> find_abandoned_replicas(const LaunchSetup& setup, const std::optional<StoredPlacement>& stored,
                                             std::span<const std::string> disk_names);
 

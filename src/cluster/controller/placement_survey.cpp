@@ -3,6 +3,13 @@
 #include "base/planted_bug.h"
 
 namespace lomond {
+namespace {
+
+bool has_run_files(const std::vector<std::optional<StoredLaunch>>& answers, MachineIndex machine) {
+  return machine != kNoMachine && answers[machine] && answers[machine]->has_run_files;
+}
+
+}  // namespace
 
 bool must_store_placement(const LaunchSetup& setup, const Configuration& configuration, MachineIndex machine) {
   const bool is_unchanged =
@@ -48,12 +55,15 @@ std::optional<NodeIndex> PlacementSurvey::find_deleted_quorum() const {
   return std::nullopt;
 }
 
+bool PlacementSurvey::has_majority_with_files() const {
+  const std::optional<StoredPlacement>& placement = find_latest_launch().placement;
+  const auto has_files = [this](MachineIndex machine) { return has_run_files(answers, machine); };
+  return placement && 2 * std::ranges::count_if(placement->machines, has_files) > std::ssize(placement->machines);
+}
+
 bool PlacementSurvey::has_quorums_with_files() const {
   const std::optional<StoredPlacement>& placement = find_latest_launch().placement;
-  const auto has_files = [&](NodeIndex replica) {
-    const MachineIndex machine = placement->machines[replica];
-    return machine != kNoMachine && answers[machine] && answers[machine]->has_run_files;
-  };
+  const auto has_files = [&](NodeIndex replica) { return has_run_files(answers, placement->machines[replica]); };
   for (NodeIndex replica = 0; placement && replica < placement->machines.size(); ++replica) {
     if (!has_files(replica) && !has_files(get_peers(replica)[0])) return false;
   }

@@ -33,6 +33,9 @@ struct PlacementSurvey {
   // Returns a replica whose machine lacks the run's files, like that of its first peer. Their group may have lost
   // commits.
   std::optional<NodeIndex> find_deleted_quorum() const;
+  // Returns whether the machines of most replicas have answered that they have the run's files. One of them has then
+  // joined any later launch that did without the others.
+  bool has_majority_with_files() const;
   // Returns whether the machines of two replicas of each group have answered that they have the run's files.
   bool has_quorums_with_files() const;
 };

@@ -73,8 +73,9 @@ void record_visited_groups(ConfigurationDraft& draft) {
   visits.erase(std::ranges::unique(visits).begin(), visits.end());
 }
 
-std::size_t restart_group_users(ConfigurationDraft& draft, std::uint32_t group_index, MachineIndex lost_machine) {
-  if (group_index < draft.setup.recomputable_streams->sequencer_group_count) restart_feed_nodes(draft);
+void recompute_group(ConfigurationDraft& draft, std::uint32_t group_index, MachineIndex lost_machine) {
+  const bool has_feed = group_index < draft.setup.recomputable_streams->sequencer_group_count;
+  if (has_feed) restart_feed_nodes(draft);
   while (!draft.moves.empty()) draft.end_move(draft.moves.back().successor);
   // By session: its running host, or else the last one that it had.
   std::map<std::pair<std::uint32_t, SessionPath>, NodeIndex> hosts;
@@ -95,7 +96,9 @@ std::size_t restart_group_users(ConfigurationDraft& draft, std::uint32_t group_i
     ++session_count;
     if (std::ranges::count(draft.recomputed_sessions, session) == 0) draft.recomputed_sessions.push_back(session);
   }
-  return session_count;
+  draft.add_incident(
+      fmt::format("journal group {} may have lost commits, so {} sessions{} continue from the remaining records",
+                  group_index, session_count, has_feed ? " and the sequencer" : ""));
 }
 
 }  // namespace lomond

@@ -13,8 +13,7 @@ std::optional<StreamLayout> find_recomputable_streams(const RunRecord& record);
 void record_visited_groups(ConfigurationDraft& draft);
 
 // Gives a new assignment to each node that may have written to the group, or follows a session that may have. A host
-// that has ended returns to lost_machine, from which evacuate_machines moves it. Returns the number of recomputed
-// sessions.
-std::size_t restart_group_users(ConfigurationDraft& draft, std::uint32_t group_index, MachineIndex lost_machine);
+// that has ended returns to lost_machine, from which evacuate_machines moves it.
+void recompute_group(ConfigurationDraft& draft, std::uint32_t group_index, MachineIndex lost_machine);
 
 }  // namespace lomond

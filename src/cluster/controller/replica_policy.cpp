@@ -120,6 +120,12 @@ void move_replica_to_sessions(ConfigurationDraft& draft) {
   }
 }
 
+// A replica that has failed on several machines is itself the cause.
+bool is_disk_lost(const ConfigurationDraft& draft, NodeIndex replica) {
+  return is_replica_lost(draft, replica) ||
+         (draft.get_health(replica).has_failed() && draft.nodes[replica].failed_machines.size() < 2);
+}
+
 // Replaces the lost disks of a group that may lack commits without them. Returns true if it has, or if it must wait
 // until a silent peer answers or is lost too.
 bool rebuild_group(ConfigurationDraft& draft, NodeIndex lost_replica) {
@@ -127,11 +133,11 @@ bool rebuild_group(ConfigurationDraft& draft, NodeIndex lost_replica) {
   std::vector<NodeIndex> replaced_replicas{lost_replica};
   bool needs_lost_disk = false;
   for (const NodeIndex peer : get_peers(lost_replica)) {
-    const bool is_lost = is_replica_lost(draft, peer);
-    if (!is_lost && !draft.view.is_responsive(draft.nodes[peer].machine)) return true;
-    if (is_lost || draft.get_health(peer).has_failed()) replaced_replicas.push_back(peer);
+    if (!is_replica_lost(draft, peer) && !draft.view.is_responsive(draft.nodes[peer].machine)) return true;
+    if (is_disk_lost(draft, peer)) replaced_replicas.push_back(peer);
     // A peer that restarts cannot recover without the lost one.
-    needs_lost_disk |= find_disk_problem(draft, peer) != nullptr || is_replica_recovering(draft, peer);
+    needs_lost_disk |= find_disk_problem(draft, peer) != nullptr ||
+                       (is_replica_lost(draft, lost_replica) && is_replica_recovering(draft, peer));
   }
   if (!needs_lost_disk) return false;
   ConfigurationDraft trial = draft;
@@ -144,12 +150,7 @@ bool rebuild_group(ConfigurationDraft& draft, NodeIndex lost_replica) {
     move_replica(trial, replica, *target);
     trial.nodes[replica].accepts_lost_commits = true;
   }
-  const std::uint32_t group_index = lost_replica / kGroupSize;
-  const std::size_t session_count = restart_group_users(trial, group_index, lost_machine);
-  trial.add_incident(
-      fmt::format("journal group {} is rebuilt from {} of its disks; what it lacks of the feed and of {} sessions is "
-                  "computed again",
-                  group_index, kGroupSize - replaced_replicas.size(), session_count));
+  recompute_group(trial, lost_replica / kGroupSize, lost_machine);
   static_cast<Configuration&>(draft) = static_cast<const Configuration&>(trial);
   return true;
 }
@@ -242,7 +243,7 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
   }
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
     if (needs_other_machine(draft, replica) && try_moving_replica(draft, replica)) continue;
-    if (is_replica_lost(draft, replica) && rebuild_group(draft, replica)) continue;
+    if (is_disk_lost(draft, replica) && rebuild_group(draft, replica)) continue;
     move_before_disk_is_full(draft, replica);
     if (is_replica_lost(draft, replica) || draft.get_health(replica).has_failed()) check_peers(draft, replica);
     if (find_replica_outage(draft, replica) != nullptr) check_blocked_peers(draft, replica);

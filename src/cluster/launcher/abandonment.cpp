@@ -1,5 +1,6 @@
 #include "cluster/launcher/abandonment.h"
 
+#include "base/parallel.h"
 #include "journal/directory/replica_markers.h"
 #include "run_store/remote_journal.h"
 
@@ -25,7 +26,7 @@ class ReplicaFileChecker {
   journal::FileCheck check_replica(NodeIndex replica) {
     if (remote_journal_)
       return std::get<journal::FileCheck>(
-          remote_journal_->open_store()->query_replica(replica, journal::FileCheckRequest{}));
+          remote_journal_->open_group(replica / kGroupSize)->query_replica(replica, journal::FileCheckRequest{}));
     const std::optional<journal::ReplicaDirectory> directory = scan_local_replica(archive_, replica);
     return directory ? directory->check_files() : journal::FileCheck{.damage = "its directory is missing"};
   }
@@ -37,21 +38,35 @@ class ReplicaFileChecker {
 
 }  // namespace
 
-void check_remaining_disks(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
-                           const std::set<NodeIndex>& abandoned_replicas) {
-  if (abandoned_replicas.empty()) return;
-  ReplicaFileChecker checker(archive, setup, placement);
+std::set<NodeIndex> check_remaining_disks(const RunArchive& archive, const LaunchSetup& setup,
+                                          const StoredPlacement& placement,
+                                          const std::set<NodeIndex>& abandoned_replicas) {
+  constexpr std::size_t kCheckThreadCount = 32;
+  // An abandoned replica and its peer. A group with two abandoned ones is rebuilt in any case.
+  std::vector<std::pair<NodeIndex, NodeIndex>> pairs;
   for (const NodeIndex replica : abandoned_replicas) {
-    for (const NodeIndex peer : get_peers(replica)) {
-      const journal::FileCheck check = checker.check_replica(peer);
-      if (!check.damage && !check.is_unrecovered) continue;
-      throw InputError(
-          "abandoning the disk of {0} could lose commits, because {1} on {2} has not recovered from it: {3}. Restore "
-          "the disk of {0} and resume with it",
-          setup.topology[replica].name, setup.topology[peer].name, setup.machines[placement.machines[peer]].name,
-          check.damage.value_or("its directory was empty or damaged"));
-    }
+    const auto [first_peer, second_peer] = get_peers(replica);
+    if (!abandoned_replicas.contains(first_peer) && !abandoned_replicas.contains(second_peer))
+      pairs.insert(pairs.end(), {{replica, first_peer}, {replica, second_peer}});
   }
+  if (pairs.empty()) return {};
+  ReplicaFileChecker checker(archive, setup, placement);
+  std::vector<journal::FileCheck> checks(pairs.size());
+  run_in_parallel(pairs.size(), kCheckThreadCount,
+                  [&](std::size_t index) { checks[index] = checker.check_replica(pairs[index].second); });
+  std::set<NodeIndex> damaged_replicas;
+  for (std::size_t index = 0; index < pairs.size(); ++index) {
+    const auto [replica, peer] = pairs[index];
+    if (!checks[index].damage && !checks[index].is_unrecovered) continue;
+    damaged_replicas.insert(peer);
+    if (setup.recomputable_streams) continue;
+    throw InputError(
+        "abandoning the disk of {0} could lose commits, because {1} on {2} has not recovered from it: {3}. Restore "
+        "the disk of {0} and resume with it",
+        setup.topology[replica].name, setup.topology[peer].name, setup.machines[placement.machines[peer]].name,
+        checks[index].damage.value_or("its directory was empty or damaged"));
+  }
+  return damaged_replicas;
 }
 
 // A replica serves only after both peers have learned its incarnation. If one peer's files were those of an earlier

@@ -7,10 +7,12 @@
 
 namespace lomond {
 
-// Reads all files of the peers of abandoned_replicas, and changes none. Throws InputError if a peer's directory is
-// unreadable, damaged or unrecovered, because an abandoned disk could then have the only copy of a commit.
-void check_remaining_disks(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
-                           const std::set<NodeIndex>& abandoned_replicas);
+// Reads all files of the peers of abandoned_replicas, and changes none. Returns the peers whose directories are
+// unreadable, damaged or unrecovered, so that an abandoned disk could have the only copy of a commit. Throws InputError
+// instead if the run cannot recompute that.
+std::set<NodeIndex> check_remaining_disks(const RunArchive& archive, const LaunchSetup& setup,
+                                          const StoredPlacement& placement,
+                                          const std::set<NodeIndex>& abandoned_replicas);
 
 // Returns whether both peers of `replica` are intact, on two machines, and as one orderly stop left them. They then
 // have every commit, so abandoning its disk needs no consent. Reads all their files.

@@ -159,6 +159,9 @@ class ClusterDeployment final : public Deployment {
            std::ranges::count(arguments_.abandoned_disks, plan_.setup.machines[machine].name) == 0;
   }
 
+  // Whether the launch can do without any missing machines, because their records follow from the tape.
+  bool can_recompute() const { return plan_.setup.recomputable_streams && query_.has_majority_with_files(); }
+
   // The layout has waited for the machines already. Only a machine with a replica is worth a second wait.
   bool is_query_complete() {
     const std::optional<StoredPlacement>& placement = query_.find_latest_launch().placement;
@@ -166,10 +169,10 @@ class ClusterDeployment final : public Deployment {
       if (query_.answers[machine] || has_refused(machine)) continue;
       const MachineSpec& spec = plan_.setup.machines[machine];
       if (get_step_duration() < (spec.is_absent ? 0 : get_timeouts().get_silence_timeout())) return false;
-      if (!is_required(machine, placement) || get_step_duration() >= get_timeouts().get_long_timeout()) continue;
+      const Duration timeout = can_recompute() ? get_timeouts().get_loss_timeout() : get_timeouts().get_long_timeout();
+      if (!is_required(machine, placement) || get_step_duration() >= timeout) continue;
       if (!std::exchange(has_announced_wait_, true))
-        log_info("waiting up to {} s for {}, which has a replica", get_timeouts().get_long_timeout() / kSecond,
-                 spec.name);
+        log_info("waiting up to {} s for {}, which has a replica", timeout / kSecond, spec.name);
       return false;
     }
     return true;
@@ -188,10 +191,11 @@ class ClusterDeployment final : public Deployment {
                 list_abandoned_replicas(),
                 get_configuration().is_tape_journalled};
     // A join request ends the launch that may be running, so these checks precede it.
-    abandon_dispensable_disks();
+    if (!can_recompute()) abandon_dispensable_disks();
     require_replicas();
     if (request_.stored)
-      check_remaining_disks(arguments_.archive, plan_.setup, *request_.stored, request_.abandoned_replicas);
+      request_.damaged_replicas =
+          check_remaining_disks(arguments_.archive, plan_.setup, *request_.stored, request_.abandoned_replicas);
     plan_.number = request_.launch;
     join_request_ = compress_request(make_join_request(plan_, 0, arguments_.archive.get_directory()));
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
@@ -255,6 +259,11 @@ class ClusterDeployment final : public Deployment {
   // Without them, a later placement could exist, which this launch would hide by storing its own under a higher
   // version.
   void require_replicas() {
+    if (can_recompute()) {
+      for (const NodeIndex replica : query_.list_missing_replicas(request_.abandoned_replicas))
+        request_.abandoned_replicas.insert(replica);
+      return;
+    }
     if (const std::optional<NodeIndex> replica = query_.find_deleted_quorum()) {
       const auto get_machine_name = [this](NodeIndex index) {
         return plan_.setup.machines[request_.stored->machines[index]].name;

@@ -2,7 +2,7 @@
 
 import pytest
 from harness import (NOISY_ENVIRONMENT, digest_exports, finish_program, generate_tape, get_plugin_path, read_status,
-                     read_summary, run_program, wait_for_progress, wait_until)
+                     read_summary, run_program, start_program, wait_for_progress, wait_until)
 from machine_network import start_on_machines
 
 SPEC = NOISY_ENVIRONMENT + f"""
@@ -43,13 +43,18 @@ def list_recomputed_events(output_directory):
     return [strategy["recomputed_from_event"] for strategy in read_summary(output_directory)["strategies"]]
 
 
-@pytest.mark.parametrize("lost_count", [1, 2, 3])
-def test_run_finishes_with_the_same_exports(network, tape, local_run, expected_digests, lost_count):
-    network.start_machines(9, MACHINES)
+def start_until_hold(network, tape):
     hold_file = network.directory / "hold"
     hold_file.touch()
     launcher, output_directory = start_on_machines(network, tape, f'{SPEC}parameters.hold_file = "{hold_file}"')
     wait_for_progress(output_directory, 0.2)
+    return launcher, output_directory
+
+
+@pytest.mark.parametrize("lost_count", [1, 2, 3])
+def test_run_finishes_with_the_same_exports(network, tape, local_run, expected_digests, lost_count):
+    network.start_machines(9, MACHINES)
+    launcher, output_directory = start_until_hold(network, tape)
     lost_numbers = range(1, lost_count + 1)
     for number in lost_numbers:
         network.power_off_machine(number)
@@ -58,7 +63,7 @@ def test_run_finishes_with_the_same_exports(network, tape, local_run, expected_d
     # The disks of the first attempt return, and must not matter.
     for number in lost_numbers:
         network.start_machine(number)
-    hold_file.unlink()
+    (network.directory / "hold").unlink()
     finish_program(launcher)
     assert digest_exports(output_directory) == expected_digests
     run_program("verify", output_directory)
@@ -66,3 +71,39 @@ def test_run_finishes_with_the_same_exports(network, tape, local_run, expected_d
     first_event = list_recomputed_events(output_directory)[2]
     assert (first_event is None) == (lost_count == 1)
     assert lost_count < 3 or first_event == 0
+
+
+@pytest.mark.parametrize("lost_count", [1, 2])
+def test_resumption_after_a_power_loss_needs_most_replicas_or_consent(network, tape, expected_digests, lost_count):
+    network.start_machines(9, MACHINES)
+    launcher, output_directory = start_until_hold(network, tape)
+    launcher.kill()
+    launcher.communicate()
+    for number in range(1, 10):
+        network.power_off_machine(number)
+    for number in range(lost_count + 1, 10):
+        network.start_machine(number)
+    command = launcher.args[launcher.args.index("run"):]
+    if lost_count == 2:
+        assert "cannot resume without" in run_program(*command, expected_status=3).stderr
+        command += ["--abandon-disk", "machine1", "--abandon-disk", "machine2"]
+    launcher = start_program(*command)
+    wait_until(lambda: len(list_replica_machines(output_directory) - {"machine1"}) == 3)
+    (network.directory / "hold").unlink()
+    finish_program(launcher)
+    assert digest_exports(output_directory) == expected_digests
+    assert (list_recomputed_events(output_directory)[2] is None) == (lost_count == 1)
+
+
+def test_group_is_rebuilt_after_two_machines_return_with_empty_disks(network, tape, expected_digests):
+    network.start_machines(9, MACHINES)
+    launcher, output_directory = start_until_hold(network, tape)
+    for number in (1, 2):
+        network.power_off_machine(number)
+        (network.directory / f"data{number}").rename(network.directory / f"lost{number}")
+    for number in (1, 2):
+        network.start_machine(number)
+    wait_until(lambda: len(list_replica_machines(output_directory) - {"machine1", "machine2"}) == 3)
+    (network.directory / "hold").unlink()
+    finish_program(launcher)
+    assert digest_exports(output_directory) == expected_digests
