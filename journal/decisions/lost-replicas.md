@@ -37,6 +37,7 @@ The rebuild needed no new replica protocol: new replicas recover from both peers
 | A checkpoint's record count | The stream grows past it again with other record boundaries, and a later restart resumes in the wrong record | The session replaces a checkpoint that is ahead of its stream, before it appends |
 | A replay's `ReplayPosition` | The same, which would repeat or skip reports and give a wrong verdict | A replay resumes by the counts of its saved reports, stamps and timers, which are canonical. The entry is gone, and with it one entry per `live` record |
 | An audit's checkpoint | Likewise | It is used only if the digest of the records that it covers still matches |
+| The result of a check | It may describe the first attempt | None was needed: a verdict repeats a check whose digest differs from the journal's |
 | A manifest whose chunk is lost | The sequencer would pad the gap with empty records | It resumes at the first slice that lacks a record, and checks the stored manifest first |
 | The seal of the manifests | It stood for all feed streams | The sequencer and the coordinator check each |
 | A host that has finished or ended | Its seal may be lost | It restarts too |
@@ -61,6 +62,5 @@ The majority keeps a command that reaches few machines, or has the wrong cluster
 
 - Confirmation by a living writer. It would spare the restart of hosts whose machines survive, make `recomputed_from_event` exact for them, and save wall-clock runs whose writers live. The writer would keep its records until
   all three replicas have flushed them, and stop if a rebuilt group is shorter than that. It must also verify the earlier extents, its checkpoints, and the seals of finished sessions on its host.
-- A check that has its result is not made again. If the session that it read is recomputed with other record boundaries, the digests differ and the verdict is `incomplete`.
 - The wait of two `failure_timeout`s before a rebuild stalls the group's sessions, and through the window the others.
 - A later launch may move a replica to a machine that has a directory of the first attempt. That replica then never finishes its recovery.

@@ -36,6 +36,32 @@ The figures are calculated, for the loss of a random tenth of 500 machines:
 Triples are the default. Their three writers also share each flush. A session with a lost peer then has no other local group, and stays: it no longer waits for that peer, which costs it the
 13% between the probe's first two rows until the controller has replaced the replica. A remote group would cost more.
 
+## On separate machines
+
+**The questions:** does the second peer pay for its packets, and does a group for each machine beat triples?
+
+36 one-core VMs and a launcher with 4 cores ran `bench/night.py --scale 0.015 --seed 7521 --strategies 80 --engines 11 --no-kills`, with 500,000 resting orders, in the order of the rows. That has the sessions per
+machine of a night on 131. The build was d17ee6b with a temporary switch. Every verdict was correct. With all 36 writing at once, the probe's median writer had a median of 1.88 ms and a mean of 2.1 ms.
+
+| Variant | Last verdict, s | Quorum p50, ms | Commit p99, ms | Mean wait per commit, ms | Packets, M | Replicas' CPU, s |
+|---|---|---|---|---|---|---|
+| Both peers; 16 groups. `perf` ran on six machines | 47.4 | 2.25 | 21.3 | 3.54 | 1.08 | 79 |
+| One peer, and batches to the other | 32.7 | 2.34 | 16.8 | 3.41 | 0.81 | 66 |
+| Both peers; 36 groups | 37.1 | 2.16 | 23.5 | 3.42 | 1.38 | 94 |
+| Both peers; 16 groups | 29.1 | 1.94 | 19.8 | 3.05 | 1.06 | 70 |
+| One peer | 34.3 | 2.21 | 15.5 | 3.19 | 0.81 | 65 |
+| Both peers; 16 groups | 33.0 | 2.07 | 18.3 | 3.14 | 1.07 | 72 |
+| Release 5b9f063, with 3 remote groups | 43.9 | | | | 1.30 | 45 |
+
+The busiest session's commits took 2.6 to 3.2 ms with both peers, 2.6 to 3.4 with one, and 4.5 in the release. Steal time was 87 to 176 s a run, and explains more of the differences between runs than the variants do.
+
+- **The second peer** costs 31% more packets and 9% more of the replicas' CPU time. Without the disturbed first run, it lowers the median quorum by 12% and the mean wait by 6%, and raises the p99. It stays on for every
+  round, because a relay cannot tell whether its sessions are the run's slowest. Sessions that are known to be ahead of the whole run should use batches; that needs their rank from the controller.
+- **A group for each machine** costs another 30% in packets and CPU time, mostly for gossip and unshared flushes, and gained nothing in its one run.
+- **The median quorum is within 1.03 to 1.2 times the probe's.** What remains is the tail: the slowest sessions were on machines with over 30% steal time, where even the local hops have a p99 of 4 to 5 ms.
+- **A second instance of each session** on a peer, which the probe puts at 1.04 against 1.40 ms, was therefore not built. It shortens the median, but doubles the computation on the machines whose queues make the tail, and its commit
+  needs one particular peer. It should be tried when the busiest sessions have machines to themselves and their mean is near their median.
+
 ## Holes in the first proposal
 
 It was: commit a forwarding record, and then open the next part.

@@ -59,9 +59,17 @@ MachineSpec RemoteEvaluator::find_machine(const std::string& name) const {
   return *machine;
 }
 
+std::shared_ptr<const RemoteJournal> RemoteEvaluator::open_journal() {
+  const std::scoped_lock lock(journal_mutex_);
+  std::vector<std::string> replica_machines = read_replica_machine_names(archive_.get_directory());
+  if (!journal_ || replica_machines != replica_machines_) journal_ = std::make_shared<RemoteJournal>(archive_);
+  replica_machines_ = std::move(replica_machines);
+  return journal_;
+}
+
 StrategyResult RemoteEvaluator::run_task(const std::string& machine_name, std::size_t strategy_index,
                                          const RunContents& contents, bool is_feed_checked) {
-  std::call_once(journal_flag_, [this] { journal_.emplace(archive_); });
+  const std::shared_ptr<const RemoteJournal> journal = open_journal();
   const RunRecord& record = archive_.get_record();
   VerdictRequest request{.contents = contents,
                          .is_feed_checked = is_feed_checked,
@@ -72,13 +80,13 @@ StrategyResult RemoteEvaluator::run_task(const std::string& machine_name, std::s
                          .groups = record.spec.cluster.get_stream_groups()};
   if (previous_ != nullptr) request.previous = previous_->select_strategy(request.strategy.sim.strategy.name);
   const MachineSpec machine = find_machine(machine_name);
-  journal_->wait_for_groups();
+  journal->wait_for_groups();
   for (;;) {
     // The task does not learn that a server has started or failed since, so each such change restarts it.
-    request.servers = journal_->get_statuses();
+    request.servers = journal->get_statuses();
     const std::optional<Bytes> output = run_remote_task(
         machine, cluster_.secret, {kVerdictTaskCommand, record.run_id, encode_value(request)},
-        record.spec.cluster.failure_timeout, [&] { return journal_->get_statuses() != request.servers; });
+        record.spec.cluster.failure_timeout, [&] { return journal->get_statuses() != request.servers; });
     if (output) return decode_value<StrategyResult>(*output);
   }
 }

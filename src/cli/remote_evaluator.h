@@ -20,6 +20,8 @@ class RemoteEvaluator {
 
  private:
   MachineSpec find_machine(const std::string& name) const;
+  // The servers of the replicas, which start again when the launcher has stored another placement.
+  std::shared_ptr<const RemoteJournal> open_journal();
   bool is_feed_intact(const RunReader& run);
   StrategyResult run_task(const std::string& machine_name, std::size_t strategy_index, const RunContents& contents,
                           bool is_feed_checked);
@@ -27,8 +29,9 @@ class RemoteEvaluator {
   const RunArchive& archive_;
   const ClusterFile& cluster_;
   const StoredOutcome* previous_;
-  std::once_flag journal_flag_;
-  std::optional<RemoteJournal> journal_;
+  std::mutex journal_mutex_;
+  std::shared_ptr<const RemoteJournal> journal_;
+  std::vector<std::string> replica_machines_;  // When journal_ was opened.
   std::once_flag feed_flag_;
   bool is_feed_intact_ = false;
 };

@@ -128,7 +128,7 @@ bool is_disk_lost(const ConfigurationDraft& draft, NodeIndex replica) {
 
 // Replaces the lost disks of a group that may lack commits without them. Returns true if it has, or if it must wait
 // until a silent peer answers or is lost too.
-bool rebuild_group(ConfigurationDraft& draft, NodeIndex lost_replica) {
+bool rebuild_group(ConfigurationDraft& draft, NodeIndex lost_replica, bool is_recovery_blocked) {
   if (!draft.setup.recomputable_streams) return false;
   std::vector<NodeIndex> replaced_replicas{lost_replica};
   bool needs_lost_disk = false;
@@ -136,8 +136,8 @@ bool rebuild_group(ConfigurationDraft& draft, NodeIndex lost_replica) {
     if (!is_replica_lost(draft, peer) && !draft.view.is_responsive(draft.nodes[peer].machine)) return true;
     if (is_disk_lost(draft, peer)) replaced_replicas.push_back(peer);
     // A peer that restarts cannot recover without the lost one.
-    needs_lost_disk |= find_disk_problem(draft, peer) != nullptr ||
-                       (is_replica_lost(draft, lost_replica) && is_replica_recovering(draft, peer));
+    needs_lost_disk |=
+        find_disk_problem(draft, peer) != nullptr || (is_recovery_blocked && is_replica_recovering(draft, peer));
   }
   if (!needs_lost_disk) return false;
   ConfigurationDraft trial = draft;
@@ -243,7 +243,7 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
   }
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
     if (needs_other_machine(draft, replica) && try_moving_replica(draft, replica)) continue;
-    if (is_disk_lost(draft, replica) && rebuild_group(draft, replica)) continue;
+    if (is_disk_lost(draft, replica) && rebuild_group(draft, replica, is_replica_lost(draft, replica))) continue;
     move_before_disk_is_full(draft, replica);
     if (is_replica_lost(draft, replica) || draft.get_health(replica).has_failed()) check_peers(draft, replica);
     if (find_replica_outage(draft, replica) != nullptr) check_blocked_peers(draft, replica);
@@ -306,6 +306,7 @@ void ReplicaPolicy::check_blocked_peers(ConfigurationDraft& draft, NodeIndex fai
     if (!is_replica_recovering(draft, peer) || blocked_replicas_.observe_condition(peer, draft.view.now) <= timeout)
       continue;
     if (!is_lost && !is_stalled && health.state != NodeState::kFailed) continue;
+    if ((is_stalled || is_disk_lost(draft, failed_replica)) && rebuild_group(draft, failed_replica, true)) return;
     const std::string reason = is_lost      ? fmt::format("machine {} does not answer", machine)
                                : is_stalled ? "it waits for its disk"
                                             : health.failure;

@@ -59,6 +59,8 @@ void ChunkCache::handle_parent_reply(PublisherIndex parent, const ChunkReply& re
   if (!incomplete_slices_.contains(reply.slice_index)) return;
   CachedSlice& slice = slices_.at(reply.slice_index);
   if (reply.checksum == reply.compute_checksum() || is_bug_planted("cache_damaged_record")) {
+    // The reply may precede an eviction of the slice. No later record would replace one with more than is needed.
+    slice.needed.add_selection(reply.selection);
     store_records(reply.slice_index, slice, reply.records, reply.selection);
   }
   const std::optional<ChunkSelection> request = std::exchange(slice.parent_request, std::nullopt);

@@ -34,9 +34,14 @@ def tape(tmp_path_factory):
     return generate_tape(tmp_path_factory.mktemp("tape") / "day.itch", 40_000, 12)
 
 
-def list_replica_machines(output_directory):
-    return {node["machine"] for node in read_status(output_directory)["nodes"]
-            if node["role"] == "journal" and node["state"] == "running"}
+def wait_for_three_copies(launcher, output_directory, lost_numbers):
+    def has_three_copies():
+        assert launcher.poll() is None, launcher.communicate()[1]
+        machines = {node["machine"] for node in read_status(output_directory)["nodes"]
+                    if node["role"] == "journal" and node["state"] == "running"}
+        return len(machines - {f"machine{number}" for number in lost_numbers}) == 3
+
+    wait_until(has_three_copies)
 
 
 def list_recomputed_events(output_directory):
@@ -58,8 +63,7 @@ def test_run_finishes_with_the_same_exports(network, tape, local_run, expected_d
     lost_numbers = range(1, lost_count + 1)
     for number in lost_numbers:
         network.power_off_machine(number)
-    lost_machines = {f"machine{number}" for number in lost_numbers}
-    wait_until(lambda: len(list_replica_machines(output_directory) - lost_machines) == 3)
+    wait_for_three_copies(launcher, output_directory, lost_numbers)
     # The disks of the first attempt return, and must not matter.
     for number in lost_numbers:
         network.start_machine(number)
@@ -88,7 +92,7 @@ def test_resumption_after_a_power_loss_needs_most_replicas_or_consent(network, t
         assert "cannot resume without" in run_program(*command, expected_status=3).stderr
         command += ["--abandon-disk", "machine1", "--abandon-disk", "machine2"]
     launcher = start_program(*command)
-    wait_until(lambda: len(list_replica_machines(output_directory) - {"machine1"}) == 3)
+    wait_for_three_copies(launcher, output_directory, [1])
     (network.directory / "hold").unlink()
     finish_program(launcher)
     assert digest_exports(output_directory) == expected_digests
@@ -103,7 +107,7 @@ def test_group_is_rebuilt_after_two_machines_return_with_empty_disks(network, ta
         (network.directory / f"data{number}").rename(network.directory / f"lost{number}")
     for number in (1, 2):
         network.start_machine(number)
-    wait_until(lambda: len(list_replica_machines(output_directory) - {"machine1", "machine2"}) == 3)
+    wait_for_three_copies(launcher, output_directory, [1])
     (network.directory / "hold").unlink()
     finish_program(launcher)
     assert digest_exports(output_directory) == expected_digests
