@@ -163,6 +163,7 @@ void StreamWriter::advance_state() {
   if (phase_ > Phase::kWriting) return;
   if (phase_ == Phase::kAdopting && group_.poll_deadline(adoption_deadline_)) {
     ++get_counter("journal_adoption_timeouts");
+    source_deadline_ = group_.environment.get_time() + adoption_timeout_;
     adoption_timeout_ *= 2;
     restart_takeover(epoch_.number + 1);
   }
@@ -175,7 +176,11 @@ void StreamWriter::adopt_log(int first_index, int second_index) {
   const std::optional<StreamState>& first = fenced_logs_[first_index];
   const std::optional<StreamState>& second = fenced_logs_[second_index];
   if (!first || !second) return;
-  adopted_log_ = first->get_position() > second->get_position() ? *first : *second;
+  // The peers may be unable to copy from that replica, although it answers this client first.
+  if ((first_index == source_index_ || second_index == source_index_) && !group_.poll_deadline(source_deadline_))
+    return;
+  source_index_ = first->get_position() > second->get_position() ? first_index : second_index;
+  adopted_log_ = *fenced_logs_[source_index_];
   adopted_log_.history.push_back({epoch_, adopted_log_.get_length()});
   log_ = adopted_log_;
   retained_length_ = log_.commit_length = log_.get_length();

@@ -111,6 +111,9 @@ class StreamWriter final : public ClientSession {
   StreamState adopted_log_;
   Duration adoption_timeout_ = 100 * kMillisecond;
   Timestamp adoption_deadline_ = kNever;
+  int source_index_ =
+      0;  // Of adopted_log_. After a timeout, the other two have until source_deadline_ to be the quorum.
+  Timestamp source_deadline_ = 0;
   StreamState linked_log_;  // As a replica has reported it, with a committed link.
   Timestamp link_deadline_ = kNever;
 };

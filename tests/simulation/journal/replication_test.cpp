@@ -50,6 +50,8 @@ TEST(RandomRunTest, IgnoresAFenceRequestFromAReplacedConnection) {
   EXPECT_NO_THROW(simulate_permanent_replica_loss(1'010'810'373, AppendMode::kBatches));
 }
 
+TEST(RandomRunTest, AdoptsAnotherLogIfNoPeerCanCopyTheGreatest) { simulate_seeds({188, 681}, simulate_gray_failure); }
+
 TEST(RandomRunTest, IsDeterministic) {
   EXPECT_EQ(simulate_random_run(1), simulate_random_run(1));
   EXPECT_NE(simulate_random_run(1), simulate_random_run(2));
