@@ -20,3 +20,7 @@ waited up to 0.9 ms per step for the gateway. On one machine, gateways and engin
 The rule now needs no messages, so the preferred engine, the demand probes, the copies in engines and the choice of standbys are gone. A failover is a copy that starts at once.
 
 A copy follows the gateway's sessions and not the coordinator's window. On a large machine one gateway with several threads shares one copy, where several gateways would each build the busy instruments.
+
+## Questions for separate machines
+
+With as few engines per machine as on 500, how long does a busy session still wait for its gateway? What does a copied message cost on a one-core machine?

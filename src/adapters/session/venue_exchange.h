@@ -19,8 +19,11 @@ class VenueExchange {
 
   void begin_exchange(const ExchangeRequest& request);
   SessionVenue& get_venue() { return *venue_; }
-  void provide_slice(const SliceInfo& info, std::span<const Listing> listings) {
-    venue_->provide_slice(info, listing_filter_.select_listings(listings));
+  // Returns the listings that the session may trade.
+  std::span<const Listing> provide_slice(const SliceInfo& info, std::span<const Listing> listings) {
+    listings = listing_filter_.select_listings(listings);
+    venue_->provide_slice(info, listings);
+    return listings;
   }
   // Matches in this process. `slices` must have the book index.
   void complete_exchange(SliceSource& slices) {

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/counters.h"
 #include "roles/node/memory_budget.h"
 #include "roles/node/node_context.h"
 
@@ -33,6 +34,12 @@ void EngineCopy::add_manifest(const SliceManifest& manifest) {
 void EngineCopy::add_demands(std::span<const CopyDemand> demands) {
   const std::scoped_lock lock(mutex_);
   policy_.add_demands(demands);
+  update_target();
+}
+
+void EngineCopy::require_instruments(std::span<const Listing> listings) {
+  const std::scoped_lock lock(mutex_);
+  for (const Listing& listing : listings) policy_.require_instrument(listing.locate);
   update_target();
 }
 
@@ -80,7 +87,9 @@ void EngineCopy::add_part(CopiedSlice part) {
   const std::scoped_lock lock(mutex_);
   if (part.index < window_.get_first_slice()) return;
   SharedSlice& slice = *find_or_add_slice(part.index);
+  Counter& message_count = get_counter("messages_copied");
   for (InstrumentImage& image : part.images | std::views::join) {
+    message_count += image.message_count;
     policy_.record_image(image.locate, image.message_count);
     // An instrument that is listed in a later slice has no entry.
     if (image.locate >= slice.entries_.size() || !slice.find_image(image.locate).empty()) continue;

@@ -41,6 +41,7 @@ class EngineCopy {
   // Requires consecutive manifests from slice 0. A slice's manifest must precede any other call for that slice.
   void add_manifest(const SliceManifest& manifest);
   void add_demands(std::span<const CopyDemand> demands);
+  void require_instruments(std::span<const Listing> listings);
   // As CopyWindow::move_session. Returns the slice at new_position, or nullptr if it is outside the window.
   std::shared_ptr<const SharedSlice> move_session(std::optional<VenuePosition> old_position,
                                                   std::optional<VenuePosition> new_position);

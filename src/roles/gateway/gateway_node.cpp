@@ -29,7 +29,7 @@ std::size_t choose_gateway_thread_count(const NodeContext& context) {
 struct GatewayThread {
   GatewayThread(const NodeContext& context, EngineCopy& copy)
       : router(loop, context.get_directory(), context.get_node().role_index, copy),
-        strategy_gateway(loop, context.get_launch(), router, context.get_clock_policy(), clock) {}
+        strategy_gateway(loop, context, router, clock) {}
 
   EventLoop loop;
   TapeClock clock;

@@ -13,9 +13,14 @@ constexpr std::size_t kMaxReplyPartReportCount = 256;
 constexpr std::uint64_t kDefectiveReplyIndex = 5;
 }  // namespace
 
-StrategyGateway::StrategyGateway(EventLoop& loop, const NodeLaunch& launch, EngineRouter& router,
-                                 const ClockPolicy& clock_policy, const TapeClock& clock)
-    : loop_(loop), launch_(launch), router_(router), clock_policy_(clock_policy), clock_(clock) {}
+StrategyGateway::StrategyGateway(EventLoop& loop, const NodeContext& context, EngineRouter& router,
+                                 const TapeClock& clock)
+    : loop_(loop),
+      launch_(context.get_launch()),
+      router_(router),
+      clock_policy_(context.get_clock_policy()),
+      clock_(clock),
+      are_hosts_independent_(are_hosts_independent(context)) {}
 
 void StrategyGateway::add_connection(FileDescriptor socket) {
   ++connection_count_;
@@ -62,7 +67,10 @@ void StrategyGateway::handle_login(OrderSession& session, const soupbintcp::Logi
   }
   session.login_timeout->cancel();
   session.routing.emplace(router_, std::bind_front(handle_reply, std::ref(session)));
-  session.exchange.emplace(record.spec.strategies[*strategy_index].live);
+  const SessionConfig& config = record.spec.strategies[*strategy_index].live;
+  // An independent host soon leaves the engines' window.
+  if (are_hosts_independent_ && !config.strategy.symbols.is_all) session.routing->copy_all_instruments();
+  session.exchange.emplace(config);
   soupbintcp::append_login_accepted(session.connection->get_output(), {get_run_tag(record.run_id), login.sequence});
 }
 

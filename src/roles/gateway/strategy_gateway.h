@@ -6,7 +6,7 @@
 #include "adapters/session/watermark_protocol.h"
 #include "feed/tape_clock.h"
 #include "roles/gateway/routing/engine_router.h"
-#include "roles/node/clock_policy.h"
+#include "roles/node/node_context.h"
 
 namespace lomond {
 
@@ -15,8 +15,7 @@ namespace lomond {
 class StrategyGateway {
  public:
   // `clock` is read for every exchange of a wall-clock run.
-  StrategyGateway(EventLoop& loop, const NodeLaunch& launch, EngineRouter& router, const ClockPolicy& clock_policy,
-                  const TapeClock& clock);
+  StrategyGateway(EventLoop& loop, const NodeContext& context, EngineRouter& router, const TapeClock& clock);
 
   // Any thread may call these two.
   void add_connection(FileDescriptor socket);
@@ -49,6 +48,7 @@ class StrategyGateway {
   EngineRouter& router_;
   const ClockPolicy& clock_policy_;
   const TapeClock& clock_;
+  const bool are_hosts_independent_;
   std::list<OrderSession> sessions_;
   std::atomic<std::size_t> connection_count_ = 0;
 };

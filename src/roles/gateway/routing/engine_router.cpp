@@ -64,10 +64,13 @@ void RoutedSession::advance_exchange() {
 }
 
 void RoutedSession::enter_slice(SliceIndex index) {
-  exchange_->provide_slice(router_.catalog_.get_info(index), router_.catalog_.get_listings());
+  const std::span listings =
+      exchange_->provide_slice(router_.catalog_.get_info(index), router_.catalog_.get_listings());
   router_.report_demands();
   const VenuePosition position{index, std::exchange(slice_request_count_, 0)};
   slice_ = router_.copy_.move_session(std::exchange(position_, position), position);
+  if (slice_ && copied_listing_count_ < listings.size())
+    router_.copy_.require_instruments(listings.subspan(std::exchange(copied_listing_count_, listings.size())));
 }
 
 bool RoutedSession::start_requests() {

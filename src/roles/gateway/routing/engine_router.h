@@ -23,6 +23,8 @@ class RoutedSession {
   RoutedSession& operator=(const RoutedSession&) = delete;
   ~RoutedSession();
 
+  // Has the engine copy build the session's instruments before their first requests, which then wait for no restore.
+  void copy_all_instruments() { copied_listing_count_ = 0; }
   // Completes an exchange that has begun. on_reply may be called before this returns. It survives engine failures.
   void run_exchange(VenueExchange& exchange);
 
@@ -50,6 +52,7 @@ class RoutedSession {
   std::shared_ptr<const SharedSlice> slice_;  // Null outside the copy's window.
   const ReplyHandler on_reply_;
   std::optional<VenuePosition> position_;
+  std::size_t copied_listing_count_ = SIZE_MAX;
   const std::uint64_t id_;
   Timer turn_timer_;
 };
