@@ -114,7 +114,6 @@ enum Column : std::uint8_t {
   kExtensionCountColumn,
   kLevel2PriceColumn,
   kLevel3PriceColumn,
-  kPositionColumn,
   kColumnCount,
 };
 

@@ -1,5 +1,4 @@
 // Orders a strategy's inputs by (delivery time, source, source sequence). Every path and reader uses this merge.
-// A compute_delay postpones the deliveries and keeps that order, so a barrier refers to the times without it.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -52,10 +51,8 @@ class InputQueue {
 
  private:
   Timestamp get_feed_time() const;
-  Timestamp get_timed_feed_time() const;
   Timestamp get_report_time() const { return reports_.empty() ? kNever : reports_.front().get_delivery_time(); }
   void count_feed_events(std::size_t count, Timestamp last_time);
-  // With a compute_delay, count is 1 and the queue's time becomes the end of the input's processing.
   void count_inputs(std::size_t count, Timestamp last_time);
   Input take_feed_event(Timestamp time);
   Input take_report();
@@ -74,8 +71,6 @@ class InputQueue {
   Duration clock_offset_;
   bool is_stamped_;
   bool is_replay_;
-  bool has_compute_delay_;
-  bool is_feed_timed_;
   QueuePosition position_;
   FeedCursor feed_;
   Input input_;
@@ -84,6 +79,7 @@ class InputQueue {
   std::deque<DeliveryStamp> stamps_;
   std::deque<Output> timer_commands_;
   std::set<PendingTimer> timers_;
+  std::set<PendingTimer>::node_type spare_timer_node_;  // Saves an allocation for each tick.
   boost::unordered_flat_map<TimerId, std::set<PendingTimer>::iterator> timers_by_id_;
 };
 

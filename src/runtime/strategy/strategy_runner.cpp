@@ -1,5 +1,7 @@
 #include "runtime/strategy/strategy_runner.h"
 
+#include <emmintrin.h>
+
 #include "base/codec.h"
 #include "book/event_rules.h"
 #include "runtime/strategy/clock_shift.h"
@@ -57,6 +59,14 @@ HaltError convert_call_failure(CallMonitor& monitor, const std::string& call) {
 
 HaltError make_fatal_call_error(const CallMonitor& monitor, const std::string& call) {
   return HaltError(monitor.fatal_cause, "{}, in {}", monitor.fatal_reason.data(), call);
+}
+
+// A strategy's load of both prices would otherwise span two stores of the event's copy, and wait for them.
+[[gnu::always_inline]] inline void copy_quote(const MarketEvent& source, MarketEvent& target) {
+  constexpr std::size_t kOffset = offsetof(MarketEvent, bid_price);
+  __m128i quote = _mm_loadu_si128(reinterpret_cast<const __m128i*>(reinterpret_cast<const char*>(&source) + kOffset));
+  asm("" : "+x"(quote));  // The compiler would omit the store.
+  _mm_storeu_si128(reinterpret_cast<__m128i*>(reinterpret_cast<char*>(&target) + kOffset), quote);
 }
 
 Timestamp get_origin_time(const Input& input) {
@@ -198,6 +208,7 @@ void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
       context_.begin_input(time, get_key_time(feed_event.key));
       if (const InstrumentId id = context_.apply_quantity_change(feed_event); id != kNoInstrument) [[likely]] {
         MarketEvent event = feed_event;
+        copy_quote(feed_event, event);
         event.instrument_id = id;
         strategy_->on_book_update(context_, event);
       } else {

@@ -274,6 +274,26 @@ TEST(OuchTest, EncodesReports) {
   }
 }
 
+TEST(OuchTest, DecimalTokensAreZeroPaddedNumbers) {
+  const ouch::TokenMap& tokens = ouch::get_decimal_token_map();
+  const auto check_token = [&](Token token) {
+    const ouch::WireToken text = tokens.encode_token(token);
+    ASSERT_EQ(std::string(text.begin(), text.end()), fmt::format("{:014}", token));
+    ASSERT_EQ(tokens.decode_existing_token(text), token);
+  };
+  for (Token digits = 0; digits < 10'000; ++digits) {
+    check_token(digits * 1'0001'0001 + digits % 100 * 1'0000'0000'0000);
+  }
+  EXPECT_EQ(tokens.decode_existing_token(wire::pad_right<14>("42")), 42U);
+  for (std::size_t index = 1; index < 13; ++index) {
+    for (const char character : {'/', ':', ' ', '\0', '\xB9', '\xFF'}) {
+      ouch::WireToken text = tokens.encode_token(0);
+      text[index] = character;
+      EXPECT_THROW(tokens.decode_existing_token(text), Error) << index;
+    }
+  }
+}
+
 TEST(OuchTest, TokenMapDistinguishesNewFromExistingTokens) {
   struct ConstantTokenMap final : ouch::TokenMap {
     Token decode_new_token(const ouch::WireToken&) override { return 2; }
