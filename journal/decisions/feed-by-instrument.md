@@ -48,6 +48,10 @@ Rare types store the bytes that differ from the previous message of their type. 
 
 The two are equal within the noise, so sections replace columns everywhere, and only the columnar decoder stays. The bytes include the merge order, which is not forwarded.
 
+## The tree
+
+Groups have 32 publishers instead of 8, and the root is always in the first group. With a rotating root, every publisher held connections to all the feed's replicas: 498 on one replica at 250 machines.
+
 ## Datagrams
 
 [feed-recovery.md](feed-recovery.md#batching) ruled out `UDP_SEGMENT`, because MoldUDP64 packets differ in size. Between a publisher and a host on one machine they are now padded with zeros, and 44 cross

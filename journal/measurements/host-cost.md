@@ -16,7 +16,7 @@ One cluster of 35 one-core VMs and a launcher with 4 cores, with 9 to 14% steal 
 | Workers that preempt on up to 4 cores | 50.7 | 21.8; 40.9 | 2.8 | 813; 3,261 | 13.3; 39.9, 20.1, 13.0; 31.7 |
 | The planner of f469ba8, which separates `live` and `sim` | 46.2 | 16.5; 31.2 | 2.8 | 1,171; 3,415 | 16.2; 46.6, 26.2, 13.7; 31.9 |
 
-The last verdict follows the machine with the most steal time, so its differences mean little. Preemption stays, although one run does not prove its gain: without it, a worker that wakes waits for up to 3 ms of a bulk thread.
+The last verdict follows the machine with the most steal time, so its differences mean little.
 
 ## Where the hosts' time goes
 
@@ -28,9 +28,9 @@ The last verdict follows the machine with the most steal time, so its difference
 | Receiving, decoding and building books, and copying them to the `replay` host | 42% |
 | The main loop: workers' wake-ups, limits and activity samples | 13% |
 
-A third of the second row was the first touch of the rings' pages, which a full night does not repeat. Of the rest, per message and book:
+A third of the second row was the first touch of the rings' pages, which a full night does not repeat. The rest is from a run without orders on 24 namespace machines, per message and book:
 
-| Work | Nanoseconds, on a quiet core |
+| Work | Nanoseconds |
 |---|---|
 | Applying it to the book, with its event and the queue's links | 70 |
 | Copying the live orders into each slice's image, about four for each message | 32 |
@@ -39,3 +39,27 @@ A third of the second row was the first touch of the rings' pages, which a full 
 
 A `live` session's instruments are built by its host and by its gateway, and a `sim` session's by its host. With 13.3 copies of the tape, that is 4,300 CPU seconds a night, or 5% of 131 cores for 700 s.
 Halving it would need an image that does not copy the unchanged orders, or fewer builders. Neither was built, because the busiest sessions wait for commits and not for books.
+
+**The next questions for separate machines:** what do all changes together save against release 5b9f063? Does a machine that stops for 5 s stall sessions on other machines? Does a real 4 GB worker hold a strategy on all instruments?
+
+## Against the release
+
+Another cluster, of 31 one-core VMs, with 72 strategies and 10 engines and otherwise the same command. The runs are in this order. `main` is at 0f7763c, which also has the new commit path, planner and copies in gateways.
+
+| Build | Last verdict, s | Commit of the `live`; `sim` session with the most, ms | MB forwarded; sent | CPU seconds: publishers; all hosts; gateways and engines |
+|---|---|---|---|---|
+| 5b9f063 | 42.8 | 3.74; 3.78 | 1,094; 2,751 | 28; 72; 34 |
+| `main` | 34.6 | 2.21; 2.28 | 824; 2,653 | 14; 77; 28 |
+| `main`, without workers that preempt | 29.5 | 2.27; 2.35 | 813; 2,456 | 13; 71; 27 |
+| `main`, with one machine stopped for 5 s | 30.2 | 2.48; 2.46 | 772; 2,634 | 14; 72; 27 |
+| `main`, without workers that preempt | 30.0 | 2.17; 2.40 | 806; 2,524 | 13; 71; 27 |
+| `main` | 28.9 | 2.13; 2.51 | 782; 2,450 | 13; 69; 27 |
+
+- **Preemption gains nothing that these runs can show,** as in [small-machines.md](small-machines.md). It was added in d6b37dc, and is removed again.
+- **Only the publishers' CPU time is halved.** Sections saved 42% of the forwarded bytes, but `live` and `sim` of a strategy are now on different machines, which both receive its instruments. That leaves 27%. The hosts' time is unchanged.
+- **The stopped machine stalled its own five `live` and `sim` sessions for 4 to 5.2 s.** The others' longest stalls were like those of the runs without a fault: about 1 s for the busiest sessions.
+- **Baskets and late starters stall for 2 to 5 s without any fault,** against at most 1.8 s in the release. Outside the engines' window, a gateway restores each traded instrument from the journal, and a snapshot makes an engine restore its partition.
+  Those reads of whole records are probably a quarter of the bytes sent: one such machine received 420 MB, for a feed of 136 MB.
+- The sequencer took 10 to 13 s for 16 M messages, while all machines were starting. It waits for the slowest of the feed's groups, and then for the manifest, once per slice.
+
+A real worker with one core and 3,987 MiB ran one strategy on all 2,000 instruments, with 2 M live orders and 32 M messages, beside nine small ones. It finished in 152 s, and `MemAvailable` never fell below 1,497 MiB.

@@ -19,14 +19,16 @@ Enum get_choice(const Arguments& arguments, const std::string& option, const std
 
 ExitStatus run_export(const Arguments& arguments) {
   const auto [run, path] = open_path_argument(arguments.get_text("RUN"));
-  ExportRequest request{path, "",
-                        get_choice<ExportStream>(arguments, "--stream", {"feed", "reports", "inputs", "outputs"}),
-                        get_choice<ExportFormat>(arguments, "--format", {"raw", "jsonl", "csv"})};
+  ExportRequest request{
+      path, "", get_choice<ExportStream>(arguments, "--stream", {"feed", "reports", "inputs", "outputs", "positions"}),
+      get_choice<ExportFormat>(arguments, "--format", {"raw", "jsonl", "csv"})};
   if (arguments.has_option("--strategy")) {
     const std::string& pattern = arguments.get_text("--strategy");
     if (run->has_strategy(pattern)) request.strategy_name = pattern;
     request.selected_names = select_strategy_names(run->get_base_names(), pattern);
   }
+  if (request.format == ExportFormat::kRaw && request.stream == ExportStream::kPositions)
+    throw InputError("--stream positions has no wire format; use --format csv or jsonl");
   if (request.format == ExportFormat::kRaw && isatty(STDOUT_FILENO) != 0) {
     throw InputError("--format raw is binary; redirect it to a file or a pipe");
   }
@@ -40,7 +42,7 @@ const CommandRegistration kExportCommand({
     .description = "Write a stream of a run to standard output",
     .example = "lomond export out:live --stream reports --strategy aapl-quoter --format csv > reports.csv",
     .options = {{"RUN", OptionKind::kRequired, "DIR:PATH", "An output directory or bundle, and sim, live or replay"},
-                {"--stream", OptionKind::kRequired, "STREAM", "feed, reports, inputs or outputs"},
+                {"--stream", OptionKind::kRequired, "STREAM", "feed, reports, inputs, outputs or positions"},
                 {"--strategy", OptionKind::kOptional, "NAME",
                  "Export only this strategy, expansion or glob, or the feed of its instruments"},
                 {"--format", OptionKind::kRequired, "FORMAT",

@@ -1,3 +1,4 @@
+#include "base/units.h"
 #include "cli/exit_guard.h"
 #include "cli/run_argument.h"
 #include "parity/compare/comparison.h"
@@ -13,8 +14,18 @@ std::uint64_t get_report_sequence(const Arguments& arguments, const SessionScan&
   throw InputError("--until-report fill-after-cancel: the session has no such fill");
 }
 
+// --until is an event index or, if it has a colon, a time of day.
+std::optional<std::uint64_t> get_until_index(const Arguments& arguments, const SessionScan& session) {
+  if (!arguments.has_option("--until") || arguments.get_text("--until").find(':') == std::string::npos)
+    return arguments.get_integer("--until");
+  const Timestamp time = parse_time_of_day(arguments.get_text("--until"));
+  if (!session.header) return std::nullopt;
+  if (const auto index = find_event_index_at(session, time)) return index;
+  throw InputError("--until {}: the session has no input at that time or later", format_time_of_day(time));
+}
+
 std::optional<std::uint64_t> get_stop_index(const Arguments& arguments, const SessionScan& session) {
-  const std::optional<std::uint64_t> index = arguments.get_integer("--until");
+  const std::optional<std::uint64_t> index = get_until_index(arguments, session);
   if (!arguments.has_option("--until-report") || !session.header)
     return arguments.has_option("--pdb") ? index.value_or(0) : index;
   if (index) throw InputError("give only one of --until and --until-report");
@@ -75,7 +86,8 @@ const CommandRegistration kReplayCommand({
                  "A shared library or Python file to use instead of the archived build"},
                 {"--as", OptionKind::kOptional, "PATH",
                  "Give the strategy the uninitialized memory and system time of this path"},
-                {"--until", OptionKind::kOptional, "INDEX", "Stop before this event; a debugger gets SIGTRAP there"},
+                {"--until", OptionKind::kOptional, "INDEX|TIME",
+                 "Stop before this event or time of day; a debugger gets SIGTRAP"},
                 {"--until-report", OptionKind::kOptional, "SEQUENCE",
                  "Like --until, at this report or the first fill-after-cancel"},
                 {"--pdb", OptionKind::kFlag, "", "Start pdb in a Python strategy's first callback from that event on"}},

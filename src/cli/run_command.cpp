@@ -3,6 +3,7 @@
 
 #include "base/diagnostic.h"
 #include "base/units.h"
+#include "cli/earlier_feed.h"
 #include "cli/remote_evaluator.h"
 #include "cli/spec_arguments.h"
 #include "cli/stop_request.h"
@@ -61,7 +62,7 @@ PreviousRun read_previous_option(const Arguments& arguments) {
 
 // Only a wrong path is an error. A damaged run merely predicts less.
 Path find_prediction_directory(const Path& directory) {
-  if (!std::filesystem::is_regular_file(directory / kRunRecordFile)) {
+  if (!is_run_directory(directory)) {
     throw InputError("--predict-from {} is not the output directory of a run: it has no {}", directory.string(),
                      kRunRecordFile);
   }
@@ -189,14 +190,16 @@ ExitStatus run_parity_job(const Arguments& arguments) {
   const Path cluster_file = get_cluster_file(arguments);
   // The check of the spec starts threads, and its strategies may use the machine's network.
   const auto private_network = cluster_file.empty() ? std::make_optional<PrivateNetwork>() : std::nullopt;
-  RunSpec spec = load_checked_spec(arguments, RunKind::kParity);
+  RunSpec spec = arguments.has_option("--feed-from") ? load_spec_with_earlier_feed(arguments)
+                                                     : load_checked_spec(arguments, RunKind::kParity);
   if (arguments.has_option("--predict-from")) {
     spec.cluster.prediction_directory = find_prediction_directory(arguments.get_text("--predict-from"));
   }
   const PreviousRun previous = read_previous_option(arguments);
   const ClusterLayout layout = prepare_run_layout(arguments, RunKind::kParity, spec);
   // Without a namespace, loopback addresses and a multicast TTL of 0 still keep all traffic on this machine.
-  if (private_network) private_network->enter();
+  const bool reads_cluster = is_run_directory(spec.tape_path) && RunArchive(spec.tape_path).is_journal_remote();
+  if (private_network && !reads_cluster) private_network->enter();
   auto archive = create_or_resume_run(arguments, RunKind::kParity, spec, cluster_file, layout.tape);
   defer_stop_requests(deadline);
   const std::optional<RunStatus> finished_status = report_earlier_run(archive);
@@ -229,6 +232,8 @@ std::vector<CommandOption> get_run_options() {
   std::vector<CommandOption> options = add_spec_options(get_cluster_options());
   options.push_back({"--previous", OptionKind::kOptional, "DIR",
                      "Mark each verdict and limit breach as new, unchanged or fixed since this run"});
+  options.push_back({"--feed-from", OptionKind::kOptional, "DIR",
+                     "Copy the strategies' instruments from the journal of this run, instead of reading the tape"});
   options.push_back({"--predict-from", OptionKind::kOptional, "DIR",
                      "Run faster while strategies repeat their orders of this run. It changes no result"});
   options.push_back({"--timeout", OptionKind::kOptional, "DURATION",

@@ -9,13 +9,9 @@
 #include <chrono>
 
 #include "base/error.h"
-#include "base/parallel.h"
 
 namespace lomond {
 namespace {
-
-// On more cores, a step that preempts costs more than it gains; see journal/decisions/scheduler.md.
-constexpr std::size_t kMaxPreemptedCoreCount = 4;
 
 std::uint64_t get_time_slice_ns(ThreadClass thread_class) {
   if (thread_class == ThreadClass::kUrgent) return 100'000;
@@ -43,8 +39,7 @@ void set_thread_cores(const CoreList& cores, pid_t thread_id) {
 void set_thread_class(ThreadClass thread_class, pid_t thread_id) {
   constexpr int kBulkNiceness = 5;
   const int niceness = getpriority(PRIO_PROCESS, thread_id);
-  const bool preempts = thread_class == ThreadClass::kUrgent ||
-                        (thread_class == ThreadClass::kStep && get_core_count() <= kMaxPreemptedCoreCount);
+  const bool is_urgent = thread_class == ThreadClass::kUrgent;
   // glibc 2.36 declares neither sched_setattr nor its argument.
   const struct {
     std::uint32_t size, policy;
@@ -52,7 +47,7 @@ void set_thread_class(ThreadClass thread_class, pid_t thread_id) {
     std::int32_t niceness, priority;
     std::uint64_t runtime_ns, deadline_ns, period_ns;
   } attributes{.size = sizeof(attributes),
-               .policy = static_cast<std::uint32_t>(preempts ? SCHED_OTHER : SCHED_BATCH),
+               .policy = static_cast<std::uint32_t>(is_urgent ? SCHED_OTHER : SCHED_BATCH),
                .niceness = thread_class == ThreadClass::kBulk ? std::max(niceness, kBulkNiceness) : niceness,
                .runtime_ns = get_time_slice_ns(thread_class)};
   syscall(SYS_sched_setattr, thread_id, &attributes, 0);

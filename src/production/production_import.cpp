@@ -101,7 +101,8 @@ RunSpec make_import_spec(const ImportOutcome& outcome, const Path& directory) {
   for (const auto& [name, samples] :
        {std::pair("order", &outcome.delays.orders), {"report", &outcome.delays.reports}}) {
     if (!samples->empty())
-      spec.text += fmt::format("{0}_delay = {{ csv = \"{0}_delays.csv\", column = \"delay_ns\" }}\n", name);
+      spec.text += fmt::format(
+          "{0}_delay = {{ csv = \"{0}_delays.csv\", column = \"delay_ns\", time_column = \"time\" }}\n", name);
   }
   for (const ProductionSession& session : outcome.sessions)
     spec.sessions.push_back({.username = session.login.name, .version = session.login.version});

@@ -2,8 +2,10 @@
 
 #include <charconv>
 #include <cmath>
+#include <numeric>
 
 #include "base/csv.h"
+#include "base/suggestion.h"
 #include "base/text.h"
 #include "base/units.h"
 #include "runtime/stream/shared_inputs.h"
@@ -13,6 +15,7 @@ namespace {
 
 constexpr std::size_t kMaxSampleFileSize = 64 << 20;
 constexpr std::size_t kMaxSampleCount = 10'000;
+constexpr std::size_t kMaxTimedSampleCount = 500'000;
 
 const std::vector<std::string> kSampleUnits = {"ns", "us", "ms", "s"};
 
@@ -89,10 +92,30 @@ void reject_summary_row(const CsvReader& reader) {
   }
 }
 
+// A plain integer is nanoseconds since midnight, as in an export.
+Timestamp parse_sample_time(std::string_view text) {
+  Timestamp time = 0;
+  const auto [end, status] = std::from_chars(text.data(), text.data() + text.size(), time);
+  const bool is_integer = status == std::errc() && end == text.data() + text.size();
+  // A smaller number is probably in another unit.
+  return is_integer && time >= 100 * kSecond && time <= 86'400 * kSecond ? time : parse_time_of_day(text);
+}
+
+struct DelaySamples {
+  std::vector<Duration> delays;
+  std::vector<Timestamp> times;  // Empty without a time column.
+};
+
 // An empty `column` selects the only column. An empty `unit` selects the suffix of its name, as in "latency_us".
-std::vector<Duration> read_samples(CsvReader& reader, const std::string& column, std::string unit, Duration minimum) {
+DelaySamples read_samples(CsvReader& reader, const std::string& column, const std::string& time_column,
+                          std::string unit, Duration minimum) {
+  const std::string time_name = normalize_column_name(time_column);
   if (!column.empty()) {
     reader.read_header(column);
+    if (!time_column.empty() && std::ranges::count(reader.get_columns(), time_name) == 0) {
+      throw InputError("the header has no time_column {}{}", quote_text(time_column),
+                       suggest_or_list_names(time_name, reader.get_columns()));
+    }
     reader.read_row();
   }
   const std::string header = column.empty() ? skip_single_column_header(reader) : column;
@@ -104,18 +127,19 @@ std::vector<Duration> read_samples(CsvReader& reader, const std::string& column,
     }
     unit = header_unit;
   }
-  std::vector<Duration> samples;
+  DelaySamples samples;
   for (; !reader.get_fields().empty(); reader.read_row()) {
     reject_summary_row(reader);
     const std::string_view field = column.empty() ? get_only_field(reader) : reader.get_field(name);
     if (field.empty()) continue;
-    const Duration sample = samples.emplace_back(parse_sample(field, unit));
+    if (!time_column.empty()) samples.times.push_back(parse_sample_time(reader.get_field(time_name)));
+    const Duration sample = samples.delays.emplace_back(parse_sample(field, unit));
     if (sample < minimum || sample > kMaxDelay) {
       throw InputError("the delay must be from {} to {}, not {}", format_duration(minimum), format_duration(kMaxDelay),
                        format_duration(sample));
     }
   }
-  if (samples.empty()) throw InputError("the file has no samples");
+  if (samples.delays.empty()) throw InputError("the file has no samples");
   return samples;
 }
 
@@ -130,17 +154,42 @@ std::vector<Duration> compute_quantiles(std::vector<Duration> samples) {
   return quantiles;
 }
 
+// Sorts the samples by time, and reduces them to kMaxTimedSampleCount evenly spaced ones.
+DelayDistribution make_timed_distribution(const DelaySamples& samples) {
+  std::vector<std::size_t> indices(samples.times.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::sort(indices, {},
+                    [&](std::size_t index) { return std::pair(samples.times[index], samples.delays[index]); });
+  const std::size_t count = std::min(indices.size(), kMaxTimedSampleCount);
+  std::vector<Duration> values(2 * count);
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::size_t sample_index = indices[index * indices.size() / count];
+    values[index] = samples.times[sample_index];
+    values[count + index] = samples.delays[sample_index];
+  }
+  return {DelayDistribution::Kind::kTimed, std::move(values)};
+}
+
 DelayDistribution parse_empirical_distribution(const TomlValue& table, const TomlValue& file, Duration minimum) {
   std::string column;
+  std::string time_column;
   std::string unit;
   if (const TomlValue* value = table.find_value("column")) column = value->get_string();
+  if (const TomlValue* value = table.find_value("time_column")) {
+    time_column = value->get_string();
+    column = table.get_value("column").get_string();
+    if (time_column.empty() || column.empty())
+      value->locate_errors([] { throw InputError("'time_column' and 'column' must not be empty"); });
+  }
   if (const TomlValue* value = table.find_value("unit")) unit = kSampleUnits[value->get_choice(kSampleUnits)];
   table.check_unknown_keys();
   const std::string content = file.get_file_content(kMaxSampleFileSize);
-  std::vector<Duration> samples;
-  const auto read_rows = [&](CsvReader& reader) { samples = read_samples(reader, column, unit, minimum); };
+  DelaySamples samples;
+  const auto read_rows = [&](CsvReader& reader) { samples = read_samples(reader, column, time_column, unit, minimum); };
   table.locate_errors([&] { read_csv(content, file.get_string(), read_rows); });
-  DelayDistribution distribution{DelayDistribution::Kind::kEmpirical, compute_quantiles(std::move(samples))};
+  DelayDistribution distribution = time_column.empty() ? DelayDistribution{DelayDistribution::Kind::kEmpirical,
+                                                                           compute_quantiles(std::move(samples.delays))}
+                                                       : make_timed_distribution(samples);
   share_large_inputs(distribution);
   return distribution;
 }
@@ -155,8 +204,8 @@ DelayDistribution parse_distribution(const TomlValue& value, Duration minimum) {
   return {DelayDistribution::Kind::kLogUniform, {lower_bound, upper_bound}};
 }
 
-constexpr std::array kEnvironmentKeys{"order_delay", "report_delay", "feed_delay",  "recovery_delay",
-                                      "timer_delay", "feed_loss",    "clock_offset"};
+constexpr std::array kEnvironmentKeys{"order_delay", "report_delay", "feed_delay",   "recovery_delay",
+                                      "timer_delay", "feed_loss",    "clock_offset", "compute_delay"};
 
 using EnvironmentSetter = std::function<void(EnvironmentConfig&)>;
 
@@ -174,6 +223,7 @@ EnvironmentSetter parse_environment_value(const TomlValue& value) {
   if (key == "feed_delay") return make_setter(&EnvironmentConfig::feed_delay, parse_distribution(value, 0));
   if (key == "recovery_delay") return make_setter(&EnvironmentConfig::recovery_delay, parse_distribution(value, 0));
   if (key == "timer_delay") return make_setter(&EnvironmentConfig::timer_delay, parse_distribution(value, 0));
+  if (key == "compute_delay") return make_setter(&EnvironmentConfig::compute_delay, parse_distribution(value, 0));
   if (key == "feed_loss") return make_setter(&EnvironmentConfig::feed_loss, value.get_number(0, 1));
   return make_setter(&EnvironmentConfig::clock_offset, value.get_duration(-kMaxDelay, kMaxDelay));
 }
@@ -185,7 +235,9 @@ std::string format_value_suffix(const TomlValue& value) {
   const TomlValue* file = value.find_value("csv");
   if (file == nullptr) return format_value_suffix(value.get_value("min")) + format_value_suffix(value.get_value("max"));
   const TomlValue* column = value.find_value("column");
-  return "_" + Path(file->get_string()).replace_extension().string() + (column ? format_value_suffix(*column) : "");
+  const TomlValue* time_column = value.find_value("time_column");
+  return "_" + Path(file->get_string()).replace_extension().string() + (column ? format_value_suffix(*column) : "") +
+         (time_column ? format_value_suffix(*time_column) : "");
 }
 
 // A null environment is a path to which `table` does not apply.

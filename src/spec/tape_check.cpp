@@ -45,18 +45,21 @@ TapeExtent scan_tape_extent(const Path& path, Timestamp end_time, std::set<std::
   return extent;
 }
 
-TapeExtent scan_journal_extent(JournalStore& store, Timestamp latest_time) {
+TapeExtent scan_journal_extent(JournalStore& store, std::set<std::string> symbols, Timestamp latest_time) {
+  TapeExtent extent{std::move(symbols)};
   JournalChunkSource source(store, ReadMode::kCommitted);
-  for (Timestamp tape_time = 0; tape_time < latest_time;) {
+  for (Timestamp tape_time = 0; tape_time < latest_time || !extent.missing_symbols.empty();) {
     const SliceManifest* manifest = source.read_manifest();
     if (manifest == nullptr) break;
+    for (const Listing& listing : manifest->new_listings) {
+      extent.missing_symbols.erase(extent.listed_symbols.emplace_back(listing.symbol.get_text()));
+    }
     tape_time = get_key_time(manifest->last_key);
-    if (manifest->info.is_last) return {.end_time = tape_time};
+    if (manifest->info.is_last) extent.end_time = tape_time;
   }
-  return {};
+  return extent;
 }
 
-// The symbols and the time range that the tape must have. An `origin` locates a setting, and starts its error message.
 class TapeRequirements {
  public:
   // Those of the run itself.
@@ -172,8 +175,14 @@ StrategyErrors find_tape_errors(const RunSpec& spec) {
                                  std::bind_front(scan_tape_extent, spec.tape_path, spec.get_clock_config().end_time));
 }
 
+StrategyErrors find_feed_errors(const RunSpec& spec, JournalStore& store) {
+  return find_unmet_requirements(spec, std::bind_front(scan_journal_extent, std::ref(store)));
+}
+
 std::string check_against_journalled_tape(const RunSpec& spec, JournalStore& store) {
-  const auto scan_extent = [&](const auto&, Timestamp latest_time) { return scan_journal_extent(store, latest_time); };
+  const auto scan_extent = [&](const auto&, Timestamp latest_time) {
+    return scan_journal_extent(store, {}, latest_time);
+  };
   StrategyErrors errors = find_unmet_requirements(spec, scan_extent);
   std::erase(errors, "");
   if (!errors.empty() && std::ssize(errors) == std::ranges::count(spec.strategies, "", &StrategySpec::rejection)) {

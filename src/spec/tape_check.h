@@ -3,6 +3,7 @@
 
 #include "journal/store.h"
 #include "spec/strategy_rejection.h"
+#include "spec/tape_identity.h"
 
 namespace lomond {
 
@@ -11,7 +12,13 @@ namespace lomond {
 // [wall].
 StrategyErrors find_tape_errors(const RunSpec& spec);
 
-inline void check_against_tape(RunSpec& spec) { reject_strategies(spec, find_tape_errors(spec)); }
+// Likewise for the whole feed of an earlier run.
+StrategyErrors find_feed_errors(const RunSpec& spec, JournalStore& store);
+
+// Leaves an earlier run's feed to find_feed_errors.
+inline void check_against_tape(RunSpec& spec) {
+  if (!is_run_directory(spec.tape_path)) reject_strategies(spec, find_tape_errors(spec));
+}
 
 // Completes the check of times after the run, when the end of the tape is known. Returns the errors as one text, which
 // makes the run incomplete. Instead, throws InputError if no strategy is valid.

@@ -29,9 +29,14 @@ ByteSpan read_tape_block(const FileDescriptor& file, std::size_t block_index, By
   return ByteSpan(buffer).first(size);
 }
 
+RunRecord read_run_record(const Path& directory) {
+  return decode_run_record(to_bytes(read_file(directory / kRunRecordFile)), directory / kRunRecordFile);
+}
+
 }  // namespace
 
 std::optional<std::uint64_t> TapeFile::read_fingerprint() const {
+  if (is_run_directory(path_)) return read_run_record(path_).tape_fingerprint;
   struct stat status{};
   if (stat(path_.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
   return hash_bytes(encode_value(status.st_ino, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
@@ -39,6 +44,7 @@ std::optional<std::uint64_t> TapeFile::read_fingerprint() const {
 }
 
 std::optional<std::uint64_t> TapeFile::compute_hash(std::size_t thread_count, const std::stop_token& stop_token) const {
+  if (is_run_directory(path_)) return read_run_record(path_).tape_hash;
   const FileDescriptor file = open_file(path_, O_RDONLY);
   std::vector<std::uint64_t> hashes((std::filesystem::file_size(path_) + kTapeBlockSize - 1) / kTapeBlockSize);
   const std::size_t task_count = (hashes.size() + kTapeBlocksPerTask - 1) / kTapeBlocksPerTask;

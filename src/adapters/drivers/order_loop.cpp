@@ -30,7 +30,10 @@ bool OrderLoop::advance_session() {
     }
     if (barrier == kNever) return false;
     if (confirm_forecast_report()) continue;
-    begin_exchange(std::min(get_arrival_time(barrier), barrier + kMaxLookahead), plan_forecast(barrier));
+    const VenueCheckpoint& position = log_.get_position();
+    const Timestamp watermark =
+        timing_.find_earliest_arrival(position.order_count, barrier, position.last_arrival_time);
+    begin_exchange(std::min(watermark, barrier + kMaxLookahead), plan_forecast(barrier));
     return true;
   }
 }
@@ -52,7 +55,7 @@ Timestamp OrderLoop::get_barrier() const {
   const Timestamp venue_time = order != nullptr ? std::min(order->arrival_time, next_report_time_) : next_report_time_;
   if (venue_time == kNever) return kNever;
   const VenueCheckpoint& position = log_.get_position();
-  return std::min(get_delivery_time(position.report_count, venue_time, position.last_delivery_time),
+  return std::min(timing_.find_earliest_delivery(position.report_count, venue_time, position.last_delivery_time),
                   venue_time + kMaxLookahead);
 }
 

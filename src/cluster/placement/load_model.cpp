@@ -2,7 +2,11 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "feed/storage/journal_chunk_source.h"
+#include "feed/storage/sequenced_tape_reader.h"
 #include "protocol/itch.h"
+#include "spec/run_archive.h"
+#include "spec/tape_identity.h"
 #include "tape/tape_reader.h"
 
 namespace lomond {
@@ -53,16 +57,24 @@ TapeProfile read_tape_profile(const Path& tape_path) {
   std::map<std::string, Locate> locates;
   std::vector<std::uint64_t> counts(std::size_t{std::numeric_limits<Locate>::max()} + 1);
   std::uint64_t total_count = 0;
-  TapeReader reader(tape_path);
-  while (const auto block = reader.read_block()) {
-    for (const itch::MessageView message : itch::MessageRange(block->bytes)) {
+  const auto count_messages = [&](ByteSpan messages) {
+    for (const itch::MessageView message : itch::MessageRange(messages)) {
       if (itch::get_expected_length(message.get_type()) == 0) continue;
       if (message.get_type() == itch::kStockDirectory)
         locates.emplace(message.get_symbol().get_text(), message.get_stock_locate());
       ++counts[message.get_stock_locate()];
       ++total_count;
     }
-    if (total_count >= kProfileMessageCount) break;
+    return total_count < kProfileMessageCount;
+  };
+  if (!is_run_directory(tape_path)) {
+    TapeReader reader(tape_path);
+    for (auto block = reader.read_block(); block && count_messages(block->bytes);) block = reader.read_block();
+  } else if (const RunArchive run(tape_path); !run.is_journal_remote()) {
+    const auto store = run.open_store();
+    JournalChunkSource source(*store, ReadMode::kCommitted);
+    for (auto slice = read_sequenced_slice(source); slice && count_messages(*slice);)
+      slice = read_sequenced_slice(source);
   }
   TapeProfile profile;
   for (const auto& [symbol, locate] : locates)

@@ -15,7 +15,8 @@ struct InstrumentActivity {
 };
 using TapeProfile = std::map<std::string, InstrumentActivity, std::less<>>;  // By symbol.
 
-// Reads only the start of the tape, so instruments that are listed later are absent.
+// Reads only the start of the tape, so instruments that are listed later are absent. So are all those of an earlier run
+// whose journal is on a cluster.
 TapeProfile read_tape_profile(const Path& tape_path);
 
 // The sessions of one host, as far as they determine the cost of a further one.

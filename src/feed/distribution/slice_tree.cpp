@@ -1,7 +1,5 @@
 #include "feed/distribution/slice_tree.h"
 
-#include "base/hash.h"
-
 namespace lomond {
 
 SliceTree::SliceTree(PublisherCounts counts, SliceIndex slice_index)
@@ -22,11 +20,8 @@ PublisherIndex SliceTree::get_leader(std::uint32_t group) const {
 std::optional<PublisherIndex> SliceTree::find_parent(PublisherIndex publisher) const {
   const std::uint32_t group = publisher % group_count_;
   if (get_leader(group) != publisher) return get_leader(group);
-  // A second rotation could stay in step with that of the leaders.
-  const auto root_group = static_cast<std::uint32_t>(draw_random(slice_index_, 0) % group_count_);
-  const std::uint32_t heap_index = (group + group_count_ - root_group) % group_count_;
-  if (heap_index == 0) return std::nullopt;
-  return get_leader((root_group + (heap_index - 1) / 2) % group_count_);
+  if (group == 0) return std::nullopt;
+  return get_leader((group - 1) / 2);
 }
 
 bool SliceTree::has_children(PublisherIndex publisher) const {

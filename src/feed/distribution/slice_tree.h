@@ -15,8 +15,8 @@ struct PublisherCounts {
 };
 
 // Publishers form fixed groups. The members of a group take turns as the leader, which gets the whole slice and sends
-// the others their instruments. The leaders form a binary tree, whose root reads the journal. Since the roles rotate
-// with the slice, a publisher's share of the sending does not depend on which instruments are busy.
+// the others their instruments. The leaders form a binary tree, whose root, in group 0, reads the journal. Since the
+// roles rotate with the slice, a publisher's share of the sending does not depend on which instruments are busy.
 class SliceTree {
  public:
   // A smaller group lets more machines receive whole slices. A larger one lengthens its leader's burst.

@@ -5,7 +5,7 @@
 #include "base/hash.h"
 #include "book/partition_normalizer.h"
 #include "feed/sequencer/feed_writer.h"
-#include "feed/sequencer/slice_cutter.h"
+#include "feed/sequencer/slice_copier.h"
 #include "feed/storage/book_restore.h"
 #include "feed/storage/chunk_tasks.h"
 #include "feed/storage/journal_chunk_source.h"
@@ -16,23 +16,28 @@ namespace {
 // Starting a thread costs as much as processing a smaller slice.
 constexpr std::uint32_t kMinPipelinedMessages = 1024;
 
+std::unique_ptr<SliceSupplier> open_slice_supplier(const SequencerConfig& config) {
+  if (config.earlier_store != nullptr)
+    return std::make_unique<SliceCopier>(*config.earlier_store, config.selection, config.thread_count);
+  return std::make_unique<SliceCutter>(CutterConfig{config.tape_path, config.slice_messages, config.end_time,
+                                                    config.tick_duration, config.tick_start_time, config.max_chunk_size,
+                                                    config.busy_tick_duration});
+}
+
 // A pipeline of three stages: cutting, which is serial; validating and compressing, by partition; and writing.
 // It always cuts from the start and compares the inherited slices, so the whole feed follows from the bytes that it has
 // hashed.
 class Sequencer {
  public:
   Sequencer(JournalStore& store, const SequencerConfig& config)
-      : config_(config),
-        writer_(store),
-        cutter_({config.tape_path, config.slice_messages, config.end_time, config.tick_duration, config.tick_start_time,
-                 config.max_chunk_size, config.busy_tick_duration}) {
+      : config_(config), writer_(store), supplier_(open_slice_supplier(config)) {
     restore_checkpoint(store);
   }
 
   void write_feed() {
     const bool is_pipelined = config_.thread_count > 1 && config_.slice_messages >= kMinPipelinedMessages;
     const std::launch policy = is_pipelined ? std::launch::async : std::launch::deferred;
-    const auto cut_next = [this] { return cutter_.cut_slice(); };
+    const auto cut_next = [this] { return supplier_->cut_slice(); };
     std::future<CutSlice> cut_slice = std::async(policy, cut_next);
     const auto encode_next = [&] {
       const CutSlice slice = cut_slice.get();
@@ -122,7 +127,7 @@ class Sequencer {
   }
 
   void write_tape_hash() {
-    const std::uint64_t hash = cutter_.finish_tape();
+    const std::uint64_t hash = supplier_->finish_tape();
     if (hash == config_.expected_tape_hash.value_or(hash) && writer_.write_tape_hash(hash)) return;
     throw InputError("the tape {} changed during the run; restore it and choose another --output",
                      config_.tape_path.string());
@@ -131,7 +136,7 @@ class Sequencer {
   const SequencerConfig& config_;
   FeedWriter writer_;
   Catalog catalog_;  // Of the written slices.
-  SliceCutter cutter_;
+  const std::unique_ptr<SliceSupplier> supplier_;
   SliceIndex restored_slice_count_ = 0;  // The restored books include these slices.
   std::array<std::optional<PartitionNormalizer>, kPartitionCount> normalizers_;
   std::uint64_t snapshot_count_ = 0;

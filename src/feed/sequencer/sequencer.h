@@ -24,6 +24,10 @@ struct SequencerConfig {
   std::uint32_t max_chunk_size = 64 << 20;  // See CutterConfig. Every call for one feed must pass the same value.
   Duration busy_tick_duration = 0;          // See CutterConfig.
   std::optional<std::uint64_t> expected_tape_hash;
+  // If set, the slices are those of this journal's feed, with the instruments of `selection`. The tape is not read, and
+  // the settings that cut it do not apply.
+  JournalStore* earlier_store = nullptr;
+  SymbolSelection selection;
 };
 
 // Returns when the feed is sealed. Continues a feed that an earlier call left unfinished. Throws InputError, and leaves

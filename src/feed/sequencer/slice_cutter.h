@@ -31,18 +31,26 @@ struct CutSlice {
   TapePosition find_position(TapeKey key) const;
 };
 
+class SliceSupplier {
+ public:
+  virtual ~SliceSupplier() = default;
+
+  // Requires that the last slice has not been returned. Throws InputError if the tape is invalid.
+  virtual CutSlice cut_slice() = 0;
+  // Requires that the last slice has been returned. Returns the hash of the tape.
+  virtual std::uint64_t finish_tape() = 0;
+};
+
 // A stock directory message becomes a listing only if both its locate and its symbol are new.
-class SliceCutter {
+class SliceCutter final : public SliceSupplier {
  public:
   explicit SliceCutter(const CutterConfig& config);
   SliceCutter(const SliceCutter&) = delete;
   SliceCutter& operator=(const SliceCutter&) = delete;
 
-  // Requires that the last slice has not been returned. Throws InputError if the tape is invalid.
-  CutSlice cut_slice();
-  // Requires that the last slice has been returned. Reads what follows end_time, and returns the hash of all bytes that
-  // were read. Throws InputError if the compression is damaged.
-  std::uint64_t finish_tape();
+  CutSlice cut_slice() override;
+  // Reads what follows end_time, and hashes all bytes that were read. Throws InputError if the compression is damaged.
+  std::uint64_t finish_tape() override;
 
  private:
   // The part of a partition's chunk that has been cut.

@@ -11,7 +11,7 @@ namespace lomond {
 namespace {
 
 static_assert(boost::pfr::tuple_size_v<SessionConfig> == 6 && boost::pfr::tuple_size_v<StrategyConfig> == 12 &&
-                  boost::pfr::tuple_size_v<VenueLimits> == 5 && boost::pfr::tuple_size_v<EnvironmentConfig> == 7 &&
+                  boost::pfr::tuple_size_v<VenueLimits> == 5 && boost::pfr::tuple_size_v<EnvironmentConfig> == 8 &&
                   boost::pfr::tuple_size_v<StartingPosition> == 3,
               "a new setting needs its key in one of the lists below");
 
@@ -112,6 +112,7 @@ std::string list_environment_changes(const SessionPair& sessions) {
     append_key_if(left.feed_loss != right.feed_loss, "feed_loss", keys);
     append_key_if(left.recovery_delay != right.recovery_delay, "recovery_delay", keys);
     append_key_if(left.timer_delay != right.timer_delay, "timer_delay", keys);
+    append_key_if(left.compute_delay != right.compute_delay, "compute_delay", keys);
     append_key_if(configs[0]->environment_seed != configs[1]->environment_seed, "seed", keys);
     append_key_if(configs[0]->get_delay_name() != configs[1]->get_delay_name(), "share_delays", keys);
   }

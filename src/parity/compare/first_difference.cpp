@@ -200,6 +200,18 @@ std::optional<std::uint64_t> find_report_event_index(const SessionScan& session,
   }
 }
 
+std::optional<std::uint64_t> find_event_index_at(const SessionScan& session, Timestamp time) {
+  const auto next_mark =
+      std::ranges::lower_bound(session.marks, time, {}, [](const auto& mark) { return mark.mark.position.time; });
+  EventReader reader(session, next_mark == session.marks.begin() ? Mark() : std::prev(next_mark)->mark);
+  while (const SessionEvent* event =
+             reader.read_event([&](const Input& input) { return input.delivery_time < time; })) {
+    if (event->get_output() == nullptr && event->time >= time) return event->event_index;
+  }
+  const std::optional<SessionEvent> event = find_failed_input(session);
+  return event && event->time >= time ? event->event_index : std::nullopt;
+}
+
 Difference locate_halt(const SessionScan& session) {
   const std::uint64_t event_index = session.get_halt()->event_index;
   EventReader reader(session, find_mark_before(session, &QueuePosition::input_count, event_index));

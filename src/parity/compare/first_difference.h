@@ -52,6 +52,8 @@ Difference locate_event(const ComparedSession& compared, const Mark& start,
 Difference locate_input(const ComparedSession& compared, std::uint64_t event_index);
 // Returns nullopt if the report was never delivered, or if the feed before it is unreadable.
 std::optional<std::uint64_t> find_report_event_index(const SessionScan& session, std::uint64_t report_sequence);
+// Returns the index of the first input that was delivered at `time` or later. Throws like EventReader.
+std::optional<std::uint64_t> find_event_index_at(const SessionScan& session, Timestamp time);
 // Returns the input at which the session halted, if there is one, as the left event. Throws like EventReader.
 Difference locate_halt(const SessionScan& session);
 // Returns the input on which the strategy failed, which is not among the events of an EventReader. Throws like that.

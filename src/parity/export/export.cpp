@@ -1,5 +1,8 @@
 #include "parity/export/export.h"
 
+#include <functional>
+#include <map>
+
 #include "adapters/session/client_tokens.h"
 #include "base/parallel.h"
 #include "book/selection_union.h"
@@ -24,6 +27,13 @@ std::vector<Column> select_columns(const RunReader& run, const ExportRequest& re
     for (std::uint8_t column = first; column <= last; ++column) columns.push_back(Column{column});
   };
   using enum ExportStream;
+  if (request.stream == kPositions) {
+    if (request.strategy_name.empty()) columns.push_back(kStrategyColumn);
+    columns.insert(columns.end(),
+                   {kSequenceColumn, kTypeColumn, kSymbolColumn, kSideColumn, kPriceColumn, kQuantityColumn,
+                    kExchangeTimestampColumn, kDeliveryTimestampColumn, kFeeColumn, kPositionColumn});
+    return columns;
+  }
   if (request.strategy_name.empty()) add_columns(kStrategyColumn, kStrategyColumn, {kReports, kInputs, kOutputs});
   add_columns(kEventIndexColumn, kEventIndexColumn, {kInputs, kOutputs});
   add_columns(kSourceColumn, kSourceColumn, {kInputs});
@@ -126,6 +136,7 @@ class Exporter {
 
   void export_session(const SessionScan& session) {
     strategy_ = session.get_config().strategy;
+    if (request_.stream == ExportStream::kPositions) return export_positions(session);
     if (session.coverage.has_text_tokens) read_client_tokens(session);
     if (request_.stream == ExportStream::kInputs) {
       if (request_.format == ExportFormat::kRaw) wire_feed_.emplace(run_, session.get_config().strategy);
@@ -146,14 +157,40 @@ class Exporter {
     while (const SessionEvent* event = reader.read_event()) write_event(*event, session.strategy_name);
   }
 
-  void write_event(const SessionEvent& event, std::string_view strategy_name) {
-    if (request_.format == ExportFormat::kRaw) return write_wire_message(event);
+  // Writes the starting positions, and then each fill with the position that it leaves.
+  void export_positions(const SessionScan& session) {
+    std::map<std::uint64_t, Quantity> positions;
+    for (const StartingPosition& start : strategy_.starting_positions) {
+      row_ = {};
+      row_[kStrategyColumn] = std::string_view(session.strategy_name);
+      row_[kTypeColumn] = std::string_view("starting_position");
+      row_[kSymbolColumn] = start.symbol.get_text();
+      if (start.price != 0) row_[kPriceColumn] = Dollars{start.price};
+      row_[kPositionColumn] = positions[start.symbol.get_bits()] = start.quantity;
+      write_row(true);
+    }
+    DeliveredTradingReader reader(session);
+    while (const SessionEvent* event = reader.find_event(std::mem_fn(&SessionEvent::is_fill))) {
+      const ReportInput& fill = *event->get_report();
+      const Quantity shares = fill.report.shares;
+      fill_row(*event, session.strategy_name);
+      row_[kPositionColumn] = positions[fill.symbol.get_bits()] += fill.side == Side::kBuy ? shares : -shares;
+      write_row(true);
+    }
+  }
+
+  void fill_row(const SessionEvent& event, std::string_view strategy_name) {
     fill_event_row(event, row_);
     row_[kStrategyColumn] = strategy_name;
     if (event.is_fill()) {
       const double fee = static_cast<double>(compute_fee(strategy_, event.get_report()->report)) / 1e6;
       row_[kFeeColumn] = DoubleBits{std::bit_cast<std::uint64_t>(fee)};
     }
+  }
+
+  void write_event(const SessionEvent& event, std::string_view strategy_name) {
+    if (request_.format == ExportFormat::kRaw) return write_wire_message(event);
+    fill_row(event, strategy_name);
     ouch::WireToken text;
     if (const auto* token = std::get_if<Token>(&row_[kTokenColumn]);
         client_tokens_ && token != nullptr && *token != 0) {

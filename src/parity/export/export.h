@@ -5,7 +5,7 @@
 
 namespace lomond {
 
-enum class ExportStream : std::uint8_t { kFeed, kReports, kInputs, kOutputs };
+enum class ExportStream : std::uint8_t { kFeed, kReports, kInputs, kOutputs, kPositions };
 enum class ExportFormat : std::uint8_t { kRaw, kJsonLines, kCsv };
 
 struct ExportRequest {

@@ -92,7 +92,7 @@ void copy_feed(const RunReader& run, const SymbolSelection& selection, BundleWri
       writer.append_record(stream, record);
       if (feed.get_manifest().info.is_last) writer.seal_stream(stream);
     };
-    append_record(kManifestStream, encode_manifest(feed.get_manifest()));
+    append_record(kManifestStream, encode_manifest(feed.get_selected_manifest()));
     for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
       append_record(get_chunk_stream(partition), encode_chunk(feed.get_chunks()[partition]));
     }

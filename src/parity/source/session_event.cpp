@@ -24,7 +24,9 @@ constexpr auto kColumnNames = std::to_array<std::string_view>(
      "fee",
      // Imbalances, auction collars and circuit breaker levels.
      "direction", "paired_quantity", "near_price", "far_price", "price_variation", "upper_price", "lower_price",
-     "extension_count", "level_2_price", "level_3_price"});
+     "extension_count", "level_2_price", "level_3_price",
+     // Positions.
+     "position"});
 static_assert(kColumnNames.size() == kColumnCount);
 
 constexpr auto kMarketEventNames = std::to_array<std::string_view>(

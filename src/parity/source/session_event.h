@@ -114,6 +114,7 @@ enum Column : std::uint8_t {
   kExtensionCountColumn,
   kLevel2PriceColumn,
   kLevel3PriceColumn,
+  kPositionColumn,
   kColumnCount,
 };
 

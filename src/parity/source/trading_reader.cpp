@@ -4,7 +4,11 @@ namespace lomond {
 
 TradingReader::TradingReader(const SessionScan& session)
     : timing_(session.get_config()), source_(session.open_records()), reader_(*source_) {
-  if (session.get_config().has_stamps()) stamps_.emplace(session);
+  if (session.get_config().has_stamps()) {
+    stamps_.emplace(session);
+  } else if (session.get_config().environment.has_compute_delay()) {
+    inputs_ = std::make_unique<EventReader>(session);
+  }
 }
 
 const SessionEvent* TradingReader::read_event() {
@@ -26,7 +30,22 @@ void TradingReader::read_entry() {
   if (const auto* output = std::get_if<Output>(entry)) outputs_.push_back(*output);
   if (const auto* token = std::get_if<ClientToken>(entry)) attributions_.push_back({token->firm, token->capacity});
   const auto* report = std::get_if<ReportInput>(entry);
-  if (report != nullptr && report_count_ + reports_.size() < max_report_count_) reports_.push_back(*report);
+  if (report == nullptr || report_count_ + reports_.size() >= max_report_count_) return;
+  reports_.push_back(*report);
+  if (inputs_) reports_.back().delay = read_delivery_time(*report) - report->report.timestamp;
+}
+
+// A report that was never delivered follows the last input.
+Timestamp TradingReader::read_delivery_time(const ReportInput& report) {
+  const auto skip_feed_input = [&](const Input& input) {
+    last_input_time_ = input.delivery_time;
+    return true;
+  };
+  while (const SessionEvent* event = inputs_->read_event(skip_feed_input)) {
+    last_input_time_ = event->time;
+    if (event->get_report() != nullptr) return event->time;
+  }
+  return std::max(report.get_delivery_time(), last_input_time_ + 1);
 }
 
 std::size_t TradingReader::add_halt_reports() {

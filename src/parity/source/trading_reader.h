@@ -1,9 +1,10 @@
-// Reads a session's reports and outputs in time order, without the feed.
+// Reads a session's reports and outputs in time order, without the feed unless it has a compute_delay.
 #pragma once
 
 #include <deque>
 
 #include "parity/source/arrival_stamp_reader.h"
+#include "parity/source/event_reader.h"
 #include "parity/source/order_ledger.h"
 #include "parity/source/session_scan.h"
 #include "runtime/stream/session_reader.h"
@@ -40,10 +41,13 @@ class TradingReader {
  private:
   bool is_next_event_known() const;
   void read_entry();
+  Timestamp read_delivery_time(const ReportInput& report);
   const SessionEvent* take_report();
   const SessionEvent* take_output();
 
   std::optional<ArrivalStampReader> stamps_;
+  std::unique_ptr<EventReader> inputs_;  // With a compute_delay, the time of a report depends on the feed.
+  Timestamp last_input_time_ = 0;
   OrderTiming timing_;
   std::unique_ptr<RecordSource> source_;
   SessionReader reader_;

@@ -46,9 +46,10 @@ class TimingChecker {
 
   const char* check_report(const SessionEvent& event) {
     const Timestamp venue_time = event.get_report()->report.timestamp;
+    const Timestamp time = event.get_report()->get_delivery_time();  // Excludes a compute_delay.
     const Timestamp expected_time =
-        timing_.get_delivery_time(event.report_sequence - 1, venue_time, std::exchange(last_report_time_, event.time));
-    if (!has_stamps_ && event.time != expected_time) return "was not delivered at the time that the environment gives";
+        timing_.get_delivery_time(event.report_sequence - 1, venue_time, std::exchange(last_report_time_, time));
+    if (!has_stamps_ && time != expected_time) return "was not delivered at the time that the environment gives";
     if (venue_time < std::exchange(last_venue_time_, venue_time)) return "was overtaken by a later report";
     return count_delay(delays_.report, event.time - venue_time, 1) ? nullptr : "was delivered before the venue sent it";
   }

@@ -19,6 +19,7 @@ struct MemoryBudget {
   std::size_t engine_copy = 0;
   std::size_t reloaded_slices = 0;
   std::size_t publisher_cache = 0;
+  std::size_t idle_publisher_cache = 0;  // It leads more slices, and has the shares of the `live` and `sim` hosts.
 };
 
 // A host's ring is a file, of which its budget may take a quarter; the rest is for long delays. The other caches serve
@@ -29,7 +30,8 @@ inline MemoryBudget divide_memory(std::size_t memory_size, std::size_t max_file_
   return {.host_slices = share,
           .engine_copy = share / 4 * 3,
           .reloaded_slices = share / 4,
-          .publisher_cache = std::min(share / 8 * 5, kGibibyte / 2)};
+          .publisher_cache = std::min(share / 8 * 5, kGibibyte / 2),
+          .idle_publisher_cache = std::min(share / 8 * 21, 2 * kGibibyte)};
 }
 
 // Divides the physical memory, or the limit of this process's cgroup if that is lower.

@@ -12,11 +12,12 @@ void run_publisher_node(NodeContext& context) {
   const ClusterDirectory& directory = context.get_directory();
   const PublisherIndex own_index = context.get_node().role_index;
   const auto get_resolver = [&](PublisherIndex index) { return directory.get_resolver(Role::kPublisher, index); };
+  const PublisherCounts counts{directory.get_publisher_count(), directory.get_shape().idle_publishers};
+  const bool is_idle = own_index < counts.total_count && own_index + counts.idle_count >= counts.total_count;
+  const MemoryBudget& budget = get_memory_budget();
   EventLoop loop;
   CacheServer cache(loop, NodeContext::take_socket(Service::kInternal),
-                    {{own_index,
-                      {directory.get_publisher_count(), directory.get_shape().idle_publishers},
-                      get_memory_budget().publisher_cache},
+                    {{own_index, counts, is_idle ? budget.idle_publisher_cache : budget.publisher_cache},
                      directory.get_key(),
                      get_resolver});
   start_thread([&] { cache.follow_manifests(*directory.open_journal()); });

@@ -1,11 +1,13 @@
 // The sequencer: journals the tape, a little ahead of the live path.
 #include <condition_variable>
 
+#include "book/selection_union.h"
 #include "feed/sequencer/feed_writer.h"
 #include "feed/sequencer/sequencer.h"
 #include "roles/node/node_intervals.h"
 #include "roles/node/window_client.h"
 #include "roles/sequencer/prediction_import.h"
+#include "run_store/open_run.h"
 #include "spec/tape_identity.h"
 
 namespace lomond {
@@ -48,10 +50,19 @@ void run_sequencer_node(NodeContext& context) {
       throw InputError("the sequencer's tape {} differs from the one with which the run started",
                        config.tape_path.string());
     }
+    std::optional<RunArchive> earlier_run;
+    std::unique_ptr<JournalStore> earlier_store;
+    if (is_run_directory(config.tape_path)) {
+      earlier_store = earlier_run.emplace(open_run(config.tape_path)).open_store();
+      config.earlier_store = earlier_store.get();
+      config.selection =
+          unite_selections(spec.strategies, [](const StrategySpec& strategy) { return strategy.sim.strategy.symbols; });
+    }
     const std::chrono::nanoseconds slow_interval(
         std::max(kMinSlowSliceInterval, kSlowTimePerMessage * config.slice_messages));
-    // The window follows the slowest host, which must not set the pace of independent ones.
-    const bool is_paced = !are_hosts_independent(context) || spec.cluster.hosts == 1;
+    // The window follows the slowest host, which must not set the pace of independent ones. Copied slices can be so
+    // small that the lead would last less than the pauses of the nodes that follow the manifests.
+    const bool is_paced = !earlier_run && (!are_hosts_independent(context) || spec.cluster.hosts == 1);
     context.get_clock_policy().configure_sequencer(config, [&](SliceIndex index) {
       std::unique_lock lock(mutex);
       window_changed.wait_for(lock, slow_interval, [&] { return !is_paced || index < window_end + kLeadSlices; });

@@ -49,6 +49,7 @@ DelaySampler::DelaySampler(const DelayDistribution& distribution, std::uint64_t 
     : kind_(distribution.kind), key_(key), values_(distribution.values) {
   if (kind_ == DelayDistribution::Kind::kConstant) constant_delay_ = values_.at(0);
   if (kind_ == DelayDistribution::Kind::kEmpirical) samples_ = read_delay_samples(distribution);
+  if (kind_ == DelayDistribution::Kind::kTimed) timed_.emplace(distribution);
   if (kind_ != DelayDistribution::Kind::kLogUniform) return;
   constexpr std::size_t kIntervalCount = 1 << kQuantileBits;
   values_.assign(kIntervalCount + 1, distribution.values.at(0) << kFractionBits);
@@ -79,7 +80,7 @@ void DelaySampler::draw_delays(std::uint64_t first_sequence, std::span<Duration>
 MessageDelays::MessageDelays(const SessionConfig& config, const DelayDistribution& distribution,
                              std::string_view source)
     : sampler_(distribution, derive_source_key(config, source)) {
-  sampler_.draw_delays(first_sequence_, delays_);
+  if (!sampler_.is_timed()) sampler_.draw_delays(first_sequence_, delays_);
 }
 
 InputDelays::InputDelays(const SessionConfig& config)
@@ -87,17 +88,24 @@ InputDelays::InputDelays(const SessionConfig& config)
       loss_key_(derive_source_key(config, "loss")),
       loss_threshold_(static_cast<std::uint64_t>(config.environment.feed_loss * 0x1p63)),
       timer_(config.environment.timer_delay, derive_source_key(config, "timer")),
-      recovery_(config.environment.recovery_delay, derive_source_key(config, "recovery")) {}
+      recovery_(config.environment.recovery_delay, derive_source_key(config, "recovery")),
+      compute_(config.environment.compute_delay, derive_source_key(config, "compute")),
+      is_feed_timed_(feed_.is_timed() || recovery_.is_timed()) {}
 
 void InputDelays::draw_feed_delays(std::uint64_t first_sequence) {
+  if (is_feed_timed_) return;
   if (!std::exchange(is_block_constant_, feed_.is_constant())) feed_.draw_delays(first_sequence, feed_delays_);
-  const auto is_loss = [this](std::uint64_t draw) { return draw >> 1 < loss_threshold_; };
   if (loss_threshold_ == 0 || !is_loss(dispatch_min_draw(loss_key_, first_sequence))) return;
   is_block_constant_ = false;
   for (std::uint64_t sequence = first_sequence; Duration & delay : feed_delays_) {
-    if (is_loss(draw_random(loss_key_, sequence))) delay += recovery_.draw_delay(sequence);
+    if (is_loss(draw_random(loss_key_, sequence))) delay += recovery_.draw_delay(sequence, 0);
     ++sequence;
   }
+}
+
+Duration InputDelays::draw_timed_feed_delay(std::uint64_t sequence, Timestamp time) const {
+  return feed_.draw_delay(sequence, time) +
+         (is_loss(draw_random(loss_key_, sequence)) ? recovery_.draw_delay(sequence, time) : 0);
 }
 
 }  // namespace lomond

@@ -9,6 +9,8 @@ InputQueue::InputQueue(const SessionHeader& header, SliceSource& slices, QueuePo
       clock_offset_(header.config.environment.clock_offset),
       is_stamped_(header.config.has_stamps()),
       is_replay_(header.is_replay),
+      has_compute_delay_(!is_stamped_ && header.config.environment.has_compute_delay()),
+      is_feed_timed_(!is_stamped_ && delays_.is_feed_timed()),
       position_(std::move(position)),
       feed_(header.config.strategy, slices, position_.next_key) {
   position_.time = std::max(position_.time, header.config.strategy.start_time);
@@ -61,6 +63,7 @@ const Input* InputQueue::take_input(Timestamp barrier) {
 
 FeedRun InputQueue::peek_feed_run(Timestamp barrier, std::uint64_t max_count, std::uint64_t digest) {
   if (!feed_.has_event() || feed_.is_in_snapshot() || !has_fast_event_hash()) return {};
+  if (has_compute_delay_ || is_feed_timed_) return {};
   apply_timer_commands();
   const Timestamp first_time = get_feed_time();
   const Timestamp end_time = std::min({barrier, get_report_time(), get_timer_time(), kNever - 1});
@@ -94,7 +97,15 @@ void InputQueue::take_feed_run(const FeedRun& run) {
 Timestamp InputQueue::get_feed_time() const {
   const Timestamp time = feed_.get_next_time();
   if (is_stamped_) return find_feed_stamp(time).time;
+  if (is_feed_timed_) return std::max(position_.last_feed_time, get_timed_feed_time());
   return std::max(position_.last_feed_time, time + delays_.get_feed_delays(position_.feed_count).front());
+}
+
+// Until the next event is loaded, the cursor has only a lower bound of its time.
+Timestamp InputQueue::get_timed_feed_time() const {
+  const Timestamp time = feed_.get_next_time();
+  if (!feed_.has_event()) return delays_.find_earliest_feed_time(position_.feed_count, time);
+  return time + delays_.draw_timed_feed_delay(position_.feed_count, time);
 }
 
 // Requires that the events belong to one block of delays.
@@ -106,6 +117,11 @@ void InputQueue::count_feed_events(std::size_t count, Timestamp last_time) {
 }
 
 void InputQueue::count_inputs(std::size_t count, Timestamp last_time) {
+  if (has_compute_delay_) [[unlikely]] {
+    const Timestamp start_time = std::max(position_.time, last_time);
+    const Timestamp end_time = start_time + delays_.draw_compute_delay(position_.input_count, start_time);
+    last_time = std::max(start_time, std::min(end_time, last_time + kMaxDelay));
+  }
   position_.input_count += count;
   position_.time = last_time;
   while (is_stamped_ && stamps_.size() > 1 && stamps_.front().time < last_time) stamps_.pop_front();
@@ -114,7 +130,8 @@ void InputQueue::count_inputs(std::size_t count, Timestamp last_time) {
 Input InputQueue::take_feed_event(Timestamp time) {
   const MarketEvent* event = feed_.take_event();
   count_feed_events(1, time);
-  return {.delivery_time = time, .event = event, .ends_snapshot = feed_.is_in_snapshot() && !feed_.has_event()};
+  return {
+      .delivery_time = position_.time, .event = event, .ends_snapshot = feed_.is_in_snapshot() && !feed_.has_event()};
 }
 
 Input InputQueue::take_report() {
@@ -140,7 +157,7 @@ Input InputQueue::take_timer(Timestamp time) {
   }
   count_inputs(1, time);
   return {.source = InputSource::kTimer,
-          .delivery_time = time,
+          .delivery_time = position_.time,
           .timer_id = timer.timer_id,
           .timer_due_time = due_time,
           .is_periodic_timer = timer.period > 0};
@@ -173,7 +190,7 @@ void InputQueue::apply_next_timer_command() {
 }
 
 void InputQueue::schedule_timer(PendingTimer timer, Timestamp earliest_time) {
-  const Duration delay = is_stamped_ ? 0 : delays_.draw_timer_delay(timer.timer_id, timer.tick_count);
+  const Duration delay = is_stamped_ ? 0 : delays_.draw_timer_delay(timer.timer_id, timer.tick_count, timer.deadline);
   timer.due_time = std::max(earliest_time, timer.deadline + delay);
   if (spare_timer_node_) spare_timer_node_.value() = timer;
   timers_by_id_[timer.timer_id] =

@@ -1,4 +1,5 @@
 // Orders a strategy's inputs by (delivery time, source, source sequence). Every path and reader uses this merge.
+// A compute_delay postpones the deliveries and keeps that order, so a barrier refers to the times without it.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -51,8 +52,10 @@ class InputQueue {
 
  private:
   Timestamp get_feed_time() const;
+  Timestamp get_timed_feed_time() const;
   Timestamp get_report_time() const { return reports_.empty() ? kNever : reports_.front().get_delivery_time(); }
   void count_feed_events(std::size_t count, Timestamp last_time);
+  // With a compute_delay, count is 1 and the queue's time becomes the end of the input's processing.
   void count_inputs(std::size_t count, Timestamp last_time);
   Input take_feed_event(Timestamp time);
   Input take_report();
@@ -71,6 +74,8 @@ class InputQueue {
   Duration clock_offset_;
   bool is_stamped_;
   bool is_replay_;
+  bool has_compute_delay_;
+  bool is_feed_timed_;
   QueuePosition position_;
   FeedCursor feed_;
   Input input_;

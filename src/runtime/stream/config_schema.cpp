@@ -14,6 +14,7 @@ void Schema<DelayDistribution>::check_value(const DelayDistribution& distributio
   if (is_range && (values[0] < 1 || values[0] > values[1])) {
     throw Error("malformed record: a log-uniform delay has minimum {} ns and maximum {} ns", values[0], values[1]);
   }
+  if (distribution.kind == DelayDistribution::Kind::kTimed) return;  // read_timed_samples checks the values.
   for (const Duration delay : values) {
     if (delay < 0 || delay > kMaxDelay)
       throw Error("malformed record: delay {} ns is outside 0 to {}", delay, kMaxDelay);

@@ -14,7 +14,8 @@ template <> struct Schema<SharedInput> : StructSchema<Positional{0},
 template <> struct Schema<DelayDistribution::Kind> : EnumSchema<
     DelayDistribution::Kind::kConstant,
     DelayDistribution::Kind::kLogUniform,
-    DelayDistribution::Kind::kEmpirical> {};
+    DelayDistribution::Kind::kEmpirical,
+    DelayDistribution::Kind::kTimed> {};
 
 template <> struct Schema<DelayDistribution> : StructSchema<Positional{2},
     Field<1, &DelayDistribution::kind>,
@@ -30,7 +31,8 @@ template <> struct Schema<EnvironmentConfig> : StructSchema<Positional{7},
     Field<4, &EnvironmentConfig::feed_loss>,
     Field<5, &EnvironmentConfig::recovery_delay>,
     Field<6, &EnvironmentConfig::timer_delay>,
-    Field<7, &EnvironmentConfig::clock_offset>> {
+    Field<7, &EnvironmentConfig::clock_offset>,
+    Field<8, &EnvironmentConfig::compute_delay>> {
   static void check_value(const EnvironmentConfig& environment);
 };
 

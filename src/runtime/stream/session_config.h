@@ -22,10 +22,11 @@ struct SharedInput {
 };
 
 struct DelayDistribution {
-  enum class Kind : std::uint8_t { kConstant, kLogUniform, kEmpirical };
+  enum class Kind : std::uint8_t { kConstant, kLogUniform, kEmpirical, kTimed };
 
   Kind kind = Kind::kConstant;
   // kConstant: the delay. kLogUniform: minimum (>= 1) and maximum. kEmpirical: equally likely samples, sorted.
+  // kTimed: the sorted times of day of the samples, then their delays.
   std::vector<Duration> values{0};
   std::optional<SharedInput> shared_samples;  // Replaces `values` if they are many.
 
@@ -41,7 +42,9 @@ struct EnvironmentConfig {
   DelayDistribution recovery_delay = DelayDistribution::make_constant(500 * kMicrosecond);
   DelayDistribution timer_delay;
   Duration clock_offset = 0;
+  DelayDistribution compute_delay;
 
+  bool has_compute_delay() const { return compute_delay != DelayDistribution(); }
   bool operator==(const EnvironmentConfig&) const = default;
 };
 

@@ -63,12 +63,26 @@ SharedInputStore& get_shared_input_store() {
 
 template <typename Environment>
 auto list_distributions(Environment& environment) {
-  return std::array{&environment.order_delay, &environment.report_delay, &environment.feed_delay,
-                    &environment.recovery_delay, &environment.timer_delay};
+  return std::array{&environment.order_delay,    &environment.report_delay, &environment.feed_delay,
+                    &environment.recovery_delay, &environment.timer_delay,  &environment.compute_delay};
 }
 
 ByteSpan get_sample_bytes(const std::vector<Duration>& samples) {
   return {reinterpret_cast<const std::uint8_t*>(samples.data()), samples.size() * sizeof(Duration)};
+}
+
+std::span<const Duration> read_distribution_values(const DelayDistribution& distribution) {
+  const ByteSpan content =
+      read_shared_input(distribution.shared_samples ? *distribution.shared_samples
+                                                    : add_shared_input(get_sample_bytes(distribution.values)));
+  return {reinterpret_cast<const Duration*>(content.data()), content.size() / sizeof(Duration)};
+}
+
+void check_delay_samples(std::span<const Duration> samples) {
+  const auto is_in_range = [](Duration delay) { return delay >= 0 && delay <= kMaxDelay; };
+  if (samples.empty() || !std::ranges::all_of(samples, is_in_range)) {
+    throw Error("malformed input: {} delay samples are not all from 0 to {} ns", samples.size(), kMaxDelay);
+  }
 }
 
 }  // namespace
@@ -140,14 +154,17 @@ void check_shared_inputs(const SessionConfig& config) {
 }
 
 std::span<const Duration> read_delay_samples(const DelayDistribution& distribution) {
-  const ByteSpan content =
-      read_shared_input(distribution.shared_samples ? *distribution.shared_samples
-                                                    : add_shared_input(get_sample_bytes(distribution.values)));
-  const std::span samples(reinterpret_cast<const Duration*>(content.data()), content.size() / sizeof(Duration));
-  const auto is_in_range = [](Duration delay) { return delay >= 0 && delay <= kMaxDelay; };
-  if (samples.empty() || !std::ranges::all_of(samples, is_in_range)) {
-    throw Error("malformed input: {} delay samples are not all from 0 to {} ns", samples.size(), kMaxDelay);
-  }
+  const std::span samples = read_distribution_values(distribution);
+  check_delay_samples(samples);
+  return samples;
+}
+
+TimedSamples read_timed_samples(const DelayDistribution& distribution) {
+  const std::span values = read_distribution_values(distribution);
+  const TimedSamples samples{values.first(values.size() / 2), values.last(values.size() / 2)};
+  check_delay_samples(samples.delays);
+  if (!std::ranges::is_sorted(samples.times) || samples.times.front() < 0 || samples.times.back() > 86'400 * kSecond)
+    throw Error("malformed input: the times of {} delay samples are not sorted times of day", samples.times.size());
   return samples;
 }
 

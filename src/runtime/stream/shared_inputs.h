@@ -40,6 +40,12 @@ void check_shared_inputs(const SessionConfig& config);
 
 // Reads either form. The result is valid until the process ends.
 std::span<const Duration> read_delay_samples(const DelayDistribution& distribution);
+struct TimedSamples {
+  std::span<const Timestamp> times;  // Sorted.
+  std::span<const Duration> delays;
+};
+// Like read_delay_samples, for DelayDistribution::Kind::kTimed.
+TimedSamples read_timed_samples(const DelayDistribution& distribution);
 // Returns nullopt if the parameter names no file. The result can point into `parameter`.
 std::optional<std::string_view> read_parameter_file(const Parameter& parameter);
 

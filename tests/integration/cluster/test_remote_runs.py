@@ -7,8 +7,8 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from harness import (finish_program, generate_tape, get_plugin_path, read_status, read_verdicts, run_program, run_spec,
-                     start_program, write_spec)
+from harness import (digest_exports, finish_program, generate_tape, get_plugin_path, read_status, read_verdicts,
+                     run_program, run_spec, start_program, write_spec)
 from machine_network import run_shell, start_held_run
 from promises.cluster import pause_processes
 from promises.replica_disks import FRAME_HEADER
@@ -55,6 +55,15 @@ def test_verify_checks_the_files_of_every_journal_machine(tmp_path, start_run):
     shutil.rmtree(first)
     damage_segments(third)
     run_program("verify", run, expected_status=1)
+
+
+@pytest.mark.parametrize("is_local", [True, False])
+def test_feed_comes_from_the_journal_on_the_cluster(tmp_path, network, start_run, is_local):
+    finish_program(start_run(tmp_path / "night"))
+    (network.directory / "day.itch").unlink()
+    run_program("run", network.directory / "run.toml", "--output", tmp_path / "rerun", "--feed-from",
+                tmp_path / "night", *([] if is_local else ["--cluster", network.cluster_file]))
+    assert digest_exports(tmp_path / "rerun") == digest_exports(tmp_path / "night")
 
 
 def stop_verdict_tasks(agent):

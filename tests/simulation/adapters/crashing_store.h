@@ -24,11 +24,13 @@ class CrashingStore final : public JournalStore {
     return std::make_unique<Sink>(*this, store_.open_sink(stream, stream_class), stream);
   }
 
-  bool is_report_saved(std::uint64_t index, const OrderEvent& event, Timestamp delivery_time) const {
+  bool is_report_saved(std::uint64_t index, const OrderEvent& event, Timestamp delivery_time,
+                       Duration max_backlog) const {
     if (index >= reports_.size() + forecast_.size()) return false;
     const ReportInput& saved = index < reports_.size() ? reports_[index] : forecast_[index - reports_.size()];
     return saved.client_order_id == event.client_order_id && saved.report.timestamp == event.exchange_timestamp &&
-           saved.report.code == event.code && saved.get_delivery_time() == delivery_time;
+           saved.report.code == event.code && saved.get_delivery_time() <= delivery_time &&
+           delivery_time <= saved.get_delivery_time() + max_backlog;
   }
   bool is_timer_saved(const TimerOutput& timer) const {
     return timer.timer_id <= last_timer_id_ || std::ranges::count(predicted_timers_, timer) > 0;

@@ -21,6 +21,28 @@ constexpr Timestamp kOpeningTime = 34'200 * kSecond;
 
 enum class Prediction : std::uint8_t { kNone, kCorrect, kSometimesWrong };
 
+// The delays fall much faster than time passes, and some samples have equal times.
+DelayDistribution draw_timed_delay(Random& random, Duration maximum) {
+  const std::size_t count = 1 + random.draw_below(3000);
+  std::vector<Duration> values(2 * count);
+  for (std::size_t index = 0; index < count; ++index) {
+    values[index] = kOpeningTime + static_cast<Duration>(random.draw_below(4000)) * 500 * kMicrosecond;
+    values[count + index] = 1 + static_cast<Duration>(random.draw_below(maximum) >> random.draw_below(8));
+  }
+  std::ranges::sort(std::span(values).first(count));
+  return {DelayDistribution::Kind::kTimed, values};
+}
+
+void draw_timed_and_compute_delays(Random random, EnvironmentConfig& environment) {
+  if (random.draw_boolean(0.5)) return;
+  if (random.draw_boolean(0.5))
+    environment.compute_delay = {DelayDistribution::Kind::kLogUniform, {kMicrosecond, 2 * kMillisecond}};
+  for (DelayDistribution* delay : {&environment.order_delay, &environment.report_delay, &environment.feed_delay,
+                                   &environment.recovery_delay, &environment.timer_delay}) {
+    if (random.draw_boolean(0.5)) *delay = draw_timed_delay(random, 20 * kMillisecond);
+  }
+}
+
 SessionConfig draw_config(Random& random) {
   const auto draw_delay = [&](Duration maximum) {
     const auto limit = static_cast<Duration>(1 + random.draw_below(maximum));
@@ -36,6 +58,7 @@ SessionConfig draw_config(Random& random) {
                         draw_delay(2 * kMillisecond),
                         7};
   config.environment_seed = random.draw_bits();
+  draw_timed_and_compute_delays(Random(config.environment_seed), config.environment);
   if (random.draw_boolean(0.3))
     config.strategy.start_time = kOpeningTime + static_cast<Duration>(random.draw_below(kSecond));
   return config;
@@ -198,7 +221,8 @@ class Simulation {
     };
     const ChaoticStrategy::InputObserver observer{
         [=, this](std::uint64_t index, const OrderEvent& event, Timestamp clock_time) {
-          count_input(faulty_store_.is_report_saved(index, event, clock_time - config_.environment.clock_offset));
+          count_input(faulty_store_.is_report_saved(index, event, clock_time - config_.environment.clock_offset,
+                                                    config_.environment.has_compute_delay() ? kMaxDelay : 0));
         },
         [=, this](TimerId timer_id) { count_input(faulty_store_.is_timer_saved(timers_.at(timer_id))); },
         [this](TimerId id, Timestamp deadline, Duration period) { timers_[id] = {id, deadline, period}; }};

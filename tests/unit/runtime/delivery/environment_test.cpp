@@ -64,7 +64,7 @@ TEST(Environment, OrdersAndReportsTakeAtLeastOneNanosecond) {
   config.environment.order_delay = config.environment.report_delay = DelayDistribution::make_constant(0);
   EXPECT_EQ(OrderTiming(config).get_arrival_time(0, 0, 0), 1);
   EXPECT_EQ(OrderTiming(config).get_delivery_time(0, 0, 0), 1);
-  EXPECT_EQ(InputDelays(config).draw_timer_delay(1, 0), 0);
+  EXPECT_EQ(InputDelays(config).draw_timer_delay(1, 0, 0), 0);
 }
 
 }  // namespace

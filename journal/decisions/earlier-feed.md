@@ -1,0 +1,38 @@
+# Taking the feed from an earlier run
+
+## Problem
+
+One strategy's full day took 321 s after an edit. It read, validated, compressed and journalled 800 M messages again, of which it needed 3%, and it needed the tape.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| The new run refers to the earlier journal | Rejected. Deleting the earlier run would destroy it, and every reader would need two journals |
+| The selected messages are cut into new slices, like a small tape | Not built. The cutter assigns keys, which depend on the messages left out. The tape's end time would need a special case |
+| **The sequencer copies each slice without the other instruments** | Chosen |
+
+The copy replaces only the cutter. Validation, checkpoints, the comparison after a restart and the tape's hash use the same code as with a tape. [Sections](feed-by-instrument.md) let it decode only the selected instruments.
+
+The spec names the earlier directory as its tape, and `TapeFile` answers with that run's fingerprint and hash. So resuming, `--previous`, `--predict-from` and the placement of the sequencer needed no change.
+
+A copy keeps the listings of all instruments. A later copy can therefore tell that a selected instrument is absent, from the data and not from a flag that a resumed run might lose.
+
+## Measured
+
+One light strategy on the busiest of 2,000 instruments, with 16 M messages in 1,600 slices, which is a full day's count. Each is one run on a heavily loaded machine.
+
+| Feed | Seconds | Output, MB |
+|---|---|---|
+| The tape | 46.6 | 3,170 |
+| `--feed-from`, with the sequencer 20 slices ahead | 32.8 | 70 |
+| `--feed-from`, at full speed | 4.7 | 70 |
+
+**Wrong guess:** that the sequencer's lead was harmless. Gateways and hosts follow the manifests in batches, with pauses of up to a second, so a lead of 20 small slices allowed only about 50 a second.
+
+## Not built
+
+- The wall clock, which needs the ticks of the filtered messages.
+- A backtest as the source has small slices, and each costs the copy two commits.
+- The planner knows no message rates if the earlier journal is on a cluster.
+- A copy that is unfinished when its source is deleted cannot resume with the same command.
