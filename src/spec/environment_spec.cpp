@@ -92,8 +92,10 @@ void reject_summary_row(const CsvReader& reader) {
   }
 }
 
-// A plain integer is nanoseconds since midnight, as in an export.
+// A plain integer is nanoseconds since midnight, as in an export. A leading ISO 8601 date is ignored.
 Timestamp parse_sample_time(std::string_view text) {
+  if (text.size() > 11 && text[4] == '-' && text[7] == '-' && (text[10] == ' ' || text[10] == 'T'))
+    return parse_time_of_day(text.substr(11));
   Timestamp time = 0;
   const auto [end, status] = std::from_chars(text.data(), text.data() + text.size(), time);
   const bool is_integer = status == std::errc() && end == text.data() + text.size();

@@ -8,6 +8,7 @@ from itertools import pairwise
 import pytest
 from handmade_tape import SYMBOL_FIELD, encode_frame, encode_listing, encode_price, encode_system_event
 from harness import ROOT, export_rows, generate_tape, read_summary, run_program, run_spec, write_spec
+from report_page import evaluate_script
 
 REFERENCE = (ROOT / "docs/reference/run-spec.md").read_text()
 SAMPLES = re.search("### Delays by time of day.*?```csv\n(.*?)```", REFERENCE, re.DOTALL)[1]
@@ -49,7 +50,7 @@ def list_orders(run):
 
 
 @pytest.mark.parametrize("samples", [
-    SAMPLES,
+    SAMPLES, SAMPLES.replace("\n10", "\n2019-12-30 10").replace("\n11", "\n2019-12-27T11"),
     f"Latency (us);Time\r\n20000;{11 * HOUR}\r\n;\r\n20000;10:50 AM\r\n50;10:10\r\n50;{10 * HOUR}\r\n"])
 def test_each_delay_follows_the_time_of_day(tmp_path, samples):
     (tmp_path / "acks.csv").write_text(samples)
@@ -77,6 +78,7 @@ def test_nearer_sample_is_more_likely_and_equal_times_are_mixed(tmp_path):
     ("when,latency_us\n10:00,1\n", TIMED_DELAY, "acks.csv:1: the header has no time_column 'time'"),
     ("time,latency_us\n10:00,1\n,2\n", TIMED_DELAY, "acks.csv:3: '' is not a time of day"),
     ("time,latency_us\n36000000,1\n", TIMED_DELAY, "acks.csv:2: '36000000' is not a time of day"),
+    ("time,latency_us\n2019-12-30T15:00:00Z,1\n", TIMED_DELAY, "acks.csv:2: '15:00:00Z' is not a time of day"),
     ("time,latency_us\n", TIMED_DELAY, "the file has no samples"),
     (SAMPLES, '{ csv = "acks.csv", time_column = "time" }', "'column'")])
 def test_invalid_samples_are_refused(tmp_path, samples, delay, expected_message):
@@ -113,6 +115,20 @@ def test_compute_delay_of_one_path_is_an_environment_difference(tmp_path, tape):
     output = run_program("run", spec, "--output", run).stdout.decode()
     assert read_summary(run)["strategies"][0]["sim_vs_live"]["verdict"] == "environment", output
     assert "compute_delay" in run_program("diff", f"{run}:sim", f"{run}:live", expected_status=1).stdout.decode()
+
+
+def test_halted_strategy_with_a_compute_delay_has_its_exports_and_view(tmp_path, tape):
+    source = (ROOT / "examples/starter/quoter.py").read_text()
+    (tmp_path / "quoter.py").write_text(source.replace(
+        '        context.record_signal("position"', '        assert context.get_time() % 10**10 < 3 * 10**9\n'
+        '        context.record_signal("position"'))
+    text = 'environment.compute_delay = "400us"\n[[strategy]]\nname = "quoter"\npython = "quoter.py"\n'
+    spec, run = write_spec(tmp_path, tape, text)
+    run_program("run", spec, "--output", run, expected_status=3)
+    run_program("verify", run)
+    times = [row["delivery_timestamp"] for row in export_rows(run, "live", "reports")]
+    assert times == sorted(times) and export_rows(run, "sim", "reports") == export_rows(run, "live", "reports")
+    assert "AssertionError" in evaluate_script(run, tmp_path, 'return document.querySelector("main").innerText;')
 
 
 def test_cluster_run_is_identical_and_verifies(tmp_path, tape, network):
