@@ -18,6 +18,7 @@ Separate queues for the feed and for reports would avoid that, but a report woul
 The backlog is limited to the greatest delay, 60 s, so times stay in the range that every other delay can give.
 
 Sessions with a compute time or a timed feed delay take inputs one at a time instead of in runs.
+One `lomond run` each of 30 strategies on 8 M messages, on a loaded machine, took 58 CPU seconds with log-uniform delays, 57 with timed order and feed delays from a file of 1 M rows, and 70 with a compute time of 20 µs.
 
 ## Not built
 
