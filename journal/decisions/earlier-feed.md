@@ -30,9 +30,12 @@ One light strategy on the busiest of 2,000 instruments, with 16 M messages in 1,
 
 **Wrong guess:** that the sequencer's lead was harmless. Gateways and hosts follow the manifests in batches, with pauses of up to a second, so a lead of 20 small slices allowed only about 50 a second.
 
+A commit then waited for the chunks and again for the manifest, for every slice. A sequencer at full speed now commits up to 8 slices together. In three alternating runs with 1,600 slices of 8 M messages,
+the copy took 4.6, 3.4 and 6.4 s without that, and 1.4, 1.6 and 1.0 s with it.
+
 ## Not built
 
 - The wall clock, which needs the ticks of the filtered messages.
-- A backtest as the source has small slices, and each costs the copy two commits.
+- A backtest as the source has small slices, which the copy does not merge.
 - The planner knows no message rates if the earlier journal is on a cluster.
 - A copy that is unfinished when its source is deleted cannot resume with the same command.

@@ -113,14 +113,18 @@ bool FeedWriter::write_tape_hash(std::uint64_t hash) {
 }
 
 bool FeedWriter::write_slice(const EncodedSlice& slice) {
+  if (!append_slice(slice)) return false;
+  commit_slices();
+  return true;
+}
+
+bool FeedWriter::append_slice(const EncodedSlice& slice) {
   const SliceManifest& manifest = slice.manifest;
   const SliceIndex index = manifest.info.index;
-  const auto write_manifest = [&] {
-    return write_record(kManifestStream, index, encode_manifest(manifest), have_equal_slices);
-  };
+  Bytes manifest_record = encode_manifest(manifest);
   // A stored manifest has the hashes of the slice, so it must match before any lost record is replaced.
   const bool has_manifest = index < inherited_manifest_count_;
-  if (has_manifest && !write_manifest()) return false;
+  if (has_manifest && !write_record(kManifestStream, index, manifest_record, have_equal_slices)) return false;
   if (index >= inherited_slice_count_) {
     const RecordComparator are_equal = has_manifest ? nullptr : have_equal_chunks;
     // Opening every stream before the first append overlaps the round trips.
@@ -134,11 +138,16 @@ bool FeedWriter::write_slice(const EncodedSlice& slice) {
         return false;
       }
     }
-    for (const auto& [stream, sink] : sinks_) sink->wait_for_commit();
   }
-  if (!has_manifest && !write_manifest()) return false;
-  get_sink(kManifestStream).wait_for_commit();
+  if (!has_manifest) unwritten_manifests_.push_back(std::move(manifest_record));
   return true;
+}
+
+void FeedWriter::commit_slices() {
+  for (const auto& [stream, sink] : sinks_) sink->wait_for_commit();
+  RecordSink& sink = get_sink(kManifestStream);
+  for (const Bytes& record : std::exchange(unwritten_manifests_, {})) sink.append_record(record);
+  sink.wait_for_commit();
 }
 
 void FeedWriter::seal_feed(const Catalog& catalog) {

@@ -35,6 +35,10 @@ class FeedWriter {
   [[nodiscard]] bool write_tape_hash(std::uint64_t hash);
   // Returns false if the slice differs from what is journalled. An inherited slice needs only its manifest.
   [[nodiscard]] bool write_slice(const EncodedSlice& slice);
+  // As write_slice, but readers get the slice only after commit_slices, so that several slices share their waits.
+  [[nodiscard]] bool append_slice(const EncodedSlice& slice);
+  void commit_slices();
+  std::size_t get_uncommitted_slice_count() const { return unwritten_manifests_.size(); }
   // Seals every stream, the manifests last. `catalog` is complete.
   void seal_feed(const Catalog& catalog);
 
@@ -48,6 +52,7 @@ class FeedWriter {
 
   JournalStore& store_;
   std::map<std::string, std::unique_ptr<RecordSink>> sinks_;
+  std::vector<Bytes> unwritten_manifests_;  // Their slices' other records may be uncommitted.
   const SliceIndex inherited_manifest_count_;
   const SliceIndex inherited_slice_count_;
 };

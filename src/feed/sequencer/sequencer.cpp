@@ -117,11 +117,15 @@ class Sequencer {
   void write_slice(const EncodedSlice& slice) {
     const SliceIndex index = slice.manifest.info.index;
     if (config_.wait_for_window && index >= writer_.get_inherited_slice_count()) config_.wait_for_window(index);
-    if (!writer_.write_slice(slice)) {
+    if (!writer_.append_slice(slice)) {
       throw InputError(
           "{}: slice {} differs from the journal; the tape or its settings have changed since the run started",
           config_.tape_path.string(), index);
     }
+    // A batch grows with the lead that the sequencer can have over its readers.
+    const std::size_t batch_size = std::min<std::size_t>(config_.max_batch_slices, 1 + index / 4);
+    // Without a new manifest, the slice is inherited, and the records that it had lost are needed at once.
+    if (writer_.get_uncommitted_slice_count() % batch_size == 0 || slice.manifest.info.is_last) writer_.commit_slices();
     // Only the stored manifests of restored slices have their checkpoints.
     if (slice.manifest.info.index >= restored_slice_count_) catalog_.add_manifest(slice.manifest);
   }

@@ -24,6 +24,8 @@ struct SequencerConfig {
   std::uint32_t max_chunk_size = 64 << 20;  // See CutterConfig. Every call for one feed must pass the same value.
   Duration busy_tick_duration = 0;          // See CutterConfig.
   std::optional<std::uint64_t> expected_tape_hash;
+  // Slices that share a commit. The first batches are smaller. Above 1, wait_for_window must not block.
+  std::size_t max_batch_slices = 1;
   // If set, the slices are those of this journal's feed, with the instruments of `selection`. The tape is not read, and
   // the settings that cut it do not apply.
   JournalStore* earlier_store = nullptr;

@@ -17,6 +17,8 @@ namespace {
 // stays within the slices that publishers hold for `live`. It never stops, because a long order delay can make a
 // gateway wait for any later slice.
 constexpr SliceIndex kLeadSlices = 20;
+// A commit waits for the slowest of the feed's groups, and then for the manifests.
+constexpr std::size_t kUnpacedBatchSlices = 8;
 
 }  // namespace
 
@@ -63,6 +65,7 @@ void run_sequencer_node(NodeContext& context) {
     // The window follows the slowest host, which must not set the pace of independent ones. Copied slices can be so
     // small that the lead would last less than the pauses of the nodes that follow the manifests.
     const bool is_paced = !earlier_run && (!are_hosts_independent(context) || spec.cluster.hosts == 1);
+    if (!is_paced) config.max_batch_slices = kUnpacedBatchSlices;
     context.get_clock_policy().configure_sequencer(config, [&](SliceIndex index) {
       std::unique_lock lock(mutex);
       window_changed.wait_for(lock, slow_interval, [&] { return !is_paced || index < window_end + kLeadSlices; });

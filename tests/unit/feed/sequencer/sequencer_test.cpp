@@ -185,11 +185,14 @@ TEST(SequencerTest, JournalsRealTapes) {
   }
 }
 
-TEST(SequencerTest, ResumesWithIdenticalBytesAfterACrashAtEveryCommit) {
-  const Bytes tape = generate_test_tape(1000, 3);
+void check_crash_at_every_commit(std::uint64_t message_count, std::size_t max_batch_slices) {
+  const Bytes tape = generate_test_tape(message_count, 3);
   const TapeFile file(tape);
-  const SequencerConfig config{
-      .tape_path = file.get_path(), .slice_messages = 100, .checkpoint_slices = 3, .tick_duration = kSecond};
+  const SequencerConfig config{.tape_path = file.get_path(),
+                               .slice_messages = 100,
+                               .checkpoint_slices = 3,
+                               .tick_duration = kSecond,
+                               .max_batch_slices = max_batch_slices};
   ObservedStore expected_store;
   run_sequencer(expected_store, config);
   const Bytes expected_tape = add_ordinals(tape);
@@ -202,6 +205,10 @@ TEST(SequencerTest, ResumesWithIdenticalBytesAfterACrashAtEveryCommit) {
     EXPECT_EQ(store.hash_streams(), expected_store.hash_streams()) << commit_count;
   }
 }
+
+TEST(SequencerTest, ResumesWithIdenticalBytesAfterACrashAtEveryCommit) { check_crash_at_every_commit(1000, 1); }
+
+TEST(SequencerTest, ResumesWithIdenticalBytesAfterACrashInAnyBatch) { check_crash_at_every_commit(1700, 3); }
 
 TEST(SequencerTest, RestoresTheLostEndsOfAnyStreams) {
   const TapeFile file(generate_test_tape(1000, 3));
