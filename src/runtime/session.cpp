@@ -69,7 +69,7 @@ void Session::open_stream() {
 
 // It restores no checkpoint, so that a defect in on_load cannot change a session that was running well.
 std::optional<SessionEnd> Session::follow_stream(SliceSource& slices) {
-  const ScopedActivity activity(Activity::kRecovery);
+  stop_activity_timer();  // The writer counts the session's time.
   is_recovering_ = true;
   runner_.emplace(setup_.header, construct_strategy(setup_.create_strategy, monitor_), monitor_);
   start_strategy(slices);
@@ -93,14 +93,16 @@ std::optional<SessionEnd> Session::follow_stream(SliceSource& slices) {
                 source.get_record_count());
   }
   read_last_checkpoint();  // For recomputed_from_event_.
+  start_activity_timer();
   return std::nullopt;
 }
 
 void Session::pause_for_handover() {
   append_record();
   sink_->wait_for_commit();
-  const ScopedActivity activity(Activity::kRecovery);
+  stop_activity_timer();  // The process normally ends during the pause.
   setup_.handover->pause_session(sink_->get_record_count());
+  start_activity_timer();
 }
 
 void Session::start_strategy(SliceSource& slices) {

@@ -41,7 +41,8 @@ void SessionLoadMeter::add_status(const NodeSpec& host, const NodeStatus& status
     };
     const auto [entry, is_new] = sessions_.try_emplace(session);
     SessionSums& sums = entry->second;
-    if (is_new || get_seconds(Activity::kRecovery) > 0) {
+    if (is_new || get_seconds(Activity::kRecovery) > 0 ||
+        std::ranges::count(status.handovers, session, &HandoverStatus::session) > 0) {
       sums = {.load = {session}, .position = *position, .start_time = now, .update_time = now};
       continue;
     }
@@ -50,6 +51,7 @@ void SessionLoadMeter::add_status(const NodeSpec& host, const NodeStatus& status
     const double active_time = step_wait_time + get_seconds(Activity::kCompute);
     sums.slice_count += std::max(0.0, *position - std::exchange(sums.position, *position));
     sums.step_wait_time += step_wait_time;
+    sums.load.remaining_share = 1 - status.progress;
     sums.load.step_count += sum_counters(*increment->second, "dependent_commits");
     sums.load.cpu_time += sum_counters(*increment->second, "cpu_ms.") * kMillisecond / kSecond;
     sums.load.active_time += active_time;
@@ -65,7 +67,7 @@ void SessionLoadMeter::complete_health(MachineHealth& health, Timestamp now) {
     step_count += sums.load.step_count;
     step_wait_time += sums.step_wait_time;
     if (now - sums.start_time < kSessionLoadPeriod || sums.slice_count < kMinSliceCount) continue;
-    sums.scale_sums(1 / sums.slice_count);
+    sums.scale_sums(sums.load.remaining_share / sums.slice_count);
     health.session_loads.push_back(sums.load);
   }
   if (step_count >= kMinStepCount) step_latency_ = step_wait_time / step_count;

@@ -8,26 +8,28 @@ namespace {
 
 // In seconds: what one step costs its machine outside the worker, in the relay, replicas, gateway and network stack.
 constexpr double kStepOverhead = 200e-6;
-// A machine is relieved only if its time per slice is this near to the longest.
-constexpr double kMinCriticalShare = 0.85;
+// A machine is relieved only if its remaining time is this near to the longest.
+constexpr double kMinCriticalShare = 0.7;
 // A session that waits longer for the feed is not what the run waits for.
 constexpr double kMinActiveShare = 0.7;
-// Of the machine's time per slice. It exceeds the noise of the measurements.
-constexpr double kMinGain = 0.08;
+// Of the time that the machine needs for the whole tape, because a follower's work grows as the remainder shrinks.
+constexpr double kMinGain = 0.04;
 // Of the source's time. A slower follower would need longer than the day so far to catch up.
 constexpr double kMaxFollowerShare = 0.55;
-constexpr std::size_t kMachinesPerMove = 8;
+constexpr std::size_t kMachinesPerMove = 4;
 
-// All times are per slice.
+// All times are in the unit of SessionLoad.
 struct MachineModel {
   std::vector<std::pair<NodeIndex, SessionLoad>> sessions;  // With their hosts.
   double time = 0;                                          // Of its slowest session.
   double work = 0;                                          // Per core.
+  double remaining_share = 1;                               // Of the tape, for its slowest session.
   double core_count = 1;
   double step_latency = 0;
   double probe_time = 1;
   double unmeasured_load = 0;  // The planned load per core of its other nodes.
   bool is_critical = false;
+  bool has_move = false;
   bool is_settled = true;
 };
 
@@ -65,8 +67,8 @@ std::vector<MachineModel> model_machines(const ConfigurationDraft& draft) {
       model.work += get_work(load) / model.core_count;
       if (load.active_time <= model.time) continue;
       model.time = load.active_time;
-      model.is_critical =
-          load.active_time >= kMinActiveShare * load.total_time && !draft.get_health(host).is_nearly_done;
+      model.remaining_share = load.remaining_share;
+      model.is_critical = load.active_time >= kMinActiveShare * load.total_time;
     }
   }
   std::ranges::sort(latencies);
@@ -74,7 +76,7 @@ std::vector<MachineModel> model_machines(const ConfigurationDraft& draft) {
     if (model.step_latency == 0 && !latencies.empty()) model.step_latency = latencies[latencies.size() / 2];
   }
   for (const SessionMove& move : draft.moves) {
-    for (const NodeIndex host : {move.source, move.successor}) models[draft.nodes[host].machine].is_settled = false;
+    for (const NodeIndex host : {move.source, move.successor}) models[draft.nodes[host].machine].has_move = true;
   }
   return models;
 }
@@ -112,7 +114,7 @@ struct MoveCandidate {
 std::optional<MoveCandidate> find_best_move(const ConfigurationDraft& draft, const std::vector<MachineModel>& models,
                                             const MachineModel& source,
                                             const std::function<bool(SessionAssignment)>& is_due) {
-  const double max_time = (1 - kMinGain) * source.time;
+  const double max_time = (1 - kMinGain / source.remaining_share) * source.time;
   std::optional<MoveCandidate> best;
   for (const auto& [host, load] : source.sessions) {
     const double source_time = predict_source_time(source, load);
@@ -140,7 +142,7 @@ void BalancePolicy::balance_sessions(ConfigurationDraft& draft) {
   std::vector<MachineIndex> sources;
   for (MachineIndex machine = 0; machine < models.size(); ++machine) {
     MachineModel& model = models[machine];
-    if (!model.is_settled) settle_times_[machine] = now + kSessionLoadPeriod;
+    if (model.has_move) settle_times_[machine] = now + kSessionLoadPeriod;
     model.is_settled = now >= settle_times_[machine];
     if (model.is_critical && draft.machines[machine].exclusion == Exclusion::kNone) sources.push_back(machine);
   }
@@ -154,6 +156,8 @@ void BalancePolicy::balance_sessions(ConfigurationDraft& draft) {
     if (!move || !start_move(draft, move->host, {move->session}, move->target)) continue;
     next_move_times_[move->session] = now + draft.setup.timeouts.get_move_interval();
     models[move->target].is_settled = false;
+    settle_times_[move->target] = now + kBalanceInterval + kSessionLoadPeriod;
+    settle_times_[machine] = now + kSessionLoadPeriod / 2;
   }
 }
 

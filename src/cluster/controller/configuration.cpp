@@ -4,6 +4,12 @@
 
 namespace lomond {
 
+std::vector<SessionAssignment> Configuration::list_sessions(const LaunchSetup& setup, NodeIndex host) const {
+  std::vector<SessionAssignment> sessions = get_spec(setup, host).sessions;
+  for (const SessionAssignment session : nodes[host].departed_sessions) std::erase(sessions, session);
+  return sessions;
+}
+
 std::vector<SessionMode> Configuration::list_session_modes(const LaunchSetup& setup, NodeIndex host) const {
   const std::vector<SessionAssignment>& sessions = get_spec(setup, host).sessions;
   if (const SessionMove* move = find_move_to(host))

@@ -167,6 +167,8 @@ struct Configuration {
     return move == moves.end() ? nullptr : &*move;
   }
 
+  // Returns the host's sessions, except departed ones.
+  std::vector<SessionAssignment> list_sessions(const LaunchSetup& setup, NodeIndex host) const;
   // In the order of the host's NodeSpec::sessions.
   std::vector<SessionMode> list_session_modes(const LaunchSetup& setup, NodeIndex host) const;
   // Returns whether the coordinator must wait for the node.

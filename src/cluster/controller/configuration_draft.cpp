@@ -24,12 +24,6 @@ std::vector<NodeIndex> ConfigurationDraft::list_stateless_nodes(MachineIndex mac
   return indices;
 }
 
-std::vector<SessionAssignment> ConfigurationDraft::list_sessions(NodeIndex host) const {
-  std::vector<SessionAssignment> sessions = get_spec(host).sessions;
-  for (const SessionAssignment session : nodes[host].departed_sessions) std::erase(sessions, session);
-  return sessions;
-}
-
 std::vector<bool> ConfigurationDraft::list_unavailable_machines(Exclusion max_exclusion) const {
   std::vector<bool> is_unavailable(machines.size());
   for (MachineIndex machine = 0; machine < machines.size(); ++machine)
@@ -55,9 +49,13 @@ void ConfigurationDraft::assign_node(NodeIndex index, MachineIndex machine) {
   nodes[index].ports.reset();
 }
 
+NodeIndex ConfigurationDraft::find_first_node(Role role) const {
+  return std::ranges::find(setup.topology, role, &NodeSpec::role) - setup.topology.begin();
+}
+
 NodeIndex ConfigurationDraft::add_node(NodeSpec spec, MachineIndex machine) {
   const NodeIndex index = nodes.size();
-  spec.role_index = index - (std::ranges::find(setup.topology, spec.role, &NodeSpec::role) - setup.topology.begin());
+  spec.role_index = index - find_first_node(spec.role);
   spec.name = fmt::format("{}-{}", get_name(spec.role), spec.role_index);
   added_nodes.push_back(std::move(spec));
   nodes.emplace_back();
@@ -71,15 +69,27 @@ NodeIndex ConfigurationDraft::add_host(NodeIndex origin, const std::vector<Sessi
   spec.load *= static_cast<double>(sessions.size()) / static_cast<double>(spec.sessions.size());
   spec.sessions = sessions;
   spec.is_added_for_move = false;
-  std::vector<std::uint32_t> local_gateways;
-  for (const NodeIndex other : list_stateless_nodes(machine)) {
-    if (get_spec(other).role == Role::kGateway) local_gateways.push_back(get_spec(other).role_index);
+  if (!spec.gateway_indices.empty() && setup.machines[machine].has_role(Role::kGateway)) {
+    const NodeIndex gateway =
+        add_node({.role = Role::kGateway, .live_host = nodes.size() + 1, .is_added_for_move = true}, machine);
+    spec.gateway_indices = {get_spec(gateway).role_index};
   }
-  if (spec.holds_window && !local_gateways.empty()) spec.gateway_indices = local_gateways;
   const NodeIndex index = add_node(std::move(spec), machine);
   nodes[index].failed_machines = nodes[origin].failed_machines;
   nodes[index].has_left_slow_machine = nodes[origin].has_left_slow_machine;
   return index;
+}
+
+void ConfigurationDraft::end_host(NodeIndex host) {
+  assign_node(host, kNoMachine);
+  const NodeIndex first_gateway = find_first_node(Role::kGateway);
+  for (const std::uint32_t gateway_index : get_spec(host).gateway_indices) {
+    bool is_used = false;
+    for (NodeIndex other = 0; other < nodes.size(); ++other)
+      is_used |=
+          nodes[other].machine != kNoMachine && std::ranges::count(get_spec(other).gateway_indices, gateway_index) > 0;
+    if (!is_used) assign_node(first_gateway + gateway_index, kNoMachine);
+  }
 }
 
 void ConfigurationDraft::end_move(NodeIndex successor) {
@@ -88,11 +98,11 @@ void ConfigurationDraft::end_move(NodeIndex successor) {
   const std::vector<SessionAssignment>& sessions = get_spec(successor).sessions;
   if (move.phase != MovePhase::kReleasing) {
     nodes[successor].departed_sessions = sessions;
-    return assign_node(successor, kNoMachine);
+    return end_host(successor);
   }
   counters.sessions_handed_over += sessions.size();
   std::ranges::copy(sessions, std::back_inserter(nodes[move.source].departed_sessions));
-  if (list_sessions(move.source).empty()) assign_node(move.source, kNoMachine);
+  if (list_sessions(move.source).empty()) end_host(move.source);
 }
 
 void ConfigurationDraft::end_moves_of(NodeIndex index) {

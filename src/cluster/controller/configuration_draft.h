@@ -12,12 +12,15 @@ class ConfigurationDraft : public Configuration {
   const NodeSpec& get_spec(NodeIndex index) const { return Configuration::get_spec(setup, index); }
   const std::string& get_machine_name(NodeIndex index) const { return setup.machines[nodes[index].machine].name; }
   bool is_replica(NodeIndex index) const { return get_spec(index).role == Role::kJournal; }
+  // Returns the size of the topology if it has no such node.
+  NodeIndex find_first_node(Role role) const;
   // Returns the latest report about the node's current assignment, or one with assignment 0.
   const NodeHealth& get_health(NodeIndex index) const;
   // Returns the machine's nodes, except replicas.
   std::vector<NodeIndex> list_stateless_nodes(MachineIndex machine) const;
-  // Returns the host's sessions that it has not handed over.
-  std::vector<SessionAssignment> list_sessions(NodeIndex host) const;
+  std::vector<SessionAssignment> list_sessions(NodeIndex host) const {
+    return Configuration::list_sessions(setup, host);
+  }
   // By machine: whether it is unresponsive, or has an exclusion beyond max_exclusion.
   std::vector<bool> list_unavailable_machines(Exclusion max_exclusion = Exclusion::kNone) const;
   // These two are arguments for placement/placement.h.
@@ -28,8 +31,11 @@ class ConfigurationDraft : public Configuration {
   void assign_node(NodeIndex index, MachineIndex machine);
   // Gives `spec` the next index and a name. Its role index is the one that leads to that index.
   NodeIndex add_node(NodeSpec spec, MachineIndex machine);
-  // Adds a host for some sessions of `origin`, which uses the gateways of its machine if there are any.
+  // Adds a host for some sessions of `origin`. A `live` one gets its own gateway, because the engine copy of another
+  // may be far ahead in the tape.
   NodeIndex add_host(NodeIndex origin, const std::vector<SessionAssignment>& sessions, MachineIndex machine);
+  // For a host whose sessions all have another one. Also ends the gateways that only it has used.
+  void end_host(NodeIndex host);
   // Gives the sessions to the successor if the source is releasing them, and otherwise ends the successor.
   void end_move(NodeIndex successor);
   // Calls end_move for the moves from or to a node whose process is about to be replaced. That may end the node.

@@ -65,13 +65,15 @@ struct MachineLoad {
   double packet_rate = 0;      // Per second, to and from other machines. A large packet counts several times.
 };
 
-// The recent cost of one slice to a `live` or `sim` session. Times are in seconds.
+// The recent cost of one slice to a `live` or `sim` session, times the share of the tape that it has left. Times are in
+// seconds.
 struct SessionLoad {
   SessionAssignment session;
   double step_count = 0;
   double cpu_time = 0;
   double active_time = 0;  // Its computation, and its waits for commits and for the gateway.
   double total_time = 0;   // Also its waits for the feed.
+  double remaining_share = 1;
 };
 
 // From the launcher, after an edit of its cluster file.

@@ -48,16 +48,10 @@ bool start_move(ConfigurationDraft& draft, NodeIndex source, const std::vector<S
   constexpr std::size_t kMaxAddedNodeCount = 3;
   // Forced moves get the last quarter.
   if (draft.nodes.size() + kMaxAddedNodeCount > kMaxNodeCount / 4 * 3) return false;
-  const auto add_missing_node = [&](Role role, NodeIndex live_host) {
-    const auto has_role = [&](NodeIndex index) { return draft.get_spec(index).role == role; };
-    if (std::ranges::count(draft.setup.topology, role, &NodeSpec::role) == 0 ||
-        !draft.setup.machines[target].has_role(role) ||
-        std::ranges::any_of(draft.list_stateless_nodes(target), has_role))
-      return;
-    draft.add_node({.role = role, .live_host = live_host, .is_added_for_move = true}, target);
-  };
-  add_missing_node(Role::kPublisher, source);
-  if (draft.get_spec(source).holds_window) add_missing_node(Role::kGateway, draft.nodes.size() + 1);
+  const auto is_publisher = [&](NodeIndex index) { return draft.get_spec(index).role == Role::kPublisher; };
+  if (draft.find_first_node(Role::kPublisher) < draft.setup.topology.size() &&
+      std::ranges::none_of(draft.list_stateless_nodes(target), is_publisher))
+    draft.add_node({.role = Role::kPublisher, .is_added_for_move = true}, target);
   const NodeIndex successor = draft.add_host(source, sessions, target);
   draft.added_nodes.back().is_added_for_move = true;
   draft.nodes[successor].has_left_slow_machine |=

@@ -37,23 +37,10 @@ std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeInde
 
 namespace {
 
-// Strategies' workers are the only clients of a gateway that is planned beside a host.
-bool is_gateway_used(const ConfigurationDraft& draft, const NodeSpec& gateway) {
-  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
-    if (draft.nodes[index].machine != kNoMachine &&
-        std::ranges::count(draft.get_spec(index).gateway_indices, gateway.role_index) > 0)
-      return true;
-  }
-  return !gateway.live_host;
-}
-
 // The coordinator learns the end of the live path from the hosts of its sessions, also of finished ones.
 bool has_ended(const ConfigurationDraft& draft, NodeIndex index) {
   const NodeSpec& spec = draft.get_spec(index);
   if (spec.role == Role::kCoordinator) return false;
-  if (spec.role == Role::kGateway && !is_gateway_used(draft, spec)) return true;
-  // Only the publishers of the topology forward the feed.
-  if (spec.role == Role::kPublisher && spec.is_added_for_move) return true;
   return spec.role == Role::kSequencer ? draft.is_tape_journalled
                                        : draft.get_health(index).is_done && !spec.holds_window;
 }
@@ -105,7 +92,7 @@ class NodeMover {
     const auto hosts = spread_sessions(draft_, index, sessions, targets, loads_);
     if (hosts.size() == 1) return draft_.assign_node(index, hosts.begin()->first);
     for (const auto& [machine, part] : hosts) draft_.add_host(index, part, machine);
-    draft_.assign_node(index, kNoMachine);
+    draft_.end_host(index);
   }
 
   ConfigurationDraft& draft_;
@@ -139,7 +126,8 @@ SessionsByMachine spread_sessions(const ConfigurationDraft& draft, NodeIndex hos
   std::map<std::uint32_t, std::vector<SessionAssignment>> strategies;
   for (const SessionAssignment session : sessions) strategies[session.strategy_index].push_back(session);
   const double strategy_load = draft.get_spec(host).load / static_cast<double>(strategies.size());
-  const std::size_t max_host_count = draft.nodes.size() + kMaxHostsPerSplit <= kMaxNodeCount ? kMaxHostsPerSplit : 1;
+  const std::size_t max_host_count =
+      draft.nodes.size() + 2 * kMaxHostsPerSplit <= kMaxNodeCount ? kMaxHostsPerSplit : 1;
   SessionsByMachine hosts;
   for (const auto& [strategy_index, part] : strategies) {
     if (hosts.size() == max_host_count)

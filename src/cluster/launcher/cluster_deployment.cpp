@@ -52,6 +52,7 @@ class ClusterDeployment final : public Deployment {
   void stop_launching() override { step_ = Step::kStopping; }
 
   void close_launch() override {
+    step_ = Step::kStopping;  // The due timers may call advance_launch.
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine)
       send_request(machine, CloseLaunch{plan_.number});
     arguments_.loop.run_due_timers();

@@ -104,7 +104,7 @@ def test_every_machine_is_replaced_after_sigterm(network, tape, strategy_file, e
     for number in (2, 3, 4):
         network.agents[number].send_signal(signal.SIGTERM)
     assert [network.agents[number].wait(60) for number in (2, 3, 4)] == [0, 0, 0]
-    assert run.list_machines() <= {"machine1", "machine5", "machine6", "machine7"}
+    wait_until(lambda: run.list_machines() <= {"machine1", "machine5", "machine6", "machine7"})
     counters = run.finish()
     assert digest_exports(run.directory) == expected_digests
     assert counters["sessions_handed_over"] >= 4

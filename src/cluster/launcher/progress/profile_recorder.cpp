@@ -81,8 +81,8 @@ void ProfileRecorder::add_sessions(std::vector<SessionRecord>& sessions, Timesta
   std::map<std::string, SessionTotals> totals = tracker_.sum_session_totals();
   for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
     const MachineIndex machine = configuration_.nodes[index].machine;
-    if (machine == kNoMachine) continue;
-    for (const auto [path, strategy_index] : configuration_.get_spec(plan_.setup, index).sessions) {
+    if (machine == kNoMachine || configuration_.find_move_to(index) != nullptr) continue;
+    for (const auto [path, strategy_index] : configuration_.list_sessions(plan_.setup, index)) {
       const std::string& name = plan_.cluster.record.spec.strategies[strategy_index].sim.strategy.name;
       const auto seal = seal_times_.find({path, strategy_index});
       const Timestamp seal_time = seal == seal_times_.end() ? kNever : seal->second;
