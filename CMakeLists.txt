@@ -67,8 +67,10 @@ target_link_options(lomond PRIVATE ${huge_page_alignment})
 # The program's hash covers the Python plugin through a digest of its sources.
 file(GLOB python_plugin_sources CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} python/*.cpp python/*.h python/*.py
      include/lomond/*.h)
-lomond_embed_files(src/strategy_package/strategy_loader.cpp ${python_plugin_sources})
+lomond_embed_files(src/strategy_package/plugins.cpp ${python_plugin_sources})
 add_subdirectory(python)
+set_property(SOURCE src/strategy_package/plugins.cpp APPEND PROPERTY COMPILE_DEFINITIONS
+             LOMOND_PYTHON_VERSION="${python_plugin_version}")
 include(cmake/Install.cmake)
 
 enable_testing()

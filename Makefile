@@ -10,7 +10,7 @@ BUILD_PACKAGES := g++ ccache cmake ninja-build libboost1.81-dev libcli11-dev lib
   libprotozero-dev libxxhash-dev libzstd-dev nlohmann-json3-dev zlib1g-dev pybind11-dev python3-dev
 # Debian's npm conflicts with other distributions of Node.js, which include their own.
 TEST_PACKAGES := libgtest-dev clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19 flake8 mypy \
-  python3-joblib python3-pandas python3-pytest python3-pytest-xdist chromium dpkg-dev file gdb git iproute2 nftables spin strace tshark zstd \
+  python3-joblib python3-pip python3-pandas python3-pytest python3-pytest-xdist chromium dpkg-dev file gdb git iproute2 nftables spin strace tshark zstd \
   prometheus slurm-client systemd $(if $(shell command -v npm),,npm)
 QUICK_TESTS := tests/test_source_layout.py tests/sanitizer/whole_runs.py tests/integration/python tests/integration/spec
 
@@ -22,7 +22,7 @@ CONFIGURE_WITH_CLANG := $(CONFIGURE) -DCMAKE_CXX_COMPILER=clang++-19
 # With few cores, more stages at once would only starve the tests.
 STAGE_JOB_COUNT := $(shell [ $(CORE_COUNT) -ge 8 ] && echo 5 || echo 2)
 
-.PHONY: all configure install package demo test test-dependencies test-programs test-cpp test-python test-quick lint \
+.PHONY: all configure install package wheel demo test test-dependencies test-programs test-cpp test-python test-quick lint \
   sanitize sanitize-address sanitize-thread
 
 all: configure
@@ -37,6 +37,11 @@ install: all
 
 package: all
 	cmake --build build --target package
+
+WHEEL_PYTHON ?= $(PYTHON)
+wheel: configure
+	cmake -DWHEEL_PYTHON="$$(command -v $(WHEEL_PYTHON))" build
+	cmake --build build --target wheel
 
 # Exit status 1 is the expected result: the demo includes a defective strategy.
 demo: all

@@ -170,7 +170,7 @@ def _start_pdb_on_trap() -> None:
 
 def _create_strategy(snapshot_arguments: tuple[str, str, list[str]], import_roots: list[str],
                      prefers_standard_library: bool, startup_modules: set[str], plugin_path: str,
-                     parameters: object) -> Strategy:
+                     import_libraries: abc.Callable[[], None], parameters: object) -> Strategy:
     if "LOMOND_PDB" in os.environ:
         _start_pdb_on_trap()
     script_path = snapshot_arguments[0]
@@ -178,6 +178,7 @@ def _create_strategy(snapshot_arguments: tuple[str, str, list[str]], import_root
     index = len(sys.path) if prefers_standard_library else 0
     sys.path[index:index] = [os.path.dirname(script_path), *map(snapshot.locate_copy, import_roots)]
     _forget_shadowed_modules(startup_modules)
+    import_libraries()
     module = sys.modules[_SCRIPT_MODULE_NAME] = types.ModuleType(_SCRIPT_MODULE_NAME)
     module.__file__ = script_path
     with open(script_path, "rb") as script:
@@ -188,9 +189,86 @@ def _create_strategy(snapshot_arguments: tuple[str, str, list[str]], import_root
     return strategy_class(parameters)
 
 
+def _get_module_file(module: object) -> str | None:
+    """An ordinary attribute access would execute a lazily imported module."""
+    is_module = issubclass(type(module), types.ModuleType)
+    path = object.__getattribute__(module, "__dict__").get("__file__") if is_module else None
+    return path if isinstance(path, str) else None
+
+
+def _list_leading_imports(path: str) -> abc.Iterator[tuple[str, list[str]]]:
+    """Yields the module and the member names of each absolute import that precedes the file's other statements."""
+    with _StandardImports():
+        import ast
+
+    with open(path, "rb") as file:
+        statements = ast.parse(file.read()).body
+    for statement in statements:
+        if isinstance(statement, ast.Import):
+            yield from ((alias.name, list[str]()) for alias in statement.names)
+        elif isinstance(statement, ast.ImportFrom) and statement.module and not statement.level:
+            yield statement.module, [alias.name for alias in statement.names]
+        elif not (isinstance(statement, ast.Expr) and isinstance(statement.value, ast.Constant)):
+            return
+
+
+def _import_leading_libraries(script_path: str, is_installed: abc.Callable[[bytes], bool]) -> list[str]:
+    """Imports and returns the installed modules that the script imports before any of the user's code can affect them.
+
+    Returns none if they import a module of the user, which a template cannot share.
+    """
+    names: list[str] = []
+    earlier_modules = set(sys.modules)
+    paths = [script_path]
+    try:
+        for path in paths:
+            for name, members in _list_leading_imports(path):
+                package = name.partition(".")[0]
+                spec = machinery.PathFinder.find_spec(package) if package != __name__ else None
+                if spec is not None and not is_installed(os.fsencode(
+                        spec.origin or next(iter(spec.submodule_search_locations or [path])))):
+                    paths += [spec.origin] if spec.origin and spec.origin.endswith(".py") else []
+                    paths[:] = dict.fromkeys(paths)
+                    break
+                if package != __name__ and package not in sys.stdlib_module_names:
+                    __import__(name, fromlist=members)
+                    names += [name, *filter(sys.modules.__contains__, (f"{name}.{member}" for member in members))]
+    except Exception:
+        return []  # The script's own import reports it.
+    files = [_get_module_file(sys.modules[name]) for name in sys.modules.keys() - earlier_modules]
+    is_shared = all(is_installed(os.fsencode(file)) for file in files if file and os.path.isabs(file))
+    return list(dict.fromkeys(names)) if is_shared else []
+
+
+_seeded_random_state: tuple[object, ...] | None = None
+
+
+def _import_template_libraries(names: list[str]) -> None:
+    global _seeded_random_state
+    if names:
+        random = __import__("random")
+        initial_state = random.getstate()
+        for name in names:
+            __import__(name)
+        _seeded_random_state = random.getstate() if random.getstate() != initial_state else None
+    __import__("gc").freeze()  # A collection would copy the shared pages.
+
+
+def _reseed_generators() -> None:
+    """A template's child gets its own random numbers, unless a library has seeded the generator."""
+    if _seeded_random_state is not None:
+        sys.modules["random"].setstate(_seeded_random_state)  # A fork reseeds this one.
+    numpy_random = sys.modules.get("numpy.random")
+    if numpy_random is not None and numpy_random.mtrand._rand._bit_generator._seed_seq is not None:
+        numpy_random.seed()
+
+
 def _forget_shadowed_modules(startup_modules: set[str]) -> None:
     """Lets the script's directory precede the standard modules that only `lomond` has imported, such as `operator`."""
-    for name in (sys.modules.keys() - startup_modules) & sys.stdlib_module_names - set(sys.builtin_module_names):
+    if not os.access(sys.path[0], os.R_OK):
+        return
+    stems = {name.partition(".")[0] for name in os.listdir(sys.path[0])} & sys.stdlib_module_names
+    for name in filter(sys.modules.__contains__, stems - startup_modules - set(sys.builtin_module_names)):
         spec = machinery.PathFinder.find_spec(name, sys.path[:1])
         if spec is not None and spec.origin is not None:
             _retain_modules([other for other in sys.modules if other.partition(".")[0] != name])
@@ -219,6 +297,7 @@ def _list_imported_names(script_path: str) -> set[str]:
     with _StandardImports():
         import ast
 
+    unrecorded_names = sys.stdlib_module_names | {__name__}
     names: set[str] = set()
     sources = [("", script_path)]
     for source_name, path in sources:
@@ -234,22 +313,24 @@ def _list_imported_names(script_path: str) -> set[str]:
                 base = package.rsplit(".", node.level - 1)[0] if node.level else ""
                 modules += [".".join(filter(None, [base, node.module, alias.name])) for alias in node.names]
         for module in modules:
-            files = [] if module.partition(".")[0] in sys.stdlib_module_names else list(_find_module_files(module))
+            files = [] if module.partition(".")[0] in unrecorded_names else list(_find_module_files(module))
             names.update(name for name, _ in files[:1])
             sources += [(name, path) for name, path in files
                         if path.endswith(".py") and "-packages/" not in path and (name, path) not in sources]
     return names
 
 
-def _locate_packages(expected_names: list[str], startup_modules: set[str]) -> dict[str, bytes]:
-    """Returns the outermost modules that have a file, because a namespace package can span several distributions."""
+def _locate_packages(expected_names: list[str], startup_modules: set[str], adds_imported: bool) -> dict[str, bytes]:
+    """Returns the outermost modules that have a file, because a namespace package can span several distributions.
+
+    A session does not examine every imported module, which would copy the pages that it shares with its template.
+    """
     _package_watcher.report_names(lambda name: name in sys.modules)
     paths = {}
-    for name, module in list(sys.modules.items()):
+    for name in list(sys.modules if adds_imported else filter(sys.modules.__contains__, expected_names)):
         is_standard = name.partition(".")[0] in sys.stdlib_module_names or name.startswith("_sysconfigdata")
-        if not is_standard and name not in startup_modules and issubclass(type(module), types.ModuleType):
-            # An ordinary attribute access would execute a lazily imported module.
-            paths[name] = object.__getattribute__(module, "__dict__").get("__file__")
+        if not is_standard and name not in startup_modules and name != __name__:
+            paths[name] = _get_module_file(sys.modules.get(name))
     for name in expected_names:
         if name not in paths:
             paths[name] = dict(_find_module_files(name)).get(name)

@@ -16,7 +16,12 @@ struct PythonScript {
   bool prefers_standard_library = false;  // True for a build archive of version 1.
   bool binds_callbacks_once = false;      // If so, assignments after the constructor have no effect.
   std::vector<std::string> expected_packages;
-  bool expects_named_packages = false;  // If so, it also expects each package that an import statement names.
+  // Only for the check before a run, which also expects each package that an import statement names.
+  std::function<bool(const std::string& path)> is_installed;
+  std::string executable;  // If it is empty, the interpreter for which the plugin was built.
+  // The installed modules that the script imports before any other code. The check sets them, and a template imports
+  // them.
+  std::vector<std::string> library_imports;
   // Receives an expected package before any thread first tries to import it, also after the constructor.
   std::function<void(const std::string&)> on_package_use;
   // Receives the message of an exception with which an import or the dynamic linker has ended the constructor.

@@ -14,9 +14,11 @@ namespace lomond {
 namespace {
 
 constinit bool is_forked_child = false;
+// Null unless a template has started the interpreter.
+constinit const std::set<std::string>* template_startup_modules = nullptr;
 
-// Returns the names of the modules that precede any script's own.
-std::set<std::string> start_interpreter() {
+// Returns the names of the modules that precede any script's own. It keeps the global interpreter lock.
+std::set<std::string> start_interpreter(const std::string& executable) {
   PyImport_AppendInittab("lomond", PyInit_lomond);
   PyConfig config;
   PyConfig_InitPythonConfig(&config);
@@ -27,14 +29,13 @@ std::set<std::string> start_interpreter() {
   config.hash_seed = 0;
   setenv("PYTHONHASHSEED", "0", /*overwrite=*/0);  // For spawned interpreters.
   // Otherwise Python takes its standard library from the first python3 on PATH, which can be another version.
-  PyStatus status = PyConfig_SetBytesString(&config, &config.program_name, LOMOND_PYTHON_EXECUTABLE);
+  PyStatus status = PyConfig_SetBytesString(&config, &config.program_name,
+                                            executable.empty() ? LOMOND_PYTHON_EXECUTABLE : executable.c_str());
   if (!PyStatus_Exception(status)) status = Py_InitializeFromConfig(&config);
   PyConfig_Clear(&config);
   if (PyStatus_IsError(status)) throw std::runtime_error(std::string("cannot start Python: ") + status.err_msg);
   auto startup_modules = py::set(py::module_::import("sys").attr("modules")).cast<std::set<std::string>>();
   py::module_::import("lomond").attr("_configure_signals")();
-  pthread_atfork(nullptr, nullptr, [] { is_forked_child = true; });
-  PyEval_SaveThread();
   return startup_modules;
 }
 
@@ -226,10 +227,16 @@ Strategy* create_python_strategy(PythonScript& script, const std::set<std::strin
                                  const Parameters& parameters) {
   const py::tuple snapshot_arguments =
       py::make_tuple(decode_path(script.path), decode_path(script.snapshot_root), decode_paths(script.archived_paths));
+  const py::cpp_function import_libraries([&] {
+    if (!script.is_installed) return;
+    script.library_imports = get_loader_function("_import_leading_libraries")(decode_path(script.path),
+                                                                              py::cpp_function(script.is_installed))
+                                 .cast<std::vector<std::string>>();
+  });
   const py::object handle = py::cast(ParametersHandle{&parameters});
   const py::object instance = get_loader_function("_create_strategy")(
       snapshot_arguments, decode_paths(script.import_roots), script.prefers_standard_library, startup_modules,
-      decode_path(get_plugin_path()), handle);
+      decode_path(get_plugin_path()), import_libraries, handle);
   handle.cast<ParametersHandle&>().parameters = nullptr;
   script.final_import_roots = get_loader_function("_list_import_roots")().cast<std::vector<std::string>>();
   return new PythonStrategy(instance,
@@ -237,18 +244,24 @@ Strategy* create_python_strategy(PythonScript& script, const std::set<std::strin
 }
 
 Strategy* load_script(PythonScript& script, const Parameters& parameters) {
-  const std::set<std::string> startup_modules = start_interpreter();
+  if (template_startup_modules != nullptr) PyOS_AfterFork_Child();
+  const std::set<std::string> startup_modules =
+      template_startup_modules != nullptr ? *template_startup_modules : start_interpreter(script.executable);
+  pthread_atfork(nullptr, nullptr, [] { is_forked_child = true; });
+  PyEval_SaveThread();
   run_python([&] {
+    if (template_startup_modules != nullptr) get_loader_function("_reseed_generators")();
     get_loader_function("_package_watcher")
         .attr("watch_names")(script.expected_packages, py::cpp_function(script.on_package_use));
   });
   const auto locate_packages = [&] {
-    if (script.expects_named_packages) {
+    if (script.is_installed) {
       for (const py::handle name : get_loader_function("_list_imported_names")(decode_path(script.path)))
         script.expected_packages.push_back(name.cast<std::string>());
     }
-    script.package_paths = get_loader_function("_locate_packages")(script.expected_packages, startup_modules)
-                               .cast<std::map<std::string, std::string>>();
+    script.package_paths =
+        get_loader_function("_locate_packages")(script.expected_packages, startup_modules, bool(script.is_installed))
+            .cast<std::map<std::string, std::string>>();
   };
   Strategy* strategy = nullptr;
   try {
@@ -269,8 +282,23 @@ Strategy* load_script(PythonScript& script, const Parameters& parameters) {
   return strategy;
 }
 
+// The template runs no further Python code, and each child inherits the global interpreter lock.
+void import_template_libraries(PythonScript& script) {
+  template_startup_modules = new std::set(start_interpreter(script.executable));
+  run_python([&] {
+    get_loader_function("_import_template_libraries")(script.library_imports);
+    script.package_paths = get_loader_function("_locate_packages")(py::list(), *template_startup_modules, true)
+                               .cast<std::map<std::string, std::string>>();
+  });
+  PyOS_BeforeFork();
+}
+
 }  // namespace
 }  // namespace lomond
+
+extern "C" [[gnu::visibility("default")]] void lomond_import_python_libraries(lomond::PythonScript& script) {
+  lomond::import_template_libraries(script);
+}
 
 extern "C" [[gnu::visibility("default")]] std::uint32_t lomond_get_api_version() { return lomond::kStrategyApiVersion; }
 

@@ -39,6 +39,7 @@ CommandRegistration register_process(const char* name, void (*run_process)()) {
                                              register_process(kReaperCommand, run_reaper_process),
                                              register_process("internal-predictor", run_predictor_process),
                                              register_process("internal-check", run_strategy_check_process),
+                                             register_process(kCheckTemplateCommand, run_check_template_process),
                                              register_process(kTapeTaskCommand, run_tape_task),
                                              register_process(kVerdictTaskCommand, run_verdict_task),
                                              register_process("internal-backtest", run_backtest_process)};

@@ -1,6 +1,7 @@
 #include "io/process_template.h"
 
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -75,6 +76,34 @@ ProcessTemplate::ProcessTemplate(EventLoop& loop, std::vector<std::string> argum
   arguments_.back().resize(kMaxCommandLineSize, ' ');
 }
 
+ProcessTemplate::~ProcessTemplate() {
+  if (is_preparing_) loop_.unwatch_descriptor(socket_.get());
+}
+
+void ProcessTemplate::prepare_template(Bytes input, Duration timeout) {
+  start_template(std::move(input));
+  is_preparing_ = true;
+  preparation_timeout_.schedule_once(timeout);
+  loop_.watch_descriptor(socket_.get(), EPOLLIN, [this](std::uint32_t) {
+    char reply = 0;
+    const ssize_t size = recv(socket_.get(), &reply, 1, MSG_DONTWAIT);
+    is_prepared_ = size == 1;
+    if (size >= 0 || errno != EAGAIN) end_preparation();
+  });
+}
+
+void ProcessTemplate::call_after_preparation(EventLoop::Callback callback) {
+  is_preparing_ ? preparation_callbacks_.push_back(std::move(callback)) : callback();
+}
+
+void ProcessTemplate::end_preparation() {
+  if (!std::exchange(is_preparing_, false)) return;
+  loop_.unwatch_descriptor(socket_.get());
+  if (!is_prepared_) template_.reset();
+  if (is_prepared()) reserve_children(preparation_callbacks_.size());
+  for (const EventLoop::Callback& callback : std::exchange(preparation_callbacks_, {})) callback();
+}
+
 void ProcessTemplate::reserve_children(std::size_t count) {
   if (idle_children_.size() >= count) return;
   // Only meanwhile, because this process would not reap the orphans of its children.
@@ -99,11 +128,13 @@ pid_t ProcessTemplate::start_child(const std::vector<std::string>& arguments, st
   return child.pid;
 }
 
-void ProcessTemplate::start_template() {
+void ProcessTemplate::start_template(Bytes input) {
   auto [own_end, template_end] = create_socket_pair(SOCK_SEQPACKET);
   socket_ = std::move(own_end);
-  const ChildOptions options{
-      .arguments = arguments_, .descriptors = {template_end.get()}, .lifetime = ChildLifetime::kEndsWithDescendants};
+  const ChildOptions options{.arguments = arguments_,
+                             .input = std::move(input),
+                             .descriptors = {template_end.get()},
+                             .lifetime = ChildLifetime::kEndsWithDescendants};
   template_.emplace(loop_, options, [this](int) { template_.reset(); });
 }
 
@@ -124,6 +155,11 @@ bool ProcessTemplate::fork_children(std::size_t count, Duration timeout) {
     idle_children_.push_back(std::move(child));
   }
   return true;
+}
+
+void report_template_prepared() {
+  const char reply = 0;
+  check_system_call(send(kTemplateSocketDescriptor, &reply, 1, MSG_NOSIGNAL), "send");
 }
 
 void serve_process_template() {

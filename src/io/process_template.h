@@ -16,6 +16,15 @@ class ProcessTemplate {
   // The command in `arguments` must call serve_process_template. A template that has ended or stalled is replaced.
   // Its children become those of this process, with ChildLifetime::kEndsWithDescendants.
   ProcessTemplate(EventLoop& loop, std::vector<std::string> arguments);
+  ~ProcessTemplate();
+
+  // Starts the template with `input` as its standard input, from which it prepares what its children share. One that
+  // replaces it has no input.
+  void prepare_template(Bytes input, Duration timeout);
+  // Whether it has called report_template_prepared in time, and has not ended since.
+  bool is_prepared() const { return template_ && is_prepared_; }
+  // Calls `callback`, maybe at once, when the preparation has ended in any way. It reserves a child for each.
+  void call_after_preparation(EventLoop::Callback callback);
 
   // Forks `count` children in advance, which is faster than one at a time while the first ones compete for the cores.
   void reserve_children(std::size_t count);
@@ -29,7 +38,8 @@ class ProcessTemplate {
     pid_t pid = 0;
   };
 
-  void start_template();
+  void start_template(Bytes input = {});
+  void end_preparation();
   bool fork_children(std::size_t count, Duration timeout);
 
   EventLoop& loop_;
@@ -37,8 +47,13 @@ class ProcessTemplate {
   std::optional<ChildProcess> template_;
   FileDescriptor socket_;
   std::deque<IdleChild> idle_children_;
+  bool is_preparing_ = false;
+  bool is_prepared_ = false;
+  std::vector<EventLoop::Callback> preparation_callbacks_;
+  Timer preparation_timeout_{loop_, [this] { end_preparation(); }};
 };
 
+void report_template_prepared();
 // Returns only in a started child.
 void serve_process_template();
 

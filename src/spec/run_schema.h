@@ -115,7 +115,8 @@ template <> struct Schema<StrategySpec> : StructSchema<Positional{5},
     Field<10, &StrategySpec::previous_step_count>,
     Field<11, &StrategySpec::has_constructor_failed>,
     Field<12, &StrategySpec::is_trace_partial>,
-    Field<13, &StrategySpec::sim_host_index>> {};
+    Field<13, &StrategySpec::sim_host_index>,
+    Field<14, &StrategySpec::library_imports>> {};
 
 template <> struct Schema<RunSpec> : StructSchema<Positional{11},
     Field<1, &RunSpec::text>,

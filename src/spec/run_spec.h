@@ -144,10 +144,11 @@ struct StrategySpec {
   std::optional<std::uint32_t> sim_host_index;
 
   // The results of the checks before the run.
-  std::vector<std::string> loaded_paths;  // The LoadTrace of its constructor.
-  std::string rejection;                  // If not empty, its sessions halt at their start with this reason.
-  bool has_constructor_failed = false;    // It is the cause of the rejection.
-  bool is_trace_partial = false;          // The constructor neither returned nor threw.
+  std::vector<std::string> loaded_paths;     // The LoadTrace of its constructor.
+  std::string rejection;                     // If not empty, its sessions halt at their start with this reason.
+  bool has_constructor_failed = false;       // It is the cause of the rejection.
+  bool is_trace_partial = false;             // The constructor neither returned nor threw.
+  std::vector<std::string> library_imports;  // See PythonLibraries.
 
   std::optional<std::uint64_t> previous_step_count;  // Of `live` in the run that --previous names.
 };

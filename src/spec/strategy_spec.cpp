@@ -65,6 +65,9 @@ void parse_identity(const TomlValue& entry, StrategySpec& strategy) {
     config.build = format_build_name(path, source.get_file_content(kMaxBuildSize));
     strategy.build_path = path.string();
     if (const TomlValue* files = entry.find_value("files")) parse_file_globs(*files, strategy);
+    const bool is_python = config.kind == StrategyKind::kPython;
+    if (const TomlValue* executable = is_python ? entry.find_value("python_executable") : nullptr)
+      config.python_executable = executable->get_file_path();
   }
   if (const TomlValue* name = entry.find_value("name")) {
     config.name = name->get_string();

@@ -61,7 +61,7 @@ bool has_original_files(const std::vector<std::uint64_t>& prefix_hashes, std::ui
 // The result depends neither on the package's location nor on which of its modules have been imported. A package can
 // generate code in its directory, such as a parser's tables. A RECORD excludes those files. Without one, the
 // result is expected_hash if that is the hash of the other files. expected_hash is 0 if it is unknown.
-std::uint64_t hash_package(const Path& path, std::uint64_t expected_hash) {
+std::uint64_t compute_package_hash(const Path& path, std::uint64_t expected_hash) {
   if (!std::filesystem::is_directory(path)) return has_path(path) ? hash_package_file(path) : 0;
   const auto distributed_files = list_distributed_files(normalize_path(path));
   std::map<std::filesystem::file_time_type, std::uint64_t> hashes_by_write_time;
@@ -81,6 +81,14 @@ std::uint64_t hash_package(const Path& path, std::uint64_t expected_hash) {
   const std::uint64_t hash = prefix_hashes.back();
   // Earlier builds stored the hash of the code alone.
   return hash == expected_hash ? hash : hash + hash_data_digests(distributed_files);
+}
+
+// The children of a template inherit its results, as they do the code that it has imported.
+std::uint64_t hash_package(const Path& path, std::uint64_t expected_hash) {
+  static auto& hashes = *new std::map<std::pair<Path, std::uint64_t>, std::uint64_t>;
+  const std::pair key(path, expected_hash);
+  if (!hashes.contains(key)) hashes.emplace(key, compute_package_hash(path, expected_hash));
+  return hashes.at(key);
 }
 
 // Returns an empty string if the package is unchanged.

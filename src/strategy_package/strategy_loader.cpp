@@ -2,14 +2,12 @@
 
 #include <dlfcn.h>
 #include <sys/statvfs.h>
-#include <unwind.h>
 
 #include "base/diagnostic.h"
 #include "base/log.h"
 #include "io/mapped_file.h"
 #include "io/temporary_directory.h"
 #include "io/wait_monitor.h"
-#include "python/python_script.h"
 #include "runtime/strategy/error_recording.h"
 #include "runtime/strategy/spec_parameters.h"
 #include "runtime/strategy/strategy_runner.h"
@@ -17,54 +15,11 @@
 #include "strategies/bundled.h"
 #include "strategy_package/build_collector.h"
 #include "strategy_package/installed_packages.h"
+#include "strategy_package/plugins.h"
 #include "strategy_package/private_directory.h"
 
 namespace lomond {
 namespace {
-
-template <typename Function>
-Function* find_function(void* library, const Path& path, const char* name) {
-  void* function = dlsym(library, name);
-  if (function == nullptr) {
-    throw InputError("{} does not export {}; add LOMOND_EXPORT_STRATEGY(YourClass)", path.string(), name);
-  }
-  return reinterpret_cast<Function*>(function);
-}
-
-// The program and a plugin each have a copy of the unwinder. A copy builds its register table in its first own
-// unwind, and aborts if an exception from the other side reaches it before that.
-void initialize_unwinders(void* library) {
-  const auto plugin_backtrace = reinterpret_cast<decltype(&_Unwind_Backtrace)>(dlsym(library, "_Unwind_Backtrace"));
-  for (const auto backtrace : {&_Unwind_Backtrace, plugin_backtrace}) {
-    if (backtrace != nullptr) backtrace([](_Unwind_Context*, void*) { return _URC_END_OF_STACK; }, nullptr);
-  }
-}
-
-// The library stays loaded until the process ends.
-void* load_library(const Path& path, int flags) {
-  void* library = dlopen(path.c_str(), RTLD_NOW | flags);
-  if (library == nullptr) throw InputError("cannot load a library: {}", dlerror());
-  initialize_unwinders(library);
-  const std::uint32_t version = find_function<std::uint32_t()>(library, path, "lomond_get_api_version")();
-  if (version == 0 || version > kStrategyApiVersion) {
-    throw InputError("{} was built for strategy API version {}; rebuild it with the headers of version {}",
-                     path.string(), version, kStrategyApiVersion);
-  }
-  return library;
-}
-
-using PythonFactory = Strategy*(PythonScript&, const Parameters&);
-
-PythonFactory* load_python_plugin() {
-  // The program's run path finds the plugin. Python extension modules need its symbols to be global.
-  const Path path = "liblomond_python.so";
-  void* plugin = load_library(path, RTLD_GLOBAL);
-  const auto get_digest = reinterpret_cast<const char* (*)()>(dlsym(plugin, "lomond_get_source_digest"));
-  if (get_digest == nullptr || std::string_view(get_digest()) != LOMOND_EMBEDDED_DIGEST) {
-    throw InputError("{} belongs to a different build of lomond; install both files together", path.string());
-  }
-  return find_function<PythonFactory>(plugin, path, "lomond_create_python_strategy");
-}
 
 struct LoadOptions {
   std::string_view process_name;  // If it is empty, the private directory is temporary.
@@ -115,8 +70,7 @@ class ProcessBuild {
     for (const Path& path : named_library_paths_) dlopen(path.c_str(), RTLD_LAZY | RTLD_LOCAL);
     if (create_python_strategy_ != nullptr) return construct_script(config, parameters, options);
     runs_exit_handlers_ = true;
-    void* library = load_entry_library();
-    auto* factory = find_function<Strategy*(const Parameters&)>(library, entry_path_, "lomond_create_strategy");
+    LibraryFactory* const factory = load_entry_library();
     return call_constructor([&] { return factory(parameters); });
   }
 
@@ -141,7 +95,7 @@ class ProcessBuild {
  private:
   void open_build(const Path& path, const StrategyConfig& config, const LoadOptions& options) {
     const bool is_python = config.kind == StrategyKind::kPython;
-    if (is_python) create_python_strategy_ = load_python_plugin();
+    if (is_python) create_python_strategy_ = load_python_plugin(config.python_executable, script_);
     if (is_run_build_) check_run_build(path);
     entry_path_ = get_entry_path(path, is_python);
     if (is_build_archive(path)) {
@@ -181,9 +135,9 @@ class ProcessBuild {
     setenv("PWD", directory.c_str(), 1);
   }
 
-  void* load_entry_library() const {
+  LibraryFactory* load_entry_library() const {
     try {
-      return load_library(entry_path_, RTLD_LOCAL);
+      return load_strategy_library(entry_path_);
     } catch (const InputError& error) {
       if (!is_run_build_) throw;
       throw_load_error(error.what());
@@ -214,9 +168,13 @@ class ProcessBuild {
   }
 
   Strategy* construct_script(const StrategyConfig& config, const Parameters& parameters, const LoadOptions& options) {
-    PythonScript script = describe_script();
+    PythonScript& script = describe_script();
     script.binds_callbacks_once = options.rules.matching < 3;
-    script.expects_named_packages = options.report != nullptr;
+    if (options.report != nullptr) {
+      script.is_installed = [files = InstalledFiles(entry_path_.parent_path())](const std::string& path) mutable {
+        return files.contains(normalize_path(path));
+      };
+    }
     for (const InstalledPackage& package : config.installed_packages) script.expected_packages.push_back(package.name);
     script.on_package_use = [this, options](const std::string& name) {
       report_package_change(package_changes_.use_package(name), options);
@@ -235,12 +193,15 @@ class ProcessBuild {
     check_packages();
     runs_exit_handlers_ = options.report == nullptr;  // The interpreter of a check is not finalized.
     if (options.report != nullptr)
-      *options.report = {script.final_import_roots, list_installed_packages(script, config.installed_packages)};
+      *options.report = {script.final_import_roots, list_installed_packages(script, config.installed_packages),
+                         script.library_imports};
     return strategy;
   }
 
-  PythonScript describe_script() const {
-    PythonScript script{entry_path_, {archive_.import_roots.begin(), archive_.import_roots.end()}};
+  PythonScript& describe_script() {
+    PythonScript& script = script_;
+    script.path = entry_path_;
+    script.import_roots.assign(archive_.import_roots.begin(), archive_.import_roots.end());
     if (has_archive()) script.snapshot_root = directory_->get_root();
     for (const auto& [path, content] : archive_.files) script.archived_paths.push_back(path);
     for (const auto& [path, target] : archive_.links) script.archived_paths.push_back(path);
@@ -253,6 +214,7 @@ class ProcessBuild {
   bool runs_exit_handlers_ = false;
   std::string load_error_;
   PythonFactory* create_python_strategy_ = nullptr;
+  PythonScript script_;
   std::optional<MappedFile> archive_file_;
   BuildArchive archive_;  // It is empty for a single file.
   std::optional<TemporaryDirectory> temporary_directory_;

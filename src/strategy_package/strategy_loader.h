@@ -29,6 +29,7 @@ std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, con
 struct ConstructorReport {
   std::vector<std::string> import_roots;
   std::vector<InstalledPackage> installed_packages;
+  std::vector<std::string> library_imports;  // See PythonLibraries.
 };
 
 // Loads a strategy whose config.build is absolute, under observe_constructor.

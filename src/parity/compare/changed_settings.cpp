@@ -10,7 +10,7 @@
 namespace lomond {
 namespace {
 
-static_assert(boost::pfr::tuple_size_v<SessionConfig> == 6 && boost::pfr::tuple_size_v<StrategyConfig> == 12 &&
+static_assert(boost::pfr::tuple_size_v<SessionConfig> == 6 && boost::pfr::tuple_size_v<StrategyConfig> == 13 &&
                   boost::pfr::tuple_size_v<VenueLimits> == 5 && boost::pfr::tuple_size_v<EnvironmentConfig> == 8 &&
                   boost::pfr::tuple_size_v<StartingPosition> == 3,
               "a new setting needs its key in one of the lists below");
@@ -54,6 +54,7 @@ std::string list_strategy_changes(const SessionPair& sessions) {
   append_key_if(left.build == right.build && sessions[0]->run != sessions[1]->run &&
                     has_reordered_data_files(locate_build(*sessions[0]), locate_build(*sessions[1])),
                 "the times of the build's data files", keys);
+  append_key_if(left.python_executable != right.python_executable, "python_executable", keys);
   append_key_if(!have_same_program(sessions), "build of lomond", keys);
   // Earlier builds of lomond hashed only a package's code, so their hashes can differ for an unchanged package.
   for (const std::string& name : list_changed_packages(left, right))

@@ -48,7 +48,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
   for (const SessionAssignment session : context.get_node().sessions) {
     const Worker& worker = workers_.emplace_back(*this, session);
     builds.insert(Path(worker.get_launch().builds_directory) / worker.get_launch().config.strategy.build);
-    ++worker_counts[&get_template(worker)];
+    if (worker.get_launch().config.strategy.kind != StrategyKind::kPython) ++worker_counts[&get_template(worker)];
   }
   std::ranges::for_each(builds, unpack_run_build);
   for (const auto& [process_template, count] : worker_counts) process_template->reserve_children(count);
@@ -193,8 +193,22 @@ void WorkerPool::kill_one_worker() {
 }
 
 void WorkerPool::start_worker(Worker& worker) {
+  const WorkerLaunch& launch = worker.get_launch();
+  if (launch.config.strategy.kind != StrategyKind::kPython || is_audit(launch.assignment.path))
+    return fork_worker(worker, get_template(worker));
+  ProcessTemplate& python_template =
+      python_templates_.get_template(get_name(launch.get_main_path()), launch.config.strategy,
+                                     context_.get_spec().strategies[launch.assignment.strategy_index].library_imports);
+  python_template.call_after_preparation([this, &worker, &python_template] {
+    if (worker.has_ended || worker.get_process().is_running()) return;
+    fork_worker(worker, python_template.is_prepared() ? python_template : get_template(worker));
+    if (worker.get_mode() == SessionMode::kAbsent) worker.get_process().kill_process();  // It has left meanwhile.
+  });
+}
+
+void WorkerPool::fork_worker(Worker& worker, ProcessTemplate& process_template) {
   worker.start_worker(
-      {.descriptors = {read_only_node_table_.get(), read_only_ring_.get()}, .process_template = &get_template(worker)},
+      {.descriptors = {read_only_node_table_.get(), read_only_ring_.get()}, .process_template = &process_template},
       [this, &worker](const ProcessExit& process_exit) { handle_exit(worker, process_exit); });
 }
 

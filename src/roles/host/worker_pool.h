@@ -4,6 +4,7 @@
 #include <deque>
 #include <list>
 
+#include "adapters/isolation/python_templates.h"
 #include "io/process_template.h"
 #include "roles/host/hosted_session.h"
 #include "roles/host/lag_policy.h"
@@ -63,6 +64,7 @@ class WorkerPool {
   void handle_wakeup(Worker& worker);
   void update_urgency(Worker& worker) const;
   void start_worker(Worker& worker);
+  void fork_worker(Worker& worker, ProcessTemplate& process_template);
   void handle_exit(Worker& worker, const ProcessExit& process_exit);
   bool is_awaiting_suspended_session(const Worker& worker) const;
   void suspend_session(const Worker& worker);
@@ -79,6 +81,7 @@ class WorkerPool {
   SharedMapping ring_;
   EventLoop::Callback on_demand_change_;
   std::map<SessionPath, ProcessTemplate> templates_;  // Paths must differ in their addresses.
+  PythonTemplates python_templates_{loop_, "internal-template", context_.get_spec().cluster.callback_timeout};
   SealChecker seal_checker_;
   std::list<Worker> workers_;
   SliceIndex suspended_slice_ = kNoSlice;

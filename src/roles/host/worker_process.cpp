@@ -10,6 +10,7 @@
 #include "adapters/drivers/replay_driver.h"
 #include "adapters/drivers/wall_clock_loop.h"
 #include "adapters/isolation/metered_slice_source.h"
+#include "adapters/isolation/python_templates.h"
 #include "adapters/isolation/shared_page.h"
 #include "adapters/isolation/strategy_process.h"
 #include "adapters/session/local_venue.h"
@@ -20,7 +21,6 @@
 #include "cluster/supervisor/session_counters.h"
 #include "feed/glimpse/glimpse_client.h"
 #include "feed/storage/journal_slice_source.h"
-#include "io/process_template.h"
 #include "io/scheduling.h"
 #include "journal/relay/relayed_store.h"
 #include "roles/host/machine_relays.h"
@@ -213,7 +213,7 @@ class Worker {
 
 void run_worker_process() {
   configure_strategy_process();
-  serve_process_template();
+  serve_strategy_template();
   auto launch = decode_value<WorkerLaunch>(to_bytes(read_all(STDIN_FILENO)));
   add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
   check_shared_inputs(launch.config);  // In the constructor, the error would be attributed to the strategy.

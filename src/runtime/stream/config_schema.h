@@ -72,7 +72,8 @@ template <> struct Schema<StrategyConfig> : StructSchema<Positional{10},
     Field<9, &StrategyConfig::taker_fee>,
     Field<10, &StrategyConfig::seed>,
     Field<11, &StrategyConfig::random_name>,
-    Field<12, &StrategyConfig::installed_packages>> {};
+    Field<12, &StrategyConfig::installed_packages>,
+    Field<13, &StrategyConfig::python_executable>> {};
 
 template <> struct Schema<VenueLimits> : StructSchema<Positional{5},
     Field<1, &VenueLimits::throttle_rate>,

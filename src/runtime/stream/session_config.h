@@ -81,6 +81,7 @@ struct StrategyConfig {
   std::uint64_t seed = 0;   // Of StrategyContext::draw_random.
   std::string random_name;  // If not empty, it selects the numbers of draw_random instead of `name`.
   std::vector<InstalledPackage> installed_packages;
+  std::string python_executable;  // An absolute path, or empty for the default.
 
   const std::string& get_random_name() const { return random_name.empty() ? name : random_name; }
   bool operator==(const StrategyConfig&) const = default;

@@ -336,8 +336,10 @@ def test_killed_template_is_replaced(tmp_path, tape):
             if open("/proc/self/comm").read() == "lomond-live\\n" and not os.path.exists("{tmp_path}/killed"):
                 open("{tmp_path}/killed", "w").close()
                 siblings = " ".join(open(path).read() for path in glob.glob(f"/proc/{{os.getppid()}}/task/*/children"))
-                [template] = [pid for pid in siblings.split() if "-template" in open(f"/proc/{{pid}}/cmdline").read()]
-                os.kill(int(template), signal.SIGKILL)
+                pids = [pid for pid in siblings.split() if "-template" in open(f"/proc/{{pid}}/cmdline").read()]
+                assert len(pids) == 2  # One is for Python.
+                for pid in pids:
+                    os.kill(int(pid), signal.SIGKILL)
                 os.kill(os.getpid(), signal.SIGKILL)
         """}, expected_status=0)
     counters = read_status(tmp_path / "run")["counters"]

@@ -72,6 +72,9 @@ def test_missing_python_plugin_leaves_the_session_resumable(tmp_path, tape, comm
         def on_stop(self, context):
             if open("/proc/self/comm").read() != "lomond-replay\\n" and not os.path.exists("{tmp_path}/repaired"):
                 os.system("rm -f {plugin}")
+                for pid in os.popen("cat /proc/%d/task/*/children" % os.getppid()).read().split():
+                    if "internal-template" in open("/proc/%s/cmdline" % pid).read():  # It has loaded the plugin.
+                        os.kill(int(pid), signal.SIGKILL)
                 os.kill(os.getpid(), signal.SIGKILL)
         """}))
     arguments = [program, command, spec, "--output", directory]

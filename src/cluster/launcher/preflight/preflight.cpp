@@ -5,6 +5,7 @@
 #include <list>
 #include <numeric>
 
+#include "adapters/isolation/python_templates.h"
 #include "adapters/isolation/shared_page.h"
 #include "base/codec.h"
 #include "base/diagnostic.h"
@@ -85,14 +86,16 @@ void update_trace(StrategySpec& strategy, LoadTrace trace, const std::vector<std
 // Runs one constructor in a child process.
 class ConstructorCheck {
  public:
-  ConstructorCheck(EventLoop& loop, StrategyLimits limits, StrategySpec& strategy, ConstructorResult& result)
+  ConstructorCheck(EventLoop& loop, StrategyLimits limits, StrategySpec& strategy, ConstructorResult& result,
+                   ProcessTemplate* process_template)
       : process_(loop, *monitor_, limits, [](const std::string&) {}) {
     CheckRequest request{strategy.sim.strategy, export_shared_inputs(list_shared_inputs(strategy.sim.strategy))};
     request.config.build = strategy.build_path;
     const Path entry_path = get_entry_path(strategy.build_path, request.config.kind == StrategyKind::kPython);
-    const ChildOptions options{{"internal-check", request.config.name},
-                               encode_value(request),
-                               {monitor_.get_descriptor(), error_file_.get(), trace_file_.get(), report_file_.get()}};
+    ChildOptions options{{"internal-check", request.config.name},
+                         encode_value(request),
+                         {monitor_.get_descriptor(), error_file_.get(), trace_file_.get(), report_file_.get()}};
+    options.process_template = process_template;
     process_.start_process(options, [this, &strategy, &result, entry_path](const ProcessExit& process_exit) {
       result = {read_from_start(error_file_)};
       strategy.is_trace_partial = is_constructor_interrupted(process_exit);
@@ -101,6 +104,7 @@ class ConstructorCheck {
                               ? ConstructorReport()
                               : decode_value<ConstructorReport>(to_bytes(report_bytes));
       update_trace(strategy, decode_load_trace(read_from_start(trace_file_), entry_path), report.import_roots);
+      strategy.library_imports = report.library_imports;
       if (strategy.is_trace_partial) {
         result.interruption = process_exit;
       } else {
@@ -131,6 +135,17 @@ std::string find_input_error(const auto& action) {
 // Keeps every core busy: a constructor that waits, for a database for example, lets another one start.
 void run_constructors(RunSpec& spec, const std::vector<std::size_t>& indices, std::vector<ConstructorResult>& results) {
   EventLoop loop;
+  PythonTemplates templates(loop, kCheckTemplateCommand, spec.cluster.callback_timeout);
+  // The first strategy of a script shows the libraries of the others, and has observed their import.
+  std::map<std::pair<std::string, std::string>, const StrategySpec*> first_strategies;
+  const auto find_template = [&](const StrategySpec& strategy) -> ProcessTemplate* {
+    const StrategyConfig& config = strategy.sim.strategy;
+    const auto [first, is_new] =
+        first_strategies.try_emplace({strategy.build_path, config.python_executable}, &strategy);
+    if (is_new || first->second->library_imports.empty()) return nullptr;
+    ProcessTemplate& result = templates.get_template("check", config, first->second->library_imports);
+    return result.is_prepared() ? &result : nullptr;
+  };
   std::list<ConstructorCheck> checks;
   std::size_t waiting_count = 0;
   Timer limit_check(loop, [&] {
@@ -153,7 +168,8 @@ void run_constructors(RunSpec& spec, const std::vector<std::size_t>& indices, st
       continue;
     }
     while (checks.size() >= get_core_count() + std::min(waiting_count, kMaxWaitingCheckCount)) handle_events();
-    checks.emplace_back(loop, get_strategy_limits(spec.cluster, strategy.sim.strategy), strategy, results[index]);
+    checks.emplace_back(loop, get_strategy_limits(spec.cluster, strategy.sim.strategy), strategy, results[index],
+                        find_template(strategy));
   }
   while (!checks.empty()) handle_events();
 }
@@ -262,6 +278,11 @@ void check_strategies(RunSpec& spec, const Path& output_directory) {
     if (!has_valid_strategy && !error.empty()) throw InputError("{}", error);
   }
   reject_strategies(spec, errors);
+}
+
+void run_check_template_process() {
+  serve_strategy_template();
+  run_strategy_check_process();
 }
 
 void run_strategy_check_process() {

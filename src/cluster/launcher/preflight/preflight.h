@@ -12,5 +12,8 @@ void check_strategies(RunSpec& spec, const Path& output_directory);
 
 // A child process of check_strategies: constructs the strategy on its standard input.
 void run_strategy_check_process();
+// A template that forks such processes.
+inline constexpr const char* kCheckTemplateCommand = "internal-check-template";
+void run_check_template_process();
 
 }  // namespace lomond
