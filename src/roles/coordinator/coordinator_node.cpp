@@ -2,7 +2,7 @@
 #include "io/server_key.h"
 #include "journal/last_record.h"
 #include "roles/coordinator/tape_observer.h"
-#include "roles/node/flow_window.h"
+#include "roles/node/engine_window.h"
 #include "roles/node/node_context.h"
 #include "roles/node/node_intervals.h"
 
@@ -11,13 +11,13 @@ namespace {
 
 constexpr std::uint32_t kWindowFormatVersion = 2;
 
-FlowWindow decode_stored_window(ByteSpan record) {
+EngineWindow decode_stored_window(ByteSpan record) {
   Decoder decoder(record);
   const auto version = decoder.read<std::uint32_t>();
-  if (version == kWindowFormatVersion) return decoder.read<FlowWindow>();
+  if (version == kWindowFormatVersion) return decoder.read<EngineWindow>();
   LOMOND_CHECK(version == 1, "coordinator stream version={}", version);
   // Version 1 had no trailing windows.
-  FlowWindow window;
+  EngineWindow window;
   decoder.read_into(window.base, window.end, window.clock);
   window.passed_end = window.base;
   return window;
@@ -59,12 +59,12 @@ class Coordinator {
     NodeSpec spec;
     AssignmentNumber assignment = 0;
     ChannelServer::ChannelId channel_id = 0;
-    WindowReport report;
+    DemandReport report;
   };
 
   void handle_report(ChannelServer::ChannelId channel_id, ByteSpan frame) {
     Decoder decoder(frame);
-    const auto report = decoder.read<WindowReport>();
+    const auto report = decoder.read<DemandReport>();
     if (!decoder.is_at_end()) {
       NodeState node{.channel_id = channel_id};
       decoder.read_into(node_indices_[channel_id], node.assignment, node.spec);
@@ -116,7 +116,7 @@ class Coordinator {
     if (demand.low == kNoSlice) {
       for (const NodeState& node : nodes_) add_subscriber(node.channel_id);
     }
-    FlowWindow window = advance_window(window_, demand, spec.cluster.window_slices);
+    EngineWindow window = advance_window(window_, demand, spec.cluster.window_slices);
     // A served feed starts at the base that the window has when the clock starts.
     if (context_.get_clock_policy().is_start_pending(window.clock)) trailing_low = window.base;
     window.passed_end = std::max(window.passed_end, std::min({window.base, demand.low, trailing_low}));
@@ -171,8 +171,8 @@ class Coordinator {
   Timer coalescing_timer_;
   std::vector<NodeState> nodes_;
   std::map<ChannelServer::ChannelId, NodeIndex> node_indices_;
-  std::map<ChannelServer::ChannelId, FlowWindow> subscribers_;  // With the window that each was last sent.
-  FlowWindow window_;
+  std::map<ChannelServer::ChannelId, EngineWindow> subscribers_;  // With the window that each was last sent.
+  EngineWindow window_;
   bool is_start_overdue_ = false;
 };
 

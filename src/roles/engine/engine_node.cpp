@@ -10,9 +10,9 @@
 #include "feed/storage/journal_chunk_source.h"
 #include "feed/storage/slice_builder.h"
 #include "roles/engine/match_server.h"
+#include "roles/node/coordinator_client.h"
 #include "roles/node/feed_network.h"
 #include "roles/node/feed_retention.h"
-#include "roles/node/window_client.h"
 
 namespace lomond {
 namespace {
@@ -82,7 +82,7 @@ class SlicePublisher {
     set_window(window_);
   }
 
-  void set_window(const FlowWindow& window) {
+  void set_window(const EngineWindow& window) {
     window_ = window;
     clock_.set_clock(window.clock);
     if (!server_) return;
@@ -113,7 +113,7 @@ class SlicePublisher {
   Timer retention_timer_;
   SliceIndex retained_slice_ = kNoSlice;
   SharedClock clock_;
-  FlowWindow window_;
+  EngineWindow window_;
   std::map<SliceIndex, SlicePointer> slices_;
   SliceIndex next_slice_ = 0;
   std::optional<FeedServer> server_;
@@ -134,7 +134,7 @@ class Engine {
             context.get_node().role_index,
             get_engine_partitions(context.get_node().role_index, context.get_spec().cluster.engines),
             [this](SliceIndex index) { raise_demand({0, index + 1}); }, reloader_),
-        window_client_(match_loop_, context, [this](const FlowWindow& window) { handle_window(window); }) {
+        coordinator_client_(match_loop_, context, [this](const EngineWindow& window) { handle_window(window); }) {
     if (is_serving_) report_retention(0);
   }
 
@@ -149,7 +149,7 @@ class Engine {
   }
 
  private:
-  void handle_window(const FlowWindow& window) {
+  void handle_window(const EngineWindow& window) {
     // One slice beyond the window is ready when the window moves.
     raise_demand({is_serving_ ? window.passed_end : window.base, window.end + 1});
     matcher_.set_window(window.base, window.end);
@@ -161,7 +161,7 @@ class Engine {
   void report_retention(SliceIndex first_slice) {
     if (first_slice != kNoSlice) raise_demand({first_slice, 0});
     report_.trailing_low = first_slice;
-    window_client_.send_report(report_);
+    coordinator_client_.send_report(report_);
   }
 
   void raise_demand(const SliceDemand& demand) {
@@ -232,7 +232,7 @@ class Engine {
     if (!context_.get_clock_policy().is_start_pending(TapeClock())) return;
     report_.demand.end = slice->built.view.info.index + 1;
     if (slice->built.view.info.index == 0) report_.first_tick_time = slice->built.manifest.ticks.at(0).due_time;
-    window_client_.send_report(report_);
+    coordinator_client_.send_report(report_);
   }
 
   NodeContext& context_;
@@ -242,8 +242,8 @@ class Engine {
   SliceReloader reloader_;
   SlicePublisher publisher_;
   MatchServer matcher_;
-  WindowClient window_client_;
-  WindowReport report_;
+  CoordinatorClient coordinator_client_;
+  DemandReport report_;
   bool is_loading_ = false;
   std::mutex mutex_;
   std::condition_variable demand_changed_;

@@ -4,7 +4,7 @@
 #include "base/parallel.h"
 #include "roles/gateway/serve/client_gateway.h"
 #include "roles/gateway/strategy_gateway.h"
-#include "roles/node/window_client.h"
+#include "roles/node/coordinator_client.h"
 
 namespace lomond {
 namespace {
@@ -58,7 +58,7 @@ void run_gateway_node(NodeContext& context) {
     threads.emplace_back(context, copy);
   const auto other_threads = threads | std::views::drop(1);
   auto& [loop, clock, router, strategy_gateway] = threads.front();
-  WindowClient window_client(loop, context, [&](const FlowWindow& window) {
+  CoordinatorClient coordinator_client(loop, context, [&](const EngineWindow& window) {
     threads.front().clock = window.clock;
     for (GatewayThread& thread : other_threads)
       thread.loop.post_callback([&thread, window] { thread.clock = window.clock; });
@@ -72,7 +72,7 @@ void run_gateway_node(NodeContext& context) {
   }
   join_service_stage(Stage::kGateway);
   if (context.get_record().kind == RunKind::kServe) {
-    ClientGateway gateway(loop, context, router, clock, window_client);
+    ClientGateway gateway(loop, context, router, clock, coordinator_client);
     loop.run_forever();
   }
   context.set_ready();

@@ -72,7 +72,7 @@ class LiveFeed final : public ChunkSource {
 
 }  // namespace
 
-void HostFeed::set_window(const FlowWindow& window) {
+void HostFeed::set_window(const EngineWindow& window) {
   clock_.set_clock(window.clock);
   const std::scoped_lock lock(mutex_);
   window_end_ = window.end;

@@ -5,8 +5,8 @@
 
 #include "adapters/ring/slice_ring.h"
 #include "feed/moldudp64/feed_client.h"
+#include "roles/node/engine_window.h"
 #include "roles/node/feed_network.h"
-#include "roles/node/flow_window.h"
 
 namespace lomond {
 
@@ -15,7 +15,7 @@ class HostFeed {
  public:
   HostFeed(NodeContext& context, bool has_ticks) : context_(context), has_ticks_(has_ticks) {}
 
-  void set_window(const FlowWindow& window);
+  void set_window(const EngineWindow& window);
   // On the live path, it must precede open_source.
   void set_first_window_base(SliceIndex base) { first_window_base_ = base; }
   SliceIndex get_first_window_base() const { return first_window_base_; }

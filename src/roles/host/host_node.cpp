@@ -2,8 +2,8 @@
 #include "roles/host/host_intervals.h"
 #include "roles/host/machine_relays.h"
 #include "roles/host/window_set.h"
+#include "roles/node/coordinator_client.h"
 #include "roles/node/memory_budget.h"
-#include "roles/node/window_client.h"
 
 namespace lomond {
 namespace {
@@ -19,14 +19,14 @@ class Host {
     start_machine_relays(context_);
     start_thread([this] { follow_catalog(); });
     if (is_live_ || context_.get_clock_policy().is_throttled(context_.get_node().path)) {
-      window_client_.emplace(loop_, context_, [this](const FlowWindow& window) { handle_window(window); });
+      coordinator_client_.emplace(loop_, context_, [this](const EngineWindow& window) { handle_window(window); });
     }
     if (!is_live_) start_workers();
     loop_.run_forever();
   }
 
  private:
-  void handle_window(const FlowWindow& window) {
+  void handle_window(const EngineWindow& window) {
     // The other paths get their first window when the live path has ended.
     if (!is_live_) return windows_->end_throttling();
     feed_.set_window(window);
@@ -53,13 +53,13 @@ class Host {
   }
 
   void update_demand() {
-    WindowReport report = windows_->update_demand();
+    DemandReport report = windows_->update_demand();
     // The workers of the other paths do not wait for the clock, so it only waits until their processes exist.
     if (!is_live_) report.is_ready = true;
     const bool is_done = std::min(report.demand.low, report.trailing_low) == kNoSlice;
     // A resumed `live` session must not take undelivered slices from the journal.
     if (is_live_) report.trailing_low = std::min(report.trailing_low, pool_->get_suspended_slice());
-    if (window_client_) window_client_->send_report(report);
+    if (coordinator_client_) coordinator_client_->send_report(report);
     is_waiting_for_manifest(report.demand) ? manifest_wait_.begin_wait() : manifest_wait_.end_wait();
     if (!is_done) return;
     context_.update_status([](NodeStatus& status) {
@@ -90,7 +90,7 @@ class Host {
   WaitMonitor manifest_wait_{WaitKind::kPeer, std::string(get_name(Role::kSequencer))};
 
   EventLoop loop_;
-  std::optional<WindowClient> window_client_;
+  std::optional<CoordinatorClient> coordinator_client_;
   std::optional<WorkerPool> pool_;
   std::optional<WindowSet> windows_;
   Timer demand_timer_{loop_, [this] { update_demand(); }};

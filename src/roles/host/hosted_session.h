@@ -10,7 +10,7 @@
 #include "io/wait_monitor.h"
 #include "roles/host/failure_tracker.h"
 #include "roles/host/worker_launch.h"
-#include "roles/node/flow_window.h"
+#include "roles/node/engine_window.h"
 #include "runtime/stream/staged_record.h"
 
 namespace lomond {

@@ -63,9 +63,9 @@ void WindowSet::handle_main_advance() {
   });
 }
 
-WindowReport WindowSet::update_demand() {
+DemandReport WindowSet::update_demand() {
   const auto demands = pool_.update_demand();
-  WindowReport report{.is_ready = demands[kMainWindow].is_ready};
+  DemandReport report{.is_ready = demands[kMainWindow].is_ready};
   for (WindowIndex index = 0; index < kMaxWindowCount; ++index) {
     Slot& slot = slots_[index];
     if (!slot.window) continue;

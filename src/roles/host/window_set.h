@@ -14,7 +14,7 @@ class WindowSet {
             EventLoop::Callback on_change);
 
   // Passes the workers' demand to the windows, and returns it for the coordinator.
-  WindowReport update_demand();
+  DemandReport update_demand();
   // Whether a live host waits for the engines' window.
   void set_peer_waiting(bool is_waiting) { is_peer_waiting_ = is_waiting; }
   void end_throttling() { slots_[kMainWindow].window->end_throttling(); }

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "roles/node/flow_window.h"
+#include "roles/node/engine_window.h"
 
 namespace lomond {
 

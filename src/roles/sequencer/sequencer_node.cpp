@@ -4,8 +4,8 @@
 #include "book/selection_union.h"
 #include "feed/sequencer/feed_writer.h"
 #include "feed/sequencer/sequencer.h"
+#include "roles/node/coordinator_client.h"
 #include "roles/node/node_intervals.h"
-#include "roles/node/window_client.h"
 #include "roles/sequencer/prediction_import.h"
 #include "run_store/open_run.h"
 #include "spec/tape_identity.h"
@@ -27,7 +27,7 @@ void run_sequencer_node(NodeContext& context) {
   std::condition_variable window_changed;
   SliceIndex window_end = 0;
   EventLoop loop;
-  WindowClient window_client(loop, context, [&](const FlowWindow& window) {
+  CoordinatorClient coordinator_client(loop, context, [&](const EngineWindow& window) {
     const std::scoped_lock lock(mutex);
     window_end = window.is_final ? kNoSlice - kLeadSlices : window.end;
     window_changed.notify_all();

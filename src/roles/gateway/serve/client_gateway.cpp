@@ -12,7 +12,7 @@ constexpr std::ptrdiff_t kMaxAwaitedLoginCount = 1024;
 }  // namespace
 
 ClientGateway::ClientGateway(EventLoop& loop, NodeContext& context, EngineRouter& router, const TapeClock& clock,
-                             WindowClient& window)
+                             CoordinatorClient& window)
     : context_(context),
       window_(window),
       store_(context.get_directory().open_journal()),

@@ -4,7 +4,7 @@
 #include <list>
 
 #include "roles/gateway/serve/client_connection.h"
-#include "roles/node/window_client.h"
+#include "roles/node/coordinator_client.h"
 
 namespace lomond {
 
@@ -13,7 +13,7 @@ class ClientGateway {
  public:
   // Blocks while it recovers its sessions.
   ClientGateway(EventLoop& loop, NodeContext& context, EngineRouter& router, const TapeClock& clock,
-                WindowClient& window);
+                CoordinatorClient& window);
 
  private:
   void accept_connection(FileDescriptor socket);
@@ -24,7 +24,7 @@ class ClientGateway {
   void report_status(Timestamp time, bool has_ended);
 
   NodeContext& context_;
-  WindowClient& window_;
+  CoordinatorClient& window_;
   std::unique_ptr<JournalStore> store_;
   ClientJournal journal_;
   InputMonitor input_monitor_;

@@ -1,19 +1,19 @@
-#include "roles/node/flow_window.h"
+#include "roles/node/engine_window.h"
 
 #include <gtest/gtest.h>
 
 namespace lomond {
 namespace {
 
-TEST(FlowWindowTest, FollowsOnlyTheSlowestConsumerAndNeverMovesBack) {
+TEST(EngineWindowTest, FollowsOnlyTheSlowestConsumerAndNeverMovesBack) {
   SliceDemand demand{kNoSlice};
   for (const SliceDemand consumer : {SliceDemand{12, 40}, {10, 11}, {10, 19}}) demand.merge_demand(consumer);
-  const FlowWindow window = advance_window({}, demand, 4);
-  EXPECT_EQ(window, (FlowWindow{10, 19}));
+  const EngineWindow window = advance_window({}, demand, 4);
+  EXPECT_EQ(window, (EngineWindow{10, 19}));
   EXPECT_EQ(advance_window(window, {0, 1}, 4), window);
 }
 
-TEST(FlowWindow, MergedDemandIsThatOfTheSlowestConsumersInAnyOrder) {
+TEST(EngineWindow, MergedDemandIsThatOfTheSlowestConsumersInAnyOrder) {
   std::vector<SliceDemand> demands{{kNoSlice, 0}, {3, 4}, {3, 9}, {5, 50}};
   do {
     SliceDemand merged{kNoSlice};
@@ -23,19 +23,19 @@ TEST(FlowWindow, MergedDemandIsThatOfTheSlowestConsumersInAnyOrder) {
   } while (std::ranges::next_permutation(demands, {}, &SliceDemand::end).found);
 }
 
-TEST(FlowWindow, GrowsForASlowestConsumerThatWaitsBeyondIt) {
-  EXPECT_EQ(advance_window({}, {3, 4}, 8), (FlowWindow{3, 11}));
-  EXPECT_EQ(advance_window({}, {3, 40}, 8), (FlowWindow{3, 40}));
+TEST(EngineWindow, GrowsForASlowestConsumerThatWaitsBeyondIt) {
+  EXPECT_EQ(advance_window({}, {3, 4}, 8), (EngineWindow{3, 11}));
+  EXPECT_EQ(advance_window({}, {3, 40}, 8), (EngineWindow{3, 40}));
 }
 
-TEST(FlowWindow, StaysWhenAConsumerRestartsOrAllHaveFinished) {
-  const FlowWindow window{10, 30};
+TEST(EngineWindow, StaysWhenAConsumerRestartsOrAllHaveFinished) {
+  const EngineWindow window{10, 30};
   EXPECT_EQ(advance_window(window, {0, 1}, 8), window);
   EXPECT_EQ(advance_window(window, {kNoSlice}, 8), window);
 }
 
-TEST(FlowWindow, ReportIsUrgentOnlyIfTheWindowMayDependOnIt) {
-  const WindowReport sent_report{.demand = {12, 13}};
+TEST(EngineWindow, ReportIsUrgentOnlyIfTheWindowMayDependOnIt) {
+  const DemandReport sent_report{.demand = {12, 13}};
   EXPECT_FALSE(is_report_urgent(sent_report, {.demand = {14, 17}, .is_waiting = true}, {10, 16}));
   EXPECT_TRUE(is_report_urgent(sent_report, {.demand = {14, 17}}, {12, 18}));
   EXPECT_TRUE(is_report_urgent(sent_report, {.demand = {11, 13}}, {10, 16}));
@@ -43,7 +43,7 @@ TEST(FlowWindow, ReportIsUrgentOnlyIfTheWindowMayDependOnIt) {
   EXPECT_TRUE(is_report_urgent(sent_report, {.demand = {14, 15}, .trailing_low = 12}, {10, 16}));
 }
 
-TEST(FlowWindow, MoveReachesOnlyEnginesAndTheSlowestHostsAtOnce) {
+TEST(EngineWindow, MoveReachesOnlyEnginesAndTheSlowestHostsAtOnce) {
   const NodeSpec host{.role = Role::kHost, .holds_window = true};
   const NodeSpec gateway{.role = Role::kGateway};
   EXPECT_EQ(get_window_delay({.role = Role::kEngine}, {}, {10, 16}, {11, 17}), 0);

@@ -1,4 +1,4 @@
-// The flow-control window of the live path: which slices engines keep and publish.
+// The engines' window: the slices that they keep and publish. It follows the slowest live host.
 #pragma once
 
 #include "cluster/placement/topology.h"
@@ -24,7 +24,7 @@ struct SliceDemand {
 };
 
 // From the coordinator to every subscriber. It is also a record of the coordinator's stream.
-struct FlowWindow {
+struct EngineWindow {
   SliceIndex base = 0;  // Never decreases. Engines drop the slices below it, except those of a served feed.
   SliceIndex end = 0;   // Engines publish the slices below it.
   TapeClock clock;
@@ -32,22 +32,22 @@ struct FlowWindow {
   bool has_waiting_host = false;  // Even the slowest sessions of some host need a slice from `end` on.
   bool is_final = false;          // No main window has a session left, or the served feed has ended.
 
-  bool operator==(const FlowWindow&) const = default;
+  bool operator==(const EngineWindow&) const = default;
 };
 
 // From a subscriber to the coordinator. The first of a connection is followed by its node's index, assignment and spec.
-struct WindowReport {
+struct DemandReport {
   SliceDemand demand;                  // Until the wall clock starts, an engine reports the end of its loaded slices.
   bool is_ready = false;               // The wall clock may start.
   Timestamp first_tick_time = 0;       // Of the tape, from an engine.
   SliceIndex trailing_low = kNoSlice;  // The first slice that a host's trailing windows or a served feed need.
   bool is_waiting = false;             // `demand` exceeds the latest window that the subscriber has received.
 
-  bool operator==(const WindowReport&) const = default;
+  bool operator==(const DemandReport&) const = default;
 };
 
 // Returns whether the coordinator, which has sent_report, needs `report` at once.
-inline bool is_report_urgent(const WindowReport& sent_report, WindowReport report, const FlowWindow& window) {
+inline bool is_report_urgent(const DemandReport& sent_report, DemandReport report, const EngineWindow& window) {
   const SliceIndex low = report.demand.low;
   if (sent_report.demand.low <= window.base || low < sent_report.demand.low || low == kNoSlice) return true;
   report.demand = sent_report.demand;
@@ -56,8 +56,8 @@ inline bool is_report_urgent(const WindowReport& sent_report, WindowReport repor
 }
 
 // Returns how long the coordinator may withhold `window` from a node that has sent_window, or kNever.
-inline Duration get_window_delay(const NodeSpec& node, const WindowReport& report, const FlowWindow& sent_window,
-                                 const FlowWindow& window) {
+inline Duration get_window_delay(const NodeSpec& node, const DemandReport& report, const EngineWindow& sent_window,
+                                 const EngineWindow& window) {
   if (window == sent_window) return kNever;
   if (window.clock != sent_window.clock) return 0;
   if (node.holds_window) return report.demand.low <= window.base ? 0 : kWindowCoalescingDelay;
@@ -67,7 +67,7 @@ inline Duration get_window_delay(const NodeSpec& node, const WindowReport& repor
 }
 
 // Returns `window` after the merged demand of all consumers.
-inline FlowWindow advance_window(FlowWindow window, const SliceDemand& demand, SliceIndex window_slices) {
+inline EngineWindow advance_window(EngineWindow window, const SliceDemand& demand, SliceIndex window_slices) {
   if (demand.low == kNoSlice) return window;
   window.base = std::max(window.base, demand.low);
   window.end = std::max({window.end, window.base + window_slices, demand.end});

@@ -1,16 +1,17 @@
-// A node's subscription to the coordinator's window.
+// A node's connection to the coordinator, which takes its demand and sends the engines' window.
 #pragma once
 
 #include "io/server_key.h"
+#include "roles/node/engine_window.h"
 #include "roles/node/feed_network.h"
-#include "roles/node/flow_window.h"
 
 namespace lomond {
 
-class WindowClient {
+class CoordinatorClient {
  public:
   // The first window answers a report with low = 0, so its base stays put until this node reports a higher one.
-  WindowClient(EventLoop& loop, const NodeContext& context, const std::function<void(const FlowWindow&)>& on_window)
+  CoordinatorClient(EventLoop& loop, const NodeContext& context,
+                    const std::function<void(const EngineWindow&)>& on_window)
       : is_independent_(are_hosts_independent(context)),
         channel_(
             loop, context.get_directory().get_resolver(Role::kCoordinator, 0),
@@ -20,7 +21,7 @@ class WindowClient {
               channel_.send_message(report_, launch.node_index, launch.assignment, launch.node);
             },
             [this, on_window](ByteSpan frame) {
-              window_ = decode_value<FlowWindow>(frame);
+              window_ = decode_value<EngineWindow>(frame);
               if (wait_monitor_) wait_monitor_->end_wait();
               on_window(window_);
               send_report(report_);
@@ -30,7 +31,7 @@ class WindowClient {
       wait_monitor_.emplace(WaitKind::kPeer, std::string(get_name(Role::kCoordinator))).begin_wait();
   }
 
-  void send_report(const WindowReport& report) {
+  void send_report(const DemandReport& report) {
     report_ = report;
     report_.is_waiting = !is_independent_ && report_.demand.end > window_.end;
     if (wait_monitor_) report_.is_waiting ? wait_monitor_->begin_wait() : wait_monitor_->end_wait();
@@ -38,7 +39,7 @@ class WindowClient {
     if (report_ != sent_report_ && !report_timer_.is_scheduled()) report_timer_.schedule_once(kWindowCoalescingDelay);
   }
 
-  const FlowWindow& get_window() const { return window_; }
+  const EngineWindow& get_window() const { return window_; }
 
  private:
   void flush_report() {
@@ -46,9 +47,9 @@ class WindowClient {
   }
 
   const bool is_independent_;
-  FlowWindow window_;
-  WindowReport report_;
-  WindowReport sent_report_;
+  EngineWindow window_;
+  DemandReport report_;
+  DemandReport sent_report_;
   std::optional<WaitMonitor> wait_monitor_;
   ChannelClient channel_;
   Timer report_timer_;
