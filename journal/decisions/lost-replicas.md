@@ -44,7 +44,7 @@ The rebuild needed no new replica protocol: new replicas recover from both peers
 | An extent in a group that the session has left | No process remembers it | The configuration lists each group beside which a session has run |
 | The old replicas, which may be alive behind a partition | They are a quorum for a process that still has their addresses | The version that restarts the users removes those addresses |
 
-`recomputed_from_event` is the frontier of the surviving records. It is an upper bound on the damage: a session whose survivor was complete reports it too, because nothing proves that.
+`recomputed_from_event` is the frontier of the surviving records, if the stream's last extent is in a rebuilt group. At first the controller named the sessions, but a new launch does not know where they have been, and named all. It is an upper bound on the damage: a session whose survivor was complete reports it too, because nothing proves that.
 
 ### Without a controller
 

@@ -131,7 +131,8 @@ void Session::start_or_recover(SliceSource& slices) {
   std::optional<ScopedActivity> activity;
   if (is_recovering_) activity.emplace(Activity::kRecovery);
   runner_.emplace(setup_.header, construct_strategy(setup_.create_strategy, monitor_), monitor_);
-  Bytes checkpoint = is_recovering_ || setup_.may_have_lost_records ? read_last_checkpoint() : Bytes();
+  const bool may_have_lost_records = setup_.wait_for_commits && sink_->may_have_lost_records();
+  Bytes checkpoint = is_recovering_ || may_have_lost_records ? read_last_checkpoint() : Bytes();
   const bool is_stale = !checkpoint.empty() && !is_checkpoint_covered(checkpoint);
   if (is_stale) checkpoint.clear();
   const std::uint64_t first_record_index = checkpoint.empty() ? 1 : restore_checkpoint(slices, checkpoint);
@@ -146,7 +147,7 @@ void Session::start_or_recover(SliceSource& slices) {
     recover_entries(reader);
     ++get_counter("sessions_recovered");
   }
-  if (is_stale || (setup_.may_have_lost_records && input_count_ < recomputed_from_event_.value_or(UINT64_MAX))) {
+  if (is_stale || (may_have_lost_records && input_count_ < recomputed_from_event_.value_or(UINT64_MAX))) {
     // The new records may have other boundaries, so a stale checkpoint must be replaced before the stream reaches it.
     recomputed_from_event_ = std::min(input_count_, recomputed_from_event_.value_or(UINT64_MAX));
     if (!is_bug_planted("keep_stale_checkpoint")) append_checkpoint(checkpoint);

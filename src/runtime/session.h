@@ -40,7 +40,6 @@ struct SessionSetup {
   std::uint32_t checkpoint_slices = 0;    // Slices between checkpoints of the strategy; 0 for none.
   StagedRecord* staged_record = nullptr;  // Requires wait_for_commits.
   SessionHandover* handover = nullptr;    // Likewise.
-  bool may_have_lost_records = false;  // The journal has lost copies, so what follows the stream's end is recomputed.
 };
 
 // Runs or resumes the session to its end or halt, and seals its stream. A follower that does not reproduce the stream

@@ -53,6 +53,11 @@ class MemoryStore::Sink final : public RecordSink {
     return stream_.is_sealed;
   }
 
+  bool may_have_lost_records() const override {
+    const auto lock = lock_stream();
+    return stream_.is_truncated;
+  }
+
  private:
   std::unique_lock<std::mutex> lock_stream() const {
     std::unique_lock lock(store_.mutex_);
@@ -89,6 +94,7 @@ void MemoryStore::truncate_stream(const std::string& stream, std::uint64_t recor
   Stream& state = streams_[stream];
   state.commit_count = std::min(state.commit_count, record_count);
   state.is_sealed = false;
+  state.is_truncated = true;
 }
 
 }  // namespace lomond

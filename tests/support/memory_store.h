@@ -29,6 +29,7 @@ class MemoryStore final : public JournalStore {
     std::uint64_t commit_count = 0;
     std::uint64_t epoch = 0;
     bool is_sealed = false;
+    bool is_truncated = false;
   };
 
   std::mutex mutex_;

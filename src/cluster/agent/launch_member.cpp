@@ -132,8 +132,7 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
   if (is_stopping_) return;
   for (const Suspension& suspension : configuration.suspensions)
     supervisor_.suspend_strategy(suspension.strategy_index);
-  for (const SessionAssignment& session : configuration.recomputed_sessions)
-    supervisor_.mark_session_recomputed(session);
+  for (const std::uint32_t group_index : configuration.rebuilt_groups) supervisor_.mark_group_rebuilt(group_index);
 
   std::set<NodeIndex> bound_nodes;
   for (const NodeProgress* node : ledger_.list_nodes()) {

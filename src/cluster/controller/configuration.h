@@ -155,8 +155,8 @@ struct Configuration {
   std::vector<Annotation> incidents;  // The first kMaxIncidentCount.
   ControlCounters counters;
   std::vector<Suspension> suspensions;
-  std::vector<GroupVisit> visited_groups;              // Sorted. Only with LaunchSetup::recomputable_streams.
-  std::vector<SessionAssignment> recomputed_sessions;  // Of `live` and `sim`. Their streams may have lost commits.
+  std::vector<GroupVisit> visited_groups;     // Sorted. Only with LaunchSetup::recomputable_streams.
+  std::vector<std::uint32_t> rebuilt_groups;  // Their streams may have lost commits.
 
   const NodeSpec& get_spec(const LaunchSetup& setup, NodeIndex index) const {
     return index < setup.topology.size() ? setup.topology[index] : added_nodes.at(index - setup.topology.size());

@@ -87,18 +87,14 @@ void recompute_group(ConfigurationDraft& draft, std::uint32_t group_index, Machi
       if (draft.nodes[index].machine != kNoMachine || draft.nodes[host].machine == kNoMachine) host = index;
     }
   }
-  std::size_t session_count = 0;
-  for (const auto& [key, index] : hosts) {
+  for (const auto& [session, index] : hosts) {
     const MachineIndex machine = draft.nodes[index].machine;
     draft.assign_node(index, machine == kNoMachine ? lost_machine : machine);
-    const SessionAssignment session{key.second, key.first};
-    if (session.path != get_original_path(session.path)) continue;
-    ++session_count;
-    if (std::ranges::count(draft.recomputed_sessions, session) == 0) draft.recomputed_sessions.push_back(session);
   }
+  draft.rebuilt_groups.push_back(group_index);
   draft.add_incident(
-      fmt::format("journal group {} may have lost commits, so {} sessions{} continue from the remaining records",
-                  group_index, session_count, has_feed ? " and the sequencer" : ""));
+      fmt::format("journal group {} may have lost commits, so its sessions{} continue from the remaining records",
+                  group_index, has_feed ? " and the sequencer" : ""));
 }
 
 }  // namespace lomond

@@ -22,7 +22,7 @@ struct NodeTable {
   std::array<InjectedFaults, kMaxNodeCount> faults;
   std::array<WriterAssignment, kMaxNodeCount> assignments;  // Of this machine's nodes. Constant while the node runs.
   std::array<std::atomic<bool>, kMaxStrategyCount> is_suspended;
-  std::array<std::array<std::atomic<bool>, kSessionPathNames.size()>, kMaxStrategyCount> is_recomputed;  // By path.
+  std::array<std::atomic<bool>, kMaxNodeCount / kGroupSize> is_rebuilt;  // By journal group.
   std::array<std::atomic<bool>, kMaxNodeCount> is_colocated;  // With this machine; see LaunchSetup::are_colocated.
   // Nodes write only these.
   TaskTable tasks;
@@ -56,12 +56,6 @@ class ClusterDirectory {
   const TaskTable& get_tasks() const { return node_table_.get_data<NodeTable>()->tasks; }
   bool is_strategy_suspended(std::uint32_t strategy_index) const {
     return node_table_.get_data<NodeTable>()->is_suspended.at(strategy_index);
-  }
-  // Whether its stream may have lost commits in this launch.
-  bool is_session_recomputed(SessionAssignment session) const {
-    return node_table_.get_data<NodeTable>()
-        ->is_recomputed.at(session.strategy_index)
-        .at(static_cast<std::size_t>(session.path));
   }
   bool is_node_colocated(NodeIndex index) const { return node_table_.get_data<NodeTable>()->is_colocated.at(index); }
   const SecretKey& get_key() const { return key_; }

@@ -35,6 +35,7 @@ StreamWriter::Status ChainWriter::get_status() const {
   StreamWriter::Status status = writer_->get_status();
   if (status.record_count == 0) status.digest = earlier_digest_;
   status.record_count += cursor_.first_index;
+  status.may_have_lost_records = router_.is_rebuilt(group_index_);
   return status;
 }
 

@@ -17,6 +17,7 @@ class GroupRouter {
   virtual GroupClient& get_client(std::size_t group_index) = 0;
   // Returns the groups that have a replica on this machine. The result is valid until the next call.
   virtual std::span<const std::size_t> list_local_groups() = 0;
+  virtual bool is_rebuilt(std::size_t /*group_index*/) const { return false; }
 };
 
 // The members that StreamWriter has too mean the same, for the whole stream.

@@ -125,6 +125,11 @@ class ReplicatedStore::Sink final : public RecordSink {
     return writer_.is_sealed();
   }
 
+  bool may_have_lost_records() const override {
+    wait_for_takeover();
+    return writer_.get_status().may_have_lost_records;
+  }
+
  private:
   using Phase = StreamWriter::Phase;
 

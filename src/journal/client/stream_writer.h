@@ -24,7 +24,8 @@ class StreamWriter final : public ClientSession {
     std::uint64_t digest = 0;
     Phase phase = Phase::kFenced;
     bool is_sealed = false;
-    bool is_superseded = false;  // It was fenced by a later assignment; see writer_epoch.h.
+    bool is_superseded = false;          // It was fenced by a later assignment; see writer_epoch.h.
+    bool may_have_lost_records = false;  // See RecordSink.
 
     // Throws if the writer of `stream` has stopped, after reporting a later assignment.
     void check_phase(const std::string& stream) const;

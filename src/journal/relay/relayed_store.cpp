@@ -180,6 +180,7 @@ class RelayedSink final : public RecordSink {
 
   std::uint64_t get_record_count() const override { return writer_.finish_request().record_count; }
   bool is_sealed() const override { return writer_.finish_request().is_sealed; }
+  bool may_have_lost_records() const override { return writer_.finish_request().may_have_lost_records; }
 
  private:
   mutable RelayedWriter writer_;

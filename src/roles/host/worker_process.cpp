@@ -69,8 +69,7 @@ class Worker {
         .wait_for_commits = launch_.has_dependent_steps(),
         // A replay always starts at on_start, so that it checks the checkpoints of the other paths.
         .checkpoint_slices = launch_.has_dependent_steps() ? launch_.shape.checkpoint_slices : 0,
-        .staged_record = launch_.has_dependent_steps() ? staged_record_.get_data<StagedRecord>() : nullptr,
-        .may_have_lost_records = directory_.is_session_recomputed(launch_.assignment)};
+        .staged_record = launch_.has_dependent_steps() ? staged_record_.get_data<StagedRecord>() : nullptr};
     PageHandover handover(get_page(), kHostWakeupDescriptor, {launch_.shape.failure_timeout});
     if (launch_.has_dependent_steps()) setup.handover = &handover;
     if (is_bug_planted("change_recovered_delay") && store_.open_source(stream_, 0, ReadMode::kCommitted)->read_record())

@@ -107,7 +107,10 @@ def test_group_is_rebuilt_after_two_machines_return_with_empty_disks(network, ta
         (network.directory / f"data{number}").rename(network.directory / f"lost{number}")
     for number in (1, 2):
         network.start_machine(number)
-    wait_for_three_copies(launcher, output_directory, [1])
+    annotations = output_directory / "annotations.txt"
+    wait_until(lambda: launcher.poll() is not None
+               or (annotations.exists() and "may have lost commits" in annotations.read_text()))
     (network.directory / "hold").unlink()
     finish_program(launcher)
     assert digest_exports(output_directory) == expected_digests
+    assert list_recomputed_events(output_directory)[2] is not None

@@ -75,6 +75,7 @@ class CrashingStore final : public JournalStore {
     void seal_stream() override { sink_->seal_stream(); }
     std::uint64_t get_record_count() const override { return sink_->get_record_count(); }
     bool is_sealed() const override { return sink_->is_sealed(); }
+    bool may_have_lost_records() const override { return sink_->may_have_lost_records(); }
 
    private:
     // Any order but the next predicted one voids the forecast.

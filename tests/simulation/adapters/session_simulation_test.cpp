@@ -192,7 +192,6 @@ class Simulation {
       if (const auto* frontier = std::get_if<Frontier>(entry)) input_count = frontier->input_count;
     }
     SessionSetup setup = make_setup("original");
-    setup.may_have_lost_records = true;
     setup.checkpoint_slices *= random_.draw_below(2);
     return {run_in_process(setup, true), input_count};
   }

@@ -89,10 +89,8 @@ class ReplicaPolicyTest : public testing::Test {
     return machines;
   }
 
-  Indices list_recomputed_strategies() const {
-    Indices indices;
-    for (const SessionAssignment& session : configuration_.recomputed_sessions) indices.insert(session.strategy_index);
-    return indices;
+  Indices list_rebuilt_groups() const {
+    return {configuration_.rebuilt_groups.begin(), configuration_.rebuilt_groups.end()};
   }
 
   void expect_three_copies() const {
@@ -122,7 +120,7 @@ TEST_F(ReplicaPolicyTest, RestoresTheCopiesOfSilentMachinesAtOnce) {
   run_for(setup_.timeouts.get_silence_timeout() + kSecond);
   expect_three_copies();
   run_for(loss_timeout_);
-  EXPECT_EQ(list_recomputed_strategies(), Indices{});
+  EXPECT_EQ(list_rebuilt_groups(), Indices{});
 }
 
 TEST_F(ReplicaPolicyTest, ReturnsASurplusReplicaToAMachineThatRunsSessionsAgain) {
@@ -158,7 +156,7 @@ TEST_F(ReplicaPolicyTest, RecomputesNothingIfASecondMachineReturnsInTime) {
   dead_machines_ = {3};
   run_for(loss_timeout_);
   expect_three_copies();
-  EXPECT_EQ(list_recomputed_strategies(), Indices{});
+  EXPECT_EQ(list_rebuilt_groups(), Indices{});
 }
 
 TEST_F(ReplicaPolicyTest, RebuildsAGroupAndRestartsOnlyItsUsersAndTheirFollowers) {
@@ -171,7 +169,7 @@ TEST_F(ReplicaPolicyTest, RebuildsAGroupAndRestartsOnlyItsUsersAndTheirFollowers
                      kReplayHost + 3, kReplayHost + 4, kReplayHost + 5}));
   expect_three_copies();
   EXPECT_TRUE(list_group_machines(1).contains(5));
-  EXPECT_EQ(list_recomputed_strategies(), (Indices{3, 4, 5}));
+  EXPECT_EQ(list_rebuilt_groups(), Indices{1});
 }
 
 TEST_F(ReplicaPolicyTest, RebuildsAGroupWhoseSecondMachineIsLostDuringARecovery) {
@@ -187,16 +185,18 @@ TEST_F(ReplicaPolicyTest, RebuildsAGroupWhoseSecondMachineIsLostDuringARecovery)
   EXPECT_FALSE(configuration_.nodes[4].accepts_lost_commits);
 }
 
-TEST_F(ReplicaPolicyTest, RecomputesASessionThatHasOnlyPassedThroughTheGroup) {
+TEST_F(ReplicaPolicyTest, RestartsASessionThatHasOnlyPassedThroughTheGroup) {
   for (const MachineIndex machine : {6, 0}) {
     configuration_.nodes[kLiveHost].machine = machine;
     ++configuration_.version;
     run_for(kSecond);
   }
   dead_machines_ = {6, 7, 8};
-  run_for(loss_timeout_ + 2 * kSecond);
+  run_for(loss_timeout_ - 2 * kSecond);
+  const Indices restarts = list_restarts(4 * kSecond);
   expect_three_copies();
-  EXPECT_EQ(list_recomputed_strategies(), (Indices{0, 6, 7, 8}));
+  EXPECT_TRUE(restarts.contains(kLiveHost));
+  EXPECT_FALSE(restarts.contains(kLiveHost + 1));
 }
 
 TEST_F(ReplicaPolicyTest, RestartsEndedNodesAndDoesNotFinishWithoutAGroup) {
