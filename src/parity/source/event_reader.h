@@ -31,9 +31,11 @@ class EventReader {
       Input last_input;
       bool is_skipped = true;
       run.consume_events([&](const MarketEvent& feed_event, Timestamp time) {
-        last_input = {.delivery_time = event_.time = time, .event = &feed_event};
+        last_input.delivery_time = time;
+        last_input.event = &feed_event;
         return is_skipped = skip_feed_input(last_input);
       });
+      if (run.count > 0) event_.time = run.time;
       session_.take_feed_run(run);
       if (!is_skipped) return convert_event(&last_input);
     }

@@ -9,6 +9,7 @@
 #include "feed/storage/journal_slice_source.h"
 #include "parity/source/earlier_rules.h"
 #include "parity/source/store_pool.h"
+#include "runtime/delivery/rank_merger.h"
 
 namespace lomond {
 namespace {
@@ -21,7 +22,8 @@ class SliceWindow {
   // Each consumer starts at slice 0.
   SliceWindow(JournalStore& store, SymbolSelection selection, std::size_t consumer_count)
       : chunks_(store, ReadMode::kCommitted, 0, get_core_count()),
-        builder_(store, chunks_, {.selection = std::move(selection), .thread_count = get_core_count()}) {
+        builder_(store, chunks_, {.selection = std::move(selection), .thread_count = get_core_count()}),
+        ranks_events_(consumer_count >= kMinRankingSessionCount) {
     while (positions_.size() < consumer_count) positions_.insert(0);
   }
 
@@ -70,6 +72,7 @@ class SliceWindow {
     Slot& slot = slots_[built_count_ % slots_.size()];
     const std::optional<BuiltSlice> slice = builder_.build_slice(slot.memory.get_allocator());
     if (!slice) throw Error("the journalled feed ends before slice {}", built_count_);
+    if (ranks_events_) rank_events(slice->view);
     slot.view = slice->view;
     std::unique_lock lock(mutex_);
     ++built_count_;
@@ -79,6 +82,7 @@ class SliceWindow {
 
   JournalChunkSource chunks_;
   SliceBuilder builder_;
+  const bool ranks_events_;
   std::vector<Slot> slots_ = std::vector<Slot>(kSlotCount);
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable slice_built_;

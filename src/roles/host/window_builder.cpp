@@ -11,8 +11,6 @@ namespace {
 
 // Allocating a page of the ring stalls every shard for milliseconds, so this much per shard precedes the first tick.
 constexpr std::size_t kReservedTickMemorySize = 16 << 20;
-// With fewer sessions, few events have enough readers to repay a sort of the whole slice.
-constexpr std::size_t kMinRankingSessionCount = 32;
 
 // A tick is too short to be divided among threads that start for it. So each shard has threads of its own, which
 // receive and normalize the partitions of some engines.

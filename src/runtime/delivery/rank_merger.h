@@ -8,6 +8,9 @@
 
 namespace lomond {
 
+// With fewer sessions, few events have enough readers to repay a sort of the whole slice.
+inline constexpr std::size_t kMinRankingSessionCount = 32;
+
 // Writes the ranks into the slice's images, which must be writable and not yet published.
 void rank_events(const SliceView& slice);
 
