@@ -62,7 +62,9 @@ std::uint64_t get_magnitude(std::int64_t value) {
 
 // Formats value / 10^decimal_places, and drops trailing zeros down to min_decimal_places.
 std::string format_decimal(std::int64_t value, int decimal_places, int min_decimal_places) {
-  std::string digits = fmt::format("{:0{}}", get_magnitude(value), decimal_places + 1);
+  // An export formats several prices per row, and a format string would cost more than the rest of it.
+  std::string digits = std::to_string(get_magnitude(value));
+  digits.insert(0, std::max<std::ptrdiff_t>(decimal_places + 1 - std::ssize(digits), 0), '0');
   for (; decimal_places > min_decimal_places && digits.back() == '0'; --decimal_places) digits.pop_back();
   if (decimal_places > 0) digits.insert(digits.end() - decimal_places, '.');
   return value < 0 ? "-" + digits : digits;

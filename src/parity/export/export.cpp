@@ -7,7 +7,7 @@
 #include "base/parallel.h"
 #include "book/selection_union.h"
 #include "feed/storage/sequenced_tape_reader.h"
-#include "parity/export/ordered_output.h"
+#include "parity/export/parallel_formatter.h"
 #include "parity/source/event_reader.h"
 #include "parity/source/selected_feed.h"
 #include "parity/source/trading_reader.h"
@@ -91,6 +91,10 @@ class WireFeed {
   std::array<Cursor, kPartitionCount> snapshots_;
 };
 
+bool is_notice(const SessionEvent& event) {
+  return event.get_market_event() != nullptr && event.get_market_event()->type > MarketEventType::kOther;
+}
+
 // Writes one part of an export: the CSV header, the feed's events or one session.
 class Exporter {
  public:
@@ -100,6 +104,20 @@ class Exporter {
       json_prefixes_[column] =
           fmt::format("{}\"{}\":", column == columns_.front() ? '{' : ',', get_column_name(column));
     }
+  }
+
+  // Runs `write_events`, whose events other threads then format. If it throws, its earlier events are still written.
+  void format_in_parallel(const std::string& strategy_name, const std::function<void()>& write_events) {
+    formatter_.emplace(part_, get_export_thread_count(), [this, &strategy_name](auto events, std::string& text) {
+      EventRow row;
+      for (const SessionEvent& event : events) {
+        fill_row(event, strategy_name, row);
+        append_row(text, row, is_notice(event));
+      }
+    });
+    const std::exception_ptr error = capture_exception(write_events);
+    formatter_->flush_events();
+    if (error) std::rethrow_exception(error);
   }
 
   void write_header() {
@@ -173,24 +191,26 @@ class Exporter {
     while (const SessionEvent* event = reader.find_event(std::mem_fn(&SessionEvent::is_fill))) {
       const ReportInput& fill = *event->get_report();
       const Quantity shares = fill.report.shares;
-      fill_row(*event, session.strategy_name);
+      fill_row(*event, session.strategy_name, row_);
       row_[kPositionColumn] = positions[fill.symbol.get_bits()] += fill.side == Side::kBuy ? shares : -shares;
       write_row(true);
     }
   }
 
-  void fill_row(const SessionEvent& event, std::string_view strategy_name) {
-    fill_event_row(event, row_);
-    row_[kStrategyColumn] = strategy_name;
+  void fill_row(const SessionEvent& event, std::string_view strategy_name, EventRow& row) const {
+    fill_event_row(event, row);
+    row[kStrategyColumn] = strategy_name;
     if (event.is_fill()) {
       const double fee = static_cast<double>(compute_fee(strategy_, event.get_report()->report)) / 1e6;
-      row_[kFeeColumn] = DoubleBits{std::bit_cast<std::uint64_t>(fee)};
+      row[kFeeColumn] = DoubleBits{std::bit_cast<std::uint64_t>(fee)};
     }
   }
 
   void write_event(const SessionEvent& event, std::string_view strategy_name) {
     if (request_.format == ExportFormat::kRaw) return write_wire_message(event);
-    fill_row(event, strategy_name);
+    // ClientTokens reads a file, so only one thread may use it.
+    if (formatter_ && !is_first_row_ && !client_tokens_) return formatter_->add_event(event);
+    fill_row(event, strategy_name, row_);
     ouch::WireToken text;
     if (const auto* token = std::get_if<Token>(&row_[kTokenColumn]);
         client_tokens_ && token != nullptr && *token != 0) {
@@ -198,9 +218,7 @@ class Exporter {
       row_[kClientTokenColumn] = wire::trim_padding({text.data(), text.size()});
     }
     // The first row has every key, so that a table of any export has the same columns.
-    const bool is_notice =
-        event.get_market_event() != nullptr && event.get_market_event()->type > MarketEventType::kOther;
-    write_row(is_first_row_ || is_notice);
+    write_row(is_first_row_ || is_notice(event));
     is_first_row_ = false;
   }
 
@@ -218,18 +236,23 @@ class Exporter {
   }
 
   // Unless has_notice_columns, a JSON row ends before kDirectionColumn.
-  void write_row(bool has_notice_columns) {
+  void append_row(std::string& text, const EventRow& row, bool has_notice_columns) const {
     const bool is_csv = request_.format == ExportFormat::kCsv;
     for (const Column column : columns_) {
       if (is_csv) {
-        if (column != columns_.front()) part_.buffer += ',';
-        append_csv_cell(part_.buffer, row_[column]);
+        if (column != columns_.front()) text += ',';
+        append_csv_cell(text, row[column]);
       } else {
         if (column == kDirectionColumn && !has_notice_columns) break;
-        append_json_cell(part_.buffer += json_prefixes_[column], row_[column]);
+        append_json_cell(text += json_prefixes_[column], row[column]);
       }
     }
-    write_bytes(to_bytes(is_csv ? "\n" : "}\n"));
+    text += is_csv ? "\n" : "}\n";
+  }
+
+  void write_row(bool has_notice_columns) {
+    append_row(part_.buffer, row_, has_notice_columns);
+    part_.limit_buffer();
   }
 
   void write_bytes(ByteSpan bytes) {
@@ -248,6 +271,7 @@ class Exporter {
   EventRow row_;
   Bytes frame_;
   bool is_first_row_ = true;
+  std::optional<ParallelFormatter> formatter_;
 };
 
 // Threads take turns to read a slice, and merge their slices concurrently.
@@ -284,13 +308,21 @@ void export_stream(const RunReader& run, const ExportRequest& request, int outpu
         names, [&](const std::string& name) { return read_config(run, request.path, name).strategy.symbols; });
     selection.is_all |= names.empty();
     if (request.format == ExportFormat::kRaw) return export_raw_feed(run, selection, output, 1);
-    return output.write_part(1, [&](Part& part) { Exporter(run, request, part).export_feed_events(selection); });
+    return output.write_part(1, [&](Part& part) {
+      Exporter exporter(run, request, part);
+      exporter.format_in_parallel("", [&] { exporter.export_feed_events(selection); });
+    });
   }
   if (names.empty()) names = run.get_contents().strategy_names;
   std::vector<std::string> problems(names.size());
   run_in_parallel(names.size(), get_export_thread_count(), [&](std::size_t index) {
-    output.write_part(
-        index + 1, [&](Part& part) { problems[index] = Exporter(run, request, part).export_strategy(names[index]); });
+    output.write_part(index + 1, [&](Part& part) {
+      Exporter exporter(run, request, part);
+      const auto export_strategy = [&] { problems[index] = exporter.export_strategy(names[index]); };
+      // Many strategies have a thread each.
+      names.size() < get_export_thread_count() ? exporter.format_in_parallel(names[index], export_strategy)
+                                               : export_strategy();
+    });
   });
   std::erase(problems, "");
   if (!problems.empty()) throw Error("the export is incomplete: {}", problems.back());

@@ -9,6 +9,8 @@ constexpr std::size_t kWriteSize = 256 << 10;
 // A part that is not current blocks at this size.
 constexpr std::size_t kMaxPendingSize = 32 << 20;
 
+}  // namespace
+
 std::exception_ptr capture_exception(const std::function<void()>& function) {
   try {
     function();
@@ -18,7 +20,10 @@ std::exception_ptr capture_exception(const std::function<void()>& function) {
   }
 }
 
-}  // namespace
+void OrderedOutput::Part::write_text(std::string_view text) {
+  output.flush_part(*this);
+  write_all(output.descriptor_, to_bytes(text));
+}
 
 void OrderedOutput::write_part(std::size_t index, const std::function<void(Part&)>& produce_part) {
   if (const std::scoped_lock lock(mutex_); error_) std::rethrow_exception(error_);

@@ -10,6 +10,9 @@
 
 namespace lomond {
 
+// Returns what `function` throws, or null.
+std::exception_ptr capture_exception(const std::function<void()>& function);
+
 class OrderedOutput {
  public:
   // Produces a part by appending to `buffer` and calling limit_buffer, which may block and write it.
@@ -22,6 +25,8 @@ class OrderedOutput {
     void limit_buffer() {
       if (buffer.size() >= max_buffer_size) output.drain_part(*this);
     }
+    // Waits for the earlier parts, and then writes `buffer` and `text`.
+    void write_text(std::string_view text);
   };
 
   explicit OrderedOutput(int descriptor) : descriptor_(descriptor) {}

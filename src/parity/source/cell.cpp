@@ -43,8 +43,17 @@ void append_utf8(std::string& output, std::string_view text, auto append_ascii) 
   }
 }
 
+// Such a text needs no escape in either format.
+bool is_plain_word(std::string_view text) {
+  return std::ranges::all_of(text, [](char character) {
+    return (character >= '0' && character <= '9') || (character >= 'A' && character <= 'Z') ||
+           (character >= 'a' && character <= 'z') || character == '_';
+  });
+}
+
 void append_json_text(std::string& output, std::string_view text) {
   output += '"';
+  if (is_plain_word(text)) return output.append(text).push_back('"');
   append_utf8(output, text, [&](char character) {
     if (character < ' ' || character == '<') {
       output += fmt::format("\\u{:04x}", static_cast<int>(character));
@@ -57,6 +66,10 @@ void append_json_text(std::string& output, std::string_view text) {
 }
 
 void append_csv_text(std::string& output, std::string_view text) {
+  if (is_plain_word(text)) {
+    output += text;
+    return;
+  }
   const bool is_quoted = text.find_first_of("\",;\t\r\n") != std::string_view::npos;
   const std::size_t formula_offset = text.find_first_of("=+-@\t\r\n");
   if (is_quoted) output += '"';

@@ -2,12 +2,13 @@
 
 import io
 import json
+import os
 import struct
 
 import pandas
 import pytest
 from documented_export import read_export_as_documented
-from harness import NOISY_ENVIRONMENT, export_rows, export_stream, generate_tape, get_plugin_path, run_spec
+from harness import NOISY_ENVIRONMENT, export_rows, export_stream, generate_tape, get_plugin_path, run_program, run_spec
 
 FORMULA = '=SUM("a",1)'
 SPEC = NOISY_ENVIRONMENT + f"""
@@ -151,3 +152,17 @@ def test_rows_do_not_depend_on_the_path_the_slice_size_or_prediction(tmp_path, t
         exports |= {tuple(export_stream(run, path, stream, None, "csv") for stream in ("reports", "outputs"))
                     for path in ("sim", "live", "replay")}
     assert len(exports) == 1
+
+
+@pytest.mark.parametrize("file_format", ["csv", "jsonl"])
+def test_rows_do_not_depend_on_the_number_of_formatting_threads(tmp_path, file_format):
+    tape = generate_tape(tmp_path / "day.itch", 20_000, 1)
+    run = run_spec(tmp_path, tape, '[[strategy]]\ntype = "market_maker"\n', command="backtest")
+    one_core = ("taskset", "--cpu-list", min(os.sched_getaffinity(0)))
+    expected = export_stream(run, "sim", "inputs", None, file_format, prefix=one_core)
+    assert expected.count(b"\n") > 3 * 4096
+    assert export_stream(run, "sim", "inputs", None, file_format) == expected
+    with open("/dev/full", "w") as full_disk:
+        result = run_program("export", f"{run}:sim", "--stream", "inputs", "--format", file_format, stdout=full_disk,
+                             expected_status=3)
+    assert "No space left" in result.stderr
