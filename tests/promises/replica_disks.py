@@ -20,7 +20,7 @@ class Update:
     sequence: int
     first_index: int
     first_digest: int
-    end_digest: int
+    end_digest: int | None  # A short update has none.
     is_bulk: bool
     seal: int
     records: bytes = b""
@@ -53,6 +53,13 @@ def read_update(decoder: Decoder) -> Update:
     return Update(sequence, first_index, first_digest, end_digest, bool(is_bulk), seal)
 
 
+def read_short_update(decoder: Decoder) -> Update:
+    sequence, first_index, first_digest = decoder.read_fields("uuu")
+    decoder.read_vector("uuu")  # The history of epochs.
+    decoder.read_fields("uu")  # The uncommitted count and expected_length.
+    return Update(sequence, first_index, first_digest, None, False, 0)
+
+
 def read_segments(path: Path, streams: Collection[str]) -> Iterator[tuple[str, Update]]:
     for metadata, payload in read_frames(path, 1):
         if (stream := metadata.read_string().decode()).partition("@")[0] in streams:
@@ -69,8 +76,11 @@ def read_log(path: Path) -> Iterator[tuple[str, Update]]:
         if len(generations) > 1:
             return
         while not metadata.is_at_end():
-            stream = metadata.read_string().decode()
-            update = read_update(metadata)
+            if stream := metadata.read_string().decode():
+                update = read_update(metadata)
+            else:
+                stream = metadata.read_string().decode()
+                update = read_short_update(metadata)
             update.records = metadata.read_string()
             yield stream, update
 
@@ -87,7 +97,7 @@ def apply_updates(extent: str, updates: list[Update]) -> list[bytes]:
         while not decoder.is_at_end():
             records.append(decoder.read_string())
             digests.append(hash_bytes(records[-1], digests[-1]))
-        if digests[-1] != update.end_digest:
+        if update.end_digest not in (None, digests[-1]):
             raise ValueError(f"the records from first_index={update.first_index} do not match their digest")
         if update.seal > FINAL_SEAL:
             records.append(Link(f"{extent.partition('@')[0]}@{update.seal:016x}".encode()))

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "journal/storage/logged_update.h"
 
 namespace lomond::journal {
 
@@ -42,8 +43,7 @@ bool has_needed_update(const Disk& disk, FileId file, std::uint64_t offset, std:
     Decoder decoder(frame->metadata);
     if (decoder.read<std::uint64_t>() < min_generation) return false;
     while (!decoder.is_at_end()) {
-      if (is_needed(decoder.read<StreamUpdate>())) return true;
-      decoder.read<ByteSpan>();  // The update's records.
+      if (is_needed(read_logged_update(decoder).update)) return true;
     }
   }
   return false;
@@ -118,10 +118,11 @@ void DiskScanner::scan_log(const Disk& disk, FileId file) {
     Decoder decoder(frame->metadata);
     if (decoder.read<std::uint64_t>() != generation) return;
     while (!decoder.is_at_end()) {
-      auto logged = decoder.read<LoggedUpdate>();
-      ScannedStream& stream = streams_[logged.update.stream];
-      const std::uint64_t sequence = logged.update.sequence;
-      if (sequence > stream.log.sequence) stream.logged_updates[sequence] = std::move(logged);
+      auto [update, records] = read_logged_update(decoder);
+      ScannedStream& stream = streams_[update.stream];
+      const std::uint64_t sequence = update.sequence;
+      if (sequence > stream.log.sequence)
+        stream.logged_updates[sequence] = {std::move(update), Bytes(records.begin(), records.end())};
     }
     cursor = {align_log_size(frame->get_end_offset()), cursor.offset, frame->header.checksum, *generation};
   }

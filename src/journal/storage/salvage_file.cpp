@@ -1,6 +1,7 @@
 #include "journal/storage/salvage_file.h"
 
 #include "base/codec.h"
+#include "journal/storage/logged_update.h"
 
 namespace lomond::journal {
 namespace {
@@ -38,8 +39,8 @@ void visit_intact_logged_updates(const Disk& disk, FileId file,
     Decoder decoder(frame->metadata);
     decoder.read<std::uint64_t>();  // The generation. Frames of an earlier one are also states of this replica.
     while (!decoder.is_at_end()) {
-      const auto update = decoder.read<StreamUpdate>();
-      visit_update(update, decoder.read<ByteSpan>());
+      const auto [update, records] = read_logged_update(decoder);
+      visit_update(update, records);
     }
   }
 }

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "base/codec.h"
 #include "base/profiling/commit_hops.h"
+#include "journal/storage/logged_update.h"
 
 namespace lomond::journal {
 namespace {
@@ -14,10 +15,7 @@ constexpr std::size_t kMaxRoundWriteSize = 1 << 20;
 }  // namespace
 
 void WriteAheadLog::add_update(std::size_t stream_index, const StreamLog& log, std::uint64_t first_index) {
-  const RecordBatch batch = log.read_tail(first_index, log.state.record_count);
-  // A StreamUpdate and its records, without copying the fields.
-  Encoder(added_.updates)
-      .write(log.name, log.sequence, batch.first_index, batch.first_digest, log.state, batch.records);
+  append_logged_update(added_.updates, log, first_index);
   added_.states.push_back({stream_index, log.state.fence_epoch, log.state.get_position()});
 }
 
