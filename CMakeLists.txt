@@ -35,6 +35,7 @@ lomond_add_module(cluster/agent lomond_telemetry)
 lomond_add_module(run_store lomond_agent)
 lomond_add_module(cluster/launcher lomond_run_store)
 lomond_add_module(roles lomond_launcher)
+lomond_add_module(sweep lomond_telemetry lomond_parity)
 # What tests/*/cluster/ links.
 add_library(lomond_cluster_with_bugs ALIAS lomond_launcher_with_bugs)
 # These configure or instantiate a library, which must precede any other use of its headers.
@@ -47,11 +48,12 @@ endif()
 file(GLOB report_page_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} src/parity/report/page/*)
 lomond_embed_files(src/parity/report/template.cpp ${report_page_files})
 lomond_embed_files(src/production/import_outcome.cpp src/production/page/import.html src/production/page/import.js)
+lomond_embed_files(src/sweep/sweep_results.cpp src/sweep/page/sweep.html src/sweep/page/sweep.js)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_library(lomond_cli OBJECT ${cli_sources})
 lomond_split_units(lomond_cli)
-target_link_libraries(lomond_cli PUBLIC lomond_roles lomond_portfolio lomond_production)
+target_link_libraries(lomond_cli PUBLIC lomond_roles lomond_portfolio lomond_production lomond_sweep)
 target_precompile_headers(lomond_cli REUSE_FROM library_headers)
 target_compile_definitions(lomond_cli PRIVATE LOMOND_VERSION="${PROJECT_VERSION}")
 lomond_embed_files(src/cli/init_command.cpp examples/starter/CMakeLists.txt examples/starter/quoter.cpp

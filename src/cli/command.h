@@ -12,7 +12,8 @@ namespace lomond {
 
 enum class ExitStatus : std::uint8_t { kSuccess = 0, kDivergence = 1, kInvalidInput = 2, kIncomplete = 3 };
 
-enum class OptionKind : std::uint8_t { kRequired, kOptional, kRepeated, kFlag };
+// kRepeated takes one value each time that it is named, and kList all that follow it.
+enum class OptionKind : std::uint8_t { kRequired, kOptional, kRepeated, kList, kFlag };
 
 struct CommandOption {
   std::string name;  // "--output" for an option, "SPEC" for a positional argument.

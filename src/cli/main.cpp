@@ -36,7 +36,8 @@ void describe_command(CLI::App& parser, const Command& command) {
       continue;
     }
     CLI::Option* option = parser.add_option(name, description)->type_name(value_name);
-    option->required(kind == OptionKind::kRequired);
+    option->required(kind == OptionKind::kRequired || kind == OptionKind::kList);
+    if (kind == OptionKind::kList) option->expected(1, -1)->allow_extra_args();
     if (kind == OptionKind::kRepeated) option->take_all();
   }
 }

@@ -4,6 +4,7 @@
 #include "base/diagnostic.h"
 #include "base/units.h"
 #include "cli/earlier_feed.h"
+#include "cli/exit_status.h"
 #include "cli/remote_evaluator.h"
 #include "cli/spec_arguments.h"
 #include "cli/stop_request.h"
@@ -25,11 +26,6 @@ namespace {
 
 // After a stop, the verdicts of the strategies that have finished get this long. Slurm kills a job 30 s after SIGTERM.
 constexpr Duration kStoppedVerdictTimeout = 15 * kSecond;
-
-ExitStatus get_exit_status(RunResult result) {
-  if (result == RunResult::kFailed) return ExitStatus::kDivergence;
-  return result == RunResult::kIncomplete ? ExitStatus::kIncomplete : ExitStatus::kSuccess;
-}
 
 Timestamp compute_deadline(const Arguments& arguments) {
   if (!arguments.has_option("--timeout")) return kNever;

@@ -1,0 +1,27 @@
+// The runs of a sweep: each tape with each seed.
+#pragma once
+
+#include <span>
+
+#include "spec/run_spec.h"
+
+namespace lomond {
+
+inline constexpr std::size_t kMaxSweepRunCount = 10'000;
+
+struct PlannedRun {
+  std::string tape_name;  // Unique among the tapes, and safe in a path or link.
+  Path tape;
+  std::uint64_t seed = 0;
+  // The run with the same tape whose journal supplies the feed. Without one, it reads the tape.
+  std::optional<std::size_t> feed_run_index;
+
+  // Relative to the sweep's directory.
+  Path get_directory() const { return Path("runs") / tape_name / ("seed-" + std::to_string(seed)); }
+};
+
+// The seeds count from the spec's. The runs that read a tape come first. Throws InputError for a repeated tape, or for
+// too many runs.
+std::vector<PlannedRun> plan_sweep(const RunSpec& spec, std::span<const std::string> tapes, std::uint64_t seed_count);
+
+}  // namespace lomond

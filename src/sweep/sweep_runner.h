@@ -1,0 +1,28 @@
+// Runs the planned runs of a sweep as child commands, several at a time.
+#pragma once
+
+#include "sweep/sweep_plan.h"
+
+namespace lomond {
+
+enum class RunEnd : std::uint8_t {
+  kNotStarted,
+  kRefused,  // The command rejected its input, so its directory's results, if any, are of other input.
+  kEnded,
+};
+
+struct RunReport {
+  RunEnd end = RunEnd::kNotStarted;
+  std::string message;  // Why it did not start, was refused or did not finish.
+};
+
+struct SweepOptions {
+  Path directory;
+  std::vector<std::string> run_arguments;  // Of `lomond run`, without the tape, the seed and the output directory.
+  std::optional<std::size_t> job_count;    // Without one, runs are added while the machines have idle cores.
+};
+
+// Returns a report for each run. SIGINT and SIGTERM stop the runs in an orderly way. Call it before starting threads.
+std::vector<RunReport> run_sweep(std::span<const PlannedRun> runs, const SweepOptions& options);
+
+}  // namespace lomond
