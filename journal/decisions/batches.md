@@ -26,6 +26,9 @@ A strategy's results do not depend on the others, and a launch that finds the fe
 No node knows of batches, except that the coordinator's stream is named after the batch. Its window thus starts at 0, and `live` gets its whole feed from the sockets again. The name has the batch's first index and size,
 so a resume may use other batches. Verdicts run during the next batch, and only those of the last one follow the last seal.
 
+**A mistake.** `--feed-from` copies only the instruments of the record's strategies, which became those of the first batch. Later batches then passed on an empty feed. The plan now has the symbols of all batches
+(`test_copied_feed_has_the_symbols_of_later_batches`). A node must take no other decision for the whole run from its record's strategies.
+
 Readers no longer look for `replay-live`, and do not scan a group that is still shut down. `diff` of 1,500 strategies took 16.6 ms of CPU time per verdict before, and takes 1.3 ms, as with 150.
 
 ## Not built

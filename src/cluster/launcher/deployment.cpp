@@ -1,6 +1,7 @@
 #include "cluster/launcher/deployment.h"
 
 #include "base/log.h"
+#include "book/selection_union.h"
 #include "cluster/agent/credentials.h"
 #include "cluster/agent/launch_files.h"
 #include "cluster/agent/launch_member.h"
@@ -82,6 +83,8 @@ Deployment::Deployment(Arguments arguments) : arguments_(std::move(arguments)) {
            .tape_size = arguments_.archive.get_tape_size()};
   RunSpec& spec = plan_.cluster.record.spec;
   spec.text.clear();
+  plan_.cluster.feed_symbols =
+      unite_selections(spec.strategies, [](const StrategySpec& strategy) { return strategy.sim.strategy.symbols; });
   if (const std::optional<StrategyBatch> batch = layout.batch) {
     spec = select_batch(std::move(spec), *batch);
     plan_.cluster.window_stream += fmt::format("-{}-{}", batch->first_index, batch->size);

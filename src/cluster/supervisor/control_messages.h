@@ -25,6 +25,7 @@ struct ClusterPlan {
   std::vector<SecretKey> login_digests;       // Of the spec's outside sessions.
   bool is_read_only = false;                  // A reader's plan: its journal nodes only serve the replicas' files.
   std::string window_stream = "coordinator";  // Each batch of strategies passes through the tape with its own.
+  SymbolSelection feed_symbols;               // Of the strategies of all batches.
 };
 
 // The standard input of a node process.

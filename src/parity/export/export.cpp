@@ -28,10 +28,18 @@ std::vector<Column> select_columns(const RunReader& run, const ExportRequest& re
   };
   using enum ExportStream;
   if (request.stream == kPositions) {
-    if (request.strategy_name.empty()) columns.push_back(kStrategyColumn);
-    columns.insert(columns.end(),
-                   {kSequenceColumn, kTypeColumn, kSymbolColumn, kSideColumn, kPriceColumn, kQuantityColumn,
-                    kExchangeTimestampColumn, kDeliveryTimestampColumn, kFeeColumn, kPositionColumn});
+    columns = std::vector{kStrategyColumn,
+                          kSequenceColumn,
+                          kTypeColumn,
+                          kSymbolColumn,
+                          kSideColumn,
+                          kPriceColumn,
+                          kQuantityColumn,
+                          kExchangeTimestampColumn,
+                          kDeliveryTimestampColumn,
+                          kFeeColumn,
+                          kPositionColumn};
+    if (!request.strategy_name.empty()) std::erase(columns, kStrategyColumn);
     return columns;
   }
   if (request.strategy_name.empty()) add_columns(kStrategyColumn, kStrategyColumn, {kReports, kInputs, kOutputs});

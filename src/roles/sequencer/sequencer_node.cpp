@@ -1,7 +1,6 @@
 // The sequencer: journals the tape, a little ahead of the live path.
 #include <condition_variable>
 
-#include "book/selection_union.h"
 #include "feed/sequencer/feed_writer.h"
 #include "feed/sequencer/sequencer.h"
 #include "roles/node/coordinator_client.h"
@@ -57,8 +56,7 @@ void run_sequencer_node(NodeContext& context) {
     if (is_run_directory(config.tape_path)) {
       earlier_store = earlier_run.emplace(open_run(config.tape_path)).open_store();
       config.earlier_store = earlier_store.get();
-      config.selection =
-          unite_selections(spec.strategies, [](const StrategySpec& strategy) { return strategy.sim.strategy.symbols; });
+      config.selection = context.get_launch().plan.feed_symbols;
     }
     const std::chrono::nanoseconds slow_interval(
         std::max(kMinSlowSliceInterval, kSlowTimePerMessage * config.slice_messages));

@@ -42,6 +42,14 @@ def test_batches_have_the_results_and_totals_of_one_launch(tmp_path, tape):
     assert {phase["name"]: phase["finished_count"] for phase in profile["phases"]}["replays"] == 20
 
 
+def test_copied_feed_has_the_symbols_of_later_batches(tmp_path, tape):
+    text = "".join(f'[[strategy]]\nname = "{symbol}"\ntype = "market_maker"\nsymbols = ["{symbol}"]\n'
+                   for symbol in ("S0001", "S0002"))
+    whole = run_spec(tmp_path, tape, text, name="whole")
+    batched = run_spec(tmp_path, tape, "cluster.batch_size = 1\n" + text, "--feed-from", whole)
+    run_program("diff", f"{whole}:live", f"{batched}:live")
+
+
 @pytest.mark.parametrize("resumed_batch_size", [1, 3])
 def test_run_that_stops_in_a_later_batch_keeps_the_earlier_verdicts(tmp_path, resumed_batch_size):
     run = HeldRun(tmp_path)
