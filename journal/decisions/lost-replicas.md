@@ -42,6 +42,7 @@ The rebuild needed no new replica protocol: new replicas recover from both peers
 | The seal of the manifests | It stood for all feed streams | The sequencer and the coordinator check each |
 | A host that has finished or ended | Its seal may be lost | It restarts too |
 | An extent in a group that the session has left | No process remembers it | The configuration lists each group beside which a session has run |
+| An old directory on a machine that returns | A replica that moved there could not replace its commits, and would never recover | The machine gets no replica of the group in that launch. In later ones, a replica that moves renames any directory that it finds |
 | The old replicas, which may be alive behind a partition | They are a quorum for a process that still has their addresses | The version that restarts the users removes those addresses |
 
 `recomputed_from_event` is the frontier of the surviving records, if the stream's last extent is in a rebuilt group. At first the controller named the sessions, but a new launch does not know where they have been, and named all. It is an upper bound on the damage: a session whose survivor was complete reports it too, because nothing proves that.
@@ -63,4 +64,3 @@ The majority keeps a command that reaches few machines, or has the wrong cluster
 - Confirmation by a living writer. It would spare the restart of hosts whose machines survive, make `recomputed_from_event` exact for them, and save wall-clock runs whose writers live. The writer would keep its records until
   all three replicas have flushed them, and stop if a rebuilt group is shorter than that. It must also verify the earlier extents, its checkpoints, and the seals of finished sessions on its host.
 - The wait of two `failure_timeout`s before a rebuild stalls the group's sessions, and through the window the others.
-- A later launch may move a replica to a machine that has a directory of the first attempt. That replica then never finishes its recovery.

@@ -189,6 +189,7 @@ void LaunchMember::save_placement(const Configuration& configuration) {
 void LaunchMember::prepare_replica_directory(const NodeSpec& spec, const NodeAssignment& node) const {
   try {
     const Path directory = directory_ / "journal" / spec.name;
+    if (node.number == node.move_number) rename_abandoned_replica(directory);
     if (node.has_served) record_served_replica(directory_, spec.name);
     if (node.scope == ReplicaScope::kSeparateMachines && !has_replica_served(directory_, spec.name))
       create_empty_replica(directory);

@@ -87,6 +87,7 @@ struct NodeAssignment {
   bool has_left_slow_machine = false;         // It does so once, because the node itself could be the cause.
   bool has_served = false;            // Of a replica: it has been ready in this launch, so its group may have commits.
   bool accepts_lost_commits = false;  // Of a replica: it recovers even if its peers may lack some.
+  AssignmentNumber move_number = 0;   // Of a replica: under this assignment, it uses no directory that it finds.
   std::vector<SessionAssignment> departed_sessions;  // Of a host: it has handed them over, or never got them.
 };
 

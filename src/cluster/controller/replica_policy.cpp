@@ -84,8 +84,8 @@ void move_before_disk_is_full(ConfigurationDraft& draft, NodeIndex replica) {
   move_replica(draft, replica, *target);
 }
 
-// A machine that has returned or joined has no replica, without which its sessions' commits wait for two round trips'
-// maximum. It gets one from a machine that has several. Only one such move runs at a time.
+// A machine that has returned or joined has no replica, so its sessions' commits wait for two other machines. It gets
+// one from a machine that has several. Only one such move runs at a time.
 void move_replica_to_sessions(ConfigurationDraft& draft) {
   if (draft.setup.is_local || !draft.unrecovered_replicas.empty()) return;
   std::vector<int> replica_counts(draft.machines.size());
@@ -194,6 +194,9 @@ std::optional<MachineIndex> find_replica_target(const ConfigurationDraft& draft,
 
 void move_replica(ConfigurationDraft& draft, NodeIndex replica, MachineIndex target) {
   draft.assign_node(replica, target);
+  // The target may have a copy from before a rebuild in an earlier launch, with commits that differ from the group's.
+  if (draft.setup.recomputable_streams && get_launch_number(draft.version) > 1)
+    draft.nodes[replica].move_number = draft.version;
   if (has_recovered(draft, replica)) draft.unrecovered_replicas.push_back(replica);
   draft.placement_version = draft.version;
   draft.add_incident(fmt::format("{} starts on {} without its former disk", draft.get_spec(replica).name,

@@ -8,6 +8,7 @@
 #include "cluster/controller/first_configuration.h"
 #include "cluster/controller/recomputation.h"
 #include "cluster/launcher/abandonment.h"
+#include "journal/directory/replica_markers.h"
 
 namespace lomond {
 namespace {
@@ -33,7 +34,8 @@ class LocalDeployment final : public Deployment {
                                              Endpoint{}, LaunchMember::Handlers());
     request.incarnations = {member_->collect_progress(cursor_).incarnation};
     adopt_configuration(plan_first_configuration(plan_.setup, request));
-    for (const NodeIndex replica : request.abandoned_replicas) set_disk_aside(replica);
+    for (const NodeIndex replica : request.abandoned_replicas)
+      rename_abandoned_replica(arguments_.archive.get_journal_directory() / plan_.setup.topology[replica].name);
     member_->handle_command(get_configuration());
   }
 
@@ -47,14 +49,6 @@ class LocalDeployment final : public Deployment {
   }
 
  private:
-  void set_disk_aside(NodeIndex replica) const {
-    const Path disk = arguments_.archive.get_journal_directory() / plan_.setup.topology[replica].name;
-    if (!std::filesystem::exists(std::filesystem::symlink_status(disk))) return;
-    const Path new_path = fmt::format("{}.abandoned-{}", disk.string(), get_monotonic_time());
-    std::filesystem::rename(disk, new_path);
-    log_info("renamed {} to {}", disk.string(), new_path.string());
-  }
-
   std::unique_ptr<LaunchMember> member_;
   LaunchMember::Cursor cursor_;
 };

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 
+#include "base/clock.h"
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/log.h"
 #include "journal/directory/journal_identity.h"
 #include "journal/storage/file_disk.h"
 #include "journal/storage/file_format.h"
@@ -83,6 +85,13 @@ void create_empty_replica(const Path& directory) {
   std::filesystem::create_directories(directory);
   for (const journal::FileId file : {journal::kEvenLogFile, journal::kOddLogFile, journal::kSegmentFile})
     open_file(directory / journal::kFileNames[file], O_WRONLY | O_CREAT);
+}
+
+void rename_abandoned_replica(const Path& directory) {
+  if (!std::filesystem::exists(std::filesystem::symlink_status(directory))) return;
+  const Path new_path = fmt::format("{}.abandoned-{}", directory.string(), get_monotonic_time());
+  std::filesystem::rename(directory, new_path);
+  log_info("renamed {} to {}", directory.string(), new_path.string());
 }
 
 bool has_replica_lost_files(const Path& directory) {

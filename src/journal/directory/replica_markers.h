@@ -9,6 +9,8 @@ namespace lomond {
 
 // Gives a replica of a new group a directory that holds no record and is not unrecovered.
 void create_empty_replica(const Path& directory);
+// Keeps the files of `directory`, if it exists, under a name that no replica or reader uses.
+void rename_abandoned_replica(const Path& directory);
 
 // Returns whether the segment file, a log or a log's end is missing, or the replica found it so and has not recovered
 // since.

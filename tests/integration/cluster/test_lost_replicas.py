@@ -114,3 +114,25 @@ def test_group_is_rebuilt_after_two_machines_return_with_empty_disks(network, ta
     finish_program(launcher)
     assert digest_exports(output_directory) == expected_digests
     assert list_recomputed_events(output_directory)[2] is not None
+
+
+def test_replica_that_returns_in_a_later_launch_keeps_but_ignores_the_first_attempt(network, tape, expected_digests):
+    network.start_machines(9, MACHINES)
+    launcher, output_directory = start_until_hold(network, tape)
+    for number in (1, 2, 3):
+        network.power_off_machine(number)
+    wait_for_three_copies(launcher, output_directory, [1, 2, 3])
+    launcher.terminate()
+    launcher.communicate()
+    for number in (1, 2, 3):
+        network.start_machine(number)
+    launcher = start_program(*launcher.args[launcher.args.index("run"):])
+    wait_for_three_copies(launcher, output_directory, [1, 2, 3])
+    # Only machine1 is left for journal-0.
+    for number in (2, 3, int(read_status(output_directory)["nodes"][0]["machine"][-1])):
+        network.power_off_machine(number)
+    wait_for_three_copies(launcher, output_directory, [2, 3, *({7, 8, 9} - network.agents.keys())])
+    (network.directory / "hold").unlink()
+    finish_program(launcher)
+    assert digest_exports(output_directory) == expected_digests
+    assert list(network.directory.glob("data1/run-*/journal/journal-0.abandoned-*/wal-0"))
