@@ -10,7 +10,7 @@ bool is_running_on_cluster(const RunRecord& record) {
   const ClusterFile cluster = load_cluster_file(record.cluster_file);
   bool is_running = false;
   std::size_t reply_count = 0;
-  survey_machines(
+  query_machines(
       cluster, ListLaunches{},
       [&](MachineIndex, const AgentReply& reply) {
         const auto* launches = std::get_if<std::vector<LaunchSummary>>(&reply);
@@ -22,7 +22,7 @@ bool is_running_on_cluster(const RunRecord& record) {
       },
       [&](Duration elapsed) {
         const bool has_majority = 2 * reply_count > cluster.machines.size();
-        return is_running || elapsed >= (has_majority ? kSurveyTimeout : 2 * kSurveyTimeout);
+        return is_running || elapsed >= (has_majority ? kQueryTimeout : 2 * kQueryTimeout);
       });
   if (is_running || 2 * reply_count > cluster.machines.size()) return is_running;
   throw Error("the run is unfinished and may be running: only {} of {} machines run `lomond node` of this build",

@@ -24,11 +24,11 @@ void copy_remote_stream(RemoteDirectoryStore& store, const std::string& stream, 
 }
 
 // Of any two machines of a group that still have the run's files, one has flushed the next placement, if there is one.
-bool has_quorum_of_answers(const PlacementSurvey& survey) {
-  const std::optional<StoredPlacement>& placement = survey.find_latest_launch().placement;
+bool has_quorum_of_answers(const PlacementQuery& query) {
+  const std::optional<StoredPlacement>& placement = query.find_latest_launch().placement;
   const auto has_answered = [&](NodeIndex replica) {
     const MachineIndex machine = placement->machines[replica];
-    return machine != kNoMachine && survey.answers[machine] && survey.answers[machine]->last_number != 0;
+    return machine != kNoMachine && query.answers[machine] && query.answers[machine]->last_number != 0;
   };
   for (NodeIndex replica = 0; placement && replica < placement->machines.size(); ++replica) {
     if (!has_answered(replica) && !has_answered(get_peers(replica)[0])) return false;
@@ -94,18 +94,18 @@ void RemoteJournal::copy_streams(const Path& journal_directory) const {
 }
 
 StoredLaunch RemoteJournal::find_latest_launch(const Path& directory) const {
-  PlacementSurvey survey{read_launch_files(directory, cluster_.machines, placement_request_.replica_count)};
+  PlacementQuery query{read_launch_files(directory, cluster_.machines, placement_request_.replica_count)};
   // The launcher that saw the run finish has stored the last placement.
   if (const std::string state = read_run_status(directory).state; state == "finished" || state == "judging")
-    return survey.own;
-  survey.answers.resize(cluster_.machines.size());
-  survey_machines(
+    return query.own;
+  query.answers.resize(cluster_.machines.size());
+  query_machines(
       cluster_, placement_request_,
       [&](MachineIndex machine, const AgentReply& reply) {
-        if (const auto* stored = std::get_if<StoredLaunch>(&reply)) survey.answers[machine] = *stored;
+        if (const auto* stored = std::get_if<StoredLaunch>(&reply)) query.answers[machine] = *stored;
       },
-      [&](Duration elapsed) { return elapsed >= kSurveyTimeout || has_quorum_of_answers(survey); });
-  return survey.find_latest_launch();
+      [&](Duration elapsed) { return elapsed >= kQueryTimeout || has_quorum_of_answers(query); });
+  return query.find_latest_launch();
 }
 
 void RemoteJournal::connect_machine(const MachineSpec& machine, const std::vector<NodeIndex>& replicas) {
@@ -134,7 +134,7 @@ void RemoteJournal::connect_machine(const MachineSpec& machine, const std::vecto
   }
 }
 
-// The survey may have ended without this machine's answer.
+// The query may have ended without this machine's answer.
 void RemoteJournal::compare_placement(const std::vector<NodeIndex>& replicas, const StoredLaunch& stored) {
   const StoredPlacement& latest =
       stored.version > launch_.version && stored.placement ? *stored.placement : *launch_.placement;

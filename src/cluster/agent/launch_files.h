@@ -2,7 +2,7 @@
 // joined.bin.
 #pragma once
 
-#include "cluster/controller/placement_survey.h"
+#include "cluster/controller/placement_query.h"
 
 namespace lomond {
 

@@ -78,9 +78,9 @@ std::optional<Endpoint> find_agent(const MachineSpec& machine) {
   }
 }
 
-void survey_machines(const ClusterFile& cluster, const AgentRequest& request,
-                     const std::function<void(MachineIndex, const AgentReply&)>& on_reply,
-                     const std::function<bool(Duration elapsed)>& is_done) {
+void query_machines(const ClusterFile& cluster, const AgentRequest& request,
+                    const std::function<void(MachineIndex, const AgentReply&)>& on_reply,
+                    const std::function<bool(Duration elapsed)>& is_done) {
   raise_descriptor_limit();
   EventLoop loop;
   std::set<MachineIndex> answering_machines;
@@ -109,7 +109,7 @@ void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_
   std::optional<std::uint32_t> min_core_count;
   Timestamp answer_time = get_monotonic_time();
   bool has_announced_wait = false;
-  survey_machines(
+  query_machines(
       cluster, Heartbeat{},
       [&](MachineIndex machine, const AgentReply& reply) {
         // The launch reports a refusal.
@@ -122,7 +122,7 @@ void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_
         answer_time = get_monotonic_time();
       },
       [&](Duration elapsed) {
-        if (get_monotonic_time() - answer_time < kSurveyTimeout) return false;
+        if (get_monotonic_time() - answer_time < kQueryTimeout) return false;
         if (are_enough_machines_present(machines, has_journal) || elapsed >= timeouts.get_long_timeout()) return true;
         if (!std::exchange(has_announced_wait, true)) {
           print_diagnostic("Waiting up to {} s for `lomond node` on {} of {} machines, such as {}.\n",

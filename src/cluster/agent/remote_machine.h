@@ -44,13 +44,13 @@ class RemoteMachine final : public Machine {
 std::optional<Endpoint> find_agent(const MachineSpec& machine);
 
 // A machine that runs answers within this time.
-inline constexpr Duration kSurveyTimeout = 2 * kSecond;
+inline constexpr Duration kQueryTimeout = 2 * kSecond;
 
 // Passes each machine's first reply to `request` to on_reply. Returns when all have answered or is_done returns true.
 // A stall of this process does not count in `elapsed`.
-void survey_machines(const ClusterFile& cluster, const AgentRequest& request,
-                     const std::function<void(MachineIndex, const AgentReply&)>& on_reply,
-                     const std::function<bool(Duration elapsed)>& is_done);
+void query_machines(const ClusterFile& cluster, const AgentRequest& request,
+                    const std::function<void(MachineIndex, const AgentReply&)>& on_reply,
+                    const std::function<bool(Duration elapsed)>& is_done);
 
 // Asks each machine for its core_count. One that does not answer becomes a spare with the lowest count of the others.
 // Machines may be starting, so this waits for the long timeout if more than a few are missing, or all that have a role.

@@ -8,15 +8,6 @@ namespace {
 
 // In seconds: what one step costs its machine outside the worker, in the relay, replicas, gateway and network stack.
 constexpr double kStepOverhead = 200e-6;
-// A machine is relieved only if its remaining time is this near to the longest.
-constexpr double kMinCriticalShare = 0.7;
-// A session that waits longer for the feed is not what the run waits for.
-constexpr double kMinActiveShare = 0.7;
-// Of the time that the machine needs for the whole tape, because a follower's work grows as the remainder shrinks.
-constexpr double kMinGain = 0.04;
-// Of the source's time. A slower follower would need longer than the day so far to catch up.
-constexpr double kMaxFollowerShare = 0.55;
-constexpr std::size_t kMachinesPerMove = 4;
 
 // All times are in the unit of SessionLoad.
 struct MachineModel {
@@ -68,7 +59,7 @@ std::vector<MachineModel> model_machines(const ConfigurationDraft& draft) {
       if (load.active_time <= model.time) continue;
       model.time = load.active_time;
       model.remaining_share = load.remaining_share;
-      model.is_critical = load.active_time >= kMinActiveShare * load.total_time;
+      model.is_critical = load.active_time >= draft.setup.settings.min_active_share * load.total_time;
     }
   }
   std::ranges::sort(latencies);
@@ -114,14 +105,15 @@ struct MoveCandidate {
 std::optional<MoveCandidate> find_best_move(const ConfigurationDraft& draft, const std::vector<MachineModel>& models,
                                             const MachineModel& source,
                                             const std::function<bool(SessionAssignment)>& is_due) {
-  const double max_time = (1 - kMinGain / source.remaining_share) * source.time;
+  const double max_time = (1 - draft.setup.settings.min_gain / source.remaining_share) * source.time;
   std::optional<MoveCandidate> best;
   for (const auto& [host, load] : source.sessions) {
     const double source_time = predict_source_time(source, load);
     if (source_time > max_time || !is_due(load.session) || !is_session_movable(draft, host, load.session)) continue;
     for (const MachineIndex machine : list_targets(draft, host)) {
       const MachineModel& target = models[machine];
-      if (predict_compute_time(source, target, load) > kMaxFollowerShare * load.total_time) continue;
+      if (predict_compute_time(source, target, load) > draft.setup.settings.max_follower_share * load.total_time)
+        continue;
       const double target_time = predict_target_time(source, target, load);
       const std::tuple rank{std::max(source_time, target_time), target_time,
                             target.unmeasured_load / target.core_count};
@@ -147,14 +139,17 @@ void BalancePolicy::balance_sessions(ConfigurationDraft& draft) {
     if (model.is_critical && draft.machines[machine].exclusion == Exclusion::kNone) sources.push_back(machine);
   }
   std::ranges::sort(sources, std::greater(), [&](MachineIndex machine) { return models[machine].time; });
-  const double min_time = kMinCriticalShare * std::ranges::max(models, {}, &MachineModel::time).time;
+  const double min_time =
+      draft.setup.settings.min_critical_share * std::ranges::max(models, {}, &MachineModel::time).time;
   for (const MachineIndex machine : sources) {
-    if (models[machine].time < min_time || draft.moves.size() > draft.machines.size() / kMachinesPerMove) break;
+    if (models[machine].time < min_time ||
+        draft.moves.size() > draft.machines.size() / draft.setup.settings.machines_per_move)
+      break;
     if (!models[machine].is_settled) continue;
     const std::optional<MoveCandidate> move = find_best_move(
         draft, models, models[machine], [&](SessionAssignment session) { return now >= next_move_times_[session]; });
     if (!move || !start_move(draft, move->host, {move->session}, move->target)) continue;
-    next_move_times_[move->session] = now + draft.setup.timeouts.get_move_interval();
+    next_move_times_[move->session] = now + draft.setup.settings.move_interval;
     models[move->target].is_settled = false;
     settle_times_[move->target] = now + kBalanceInterval + kSessionLoadPeriod;
     settle_times_[machine] = now + kSessionLoadPeriod / 2;

@@ -37,6 +37,7 @@ struct LaunchSetup {
   std::optional<StreamLayout> recomputable_streams;  // Set if all of them follow from the tape and the seed.
   bool has_virtual_clock = true;                     // Only then can a session pause without changing its results.
   bool has_multicast_feed = false;
+  ControlSettings settings;
 
   // Returns whether two replicas on these machines are no quorum.
   bool are_colocated(MachineIndex first, MachineIndex second) const {

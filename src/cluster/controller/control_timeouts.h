@@ -1,4 +1,4 @@
-// The controller's timing. No result depends on these values, only the time that a fault costs.
+// The controller's timing and thresholds. No result depends on these values, only the time that a fault costs.
 #pragma once
 
 #include <algorithm>
@@ -13,8 +13,6 @@ inline constexpr Duration kControlHeartbeatInterval = 500 * kMillisecond;
 inline constexpr Duration kControlTickInterval = 100 * kMillisecond;
 // Of one measurement of a machine's load. It is several times the delay with which nodes report their CPU time.
 inline constexpr Duration kLoadPeriod = 3 * kSecond / 2;
-// A machine must be slow for this long. It exceeds a burst of the feed and the start of a host's workers.
-inline constexpr Duration kMinSlowDuration = 5 * kSecond;
 
 // A session's load is the mean of about this long.
 inline constexpr Duration kSessionLoadPeriod = 5 * kSecond;
@@ -39,8 +37,38 @@ struct ControlTimeouts {
   constexpr Duration get_follower_timeout() const { return 3 * get_long_timeout(); }
   // The longest stall that one phase of a handover may cause.
   constexpr Duration get_pause_timeout() const { return get_silence_timeout(); }
+};
+
+// The thresholds of the policies. The simulation draws other values, so that no promise depends on these.
+struct ControlSettings {
+  // A machine must be slow for this long. It exceeds a burst of the feed and the start of a host's workers.
+  Duration min_slow_duration = 5 * kSecond;
+  // Between healthy virtual machines, which differ by a factor of two, and a machine that is five times slower.
+  double min_slowdown = 3;
+  // Below this median, the machines share their cores or all have other work, and a move gains nothing.
+  double min_median_available_share = 0.6;
+  // The round trip of a busier machine includes its own queues.
+  double min_idle_share_for_round_trip = 0.5;
+  // A smaller difference is within the cost of waking an idle core.
+  Duration min_round_trip_excess = 3 * kMillisecond;
+  // One machine can be excluded as slow, and one more for this many.
+  std::size_t machines_per_slow_machine = 16;
+  // A machine is relieved only if its remaining time is this near to the longest.
+  double min_critical_share = 0.7;
+  // A session that waits longer for the feed is not what the run waits for.
+  double min_active_share = 0.7;
+  // Of the time that the machine needs for the whole tape, because a follower's work grows as the remainder shrinks.
+  double min_gain = 0.04;
+  // Of the source's time. A slower follower would need longer than the day so far to catch up.
+  double max_follower_share = 0.55;
+  // One move can balance the load at a time, and one more for this many machines.
+  std::size_t machines_per_move = 4;
   // A session stays this long after the start of a move, so that its load is measured on its new machine.
-  constexpr Duration get_move_interval() const { return get_loss_timeout(); }
+  Duration move_interval = 2 * kSessionLoadPeriod;
+  // A wider outage is more likely to end than to be worth the restarts, so it must last for the failure timeout.
+  std::size_t max_immediate_exclusion_count = 2;
+  // Each new host builds its own books, so a wider spread costs more than it gains.
+  std::size_t max_hosts_per_split = 8;
 };
 
 }  // namespace lomond

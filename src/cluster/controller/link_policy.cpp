@@ -10,9 +10,6 @@ namespace {
 
 using LinkDurations = std::map<BrokenLink, Duration>;
 
-// A wider outage is more likely to end than to be worth the restarts, so it must last for the failure timeout.
-constexpr std::size_t kMaxImmediateExclusionCount = 2;
-
 // Returns whether a node other than a replica cannot work without the link. One replica of a group is dispensable,
 // unless the other two share a machine.
 bool blocks_stateless_node(const ConfigurationDraft& draft, const LinkDurations& links, const BrokenLink& link) {
@@ -95,7 +92,8 @@ void LinkPolicy::avoid_broken_links(ConfigurationDraft& draft) {
     ConfigurationDraft trial = draft;
     std::size_t exclusion_count = 0;
     const auto is_acceptable = [&] {
-      return exclusion_count <= kMaxImmediateExclusionCount || max_duration >= draft.setup.timeouts.failure;
+      return exclusion_count <= draft.setup.settings.max_immediate_exclusion_count ||
+             max_duration >= draft.setup.timeouts.failure;
     };
     while (is_acceptable() && exclude_one_machine(trial, links)) ++exclusion_count;
     if (is_acceptable()) static_cast<Configuration&>(draft) = static_cast<const Configuration&>(trial);

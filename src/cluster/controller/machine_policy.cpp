@@ -3,18 +3,9 @@
 namespace lomond {
 namespace {
 
-// Between healthy virtual machines, which differ by a factor of two, and a machine that is five times slower.
-constexpr double kMinSlowdown = 3;
-// Below this median, the machines share their cores or all have other work, and a move gains nothing.
-constexpr double kMinMedianAvailableShare = 0.6;
-// The round trip of a busier machine includes its own queues.
-constexpr double kMinIdleShareForRoundTrip = 0.5;
-// A smaller difference is within the cost of waking an idle core.
-constexpr Duration kMinRoundTripExcess = 3 * kMillisecond;
 // In seconds. A virtual network can cost the machine this much outside the run's processes, which makes it busy, not
 // slow.
 constexpr double kMaxPacketCost = 120e-6;
-constexpr std::size_t kMachinesPerSlowMachine = 16;
 
 // By machine: whether another machine, which answers, is waiting for one of its nodes.
 std::vector<bool> list_awaited_machines(const ConfigurationDraft& draft) {
@@ -117,20 +108,22 @@ void MachinePolicy::exclude_slow_machines(ConfigurationDraft& draft) {
   };
   const double median_speed = compute_quantile(draft.view, 0.5, get_speed);
   const double median_round_trip = compute_quantile(draft.view, 0.5, get_round_trip);
-  const bool has_capacity = compute_quantile(draft.view, 0.5, get_available_share) >= kMinMedianAvailableShare;
+  const bool has_capacity =
+      compute_quantile(draft.view, 0.5, get_available_share) >= draft.setup.settings.min_median_available_share;
   for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
     const MachineView& view = draft.view.machines[machine];
-    const bool has_slow_cores = has_capacity && get_speed(view) * kMinSlowdown < median_speed;
+    const bool has_slow_cores = has_capacity && get_speed(view) * draft.setup.settings.min_slowdown < median_speed;
     const bool has_slow_link =
-        view.health.load.idle_share >= kMinIdleShareForRoundTrip &&
-        get_round_trip(view) > std::max(kMinSlowdown * median_round_trip, median_round_trip + kMinRoundTripExcess);
+        view.health.load.idle_share >= draft.setup.settings.min_idle_share_for_round_trip &&
+        get_round_trip(view) > std::max(draft.setup.settings.min_slowdown * median_round_trip,
+                                        median_round_trip + draft.setup.settings.min_round_trip_excess);
     if (!has_slow_cores && !has_slow_link) {
       if (draft.machines[machine].exclusion == Exclusion::kSlow) admit_when_due(draft, machine);
       continue;
     }
     const std::size_t slow_count = std::ranges::count(draft.machines, Exclusion::kSlow, &MachineEntry::exclusion);
-    if (slow_machines_.observe_condition(machine, draft.view.now) < kMinSlowDuration ||
-        slow_count > draft.machines.size() / kMachinesPerSlowMachine)
+    if (slow_machines_.observe_condition(machine, draft.view.now) < draft.setup.settings.min_slow_duration ||
+        slow_count > draft.machines.size() / draft.setup.settings.machines_per_slow_machine)
       continue;
     draft.exclude_machine(
         machine, Exclusion::kSlow,

@@ -5,8 +5,6 @@
 namespace lomond {
 namespace {
 
-// Each new host builds its own books, so a wider spread costs more than it gains.
-constexpr std::size_t kMaxHostsPerSplit = 8;
 // A moved session repeats work until it has caught up, and a replay all of it.
 constexpr double kCatchUpLoadFactor = 3;
 
@@ -126,8 +124,9 @@ SessionsByMachine spread_sessions(const ConfigurationDraft& draft, NodeIndex hos
   std::map<std::uint32_t, std::vector<SessionAssignment>> strategies;
   for (const SessionAssignment session : sessions) strategies[session.strategy_index].push_back(session);
   const double strategy_load = draft.get_spec(host).load / static_cast<double>(strategies.size());
-  const std::size_t max_host_count =
-      draft.nodes.size() + 2 * kMaxHostsPerSplit <= kMaxNodeCount ? kMaxHostsPerSplit : 1;
+  const std::size_t max_host_count = draft.nodes.size() + 2 * draft.setup.settings.max_hosts_per_split <= kMaxNodeCount
+                                         ? draft.setup.settings.max_hosts_per_split
+                                         : 1;
   SessionsByMachine hosts;
   for (const auto& [strategy_index, part] : strategies) {
     if (hosts.size() == max_host_count)

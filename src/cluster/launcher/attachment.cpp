@@ -54,7 +54,7 @@ class LaunchFinder {
   LaunchFinder(const ClusterFile& cluster, std::size_t expected_count, Duration timeout,
                const std::function<bool(const LaunchSummary&)>& is_candidate)
       : cluster_(cluster), expected_count_(expected_count) {
-    survey_machines(
+    query_machines(
         cluster, ListLaunches{},
         [&](MachineIndex machine, const AgentReply& reply) {
           answering_machines_.push_back(machine);
@@ -65,7 +65,7 @@ class LaunchFinder {
           }
         },
         [&](Duration elapsed) {
-          return has_majority() ? holders_.empty() || elapsed >= kSurveyTimeout : elapsed >= timeout;
+          return has_majority() ? holders_.empty() || elapsed >= kQueryTimeout : elapsed >= timeout;
         });
   }
 
@@ -105,7 +105,7 @@ class LaunchFinder {
     bool has_answer = false;
     for (const MachineIndex holder : holders) {
       std::optional<AgentReply> reply;
-      survey_machines(
+      query_machines(
           select_machines(cluster_, {holder}), FetchLaunch{run_id},
           [&](MachineIndex, const AgentReply& first_reply) { reply = first_reply; },
           [](Duration elapsed) { return elapsed >= ControlTimeouts().failure; });
@@ -166,7 +166,7 @@ LaunchSearch find_running_layout(RunSpec& spec, RunKind kind, const Path& cluste
            (path == own_path || (path.filename() == own_path.filename() && !launch.has_launcher));
   };
   const Duration timeout =
-      present_count ? ControlTimeouts{spec.cluster.failure_timeout}.get_long_timeout() : kSurveyTimeout;
+      present_count ? ControlTimeouts{spec.cluster.failure_timeout}.get_long_timeout() : kQueryTimeout;
   const LaunchFinder finder(cluster, present_count.value_or(cluster.machines.size()), timeout, is_candidate);
   if (present_count && !finder.has_majority()) throw_silent_machines_error();
   const std::optional<LaunchState> launch = finder.fetch_launch([&](const LaunchPlan& plan) {

@@ -357,7 +357,7 @@ class ClusterDeployment final : public Deployment {
     start_step(Step::kQuery);
   }
 
-  PlacementSurvey make_query() const {
+  PlacementQuery make_query() const {
     return {read_launch_files(arguments_.archive.get_directory(), plan_.setup.machines, count_replicas(plan_.setup)),
             std::vector<std::optional<StoredLaunch>>(plan_.setup.machines.size())};
   }
@@ -373,7 +373,7 @@ class ClusterDeployment final : public Deployment {
 
   AgentRequest watch_request_;
   std::deque<MachineState> machines_;
-  PlacementSurvey query_ = make_query();
+  PlacementQuery query_ = make_query();
   bool has_announced_wait_ = false;
   Step step_ = Step::kQuery;
   Timestamp step_time_ = get_monotonic_time();

@@ -12,17 +12,15 @@ namespace {
 // Returns whether two machines of each journal group report the run's files.
 bool has_cluster_run_files(const RunArchive& archive, const ClusterFile& cluster, Duration timeout) {
   const std::size_t replica_count = std::size_t{archive.get_spec().cluster.journal_groups} * kGroupSize;
-  PlacementSurvey survey{read_launch_files(archive.get_directory(), cluster.machines, replica_count),
-                         std::vector<std::optional<StoredLaunch>>(cluster.machines.size())};
-  survey_machines(
+  PlacementQuery query{read_launch_files(archive.get_directory(), cluster.machines, replica_count),
+                       std::vector<std::optional<StoredLaunch>>(cluster.machines.size())};
+  query_machines(
       cluster, FetchPlacement{archive.get_record().run_id, cluster.machines, replica_count},
       [&](MachineIndex machine, const AgentReply& reply) {
-        if (const auto* stored = std::get_if<StoredLaunch>(&reply)) survey.answers[machine] = *stored;
+        if (const auto* stored = std::get_if<StoredLaunch>(&reply)) query.answers[machine] = *stored;
       },
-      [&](Duration elapsed) {
-        return survey.has_quorums_with_files() || elapsed >= std::max(timeout, kSurveyTimeout);
-      });
-  return survey.has_quorums_with_files();
+      [&](Duration elapsed) { return query.has_quorums_with_files() || elapsed >= std::max(timeout, kQueryTimeout); });
+  return query.has_quorums_with_files();
 }
 
 bool leads_to_run_files(const RunArchive& archive, const Path& cluster_file, Duration timeout) try {
@@ -54,7 +52,7 @@ void check_cluster_has_run(const RunArchive& archive, const Path& cluster_file, 
 void update_cluster_file_path(const RunArchive& archive, const Path& cluster_file) try {
   RunRecord record = archive.get_record();
   if (!archive.is_journal_remote() || is_stored_cluster_file(archive, cluster_file) ||
-      leads_to_run_files(archive, record.cluster_file, kSurveyTimeout) ||
+      leads_to_run_files(archive, record.cluster_file, kQueryTimeout) ||
       !leads_to_run_files(archive, cluster_file, record.spec.cluster.failure_timeout))
     return;
   record.cluster_file = std::filesystem::absolute(cluster_file);

@@ -48,9 +48,9 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
     check_cluster_has_run(RunArchive(run_directory), cluster_file, cluster, spec.cluster.failure_timeout);
   TapeProfile profile;
   if (is_tape_remote(spec, cluster_file)) {
-    TapeSurvey survey = RemoteTape(spec, cluster).survey_tape(spec);
-    profile = std::move(survey.profile);
-    spec.cluster.slice_messages = survey.slice_messages;
+    TapeInspection inspection = RemoteTape(spec, cluster).inspect_tape(spec);
+    profile = std::move(inspection.profile);
+    spec.cluster.slice_messages = inspection.slice_messages;
   } else if (kind == RunKind::kParity) {
     profile = read_tape_profile(spec.tape_path);
   }

@@ -30,11 +30,11 @@ class Paced(lomond.Strategy):
 ALL_ROLES = '["journal", "coordinator", "engine", "gateway", "host"]'
 
 
-def format_spec(strategy_file, last_settings=""):
+def format_spec(strategy_file, last_settings="", cluster_settings=""):
     entries = [f'[[strategy]]\nname = "p{number}"\npython = "{strategy_file}"\nsymbols = ["S000{number}"]\n'
                for number in (1, 2)]
     return f'{NOISY_ENVIRONMENT}[cluster]\nslice_messages = 500\ncheckpoint_slices = 2\nengines = 2\n' \
-           f'{"".join(entries)}{last_settings}'
+           f'{cluster_settings}{"".join(entries)}{last_settings}'
 
 
 def format_machines(numbers, feed="unicast"):
@@ -73,8 +73,9 @@ class PacedRun:
         wait_until(lambda: (self.directory / "status.bin").exists()
                    and read_status(self.directory)["counters"].get("dependent_commits", 0) >= 20)
 
-    def write_cluster_file(self):
-        self.network.cluster_file.write_text('secret_file = "secret"\n' + format_machines(self.numbers, self.feed))
+    def write_cluster_file(self, suffix=""):
+        machines = format_machines(self.numbers, self.feed)
+        self.network.cluster_file.write_text(f'secret_file = "secret"\n{machines}{suffix}')
 
     def add_machine(self, number):
         self.numbers.append(number)
@@ -111,15 +112,24 @@ def test_every_machine_is_replaced_after_sigterm(network, tape, strategy_file, e
     assert counters.keys().isdisjoint({"checkpoints_restored", "machines_excluded", "worker_restarts"})
 
 
-def test_machine_hands_over_once_a_valid_cluster_file_lacks_it(network, tape, strategy_file, expected_digests):
-    run = PacedRun(network, tape, format_spec(strategy_file))
+@pytest.mark.parametrize("cluster_settings", ["", "predictor = true\n"])
+def test_machines_hand_over_once_a_valid_cluster_file_lacks_them(network, tape, strategy_file, expected_digests,
+                                                                 cluster_settings):
+    run = PacedRun(network, tape, format_spec(strategy_file, cluster_settings=cluster_settings))
+    run.numbers = [1]
+    run.write_cluster_file("[[machine]]\nname = ")
+    assert any(b"ignores the edit" in line for line in run.launcher.stderr)
+    assert not run.has_annotation("is leaving")
+    run.numbers = [1, 2, 3, 4]
     run.add_machine(5)
-    machine = next(node["machine"] for node in read_status(run.directory)["nodes"]
-                   if node["role"] == "host" and node["machine"] != "machine5")
-    run.numbers.remove(int(machine[-1]))
+    run.numbers = [1, 5]
     run.write_cluster_file()
-    wait_until(lambda: machine not in run.list_machines())
-    assert run.finish()["sessions_handed_over"] >= 1
+    wait_until(lambda: {node["machine"] for node in read_status(run.directory)["nodes"]
+                        if node["role"] != "journal"} <= {"machine1", "machine5"})
+    # The replicas have nowhere to go, and the verdicts need their addresses.
+    run.numbers = [1, 2, 3, 4, 5]
+    run.write_cluster_file()
+    assert run.finish()["sessions_handed_over"] >= 4
     assert digest_exports(run.directory) == expected_digests
 
 

@@ -55,7 +55,8 @@ void inject_random_fault(SimulatedLaunch& launch) {
       if (launch.machines.size() < 12) launch.add_machine();
       return;
     case 8:
-      machine.step_latency = 1e-3 * (0.5 + 4 * random.draw_fraction());
+      machine.load.probe_time = 1 + static_cast<Duration>(random.draw_below(5));
+      machine.step_latency = 1e-3 * static_cast<double>(machine.load.probe_time);
       return;
     default:
       return launch.cut_links.clear();
@@ -74,10 +75,24 @@ bool has_lost_voters(const SimulatedLaunch& launch) {
          (!launch.get_latest().is_quorum(can_vote) || launch.has_proposal_without_quorum(can_vote));
 }
 
+void draw_settings(SimulatedLaunch& launch) {
+  Random& random = launch.random;
+  launch.setup.timeouts.failure = std::array{1, 3, 3, 5}[random.draw_below(4)] * kSecond;
+  launch.setup.settings = {.min_slow_duration = static_cast<Duration>(random.draw_below(10 * kSecond)),
+                           .min_slowdown = 1 + 4 * random.draw_fraction(),
+                           .machines_per_slow_machine = 1 + random.draw_below(16),
+                           .min_critical_share = random.draw_fraction(),
+                           .min_gain = 0.2 * random.draw_fraction() - 0.05,
+                           .machines_per_move = 1 + random.draw_below(8),
+                           .move_interval = static_cast<Duration>(random.draw_below(10 * kSecond)),
+                           .max_immediate_exclusion_count = random.draw_below(4),
+                           .max_hosts_per_split = 1 + random.draw_below(8)};
+}
+
 // Returns the names of the rare situations that occurred.
 std::vector<std::string> simulate_random_launch(std::uint64_t seed) {
   SimulatedLaunch launch(seed, 2 + seed % 2, 1 + seed / 2 % 2);
-  launch.setup.timeouts.failure = 3 * kSecond;
+  draw_settings(launch);
   const std::vector<MachineIndex> first_voters = launch.get_latest().voters;
   for (auto& [session, stream] : launch.streams) {
     stream.step_count = static_cast<double>(launch.random.draw_below(300));

@@ -220,18 +220,18 @@ MachineIndex SimulatedLaunch::find_session_machine(SessionAssignment session) co
 }
 
 bool SimulatedLaunch::start_launch(std::span<const std::string> abandoned_disks) {
-  PlacementSurvey survey{output_directory};
+  PlacementQuery query{output_directory};
   for (const SimulatedMachine& machine : machines)
-    survey.answers.push_back(machine.peer || latest_.version == 0 ? std::optional(machine.stored) : std::nullopt);
-  LaunchRequest request{survey.find_last_number() + 1, {}, planned_machines_, survey.find_latest_launch().placement};
+    query.answers.push_back(machine.peer || latest_.version == 0 ? std::optional(machine.stored) : std::nullopt);
+  LaunchRequest request{query.find_last_number() + 1, {}, planned_machines_, query.find_latest_launch().placement};
   request.abandoned_replicas = find_abandoned_replicas(setup, request.stored, abandoned_disks);
-  if (!survey.list_missing_replicas(request.abandoned_replicas).empty()) return false;
+  if (!query.list_missing_replicas(request.abandoned_replicas).empty()) return false;
 
   packets_.clear();
   commits_.clear();
   request.incarnations.resize(machines.size());
   for (MachineIndex index = 0; index < machines.size(); ++index) {
-    if (!survey.answers[index]) continue;
+    if (!query.answers[index]) continue;
     machines[index].start_agent();
     machines[index].stored.last_number = request.launch;
     request.incarnations[index] = machines[index].incarnation;
@@ -274,7 +274,8 @@ void SimulatedLaunch::run_for(Duration duration) {
 
 void SimulatedLaunch::transmit_message(MachineIndex sender, MachineIndex receiver, const PeerMessage& message) {
   ++message_count;
-  if (const auto* proposal = std::get_if<Proposal>(&message); proposal != nullptr && sender == receiver)
+  if (const auto* proposal = std::get_if<Proposal>(&message);
+      proposal != nullptr && receiver == proposal->configuration.voters.front())
     open_proposals_.push_back(proposal->configuration);
   if (sent_size) *sent_size += encode_value(message).size();
   if (sender == receiver) {

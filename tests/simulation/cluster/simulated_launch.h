@@ -3,7 +3,7 @@
 
 #include "base/hash.h"
 #include "cluster/controller/control_peer.h"
-#include "cluster/controller/placement_survey.h"
+#include "cluster/controller/placement_query.h"
 
 namespace lomond {
 

@@ -14,17 +14,17 @@ struct TapeHashRequest {
   std::size_t thread_count = 0;
 };
 
-struct TapeSurveyRequest {
+struct TapeInspectionRequest {
   RunSpec spec;
   std::vector<Bytes> shared_inputs;
 };
 
-using TapeRequest = std::variant<TapeSizeRequest, TapeFingerprintRequest, TapeHashRequest, TapeSurveyRequest>;
+using TapeRequest = std::variant<TapeSizeRequest, TapeFingerprintRequest, TapeHashRequest, TapeInspectionRequest>;
 
 Bytes encode_tape_request(const TapeRequest& request) { return encode_value(request); }
 
 // Returns the StrategyErrors, slice_messages, and then each symbol with its activity.
-Bytes answer_survey(TapeSurveyRequest& request) {
+Bytes answer_inspection(TapeInspectionRequest& request) {
   import_shared_inputs(request.shared_inputs);
   RunSpec& spec = request.spec;
   const StrategyErrors errors = find_tape_errors(spec);
@@ -66,17 +66,18 @@ std::optional<std::uint64_t> RemoteTape::compute_hash(std::size_t thread_count,
   return fetch_identity(encode_tape_request(TapeHashRequest{thread_count}), stop_token);
 }
 
-TapeSurvey RemoteTape::survey_tape(RunSpec& spec) const {
+TapeInspection RemoteTape::inspect_tape(RunSpec& spec) const {
   const Bytes output =
-      run_task(encode_tape_request(TapeSurveyRequest{spec, export_shared_inputs(list_shared_inputs(spec))})).value();
+      run_task(encode_tape_request(TapeInspectionRequest{spec, export_shared_inputs(list_shared_inputs(spec))}))
+          .value();
   Decoder decoder(output);
   reject_strategies(spec, decoder.read<StrategyErrors>());
-  TapeSurvey survey{.slice_messages = decoder.read<std::uint32_t>()};
+  TapeInspection inspection{.slice_messages = decoder.read<std::uint32_t>()};
   while (!decoder.is_at_end()) {
     const auto symbol = decoder.read<std::string>();
-    decoder.read_into(survey.profile[symbol]);
+    decoder.read_into(inspection.profile[symbol]);
   }
-  return survey;
+  return inspection;
 }
 
 std::optional<Bytes> RemoteTape::run_task(Bytes request, const std::stop_token& stop_token) const {
@@ -110,7 +111,7 @@ void run_tape_task() {
       return encode_value(tape.compute_hash(hash_request.thread_count, {}));
     };
     return std::visit(Overloaded{answer_size, answer_fingerprint, answer_hash,
-                                 [](TapeSurveyRequest& survey) { return answer_survey(survey); }},
+                                 [](TapeInspectionRequest& inspection) { return answer_inspection(inspection); }},
                       request);
   });
 }

@@ -10,7 +10,7 @@ namespace lomond {
 inline constexpr const char* kTapeTaskCommand = "internal-tape";
 
 // What the layout needs to know about a tape.
-struct TapeSurvey {
+struct TapeInspection {
   TapeProfile profile;
   std::uint32_t slice_messages = 0;  // The spec's value, or its default for this tape.
 };
@@ -30,7 +30,7 @@ class RemoteTape final : public TapeFile {
   std::optional<std::uint64_t> compute_hash(std::size_t thread_count, const std::stop_token& stop_token) const override;
 
   // Also runs check_against_tape.
-  TapeSurvey survey_tape(RunSpec& spec) const;
+  TapeInspection inspect_tape(RunSpec& spec) const;
 
  private:
   std::optional<Bytes> run_task(Bytes request, const std::stop_token& stop_token = {}) const;

@@ -1,4 +1,4 @@
-#include "cluster/controller/placement_survey.h"
+#include "cluster/controller/placement_query.h"
 
 #include "base/planted_bug.h"
 
@@ -17,7 +17,7 @@ bool must_store_placement(const LaunchSetup& setup, const Configuration& configu
   return !is_unchanged && std::ranges::count(configuration.get_placement(setup).machines, machine) > 0;
 }
 
-const StoredLaunch& PlacementSurvey::find_latest_launch() const {
+const StoredLaunch& PlacementQuery::find_latest_launch() const {
   const StoredLaunch* latest = &own;
   for (const std::optional<StoredLaunch>& answer : answers) {
     if (answer && answer->version > latest->version) latest = &*answer;
@@ -25,13 +25,13 @@ const StoredLaunch& PlacementSurvey::find_latest_launch() const {
   return *latest;
 }
 
-LaunchNumber PlacementSurvey::find_last_number() const {
+LaunchNumber PlacementQuery::find_last_number() const {
   LaunchNumber number = get_launch_number(find_latest_launch().version);
   for (const std::optional<StoredLaunch>& answer : answers) number = std::max(number, answer ? answer->last_number : 0);
   return number;
 }
 
-std::vector<NodeIndex> PlacementSurvey::list_missing_replicas(const std::set<NodeIndex>& abandoned_replicas) const {
+std::vector<NodeIndex> PlacementQuery::list_missing_replicas(const std::set<NodeIndex>& abandoned_replicas) const {
   const std::optional<StoredPlacement>& placement = find_latest_launch().placement;
   if (!placement || is_bug_planted("launch_without_replicas")) return {};
   std::vector<NodeIndex> replicas;
@@ -43,7 +43,7 @@ std::vector<NodeIndex> PlacementSurvey::list_missing_replicas(const std::set<Nod
   return replicas;
 }
 
-std::optional<NodeIndex> PlacementSurvey::find_deleted_quorum() const {
+std::optional<NodeIndex> PlacementQuery::find_deleted_quorum() const {
   const std::optional<StoredPlacement>& placement = find_latest_launch().placement;
   const auto is_deleted = [&](NodeIndex replica) {
     const MachineIndex machine = placement->machines[replica];
@@ -55,13 +55,13 @@ std::optional<NodeIndex> PlacementSurvey::find_deleted_quorum() const {
   return std::nullopt;
 }
 
-bool PlacementSurvey::has_majority_with_files() const {
+bool PlacementQuery::has_majority_with_files() const {
   const std::optional<StoredPlacement>& placement = find_latest_launch().placement;
   const auto has_files = [this](MachineIndex machine) { return has_run_files(answers, machine); };
   return placement && 2 * std::ranges::count_if(placement->machines, has_files) > std::ssize(placement->machines);
 }
 
-bool PlacementSurvey::has_quorums_with_files() const {
+bool PlacementQuery::has_quorums_with_files() const {
   const std::optional<StoredPlacement>& placement = find_latest_launch().placement;
   const auto has_files = [&](NodeIndex replica) { return has_run_files(answers, placement->machines[replica]); };
   for (NodeIndex replica = 0; placement && replica < placement->machines.size(); ++replica) {

@@ -20,7 +20,7 @@ struct StoredLaunch {
 // Returns whether the machine has a replica, and the placement is not merely that of the previous launch.
 bool must_store_placement(const LaunchSetup& setup, const Configuration& configuration, MachineIndex machine);
 
-struct PlacementSurvey {
+struct PlacementQuery {
   StoredLaunch own;                                  // Of the output directory.
   std::vector<std::optional<StoredLaunch>> answers;  // By machine.
 
