@@ -24,7 +24,7 @@ sees only resolved. At the end, the process deletes what it has not changed and 
 
 | Files | Method | Reason |
 |---|---|---|
-| Up to 1 MiB, or opened for writing by the constructor | Copied | A write through a hard link would reach every process |
+| Up to 8 MiB, or opened for writing by the constructor | Copied | A write through a hard link would reach every process |
 | Libraries and other large files | Read-only hard links | 900 copies of 64 MiB are 56 GiB, and a library's pages must be shared |
 | A bundled strategy | No directory | It writes nothing |
 | A single file that does not ask for its location | An empty directory | One `mkdir` and one `rmdir` |
@@ -56,5 +56,5 @@ The times are checked after `on_start`, after `on_stop` and at an exception, so 
 
 - `collect` does not fetch `work/` from a cluster's machines.
 - A lookup below a directory that exceeds the placeholder limits is silent, unless a constant names that directory.
-- Root can write through a shared file. The next process repairs the cache, but the running ones see the change.
+- A callback cannot write to a shared file in place. It gets `EACCES`, or as root halts every process that shares the file. A reflink would solve that on XFS and Btrfs.
 - The data files that callbacks read from installed packages are no longer hashed.

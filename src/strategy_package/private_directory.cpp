@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <link.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -18,7 +19,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::size_t kMaxCopiedFileSize = 1 << 20;
+constexpr std::size_t kMaxCopiedFileSize = 8 << 20;
 constexpr std::string_view kStubPrefix = ".lomond-stub-";
 
 FileStatus get_archived_status(const BuildArchive& archive, const Path& path) {
@@ -95,7 +96,8 @@ void unpack_build(const BuildArchive& archive, const Path& cache_directory) {
     const std::string_view content = library.empty() ? original_content : library;
     const Path path = cache_directory / original_path.relative_path();
     const FileStatus status = get_archived_status(archive, original_path);
-    if (has_path(path) && MappedFile(path).get_content() == content) continue;
+    if (read_modification_time(path.c_str()) == status.modification_time && MappedFile(path).get_content() == content)
+      continue;
     std::filesystem::create_directories(path.parent_path());
     const TemporaryDirectory staging(cache_directory);
     create_file(staging.get_path() / "file", content, 0, status, S_IRUSR);
@@ -106,13 +108,21 @@ void unpack_build(const BuildArchive& archive, const Path& cache_directory) {
 PrivateDirectory::PrivateDirectory(const BuildArchive& archive, const Path& path, const Path& cache_directory)
     : archive_(archive), root_(path) {
   std::filesystem::create_directories(path.parent_path());
-  for (int number = 2; !std::filesystem::create_directory(root_); ++number) {
-    delete_unchanged_files(root_);  // Its process has been killed.
-    if (has_path(root_)) root_ = fmt::format("{}+{}", path.string(), number);
+  for (int number = 2; !claim_root();) {
+    if (has_path(root_)) root_ = fmt::format("{}+{}", path.string(), number++);
   }
   root_ = std::filesystem::canonical(root_);
   unpack_build(archive, cache_directory);
   create_entries(cache_directory);
+}
+
+// Returns whether it has created and locked root_. A session that moves can have two processes in a shared directory.
+bool PrivateDirectory::claim_root() {
+  const bool is_new = std::filesystem::create_directory(root_);
+  lock_ = FileDescriptor(open(root_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const bool is_locked = lock_.is_open() && flock(lock_.get(), LOCK_EX | LOCK_NB) == 0;
+  if (is_locked && !is_new) delete_unchanged_files(root_);  // Its process has ended.
+  return is_new && has_path(root_);
 }
 
 // Links come last, so that no entry is created through one.
@@ -130,7 +140,10 @@ void PrivateDirectory::create_entries(const Path& cache_directory) {
     const Path cached_path = cache_directory / path.relative_path();
     const bool is_shared =
         is_elf_image(content) || (content.size() > kMaxCopiedFileSize && !archive_.writable_paths.contains(path));
-    if (is_shared && link(cached_path.c_str(), copy_path.c_str()) == 0) continue;
+    if (is_shared && link(cached_path.c_str(), copy_path.c_str()) == 0) {
+      shared_files_.push_back({path, read_inode(copy_path), read_modification_time(copy_path.c_str())});
+      continue;
+    }
     create_file(copy_path, is_shared ? MappedFile(cached_path).get_content() : content, 0,
                 get_archived_status(archive_, path), S_IRUSR | S_IWUSR);
   }
@@ -138,7 +151,9 @@ void PrivateDirectory::create_entries(const Path& cache_directory) {
     const FileStatus status = get_archived_status(archive_, path);
     if (directories.contains(path)) continue;
     create_file(get_copy_path(path), "", status.size, status, S_IRUSR | S_IWUSR);
-    if (status.size > 0) placeholder_inodes_.emplace_back(path, read_inode(get_copy_path(path)));
+    if (status.size > 0)
+      placeholders_.push_back(
+          {path, read_inode(get_copy_path(path)), read_modification_time(get_copy_path(path).c_str())});
   }
   std::error_code ignored;  // A directory takes precedence over a link.
   for (const auto& [path, target] : archive_.links)
@@ -186,21 +201,29 @@ Path PrivateDirectory::make_loadable_path(const Path& library_path, bool is_by_n
   return stub_path;
 }
 
-std::optional<std::string> PrivateDirectory::find_use_of_omitted_file() const {
+std::optional<std::string> PrivateDirectory::find_invalid_file_use() const {
   struct statvfs file_system{};
   const bool has_access_times = statvfs(root_.c_str(), &file_system) != 0 || (file_system.f_flag & ST_NOATIME) == 0;
-  for (const auto& [path, inode] : placeholder_inodes_) {
+  for (const auto& [path, inode, modification_time] : placeholders_) {
     const Path copy_path = get_copy_path(path);
     if (read_inode(copy_path) != inode) continue;
     struct stat status{};
     stat(copy_path.c_str(), &status);
-    const bool is_unchanged =
-        read_modification_time(copy_path.c_str()) == get_archived_status(archive_, path).modification_time;
+    const bool is_unchanged = read_modification_time(copy_path.c_str()) == modification_time;
     if (has_access_times ? status.st_atime != 0 : is_unchanged && has_cached_page(copy_path)) {
       return fmt::format(
           "the strategy read {0}, which its snapshot lacks; add files = [{0:?}] to its [[strategy]] entry",
           path.string());
     }
+  }
+  // Root can write to a read-only file.
+  for (const auto& [path, inode, modification_time] : shared_files_) {
+    const Path copy_path = get_copy_path(path);
+    if (read_inode(copy_path) != inode || read_modification_time(copy_path.c_str()) == modification_time) continue;
+    return fmt::format(
+        "the strategy changed {}, which its processes share; delete it before writing it, or open it for "
+        "writing in the constructor",
+        path.string());
   }
   std::vector<Path> loaded_paths;
   dl_iterate_phdr(

@@ -26,18 +26,28 @@ class PrivateDirectory {
 
   bool is_needed_by(const Path& library_path, const Path& dependency_path) const;
 
-  // Returns a message if the process has read a placeholder, or has loaded the edited original of a library.
-  std::optional<std::string> find_use_of_omitted_file() const;
+  // Returns a message if the process has read a placeholder, has changed a shared file, or has loaded the edited
+  // original of a library.
+  std::optional<std::string> find_invalid_file_use() const;
   // Deletes all but the files that the process has created or changed.
   void keep_only_outputs() const;
 
  private:
+  struct CreatedFile {
+    Path original_path;
+    std::array<std::int64_t, 3> inode;
+    std::optional<std::int64_t> modification_time;
+  };
+
+  bool claim_root();
   void create_entries(const Path& cache_directory);
   void delete_unchanged_files(const Path& root) const;
 
   const BuildArchive& archive_;
   Path root_;
-  std::vector<std::pair<Path, std::array<std::int64_t, 3>>> placeholder_inodes_;  // Of those that are not empty.
+  FileDescriptor lock_;
+  std::vector<CreatedFile> placeholders_;  // Those that are not empty.
+  std::vector<CreatedFile> shared_files_;
 };
 
 }  // namespace lomond

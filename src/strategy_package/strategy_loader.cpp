@@ -76,7 +76,7 @@ class ProcessBuild {
 
   void check_file_use() const {
     const bool was_dispatching = is_dispatching_system_calls.exchange(false);
-    if (const std::optional<std::string> message = directory_->find_use_of_omitted_file())
+    if (const std::optional<std::string> message = directory_->find_invalid_file_use())
       throw HaltError(HaltCause::kStrategyFailure, "{}", *message);
     is_dispatching_system_calls = was_dispatching;
   }

@@ -46,7 +46,7 @@ READERS = {
               "X + sizes.X", {"lot": "5", "lib/sizes.py": "X = 2"}),
     "sibling_directory": ("X = int((DIRECTORY.parent / 'data/lot').read_text())", "X", {"../data/lot": "7"}),
     "update": ("FILE = open(DIRECTORY / 'lot', 'r+')", "int(FILE.read())", {"lot": "7"}),
-    "large_file": ("PATH = DIRECTORY / 'lot'\nopen(PATH).close()", "int(PATH.read_text()[-1])", {"lot": "7" * 2**21}),
+    "large_file": ("PATH = DIRECTORY / 'lot'\nopen(PATH).close()", "int(PATH.read_text()[-1])", {"lot": "7" * 2**24}),
     "copy": ("(DIRECTORY / 'lot').read_text()", "int(open(shutil.copy2(DIRECTORY / 'lot', 'copy')).read())",
              {"lot": "7"}),
     "any_characters": ("X = int(next(DIRECTORY.glob('a*/*')).read_text())", "X", {"a $ORIGIN:\né/\"b' *": "7"}),
@@ -130,6 +130,29 @@ def test_script_without_other_files_writes_to_its_own_directory(tmp_path, small_
     write_files(tmp_path, {"home/a/subject.py": make_script("", "open('trades.csv', 'a').write('row')")})
     assert read_outputs(run_backtest(tmp_path, small_tape, cwd=tmp_path)) == {"sim/a/trades.csv": "row"}
     assert not (tmp_path / "trades.csv").exists()
+
+
+@pytest.mark.parametrize("statement, expected_status", [("PATH.unlink(), ", 0), ("None, ", 3)])
+def test_large_file_can_be_replaced_but_not_changed(tmp_path, small_tape, statement, expected_status):
+    write_subject(tmp_path, "PATH = DIRECTORY / 'model'\nopen(PATH).close()", f"({statement}PATH.write_text('new'))[1]",
+                  {"model": "7" * 2**24})
+    run = run_backtest(tmp_path, small_tape, expected_status=expected_status)
+    assert read_outputs(run) == {"sim/a/model": "new"} if expected_status == 0 else "a/model" in str(read_summary(run))
+
+
+def test_directory_of_a_running_process_stays_intact(tmp_path, small_tape):
+    """The child of a killed process stands in for a session that continues while its successor starts."""
+    write_subject(tmp_path, f"""import time
+(DIRECTORY / 'lot').read_text()
+def get_size():
+    if not os.path.exists('{tmp_path}/killed'):
+        pathlib.Path('{tmp_path}/killed').write_text(str(DIRECTORY))
+        if os.fork() == 0:
+            time.sleep(600)
+        os.kill(os.getpid(), 9)
+    first_directory = pathlib.Path(open('{tmp_path}/killed').read())
+    return int((first_directory / 'lot').read_text()) * (first_directory != DIRECTORY)""", "get_size()", {"lot": "7"})
+    assert read_signals(run_backtest(tmp_path, small_tape)) == {"a": 7}
 
 
 OPTIONAL_READER = """def read_lot(path):
