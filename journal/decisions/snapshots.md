@@ -46,6 +46,18 @@ A callback that tests `weights.csv` with `exists` must not trade on its defaults
 
 The times are checked after `on_start`, after `on_stop` and at an exception, so every path halts at the same event. A first read at 09:30 is thus reported only at the close.
 
+## Cost
+
+CPU seconds of a run of 300 C++ quoters on 1,000 messages, in three alternating runs on 8 cores of a loaded machine. Other changes since the release are included.
+
+| Library | 5b9f063 | Snapshots |
+|---|---|---|
+| A single file | 19, 19, 17 | 20, 19, 19 |
+| Location-dependent, with 20 neighbours | 19, 24, 25 | 23, 29, 30 |
+
+The second row costs about 15 ms per strategy. `src/strategy_package` went from 3,830 lines to about 2,800, and the observer adds 270 in `src/io`. The aim was half. What remains is mostly the selection
+of files, which the wrappers never did: the scanners of imports and ELF files, the package hashes and the six archive versions.
+
 ## Wrong guesses
 
 - `/usr/bin` was no system directory, because the wrappers had never seen an `execve`. The first snapshots contained `cat` and `python3`.

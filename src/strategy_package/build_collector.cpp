@@ -355,6 +355,12 @@ class BuildCollector {
       std::erase_if(*paths, [&](const Path& other) { return is_within(other, link); });
   }
 
+  bool is_in_code(std::string_view text) const {
+    return std::ranges::any_of(code_paths_, [&](const Path& path) {
+      return !is_elf_image(contents_.at(path)) && contents_.at(path).find(text) != text.npos;
+    });
+  }
+
   // The dynamic linker would find the originals of these.
   void find_named_libraries() {
     std::vector<Path> directories = read_search_path("LD_LIBRARY_PATH");
@@ -366,8 +372,9 @@ class BuildCollector {
     const auto add_library = [&](const Path& path, const Path& target) {
       if (!contents_.contains(target) || !is_elf_image(contents_.at(target)) || path == archive_.entry_path) return;
       const bool is_needed = needed_names.contains(path.filename());
-      const bool is_searched =
-          !archive_.is_location_dependent || std::ranges::count(directories, path.parent_path()) > 0;
+      const bool is_searched = !archive_.is_location_dependent ||
+                               std::ranges::count(directories, path.parent_path()) > 0 ||
+                               has_trace_entry(trace_, kParameter, path) || is_in_code(path.parent_path().native());
       if (is_needed ? is_python_ || is_searched : is_searched && !is_python_extension(contents_.at(target)))
         archive_.library_paths.insert(path);
     };

@@ -82,10 +82,12 @@ def test_changed_dependency_is_another_build(tmp_path, tape, strategy_object, fo
     check_changed_size(tmp_path, tape, f'library = "source/libsubject.so"\n{settings}')
 
 
-def test_python_build_has_the_library_that_ctypes_loads(tmp_path, tape):
+@pytest.mark.parametrize("statement", ["", "PATH = __file__"])
+def test_python_build_has_the_library_that_ctypes_loads(tmp_path, tape, statement):
     (tmp_path / "source/lib").mkdir(parents=True)
     (tmp_path / "source/subject.py").write_text(f"""import ctypes, lomond
 BASE = ctypes.CDLL("{tmp_path}/source/lib/" + "libbase.so")
+{statement}
 class Subject(lomond.Strategy):
     def on_start(self, context): context.record_signal("size", BASE.get_base())
 """)
