@@ -33,9 +33,14 @@ That is about 2% of this night, and it runs beside the last verdicts. It extrapo
 through its files scans every replica's log, which holds all paths' commits. The launcher's other threads then took 21 CPU seconds in 36 s, six times the analysis itself. On a cluster that scan would run on the
 journal machines, whose CPU time sets the pace. The next commit removed it.
 
+**Wrong guess:** that the analysis could wait for the end. On a full night on 32 cores, the command ended 33 s after the last verdict, which is 7%. On 64 small machines at scale 0.04 it ended 6.5 to 10 s after it.
+
+**Chosen: following through the replicas' own protocol,** as replays do. When the nodes have stopped, each stream continues at the same record in the stored run. A quiet session has no report that
+advances it, so its venue checkpoints do, less the longest delay of 60 s. The analysis starts again after the run if it fails, or if a group was rebuilt, because a recomputed stream may have other records.
+Runs in batches and on the wall clock are analyzed afterwards. With 60 strategies at scale 0.02, the command ended 0.2 s after the last verdict, where the analysis alone takes 0.76 s; one run on a loaded machine.
+
 ## Not built
 
-- Following the run through the replicas' own protocol, as replays do, which needs a reader that can be canceled and can continue from the files. That would remove the time after the last seal.
 - Tape orders at a cross's price are not deducted from its shares, and on-open and on-close orders are not checked for self-crosses.
 - A taker passes over the exhausted orders of a level one by one, so two strategies that sweep a very deep level in many small orders cost quadratic time.
 - `--previous` does not mark the firm's breaches, and its limits have no values per symbol.

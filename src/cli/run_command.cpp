@@ -125,13 +125,26 @@ class ParityJob {
       evaluator_.start_strategy(
           index, std::bind_front(&RemoteEvaluator::evaluate_on_machine, &remote_evaluator_, machine_name, index));
     }};
+    // A batch has only some of the sessions.
+    if (!layout_.batch) observer.on_configuration = std::bind_front(&ParityJob::follow_portfolio, this);
     observer.on_finish = [this](std::function<void()> release_run) { release_run_ = std::move(release_run); };
     return run_cluster(archive_, layout_, arguments_.values.at("--abandon-disk"), observer);
   }
 
+  void follow_portfolio(const Deployment& deployment) {
+    const Configuration& configuration = deployment.get_configuration();
+    if (!configuration.rebuilt_groups.empty()) return firm_evaluator_.stop_following();
+    std::vector<Endpoint> replicas;
+    for (NodeIndex index = 0; index < count_replicas(deployment.get_launch_plan().setup); ++index)
+      replicas.push_back(deployment.get_address(index)[0]);
+    if (std::ranges::count(replicas, 0, &Endpoint::port) < std::ssize(replicas))
+      firm_evaluator_.follow_replicas(deployment.get_run_key(), std::move(replicas));
+  }
+
   void evaluate_run() {
     const RunArchive finished_run = open_run(archive_.get_directory());
-    std::future<FirmOutcome> firm = std::async(std::launch::async, evaluate_firm, std::cref(finished_run));
+    std::future<FirmOutcome> firm =
+        std::async(std::launch::async, [&] { return firm_evaluator_.finish_evaluation(finished_run); });
     evaluator_.wait_for_started_strategies();
     const std::optional<std::uint64_t> tape_hash = evaluator_.get_confirmed_tape_hash();
     archive_.confirm_tape(tape_hash ? tape_hash : read_journalled_tape_hash(*finished_run.open_store()));
@@ -174,6 +187,7 @@ class ParityJob {
   const std::string previous_error_;
   RemoteEvaluator remote_evaluator_;
   RunEvaluator evaluator_;
+  FirmEvaluator firm_evaluator_{archive_};
   std::function<void()> release_run_ = [] {};
   std::optional<double> earlier_progress_;  // Of the attempt that this one resumes.
   bool is_evaluating_ = false;

@@ -1,6 +1,8 @@
 // What a client needs to reach a running journal.
 #pragma once
 
+#include <stop_token>
+
 #include "io/channel.h"
 #include "journal/stream_groups.h"
 
@@ -17,6 +19,8 @@ struct JournalAddress {
   std::function<bool(std::size_t replica_number)> is_local;
   // Optional. Whether the group may have lost commits in this launch.
   std::function<bool(std::size_t group_index)> is_rebuilt;
+  // Optional, for a client without writers. After a stop request, each wait throws Error.
+  std::stop_token stop_token;
 };
 
 }  // namespace lomond

@@ -19,17 +19,23 @@ constexpr std::size_t kMinRemoteLaneCount = 16;
 constexpr std::size_t kMinEventsPerThread = 4096;
 constexpr std::size_t kMinImageSizePerThread = 4 << 20;
 
+struct AnalysisOptions {
+  std::size_t thread_count = 1;
+  bool is_running = false;
+};
+
 // Reads the sessions on several threads. Each lane has a store and every n-th session.
 class SessionMerger {
  public:
-  SessionMerger(const RunReader& run, const std::string& path) : readers_(run.get_contents().strategy_names.size()) {
+  SessionMerger(const RunReader& run, const std::string& path, AnalysisOptions options)
+      : is_running_(options.is_running), readers_(run.get_contents().strategy_names.size()) {
     const std::size_t lane_count =
-        std::max(get_core_count(), run.get_location().is_journal_remote ? kMinRemoteLaneCount : 1);
+        std::max(options.thread_count, run.get_location().is_journal_remote && !is_running_ ? kMinRemoteLaneCount : 1);
     stores_.resize(std::min(lane_count, readers_.size()));
     for (std::shared_ptr<JournalStore>& store : stores_) store = run.lease_store();
     visit_lanes([&](JournalStore& store, std::size_t index) {
       readers_[index] = std::make_unique<FirmEventReader>(
-          store, get_session_stream(path, run.get_contents().strategy_names[index]), index);
+          store, get_session_stream(path, run.get_contents().strategy_names[index]), index, is_running_);
     });
   }
 
@@ -40,7 +46,9 @@ class SessionMerger {
     const std::size_t size =
         std::clamp(kMaxBufferedEventCount / readers_.size(), kMinSessionBufferSize, kMaxSessionBufferSize);
     if (std::ranges::any_of(readers_, [&](const auto& reader) { return reader->needs_events(size / 4, end_time); })) {
-      visit_lanes([&](JournalStore&, std::size_t index) { readers_[index]->fill_buffer(symbols, size); });
+      visit_lanes([&](JournalStore&, std::size_t index) {
+        readers_[index]->fill_buffer(symbols, size, is_running_ ? end_time : kNever);
+      });
     }
     for (const auto& reader : readers_) end_time = std::min(end_time, reader->get_horizon());
     return end_time;
@@ -54,14 +62,18 @@ class SessionMerger {
     });
   }
 
+  bool is_running_;
   std::vector<std::shared_ptr<JournalStore>> stores_;
   std::vector<std::unique_ptr<FirmEventReader>> readers_;
 };
 
 class FirmAnalysis {
  public:
-  FirmAnalysis(const RunReader& run, const std::string& path, const FirmLimits& limits)
-      : run_(run), sessions_(run, path), ledger_(path, list_strategies(), limits) {
+  FirmAnalysis(const RunReader& run, const std::string& path, const FirmLimits& limits, AnalysisOptions options)
+      : run_(run),
+        thread_count_(options.thread_count),
+        sessions_(run, path, options),
+        ledger_(path, list_strategies(), limits) {
     select_shared_symbols();
   }
 
@@ -166,7 +178,7 @@ class FirmAnalysis {
   }
 
   const RunReader& run_;
-  const std::size_t thread_count_ = get_core_count();
+  std::size_t thread_count_;
   SessionMerger sessions_;
   FirmLedger ledger_;
   SharedSymbols shared_symbols_;
@@ -179,7 +191,12 @@ class FirmAnalysis {
 
 FirmPortfolio analyze_portfolio(const RunReader& run, const std::string& path, const FirmLimits& limits) {
   run.check_tape_hash();
-  return FirmAnalysis(run, path, limits).analyze_portfolio();
+  return FirmAnalysis(run, path, limits, {get_core_count()}).analyze_portfolio();
+}
+
+FirmPortfolio analyze_running_portfolio(const RunReader& run, const std::string& path, const FirmLimits& limits,
+                                        std::size_t thread_count) {
+  return FirmAnalysis(run, path, limits, {thread_count, true}).analyze_portfolio();
 }
 
 }  // namespace lomond

@@ -9,5 +9,9 @@ namespace lomond {
 // The result depends only on the tape and the sessions' reports. Throws Error if a session or the feed is unfinished or
 // damaged.
 FirmPortfolio analyze_portfolio(const RunReader& run, const std::string& path, const FirmLimits& limits);
+// For a reader whose stores wait at the end of each stream. It reads no session further ahead than it must. It gives
+// the same result, or throws Error; see FirmEventReader.
+FirmPortfolio analyze_running_portfolio(const RunReader& run, const std::string& path, const FirmLimits& limits,
+                                        std::size_t thread_count);
 
 }  // namespace lomond

@@ -4,9 +4,10 @@
 
 namespace lomond {
 
-FirmEventReader::FirmEventReader(JournalStore& store, std::string stream, std::uint32_t strategy_index)
+FirmEventReader::FirmEventReader(JournalStore& store, std::string stream, std::uint32_t strategy_index, bool is_running)
     : stream_(std::move(stream)),
       strategy_index_(strategy_index),
+      is_running_(is_running),
       source_(store.open_source(stream_, 0, ReadMode::kCommitted)),
       reader_(*source_) {
   std::optional<SessionHeader> header = read_session_header(*source_);
@@ -14,8 +15,8 @@ FirmEventReader::FirmEventReader(JournalStore& store, std::string stream, std::u
   header_ = std::move(*header);
 }
 
-void FirmEventReader::fill_buffer(const SharedSymbols& symbols, std::size_t min_count) {
-  while (needs_events(min_count, kNever)) read_entry(symbols);
+void FirmEventReader::fill_buffer(const SharedSymbols& symbols, std::size_t min_count, Timestamp end_time) {
+  while (needs_events(min_count, end_time)) read_entry(symbols);
 }
 
 void FirmEventReader::read_entry(const SharedSymbols& symbols) {
@@ -32,16 +33,23 @@ void FirmEventReader::read_entry(const SharedSymbols& symbols) {
     if (std::holds_alternative<OrderOutput>(output->command)) max_delivered_count_ = UINT64_MAX;
   } else if (std::holds_alternative<Frontier>(*entry)) {
     deliver_reports(symbols, std::exchange(max_delivered_count_, UINT64_MAX));
+  } else if (const auto* checkpoint = std::get_if<VenueCheckpoint>(entry); checkpoint != nullptr && is_running_) {
+    // The venue is ahead of the strategy, which can still halt, by at most an order's delay.
+    const Timestamp next_time = undelivered_reports_.empty() ? kNever : undelivered_reports_.front().report.timestamp;
+    idle_horizon_ = std::max(idle_horizon_, std::min(next_time, checkpoint->watermark - kMaxDelay));
   } else if (const auto* end = std::get_if<SessionEnd>(entry)) {
     end_session(symbols, *end);
   }
 }
 
 void FirmEventReader::end_session(const SharedSymbols& symbols, const SessionEnd& end) {
+  if (is_running_ && end.recomputed_from_event) throw Error("session {} was recomputed while it was read", stream_);
   const SessionCoverage coverage = get_session_coverage(header_);
   deliver_reports(symbols, !end.halt || !coverage.is_replayable ? UINT64_MAX : end.halt->report_count.value_or(0));
   // A halt cancels the open orders.
   const Timestamp end_time = std::max(time_, end.mark.position.time);
+  if (!open_orders_.empty() && end_time < idle_horizon_)
+    throw Error("session {} halted long before its venue's time", stream_);
   for (const auto& [id, order] : open_orders_) remove_order(order, end_time);
   if (!end.halt && coverage.has_profit) profit_ = end.profit;
   is_at_end_ = true;

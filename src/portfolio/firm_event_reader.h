@@ -44,16 +44,18 @@ struct FirmEvent {
 // It has the reports that `export` has. Members throw Error if the stream is damaged or has no end.
 class FirmEventReader {
  public:
-  FirmEventReader(JournalStore& store, std::string stream, std::uint32_t strategy_index);
+  // With is_running, the horizon also advances while the session has no events, which rests on two assumptions. If a
+  // halt or a recomputation breaks one, the reader throws Error.
+  FirmEventReader(JournalStore& store, std::string stream, std::uint32_t strategy_index, bool is_running);
 
   const SessionConfig& get_config() const { return header_.config; }
   // Nullopt unless the session finished and has a P&L. Requires that all events were taken.
   std::optional<Money> get_profit() const { return profit_; }
 
-  // Reads until needs_events(min_count, kNever) is false.
-  void fill_buffer(const SharedSymbols& symbols, std::size_t min_count);
+  // Reads until needs_events is false.
+  void fill_buffer(const SharedSymbols& symbols, std::size_t min_count, Timestamp end_time);
   // Every event before this time is buffered or taken; kNever at the end.
-  Timestamp get_horizon() const { return is_at_end_ ? kNever : time_; }
+  Timestamp get_horizon() const { return is_at_end_ ? kNever : std::max(time_, idle_horizon_); }
   // False if the horizon has reached end_time, or has passed the first of at least min_count events.
   bool needs_events(std::size_t min_count, Timestamp end_time) const {
     return get_horizon() < end_time && (events_.size() < min_count || events_.front().time >= get_horizon());
@@ -72,13 +74,15 @@ class FirmEventReader {
 
   std::string stream_;
   std::uint32_t strategy_index_;
+  bool is_running_;
   std::unique_ptr<RecordSource> source_;
   SessionReader reader_;
   SessionHeader header_;
   std::deque<ReportInput> undelivered_reports_;  // A halt can still void them.
   std::uint64_t delivered_count_ = 0;
-  std::uint64_t max_delivered_count_ = UINT64_MAX;                   // At the next frontier.
-  Timestamp time_ = 0;                                               // Of the last delivered report.
+  std::uint64_t max_delivered_count_ = UINT64_MAX;  // At the next frontier.
+  Timestamp time_ = 0;                              // Of the last delivered report.
+  Timestamp idle_horizon_ = 0;
   boost::unordered_flat_map<ClientOrderId, FirmEvent> open_orders_;  // Their entries, with the open shares.
   std::deque<FirmEvent> events_;
   std::optional<Money> profit_;

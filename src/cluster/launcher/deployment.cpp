@@ -84,9 +84,12 @@ Deployment::Deployment(Arguments arguments) : arguments_(std::move(arguments)) {
     plan_.cluster.window_stream += fmt::format("-{}-{}", batch->first_index, batch->size);
   }
   if (record.kind != RunKind::kServe) return;
-  const SecretKey& secret = layout.cluster.secret;
-  prepare_client_logins(arguments_.archive.get_directory(),
-                        plan_.setup.is_local ? secret : derive_run_key(secret, record.run_id), plan_);
+  prepare_client_logins(arguments_.archive.get_directory(), get_run_key(), plan_);
+}
+
+SecretKey Deployment::get_run_key() const {
+  const SecretKey& secret = arguments_.layout.cluster.secret;
+  return plan_.setup.is_local ? secret : derive_run_key(secret, arguments_.archive.get_record().run_id);
 }
 
 void Deployment::handle_progress(MachineIndex machine, const MachineProgress& progress) {

@@ -36,6 +36,7 @@ class Deployment {
 
   const LaunchPlan& get_launch_plan() const { return plan_; }
   const ClusterPlan& get_plan() const { return plan_.cluster; }
+  SecretKey get_run_key() const;
   // Its version is 0 until the launch has started.
   const Configuration& get_configuration() const { return configuration_; }
   NodeAddress get_address(NodeIndex index) const { return plan_.get_address(configuration_.nodes[index]); }

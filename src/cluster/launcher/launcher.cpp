@@ -188,6 +188,9 @@ class Launcher {
       log_info("{}", configuration_.incidents[incident_count_].text);
       store_annotation(configuration_.incidents[incident_count_]);
     }
+    if (std::exchange(observed_version_, configuration_.version) != configuration_.version &&
+        observer_.on_configuration)
+      observer_.on_configuration(*deployment_);
     if (configuration_.is_tape_journalled && observer_.on_strategy_sealed) {
       for (const std::uint32_t index : seals_.take_sealed_strategies())
         observer_.on_strategy_sealed(batch_.first_index + index, sealing_machines_.at(index));
@@ -279,6 +282,7 @@ class Launcher {
   LaunchNumber launch_number_ = 0;
   std::size_t incident_count_ = 0;
   NodeIndex started_node_count_ = 0;
+  AssignmentNumber observed_version_ = 0;
   AssignmentNumber ready_version_ = 0;  // The last configuration whose nodes were all ready.
   Timestamp last_logged_time_ = start_time_ - (start_time_ - run_start_time_) % kLoggedProgressInterval;
   bool has_status_error_ = false;

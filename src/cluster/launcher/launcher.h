@@ -8,6 +8,8 @@ namespace lomond {
 
 // Each member is optional, and is called on the launcher's thread.
 struct RunObserver {
+  // For each configuration that the launcher learns.
+  std::function<void(const Deployment&)> on_configuration;
   // When every node has been ready, and again whenever a node has moved.
   std::function<void(const Deployment&)> on_ready;
   // At most once per strategy, after its sessions, its checks and the feed are sealed. The last of its sessions

@@ -68,6 +68,7 @@ void JournalConnections::end_waits() {
 // Deadlines are checked after the sockets, because the replies may have arrived while the store was idle.
 void JournalConnections::run_loop(Timestamp deadline) {
   const bool may_block = deadline > 0;
+  if (may_block && address_.stop_token.stop_requested()) throw Error("the wait for the journal was canceled");
   for (auto& [index, group] : groups_) {
     if (may_block) group.update_waits(true);
     deadline = std::min(deadline, group.client.get_wakeup_time());

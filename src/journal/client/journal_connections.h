@@ -87,6 +87,7 @@ class JournalConnections final : public GroupRouter {
   std::vector<std::size_t> local_groups_;
   Timestamp local_groups_deadline_ = 0;
   Timestamp poll_time_ = 0;
+  std::stop_callback<EventLoop::Callback> stop_callback_{address_.stop_token, [this] { loop_.post_callback([] {}); }};
 };
 
 }  // namespace lomond::journal

@@ -203,3 +203,25 @@ def test_cluster_run_agrees_with_its_exports_and_a_backtest(tmp_path, tape, netw
         peak_position = max(peak_position, abs(positions[symbol]))
     assert portfolio["peak_position"] == peak_position
     assert {row["symbol"]: row["final_position"] for row in portfolio["symbols"]} == dict(positions)
+
+
+def test_portfolio_that_was_computed_during_the_run_is_that_of_the_finished_run(tmp_path):
+    # The launcher reads unsealed streams during the pause.
+    faults = """
+        [cluster]
+        slice_messages = 1000
+        [[faults.event]]
+        action = "pause"
+        node = "coordinator"
+        progress = 0.5
+        duration = "1s"
+        [[faults.event]]
+        action = "kill"
+        node = "journal"
+        progress = 0.7
+    """
+    tape = generate_tape(tmp_path / "day.itch", 40_000, 24, duration="300s")
+    spec, run = write_spec(tmp_path, tape, NOISY_ENVIRONMENT + BUSY_STRATEGIES + faults)
+    run_program("run", spec, "--output", run)
+    assert read_summary(run)["counters"]["portfolio_records_followed"] > 0
+    assert evaluate_script(run, tmp_path, 'return readData("portfolio");') == read_portfolio(run, "live")

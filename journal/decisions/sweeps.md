@@ -1,0 +1,26 @@
+# Sweeps
+
+**Problem.** A planted race appeared in 0, 2, 3 and 8 of 10 seeds at four latencies, so one seed on one day misses much. One night also leaves 60 to 70% of a cluster's time idle.
+
+| Option | Assessment |
+|---|---|
+| One run with a session for each strategy, day and seed | Not built. A run has one tape, one feed and one seed in every stored format, and a bad tape would end all days |
+| One run for each day, with the seeds as an expansion | Not built. It would read each tape once and build each book once, but a strategy's delays follow its name and the run's seed, so no result would equal a night's |
+| **A child `lomond run` for each day and seed** | Chosen. Resuming, refusing changed input and each run's report exist already, and a failed run is reproduced by its own command |
+
+Later seeds take the feed from the first one's journal. They wait for that run's end instead of its feed's, which costs nothing while there are at least as many days as jobs.
+
+## How many at a time
+
+A fixed number is wrong for either a spec with one strategy on 32 cores or a full night there. The sweep adds a run when the profile of its newest one shows a quarter of the cores idle after start-up,
+so one rule serves a laptop and a cluster. That admits about one run a second, so runs below a second go in turn. The cap of 8 is for memory: each run takes a machine's whole budget as its own.
+
+## Not mixing inputs
+
+The first design skipped finished runs, which would have shown old results after an edit of a strategy. Each run's command is now repeated, and a refused run's summary is not read. Runs that have not
+started cannot refuse anything, so the sweep keeps a copy of the spec, and counts a strategy only in runs with its first build.
+
+## Not built or measured
+
+- The target of a third of the time in turn, on about 130 machines.
+- Runs do not share a machine's memory budget.
