@@ -171,8 +171,8 @@ class DeviationMeter {
 
 double get_previous_score(const StoredOutcome* previous, const std::string& strategy_name, const std::string& name) {
   if (previous == nullptr) return 0;
-  const auto strategy = std::ranges::find(previous->strategies, strategy_name, &StrategyOutcome::name);
-  if (strategy == previous->strategies.end() || !strategy->deviation) return 0;
+  const StrategyOutcome* strategy = previous->find_strategy(strategy_name);
+  if (strategy == nullptr || !strategy->deviation) return 0;
   const Deviation& deviation = *strategy->deviation;
   const auto measure = std::ranges::find(deviation.measures, name, &DeviationMeasure::name);
   return measure == deviation.measures.end() ? 0 : measure->raw_score;

@@ -185,6 +185,7 @@ std::string make_halt_signature(const SessionScan& session) {
 
 StoredOutcome read_previous_run(const Path& directory) {
   StoredOutcome outcome = read_available_outcome(directory);
+  std::ranges::sort(outcome.strategies, {}, &StrategyOutcome::name);
   try {
     const RunArchive archive(directory);
     std::map<std::string, std::optional<std::uint64_t>> hashes;
@@ -199,9 +200,9 @@ StoredOutcome read_previous_run(const Path& directory) {
 
 void mark_changes(const StoredOutcome& previous, std::span<const LimitMeasurement> measurements,
                   StrategyOutcome& strategy) {
-  const auto entry = std::ranges::find(previous.strategies, strategy.name, &StrategyOutcome::name);
+  const StrategyOutcome* entry = previous.find_strategy(strategy.name);
   const StrategyOutcome earlier =
-      entry == previous.strategies.end() ? StrategyOutcome{.is_evaluated = previous.has_all_strategies} : *entry;
+      entry == nullptr ? StrategyOutcome{.is_evaluated = previous.has_all_strategies} : *entry;
   if (!earlier.is_evaluated) return;
   const Revision revision = find_revision(previous, earlier, strategy);
   for (VerdictOutcome& current : strategy.verdicts) {

@@ -19,10 +19,14 @@ RunResult StrategyOutcome::get_result() const {
   return get_severest_verdict() == Verdict::kIncomplete ? RunResult::kIncomplete : RunResult::kPassed;
 }
 
+const StrategyOutcome* StoredOutcome::find_strategy(const std::string& name) const {
+  const auto entry = std::ranges::lower_bound(strategies, name, {}, &StrategyOutcome::name);
+  return entry != strategies.end() && entry->name == name ? &*entry : nullptr;
+}
+
 StoredOutcome StoredOutcome::select_strategy(const std::string& name) const {
   StoredOutcome selection{directory, {}, result, program_build, has_all_strategies, is_final};
-  std::ranges::copy_if(strategies, std::back_inserter(selection.strategies),
-                       [&](const auto& entry) { return entry.name == name; });
+  if (const StrategyOutcome* strategy = find_strategy(name)) selection.strategies.push_back(*strategy);
   return selection;
 }
 

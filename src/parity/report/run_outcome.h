@@ -130,6 +130,9 @@ struct StoredOutcome {
   bool has_all_strategies = true;  // False if the run has no summary.
   std::optional<bool> is_final;    // As in RunOutcome. Earlier releases did not store it.
 
+  // Returns null if it has none with this name. Requires `strategies` sorted by name, as read_previous_run returns
+  // them.
+  const StrategyOutcome* find_strategy(const std::string& name) const;
   // Returns a copy with at most this strategy.
   StoredOutcome select_strategy(const std::string& name) const;
 };
