@@ -34,6 +34,9 @@ had waited for the feed for under 1 s even with the window, because that machine
 **Wrong guess:** that gateways could copy whole partitions for the hosts outside the engines' window. They restored 1,400 copies from the journal, which added 1.1 GB to 2.3 GB. One machine with a basket received six times the feed.
 Gateways now copy single instruments, which their machine's publisher has anyway (0199fb9).
 
+**Wrong guess:** that a publisher could fetch each slice for all consumers behind it, however far. Slices for a lagging one then displaced those that it led, and in a simulation the journal sent the feed twice.
+Those slices now go first, starting with the one that is needed last.
+
 ## A larger window within a host
 
 A host's window now shrinks to its [memory budget](memory-budget.md), but does not grow beyond `window_slices`. The ten slowest sessions waited at most 0.4 of 46 s for the feed, so there was nothing to gain.

@@ -63,3 +63,19 @@ Another cluster, of 31 one-core VMs, with 72 strategies and 10 engines and other
 - The sequencer took 10 to 13 s for 16 M messages, while all machines were starting. It waits for the slowest of the feed's groups, and then for the manifest, once per slice.
 
 A real worker with one core and 3,987 MiB ran one strategy on all 2,000 instruments, with 2 M live orders and 32 M messages, beside nine small ones. It finished in 152 s, and `MemAvailable` never fell below 1,497 MiB.
+
+## With full-size slices
+
+A third such cluster had a launcher with 8 cores. The runs have `--scale 0.043 --seed 7511 --tape-option=--live-orders=2000000`, which gives slices of 524,288 messages. At 278b2eb, gateways copy a session's instruments from its login,
+and the controller moves about 25 sessions.
+
+| Build | Last verdict, s | The tape is journalled, s | The critical `live` session: commit + gateway, ms | MB forwarded; sent | CPU seconds: publishers; all hosts |
+|---|---|---|---|---|---|
+| 278b2eb | 90.8 | 10.7 | 2.56 + 0.84 | 1,805; 5,524 | 28; 165 |
+| 5b9f063 | 92.9 | | 3.33 + 0.03 | 2,169; 5,507 | 38; 143 |
+| 278b2eb, with one slice per commit of the sequencer | 89.9 | 11.4 | 2.09 + 1.07 | 1,674; 4,850 | 22; 157 |
+| 278b2eb | 90.1 | 13.1 | 2.47 + 0.88 | 1,690; 5,102 | 21; 160 |
+
+- **The gateway took back what the commit had gained.** Over 54,000 match requests left their machine. The likely cause is that a moved session shared its new machine's gateway, whose copy follows other sessions far ahead.
+- The sequencer journals about 3 M messages a second, or a night in 270 s. Batches of slices gain nothing here; they do for [a copied feed](../decisions/earlier-feed.md).
+- Baskets no longer have the longest stalls.

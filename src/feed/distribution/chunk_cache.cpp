@@ -132,7 +132,7 @@ Timestamp ChunkCache::send_messages(Timestamp now) {
 }
 
 // The consumer with the fewest prefetched slices goes first. A slice is fetched for all consumers that have not passed
-// it, so that it takes one message.
+// it, so that it takes one message; for those far behind, only while the cache has room to keep it.
 void ChunkCache::start_prefetches() {
   const auto get_prefetched_count = [this](const auto& entry) {
     const Consumer& consumer = entry.second;
@@ -146,7 +146,8 @@ void ChunkCache::start_prefetches() {
     if (incomplete_slices_.size() >= kMaxIncompleteSlices && !incomplete_slices_.contains(index)) return;
     ChunkSelection selection;
     for (const auto& [id, consumer] : consumers_) {
-      if (consumer.slice_index <= index) selection.add_selection(consumer.selection);
+      const bool can_keep = consumer.slice_index <= index && size_ < config_.max_size / 8 * 7;
+      if (can_keep || consumer.needs_soon(index)) selection.add_selection(consumer.selection);
     }
     if (selection.get_partitions().any()) require_selection(index, selection, committed_slices_[index]);
     ++neediest->second.next_prefetch_index;
@@ -183,7 +184,7 @@ void ChunkCache::send_parent_request(SliceIndex index, const CachedSlice& slice)
 }
 
 // A private slice goes once all consumers have passed it. Other machines may be any distance behind, so a led slice
-// stays while there is room.
+// stays while there is room, and outlasts the private slices that are furthest from their use.
 void ChunkCache::evict_slices() {
   const auto evict_slice = [this](SliceIndex index) {
     if (incomplete_slices_.contains(index)) return;
@@ -195,6 +196,12 @@ void ChunkCache::evict_slices() {
   for (const auto& [id, consumer] : consumers_) first_needed_index = std::min(first_needed_index, consumer.slice_index);
   for (auto index = private_slices_.begin(); index != private_slices_.end() && *index < first_needed_index;) {
     evict_slice(*index++);
+  }
+  for (auto end = private_slices_.end(); size_ > config_.max_size && end != private_slices_.begin();) {
+    const SliceIndex index = *std::prev(end);
+    const auto needs_slice = [index](const auto& entry) { return entry.second.needs_soon(index); };
+    if (std::ranges::none_of(consumers_, needs_slice)) evict_slice(index);
+    end = private_slices_.lower_bound(index);
   }
   for (auto entry = slices_.begin(); size_ > config_.max_size && entry != slices_.end();) evict_slice(entry++->first);
 }

@@ -73,6 +73,8 @@ class ChunkCache {
     SliceIndex slice_index = 0;  // This and `selection` are from its latest request.
     ChunkSelection selection;
     SliceIndex next_prefetch_index = 0;
+
+    bool needs_soon(SliceIndex index) const { return slice_index <= index && index < slice_index + kPrefetchedSlices; }
   };
 
   CachedSlice& require_selection(SliceIndex index, const ChunkSelection& selection,

@@ -111,6 +111,15 @@ TEST(DistributionSimulationTest, ConsumersFarApartCauseNoFurtherTransfer) {
   EXPECT_EQ(outcome.journal_size, get_feed_size());
 }
 
+TEST(DistributionSimulationTest, SlicesForALaggingConsumerDisplaceNoLedSlice) {
+  const DistributionOutcome outcome =
+      run_distribution({.subscriptions = std::vector<ChunkSelection>(6, PartitionSet().set()),
+                        .sim_delay = kSecond,
+                        .max_cache_size = get_feed_size() * 4 / 5});
+  EXPECT_GT(outcome.repeated_record_count, 0U);
+  EXPECT_EQ(outcome.journal_size, get_feed_size());
+}
+
 TEST(DistributionSimulationTest, OnlyIdleMachinesForward) {
   const std::vector<std::size_t> totals = sum_sent_sizes(
       run_distribution({.subscriptions = draw_subscriptions(67, 5), .idle_machine_count = 17}).sent_sizes);
