@@ -26,6 +26,10 @@ unless a library has seeded them: a fork would otherwise make a strategy that re
 | With `import numpy` | No (222d4ff) | 427 | 17,962 | 95 |
 | With `import numpy` | Yes | 84 | 4,537 | 26 |
 | Without | Yes | 66 | 2,433 | 12 |
+| With `import numpy` | Yes, and sessions do not walk `sys.modules` | 96 | 3,570 | 43 |
+
+A walk over all modules changes their reference counts, which copies the shared pages. Avoiding two of them took an idle strategy with numpy from 19.5 to 12.7 MiB.
+A `backtest` of the 300 with numpy takes 28 CPU seconds with its template, and 77 without.
 
 ## Other interpreters
 
@@ -35,7 +39,7 @@ and ran the starter's quoter, a spawned pool and pandas beside Debian's 3.11 in 
 
 ## Not built
 
-- `backtest`, predictors and `diff` start their interpreters without a template.
+- Predictors and `diff` start their interpreters without a template.
 - The checks of different scripts share nothing, because only a constructor shows a script's libraries.
 - A run records the interpreter's path and the imported packages' hashes, but not its version.
 - Python 3.13 is untested; Debian's pybind11 2.10 predates it.

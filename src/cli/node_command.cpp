@@ -42,6 +42,7 @@ CommandRegistration register_process(const char* name, void (*run_process)()) {
                                              register_process(kCheckTemplateCommand, run_check_template_process),
                                              register_process(kTapeTaskCommand, run_tape_task),
                                              register_process(kVerdictTaskCommand, run_verdict_task),
+                                             register_process(kBacktestTemplateCommand, run_backtest_template_process),
                                              register_process("internal-backtest", run_backtest_process)};
 
 }  // namespace

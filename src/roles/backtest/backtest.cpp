@@ -6,6 +6,7 @@
 
 #include "adapters/drivers/simulation.h"
 #include "adapters/isolation/metered_slice_source.h"
+#include "adapters/isolation/python_templates.h"
 #include "adapters/isolation/shared_page.h"
 #include "base/allocator.h"
 #include "base/diagnostic.h"
@@ -47,8 +48,10 @@ enum class BacktestResult : std::uint8_t { kNone, kSealed, kFeedError };
 // Runs one strategy's process until its session is sealed or suspended.
 class BacktestJob {
  public:
-  BacktestJob(EventLoop& loop, const BacktestLaunch& launch, StrategyLimits limits)
+  // python_template may be null.
+  BacktestJob(EventLoop& loop, const BacktestLaunch& launch, StrategyLimits limits, ProcessTemplate* python_template)
       : stream_(get_session_stream("sim", launch.config.strategy.name)),
+        python_template_(python_template),
         options_{{"internal-backtest", launch.config.strategy.name},
                  encode_value(launch),
                  {monitor_.get_descriptor(), result_file_.get()}},
@@ -70,6 +73,8 @@ class BacktestJob {
 
  private:
   void start_process() {
+    const bool has_template = python_template_ != nullptr && python_template_->is_prepared();
+    options_.process_template = has_template ? python_template_ : nullptr;
     process_.start_process(options_, [this](const ProcessExit& process_exit) {
       check_system_call(pread(result_file_.get(), &result_, sizeof(result_), 0), "pread");
       if (has_ended()) return;
@@ -81,6 +86,7 @@ class BacktestJob {
   }
 
   std::string stream_;
+  ProcessTemplate* python_template_;
   SharedPage<CallMonitor> monitor_;
   FileDescriptor result_file_ = create_memory_file(0);
   ChildOptions options_;
@@ -109,6 +115,13 @@ std::string run_strategies(const RunArchive& archive) {
   const RunSpec& spec = archive.get_spec();
   const std::size_t thread_count = std::clamp<std::size_t>(get_core_count() / spec.strategies.size(), 1, 8);
   EventLoop loop;
+  PythonTemplates templates(loop, kBacktestTemplateCommand, spec.cluster.callback_timeout);
+  // The first strategies start at once, and so before any template is ready.
+  const auto find_template = [&](const StrategySpec& strategy) -> ProcessTemplate* {
+    if (strategy.sim.strategy.kind != StrategyKind::kPython || spec.strategies.size() <= get_core_count())
+      return nullptr;
+    return &templates.get_template("sim", strategy.sim.strategy, strategy.library_imports);
+  };
   std::list<BacktestJob> jobs;
   std::string suspension;
   for (auto strategy = spec.strategies.begin(); strategy != spec.strategies.end() || !jobs.empty();) {
@@ -116,7 +129,7 @@ std::string run_strategies(const RunArchive& archive) {
       jobs.emplace_back(loop,
                         BacktestLaunch{strategy->sim, archive.get_journal_directory(), archive.get_builds_directory(),
                                        thread_count, strategy->rejection},
-                        get_strategy_limits(spec.cluster, strategy->sim.strategy));
+                        get_strategy_limits(spec.cluster, strategy->sim.strategy), find_template(*strategy));
     }
     loop.run_once();
     if (std::ranges::any_of(jobs, &BacktestJob::has_feed_error))
@@ -164,6 +177,11 @@ std::string run_backtest(const RunArchive& archive) {
   // A strategy's process reads its books and slices at random. The C library takes this setting only at its start.
   setenv("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1", 0);
   return run_strategies(archive);
+}
+
+void run_backtest_template_process() {
+  serve_strategy_template();
+  run_backtest_process();
 }
 
 void run_backtest_process() {

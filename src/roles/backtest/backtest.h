@@ -14,5 +14,8 @@ std::string run_backtest(const RunArchive& archive);
 
 // The child process of run_backtest.
 [[noreturn]] void run_backtest_process();
+// A template that forks such processes for Python strategies.
+inline constexpr const char* kBacktestTemplateCommand = "internal-backtest-template";
+[[noreturn]] void run_backtest_template_process();
 
 }  // namespace lomond

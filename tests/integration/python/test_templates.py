@@ -1,5 +1,7 @@
 """Python strategies share the import of their installed libraries, and nothing else."""
 
+import os
+
 import pytest
 from harness import export_rows, read_verdicts, run_spec
 from test_python_modules import make_entries, make_script, read_signals, write_files
@@ -27,10 +29,12 @@ def test_library_is_imported_once_for_each_path(tmp_path, small_tape):
     assert len((tmp_path / "imports").read_text()) == len(scripts) + 3  # Each script has one check.
 
 
-def test_checks_of_a_sweep_fork_from_a_template(tmp_path, small_tape):
+@pytest.mark.parametrize("command", ["run", "backtest"])
+def test_processes_of_a_sweep_fork_from_templates(tmp_path, small_tape, command):
     write_files(tmp_path, {"site-packages/desk.py": f"with open('{tmp_path}/imports', 'a') as file: print(file=file)",
                            "a/subject.py": make_script("import desk, sizes", "sizes.X"), "a/sizes.py": "X = 7"})
-    run = run_spec(tmp_path, small_tape, make_entries("a") + f"seeds = {list(range(30))}", prefix=["taskset", "1"])
+    run = run_spec(tmp_path, small_tape, make_entries("a") + f"seeds = {list(range(30))}", command=command,
+                   prefix=["taskset", "-c", min(os.sched_getaffinity(0))])
     assert list(read_signals(run).values()) == [7] * 30 and len(list(run.glob("builds/*"))) == 1
     assert len((tmp_path / "imports").read_text()) < 30
 
