@@ -1,7 +1,7 @@
 """Small runs that start the threads of every node. `make sanitize` runs them under ThreadSanitizer."""
 
 import pytest
-from harness import NOISY_ENVIRONMENT, finish_program, generate_tape, run_spec
+from harness import NOISY_ENVIRONMENT, finish_program, generate_tape, read_summary, run_spec
 from machine_network import start_on_machines
 
 STRATEGIES = """
@@ -40,6 +40,17 @@ def check_reports(tmp_path, monkeypatch):
 @pytest.mark.parametrize("command", ["run", "backtest"])
 def test_virtual_time(tmp_path, tape, command):
     run_spec(tmp_path, tape, RECONCILED_SPEC + FAULTS, command=command)
+
+
+def test_threads_of_a_gateway_share_its_engine_copy(tmp_path, tape):
+    """A gateway has two threads for ten strategies, if the machine has ten cores."""
+    spec_text = SMALL_SLICES + f"""
+        faults.event = [{{ action = "kill", node = "gateway", progress = 0.4 }}]
+        [[strategy]]
+        type = "market_maker"
+        seeds = {list(range(10))}"""
+    output_directory = run_spec(tmp_path, tape, spec_text)
+    assert read_summary(output_directory)["counters"]["messages_copied"] > 0
 
 
 def test_wall_clock(tmp_path, tape):
