@@ -21,17 +21,17 @@ class CopyBuilder {
   struct Target {
     SliceIndex first_slice = 0;
     SliceIndex end_slice = 0;
-    std::uint32_t generation = 0;  // It increases when first_slice decreases.
+    std::uint32_t generation = 0;  // A change discards all books. Only then may first_slice decrease.
     LocateSet locates;
 
     bool operator==(const Target&) const = default;
   };
   using SliceHandler = std::function<void(CopiedSlice)>;
 
-  CopyBuilder(const ClusterDirectory& directory, SliceHandler on_slice)
-      : directory_(directory), on_slice_(std::move(on_slice)) {}
+  CopyBuilder(const ClusterDirectory& directory, Catalog catalog, SliceHandler on_slice)
+      : directory_(directory), on_slice_(std::move(on_slice)), catalog_(std::move(catalog)) {}
 
-  // Requires consecutive manifests from slice 0. No slice is built before its manifest is added.
+  // Requires the manifests that follow `catalog`, in order. No slice is built before its manifest is added.
   void add_manifest(const SliceManifest& manifest);
   // An instrument that joins gets every slice from target.first_slice on, whose manifest must have been added.
   void set_target(const Target& target);

@@ -1,7 +1,5 @@
-// Decides which instruments and slices a gateway's engine copy builds, as state machines without I/O.
+// Decides which instruments a window of a gateway's engine copy builds, as a state machine without I/O.
 #pragma once
-
-#include <map>
 
 #include "feed/storage/manifest.h"
 
@@ -29,6 +27,7 @@ class CopyPolicy {
   void add_demands(std::span<const CopyDemand> demands);
   // Copies the instrument at any cost.
   void require_instrument(Locate locate);
+  void drop_copies();
   // Corrects the cost of a copied instrument, which is that of a mean one until it has been built.
   void record_image(Locate locate, std::uint32_t message_count);
   // Charges for the slices up to `index`, before which the sessions need none.
@@ -53,40 +52,6 @@ class CopyPolicy {
   std::vector<Account> accounts_;  // By locate.
   LocateSet locates_;
   SliceIndex slice_index_ = 0;
-};
-
-struct VenuePosition {
-  SliceIndex slice_index = 0;
-  std::uint32_t request_count = 0;  // In its previous slice.
-};
-
-// The slices that the copy holds. If the sessions are too far apart for all of them, it follows the busiest.
-class CopyWindow {
- public:
-  // Built ahead of the foremost session.
-  static constexpr SliceIndex kLeadSliceCount = 2;
-
-  // An absent position means that the session starts or ends. max_size is the number of slices that fit in memory.
-  void move_session(std::optional<VenuePosition> old_position, std::optional<VenuePosition> new_position,
-                    SliceIndex max_size);
-
-  // It decreases only for much busier sessions, because all books must then be restored.
-  SliceIndex get_first_slice() const { return first_slice_; }
-  SliceIndex get_end_slice() const { return end_slice_; }
-
- private:
-  struct Range {
-    SliceIndex first_slice = 0;
-    SliceIndex last_slice = 0;
-    std::uint64_t weight = 0;
-  };
-
-  // Returns the earliest of the ranges with the greatest weight.
-  Range find_best_range(SliceIndex min_slice, SliceIndex max_size) const;
-
-  std::map<SliceIndex, std::uint64_t> weights_;  // Of the sessions in each slice that has any.
-  SliceIndex first_slice_ = 0;
-  SliceIndex end_slice_ = 0;
 };
 
 }  // namespace lomond

@@ -29,7 +29,7 @@ RoutedSession::RoutedSession(EngineRouter& router, ReplyHandler on_reply)
 RoutedSession::~RoutedSession() {
   router_.sessions_.erase(id_);
   if (pending_count_ > 0) router_.policy_.cancel_requests(id_);
-  if (position_) router_.copy_.move_session(position_, std::nullopt);
+  router_.copy_.move_session(membership_, std::nullopt);
 }
 
 void RoutedSession::run_exchange(VenueExchange& exchange) {
@@ -67,10 +67,12 @@ void RoutedSession::enter_slice(SliceIndex index) {
   const std::span listings =
       exchange_->provide_slice(router_.catalog_.get_info(index), router_.catalog_.get_listings());
   router_.report_demands();
-  const VenuePosition position{index, std::exchange(slice_request_count_, 0)};
-  slice_ = router_.copy_.move_session(std::exchange(position_, position), position);
-  if (slice_ && copied_listing_count_ < listings.size())
-    router_.copy_.require_instruments(listings.subspan(std::exchange(copied_listing_count_, listings.size())));
+  const std::optional<WindowMembership> previous = membership_;
+  slice_ = router_.copy_.move_session(membership_, VenuePosition{index, std::exchange(slice_request_count_, 0)});
+  if (!slice_ || !previous || previous->window_index != membership_->window_index) copied_listing_count_ = 0;
+  if (!slice_ || !copies_all_instruments_ || copied_listing_count_ == listings.size()) return;
+  router_.copy_.require_instruments(membership_->window_index,
+                                    listings.subspan(std::exchange(copied_listing_count_, listings.size())));
 }
 
 bool RoutedSession::start_requests() {
@@ -82,7 +84,8 @@ bool RoutedSession::start_requests() {
     const MatchRequest& request = requests_[started_count_];
     const PartitionId partition = get_partition(request.locate);
     if (slice_)
-      router_.demands_.push_back({request.locate, router_.policy_.estimate_benefit(partition, requests_.size())});
+      router_.demands_[membership_->window_index].push_back(
+          {request.locate, router_.policy_.estimate_benefit(partition, requests_.size())});
     if (const ByteSpan image = slice_ ? slice_->find_image(request.locate) : ByteSpan(); !image.empty()) {
       turn_size_ += 1 + request.commands.size();
       if (!match_request(image, started_count_)) return false;
@@ -159,12 +162,14 @@ void EngineRouter::send_probe(EngineIndex engine) {
 
 void EngineRouter::start_failover(MatchRequestId id, RequestOrigin origin) {
   ++failover_count_;
-  const MatchRequest& request = sessions_.at(origin.session_id)->requests_[origin.request_index];
-  copy_.load_image(request.locate, request.slice_index, loop_, [this, id, origin](ByteSpan image) {
+  const auto match_request = [this, id, origin](ByteSpan image) {
     if (!policy_.handle_failover_answer(id)) return;
     RoutedSession& session = *sessions_.at(origin.session_id);
     if (session.match_request(image, origin.request_index)) session.finish_request();
-  });
+  };
+  const RoutedSession& session = *sessions_.at(origin.session_id);
+  const MatchRequest& request = session.requests_[origin.request_index];
+  copy_.load_image(session.membership_, {request.locate, request.slice_index, &loop_, match_request});
 }
 
 ChannelClient& EngineRouter::get_channel(EngineIndex index) {
@@ -187,10 +192,11 @@ void EngineRouter::handle_frame(EngineIndex engine, ByteSpan frame) {
 }
 
 void EngineRouter::report_demands() {
-  if (request_count_ == 0 && demands_.empty()) return;
   total_request_count_ += std::exchange(request_count_, 0);
-  copy_.add_demands(demands_);
-  demands_.clear();
+  for (std::size_t index = 0; index < demands_.size(); ++index) {
+    if (!demands_[index].empty()) copy_.add_demands(index, demands_[index]);
+    demands_[index].clear();
+  }
 }
 
 void EngineRouter::advance_tick() {

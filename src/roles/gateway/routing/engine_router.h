@@ -24,7 +24,7 @@ class RoutedSession {
   ~RoutedSession();
 
   // Has the engine copy build the session's instruments before their first requests, which then wait for no restore.
-  void copy_all_instruments() { copied_listing_count_ = 0; }
+  void copy_all_instruments() { copies_all_instruments_ = true; }
   // Completes an exchange that has begun. on_reply may be called before this returns. It survives engine failures.
   void run_exchange(VenueExchange& exchange);
 
@@ -49,10 +49,11 @@ class RoutedSession {
   std::size_t turn_size_ = 0;      // The requests and commands that were matched in this turn.
   bool is_bulk_ = false;
   std::uint32_t slice_request_count_ = 0;
-  std::shared_ptr<const SharedSlice> slice_;  // Null outside the copy's window.
+  std::shared_ptr<const SharedSlice> slice_;  // Null outside the copy's windows.
   const ReplyHandler on_reply_;
-  std::optional<VenuePosition> position_;
-  std::size_t copied_listing_count_ = SIZE_MAX;
+  std::optional<WindowMembership> membership_;
+  bool copies_all_instruments_ = false;
+  std::size_t copied_listing_count_ = 0;  // In the current window.
   const std::uint64_t id_;
   Timer turn_timer_;
 };
@@ -97,7 +98,7 @@ class EngineRouter final : private RoutingOutput {
   std::uint64_t last_session_id_ = 0;
   std::uint64_t round_count_ = 0;
   // Since the last report_demands.
-  std::vector<CopyDemand> demands_;
+  std::array<std::vector<CopyDemand>, kMaxCopyWindowCount> demands_;
   std::uint64_t request_count_ = 0;
   Counter& total_request_count_ = get_counter("match_requests");
   Counter& engine_request_count_ = get_counter("engine_match_requests");

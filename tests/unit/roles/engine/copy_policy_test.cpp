@@ -52,41 +52,5 @@ TEST_F(CopyPolicyTest, InstrumentThatWasTooBusyIsCopiedAgainLater) {
   EXPECT_TRUE(add_equal_slices(200, 10'000, 5 * kMillisecond));
 }
 
-class CopyWindowTest : public testing::Test {
- protected:
-  using Range = std::pair<SliceIndex, SliceIndex>;
-
-  Range move_session(std::size_t index, std::optional<VenuePosition> position) {
-    window_.move_session(std::exchange(positions_[index], position), position, 10);
-    return {window_.get_first_slice(), window_.get_end_slice()};
-  }
-
-  CopyWindow window_;
-  std::array<std::optional<VenuePosition>, 3> positions_;
-};
-
-TEST_F(CopyWindowTest, CoversAllSessionsThatFit) {
-  EXPECT_EQ(move_session(0, VenuePosition{4, 1}), Range(4, 7));
-  EXPECT_EQ(move_session(1, VenuePosition{9, 50}), Range(4, 12));
-  EXPECT_EQ(move_session(0, VenuePosition{5, 1}), Range(5, 12));
-  EXPECT_EQ(move_session(0, std::nullopt), Range(9, 12));
-  EXPECT_EQ(move_session(1, std::nullopt), Range(9, 12));
-}
-
-TEST_F(CopyWindowTest, FollowsTheBusiestSessionIfOthersAreFarAway) {
-  move_session(0, VenuePosition{0, 5});
-  EXPECT_EQ(move_session(1, VenuePosition{30, 50}), Range(30, 33));
-  EXPECT_EQ(move_session(2, VenuePosition{60, 20}), Range(30, 33));
-  EXPECT_EQ(move_session(0, VenuePosition{1, 60}), Range(30, 33)) << "a restore needs a much busier session";
-  EXPECT_EQ(move_session(0, VenuePosition{2, 200}), Range(2, 5));
-}
-
-TEST_F(CopyWindowTest, WaitsForARestartedSession) {
-  move_session(0, VenuePosition{20, 50});
-  EXPECT_EQ(move_session(1, VenuePosition{17, 0}), Range(20, 23));
-  EXPECT_EQ(move_session(0, VenuePosition{22, 50}), Range(20, 25));
-  EXPECT_EQ(move_session(1, VenuePosition{21, 50}), Range(21, 25));
-}
-
 }  // namespace
 }  // namespace lomond
