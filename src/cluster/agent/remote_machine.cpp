@@ -133,9 +133,7 @@ void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_
         return false;
       });
   for (MachineSpec& machine : machines) {
-    if (!machine.is_absent) continue;
-    machine.core_count = min_core_count.value_or(1);
-    machine.is_spare = true;
+    if (machine.is_absent) machine.core_count = min_core_count.value_or(1);
   }
 }
 

@@ -52,7 +52,7 @@ void query_machines(const ClusterFile& cluster, const AgentRequest& request,
                     const std::function<void(MachineIndex, const AgentReply&)>& on_reply,
                     const std::function<bool(Duration elapsed)>& is_done);
 
-// Asks each machine for its core_count. One that does not answer becomes a spare with the lowest count of the others.
+// Asks each machine for its core_count. One that does not answer is absent, and gets the lowest count of the others.
 // Machines may be starting, so this waits for the long timeout if more than a few are missing, or all that have a role.
 void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_journal);
 

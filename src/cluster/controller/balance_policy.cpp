@@ -111,6 +111,7 @@ std::optional<MoveCandidate> find_best_move(const ConfigurationDraft& draft, con
     const double source_time = predict_source_time(source, load);
     if (source_time > max_time || !is_due(load.session) || !is_session_movable(draft, host, load.session)) continue;
     for (const MachineIndex machine : list_targets(draft, host)) {
+      if (draft.setup.machines[machine].is_spare) continue;
       const MachineModel& target = models[machine];
       if (predict_compute_time(source, target, load) > draft.setup.settings.max_follower_share * load.total_time)
         continue;

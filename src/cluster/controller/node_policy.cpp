@@ -35,7 +35,7 @@ std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeInde
 
 namespace {
 
-// The coordinator learns the end of the live path from the hosts of its sessions, also of finished ones.
+// A finished `live` host still holds the window for its suspended sessions.
 bool has_ended(const ConfigurationDraft& draft, NodeIndex index) {
   const NodeSpec& spec = draft.get_spec(index);
   if (spec.role == Role::kCoordinator) return false;

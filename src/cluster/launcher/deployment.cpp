@@ -98,7 +98,9 @@ void Deployment::handle_progress(MachineIndex machine, const MachineProgress& pr
 }
 
 void Deployment::adopt_configuration(const Configuration& configuration) {
-  if (configuration.version <= configuration_.version) return;
+  // A launcher that has attached may know machines that this voter has not heard of yet.
+  if (configuration.version <= configuration_.version || configuration.machines.size() < plan_.setup.machines.size())
+    return;
   const bool is_first = configuration_.version == 0;
   configuration_ = configuration;
   plan_.update_machines(configuration);

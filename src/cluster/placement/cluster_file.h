@@ -24,6 +24,8 @@ struct MachineSpec {
   // Machines with the same one count as one; see resolve_shared_addresses.
   std::optional<std::uint32_t> shared_address;
 
+  // Such a machine gets a first node only if no other can.
+  bool is_standby() const { return is_spare || is_absent; }
   bool has_same_settings(const MachineSpec& other) const {
     return std::tie(name, host, port, roles, zone) ==
            std::tie(other.name, other.host, other.port, other.roles, other.zone);

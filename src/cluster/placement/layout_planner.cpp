@@ -29,7 +29,7 @@ std::vector<MachineIndex> find_machines(const std::vector<MachineSpec>& machines
   for (const bool is_spare : {false, true}) {
     std::vector<MachineIndex> indices;
     for (MachineIndex index = 0; index < machines.size(); ++index) {
-      if (machines[index].is_spare == is_spare && machines[index].has_role(role)) indices.push_back(index);
+      if (machines[index].is_standby() == is_spare && machines[index].has_role(role)) indices.push_back(index);
     }
     if (!indices.empty()) return indices;
   }
@@ -272,7 +272,7 @@ class LayoutPlanner {
           if (!spec.has_role(Role::kJournal) || std::ranges::count(members, machine) > 0) continue;
           const DomainOverlap overlap = domains.count_overlap(machine, members);
           const std::tuple rank{overlap.machine_count,
-                                spec.is_spare,
+                                spec.is_standby(),
                                 overlap,
                                 replica_counts[machine],
                                 (spec.other_load + loads[machine]) / spec.core_count,

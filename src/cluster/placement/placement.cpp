@@ -50,7 +50,7 @@ void place_nodes(const std::vector<NodeSpec>& topology, const std::vector<Machin
       const DomainOverlap overlap = domains.count_overlap(machine, peers);
       const std::tuple rank{overlap.machine_count,
                             machine != host_machine,
-                            spec.is_spare,
+                            spec.is_standby(),
                             overlap,
                             (spec.other_load + loads[machine] + node.load) / spec.core_count,
                             spec.has_role(Role::kHost),
@@ -80,7 +80,7 @@ std::optional<MachineIndex> find_replica_machine(const std::vector<NodeSpec>& to
     const bool lacks_role = !machines[machine].has_role(Role::kJournal);
     if (is_excluded[machine] || overlap.machine_count == 2 || (!accepts_any_machine && (is_shared || lacks_role)))
       continue;
-    ranks.emplace_back(is_shared, lacks_role, overlap, !machines[machine].is_spare, loads[machine], machine);
+    ranks.emplace_back(is_shared, lacks_role, overlap, !machines[machine].is_standby(), loads[machine], machine);
   }
   if (ranks.empty()) return std::nullopt;
   return std::get<MachineIndex>(std::ranges::min(ranks));

@@ -145,3 +145,17 @@ def test_session_that_no_follower_reproduces_keeps_running(network, tape, strate
     first, second = read_summary(run.directory)["strategies"]
     assert [strategy["live_vs_replay"]["verdict"] for strategy in (first, second)] == ["identical", "strategy"]
     assert second["live"]["event_count"] > 0 and "halt" not in second["live"]
+
+
+def test_replicas_of_a_group_are_in_different_zones(network, tape, strategy_file):
+    zones = {1: "head", 2: "a", 3: "a", 4: "a", 5: "b", 6: "b", 7: "c"}
+    text = format_machines(zones)
+    for number, zone in zones.items():
+        text = text.replace(f'name = "machine{number}"', f'name = "machine{number}"\nzone = "{zone}"')
+    network.start_machines(len(zones), text)
+    launcher, output_directory = start_on_machines(network, tape, format_spec(strategy_file))
+    finish_program(launcher)
+    replica_zones = [zones[int(node["machine"][-1])] for node in read_status(output_directory)["nodes"]
+                     if node["role"] == "journal"]
+    assert len(replica_zones) >= 6
+    assert all(len(set(replica_zones[index:index + 3])) == 3 for index in range(0, len(replica_zones), 3))

@@ -30,6 +30,24 @@ TEST(MoveTest, LeavesEqualMachinesAlone) {
   EXPECT_TRUE(launch.get_latest().added_nodes.empty());
 }
 
+TEST(MoveTest, LeavesASpareIdle) {
+  SimulatedLaunch launch(1, 2, 1);
+  for (auto& [session, stream] : launch.streams) stream.step_count = 100;
+  launch.run_for(30 * kSecond);
+  EXPECT_TRUE(launch.get_latest().added_nodes.empty());
+}
+
+TEST(MoveTest, ChoosesVotersInDifferentZones) {
+  SimulatedLaunch launch(1, 16);
+  for (MachineIndex machine = 0; machine < launch.machines.size(); ++machine)
+    launch.setup.machines[machine].zone = std::to_string(machine / 4);
+  launch.run_for(3 * kSecond);
+  ASSERT_TRUE(launch.start_launch());
+  std::set<MachineIndex> zones;
+  for (const MachineIndex voter : launch.get_latest().voters) zones.insert(voter / 4);
+  EXPECT_EQ(zones.size(), 5);
+}
+
 TEST(MoveTest, MovesTheBusiestSessionToTheFastestMachineOnce) {
   SteppingLaunch launch(8);
   launch.streams[kFirstSession].step_count = 300;
