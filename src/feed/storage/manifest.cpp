@@ -67,11 +67,7 @@ SliceManifest make_tick_manifest(const SliceManifest& slice, std::size_t tick_in
   return manifest;
 }
 
-Catalog::Catalog() {
-  // Room for every locate keeps spans valid. Untouched pages cost no memory.
-  listings_.reserve(std::numeric_limits<Locate>::max());
-  next_sequences_.fill(1);
-}
+Catalog::Catalog() { next_sequences_.fill(1); }
 
 void Catalog::add_manifest(const SliceManifest& manifest) {
   if (manifest.info.index != infos_.size()) {
@@ -85,7 +81,10 @@ void Catalog::add_manifest(const SliceManifest& manifest) {
 
 void Catalog::add_locates(const SliceManifest& manifest) {
   const std::vector<Listing>& listings = manifest.new_listings;
-  if (listings_.size() + listings.size() > listings_.capacity()) {
+  constexpr std::size_t kMaxListingCount = std::numeric_limits<Locate>::max();
+  // Room for every locate keeps spans valid. Untouched pages cost no memory, and a copy of the catalog lacks it.
+  listings_.reserve(kMaxListingCount);
+  if (listings_.size() + listings.size() > kMaxListingCount) {
     throw Error("the feed lists {} instruments, more than there are locates", listings_.size() + listings.size());
   }
   listings_.insert(listings_.end(), listings.begin(), listings.end());
