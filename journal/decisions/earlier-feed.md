@@ -33,6 +33,17 @@ One light strategy on the busiest of 2,000 instruments, with 16 M messages in 1,
 A commit then waited for the chunks and again for the manifest, for every slice. A sequencer at full speed now commits up to 8 slices together. In three alternating runs with 1,600 slices of 8 M messages,
 the copy took 4.6, 3.4 and 6.4 s without that, and 1.4, 1.6 and 1.0 s with it.
 
+## A full day
+
+The night's strategy `busiest`, with seed 7711 and 800 M messages, on 8 cores of a quiet 32-core VM with AMD EPYC processors, at c8537f9. The source is a run of one observer, which took 93 s on all 32 cores.
+
+| Setting | Seconds | Where they go |
+|---|---|---|
+| Default, one run | 99.2 | 88.4 s for 298,822 commits of `live`. The copy of the feed takes 5.3 s, beside them |
+| `cluster.predictor = true`, three runs | 32.1, 31.4, 30.6 | `live` waits 16 to 17 s for its gateway and computes for 11 s |
+
+The rerun takes 629 MB, and its source 22,846 MB.
+
 ## Not built
 
 - The wall clock, which needs the ticks of the filtered messages.
