@@ -42,3 +42,30 @@ The busiest session has 19,650 commits, so 50 s is 2.5 ms each. The three change
 3. **A target rests from the start of the move.** The rest was tied to a move being in progress at the next evaluation, but moves end sooner than that, so one machine got three busy sessions in three seconds.
 
 The default is between the two settings: within 70%, for 4% of a whole run's time. The required gain thus grows as the remainder shrinks and the follower's work grows.
+
+## The default, on a second cluster
+
+05297bd on another 64 machines, with seed 7702 and otherwise as above. Each cell is one run, and the order was on, off, on, off.
+
+| Night | Handovers | Last verdict with balancing, s | Without, s |
+|---|---|---|---|
+| News, scale 0.03 | 50 | 60.2 | 76.6 |
+| Scale 0.1 | 118 | 103.4 | 122.9 |
+
+At scale 0.1, the controller committed 536 versions, and the configuration grew from 7 to 17 KB. Moves became rarer: 76 in the first 40 s, and 18 in the last 40 s.
+
+In a further night at scale 0.015, six machines got SIGTERM within a second. They exited after 1.2 to 3.6 s, no machine counted as failed, and the longest stall of a `live` or `sim` session was 1.7 s.
+After its 41 handovers, all export hashes equalled those of one machine.
+
+## What stands in the way
+
+With balancing, the last verdict comes 6 to 19% after 90% of them. A busy session on a good machine then waits 1.7 to 2.0 ms per step, where the fastest 1% of the quorums take 0.93 ms.
+The first 6 s pass without a measurement, which is a tenth of these runs and nothing in a full night.
+
+## Not built
+
+- A full night, or more than 64 machines, has not run with balancing. Ended hosts stay in the configuration, and balancing stops at 12,288 nodes.
+- A move does not consider the books that its follower must build, which matter for a strategy on hundreds of instruments.
+- A source keeps building the books of sessions that have left. Replays do not follow their `sim` session, and are not balanced.
+- A session's wait per step also depends on its group's other two machines. No replica moves for that reason.
+- Nodes that leave a machine on request still appear as restarts in the report.

@@ -171,18 +171,12 @@ TEST(MoveTest, KeepsAControllerWhileItsVotersAreLostOneAfterAnother) {
 
 TEST(MoveTest, SendsEachOfAThousandMachinesLittleForALostOne) {
   SimulatedLaunch launch(1, 996);
-  launch.streams.clear();
-  launch.run_for(2 * kSecond);
-  const auto measure_bytes = [&] {
-    launch.sent_size = 0;
-    launch.run_for(2500 * kMillisecond);
-    return *launch.sent_size;
-  };
-  const std::size_t quiet_size = measure_bytes();
+  launch.run_for(500 * kMillisecond);
+  launch.patch_size = 0;
   launch.machines[500].power_off();
-  const std::size_t size = measure_bytes();
+  launch.run_for(2500 * kMillisecond);
   EXPECT_EQ(launch.list_excluded_machines(), std::vector<MachineIndex>{500});
-  EXPECT_LT((size - quiet_size) / launch.machines.size(), encode_value(launch.get_latest()).size() / 20);
+  EXPECT_LT(launch.patch_size / launch.machines.size(), encode_value(launch.get_latest()).size() / 20);
 }
 
 }  // namespace

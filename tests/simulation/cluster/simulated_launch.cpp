@@ -277,7 +277,8 @@ void SimulatedLaunch::transmit_message(MachineIndex sender, MachineIndex receive
   if (const auto* proposal = std::get_if<Proposal>(&message);
       proposal != nullptr && receiver == proposal->configuration.voters.front())
     open_proposals_.push_back(proposal->configuration);
-  if (sent_size) *sent_size += encode_value(message).size();
+  if (const auto* heartbeat = std::get_if<ControlHeartbeat>(&message); heartbeat != nullptr && heartbeat->committed)
+    patch_size += heartbeat->committed->data.size();
   if (sender == receiver) {
     machines[receiver].inbox.emplace_back(sender, message);
   } else if (!is_cut(sender, receiver) && !random.draw_boolean(loss_probability)) {

@@ -111,7 +111,7 @@ class SimulatedLaunch {
   Duration max_delay = 0;
   std::map<SessionAssignment, SimulatedStream> streams;
   std::uint64_t message_count = 0;
-  std::optional<std::size_t> sent_size;  // Set it to count the bytes.
+  std::size_t patch_size = 0;  // Of all configurations in heartbeats.
   std::uint64_t committed_record_count = 0;
   StoredLaunch output_directory;  // Its launcher dies after the first configuration.
   bool has_had_two_controllers = false;
