@@ -39,6 +39,7 @@ The rebuild needed no new replica protocol: new replicas recover from both peers
 | An audit's checkpoint | Likewise | It is used only if the digest of the records that it covers still matches |
 | The result of a check | It may describe the first attempt | None was needed: a verdict repeats a check whose digest differs from the journal's |
 | A manifest whose chunk is lost | The sequencer would pad the gap with empty records | It resumes at the first slice that lacks a record, and checks the stored manifest first |
+| The coordinator's window | It moves back to slices that the engines have dropped. With multicast, `live` sessions then halted; an independent check found that, because the first tests used unicast | Engines, gateways and `live` hosts restart too |
 | The seal of the manifests | It stood for all feed streams | The sequencer and the coordinator check each |
 | A host that has finished or ended | Its seal may be lost | It restarts too |
 | An extent in a group that the session has left | No process remembers it | The configuration lists each group beside which a session has run |

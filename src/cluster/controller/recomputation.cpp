@@ -25,6 +25,10 @@ void restart_feed_nodes(ConfigurationDraft& draft) {
     const MachineIndex machine = draft.nodes[index].machine;
     if (role == Role::kSequencer || role == Role::kCoordinator)
       draft.assign_node(index, machine == kNoMachine ? static_cast<MachineIndex>(tape_machine) : machine);
+    // The coordinator's window may move back, to slices that the engines have dropped and the hosts have passed.
+    const bool follows_window = role == Role::kEngine || role == Role::kGateway ||
+                                (role == Role::kHost && draft.get_spec(index).path == SessionPath::kLive);
+    if (draft.setup.has_multicast_feed && follows_window && machine != kNoMachine) draft.assign_node(index, machine);
   }
 }
 
@@ -75,8 +79,8 @@ void record_visited_groups(ConfigurationDraft& draft) {
 
 void recompute_group(ConfigurationDraft& draft, std::uint32_t group_index, MachineIndex lost_machine) {
   const bool has_feed = group_index < draft.setup.recomputable_streams->sequencer_group_count;
-  if (has_feed) restart_feed_nodes(draft);
   while (!draft.moves.empty()) draft.end_move(draft.moves.back().successor);
+  if (has_feed) restart_feed_nodes(draft);
   // By session: its running host, or else the last one that it had.
   std::map<std::pair<std::uint32_t, SessionPath>, NodeIndex> hosts;
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {

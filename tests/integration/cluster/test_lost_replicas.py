@@ -56,9 +56,9 @@ def start_until_hold(network, tape):
     return launcher, output_directory
 
 
-@pytest.mark.parametrize("lost_count", [1, 2, 3])
-def test_run_finishes_with_the_same_exports(network, tape, local_run, expected_digests, lost_count):
-    network.start_machines(9, MACHINES)
+@pytest.mark.parametrize("lost_count, feed", [(1, "unicast"), (2, "unicast"), (3, "unicast"), (3, "multicast")])
+def test_run_finishes_with_the_same_exports(network, tape, local_run, expected_digests, lost_count, feed):
+    network.start_machines(9, MACHINES.replace("unicast", feed))
     launcher, output_directory = start_until_hold(network, tape)
     lost_numbers = range(1, lost_count + 1)
     for number in lost_numbers:

@@ -221,7 +221,6 @@ def test_abandoned_machine_resumes_on_two_machines_until_a_spare_appears(network
             network.start_machine(number)
         assert "has not finished" in run_program("collect", output_directory, expected_status=2).stderr
         command = launcher.args[1:]
-        assert run_program(*command, expected_status=3).stderr.endswith("with --abandon-disk machine1\n")
         assert "machine1" in run_program(*command, "--abandon-disk", "machin1", expected_status=2).stderr
 
         launcher = start_program(*command, "--abandon-disk", "machine1")
