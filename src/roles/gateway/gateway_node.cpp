@@ -6,19 +6,8 @@
 #include "roles/gateway/strategy_gateway.h"
 #include "roles/node/coordinator_client.h"
 
-#include "base/lx.h"
-#include <sys/prctl.h>
 namespace lomond {
 namespace {
-[[noreturn]] void run_loop(EventLoop& loop) {
-  if (!(get_lx() & 2)) loop.run_forever();
-  prctl(PR_SET_TIMERSLACK, 1000);
-  for (;;) {
-    loop.run_once();
-    const Duration rest = loop.get_time() + 120'000 - get_monotonic_time();
-    if (rest > 20'000) sleep_for(rest);
-  }
-}
 
 // A gateway has about a sixth of a machine's work per step.
 constexpr std::size_t kCoresPerGatewayThread = 5;
@@ -33,7 +22,7 @@ std::size_t choose_gateway_thread_count(const NodeContext& context) {
                                                      get_address(context.get_node().role_index), get_address);
   const std::size_t core_count = std::min(get_core_count() / std::max<std::size_t>(local_count, 1),
                                           context.get_spec().strategies.size() / gateway_count);
-  return std::max<std::size_t>(core_count / (get_lx() & 4 ? 10 : kCoresPerGatewayThread), 1);
+  return std::max<std::size_t>(core_count / kCoresPerGatewayThread, 1);
 }
 
 // The threads share the engine copy, and each has its own sessions.
@@ -78,7 +67,7 @@ void run_gateway_node(NodeContext& context) {
   for (GatewayThread& thread : other_threads) {
     start_thread([&thread] {
       join_service_stage(Stage::kGateway);
-      run_loop(thread.loop);
+      thread.loop.run_forever();
     });
   }
   join_service_stage(Stage::kGateway);
@@ -92,7 +81,7 @@ void run_gateway_node(NodeContext& context) {
     const auto get_load = [](const GatewayThread& thread) { return thread.strategy_gateway.get_connection_count(); };
     std::ranges::min_element(threads, {}, get_load)->strategy_gateway.add_connection(std::move(socket));
   });
-  run_loop(loop);
+  loop.run_forever();
 }
 
 }  // namespace lomond

@@ -35,8 +35,6 @@
 #include "runtime/strategy/heap_fill.h"
 #include "strategy_package/strategy_loader.h"
 
-#include "base/lx.h"
-[[gnu::weak]] void start_arena();
 namespace lomond {
 namespace {
 
@@ -223,7 +221,6 @@ void run_worker_process() {
   use_counter_table(*counters);
   use_hop_histograms(counters.get_hop_histograms());
   start_activity_timer();
-  if (get_lx() & 1) start_arena();
   Worker worker(std::move(launch));
   run_with_error_recording(worker.get_page().monitor, [&] { worker.run_to_end(); });
   __builtin_unreachable();
