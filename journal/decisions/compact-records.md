@@ -30,6 +30,8 @@ Mean bytes, in `bench/night.py --scale 0.005 --seed 11 --no-kills`:
 
 The record columns omit the venue's checkpoints, which are unchanged at 324 bytes. At this scale they add 41 bytes per record. A full night has a tenth as many per step.
 
+The night's duration was not measured with this change alone.
+
 ## Not built
 
 A forecast that repeats unconfirmed reports of the previous one stores them again. The digest of the inputs is 5 bytes of every record.

@@ -1,5 +1,7 @@
 # Which engine matches a request
 
+**Superseded** by [gateway-copies](gateway-copies.md).
+
 ## Problem
 
 At 25c739a a partition had one engine. On separate one-core machines each request was a round trip of 1.1 to 2.3 ms, whose two packets cost

@@ -19,7 +19,7 @@ further commit. Any other is journalled and committed first, as before.
 | Option for the stored form | Decision |
 |---|---|
 | Save predictions as `ReportInput`, and retract wrong ones | Rejected. Every follower would have to wait for the confirmation, and a prediction could decide a byte after a crash |
-| Save them as a forecast, and again as `ReportInput` when confirmed | Chosen. No format changes, and the promise checker needed no change. Each live report is stored twice |
+| Save them as a forecast, and again as `ReportInput` when confirmed | Chosen. No format changes, and the promise checker needed no change. Each live report was stored twice, until [compact records](compact-records.md) |
 
 The journal did not grow, because the two reconciliation streams went away in the same release: 0.62 GB per copy at scale 0.03 before, and
 1.61 GB at scale 0.1 after.
