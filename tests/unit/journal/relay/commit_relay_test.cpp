@@ -210,8 +210,11 @@ TEST_F(CommitRelayTest, FollowerReadsFromAReplicaOnlyWhatTheTailLacks) {
     append_records(*writer, 5, 1000);
     EXPECT_EQ(follow_expected_records(*follower), 5);
   }
-  append_records(*writer, 40, 1000);
-  wait_for_tail("a", writer->get_record_count());
+  // Each record gets an entry of its own, so that half of the tail holds a fixed number.
+  for (int count = 0; count < 40; ++count) {
+    append_records(*writer, 1, 1000);
+    wait_for_tail("a", writer->get_record_count());
+  }
   EXPECT_EQ(follow_expected_records(*follower), 7);
   append_records(*writer, 1, kTailSize);
   append_records(*writer, 2);
