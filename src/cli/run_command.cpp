@@ -127,6 +127,7 @@ class ParityJob {
     }};
     // A batch has only some of the sessions.
     if (!layout_.batch) observer.on_configuration = std::bind_front(&ParityJob::follow_portfolio, this);
+    observer.on_rebuild = [this] { evaluator_.discard_results(); };
     observer.on_finish = [this](std::function<void()> release_run) { release_run_ = std::move(release_run); };
     return run_cluster(archive_, layout_, arguments_.values.at("--abandon-disk"), observer);
   }

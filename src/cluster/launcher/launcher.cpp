@@ -64,7 +64,7 @@ class Launcher {
     follow_run();
     const RunPhase phase = configuration_.phase;
     if (phase == RunPhase::kSuspended && suspension_.empty()) suspension_ = configuration_.suspensions.front().reason;
-    const bool has_batch_ended = phase == RunPhase::kFinished || phase == RunPhase::kSuspended;
+    const bool has_batch_ended = have_sessions_ended();
     if (has_batch_ended && !is_last_batch() && !is_interrupted_) return std::nullopt;
     const bool has_run_ended = has_batch_ended && is_last_batch();
     status_.state = has_run_ended && suspension_.empty() ? "judging" : "interrupted";
@@ -89,6 +89,10 @@ class Launcher {
   void release_run() { deployment_->close_launch(); }
 
  private:
+  bool have_sessions_ended() const {
+    return configuration_.phase == RunPhase::kFinished || configuration_.phase == RunPhase::kSuspended;
+  }
+
   bool is_last_batch() const { return batch_.first_index + batch_.size == archive_.get_spec().strategies.size(); }
 
   double convert_to_run_progress(double batch_progress) const {
@@ -191,13 +195,21 @@ class Launcher {
     if (std::exchange(observed_version_, configuration_.version) != configuration_.version &&
         observer_.on_configuration)
       observer_.on_configuration(*deployment_);
-    if (configuration_.is_tape_journalled && observer_.on_strategy_sealed) {
-      for (const std::uint32_t index : seals_.take_sealed_strategies())
-        observer_.on_strategy_sealed(batch_.first_index + index, sealing_machines_.at(index));
-    }
+    if (observer_.on_strategy_sealed) announce_sealed_strategies();
     if (configuration_.version == 0 || configuration_.phase != RunPhase::kRunning || is_interrupted_) return;
     announce_readiness();
     inject_due_faults();
+  }
+
+  // A seal does not tell whether it precedes a rebuild, so after one, only the end of all sessions proves it.
+  void announce_sealed_strategies() {
+    if (!configuration_.rebuilt_groups.empty() && !std::exchange(has_rebuilt_group_, true)) {
+      seals_.restore_taken_strategies();
+      if (observer_.on_rebuild) observer_.on_rebuild();
+    }
+    if (!configuration_.is_tape_journalled || (has_rebuilt_group_ && !have_sessions_ended())) return;
+    for (const std::uint32_t index : seals_.take_sealed_strategies())
+      observer_.on_strategy_sealed(batch_.first_index + index, sealing_machines_.at(index));
   }
 
   void announce_readiness() {
@@ -285,6 +297,7 @@ class Launcher {
   AssignmentNumber observed_version_ = 0;
   AssignmentNumber ready_version_ = 0;  // The last configuration whose nodes were all ready.
   Timestamp last_logged_time_ = start_time_ - (start_time_ - run_start_time_) % kLoggedProgressInterval;
+  bool has_rebuilt_group_ = false;
   bool has_status_error_ = false;
   bool is_interrupted_ = false;
 };

@@ -12,9 +12,12 @@ struct RunObserver {
   std::function<void(const Deployment&)> on_configuration;
   // When every node has been ready, and again whenever a node has moved.
   std::function<void(const Deployment&)> on_ready;
-  // At most once per strategy, after its sessions, its checks and the feed are sealed. The last of its sessions
-  // ended on machine_name.
+  // Once per strategy, after its sessions, its checks and the feed are sealed. The last of its sessions ended on
+  // machine_name.
   std::function<void(std::size_t strategy_index, const std::string& machine_name)> on_strategy_sealed;
+  // At the first rebuild of a journal group, which may have lost sealed streams. It revokes all earlier calls of
+  // on_strategy_sealed. The next ones follow the end of the last session.
+  std::function<void()> on_rebuild;
   // The machines keep a finished run ready for another launcher to attach, until it is released. If this is set, it
   // receives the function that does so, and should call it once the results are written.
   std::function<void(std::function<void()> release_run)> on_finish;

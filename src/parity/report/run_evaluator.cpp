@@ -41,7 +41,7 @@ class RunEvaluator::Queue {
         strategies_(archive.get_spec().strategies),
         previous_(previous),
         saved_results_(archive),
-        file_(open_file(archive.get_directory() / kEarlyVerdictsFile, O_WRONLY | O_CREAT | O_TRUNC)),
+        file_(create_verdicts_file()),
         delegates_(strategies_.size()),
         results_(strategies_.size()),
         result_times_(strategies_.size(), kNever) {}
@@ -51,6 +51,16 @@ class RunEvaluator::Queue {
     delegates_[index] = delegate;
     waiting_strategies_.emplace(estimate_verdict_cost(strategies_[index]), index);
     changed_.notify_one();
+  }
+
+  void discard_results() {
+    const std::scoped_lock lock(mutex_);
+    ++generation_;
+    waiting_strategies_ = {};
+    std::ranges::fill(results_, std::nullopt);
+    std::ranges::fill(result_times_, kNever);
+    saved_results_.remove_results();
+    file_ = create_verdicts_file();
   }
 
   // evaluate_waiting_strategies returns once none is waiting.
@@ -63,10 +73,10 @@ class RunEvaluator::Queue {
 
   // Reading can fail while a replica is down or repairs its disk. Such a strategy is evaluated again after the run.
   void evaluate_waiting_strategies(const RunReader& run) {
-    while (const std::optional<std::size_t> index = take_index()) {
+    while (const std::optional<Task> task = take_task()) {
+      const auto& [index, delegate, generation] = *task;
       try {
-        const Delegate& delegate = delegates_[*index];
-        StrategyResult result = delegate ? delegate(run) : compute_result(run, *index);
+        StrategyResult result = delegate ? delegate(run) : compute_result(run, index);
         if (result.has_read_error) {
           if (delegate)
             log_info("the verdicts of {} are postponed, because their machine could not read the journal. {}",
@@ -74,9 +84,9 @@ class RunEvaluator::Queue {
           continue;
         }
         archive_.confirm_journalled_tape(result.journalled_tape_hash);
-        publish_result(*index, std::move(result));
+        publish_result(index, std::move(result), generation);
       } catch (const std::exception& error) {
-        log_error("the verdicts of {} are postponed: {}", strategies_[*index].sim.strategy.name, error.what());
+        log_error("the verdicts of {} are postponed: {}", strategies_[index].sim.strategy.name, error.what());
       }
     }
   }
@@ -93,7 +103,7 @@ class RunEvaluator::Queue {
           result.has_read_error ? saved_results_.read_result(index) : std::nullopt;
       const bool uses_saved =
           saved && (!saved->has_read_error || saved->outcome.get_result() > result.outcome.get_result());
-      publish_result(index, uses_saved ? *saved : result);
+      publish_result(index, uses_saved ? *saved : result, generation_);
     });
   }
 
@@ -137,22 +147,33 @@ class RunEvaluator::Queue {
   }
 
  private:
-  std::optional<std::size_t> take_index() {
+  struct Task {
+    std::size_t index;
+    Delegate delegate;
+    std::uint32_t generation;
+  };
+
+  FileDescriptor create_verdicts_file() const {
+    return open_file(archive_.get_directory() / kEarlyVerdictsFile, O_WRONLY | O_CREAT | O_TRUNC);
+  }
+
+  std::optional<Task> take_task() {
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [this] { return is_closed_ || !waiting_strategies_.empty(); });
     if (waiting_strategies_.empty()) return std::nullopt;
     const std::size_t index = waiting_strategies_.top().second;
     waiting_strategies_.pop();
-    return index;
+    return Task{index, delegates_[index], generation_};
   }
 
   StrategyResult compute_result(const RunReader& run, std::size_t index) const {
     return evaluate_strategy(run, strategies_[index], previous_);
   }
 
-  void publish_result(std::size_t index, StrategyResult result) {
+  void publish_result(std::size_t index, StrategyResult result, std::uint32_t generation) {
     saved_results_.write_result(index, result);
     const std::scoped_lock lock(mutex_);
+    if (generation != generation_) return saved_results_.remove_results();
     if (!results_[index]) add_result(index, std::move(result));
   }
 
@@ -171,10 +192,11 @@ class RunEvaluator::Queue {
   std::condition_variable changed_;
   FileDescriptor file_;
   std::priority_queue<std::pair<std::size_t, std::size_t>> waiting_strategies_;  // The cost and index of each.
-  std::vector<Delegate> delegates_;  // Each is constant once its strategy waits.
+  std::vector<Delegate> delegates_;
   std::vector<std::optional<StrategyResult>> results_;
   std::vector<Timestamp> result_times_;
   TapeEnd tape_end_;
+  std::uint32_t generation_ = 0;  // The number of calls of discard_results.
   bool is_closed_ = false;
 };
 
@@ -197,6 +219,8 @@ void RunEvaluator::start_strategy(std::size_t strategy_index, const Delegate& de
   if (threads_.size() <= (delegate ? kMaxDelegatingThreadCount : count_verdict_threads(*running_reader_)))
     threads_.emplace_back([queue = queue_, run = running_reader_] { queue->evaluate_waiting_strategies(*run); });
 }
+
+void RunEvaluator::discard_results() { queue_->discard_results(); }
 
 void RunEvaluator::wait_for_started_strategies() {
   queue_->close_queue(false);

@@ -19,6 +19,8 @@ class RunEvaluator {
   // Evaluates the strategy on another thread, and appends the result to verdicts.jsonl. Requires that the feed is
   // sealed. `delegate` may be empty. If it throws, the strategy is postponed.
   void start_strategy(std::size_t strategy_index, const Delegate& delegate = {});
+  // Discards all results, also those of running evaluations and earlier commands, because their streams may change.
+  void discard_results();
   // Returns when the strategies of start_strategy have been evaluated or postponed.
   void wait_for_started_strategies();
   // Returns the journalled hash of the tape, once a strategy's result has confirmed it.

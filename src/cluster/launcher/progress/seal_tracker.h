@@ -26,6 +26,14 @@ class SealTracker {
   // Returns each strategy's index once.
   std::vector<std::uint32_t> take_sealed_strategies() { return std::exchange(sealed_indices_, {}); }
 
+  // The next call of take_sealed_strategies returns every sealed strategy.
+  void restore_taken_strategies() {
+    sealed_indices_.clear();
+    for (const auto& [strategy_index, paths] : open_paths_) {
+      if (paths.empty()) sealed_indices_.push_back(strategy_index);
+    }
+  }
+
  private:
   std::map<std::uint32_t, std::set<SessionPath>> open_paths_;
   std::vector<std::uint32_t> sealed_indices_;

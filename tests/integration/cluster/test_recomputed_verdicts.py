@@ -1,0 +1,70 @@
+"""A strategy that has its verdicts before a journal group is rebuilt gets those of the recomputed sessions."""
+
+import json
+
+from harness import export_rows, finish_program, generate_tape, read_summary, wait_until
+from machine_network import start_on_machines
+
+STRATEGY = """
+import os, time
+import lomond
+class Buyer(lomond.Strategy):
+    def __init__(self, parameters):
+        self.hold_path = parameters.get_string("hold_path", "")
+        self.pause_path = parameters.get_string("pause_path", "")
+        self.update_count = 0
+    def on_book_update(self, context, event):
+        self.update_count += 1
+        if self.update_count % 200 == 0 and event.bid_price and not os.path.exists(self.pause_path):
+            context.submit_order(event.instrument_id, lomond.Side.BUY, event.bid_price, 100)
+    def on_stop(self, context):
+        while os.path.exists(self.hold_path):
+            time.sleep(0.05)
+"""
+MACHINES = """feed = "unicast"
+machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]", roles = ["journal"] },
+           { name = "machine4", address = "192.0.2.4", roles = ["sequencer", "coordinator"] },
+           { name = "machine[5-6]", address = "192.0.2.[5-6]", roles = ["engine", "gateway", "host"] },
+           { name = "machine[7-9]", address = "192.0.2.[7-9]", roles = ["journal"], spare = true }]
+"""
+
+
+def wait_for_text(path, text):
+    wait_until(lambda: path.exists() and text in path.read_text())
+
+
+def test_verdicts_describe_the_recomputed_sessions(network, tmp_path):
+    strategy_file, hold_path, pause_path = tmp_path / "project" / "buyer.py", tmp_path / "hold", tmp_path / "pause"
+    strategy_file.parent.mkdir()
+    strategy_file.write_text(STRATEGY)
+    hold_path.touch()
+    spec_text = f"""
+        [cluster]
+        callback_timeout = "10min"
+        failure_timeout = "2s"
+        journal_groups = 1
+        [[strategy]]
+        name = "early"
+        python = "{strategy_file}"
+        parameters.pause_path = "{pause_path}"
+        [[strategy]]
+        name = "held"
+        python = "{strategy_file}"
+        parameters.hold_path = "{hold_path}"
+        """
+    network.start_machines(9, MACHINES)
+    launcher, output_directory = start_on_machines(network, generate_tape(tmp_path / "day.itch", 10_000, 4), spec_text)
+    verdicts_file = output_directory / "verdicts.jsonl"
+    wait_for_text(verdicts_file, "}\n")
+    assert json.loads(verdicts_file.read_text())["live"]["order_messages"] > 0
+    pause_path.touch()
+    for number in (1, 2, 3):
+        network.power_off_machine(number)
+    wait_for_text(output_directory / "annotations.txt", "may have lost commits")
+    hold_path.unlink()
+    finish_program(launcher)
+    strategies = read_summary(output_directory)["strategies"]
+    assert export_rows(output_directory, "live", "outputs", "early") == []
+    assert strategies[0]["live"]["order_messages"] == 0
+    assert [strategy["recomputed_from_event"] for strategy in strategies] == [0, 0]
+    assert sorted(map(json.loads, verdicts_file.read_text().splitlines()), key=lambda row: row["name"]) == strategies
