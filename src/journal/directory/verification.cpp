@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/parallel.h"
@@ -206,17 +207,25 @@ void add_group(const GroupVerification& group, JournalVerification& totals) {
   }
 }
 
-// A writer creates an extent on all its replicas before it links to it.
+// A writer creates an extent on all its replicas before it links to it. The rebuild of a group can leave extents to
+// which no link leads. They belong to no stream, so their own links do not matter.
 void check_links(const std::vector<GroupVerification>& groups, JournalVerification& totals) {
-  std::set<std::string_view> names;
+  std::map<std::string, Seal> seals;  // By extent.
   for (const GroupVerification& group : groups) {
-    for (const StreamVerification& extent : group.streams) names.insert(extent.name);
+    for (const StreamVerification& extent : group.streams) seals.emplace(extent.name, extent.prefix.seal);
   }
-  for (const GroupVerification& group : groups) {
-    for (const StreamVerification& extent : group.streams) {
-      if (!is_link(extent.prefix.seal)) continue;
-      if (const std::string next = get_linked_extent(extent.name, extent.prefix.seal); !names.contains(next))
-        totals.errors.push_back(fmt::format("stream {} continues in {}, which no replica has", extent.name, next));
+  for (auto first = seals.begin(); first != seals.end(); ++first) {
+    if (find_linked_group(first->first)) continue;
+    for (auto extent = first; is_link(extent->second);) {
+      const std::string next_name = get_linked_extent(extent->first, extent->second);
+      const auto next = seals.find(next_name);
+      if (next == seals.end()) {
+        totals.errors.push_back(
+            fmt::format("stream {} continues in {}, which no replica has", extent->first, next_name));
+        break;
+      }
+      extent->second = kNoSeal;  // A cycle of links ends here.
+      extent = next;
     }
   }
 }

@@ -113,6 +113,17 @@ TEST_F(ChainTest, FilesHoldOneStreamAndVerificationFindsAMissingExtent) {
   })) << testing::PrintToString(errors);
 }
 
+// The extent in group 1 remains, and links to one that group 0 has lost.
+TEST_F(ChainTest, VerificationIgnoresTheLinksOfAnAttemptThatARebuildHasLost) {
+  shut_down_replicas();
+  for (int index = 0; index < 3; ++index) {
+    std::filesystem::remove_all(groups_[0].get_directory(index));
+    std::filesystem::create_directory(groups_[0].get_directory(index));
+  }
+  for (const std::string& error : verify_journal(directory_.get_path(), identity_).errors)
+    EXPECT_EQ(error.find("continues in"), std::string::npos) << error;
+}
+
 TEST_F(ChainTest, ServersOfFilesHoldOneStream) {
   writer_->seal_stream();
   shut_down_replicas();
