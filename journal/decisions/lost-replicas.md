@@ -60,6 +60,21 @@ The majority keeps a command that reaches few machines, or has the wrong cluster
 - The sequencer restores identical bytes after a random third of its streams are cut, 40 times.
 - `test_lost_replicas.py` loses one, two and all three machines of a group, lets the old disks return, and compares the exports with a run on one machine.
 
+## On 100 one-core machines
+
+`night.py --scale 0.03 --seed 7533 --no-kills --hashes`, 300 strategies, 40 groups, unicast. A partition cuts off random workers at 20% of the tape. One run each, with the build of 13:43.
+
+| Lost machines | Last verdict | Groups rebuilt | Every replica runs again after | Wrong verdicts | Hash of all exports |
+|---|---|---|---|---|---|
+| 0 | 63.6 s | 0 | | 0 | `ece9327e611ba786` |
+| 10 | 76.1 s | 1 | 8 s, and 22 s in the rebuilt group | 0 | The same |
+| 33 | 83.4 s | 7, one with feed streams | 6 s, and 28 s in the rebuilt groups | 0 | The same |
+
+With 33 lost, 76 strategies report `recomputed_from_event`. In both runs the progress stays at about 20% during the 20 s before the rebuild, so that wait is most of the cost.
+The groups were small (the run was a minute long), so the copy times say little about a full night.
+
+An earlier run that lost 12 of 36 machines stalled: see [late-parent-reply](../bugs/cluster/late-parent-reply.md). These two runs have that fix.
+
 ## Not built
 
 - Confirmation by a living writer. It would spare the restart of hosts whose machines survive, make `recomputed_from_event` exact for them, and save wall-clock runs whose writers live. The writer would keep its records until

@@ -142,6 +142,19 @@ def test_first_directory_resumes_after_launches_from_another(network, command):
     finish_run(network, command)
 
 
+def test_wall_clock_run_does_not_resume_without_one_replica_unless_it_is_abandoned(network, command):
+    network.start_machines(5, MACHINES)
+    write_spec(network.directory, network.directory / "day.itch",
+               'clock = "wall"\nwall = { start_time = "09:30:00", speed = 4 }\n' + SPEC)
+    end_launcher(start_run(command), signal.SIGKILL)
+    network.power_off_machine(1)
+    restart_machines(network, range(2, 6))
+    assert run_program(*command, expected_status=3).stderr.endswith("with --abandon-disk machine1\n")
+    (network.directory / "hold").unlink()
+    run_program(*command, "--abandon-disk", "machine1", expected_status=None)
+    assert read_verdicts(command[-1])["held"][1] == "identical"
+
+
 def test_abandoning_a_disk_needs_no_output_directory(network, command):
     network.start_machines(5, MACHINES)
     run_program(*command, "--abandon-disk", "machine2", expected_status=2)
