@@ -114,7 +114,7 @@ struct TaskResult {
 struct Heartbeat {
   // Replies only.
   std::uint32_t core_count = 0;
-  double load = 0;  // The planned load of the unfinished nodes of all runs.
+  double load = 0;  // The planned load of all running launches.
 };
 
 // A request that goes to many machines, so that it is encoded and compressed only once.

@@ -101,10 +101,13 @@ MachineProgress LaunchMember::collect_progress(Cursor& cursor) const {
 }
 
 double LaunchMember::sum_planned_load() const {
+  // The machine of a finished host is the first to which the controller moves the run's other sessions.
+  constexpr double kFinishedNodeWeight = 0.5;
+  if (is_stopping_) return 0;
   double load = 0;
   for (const NodeProgress* node : ledger_.list_nodes()) {
-    if (!is_stopping_ && !node->health.is_done)
-      load += peer_.get_configuration().get_spec(plan_.setup, node->health.index).load;
+    load += peer_.get_configuration().get_spec(plan_.setup, node->health.index).load *
+            (node->health.is_done ? kFinishedNodeWeight : 1);
   }
   return load;
 }

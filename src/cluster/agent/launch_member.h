@@ -37,7 +37,7 @@ class LaunchMember final : PeerEnvironment {
   // Whether the controller can move nothing more.
   bool may_exit() const;
   MachineProgress collect_progress(Cursor& cursor) const;
-  // Of the nodes on this machine that still have work.
+  // Of this machine's nodes, until the launch stops.
   double sum_planned_load() const;
   void note_uncounted_work() { load_meter_->note_uncounted_work(); }
 
