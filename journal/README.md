@@ -3,7 +3,7 @@
 Each entry records one decision, with its options, measurements and wrong guesses. The figures below come from the entries, which give their
 conditions. [Performance](../docs/performance.md) has the current ones.
 
-Each file `bug-*.md` records one bug: who found it, how it showed, its cause, its fix and its test. [open-limits](open-limits.md) has the open ones,
+[Bugs](bugs/README.md) lists each fixed bug by area, [open-limits](open-limits.md) has the open ones,
 [deletion-audit](measurements/deletion-audit.md) lists every deletion with its evidence, and [restored-fault-tests](measurements/restored-fault-tests.md) reviews changed fault tests.
 
 ## Time, orders and the venue
@@ -12,15 +12,19 @@ Each file `bug-*.md` records one bug: who found it, how it showed, its cause, it
 |---|---|---|---|
 | [virtual-time](decisions/virtual-time.md) | How can runs over sockets repeat exactly? | Seeded delivery times | Lockstep would take 45 h |
 | [order-loop](decisions/order-loop.md) | Who saves the venue's state? | Only the worker | Two serial commits are 35% slower |
-| [overlapped-commit](decisions/overlapped-commit.md) | Must a commit follow the exchange? | No, a saved forecast overlaps them | Before: 325 + 877 us |
+| [overlapped-commit](decisions/overlapped-commit.md) | Must a commit follow the exchange? | No, a saved forecast overlaps them. **Partly superseded** by [compact-records](decisions/compact-records.md) | Before: 325 + 877 us |
 | [predicted-orders](decisions/predicted-orders.md) | Can a session avoid a commit per step? | Yes, with predicted orders | Before: 40 minutes for 5 M steps |
 | [step-cost](decisions/step-cost.md) | Can steps be fewer? | Longer forecasts | 3.9% fewer |
 | [private-overlays](decisions/private-overlays.md) | How do sessions share a book? | An immutable book with overlays | 430-440 ns per exchange |
 | [multi-version-book](decisions/multi-version-book.md) | How is a past book read? | An indexed image per slice | 91-124 ns against 888-934 |
 | [venue-scaling](decisions/venue-scaling.md) | What grows faster than the work? | Deep queues and many orders did | Take at depth 10,000: 274 to 4 us |
-| [engine-routing](decisions/engine-routing.md) | Which engine matches a request? | Engines copy the most requested partitions | Gateway CPU 3.9 to 2.7 s |
+| [engine-routing](decisions/engine-routing.md) | Which engine matches a request? | Engines copy the most requested partitions. **Superseded** by [gateway-copies](decisions/gateway-copies.md) | Gateway CPU 3.9 to 2.7 s |
+| [gateway-copies](decisions/gateway-copies.md) | How does matching stay on one machine? | A gateway copies the books that its sessions trade | |
+| [compact-records](decisions/compact-records.md) | How small can a step's record be? | Differences, and each report once | About a fifth of the size |
 | [crosses-and-valuation](decisions/crosses-and-valuation.md) | When does a day order start? | At its cross, or after 5 s | |
 | [outside-clients](decisions/outside-clients.md) | When are outside orders committed? | Once, after matching | 6.4-8.1 us of CPU per order |
+| [ouch-5](decisions/ouch-5.md) | How is OUCH 5.0 spoken? | Through the same venue code | |
+| [timed-and-compute-delays](decisions/timed-and-compute-delays.md) | How do delays keep their bursts? | Samples by time of day, and a queue of inputs | |
 
 ## Feed and books
 
@@ -28,14 +32,18 @@ Each file `bug-*.md` records one bug: who found it, how it showed, its cause, it
 |---|---|---|---|
 | [protocol-choice](decisions/protocol-choice.md) | Which protocols? | ITCH, MoldUDP64, GLIMPSE, OUCH | |
 | [feed-by-reference](decisions/feed-by-reference.md) | How is the feed saved? | Once, by partition | Copies would take 1.2 TB per path |
-| [feed-compression](decisions/feed-compression.md) | Which codec? | Columnar | 6.2 GB against 9.8 |
+| [feed-compression](decisions/feed-compression.md) | Which codec? | Columnar. **Superseded** by [feed-by-instrument](decisions/feed-by-instrument.md) | 6.2 GB against 9.8 |
 | [feed-recovery](decisions/feed-recovery.md) | How are gaps detected? | Progress reports over TCP | |
-| [feed-distribution](decisions/feed-distribution.md) | How do many machines get the feed? | Publishers forward along a tree | 4.5 GB instead of 17, calculated |
+| [feed-distribution](decisions/feed-distribution.md) | How do many machines get the feed? | Publishers forward along a tree. **Partly superseded** by [feed-by-instrument](decisions/feed-by-instrument.md) | 4.5 GB instead of 17, calculated |
 | [book-building](decisions/book-building.md) | How are books built? | One instrument at a time | 220 to 111 ns per message |
 | [shared-books](decisions/shared-books.md) | Can paths share books? | `replay` copies `sim`'s slices | 23 to 6 CPU seconds |
 | [event-delivery](decisions/event-delivery.md) | How are events merged? | Sorted batches | 169 to 75 ns on 2,000 instruments |
 | [trailing-windows](decisions/trailing-windows.md) | Must a slow strategy delay others? | Several windows per host. **Partly superseded** by [feed-distribution](decisions/feed-distribution.md) and [shared-books](decisions/shared-books.md) | |
 | [tape-generator](decisions/tape-generator.md) | How is a tape generated in parallel? | Schedule first | 340 ns per message |
+| [feed-by-instrument](decisions/feed-by-instrument.md) | What must a machine receive? | Only its instruments' sections | 42% fewer forwarded bytes |
+| [independent-hosts](decisions/independent-hosts.md) | Must hosts wait for each other? | Not with unicast | Half of the machines end at 21 s instead of 45 |
+| [memory-budget](decisions/memory-budget.md) | How much memory may the feed use? | Fixed shares of the machine's | 2.7 GiB instead of 6 |
+| [earlier-feed](decisions/earlier-feed.md) | Can a rerun do without the tape? | It copies its instruments from a journal | |
 
 ## Replicated journal
 
@@ -45,7 +53,10 @@ Each file `bug-*.md` records one bug: who found it, how it showed, its cause, it
 | [journal-storage](decisions/journal-storage.md) | How are records flushed? | A recycled log, then segments | 0.29-0.42 ms against 0.56-0.62 |
 | [journal-latency](decisions/journal-latency.md) | Which flush method? | `O_DIRECT` with `O_DSYNC` | About 0.3 ms per write |
 | [journal-throughput](decisions/journal-throughput.md) | What sets the tail latency? | Segment writes and compression | 3.23 M records/s, p99 1.8 ms |
-| [rounds](decisions/rounds.md) | When are commits sent? | In one round per machine | 136,648 to 67,720 packets |
+| [rounds](decisions/rounds.md) | When are commits sent? | In one round per machine. **Partly superseded** by [local-rounds](decisions/local-rounds.md) | 136,648 to 67,720 packets |
+| [local-rounds](decisions/local-rounds.md) | When does a round leave on one machine? | One is in flight, held for the critical sessions | Commit 870 to 610 us |
+| [stream-extents](decisions/stream-extents.md) | How does a stream change its group? | A chain of extents, linked by their seals | |
+| [lost-replicas](decisions/lost-replicas.md) | What if two disks of a group are lost? | Rebuild it from what is left, and recompute | |
 | [commit-relay](decisions/commit-relay.md) | Connections per worker or host? | Per host. **Superseded** by [rounds](decisions/rounds.md) | 121 to 50 us of CPU per commit |
 | [flush-timing](decisions/flush-timing.md) | Should the slowest session time flushes? | No. **Superseded** by [rounds](decisions/rounds.md) | At most 4% faster |
 | [shared-disk](decisions/shared-disk.md) | How do replicas share a disk? | One trails. **Superseded** by [rounds](decisions/rounds.md) | Commit 908 to 639 us |
@@ -59,6 +70,11 @@ Each file `bug-*.md` records one bug: who found it, how it showed, its cause, it
 | [control-plane](decisions/control-plane.md) | Who places nodes? | The launcher. **Partly superseded** by [controller](decisions/controller.md) | |
 | [controller](decisions/controller.md) | Where is the configuration kept? | Paxos in memory | Exclusion after 1.9 s |
 | [assignment-epochs](decisions/assignment-epochs.md) | How is an old writer fenced? | The epoch includes the assignment | |
+| [session-placement](decisions/session-placement.md) | Where do sessions and replicas start? | Each session by itself, beside a replica | |
+| [session-moves](decisions/session-moves.md) | How does a session move without stopping? | A follower, and a verified pause | |
+| [changing-machines](decisions/changing-machines.md) | How do machines join and leave? | By new configurations; voters by joint consensus | |
+| [batches](decisions/batches.md) | How do 10,000 strategies fit one machine? | In successive launches | |
+| [sweeps](decisions/sweeps.md) | How do many days and seeds run? | As child runs, while cores are idle | |
 | [gray-failures](decisions/gray-failures.md) | What shows a broken link? | Retransmission timeouts | Exclusion after 2.5 s |
 | [recovery-time](measurements/recovery-time.md) | How long does a kill stall a night? | Longest for a host | 2.4-3.4 s |
 | [event-loop](decisions/event-loop.md) | Why not Boost.Asio? | A replacement would gain nothing | 6 system calls per round trip against 8 |
@@ -73,6 +89,11 @@ Each file `bug-*.md` records one bug: who found it, how it showed, its cause, it
 | Entry | Question | Answer | Main figure |
 |---|---|---|---|
 | [night-speed](measurements/night-speed.md) | What limits a night? | Dependent commits | 541-621 s at 56cc7ec |
+| [profile](decisions/profile.md) | How is a run's time measured? | Open intervals and histograms in shared counters | |
+| [night-profiles](measurements/night-profiles.md) | Where does the night's time go? | The profile after each large change | |
+| [host-cost](measurements/host-cost.md) | What do hosts cost on small machines? | The relay and the books | 45% and 42% |
+| [step-profile](measurements/step-profile.md) | What does a step cost now? | See its profile by stage | |
+| [many-machines-as-processes](measurements/many-machines-as-processes.md) | Do connections per machine grow? | Only on the feed's replicas, the coordinator and the controller | 42 on the median machine |
 | [backtest-speed](measurements/backtest-speed.md) | What limits a backtest? | Books and copying | 2.9 to 5.4 M messages/s at 6254d13 |
 | [wall-clock](decisions/wall-clock.md) | How does `live` sustain 4 M messages/s? | Feed shards and several relays | Feed p50 5.8 ms, p99 17 ms |
 | [many-machines](decisions/many-machines.md) | How are nodes placed? | All paths on each worker. **Partly superseded** by [feed-distribution](decisions/feed-distribution.md) | |
@@ -87,7 +108,10 @@ Each file `bug-*.md` records one bug: who found it, how it showed, its cause, it
 | Entry | Question | Answer | Main figure |
 |---|---|---|---|
 | [python-strategies](decisions/python-strategies.md) | How does Python run? | Embedded in an optional library | 1.56 M empty callbacks/s |
-| [strategy-builds](decisions/strategy-builds.md) | Which files are in a build? | Traced and scanned ones | |
+| [strategy-builds](decisions/strategy-builds.md) | Which files are in a build? | Traced and scanned ones. **Partly superseded** by [snapshots](decisions/snapshots.md) | |
+| [snapshots](decisions/snapshots.md) | How does a strategy see its files? | A private real tree; the kernel reports what the constructor reads | |
+| [python-templates](decisions/python-templates.md) | How is Python made cheap? | A template imports a script's leading libraries | 427 to 84 CPU seconds |
+| [shifted-clock](decisions/shifted-clock.md) | How is a seed from the time exposed? | Only replays are shifted, while they only compute | |
 | [strategy-isolation](decisions/strategy-isolation.md) | Whose failure is it? | Attributed per call | |
 | [strategy-checks](decisions/strategy-checks.md) | How is a failed check stored? | The first is an output | 4-10 ns per passing C++ check |
 | [worker-template](decisions/worker-template.md) | How do workers start? | Forked from a template | 1.0-1.1 to 0.4-0.6 s |
@@ -104,12 +128,15 @@ Each file `bug-*.md` records one bug: who found it, how it showed, its cause, it
 | [ranking](decisions/ranking.md) | How is `environment` ranked? | By ratios of `live` to `sim` | Blind: 11 of 15 defects in the first 10 of 300 |
 | [verdict-speed](measurements/verdict-speed.md) | What delays the last verdict? | The largest strategy | Longest thread 1.19 to 0.40 s |
 | [verify-speed](measurements/verify-speed.md) | Why was `verify` slow? | Each session built its books | 6.8-9.2 to 2.1-2.4 CPU seconds |
+| [production-import](decisions/production-import.md) | Does the simulator agree with a real session? | Its orders run on a cleaned tape | |
+| [firm-portfolio](decisions/firm-portfolio.md) | What do all strategies do together? | Their reports are merged while the run runs | 42% of the filled shares did not exist for all |
 
 ## Building and testing
 
 | Entry | Question | Answer | Main figure |
 |---|---|---|---|
 | [promise-check](measurements/promise-check.md) | How are promises checked independently? | A recording plugin and a checker | 3 wall-clock defects at first |
+| [check-of-corrected-verdicts](measurements/check-of-corrected-verdicts.md) | Do the corrected verdicts hold for another tester? | Mostly; the entry lists what did not | |
 | [scale](measurements/scale.md) | What do small tests miss? | A stale journal reader | 12 of 102,400 seeds |
 | [intermittent-failures](measurements/intermittent-failures.md) | Are rare failures product faults? | Some; others are test races | 13 failures in 42,100 C++ runs, then 0 |
 | [review](measurements/review.md) | What did a model's review find? | Defects in the ring and `verify` | 3 defects |
