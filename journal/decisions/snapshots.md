@@ -3,6 +3,8 @@
 [strategy-builds](strategy-builds.md) imitated a strategy's directory by wrapping 42 functions of the C library. The list was never complete: a fortified `open`, `realpath`, `glob`, the dynamic
 linker and every child process bypassed it. Sessions also wrote to the original directory, so a resume had to tell their writes from edits. That took five files, and caused four known issues.
 
+[redirected-paths](redirected-paths.md) changes what this says of absolute paths, shared files and the checks of placeholders.
+
 ## Observing the constructor
 
 | Option | Outcome |
@@ -66,7 +68,5 @@ of files, which the wrappers never did: the scanners of imports and ELF files, t
 
 ## Not built
 
-- `collect` does not fetch `work/` from a cluster's machines.
 - A lookup below a directory that exceeds the placeholder limits is silent, unless a constant names that directory.
-- A callback cannot write to a shared file in place. It gets `EACCES`, or as root halts every process that shares the file. A reflink would solve that on XFS and Btrfs.
 - The data files that callbacks read from installed packages are no longer hashed.

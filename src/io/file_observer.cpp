@@ -7,6 +7,7 @@
 #include <linux/seccomp.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -16,9 +17,13 @@
 #include <array>
 #include <climits>
 #include <csignal>
+#include <cstring>
 #include <future>
 #include <ranges>
+#include <set>
+#include <span>
 #include <thread>
+#include <utility>
 
 #include "base/error.h"
 
@@ -106,11 +111,36 @@ FileUse get_open_use(std::uint64_t flags) {
   return (flags & (O_RDWR | O_CREAT)) != 0 ? kUpdate : kRead;
 }
 
-// The observed thread can hold a lock of the allocator or the dynamic linker while it waits, so this uses neither.
-class FileObserver {
+// Removes "//", "." and ".." in place from an absolute path, and terminates it.
+std::string_view normalize_in_place(std::span<char> path) {
+  std::size_t size = 0;
+  for (const auto range : std::views::split(path, '/')) {
+    const std::string_view name(range.begin(), range.end());
+    if (name == "..") {
+      while (size > 0 && path[--size] != '/') continue;
+    } else if (!name.empty() && name != ".") {
+      path[size++] = '/';
+      std::memmove(&path[size], name.data(), name.size());
+      size += name.size();
+    }
+  }
+  return {path.data(), size};
+}
+
+struct PathCall {
+  const seccomp_notif& call;
+  const PathArgument& argument;
+  int listener;
+  FileUse use;
+  std::uint64_t open_flags;
+  std::string_view directory;  // Empty if the call's path is absolute or relative to a descriptor.
+  std::span<char> path;        // Absolute, and followed by a null byte.
+};
+
+// The calling thread can hold a lock of the allocator or the dynamic linker while it waits, so a listener uses neither.
+class PathListener {
  public:
-  FileObserver(int output_descriptor, std::vector<std::string> ignored_prefixes)
-      : output_descriptor_(output_descriptor), ignored_prefixes_(std::move(ignored_prefixes)) {}
+  virtual ~PathListener() = default;
 
   void serve_notifications(int listener) {
     while (true) {
@@ -119,15 +149,20 @@ class FileObserver {
         if (errno == EINTR || errno == ENOENT) continue;
         return;
       }
-      for (const PathArgument& argument : kPathArguments) {
-        if (argument.call_number == call.data.nr) record_access(call, argument);
-      }
       seccomp_notif_resp response{.id = call.id, .val = 0, .error = 0, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+      for (const PathArgument& argument : kPathArguments) {
+        if (argument.call_number != call.data.nr) continue;
+        if (const std::optional<int> result = decode_call(listener, call, argument))
+          response = {.id = call.id, .val = std::max(*result, 0), .error = std::min(*result, 0), .flags = 0};
+      }
       ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
     }
   }
 
  private:
+  // Returns the call's result or negated errno, or nullopt if the kernel is to execute it.
+  virtual std::optional<int> handle_call(const PathCall& access) = 0;
+
   // It stops at the first unmapped page.
   static std::size_t read_memory(const seccomp_notif& call, int argument_index, void* data, std::size_t size) {
     const iovec local{data, size};
@@ -146,28 +181,48 @@ class FileObserver {
     return {directory_.data(), size};
   }
 
-  // A record has the use, '.' for a relative path or a space, the modification time if any, the path and a null byte.
-  void record_access(const seccomp_notif& call, const PathArgument& argument) {
+  std::optional<int> decode_call(int listener, const seccomp_notif& call, const PathArgument& argument) {
     name_[read_memory(call, argument.path_index, name_.data(), PATH_MAX)] = 0;
-    if (name_[0] == 0) return;
+    if (name_[0] == 0) return std::nullopt;
     const int descriptor =
         argument.directory_index < 0 ? AT_FDCWD : static_cast<int>(call.data.args[argument.directory_index]);
     const std::string_view directory = name_[0] == '/' ? "" : read_directory(call, descriptor);
-    *fmt::format_to(path_.data(), "{}{}{}", directory, directory.empty() ? "" : "/", name_.data()) = 0;
-    const std::string_view path = path_.data();
-    const auto is_prefix = [path](const std::string& prefix) { return path.starts_with(prefix); };
-    if (!path.starts_with('/') || std::ranges::any_of(ignored_prefixes_, is_prefix)) return;
+    char* const end = fmt::format_to(path_.data(), "{}{}{}", directory, directory.empty() ? "" : "/", name_.data());
+    *end = 0;
+    if (path_[0] != '/') return std::nullopt;
     FileUse use = argument.use;
+    std::uint64_t flags = 0;
     if (argument.open_flags_index >= 0) {
-      std::uint64_t flags = call.data.args[argument.open_flags_index];
+      flags = call.data.args[argument.open_flags_index];
       if (call.data.nr == SYS_openat2) read_memory(call, argument.open_flags_index, &flags, sizeof(flags));
       use = get_open_use(flags);
     }
-    const bool is_relative = descriptor == AT_FDCWD && directory == working_directory_;
-    char* end = fmt::format_to(record_.data(), "{}{}", static_cast<char>(use), is_relative ? '.' : ' ');
-    if (const auto time = read_modification_time(path_.data())) end = fmt::format_to(end, "{}", *time);
+    return handle_call(
+        {call, argument, listener, use, flags, descriptor == AT_FDCWD ? directory : "", {path_.data(), end}});
+  }
+
+  std::array<char, PATH_MAX + 1> name_{};
+  std::array<char, PATH_MAX> directory_{};
+  std::array<char, 2 * PATH_MAX + 2> path_{};
+};
+
+class FileObserver final : public PathListener {
+ public:
+  FileObserver(int output_descriptor, std::vector<std::string> ignored_prefixes)
+      : output_descriptor_(output_descriptor), ignored_prefixes_(std::move(ignored_prefixes)) {}
+
+ private:
+  // A record has the use, '.' for a relative path or a space, the modification time if any, the path and a null byte.
+  std::optional<int> handle_call(const PathCall& access) override {
+    const std::string_view path(access.path.data(), access.path.size());
+    const auto is_prefix = [path](const std::string& prefix) { return path.starts_with(prefix); };
+    if (std::ranges::any_of(ignored_prefixes_, is_prefix)) return std::nullopt;
+    const bool is_relative = access.directory == working_directory_;
+    char* end = fmt::format_to(record_.data(), "{}{}", static_cast<char>(access.use), is_relative ? '.' : ' ');
+    if (const auto time = read_modification_time(access.path.data())) end = fmt::format_to(end, "{}", *time);
     end = fmt::format_to(end, "{}{}", path, '\0');
     if (write(output_descriptor_, record_.data(), end - record_.data()) != end - record_.data()) std::abort();
+    return std::nullopt;
   }
 
   int output_descriptor_;
@@ -176,29 +231,105 @@ class FileObserver {
     std::error_code ignored;
     return std::filesystem::current_path(ignored).string();
   }();
-  std::array<char, PATH_MAX + 1> name_{};
-  std::array<char, PATH_MAX> directory_{};
-  std::array<char, 2 * PATH_MAX + 2> path_{};
   std::array<char, 2 * PATH_MAX + 32> record_{};
 };
 
-}  // namespace
+class FileRedirector final : public PathListener {
+ public:
+  FileRedirector(FileRedirections redirections, const std::vector<Path>& shared_paths)
+      : redirections_(std::move(redirections)) {
+    for (const Path& path : shared_paths) {
+      if (struct stat status{}; stat(path.c_str(), &status) == 0) shared_inodes_.emplace(status.st_dev, status.st_ino);
+    }
+  }
 
-std::optional<std::int64_t> read_modification_time(const char* path) {
-  struct stat status{};
-  if (stat(path, &status) != 0) return std::nullopt;
-  return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
-}
+ private:
+  std::optional<int> handle_call(const PathCall& access) override {
+    const bool is_write = access.use == kUpdate || access.use == kAppend || access.use == kReplace;
+    const bool changes_content =
+        access.argument.open_flags_index >= 0 || access.call.data.nr == SYS_creat || access.use == kAppend;
+    if (is_write && changes_content && !unshare_file(access.path.data())) return -errno;
+    const auto entry = redirections_.find(normalize_in_place(access.path));
+    if (entry == redirections_.end() || entry->second.empty()) return std::nullopt;
+    const char* const target = entry->second.c_str();
+    const seccomp_data& data = access.call.data;
+    const int next_index = access.argument.path_index + 1;
+    if (is_write) {
+      entry->second.clear();
+    } else if (access.use == kRead && access.argument.open_flags_index >= 0) {
+      return open_for_caller(access, target);
+    } else if (data.nr == SYS_access || data.nr == SYS_faccessat || data.nr == SYS_faccessat2) {
+      if ((data.args[next_index] & W_OK) != 0) return std::nullopt;
+      return ::access(target, static_cast<int>(data.args[next_index])) == 0 ? 0 : -errno;
+    } else if (data.nr == SYS_stat || data.nr == SYS_lstat || data.nr == SYS_newfstatat) {
+      struct stat status{};
+      return stat(target, &status) == 0 ? write_memory(access.call, next_index, &status, sizeof(status)) : -errno;
+    } else if (data.nr == SYS_statx) {
+      struct statx status{};
+      if (statx(AT_FDCWD, target, 0, static_cast<unsigned>(data.args[3]), &status) != 0) return -errno;
+      return write_memory(access.call, 4, &status, sizeof(status));
+    }
+    return std::nullopt;
+  }
 
-void observe_file_accesses(int output_descriptor, std::vector<std::string> ignored_prefixes) {
+  // Replaces a shared file by a writable copy with the same times. Returns false and sets errno if it cannot.
+  bool unshare_file(const char* path) const {
+    struct stat status{};
+    if (stat(path, &status) != 0 || !shared_inodes_.contains({status.st_dev, status.st_ino})) return true;
+    const FileDescriptor source(open(path, O_RDONLY | O_CLOEXEC));
+    std::array<char, 64> link{};
+    std::array<char, PATH_MAX + 1> real_path{};
+    std::array<char, PATH_MAX + 16> copy_path{};
+    fmt::format_to(link.data(), "/proc/self/fd/{}", source.get());
+    if (readlink(link.data(), real_path.data(), PATH_MAX) < 0) return false;
+    fmt::format_to(copy_path.data(), "{}.XXXXXX", real_path.data());
+    const FileDescriptor copy(mkostemp(copy_path.data(), O_CLOEXEC));
+    if (!copy.is_open()) return false;
+    ssize_t size = 0;
+    while ((size = sendfile(copy.get(), source.get(), nullptr, status.st_size)) > 0) continue;
+    const std::array times{status.st_atim, status.st_mtim};
+    if (size == 0 && fchmod(copy.get(), status.st_mode | S_IWUSR) == 0 && futimens(copy.get(), times.data()) == 0 &&
+        rename(copy_path.data(), real_path.data()) == 0)
+      return true;
+    const int error = errno;
+    unlink(copy_path.data());
+    errno = error;
+    return false;
+  }
+
+  static int open_for_caller(const PathCall& access, const char* target) {
+    const int descriptor = open(target, O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return -errno;
+    seccomp_notif_addfd request{.id = access.call.id,
+                                .flags = 0,
+                                .srcfd = static_cast<std::uint32_t>(descriptor),
+                                .newfd = 0,
+                                .newfd_flags = static_cast<std::uint32_t>(access.open_flags & O_CLOEXEC)};
+    const int result = ioctl(access.listener, SECCOMP_IOCTL_NOTIF_ADDFD, &request);
+    const int error = errno;
+    close(descriptor);
+    return result >= 0 ? result : -error;
+  }
+
+  static int write_memory(const seccomp_notif& call, int argument_index, void* data, std::size_t size) {
+    const iovec local{data, size};
+    const iovec remote{std::bit_cast<void*>(call.data.args[argument_index]), size};
+    return std::cmp_equal(process_vm_writev(static_cast<pid_t>(call.pid), &local, 1, &remote, 1, 0), size) ? 0
+                                                                                                           : -EFAULT;
+  }
+
+  FileRedirections redirections_;  // A target is cleared once its original is written.
+  std::set<std::pair<dev_t, ino_t>> shared_inodes_;
+};
+
+void start_listener(std::unique_ptr<PathListener> path_listener) {
   // The thread starts before the filter, which it would inherit, and takes none of the process's signals.
   std::promise<int> listener;
   sigset_t all_signals;
   sigset_t previous_mask;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
-  std::thread([observer = std::make_unique<FileObserver>(output_descriptor, std::move(ignored_prefixes)),
-               descriptor = listener.get_future()]() mutable {
+  std::thread([observer = std::move(path_listener), descriptor = listener.get_future()]() mutable {
     observer->serve_notifications(descriptor.get());
   }).detach();
   pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
@@ -211,7 +342,26 @@ void observe_file_accesses(int output_descriptor, std::vector<std::string> ignor
   const int error = errno;
   listener.set_value(static_cast<int>(descriptor));
   errno = error;
-  if (descriptor < 0) throw_system_error("cannot observe file accesses by seccomp user notification");
+  if (descriptor >= 0) return;
+  throw_system_error(
+      "libraries and Python strategies need seccomp user notification; in a container, use a seccomp profile that "
+      "allows the system call seccomp and has no listener of its own, or run Lomond outside it. The kernel refused");
+}
+
+}  // namespace
+
+std::optional<std::int64_t> read_modification_time(const char* path) {
+  struct stat status{};
+  if (stat(path, &status) != 0) return std::nullopt;
+  return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+}
+
+void observe_file_accesses(int output_descriptor, std::vector<std::string> ignored_prefixes) {
+  start_listener(std::make_unique<FileObserver>(output_descriptor, std::move(ignored_prefixes)));
+}
+
+void redirect_files(FileRedirections redirections, const std::vector<Path>& shared_paths) {
+  start_listener(std::make_unique<FileRedirector>(std::move(redirections), shared_paths));
 }
 
 std::vector<FileAccess> decode_file_accesses(std::string_view records) {

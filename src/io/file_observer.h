@@ -1,7 +1,8 @@
-// Records the paths that a thread and its descendants pass to the kernel, by seccomp user notification. It needs no
-// privilege, and changes the result of no file operation.
+// Records or redirects the paths that a thread and its descendants pass to the kernel, by seccomp user notification. It
+// needs no privilege. A process can do only one of the two.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -33,5 +34,12 @@ std::optional<std::int64_t> read_modification_time(const char* path);
 void observe_file_accesses(int output_descriptor, std::vector<std::string> ignored_prefixes);
 
 std::vector<FileAccess> decode_file_accesses(std::string_view records);
+
+using FileRedirections = std::map<std::string, std::string, std::less<>>;  // The keys are lexically normal.
+
+// From now on, a read-only open, a stat or an access of a key uses its value instead, until a process writes, renames
+// or deletes the key. The hard links shared_paths are replaced by copies before they are opened for writing. It covers
+// the same threads as observe_file_accesses. Throws if the kernel refuses.
+void redirect_files(FileRedirections redirections, const std::vector<Path>& shared_paths);
 
 }  // namespace lomond

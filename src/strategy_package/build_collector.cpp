@@ -237,7 +237,10 @@ class BuildCollector {
   // Near are the paths below the parent of a directory with code, or reached from the working directory.
   bool is_near(const Path& path) const {
     if (relative_paths_.contains(path)) return true;
-    if (!archive_.is_location_dependent) return false;
+    return archive_.is_location_dependent && is_near_code(path);
+  }
+
+  bool is_near_code(const Path& path) const {
     const bool is_hidden = path.filename().native().starts_with('.');
     return std::ranges::any_of(near_directories_, [&](const Path& directory) { return is_within(path, directory); }) &&
            !is_in_hidden_directory(path) && (!is_hidden || code_directories_.contains(path.parent_path()));
@@ -272,12 +275,15 @@ class BuildCollector {
     for (const Path& directory : list_paths_of(kListed)) {
       if (!is_near(directory) && !is_listed_by_import(directory)) add_external_path(directory);
     }
+    const std::set<Path> outputs = list_paths_of(kChanged);
+    archive_.writable_paths = list_paths_of(kWritable);
     for (const Path& path : list_paths_of(kRead)) {
       if (contents_.contains(path) || !read_file_signature(path)) continue;
       const bool is_small = std::filesystem::file_size(path) <= kMaxDataFileSize && has_space_for(path);
-      is_near(path) && is_small ? void(add_file(path)) : add_external_path(path);
+      // Code that is not location-dependent names it by an absolute path, at which only reads are redirected.
+      const bool is_input = is_near_code(path) && !outputs.contains(path) && !archive_.writable_paths.contains(path);
+      (is_near(path) || is_input) && is_small ? void(add_file(path)) : add_external_path(path);
     }
-    archive_.writable_paths = list_paths_of(kWritable);
     std::erase_if(archive_.writable_paths, [&](const Path& path) { return !contents_.contains(path); });
   }
 
@@ -349,7 +355,7 @@ class BuildCollector {
     const bool has_code = std::ranges::any_of(code_paths_, [&](const Path& path) { return is_within(path, target); });
     if (is_within(archive_.entry_path.parent_path(), target) && !is_near(link)) return;
     const bool is_relative = !archive_.working_directory.empty() && is_within(link, working_directory_);
-    if (!has_code && !is_near(link) && !is_relative) return;
+    if (!has_code && !is_near(link) && !is_near_code(link) && !is_relative) return;
     archive_.links[link] = target;
     for (std::set<Path>* paths : {&archive_.placeholders, &archive_.directories})
       std::erase_if(*paths, [&](const Path& other) { return is_within(other, link); });

@@ -141,7 +141,7 @@ void PrivateDirectory::create_entries(const Path& cache_directory) {
     const bool is_shared =
         is_elf_image(content) || (content.size() > kMaxCopiedFileSize && !archive_.writable_paths.contains(path));
     if (is_shared && link(cached_path.c_str(), copy_path.c_str()) == 0) {
-      shared_files_.push_back({path, read_inode(copy_path), read_modification_time(copy_path.c_str())});
+      shared_files_.push_back({path, copy_path, read_inode(copy_path), read_modification_time(copy_path.c_str())});
       continue;
     }
     create_file(copy_path, is_shared ? MappedFile(cached_path).get_content() : content, 0,
@@ -151,9 +151,11 @@ void PrivateDirectory::create_entries(const Path& cache_directory) {
     const FileStatus status = get_archived_status(archive_, path);
     if (directories.contains(path)) continue;
     create_file(get_copy_path(path), "", status.size, status, S_IRUSR | S_IWUSR);
-    if (status.size > 0)
-      placeholders_.push_back(
-          {path, read_inode(get_copy_path(path)), read_modification_time(get_copy_path(path).c_str())});
+    if (status.size == 0) continue;
+    // A second link shows a read also after the strategy has replaced, renamed or deleted the file.
+    Path link_path = root_ / fmt::format("{}{}", kStubPrefix, placeholders_.size());
+    if (link(get_copy_path(path).c_str(), link_path.c_str()) != 0) link_path = get_copy_path(path);
+    placeholders_.push_back({path, link_path, read_inode(link_path), read_modification_time(link_path.c_str())});
   }
   std::error_code ignored;  // A directory takes precedence over a link.
   for (const auto& [path, target] : archive_.links)
@@ -164,6 +166,14 @@ void PrivateDirectory::create_entries(const Path& cache_directory) {
     const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {time / kSecond, time % kSecond}}};
     utimensat(AT_FDCWD, get_copy_path(directory).c_str(), times.data(), 0);
   }
+}
+
+std::vector<Path> PrivateDirectory::list_shared_data_files() const {
+  std::vector<Path> paths;
+  for (const CreatedFile& file : shared_files_) {
+    if (!is_elf_image(archive_.files.at(file.original_path))) paths.push_back(file.copy_path);
+  }
+  return paths;
 }
 
 bool PrivateDirectory::is_needed_by(const Path& library_path, const Path& dependency_path) const {
@@ -204,8 +214,7 @@ Path PrivateDirectory::make_loadable_path(const Path& library_path, bool is_by_n
 std::optional<std::string> PrivateDirectory::find_invalid_file_use() const {
   struct statvfs file_system{};
   const bool has_access_times = statvfs(root_.c_str(), &file_system) != 0 || (file_system.f_flag & ST_NOATIME) == 0;
-  for (const auto& [path, inode, modification_time] : placeholders_) {
-    const Path copy_path = get_copy_path(path);
+  for (const auto& [path, copy_path, inode, modification_time] : placeholders_) {
     if (read_inode(copy_path) != inode) continue;
     struct stat status{};
     stat(copy_path.c_str(), &status);
@@ -217,8 +226,7 @@ std::optional<std::string> PrivateDirectory::find_invalid_file_use() const {
     }
   }
   // Root can write to a read-only file.
-  for (const auto& [path, inode, modification_time] : shared_files_) {
-    const Path copy_path = get_copy_path(path);
+  for (const auto& [path, copy_path, inode, modification_time] : shared_files_) {
     if (read_inode(copy_path) != inode || read_modification_time(copy_path.c_str()) == modification_time) continue;
     return fmt::format(
         "the strategy changed {}, which its processes share; delete it before writing it, or open it for "

@@ -26,6 +26,9 @@ class PrivateDirectory {
 
   bool is_needed_by(const Path& library_path, const Path& dependency_path) const;
 
+  // Returns the paths of the hard links that are not libraries.
+  std::vector<Path> list_shared_data_files() const;
+
   // Returns a message if the process has read a placeholder, has changed a shared file, or has loaded the edited
   // original of a library.
   std::optional<std::string> find_invalid_file_use() const;
@@ -35,6 +38,7 @@ class PrivateDirectory {
  private:
   struct CreatedFile {
     Path original_path;
+    Path copy_path;
     std::array<std::int64_t, 3> inode;
     std::optional<std::int64_t> modification_time;
   };

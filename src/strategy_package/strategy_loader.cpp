@@ -13,6 +13,7 @@
 #include "runtime/strategy/strategy_runner.h"
 #include "runtime/stream/halt_error.h"
 #include "strategies/bundled.h"
+#include "strategy_package/absolute_paths.h"
 #include "strategy_package/build_collector.h"
 #include "strategy_package/installed_packages.h"
 #include "strategy_package/plugins.h"
@@ -120,6 +121,7 @@ class ProcessBuild {
         named_library_paths_.push_back(directory_->make_loadable_path(library_path, true));
     }
     if (options.rules.files > 1) enter_directory();
+    if (options.report == nullptr) redirect_original_paths(archive_, config, *directory_);
   }
 
   void enter_directory() const {

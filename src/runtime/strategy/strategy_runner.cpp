@@ -2,6 +2,8 @@
 
 #include <emmintrin.h>
 
+#include <bit>
+
 #include "base/codec.h"
 #include "book/event_rules.h"
 #include "runtime/strategy/clock_shift.h"
@@ -28,6 +30,20 @@ std::string truncate_exception_text(std::string_view text) {
 }
 
 void (*file_use_check)() = nullptr;
+
+// Returns the first event index from first_index on that file_use_check precedes. It is the same in every process.
+std::uint64_t get_file_check_index(std::uint64_t first_index) {
+  constexpr std::uint64_t kMinIndex = 1 << 8, kMaxInterval = 1 << 20;
+  if (first_index <= kMaxInterval) return std::bit_ceil(std::max(first_index, kMinIndex));
+  return (first_index + kMaxInterval - 1) / kMaxInterval * kMaxInterval;
+}
+
+bool has_invalid_file_use() try {
+  if (file_use_check != nullptr) file_use_check();
+  return false;
+} catch (const HaltError&) {
+  return true;
+}
 
 // Converts the current exception, which ended the monitor's current call. Rethrows an InfrastructureError.
 HaltError convert_call_failure(CallMonitor& monitor, const std::string& call) {
@@ -178,6 +194,7 @@ void StrategyRunner::deliver_input(const Input& input, std::uint64_t event_index
   monitor_.set_current_call(event_index);
   try {
     context_.begin_input(input.delivery_time, get_origin_time(input));
+    if (file_use_check != nullptr && get_file_check_index(event_index) == event_index) file_use_check();
     if (input.source == InputSource::kReport) {
       dispatch_report(*input.report);
     } else if (input.source == InputSource::kTimer) {
@@ -203,6 +220,14 @@ void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
   std::atomic<CallId>& current_call = monitor_.current_call;
   monitor_.set_current_call(first_index);
   try {
+    if (file_use_check != nullptr) [[unlikely]] {
+      run.events = run.events.first(std::min(run.events.size(), get_file_check_index(first_index + 1) - first_index));
+      if (get_file_check_index(first_index) == first_index && has_invalid_file_use()) {
+        const Input input = get_next_input();
+        context_.begin_input(input.delivery_time, get_origin_time(input));
+        file_use_check();
+      }
+    }
     run.consume_events([&](const MarketEvent& feed_event, Timestamp time) __attribute__((always_inline)) {
       current_call.store(first_index + run.count, std::memory_order_relaxed);
       context_.begin_input(time, get_key_time(feed_event.key));
@@ -244,6 +269,8 @@ std::optional<Bytes> StrategyRunner::save_state() {
     return std::nullopt;
   std::optional<std::string> state;
   call_strategy(CallKind::kSave, [&] { state = strategy_->on_save(); });
+  // A process that loaded this checkpoint would not notice the invalid use.
+  if (state && has_invalid_file_use()) return std::nullopt;
   return state ? std::optional(encode_value(context_.save_state(), *state)) : std::nullopt;
 }
 

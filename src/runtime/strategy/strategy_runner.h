@@ -12,7 +12,8 @@
 
 namespace lomond {
 
-// `check` runs after on_start, on_stop and each exception of the strategy, and may throw HaltError.
+// `check` runs after on_start, on_save, on_stop and each exception of the strategy, and before the events of certain
+// indices. It may throw HaltError.
 void set_file_use_check(void (*check)());
 
 // Returns create_strategy(), which `monitor` shows as a call. Throws HaltError if it throws.

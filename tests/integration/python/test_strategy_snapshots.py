@@ -132,12 +132,18 @@ def test_script_without_other_files_writes_to_its_own_directory(tmp_path, small_
     assert not (tmp_path / "trades.csv").exists()
 
 
-@pytest.mark.parametrize("statement, expected_status", [("PATH.unlink(), ", 0), ("None, ", 3)])
-def test_large_file_can_be_replaced_but_not_changed(tmp_path, small_tape, statement, expected_status):
-    write_subject(tmp_path, "PATH = DIRECTORY / 'model'\nopen(PATH).close()", f"({statement}PATH.write_text('new'))[1]",
-                  {"model": "7" * 2**24})
-    run = run_backtest(tmp_path, small_tape, expected_status=expected_status)
-    assert read_outputs(run) == {"sim/a/model": "new"} if expected_status == 0 else "a/model" in str(read_summary(run))
+@pytest.mark.parametrize("expression, expected_content", [
+    ("(PATH.unlink(), PATH.write_text('new'))[1]", "new"), ("PATH.write_text('new')", "new"),
+    ("os.system(f'echo new >> {PATH}')", "7" * 2**24 + "new\n"),
+    ("open(LINK, 'r+').write('8')", "8" + "7" * (2**24 - 1))],
+    ids=["replace", "truncate", "append", "update"])
+def test_write_to_a_large_file_reaches_no_other_process(tmp_path, small_tape, expression, expected_content):
+    constructor = "PATH, LINK = DIRECTORY / 'model', DIRECTORY / 'current'\nassert LINK.read_text() == '7' * 2**24"
+    project = write_subject(tmp_path, constructor, expression, {"model": "7" * 2**24})
+    (project / "current").symlink_to("model")
+    run = run_spec(tmp_path, small_tape, SPEC)
+    is_expected = read_outputs(run) == {f"{path}/a/model": expected_content for path in ("sim", "live", "replay")}
+    assert is_expected and read_verdicts(run) == IDENTICAL
 
 
 def test_directory_of_a_running_process_stays_intact(tmp_path, small_tape):
@@ -164,6 +170,7 @@ OPTIONAL_READER = """def read_lot(path):
 
 @pytest.mark.parametrize("expression", [
     "int((DIRECTORY / 'data/lot').read_text())", "read_lot(DIRECTORY / 'data/lot')", "read_lot('a/data/lot')",
+    "(read_lot(DIRECTORY / 'data/lot'), os.unlink(DIRECTORY / 'data/lot'))[0]",
     "sum(map(read_lot, DIRECTORY.glob('*/l*')))", "int(subprocess.check_output(['cat', DIRECTORY / 'data/lot']))"])
 def test_read_of_an_omitted_neighbour_names_the_line_to_add(tmp_path, small_tape, expression):
     project = write_subject(tmp_path, OPTIONAL_READER, expression, {"data/lot": "7"})

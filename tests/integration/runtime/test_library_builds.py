@@ -32,6 +32,7 @@ FORMS = {
     "dlopen": (LOADER, "-Wl,-rpath,$ORIGIN", ""),
     "dlopen_in_callback": (LOADER, "-Wl,-rpath,{lib}", "parameters.is_lazy = true"),
     "data_file": (READER, "", ""),
+    "absolute_data_file": ("int get_size() { return fgetc(fopen(PATH, \"r\")) - '0'; }", '-DPATH="{lib}/size.txt"', ""),
 }
 
 
