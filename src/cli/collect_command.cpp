@@ -15,6 +15,7 @@
 #include "parity/source/run_reader.h"
 #include "run_store/remote_journal.h"
 #include "run_store/run_deletion.h"
+#include "run_store/strategy_outputs.h"
 #include "runtime/stream/session_reader.h"
 #include "spec/run_lock.h"
 #include "telemetry/run_status.h"
@@ -133,6 +134,18 @@ void check_earlier_copy(const RunArchive& archive) {
       *defect, journal_directory.string());
 }
 
+// Returns the reason of each machine that may have further files, by name.
+std::map<std::string, std::string> collect_strategy_outputs(const RunArchive& archive) {
+  const auto is_bundled = [](const StrategySpec& strategy) {
+    return strategy.sim.strategy.kind == StrategyKind::kBundled;
+  };
+  const RunRecord& record = archive.get_record();
+  if (record.rules.files == 1 || !std::filesystem::exists(record.cluster_file) ||
+      std::ranges::all_of(archive.get_spec().strategies, is_bundled))
+    return {};
+  return fetch_strategy_outputs(RemoteRun::from_record(record), archive.get_directory());
+}
+
 void delete_replicas(const RunArchive& archive) {
   const RemoteRun run = RemoteRun::from_record(archive.get_record());
   const auto failures = RemoteRunDeleter().delete_files(run);
@@ -160,19 +173,26 @@ ExitStatus collect_run(const Arguments& arguments) {
   const bool deletes_replicas = arguments.has_option("--delete-replicas") && !archive.get_record().cluster_file.empty();
   if (archive.is_journal_remote()) {
     collect_journal(archive);
-    if (deletes_replicas) flush_run_files(archive);
     fmt::print("Copied the journal into {}, which now opens without the cluster.\n", directory);
   } else {
     if (deletes_replicas) check_earlier_copy(archive);
     fmt::print("Nothing was copied: {} already holds its journal.\n", directory);
   }
-  if (deletes_replicas) delete_replicas(archive);
+  for (const auto& [name, reason] : collect_strategy_outputs(archive)) {
+    const std::string message = fmt::format("cannot copy the strategies' files from machine {}: {}", name, reason);
+    if (deletes_replicas) throw Error("nothing was deleted; {}; start it, or remove it from the cluster file", message);
+    print_diagnostic("warning: {}\n", message);
+  }
+  if (deletes_replicas) {
+    flush_run_files(archive);
+    delete_replicas(archive);
+  }
   return ExitStatus::kSuccess;
 }
 
 const CommandRegistration kCollect({
     .name = "collect",
-    .description = "Copy a finished run's journal from its cluster into its output directory",
+    .description = "Copy a finished run's journal and its strategies' files from its cluster into its output directory",
     .example = "lomond collect runs/monday",
     .options = {{"DIR", OptionKind::kRequired, "DIR", "The run's output directory"},
                 {"--delete-replicas", OptionKind::kFlag, "",

@@ -101,6 +101,12 @@ class Agent {
               [&](const StartTask& task) { start_task(id, task); },
               [&](const ReleaseRun& request) { release_run(id, request); },
               [&](const DeleteRun& request) { delete_run(id, request); },
+              [&](const ListOutputFiles& request) {
+                send_reply(id, list_output_files(get_run_directory(request.run_id)));
+              },
+              [&](const ReadOutputFile& request) {
+                send_reply(id, read_output_chunk(get_run_directory(request.run_id), request));
+              },
               [](const CompressedRequest&) { throw Error("the request is compressed twice"); }},
           decode_agent_request(frame));
       if (const auto reader = readers_.find(id); reader != readers_.end())

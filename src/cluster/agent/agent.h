@@ -4,6 +4,7 @@
 #include "cluster/agent/launch_files.h"
 #include "cluster/agent/launch_plan.h"
 #include "cluster/agent/machine_progress.h"
+#include "cluster/agent/output_files.h"
 #include "cluster/controller/peer_messages.h"
 
 namespace lomond {
@@ -125,10 +126,11 @@ struct CompressedRequest {
 
 using AgentRequest = std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun, StartTask, JoinLaunch, WatchRun,
                                   LaunchCommand, SetTapeHash, CloseLaunch, PeerRequest, ListLaunches, FetchLaunch,
-                                  FetchPlacement, ReleaseRun, CompressedRequest>;
+                                  FetchPlacement, ReleaseRun, CompressedRequest, ListOutputFiles, ReadOutputFile>;
 // A string is the reason for a refusal.
-using AgentReply = std::variant<std::string, Heartbeat, MachineEvent, TaskResult, StoredLaunch, MachineProgress,
-                                PeerMessage, LaunchAbsent, std::vector<LaunchSummary>, LaunchState>;
+using AgentReply =
+    std::variant<std::string, Heartbeat, MachineEvent, TaskResult, StoredLaunch, MachineProgress, PeerMessage,
+                 LaunchAbsent, std::vector<LaunchSummary>, LaunchState, std::vector<OutputFile>, OutputChunk>;
 
 inline constexpr std::string_view kDifferentBuildRefusal = "it runs a different build of lomond";
 inline constexpr std::string_view kOtherLauncherRefusal = "another command has resumed the run";

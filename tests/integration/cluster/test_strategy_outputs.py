@@ -1,0 +1,32 @@
+"""`lomond collect` copies the files that strategies have written on the machines."""
+
+from harness import generate_tape, run_program, run_spec
+from python_strategies import write_strategies
+from test_remote_runs import MACHINES
+
+WRITER = """
+    def on_stop(self, context):
+        os.makedirs("out/a b")
+        open("out/a b/trades.csv", "w").write("".join(f"{index}\\\\n" for index in range(400_000)))
+        open("empty", "w").close()
+        os.symlink("/etc/passwd", "link")
+"""
+
+
+def test_replicas_are_deleted_only_after_the_outputs_are_copied(tmp_path, network):
+    network.start_machines(4, MACHINES)
+    text = '[cluster]\nfailure_timeout = "4s"\n' + write_strategies(tmp_path, {"writer": WRITER})
+    run = run_spec(tmp_path, generate_tape(tmp_path / "day.itch", 1000, 1), text, "--cluster", network.cluster_file)
+    expected_content = (next(tmp_path.glob("data4/run-*/work/live/writer/out/*")) / "trades.csv").read_bytes()
+    network.power_off_machine(4)
+    result = run_program("collect", run, "--delete-replicas", expected_status=3)
+    assert "nothing was deleted" in result.stderr and len(list(tmp_path.glob("data*/run-*"))) == 4
+    network.start_machine(4)
+    run_program("collect", run, "--delete-replicas")
+    assert not list(tmp_path.glob("data*/run-*")) and len(expected_content) > 2 << 20
+    for path in ("sim", "live", "replay"):
+        directory = run / "work" / path / "writer@machine4"
+        assert (directory / "out/a b/trades.csv").read_bytes() == expected_content
+        assert sorted(entry.name for entry in directory.iterdir()) == ["empty", "out"]
+    run_program("runs", tmp_path, "--delete-older-than", 0)
+    assert not run.exists()
