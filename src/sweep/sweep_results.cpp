@@ -146,6 +146,9 @@ class SweepTotals {
                           format_profit("min"), format_profit("median"), format_profit("max"));
     }
     if (ranking.size() > kMaxTableRowCount) text += fmt::format("and {} more\n", ranking.size() - kMaxTableRowCount);
+    if (!firm_notices_.empty()) text += firm_notices_.front();
+    if (firm_notices_.size() > 1)
+      text += fmt::format("The report has such notices for {} more runs.\n", firm_notices_.size() - 1);
     return text + fmt::format("Result: {}\n", get_result_name(result_));
   }
 
@@ -154,6 +157,12 @@ class SweepTotals {
     const StoredOutcome outcome = read_stored_outcome(directory);
     const auto summary = nlohmann::json::parse(read_file(directory / kSummaryFile));
     RunResult run_result = outcome.result;
+    // No strategy's row shows a breach of the firm's limits.
+    if (const auto notices = summary.value("firm_notices", std::vector<std::string>());
+        !notices.empty() && run_result != RunResult::kPassed) {
+      message = notices.front();
+      firm_notices_.push_back(fmt::format("{} with seed {}: {}\n", run.tape_name, run.seed, message));
+    }
     for (std::size_t index = 0; index < outcome.strategies.size(); ++index) {
       const StrategyOutcome& strategy = outcome.strategies[index];
       const RunResult result = strategy.get_result();
@@ -195,6 +204,7 @@ class SweepTotals {
 
   std::map<std::string, StrategyTotals> strategies_;
   Json runs_ = Json::array();
+  std::vector<std::string> firm_notices_;  // One line for each run.
   RunResult result_ = RunResult::kPassed;
 };
 

@@ -137,3 +137,10 @@ def test_other_input_never_mixes_into_a_sweep(tmp_path, tapes):
 ])
 def test_invalid_arguments_are_refused(tmp_path, options, expected_message):
     assert expected_message in run_program(*write_sweep_spec(tmp_path, QUOTERS), *options, expected_status=2).stderr
+
+
+def test_sweep_names_a_breach_of_the_limits_of_the_firm(tmp_path, tapes):
+    command = write_sweep_spec(tmp_path, '[firm.limits]\nmax_peak_position = 1\n[[strategy]]\ntype = "twap"\n')
+    output = run_program(*command, "--tapes", tapes[0], "--seeds", 2, expected_status=1).stdout.decode()
+    assert "with seed 0: The firm exceeded max_peak_position = 1" in output and "for 1 more runs" in output
+    assert all("max_peak_position" in run["message"] for run in read_sweep(tmp_path)[0])
