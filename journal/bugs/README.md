@@ -79,6 +79,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 ## Stored runs
 
 - [`bundle` failed for a strategy whose environments differ](run-store/bundle-refused-check-streams.md)
+- [`collect --delete-replicas` deleted the files that strategies had written](run-store/collect-deleted-the-outputs.md)
 - [`collect --delete-replicas` trusted an unflushed or truncated copy](run-store/collect-trusted-an-incomplete-copy.md)
 - [A collection could omit the results of checks](run-store/collection-omitted-checks.md)
 - [A run whose replicas were deleted started again](run-store/deleted-run-started-again.md)
@@ -132,6 +133,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 
 ## Strategies' files
 
+- [An absolute path gave the edited original](strategy-package/absolute-path-gave-the-edited-file.md)
 - [Archived files lost their times and symbolic links](strategy-package/archived-files-lost-their-status.md)
 - [A prediction from another copy of the same build could halt a correct strategy](strategy-package/changed-listing-bound-a-prediction.md)
 - [An upgraded Python package was called nondeterminism](strategy-package/changed-package-called-nondeterminism.md)
@@ -152,6 +154,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A constructor that prunes old logs failed in a replay](strategy-package/pruning-logs-failed-in-a-replay.md)
 - [Ordinary Python behaved unlike a script](strategy-package/python-unlike-a-script.md)
 - [An edit of a database that the constructor only queries was blamed on the strategy](strategy-package/queried-database-was-not-checked.md)
+- [The read of a placeholder was forgotten, or reported late](strategy-package/read-of-a-placeholder-was-forgotten.md)
 - [A constructor's transient exception blocked the resume of all strategies](strategy-package/rejected-strategy-blocked-resume.md)
 - [A restored package that had generated code blocked the resume](strategy-package/restored-package-was-refused.md)
 - [A resuming build's venue was reported as a divergence](strategy-package/resuming-build-gave-divergence.md)
@@ -160,6 +163,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [An import that never executes stopped a run](strategy-package/unexecuted-import-stopped-run.md)
 - [`diff` blamed timing for orders that a changed directory caused](strategy-package/unhashed-listing-gave-environment.md)
 - [Some changes of an installed package were blamed on the strategy](strategy-package/unrecorded-package-change.md)
+- [A write to a large data file halted the strategy](strategy-package/write-to-a-large-file-halted.md)
 - [Modules from a zip file were outside the build](strategy-package/zip-import-outside-build.md)
 
 ## Strategies' processes
@@ -258,6 +262,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A click on a row of the report could leave another strategy's view open](verdicts/row-click-did-nothing.md)
 - [A race sentence said that both sessions had the same reports](verdicts/simultaneous-report-counted-as-received.md)
 - [A snapshot gave an order another instrument's MPID](verdicts/snapshot-attribution.md)
+- [A sweep failed without a cause](verdicts/sweep-failed-without-a-cause.md)
 - [Unknown figures were 0, and deviations omitted starting positions](verdicts/unknown-figures-shown-as-zero.md)
 - [An upgrade of Lomond was blamed on a sweep](verdicts/upgraded-sweep-blamed.md)
 - [An error beside a computed verdict kept it from being published](verdicts/verdict-lost-to-unrelated-error.md)
