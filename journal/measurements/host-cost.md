@@ -79,3 +79,19 @@ and the controller moves about 25 sessions.
 - **The gateway took back what the commit had gained.** Over 54,000 match requests left their machine. The likely cause is that a moved session shared its new machine's gateway, whose copy follows other sessions far ahead.
 - The sequencer journals about 3 M messages a second, or a night in 270 s. Batches of slices gain nothing here; they do for [a copied feed](../decisions/earlier-feed.md).
 - Baskets no longer have the longest stalls.
+
+A fourth cluster ran the same command once with each build. At ef1c110, a moved session has its own gateway (0935e57), and distant sessions of one gateway have their own copies (02de8ca).
+
+| Build | Last verdict, s | The critical `live` session: commit + gateway, ms | Remote match requests | MB forwarded; sent | CPU seconds: publishers; all hosts |
+|---|---|---|---|---|---|
+| ef1c110 | 58.9 | 2.24 + 0.04 | 9,697 | 1,873; 5,820 | 28; 156 |
+| 5b9f063 | 122.5 | 5.00 + 0.02 | 232,910 | 2,175; 5,518 | 40; 153 |
+
+## What stands in the way of half the bytes and half the CPU time
+
+| Cost | Cause |
+|---|---|
+| Forwarded bytes fell by only 14 to 27% | A strategy's `live` and `sim` are on different machines. Each of the 37 moved sessions also reads its feed again from the start |
+| Leaders missed 309 slices, which were then read as whole records from the journal | Not isolated. The timeout of 0.5 s probably expires while all machines are saturated at the start |
+| The hosts' CPU time is unchanged | The relay is nearly half of it. Separate machines and moves also build more books |
+| Total bytes are unchanged | The feed that publishers forward is only a third of them |
