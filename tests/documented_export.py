@@ -7,6 +7,6 @@ from harness import ROOT
 
 def read_export_as_documented(path):
     manual = {}
-    page = (ROOT / "docs/verdicts.md").read_text()
+    page = (ROOT / "docs/reference/verdicts.md").read_text()
     exec(re.search(r"```python\n(import json\nimport pandas\n.*?)```", page, re.S)[1], manual)
     return manual["read_export"](path)

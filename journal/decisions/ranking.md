@@ -11,7 +11,7 @@ size: four race defects came 4th, 10th, 14th and 53rd.
 |---|---|
 | The position difference divided by `sim`'s peak | Not built. Two correct sessions with one cap wander independently, so they already differ by up to twice the cap |
 | Normalize against the night's other strategies | Not built. A strategy's score would depend on which others run |
-| Ratios of `live` to `sim` in the quantities that race defects change | Chosen; `docs/verdicts.md` lists them |
+| Ratios of `live` to `sim` in the quantities that race defects change | Chosen; `docs/reference/verdicts.md` lists them |
 | Subtract all of the previous night's score | Not built. A defect would vanish on its second night, so a third remains |
 
 ## Measurements

@@ -1,4 +1,4 @@
-// The result of a check of one saved session: a replay or an audit. docs/verdicts.md defines the two.
+// The result of a check of one saved session: a replay or an audit. docs/reference/verdicts.md defines the two.
 #pragma once
 
 #include "runtime/stream/session_entries.h"

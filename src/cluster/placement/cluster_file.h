@@ -1,4 +1,4 @@
-// The cluster file: which machines exist and what each may run. docs/operations.md describes it.
+// The cluster file: which machines exist and what each may run. docs/reference/operations.md describes it.
 #pragma once
 
 #include "cluster/placement/topology.h"

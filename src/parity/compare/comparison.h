@@ -1,4 +1,4 @@
-// The verdict on two sessions of one strategy, with reconciliation. docs/verdicts.md describes the procedure.
+// The verdict on two sessions of one strategy, with reconciliation. docs/reference/verdicts.md describes the procedure.
 #pragma once
 
 #include "lomond/strategy.h"

@@ -1,4 +1,4 @@
-// Decides whether two environments explain why two sessions differ. docs/verdicts.md describes the procedure.
+// Decides whether two environments explain why two sessions differ. docs/reference/verdicts.md describes the procedure.
 #pragma once
 
 #include "adapters/checks/check_result.h"

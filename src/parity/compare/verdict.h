@@ -1,4 +1,4 @@
-// The six verdicts. docs/verdicts.md defines them.
+// The six verdicts. docs/reference/verdicts.md defines them.
 #pragma once
 
 #include <optional>
