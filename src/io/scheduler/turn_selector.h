@@ -2,32 +2,35 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "io/scheduler/task_table.h"
 
 namespace lomond {
 
-// A turn on another core finds its caches cold, and takes about a third longer. A session therefore stays on its core,
-// unless another has seen sessions wait for this long. See journal/decisions/local-rounds.md.
-inline constexpr Duration kCriticalMoveDelay = 30 * kMicrosecond;
-inline constexpr Duration kMoveDelay = 200 * kMicrosecond;
+// What the cores of Stage::kSession share.
+struct DispatchState {
+  struct alignas(64) Core {
+    std::atomic<bool> is_polling;  // It is about to take its own ready sessions.
+  };
+  TaskTable& table;
+  std::vector<Core> cores;
+};
 
 class TurnSelector {
  public:
-  TurnSelector(TaskTable& table, int core) : table_(table), core_(core) {}
+  TurnSelector(DispatchState& dispatch, int core) : dispatch_(dispatch), core_(core) {}
 
-  // Removes a ready session: a critical one, or else one of this core, or else any. The caller must set its core.
-  std::optional<TaskIndex> take_session(Timestamp now);
+  // Removes a ready session. The most urgent ones take any free core, and the others move only to a core that has no
+  // ready session of its own. The caller must set the slot's core.
+  std::optional<TaskIndex> take_session();
 
  private:
-  std::optional<TaskIndex> take_ready_session(std::size_t priority, bool may_move);
-  std::optional<TaskIndex> move_session(bool is_critical, Timestamp now);
-  TaskIndex get_word_count() const { return (table_.slot_count + 63) / 64; }
+  std::optional<TaskIndex> take_session(std::size_t priority, bool may_steal);
 
-  TaskTable& table_;
+  DispatchState& dispatch_;
   const int core_;
   std::array<std::uint64_t, kMaxTaskCount / 64> own_sessions_{};  // Their last turn here left their caches warm.
-  std::array<Timestamp, 2> move_times_{kNever, kNever};           // By is_critical.
 };
 
 }  // namespace lomond

@@ -12,58 +12,51 @@ namespace {
 class TurnDispatchTest : public testing::Test {
  protected:
   ScheduledTask& add_session(int core) {
-    ScheduledTask& session = sessions_.emplace_back(table_, Stage::kSession);
-    table_.slots[session.get_index()].is_dispatched = true;
-    table_.slots[session.get_index()].core = core;
+    ScheduledTask& session = sessions_.emplace_back(dispatch_.table, Stage::kSession);
+    dispatch_.table.slots[session.get_index()].is_dispatched = true;
+    dispatch_.table.slots[session.get_index()].core = core;
     return session;
   }
 
   SharedMapping mapping_{create_memory_file(sizeof(TaskTable)).get(), true};
-  TaskTable& table_ = *mapping_.get_data<TaskTable>();
+  DispatchState dispatch_{*mapping_.get_data<TaskTable>(), std::vector<DispatchState::Core>(CPU_SETSIZE)};
   std::deque<ScheduledTask> sessions_;
 };
 
 TEST_F(TurnDispatchTest, TakesCriticalSessionsFirstAndThenItsOwn) {
-  TurnSelector selector(table_, 0);
+  TurnSelector selector(dispatch_, 0);
   ScheduledTask& own_late = add_session(0);
   ScheduledTask& own_early = add_session(0);
   ScheduledTask& other = add_session(1);
   ScheduledTask& critical = add_session(1);
-  Timestamp now = 0;
   for (ScheduledTask* session : {&own_late, &own_early}) {
     session->grant_turn(0);
-    EXPECT_EQ(selector.take_session(now), std::nullopt);
-    EXPECT_EQ(selector.take_session(now += kCriticalMoveDelay), session->get_index());
+    EXPECT_EQ(selector.take_session(), session->get_index());
   }
-  other.grant_turn(0.03);
-  critical.grant_turn(0);
-  EXPECT_EQ(selector.take_session(now), std::nullopt);
   own_late.grant_turn(1);
   own_early.grant_turn(0.2);
+  other.grant_turn(0.03);
+  critical.grant_turn(0);
   for (const ScheduledTask* expected : {&critical, &own_early, &own_late, &other}) {
-    EXPECT_EQ(selector.take_session(now + kMoveDelay), expected->get_index());
+    EXPECT_EQ(selector.take_session(), expected->get_index());
   }
-  EXPECT_EQ(selector.take_session(now + kSecond), std::nullopt);
+  EXPECT_EQ(selector.take_session(), std::nullopt);
 }
 
-TEST_F(TurnDispatchTest, MovesASessionOnlyAfterItHasWaited) {
-  TurnSelector selector(table_, 0);
-  ScheduledTask& session = add_session(1);
-  session.grant_turn(1);
-  EXPECT_EQ(selector.take_session(0), std::nullopt);
-  EXPECT_EQ(selector.take_session(kMoveDelay - 1), std::nullopt);
-  table_.ready_sessions.back()[0] = 0;  // Its own core has taken it.
-  EXPECT_EQ(selector.take_session(kMoveDelay), std::nullopt);
-  session.grant_turn(1);
-  EXPECT_EQ(selector.take_session(kSecond), std::nullopt);
-  EXPECT_EQ(selector.take_session(kSecond + kMoveDelay), session.get_index());
+TEST_F(TurnDispatchTest, LeavesASessionToItsOwnCoreWhileThatPolls) {
+  TurnSelector selector(dispatch_, 0);
+  add_session(1).grant_turn(0);
+  dispatch_.cores[1].is_polling = true;
+  EXPECT_EQ(selector.take_session(), std::nullopt);
+  dispatch_.cores[1].is_polling = false;
+  EXPECT_EQ(selector.take_session(), 0);
 }
 
 TEST_F(TurnDispatchTest, RunsEachTurnOnThePollersCore) {
   const int core = get_thread_cores().back();
-  const std::jthread poller = start_core_poller(core, Stage::kSession, table_);
+  const std::jthread poller = start_core_poller(core, Stage::kSession, dispatch_);
   ScheduledTask& session = add_session(kNoCore);
-  const TaskSlot& slot = table_.slots[session.get_index()];
+  const TaskSlot& slot = dispatch_.table.slots[session.get_index()];
   std::jthread([&] {
     session.set_task_id(gettid());
     while (slot.core == kNoCore) {
@@ -76,9 +69,9 @@ TEST_F(TurnDispatchTest, RunsEachTurnOnThePollersCore) {
 
 // These cores need not exist, and then have no foreign load that would keep the scheduler from reserving them.
 TEST_F(TurnDispatchTest, LosesNoTurnWhenTheSchedulerStartsToDispatchASession) {
-  const std::jthread scheduler = start_scheduler(table_, {1000, 1001, 1002, 1003, 1004});
-  ScheduledTask session(table_, Stage::kSession, getpid());
-  const TaskSlot& slot = table_.slots[session.get_index()];
+  const std::jthread scheduler = start_scheduler(dispatch_.table, {1000, 1001, 1002, 1003, 1004});
+  ScheduledTask session(dispatch_.table, Stage::kSession, getpid());
+  const TaskSlot& slot = dispatch_.table.slots[session.get_index()];
   std::atomic<std::uint32_t> turn_count = 0;
   std::jthread worker([&](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
