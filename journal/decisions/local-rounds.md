@@ -111,6 +111,13 @@ A round of that night, in us, beside the probe's:
 - **That the pollers' 27% is a cost.** It is the idle time of reserved cores. Pausing between their yields changed nothing.
 - **That the other sessions should get cores by urgency too.** It shortened the hold by 35 us, and added as much in rounds: 16.8 s against 15.8.
 
+## Sessions that stay on their cores
+
+About 28 of a round's 126 turns move to another core. With 60 `sim` quoters on 8 cores, a step took 20,000 user cycles on its own core and 52,000 to 56,000 on a random one.
+A switch that let a core take another's session only after 128 empty polls cut the moves from 26 to 8 per round, but lengthened the hold from 129 to 143 us, on a noisy VM.
+
+9095007 moves a critical session after 30 us and any other after 200 us. **It was not timed**, so cbeebd9 removed it. Time it first: it may save 5% of the workers' CPU time.
+
 ## Not built
 
 | Change | Largest gain |
