@@ -75,6 +75,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [changing-machines](decisions/changing-machines.md) | How do machines join and leave? | By new configurations; voters by joint consensus | |
 | [batches](decisions/batches.md) | How do 10,000 strategies fit one machine? | In successive launches | |
 | [sweeps](decisions/sweeps.md) | How do many days and seeds run? | As child runs, while cores are idle | |
+| [redirected-paths](decisions/redirected-paths.md) | What does a strategy read at an absolute path? | Its snapshot, through a seccomp listener | 2 us become 50 us for each lookup |
 | [gray-failures](decisions/gray-failures.md) | What shows a broken link? | Retransmission timeouts | Exclusion after 2.5 s |
 | [recovery-time](measurements/recovery-time.md) | How long does a kill stall a night? | Longest for a host | 2.4-3.4 s |
 | [event-loop](decisions/event-loop.md) | Why not Boost.Asio? | A replacement would gain nothing | 6 system calls per round trip against 8 |
@@ -101,6 +102,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [one-machine-6e18345](measurements/one-machine-6e18345.md) | Is one machine faster than at 25c739a? | Only with few cores or few steps. Its figures are superseded | Full nights of 465 to 513 s |
 | [commit-hops](measurements/commit-hops.md) | Where does a commit wait? | Half of its time for the cores of relays and replicas | Six cores instead of four: 2 to 19% less time |
 | [night-profile](measurements/night-profile.md) | Where does a small night's CPU time go? | Half is in the kernel; the rest is flat | Switches and wake-ups 15%, delivery 4.8% |
+| [new-commands-as-a-user](measurements/new-commands-as-a-user.md) | Do snapshots and the new commands follow their docs? | After six fixes | |
 | [performance-25c739a](measurements/performance-25c739a.md) | How fast was release 25c739a? | Superseded for nights; the last figures of the parts | A full night in 427 to 521 s |
 
 ## Strategies

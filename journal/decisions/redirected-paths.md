@@ -12,7 +12,8 @@
 The listener answers a read-only `open` with a descriptor of the copy, and executes `stat` and `access` on the copy. Before a write to a shared file, it replaces the hard link by a copy.
 A session has one if its snapshot has a shared data file, or if its text can produce the original path of a data file. The latter is a search for substrings; see `absolute_paths.cpp`.
 
-The data files near code that is not location-dependent are now in the snapshot too, since only an absolute path can reach them. Distant files stay outside unless `files` lists them: they can be credentials, and a bundle contains the snapshot.
+The data files near code that is not location-dependent are now in the snapshot too, since only an absolute path can reach them. That covers files of up to 8 MiB: with 64 MiB, six scripts that read one file
+of 50 MiB exceeded [what a cluster accepts](../bugs/cluster/large-builds-aborted-the-launcher.md). Distant files stay outside unless `files` lists them: they can be credentials, and a bundle contains the snapshot.
 
 ## Cost
 

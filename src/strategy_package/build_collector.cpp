@@ -18,6 +18,8 @@ namespace {
 
 // A larger data file stays outside the build, so every machine must have it.
 constexpr std::size_t kMaxDataFileSize = 64 << 20;
+// The limit near code that is not location-dependent. Each of many scripts can read the file, and gets its own copy.
+constexpr std::size_t kMaxAbsoluteFileSize = 8 << 20;
 // A placeholder has at most this size, unless the constructor has examined its file.
 constexpr std::int64_t kMaxPlaceholderSize = 1 << 20;
 
@@ -281,7 +283,8 @@ class BuildCollector {
       if (contents_.contains(path) || !read_file_signature(path)) continue;
       const bool is_small = std::filesystem::file_size(path) <= kMaxDataFileSize && has_space_for(path);
       // Code that is not location-dependent names it by an absolute path, at which only reads are redirected.
-      const bool is_input = is_near_code(path) && !outputs.contains(path) && !archive_.writable_paths.contains(path);
+      const bool is_input = is_near_code(path) && !outputs.contains(path) && !archive_.writable_paths.contains(path) &&
+                            std::filesystem::file_size(path) <= kMaxAbsoluteFileSize;
       (is_near(path) || is_input) && is_small ? void(add_file(path)) : add_external_path(path);
     }
     std::erase_if(archive_.writable_paths, [&](const Path& path) { return !contents_.contains(path); });

@@ -13,9 +13,28 @@ std::vector<ArchivedFile> read_archived_files(const Path& directory) {
   return files;
 }
 
+// The files and the plan must fit one frame.
+void check_archived_size(const Path& run_directory) {
+  constexpr std::uintmax_t kMaxSize = kMaxFrameSize - (16 << 20);
+  std::uintmax_t total_size = 0;
+  std::pair<std::uintmax_t, Path> largest_file;
+  for (const Path& directory : {run_directory / "builds", run_directory / kInputsDirectoryName}) {
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      total_size += entry.file_size();
+      largest_file = std::max(largest_file, std::pair(entry.file_size(), entry.path()));
+    }
+  }
+  if (total_size <= kMaxSize) return;
+  throw InputError(
+      "the strategies' builds and input files have {} MiB, and a cluster accepts {} MiB; the largest is {}. Install "
+      "large data files on every machine, away from the code, and open them by absolute paths",
+      total_size >> 20, kMaxSize >> 20, largest_file.second.string());
+}
+
 }  // namespace
 
 JoinLaunch make_join_request(const LaunchPlan& plan, MachineIndex machine, const Path& run_directory) {
+  check_archived_size(run_directory);
   return {plan, machine, read_archived_files(run_directory / "builds"),
           read_archived_files(run_directory / kInputsDirectoryName)};
 }

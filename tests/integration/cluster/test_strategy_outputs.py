@@ -1,6 +1,8 @@
-"""`lomond collect` copies the files that strategies have written on the machines."""
+"""The files that strategies take to the machines of a cluster, and those that they write there."""
 
-from harness import generate_tape, run_program, run_spec
+import shutil
+
+from harness import generate_tape, run_program, run_spec, write_spec
 from python_strategies import write_strategies
 from test_remote_runs import MACHINES
 
@@ -30,3 +32,14 @@ def test_replicas_are_deleted_only_after_the_outputs_are_copied(tmp_path, networ
         assert sorted(entry.name for entry in directory.iterdir()) == ["empty", "out"]
     run_program("runs", tmp_path, "--delete-older-than", 0)
     assert not run.exists()
+
+
+def test_builds_that_exceed_a_frame_are_refused(tmp_path, network):
+    network.start_machines(4, MACHINES)
+    with (tmp_path / "model").open("wb") as file:
+        file.truncate(257 << 20)
+    text = write_strategies(tmp_path, {"idle": "pass"}) + 'files = ["model"]'
+    spec, run = write_spec(tmp_path, generate_tape(tmp_path / "day.itch", 1000, 1), text)
+    result = run_program("run", spec, "--output", run, "--cluster", network.cluster_file, expected_status=2)
+    assert "a cluster accepts 240 MiB" in result.stderr and f"{run}/builds/idle-" in result.stderr
+    shutil.rmtree(run)
