@@ -30,7 +30,14 @@ Mean bytes, in `bench/night.py --scale 0.005 --seed 11 --no-kills`:
 
 The record columns omit the venue's checkpoints, which are unchanged at 324 bytes. At this scale they add 41 bytes per record. A full night has a tenth as many per step.
 
-The night's duration was not measured with this change alone.
+By itself, in alternating runs of `--scale 0.03 --seed 7414 --no-kills` on 32 cores, with slices of 524,288 messages:
+
+| | Journal per copy, with the feed, GB | Replicas, CPU s | Night, s | CPU time that the host withheld, s |
+|---|---|---|---|---|
+| Before | 0.50 | 39.0, 43.8, 37.7 | 24.6, 34.2, 23.4 | 19, 101, 9 |
+| e0d2b3a | 0.34 | 23.0, 32.1, 28.2 | 18.4, 42.1, 26.8 | 0, 178, 37 |
+
+Replicas take about 28% less CPU time. The duration followed the host's load, so these runs show no change in it.
 
 ## Not built
 

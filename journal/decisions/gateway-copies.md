@@ -51,7 +51,7 @@ the copies would thus take about 2,100 CPU seconds, spread over 300 machines. On
 | Guess | What happened |
 |---|---|
 | A copy that is idle for 16 slices can be dropped | Hosts now run at their own pace, so no engine has a session's slice, and each return costs a restore. Such copies stay for 256 slices, and start at the login (26943b9) |
-| One window per gateway suffices, if it follows the busiest sessions | A session that is handed over can arrive behind it, and was then matched remotely until it had caught up. Each group of sessions now has a window (02de8ca). This was tested, but not timed |
+| One window per gateway suffices, if it follows the busiest sessions | A session that is handed over can arrive behind it, and was then matched remotely until it had caught up. Each group of sessions now has a window (02de8ca). With that, and a gateway for each moved session, the critical session of a night on 32 machines waited 43 us per exchange instead of 850 to 1,070, in one run at ef1c110 |
 | Building eight slices ahead instead of two would avoid requests to engines | On 3 cores, 0 and 139 of 18,863 requests went to engines, against 4 and 0. Not kept |
 | A copy of a `Catalog` behaves like the original | Its limit on listings was the vector's capacity, so a gateway failed at a late listing. One night had passed before 02de8ca landed, and the following ones failed. Fixed in 9ba1cde |
 
