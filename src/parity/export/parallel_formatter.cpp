@@ -1,5 +1,7 @@
 #include "parity/export/parallel_formatter.h"
 
+#include <utility>
+
 namespace lomond {
 namespace {
 
