@@ -8,9 +8,11 @@
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/sendfile.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -77,7 +79,19 @@ constexpr auto kPathArguments = std::to_array<PathArgument>({
     {SYS_symlinkat, kExamine, 2, 1},
 });
 
-std::vector<sock_filter> make_observer_filter() {
+// Only an AccessGuard needs these.
+constexpr auto kGuardedPathArguments = std::to_array<PathArgument>({
+    {SYS_chmod, kReplace, 0},
+    {SYS_fchmodat, kReplace, 1, 0},
+    {SYS_chown, kReplace, 0},
+    {SYS_lchown, kReplace, 0},
+    {SYS_fchownat, kReplace, 1, 0},
+    {SYS_utimensat, kReplace, 1, 0},
+    {SYS_mknodat, kReplace, 1, 0},
+});
+constexpr std::array kSocketCalls{SYS_socket, SYS_bind, SYS_connect};
+
+std::vector<sock_filter> make_observer_filter(bool has_guard) {
   const auto load = [](std::uint32_t offset) { return sock_filter{BPF_LD | BPF_W | BPF_ABS, 0, 0, offset}; };
   const auto skip_unless = [](std::uint32_t value, std::uint8_t count) {
     return sock_filter{BPF_JMP | BPF_JEQ | BPF_K, 0, count, value};
@@ -97,8 +111,14 @@ std::vector<sock_filter> make_observer_filter() {
       skip_unless(AT_EMPTY_PATH, 1),
       finish(SECCOMP_RET_ALLOW),
       finish(SECCOMP_RET_USER_NOTIF)};
-  for (const PathArgument& argument : kPathArguments)
-    filter.insert(filter.end(), {skip_unless(argument.call_number, 1), finish(SECCOMP_RET_USER_NOTIF)});
+  const auto add_call = [&](int call_number) {
+    filter.insert(filter.end(), {skip_unless(call_number, 1), finish(SECCOMP_RET_USER_NOTIF)});
+  };
+  for (const PathArgument& argument : kPathArguments) add_call(argument.call_number);
+  if (has_guard) {
+    for (const PathArgument& argument : kGuardedPathArguments) add_call(argument.call_number);
+    std::ranges::for_each(kSocketCalls, add_call);
+  }
   filter.push_back(finish(SECCOMP_RET_ALLOW));
   return filter;
 }
@@ -110,6 +130,8 @@ FileUse get_open_use(std::uint64_t flags) {
   if ((flags & O_ACCMODE) == O_WRONLY) return kAppend;
   return (flags & (O_RDWR | O_CREAT)) != 0 ? kUpdate : kRead;
 }
+
+bool is_write_use(FileUse use) { return use == kUpdate || use == kAppend || use == kReplace; }
 
 // Removes "//", "." and ".." in place from an absolute path, and terminates it.
 std::string_view normalize_in_place(std::span<char> path) {
@@ -140,7 +162,10 @@ struct PathCall {
 // The calling thread can hold a lock of the allocator or the dynamic linker while it waits, so a listener uses neither.
 class PathListener {
  public:
+  explicit PathListener(const AccessGuard* guard = nullptr) : guard_(guard) {}
   virtual ~PathListener() = default;
+
+  bool has_guard() const { return guard_ != nullptr; }
 
   void serve_notifications(int listener) {
     while (true) {
@@ -155,6 +180,11 @@ class PathListener {
         if (const std::optional<int> result = decode_call(listener, call, argument))
           response = {.id = call.id, .val = std::max(*result, 0), .error = std::min(*result, 0), .flags = 0};
       }
+      for (const PathArgument& argument : kGuardedPathArguments) {
+        if (argument.call_number == call.data.nr) decode_call(listener, call, argument);
+      }
+      if (std::ranges::count(kSocketCalls, call.data.nr) > 0 && is_network_use(call))
+        guard_->check_network_use(static_cast<pid_t>(call.pid));
       ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
     }
   }
@@ -168,6 +198,21 @@ class PathListener {
     const iovec local{data, size};
     const iovec remote{std::bit_cast<void*>(call.data.args[argument_index]), size};
     return std::max<ssize_t>(process_vm_readv(static_cast<pid_t>(call.pid), &local, 1, &remote, 1, 0), 0);
+  }
+
+  // The C library tries the socket of a name service cache before it reads /etc/passwd, and that is usually missing.
+  static bool is_network_use(const seccomp_notif& call) {
+    if (call.data.nr == SYS_socket)
+      return call.data.args[0] != AF_UNIX || (call.data.args[1] & ~(SOCK_CLOEXEC | SOCK_NONBLOCK)) != SOCK_STREAM;
+    sockaddr_un address{};
+    read_memory(call, 1, &address, std::min<std::size_t>(call.data.args[2], sizeof(address) - 1));
+    return call.data.nr == SYS_bind || address.sun_family != AF_UNIX || address.sun_path[0] != '/' ||
+           access(address.sun_path, F_OK) == 0;
+  }
+
+  static bool is_change(const seccomp_notif& call, FileUse use, const char* path) {
+    constexpr std::array kCreatingCalls{SYS_mkdir, SYS_mkdirat, SYS_symlink, SYS_symlinkat};
+    return is_write_use(use) || (std::ranges::count(kCreatingCalls, call.data.nr) > 0 && access(path, F_OK) != 0);
   }
 
   std::string_view read_directory(const seccomp_notif& call, int descriptor) {
@@ -197,10 +242,13 @@ class PathListener {
       if (call.data.nr == SYS_openat2) read_memory(call, argument.open_flags_index, &flags, sizeof(flags));
       use = get_open_use(flags);
     }
+    if (has_guard() && is_change(call, use, path_.data()))
+      guard_->check_write(static_cast<pid_t>(call.pid), path_.data());
     return handle_call(
         {call, argument, listener, use, flags, descriptor == AT_FDCWD ? directory : "", {path_.data(), end}});
   }
 
+  const AccessGuard* guard_;
   std::array<char, PATH_MAX + 1> name_{};
   std::array<char, PATH_MAX> directory_{};
   std::array<char, 2 * PATH_MAX + 2> path_{};
@@ -236,8 +284,8 @@ class FileObserver final : public PathListener {
 
 class FileRedirector final : public PathListener {
  public:
-  FileRedirector(FileRedirections redirections, const std::vector<Path>& shared_paths)
-      : redirections_(std::move(redirections)) {
+  FileRedirector(FileRedirections redirections, const std::vector<Path>& shared_paths, const AccessGuard* guard)
+      : PathListener(guard), redirections_(std::move(redirections)) {
     for (const Path& path : shared_paths) {
       if (struct stat status{}; stat(path.c_str(), &status) == 0) shared_inodes_.emplace(status.st_dev, status.st_ino);
     }
@@ -245,7 +293,7 @@ class FileRedirector final : public PathListener {
 
  private:
   std::optional<int> handle_call(const PathCall& access) override {
-    const bool is_write = access.use == kUpdate || access.use == kAppend || access.use == kReplace;
+    const bool is_write = is_write_use(access.use);
     const bool changes_content =
         access.argument.open_flags_index >= 0 || access.call.data.nr == SYS_creat || access.use == kAppend;
     if (is_write && changes_content && !unshare_file(access.path.data())) return -errno;
@@ -323,6 +371,7 @@ class FileRedirector final : public PathListener {
 };
 
 void start_listener(std::unique_ptr<PathListener> path_listener) {
+  std::vector<sock_filter> filter = make_observer_filter(path_listener->has_guard());
   // The thread starts before the filter, which it would inherit, and takes none of the process's signals.
   std::promise<int> listener;
   sigset_t all_signals;
@@ -334,7 +383,6 @@ void start_listener(std::unique_ptr<PathListener> path_listener) {
   }).detach();
   pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
 
-  std::vector<sock_filter> filter = make_observer_filter();
   const sock_fprog program{static_cast<unsigned short>(filter.size()), filter.data()};
   prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
   const long descriptor = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
@@ -360,8 +408,8 @@ void observe_file_accesses(int output_descriptor, std::vector<std::string> ignor
   start_listener(std::make_unique<FileObserver>(output_descriptor, std::move(ignored_prefixes)));
 }
 
-void redirect_files(FileRedirections redirections, const std::vector<Path>& shared_paths) {
-  start_listener(std::make_unique<FileRedirector>(std::move(redirections), shared_paths));
+void redirect_files(FileRedirections redirections, const std::vector<Path>& shared_paths, const AccessGuard* guard) {
+  start_listener(std::make_unique<FileRedirector>(std::move(redirections), shared_paths, guard));
 }
 
 std::vector<FileAccess> decode_file_accesses(std::string_view records) {

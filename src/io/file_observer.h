@@ -37,9 +37,22 @@ std::vector<FileAccess> decode_file_accesses(std::string_view records);
 
 using FileRedirections = std::map<std::string, std::string, std::less<>>;  // The keys are lexically normal.
 
+// Sees a system call before the kernel executes it. To prevent the call, it ends the process.
+class AccessGuard {
+ public:
+  virtual ~AccessGuard() = default;
+
+  // The call can create, change or delete the absolute `path`.
+  virtual void check_write(pid_t thread_id, const char* path) const = 0;
+  // The call creates a socket that can reach another program, or binds or connects one.
+  virtual void check_network_use(pid_t thread_id) const = 0;
+};
+
 // From now on, a read-only open, a stat or an access of a key uses its value instead, until a process writes, renames
 // or deletes the key. The hard links shared_paths are replaced by copies before they are opened for writing. It covers
-// the same threads as observe_file_accesses. Throws if the kernel refuses.
-void redirect_files(FileRedirections redirections, const std::vector<Path>& shared_paths);
+// the same threads as observe_file_accesses. Throws if the kernel refuses. `guard` may be null, and must never be
+// destroyed.
+void redirect_files(FileRedirections redirections, const std::vector<Path>& shared_paths,
+                    const AccessGuard* guard = nullptr);
 
 }  // namespace lomond

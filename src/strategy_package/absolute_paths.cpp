@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "io/file_observer.h"
 #include "strategy_package/elf_library.h"
 #include "strategy_package/search_paths.h"
 
@@ -56,7 +55,7 @@ bool can_name_original(const BuildArchive& archive, const Path& path, StrategyTe
 }  // namespace
 
 void redirect_original_paths(const BuildArchive& archive, const StrategyConfig& config,
-                             const PrivateDirectory& directory) {
+                             const PrivateDirectory& directory, const AccessGuard* guard) {
   StrategyText text(archive, config);
   FileRedirections redirections;
   bool is_needed = false;
@@ -74,7 +73,8 @@ void redirect_original_paths(const BuildArchive& archive, const StrategyConfig& 
     }
   }
   const std::vector<Path> shared_paths = directory.list_shared_data_files();
-  if (is_needed || !shared_paths.empty()) redirect_files(std::move(redirections), shared_paths);
+  if (is_needed || !shared_paths.empty()) return redirect_files(std::move(redirections), shared_paths, guard);
+  if (guard != nullptr) redirect_files({}, {}, guard);
 }
 
 }  // namespace lomond

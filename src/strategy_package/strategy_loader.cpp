@@ -28,6 +28,7 @@ struct LoadOptions {
   ConstructorReport* report = nullptr;
   int trace_descriptor = -1;              // With `report`.
   std::string* package_change = nullptr;  // If it is null, the import of a changed package is an error.
+  const Confinement* confinement = nullptr;
 };
 
 // Ends the process unless the options accept a change, because an importing strategy could catch an exception.
@@ -105,7 +106,11 @@ class ProcessBuild {
     } else if (!is_run_build_ || options.rules.files == 1) {
       return;
     }
-    if (options.process_name.empty()) {
+    if (options.confinement != nullptr) {
+      const Path& parent = options.confinement->get_directory();
+      directory_.emplace(archive_, parent / config.name, get_cache_directory(path));
+      setenv("TMPDIR", parent.c_str(), 1);
+    } else if (options.process_name.empty()) {
       const Path& parent = temporary_directory_.emplace().get_path();
       directory_.emplace(archive_, parent / config.name, parent / "+unpacked");
     } else {
@@ -121,7 +126,7 @@ class ProcessBuild {
         named_library_paths_.push_back(directory_->make_loadable_path(library_path, true));
     }
     if (options.rules.files > 1) enter_directory();
-    if (options.report == nullptr) redirect_original_paths(archive_, config, *directory_);
+    if (options.report == nullptr) redirect_original_paths(archive_, config, *directory_, options.confinement);
   }
 
   void enter_directory() const {
@@ -270,6 +275,11 @@ std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path
                                         std::string_view process_name, std::string_view rejection) {
   if (!rejection.empty()) throw InputError("{}", rejection);
   return create_strategy(config, builds_directory, {.process_name = process_name});
+}
+
+std::unique_ptr<Strategy> load_confined_strategy(const StrategyConfig& config, const Path& builds_directory,
+                                                 const Confinement& confinement) {
+  return create_strategy(config, builds_directory, {.confinement = &confinement});
 }
 
 std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, const Path& builds_directory,

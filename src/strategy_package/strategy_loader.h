@@ -7,6 +7,7 @@
 #include "io/file.h"
 #include "lomond/strategy.h"
 #include "runtime/stream/session_config.h"
+#include "strategy_package/confinement.h"
 
 namespace lomond {
 
@@ -19,6 +20,10 @@ namespace lomond {
 // process as an infrastructure error.
 std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path& builds_directory,
                                         std::string_view process_name = {}, std::string_view rejection = {});
+
+// As load_strategy, but the private directory and TMPDIR are those of `confinement`, which must never be destroyed.
+std::unique_ptr<Strategy> load_confined_strategy(const StrategyConfig& config, const Path& builds_directory,
+                                                 const Confinement& confinement);
 
 // For the replay of a stored session, whose private directory is temporary. It can still match after an installed
 // package has changed, so an import only stores the message in package_change, which must outlive the strategy.

@@ -11,6 +11,7 @@ constexpr std::size_t kListedSessionCount = 10;
 constexpr std::size_t kListedMachineCount = 5;
 // The share of commits that count as unhindered.
 constexpr double kIdleCommitShare = 0.01;
+constexpr std::uint64_t kMinAdvisedCommitCount = 1000;
 constexpr std::string_view kCpuCounterPrefix = "cpu_ms.";
 
 double round_share(double share) { return std::round(share * 1e4) / 1e4; }
@@ -122,6 +123,32 @@ void add_usage(const RunMeasurements& run, double tail_seconds, RunProfile& prof
   machines.resize(std::min(machines.size(), kListedMachineCount));
 }
 
+// Requires a sample.
+double count_cores(const RunMeasurements& run) {
+  return std::max(std::round(static_cast<double>(run.samples.back().total.usage.get_total()) /
+                             static_cast<double>(std::max<Duration>(run.samples.back().time, 1))),
+                  1.0);
+}
+
+// Predictors pay if commits take most of the slowest session's time, and the cores could do the work in half the time.
+// Each strategy's two predictors cost at most twice the CPU time of its `sim` worker.
+std::string advise_on_predictors(const RunMeasurements& run, const RunProfile& profile) {
+  if (run.samples.empty() || profile.slowest_sessions.empty() || get_count(run.counters, "predicted_steps") > 0 ||
+      get_count(run.counters, "started_predictors") > 0)
+    return "";
+  const ProfileSession& session = profile.slowest_sessions.front();
+  const double cpu_seconds =
+      to_seconds(get_cpu_time(run.counters)) + 2e-3 * static_cast<double>(get_count(run.counters, "cpu_ms.sim_worker"));
+  const double half_duration = profile.duration_seconds / 2;
+  if (session.commit_count < kMinAdvisedCommitCount || session.seconds.commit < half_duration ||
+      cpu_seconds / count_cores(run) > half_duration)
+    return "";
+  return fmt::format(
+      "Predictors would pay (cluster.predictor = true): {}/{} waited {:.1f} s for commits, and the cores would need "
+      "{:.1f} s for the work with predictors.",
+      session.path, session.strategy, session.seconds.commit, cpu_seconds / count_cores(run));
+}
+
 // The greatest of three lower bounds on the time of the work so far.
 ProfileLimit compute_limit(const RunMeasurements& run) {
   ProfileLimit limit;
@@ -139,10 +166,9 @@ ProfileLimit compute_limit(const RunMeasurements& run) {
               [&] { return fmt::format("the CPU time of {}/{}", get_name(session.path), session.strategy); });
   }
   if (run.samples.empty()) return limit;
-  const double core_count = std::round(static_cast<double>(run.samples.back().total.usage.get_total()) /
-                                       static_cast<double>(std::max<Duration>(run.samples.back().time, 1)));
+  const double core_count = count_cores(run);
   const Duration cpu_time = get_cpu_time(run.counters);
-  add_bound(static_cast<Duration>(static_cast<double>(cpu_time) / std::max(core_count, 1.0)), "cores",
+  add_bound(static_cast<Duration>(static_cast<double>(cpu_time) / core_count), "cores",
             [&] { return fmt::format("{:.0f} CPU seconds on {:.0f} cores", to_seconds(cpu_time), core_count); });
   return limit;
 }
@@ -204,6 +230,7 @@ RunProfile analyze_run(const RunMeasurements& run) {
       profile.cpu_seconds[name.substr(kCpuCounterPrefix.size())] = static_cast<double>(value) / 1e3;
   }
   add_sessions(run, profile);
+  profile.advice = advise_on_predictors(run, profile);
   return profile;
 }
 

@@ -102,6 +102,7 @@ std::string format_profile_text(const RunProfile& profile) {
                                  profile.machine_count, profile.machine_count == 1 ? "" : "s");
   if (profile.limit.seconds > 0)
     text += fmt::format("limit: {}, for {}\n", format_seconds(profile.limit.seconds), profile.limit.description);
+  if (!profile.advice.empty()) text += profile.advice + "\n";
   return text + format_phases(profile) + format_usage(profile) + format_hops(profile) + format_sessions(profile);
 }
 

@@ -19,9 +19,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfileHop, name, count, p50_us, p99_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SessionSeconds, compute, commit, gateway, feed, fault)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfileSession, strategy, path, machine, reason, seconds, commit_count, commit_hops)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfileSample, seconds, slowest_progress, median_progress, usage)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunProfile, state, duration_seconds, machine_count, limit, phases, usage_end_seconds,
-                                   usage, busiest_machines, cpu_seconds, session_seconds, commit_hops, slowest_sessions,
-                                   timeline)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunProfile, state, duration_seconds, machine_count, limit, advice, phases,
+                                   usage_end_seconds, usage, busiest_machines, cpu_seconds, session_seconds,
+                                   commit_hops, slowest_sessions, timeline)
 
 std::string format_profile_json(const RunProfile& profile) {
   nlohmann::json json = profile;

@@ -78,6 +78,7 @@ struct RunProfile {
   double duration_seconds = 0;
   std::size_t machine_count = 0;
   ProfileLimit limit;
+  std::string advice;  // Empty unless predictors would pay.
   std::vector<ProfilePhase> phases;
   double usage_end_seconds = 0;
   UsageShares usage;  // Until usage_end_seconds.

@@ -40,8 +40,8 @@ class PredictionSource {
  public:
   virtual ~PredictionSource() = default;
 
-  // Returns false if read_block would wait for a predictor, which may be far behind.
-  virtual bool is_block_ready() { return true; }
+  // Returns false while the session, whose venue is in slice `index`, is to run without prediction.
+  virtual bool should_predict(SliceIndex /*index*/) { return true; }
   // Returns the next encoded block, valid until the next call, or nullopt at the end. It may throw Error.
   virtual std::optional<ByteSpan> read_block() = 0;
 };

@@ -16,13 +16,11 @@ PredictionReader::PredictionReader(const SessionConfig& config, SliceSource& sli
 
 std::optional<SavedPrediction> PredictionReader::read_prediction(const VenueCheckpoint& position,
                                                                  SliceIndex venue_slice, Timestamp time) {
-  if (position.watermark < next_attempt_time_) return std::nullopt;
+  if (position.watermark < next_attempt_time_ || !source_->should_predict(venue_slice)) return std::nullopt;
   const Timestamp slice_end_time = slices_.get_slice(venue_slice).info.end_time;
   for (;; read_block()) {
     drop_past_outputs(position.order_count, time);
-    if (known_end_time_ >= position.watermark) has_source_caught_up_ = true;
     if (known_end_time_ >= slice_end_time || find_limit_time() != kNever) break;
-    if (!has_source_caught_up_ && !source_->is_block_ready()) return std::nullopt;
   }
 
   SavedPrediction prediction{position.order_count, std::min(slice_end_time, find_limit_time())};

@@ -38,8 +38,6 @@ class PredictionReader {
   Timestamp known_end_time_;  // Every order that arrives earlier has been read.
   Timestamp reproducible_end_time_ = 0;
   Timestamp next_attempt_time_ = 0;
-  // After a restart of the worker, its predictor starts again at on_start. The session does not wait for that.
-  bool has_source_caught_up_ = false;
 };
 
 }  // namespace lomond

@@ -12,6 +12,7 @@
 #include "adapters/isolation/metered_slice_source.h"
 #include "adapters/isolation/shared_page.h"
 #include "adapters/ring/ring_source.h"
+#include "base/counters.h"
 #include "base/log.h"
 #include "cluster/supervisor/strategy_limits.h"
 #include "feed/storage/journal_slice_source.h"
@@ -28,29 +29,92 @@ namespace {
 enum PredictorDescriptor {
   // A stream socket to the worker, on which each block follows its size. Its buffer bounds the predictor's lead.
   kPredictorSocketDescriptor = kRingDescriptor + 1,
-  kPredictorMonitorDescriptor,
+  kPredictorStateDescriptor,
   kPredictorPageDescriptor,
   kPredictorWakeupDescriptor,
 };
 
 constexpr int kPredictorSendBufferSize = 100 << 10;
 
+// A predicted session still commits twice in each slice, so one with few more gains nothing for a second backtest.
+constexpr std::uint64_t kMinCommitsPerSlice = 4;
+constexpr std::uint64_t kStartCommitAllowance = 16;
+// In a run of so few strategies, each can set the pace.
+constexpr std::size_t kMaxSmallRunSize = 8;
+
 using PredictionBlockSize = std::uint32_t;
 
-// Passes on the orders of a session stream, and stores nothing.
+// Memory that a predictor shares with its worker.
+struct PredictorState {
+  CallMonitor monitor;
+  std::array<char, 512> denial{};  // What the strategy attempted, if that has ended the predictor.
+};
+
+// Continues a stream of the journal without storing anything. `on_record` receives each record after the first.
 class PredictorSink final : public RecordSink {
  public:
-  explicit PredictorSink(WorkerPage& page) : page_(page) {}
-
-  void append_record(ByteSpan record) override {
-    const bool is_header = record_count_ == 0;
-    ++record_count_;
-    if (!is_header && writer_.add_record(record)) writer_.flush_block();
+  PredictorSink(RecordSource& committed_records, std::function<void(ByteSpan)> on_record)
+      : on_record_(std::move(on_record)) {
+    while (const auto record = committed_records.read_record()) add_record(*record);
   }
+
+  void append_record(ByteSpan record) override { add_record(record); }
   void wait_for_commit() override {}
-  void seal_stream() override { writer_.flush_block(); }
+  void seal_stream() override {}
   std::uint64_t get_record_count() const override { return record_count_; }
   bool is_sealed() const override { return false; }
+
+ private:
+  void add_record(ByteSpan record) {
+    if (record_count_++ > 0) on_record_(record);
+  }
+
+  std::function<void(ByteSpan)> on_record_;
+  std::uint64_t record_count_ = 0;
+};
+
+// Ends where a PredictorSink continues the stream, although the worker's last records may have committed since.
+class BoundedSource final : public RecordSource {
+ public:
+  BoundedSource(std::unique_ptr<RecordSource> source, std::uint64_t record_count)
+      : source_(std::move(source)), remaining_count_(record_count) {}
+
+  std::optional<ByteSpan> read_record() override {
+    if (remaining_count_ == 0) return std::nullopt;
+    --remaining_count_;
+    return source_->read_record();
+  }
+  bool is_sealed() const override { return false; }
+
+ private:
+  std::unique_ptr<RecordSource> source_;
+  std::uint64_t remaining_count_;
+};
+
+// Lets the predictor recover the session from its checkpoint and its stream, and sends the worker all their orders.
+class PredictorStore final : public JournalStore {
+ public:
+  PredictorStore(JournalStore& journal, std::string session_stream, WorkerPage& page)
+      : journal_(journal), session_stream_(std::move(session_stream)), page_(page) {}
+
+  std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
+                                            ReadMode mode) override {
+    auto source = journal_.open_source(stream, first_index, mode);
+    if (stream != session_stream_) return source;
+    return std::make_unique<BoundedSource>(std::move(source), committed_count_ - first_index);
+  }
+
+  std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass) override {
+    const auto source = journal_.open_source(stream, 0, ReadMode::kCommitted);
+    if (stream != session_stream_) return std::make_unique<PredictorSink>(*source, [](ByteSpan) {});
+    auto sink = std::make_unique<PredictorSink>(*source, [this](ByteSpan record) {
+      if (writer_.add_record(record)) writer_.flush_block();
+    });
+    committed_count_ = sink->get_record_count();
+    return sink;
+  }
+
+  void flush_block() { writer_.flush_block(); }
 
  private:
   void send_block(ByteSpan block) {
@@ -60,43 +124,51 @@ class PredictorSink final : public RecordSink {
     write_all(kPredictorSocketDescriptor, block);
   }
 
+  JournalStore& journal_;
+  std::string session_stream_;
   WorkerPage& page_;
-  PredictionWriter writer_{/*is_reproducible=*/true, std::bind_front(&PredictorSink::send_block, this)};
-  std::uint64_t record_count_ = 0;
+  std::uint64_t committed_count_ = 0;
+  PredictionWriter writer_{/*is_reproducible=*/true, std::bind_front(&PredictorStore::send_block, this)};
 };
 
-class PredictorStore final : public JournalStore {
- public:
-  explicit PredictorStore(WorkerPage& page) : page_(page) {}
+// A session that moves can have two predictors in one run directory.
+Path get_predictor_directory(const PredictorLaunch& launch) {
+  return std::filesystem::absolute(launch.builds_directory).parent_path() / "predictors" /
+         fmt::format("{}-{}-{}", launch.host_index, get_name(launch.path), launch.config.strategy.name);
+}
 
-  std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t, ReadMode) override {
-    throw Error("a predictor does not store stream {}", stream);
-  }
-  std::unique_ptr<RecordSink> open_sink(const std::string&, StreamClass) override {
-    return std::make_unique<PredictorSink>(page_);
-  }
-
- private:
-  WorkerPage& page_;
-};
+// The strategy never sees the result of a denied call, so all the orders that the worker has received are reproducible.
+Confinement create_confinement(const PredictorLaunch& launch, PredictorState& state) {
+  const auto is_exempt = [&state](pid_t thread_id) {
+    return thread_id == getpid() && state.monitor.current_call == CallMonitor::kNoCall;
+  };
+  const auto end_process = [&state](std::string_view path) {
+    fmt::format_to_n(state.denial.data(), state.denial.size() - 1, "{}{}", path.empty() ? "use a socket" : "write ",
+                     path);
+    kill(getpid(), SIGKILL);
+    pause();
+  };
+  return {get_predictor_directory(launch), is_exempt, end_process};
+}
 
 class Predictor final : public PredictionSource {
  public:
   Predictor(const PredictorLaunch& launch, WorkerPage& page, FileDescriptor page_file)
       : page_(page),
         page_file_(std::move(page_file)),
+        is_needed_(launch.strategy_count <= kMaxSmallRunSize),
+        directory_(get_predictor_directory(launch)),
         process_(
-            loop_, *std::construct_at(monitor_.get_data<CallMonitor>()),
-            get_strategy_limits(launch.shape, launch.config.strategy), [](const std::string&) {}, null_device_.get()) {
-    if (launch.reads_ring) page.predictor_low = page.low.load();
+            loop_, state_.monitor, get_strategy_limits(launch.shape, launch.config.strategy), [](const std::string&) {},
+            null_device_.get()) {
     std::tie(socket_, child_socket_) = create_socket_pair(SOCK_STREAM);
     setsockopt(child_socket_.get(), SOL_SOCKET, SO_SNDBUF, &kPredictorSendBufferSize, sizeof(int));
     const std::string name = "predictor/" + get_session_stream(get_name(launch.path), launch.config.strategy.name);
     thread_ = std::jthread(&Predictor::supervise_process, this,
                            ChildOptions{{"internal-predictor", name},
                                         encode_value(launch),
-                                        {kNodeTableDescriptor, kRingDescriptor, child_socket_.get(),
-                                         monitor_file_.get(), page_file_.get(), kHostWakeupDescriptor}});
+                                        {kNodeTableDescriptor, kRingDescriptor, child_socket_.get(), state_file_.get(),
+                                         page_file_.get(), kHostWakeupDescriptor}});
   }
 
   ~Predictor() override {
@@ -105,20 +177,30 @@ class Predictor final : public PredictionSource {
     });
   }
 
-  bool is_block_ready() override {
-    pollfd request{socket_.get(), POLLIN};
-    return poll(&request, 1, 0) > 0;
+  bool should_predict(SliceIndex index) override {
+    if (!first_slice_index_) first_slice_index_ = index;
+    const std::uint64_t slice_count = index - *first_slice_index_ + 1;
+    is_needed_ =
+        is_needed_ || commit_count_ - first_commit_count_ > kStartCommitAllowance + kMinCommitsPerSlice * slice_count;
+    return is_needed_;
   }
 
   std::optional<ByteSpan> read_block() override {
     page_.needs_prediction = true;
-    if (is_block_ready()) {
+    if (!std::exchange(is_started_, true)) {
+      write_all(socket_.get(), to_bytes("s"));
+      ++get_counter("started_predictors");
+    }
+    if (pollfd request{socket_.get(), POLLIN}; poll(&request, 1, 0) > 0) {
       page_.needs_prediction = false;
     } else {
       eventfd_write(kHostWakeupDescriptor, 1);
     }
     std::array<std::uint8_t, sizeof(PredictionBlockSize)> header{};
-    if (!receive_bytes(header)) return std::nullopt;
+    if (!receive_bytes(header)) {
+      if (state_.denial.front() != 0) ++get_counter("denied_predictors");
+      return std::nullopt;
+    }
     const auto size = std::bit_cast<PredictionBlockSize>(header);
     if (size > kMaxRecordSize) throw Error("block size={} exceeds {}", size, kMaxRecordSize);
     block_.resize(size);
@@ -129,15 +211,21 @@ class Predictor final : public PredictionSource {
  private:
   // It has its own thread, because the session's thread may be waiting for a predictor that hangs.
   void supervise_process(const ChildOptions& options) {
+    std::error_code ignored;
+    std::filesystem::remove_all(directory_, ignored);  // Of a worker that was killed.
     try {
       const ProcessExit process_exit = process_.run_to_exit(options);
-      log_info("the predictor has ended: {}", process_exit.reason);
+      state_.denial.back() = 0;
+      log_info("the predictor has ended: {}", state_.denial.front() == 0
+                                                  ? process_exit.reason
+                                                  : fmt::format("the strategy tried to {}", state_.denial.data()));
     } catch (const Error& error) {
       log_error("the predictor has failed: {}", error.what());
     }
     page_.predictor_low = kMaxSliceCount;
     eventfd_write(kHostWakeupDescriptor, 1);
     shutdown(child_socket_.get(), SHUT_WR);
+    std::filesystem::remove_all(directory_, ignored);
   }
 
   // Returns false at the end of the stream.
@@ -155,12 +243,19 @@ class Predictor final : public PredictionSource {
   EventLoop loop_;
   // The worker logs the same lines.
   FileDescriptor null_device_ = open_file("/dev/null", O_WRONLY);
-  FileDescriptor monitor_file_ = create_memory_file(sizeof(CallMonitor));
-  SharedMapping monitor_{monitor_file_.get(), true};
+  FileDescriptor state_file_ = create_memory_file(sizeof(PredictorState));
+  SharedMapping state_mapping_{state_file_.get(), true};
+  PredictorState& state_ = *std::construct_at(state_mapping_.get_data<PredictorState>());
+  bool is_needed_;
+  Path directory_;
   StrategyProcess process_;
   FileDescriptor socket_;
   FileDescriptor child_socket_;
   Bytes block_;
+  bool is_started_ = false;
+  const Counter& commit_count_ = get_counter("dependent_commits");
+  std::uint64_t first_commit_count_ = commit_count_;
+  std::optional<SliceIndex> first_slice_index_;
   std::jthread thread_;
 };
 
@@ -178,8 +273,11 @@ void run_predictor_process() {
   const auto launch = decode_value<PredictorLaunch>(to_bytes(read_all(STDIN_FILENO)));
   const StrategyConfig& strategy = launch.config.strategy;
   add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
-  const SharedMapping mapping(kPredictorMonitorDescriptor, true);
-  CallMonitor& monitor = *mapping.get_data<CallMonitor>();
+  const SharedMapping mapping(kPredictorStateDescriptor, true);
+  PredictorState& state = *mapping.get_data<PredictorState>();
+  CallMonitor& monitor = state.monitor;
+  // The worker sends one byte after its own recovery, and then waits, so its host retains the slices from page->low.
+  if (char request = 0; TEMP_FAILURE_RETRY(read(kPredictorSocketDescriptor, &request, 1)) != 1) _exit(0);
   const HeapFill heap_fill(monitor, get_name(launch.path));
   const ClusterDirectory directory(launch.shape, launch.key, launch.host_index);
   const auto journal = directory.open_journal();
@@ -187,19 +285,23 @@ void run_predictor_process() {
   MeteredSliceSource private_slices(journal_slices, monitor);
   const SharedMapping ring(kRingDescriptor, false);
   const SharedPage<WorkerPage> page{FileDescriptor(kPredictorPageDescriptor)};
-  RingSource ring_slices(*ring.get_data<RingHeader>(), *page, kPredictorWakeupDescriptor, private_slices,
-                         {.selection = strategy.symbols, .is_predictor = true});
-  SliceSource& slices = launch.reads_ring ? static_cast<SliceSource&>(ring_slices) : private_slices;
-  PredictorStore store(*page);
+  page->predictor_end = 0;
+  page->predictor_low = page->low.load();
+  RingSource slices(*ring.get_data<RingHeader>(), *page, kPredictorWakeupDescriptor, private_slices,
+                    {.selection = strategy.symbols, .is_predictor = true});
+  const std::string stream = get_session_stream(get_name(launch.path), strategy.name);
+  PredictorStore store(*journal, stream, *page);
+  std::optional<Confinement> confinement;
+  const auto create_strategy = [&] {
+    if (strategy.kind == StrategyKind::kBundled) return load_strategy(strategy, launch.builds_directory);
+    return load_confined_strategy(strategy, launch.builds_directory,
+                                  confinement.emplace(create_confinement(launch, state)));
+  };
   // Its commits cost nothing, and end a record at each slice.
-  run_simulation({.header = {launch.config},
-                  .create_strategy =
-                      [&] {
-                        return load_strategy(strategy, launch.builds_directory,
-                                             fmt::format("{}-predictor", get_name(launch.path)));
-                      },
-                  .wait_for_commits = true},
-                 store, slices, monitor);
+  run_simulation(
+      {.header = {launch.config}, .stream = stream, .create_strategy = create_strategy, .wait_for_commits = true},
+      store, slices, monitor);
+  store.flush_block();
   _exit(0);
 }
 

@@ -16,12 +16,12 @@ struct PredictorLaunch {
   SecretKey key{};
   std::string builds_directory;
   NodeIndex host_index = 0;
-  // The worker starts from on_start too, so the host's ring will have every slice. Otherwise the predictor builds its
-  // own books from the journal.
-  bool reads_ring = false;
+  std::size_t strategy_count = 0;  // Of the run.
 };
 
-// The process has a strategy's limits. However it ends, the source just ends too. Destroying the source kills it.
+// Call it before loading the strategy, whose directory and seccomp filter the process would inherit. The process sleeps
+// until the first read_block, and then recovers the session from its last checkpoint. It has a strategy's limits, and
+// ends at a Confinement's denial. However it ends, the source just ends too. Destroying the source kills it.
 std::unique_ptr<PredictionSource> start_predictor(const PredictorLaunch& launch, WorkerPage& page,
                                                   FileDescriptor page_file);
 

@@ -20,6 +20,7 @@ struct WorkerLaunch {
   std::string relay_name;
   // In the supervisor's file. Without it, the host has a file for this session's record alone.
   std::optional<std::size_t> staged_record_offset;
+  std::size_t strategy_count = 0;  // Of the run.
 
   bool has_dependent_steps() const {
     return assignment.path == SessionPath::kLive || assignment.path == SessionPath::kSim;

@@ -78,7 +78,8 @@ WorkerLaunch WorkerPool::make_launch(SessionAssignment session) const {
           .gateway_indices = context_.get_node().gateway_indices,
           .rejection = strategy.rejection,
           .relay_name = get_relay_name(context_, session.strategy_index),
-          .staged_record_offset = find_staged_record_offset(kHostStagedRecordsDescriptor, workers_.size())};
+          .staged_record_offset = find_staged_record_offset(kHostStagedRecordsDescriptor, workers_.size()),
+          .strategy_count = context_.get_spec().strategies.size()};
 }
 
 ProcessTemplate& WorkerPool::get_template(const Worker& worker) {

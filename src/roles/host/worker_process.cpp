@@ -165,10 +165,9 @@ class Worker {
     if (!launch_.shape.prediction_directory.empty()) {
       source = open_prediction_stream(store_, stream_);
     } else if (launch_.shape.has_predictors) {
-      const bool is_new = !store_.open_source(stream_, 1, ReadMode::kCommitted)->read_record();
-      source = start_predictor(
-          {launch_.config, path_, launch_.shape, launch_.key, launch_.builds_directory, launch_.host_index, is_new},
-          get_page(), std::move(predictor_page_file_));
+      source = start_predictor({launch_.config, path_, launch_.shape, launch_.key, launch_.builds_directory,
+                                launch_.host_index, launch_.strategy_count},
+                               get_page(), std::move(predictor_page_file_));
     }
     return source ? std::make_unique<PredictionReader>(launch_.config, slices_, std::move(source)) : nullptr;
   }

@@ -9,7 +9,7 @@ namespace lomond {
 
 enum class PredictionDefect : std::uint8_t {
   kNone,
-  kLagging,  // As a predictor after a restart.
+  kLagging,  // As a predictor that starts late.
   kTimerDeadlines,
   kPrice,
   kClientOrderId,
@@ -48,7 +48,7 @@ class AlteredPredictions final : public PredictionSource {
     if (defect == kDamagedBlock) blocks_[random.draw_below(blocks_.size())].pop_back();
   }
 
-  bool is_block_ready() override { return defect_ != kLagging || random_.draw_boolean(0.3); }
+  bool should_predict(SliceIndex) override { return defect_ != kLagging || random_.draw_boolean(0.3); }
   std::optional<ByteSpan> read_block() override {
     if (read_count_ == blocks_.size()) return std::nullopt;
     return blocks_[read_count_++];

@@ -58,6 +58,24 @@ TEST(ProfileAnalysisTest, LimitIsTheGreatestBound) {
   EXPECT_EQ(analyze_run(run).limit.resource, "session");
 }
 
+TEST(ProfileAnalysisTest, AdvisesPredictorsIfCommitsSetThePaceAndCoresAreIdle) {
+  const auto get_advice = [](std::uint64_t commit_seconds, std::uint64_t commit_count, CounterTotals counters) {
+    RunMeasurements run{
+        .sessions = {make_session("quoter", SessionPath::kLive, {{"commit_blocked_ns", commit_seconds}})},
+        .samples = {{.time = 100 * kSecond, .total = {.usage = {.idle = 400 * kSecond}}}},
+        .counters = std::move(counters)};
+    run.sessions[0].counters["dependent_commits"] = commit_count;
+    return analyze_run(run).advice;
+  };
+  EXPECT_EQ(get_advice(80, 5000, {{"cpu_ms.sim_worker", 40'000}}),
+            "Predictors would pay (cluster.predictor = true): live/quoter waited 80.0 s for commits, and the cores "
+            "would need 30.0 s for the work with predictors.");
+  EXPECT_EQ(get_advice(80, 5000, {{"cpu_ms.sim_worker", 70'000}}), "");
+  EXPECT_EQ(get_advice(40, 5000, {}), "");
+  EXPECT_EQ(get_advice(80, 50, {}), "");
+  EXPECT_EQ(get_advice(80, 5000, {{"predicted_steps", 1}}), "");
+}
+
 TEST(ProfileAnalysisTest, UsageEndsWhenNineTenthsHaveFinished) {
   RunMeasurements run;
   for (int index = 0; index < 10; ++index) run.sessions.push_back({.seal_time = (index == 0 ? 40 : 10) * kSecond});

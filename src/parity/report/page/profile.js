@@ -42,6 +42,7 @@ function createProfileView() {
       createFigureList([["Duration", formatSeconds(profile.duration_seconds)], ["Limit", formatSeconds(profile.limit.seconds)],
         ["Machines", formatNumber(profile.machine_count)]]),
       profile.limit.description && createHtml("p", {}, createHtml("small", {}, `The limit is ${profile.limit.description}.`)),
+      profile.advice && createHtml("p", { class: "advice" }, profile.advice),
       drawProfileChart(profile)),
     createSection("wide", "Phases", "from the start of the command",
       createTable(["Phase", "Finished", "Half", "90%", "Last", "Last one"], profile.phases.map((phase) =>
