@@ -30,7 +30,6 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 | A predictor acts on unsaved inputs | No fix is possible, since running ahead of the commits is its purpose. It is off by default, and the paths check each order that it predicts | |
 | `backtest` acts on unsaved inputs | Scope: it has one copy, and says that it is outside P2. Each session is flushed with its seal, before its result is reported. The `sim` path of `run` keeps P2 | |
 | Three local replicas share a disk | Scope: one output directory has one disk. A cluster file separates them | |
-| Voters are fixed for a launch | It takes the loss of most voters, and costs only time: the launcher starts a new launch, or the same command resumes the run | Replace a lost voter, one for each committed configuration |
 | A slow machine goes unnoticed while most machines are busy | It costs only time, and machines that share two cores cannot show it deterministically | Compare the progress of sessions per CPU second between machines |
 | Traffic is neither encrypted nor signed | Scope: the brief asks for neither, and [the trust model](../docs/reference/security.md) says so | TLS with the cluster secret as a pre-shared key. Outside clients' protocols need a tunnel |
 | A weak secret can be guessed offline | Scope: the manual requires a random secret | A password-authenticated key exchange |

@@ -1,4 +1,4 @@
-// Divides one instrument's tape among all sessions. docs/portfolio.md states the rules.
+// Divides one instrument's tape among all sessions. docs/reference/portfolio-rules.md states the rules.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

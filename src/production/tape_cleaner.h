@@ -1,4 +1,4 @@
-// Writes the tape as it would have been without the desk's orders. docs/production.md states the rules.
+// Writes the tape as it would have been without the desk's orders. docs/reference/import.md states the rules.
 #pragma once
 
 #include "production/production_session.h"
