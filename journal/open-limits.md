@@ -27,7 +27,7 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 |---|---|---|
 | A restore that stops inside its last file counts as an old backup | No fix is possible: [it can equal a complete one](bugs/journal/interrupted-restore-ended-refusal.md) | |
 | Retention leaves replicas if their machines' names now mean other hosts | It costs only disk space. See [the bug](bugs/journal/rewritten-cluster-file-hid-replicas.md) | Store an identity for each data directory |
-| A predictor acts on unsaved inputs | No fix is possible, since running ahead of the commits is its purpose. It is off by default, and the paths check each order that it predicts | |
+| A predictor acts on unsaved inputs | No fix is possible, since running ahead of the commits is its purpose. It is off by default, it is denied sockets and outside files, and the paths check each order that it predicts | |
 | `backtest` acts on unsaved inputs | Scope: it has one copy, and says that it is outside P2. Each session is flushed with its seal, before its result is reported. The `sim` path of `run` keeps P2 | |
 | Three local replicas share a disk | Scope: one output directory has one disk. A cluster file separates them | |
 | A slow machine goes unnoticed while most machines are busy | It costs only time, and machines that share two cores cannot show it deterministically | Compare the progress of sessions per CPU second between machines |
