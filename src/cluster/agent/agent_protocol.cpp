@@ -14,16 +14,18 @@ std::vector<ArchivedFile> read_archived_files(const Path& directory) {
 }
 
 // The files and the plan must fit one frame.
-void check_archived_size(const Path& run_directory) {
-  constexpr std::uintmax_t kMaxSize = kMaxFrameSize - (16 << 20);
-  std::uintmax_t total_size = 0;
-  std::pair<std::uintmax_t, Path> largest_file;
-  for (const Path& directory : {run_directory / "builds", run_directory / kInputsDirectoryName}) {
-    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-      total_size += entry.file_size();
-      largest_file = std::max(largest_file, std::pair(entry.file_size(), entry.path()));
+void check_archived_size(const JoinLaunch& request, const Path& run_directory) {
+  constexpr std::size_t kMaxSize = kMaxFrameSize - (16 << 20);
+  std::size_t total_size = 0;
+  std::pair<std::size_t, Path> largest_file;
+  const auto add_files = [&](const std::vector<ArchivedFile>& files, const Path& directory) {
+    for (const ArchivedFile& file : files) {
+      total_size += file.content.size();
+      largest_file = std::max(largest_file, std::pair(file.content.size(), directory / file.name));
     }
-  }
+  };
+  add_files(request.builds, run_directory / "builds");
+  add_files(request.inputs, run_directory / kInputsDirectoryName);
   if (total_size <= kMaxSize) return;
   throw InputError(
       "the strategies' builds and input files have {} MiB, and a cluster accepts {} MiB; the largest is {}. Install "
@@ -34,9 +36,10 @@ void check_archived_size(const Path& run_directory) {
 }  // namespace
 
 JoinLaunch make_join_request(const LaunchPlan& plan, MachineIndex machine, const Path& run_directory) {
-  check_archived_size(run_directory);
-  return {plan, machine, read_archived_files(run_directory / "builds"),
-          read_archived_files(run_directory / kInputsDirectoryName)};
+  JoinLaunch request{plan, machine, read_archived_files(run_directory / "builds"),
+                     read_archived_files(run_directory / kInputsDirectoryName)};
+  check_archived_size(request, run_directory);
+  return request;
 }
 
 void send_agent_request(Channel& channel, const AgentRequest& request) {
