@@ -95,6 +95,51 @@ the night, commits fell from 2.58 M to 113,000, but the run is then limited by t
 Without prediction, a step has a few more branches, and the venue appends two numbers per order. A backtest of 200,000 steps took 1.00-1.51 s of user
 time, against 1.25-1.46 s for a build without this feature, in five alternating runs. The medians differ by 0.4 us per step, which is within that spread.
 
+## Restarts, selection and confinement (0fe3100)
+
+**Problem.** The full night took 485 s with predictors and 463 s without. Its `live` workers took 5,174 CPU seconds instead of 1,729, and its `sim` workers only 1,797
+instead of 1,142. It advanced 1% in the 80 s after a host's kill.
+
+**Cause.** A worker's CPU time includes its predictor's. The night kills the `live` host, and each successor's predictor started at `on_start` and built its own books from
+the journal for the rest of the day. Without the kills, the excess is gone (second and third rows below). The full night was not run again.
+
+`bench/night.py --scale 0.01 --seed 7 --strategies 100 --hashes`, on 10 cores of a machine with a load average of 40 to 100, so the times mean little. The first, second
+and fifth rows ran alternately. All runs had the same export hashes.
+
+| Predictors | CPU seconds of `live` workers | Of `sim` workers | Of the run | Commits | Seconds |
+|---|---|---|---|---|---|
+| None | 11.7, 12.0, 13.7 | 7.9, 7.5, 8.9 | 69, 71, 80 | 336,000 | 14.6, 14.3, 20.7 |
+| Before | **22.5, 21.7, 21.9** | 8.5, 8.5, 8.6 | 77, 75, 75 | 46,000 | 13.9, 13.0, 12.4 |
+| Before, `--no-kills` | 14.4 | 8.3 | 68 | | 12.8 |
+| Recovery and the ring, for every session | 16.9, 18.4 | 9.3, 8.8 | 76, 79 | | 18.2, 17.1 |
+| With the selection too | **13.4, 13.4, 13.3** | 8.2, 8.4, 7.7 | 68, 68, 65 | 54,000 | 13.2, 14.6, 11.2 |
+| The same, `--no-kills` | 13.9 | 7.8 | 63 | | 10.5 |
+
+The fourth row ran beside a build, and every role was slower in it. The longest stall of a `live` session fell from 2.3-2.7 s to 1.2-1.7 s, which is that of a default run.
+
+**What remains.** The run is then limited by CPU: 65 seconds on 10 cores. In a profile of 0.5% of the night without kills, the predictors had 11% of the samples, and
+`consume_feed_run` was their largest part, with 38%. The `live` workers had 17%, the replicas 13%, the gateways 9% and the engines 7%. Predicted steps keep their round trip to the gateway, which is
+now the largest wait of the busiest sessions. Predictors remove waiting and hardly any work, so they pay only where cores are idle. The profile's advice tests that.
+
+**Recovery.** A predictor has no checkpoints of its own. It gets a store that reads the session's streams and discards all writes, so `run_session` recovers it like a worker.
+It sleeps until the worker has recovered and asks for the first block. The worker then waits and its host retains its slices, so the predictor can always join the ring.
+
+| Rejected without building it | Why |
+|---|---|
+| Recovering beside the worker | The predictor holds the window while its socket is full, and a recovering worker or a follower does not read that. Both can then wait forever |
+| Starting the process on demand | It would inherit the strategy's directory, environment and seccomp listener, of which a process can have only one |
+| Selection by the share of time in commits | The relay delays sessions that are ahead on purpose, so ten sessions with 3,700 to 6,000 commits all waited 12.4 s. A count does not depend on the load |
+| Failing a denied call with an error, and marking later blocks as not reproducible | Such blocks save no commit, so ending the predictor gains as much and costs less |
+| A network namespace, or Landlock | Neither tells that a call was denied, and the predictor's own thread reads the journal over TCP |
+
+**Not built.**
+
+- The selection compares a session with 4 commits per slice, not with the run's busiest session. A predictor never stops, and a session without one still has a sleeping process.
+- Without `on_save`, a restart replays the day twice in turn, and a late start stalls the host's window for one replay.
+- A starting predictor reads the whole session stream and sends all past orders, because a block does not say at which order it starts.
+- The directory of a predictor stays if its worker is killed or hands over, and no successor starts on that host.
+- A worker's `cpu_ms` includes its predictor's, with no counter for that alone.
+
 ## Wrong guesses
 
 - **Orders are all that a step waits for.** A one-shot timer also needs a commit, and 59 strategies of the night use them. A prediction
