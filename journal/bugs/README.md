@@ -21,6 +21,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A replaced gateway held its client behind a link with a small MTU](cluster/outdated-machine-kept-its-gateway.md)
 - [A paused launcher restarted a stopped run](cluster/paused-launcher-restarted-stopped-run.md)
 - [Progress stood still while the run advanced](cluster/progress-stood-still.md)
+- [A refused launch started again inside its own cleanup](cluster/refused-launch-started-again.md)
 - [A refused resume pointed the run at the wrong cluster](cluster/refused-resume-changed-the-cluster-file.md)
 - [A repeated command passed an incomplete run, or never completed it](cluster/repeated-command-gave-another-result.md)
 - [A machine that restarted while joining ended the run](cluster/restart-during-join-ended-run.md)
@@ -74,6 +75,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A rewritten or moved cluster file hid a run's machines](journal/rewritten-cluster-file-hid-replicas.md)
 - [A stalled disk held a host that was unpacking a build](journal/stalled-disk-held-unpacking-host.md)
 - [A superseded replica overwrote its successor's files](journal/superseded-replica-overwrote-its-successor.md)
+- [Each takeover adopted a log that no peer could copy](journal/takeover-adopted-an-unreachable-log.md)
 - [Resumes put a whole group on one machine](journal/three-replicas-on-one-machine.md)
 - [Two replicas on one machine committed alone](journal/two-replicas-of-one-machine-committed.md)
 

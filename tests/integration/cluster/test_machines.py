@@ -252,8 +252,14 @@ def test_another_build_or_secret_is_refused(network, tape):
     other_program = shutil.copy(PROGRAM, network.directory)
     with open(other_program, "ab") as file:
         file.write(b"another build")
-    result = subprocess.run([other_program, "run", spec, "--output", output_directory,
-                             "--cluster", network.cluster_file], capture_output=True, text=True)
+    # On a contended core, the launcher's poll timer becomes due while it closes the refused launch.
+    prefix = ["taskset", "--cpu-list", str(min(os.sched_getaffinity(0)))]
+    with subprocess.Popen([*prefix, "sh", "-c", "while :; do :; done"]) as busy_process:
+        try:
+            result = subprocess.run([*prefix, "nice", other_program, "run", spec, "--output", output_directory,
+                                     "--cluster", network.cluster_file], capture_output=True, text=True)
+        finally:
+            busy_process.kill()
     assert (result.returncode, "different build" in result.stderr) == (2, True)
 
     shutil.rmtree(output_directory)

@@ -50,8 +50,6 @@ TEST(RandomRunTest, IgnoresAFenceRequestFromAReplacedConnection) {
   EXPECT_NO_THROW(simulate_permanent_replica_loss(1'010'810'373, AppendMode::kBatches));
 }
 
-TEST(RandomRunTest, AdoptsAnotherLogIfNoPeerCanCopyTheGreatest) { simulate_seeds({188, 681}, simulate_gray_failure); }
-
 TEST(RandomRunTest, IsDeterministic) {
   EXPECT_EQ(simulate_random_run(1), simulate_random_run(1));
   EXPECT_NE(simulate_random_run(1), simulate_random_run(2));
@@ -137,6 +135,24 @@ TEST(ScenarioTest, CommitsAfterALateFenceRequestOfAReplacedConnection) {
   deliver_requests();
   successor.append_random_record();
   EXPECT_TRUE(scenario.simulator.run_until([&] { return successor.check_progress(); }, kSecond));
+}
+
+TEST(ScenarioTest, AdoptsAnotherLogIfNoPeerCanCopyTheGreatest) {
+  Scenario scenario;
+  scenario.writer.append_random_record();
+  ASSERT_TRUE(scenario.wait_for_commit());
+  auto& is_blocked = scenario.simulator.is_blocked;
+  for (const int peer_index : {1, 2}) is_blocked[0][peer_index] = is_blocked[Scenario::kWriterNode][peer_index] = true;
+  scenario.writer.append_random_record();
+  ASSERT_FALSE(scenario.wait_for_commit());
+
+  // Replica 0 alone has the last record, and answers every fence request first.
+  scenario.simulator.max_network_delay = scenario.replicas[0].max_disk_delay = kMicrosecond;
+  for (const int peer_index : {1, 2}) scenario.replicas[peer_index].max_disk_delay = 20 * kMillisecond;
+  const std::uint64_t initial_timeout_count = get_counter("journal_adoption_timeouts");
+  CheckedWriter successor(scenario.clients[1], scenario.oracle, 2);
+  EXPECT_TRUE(scenario.simulator.run_until([&] { return successor.check_progress(); }, kSecond));
+  EXPECT_EQ(get_counter("journal_adoption_timeouts"), initial_timeout_count + 1);
 }
 
 TEST(ScenarioTest, FollowerInBatchesPausesAndLeavesASilentReplica) {
