@@ -75,6 +75,7 @@ def test_partitioned_machine_kills_its_moved_nodes_when_it_returns(network, tape
         assert {machines[name] for name in machines if "host" in name} == {"machine4", "machine5", "machine6"}
         live_hosts = check_local_gateways(machines)
         moved_nodes = {name for name, machine in machines.items() if machine in ("machine4", "machine5")}
+        assert moved_nodes & live_hosts
         wait_until(lambda: all(run.read_nodes("pid").values()))
         expected_pids = run.read_nodes("pid")
         pids = [expected_pids.pop(name) for name in moved_nodes]

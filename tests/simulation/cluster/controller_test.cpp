@@ -156,7 +156,8 @@ TEST(ControllerTest, MovesAllButLateReplaysOffASlowMachine) {
     slow_down(launch.machines[kWorker]);
     launch.run_for(10 * kSecond);
     EXPECT_EQ(launch.list_excluded_machines(), Machines{kWorker});
-    launch.run_for(4 * kSecond);  // Each phase of the handover waits for the slow link.
+    // Each phase of the handover waits for a slow link.
+    if (&slow_down == &faults.back()) launch.run_for(4 * kSecond);
     EXPECT_FALSE(launch.list_session_machines(SessionPath::kLive).contains(kWorker));
     EXPECT_EQ(launch.list_session_machines(SessionPath::kReplay).contains(kWorker), is_late);
   }

@@ -91,16 +91,18 @@ TEST(DistributionSimulationTest, DeliversTheExactFeedUnderRandomFaults) {
   }
 }
 
-TEST(DistributionSimulationTest, BalancesSendersInEachHalfAndTransfersEachChunkOnce) {
+TEST(DistributionSimulationTest, BalancesSendersInEachRotationAndTransfersEachChunkOnce) {
   constexpr std::size_t kMachineCount = 100;
   const DistributionOutcome outcome = run_distribution({.subscriptions = draw_subscriptions(kMachineCount, 1)});
   EXPECT_EQ(outcome.repeated_record_count, 0U);
   EXPECT_EQ(outcome.journal_size, get_feed_size());
-  const std::size_t half_size = outcome.sent_sizes.size() / 2;
-  for (const std::size_t first_slice : {std::size_t{0}, half_size}) {
+  // Each member of the four groups leads once in this many slices.
+  constexpr std::size_t kRotationSize = kMachineCount / 4;
+  for (std::size_t first_slice = 0; first_slice + kRotationSize <= outcome.sent_sizes.size(); ++first_slice) {
     const std::vector<std::size_t> totals =
-        sum_sent_sizes(std::span(outcome.sent_sizes).subspan(first_slice, half_size));
-    EXPECT_LE(std::ranges::max(totals) * kMachineCount, 2 * std::reduce(totals.begin(), totals.end())) << first_slice;
+        sum_sent_sizes(std::span(outcome.sent_sizes).subspan(first_slice, kRotationSize));
+    EXPECT_LE(2 * std::ranges::max(totals) * kMachineCount, 3 * std::reduce(totals.begin(), totals.end()))
+        << first_slice;
   }
 }
 

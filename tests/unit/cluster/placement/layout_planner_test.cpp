@@ -114,6 +114,8 @@ TEST_F(LayoutPlannerTest, KeepsTheSessionsOfAnInstrumentTogether) {
     for (const SessionPath path : {SessionPath::kLive, SessionPath::kSim})
       books.emplace(path, find_machine({path, index}), index / 6);
   }
+  for (std::uint32_t index = 0; index < spec.strategies.size(); ++index)
+    EXPECT_EQ(find_machine({SessionPath::kLive, index}), find_machine({SessionPath::kLive, index / 6 * 6})) << index;
   EXPECT_LE(books.size(), 16U);  // Half of all combinations.
   check_local_gateways();
 }

@@ -94,6 +94,16 @@ TEST(CorePolicyTest, GivesCommitsAndSessionsMoreCoresThanAnotherStageOfEqualLoad
   EXPECT_GT(machine.count_cores(Stage::kBulk), machine.demands[Stage::kBulk]);
 }
 
+TEST(CorePolicyTest, NeverGivesCommitsOrSessionsFewerCoresThanAnotherStageOfEqualLoad) {
+  for (int tenths = 5; tenths <= 60; ++tenths) {
+    SimulatedMachine machine(32);
+    machine.demands.fill(tenths / 10.0);
+    machine.run_intervals(20);
+    EXPECT_GE(machine.count_cores(Stage::kCommit), machine.count_cores(Stage::kGateway)) << tenths;
+    EXPECT_GE(machine.count_cores(Stage::kSession), machine.count_cores(Stage::kGateway)) << tenths;
+  }
+}
+
 TEST(CorePolicyTest, BalancesUnevenThreadsOnce) {
   std::vector<ThreadLoad> threads;
   for (int rank = 1; rank <= 100; ++rank) threads.push_back({.core = 9, .load = 1.0 / (rank + 10)});

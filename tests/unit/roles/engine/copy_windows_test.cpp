@@ -55,6 +55,16 @@ TEST_F(CopyWindowsTest, BusiestSessionKeepsTheBooksWhenSessionsMoveApart) {
   EXPECT_EQ(move_session(0, 1, 5), Range(2, 1, 4));
 }
 
+// Beyond max_size, a window holds only the slice that is built ahead of its last session.
+TEST_F(CopyWindowsTest, NoWindowExceedsTheMemoryBoundWhileSessionsMoveApart) {
+  for (SliceIndex step = 0; step < 200; ++step) {
+    for (std::uint32_t index = 0; index < 20; ++index) {
+      move_session(index, step * (index + 1) / 20, 1 + index * 7 % 20);
+      for (const CopyWindow& window : windows_) ASSERT_LE(window.get_end_slice() - window.get_first_slice(), 10U + 1);
+    }
+  }
+}
+
 TEST_F(CopyWindowsTest, ReconnectingSessionFindsItsBooks) {
   move_session(0, 20);
   const std::uint32_t generation = windows_[0].get_generation();
