@@ -141,6 +141,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [promise-check](measurements/promise-check.md) | How are promises checked independently? | A recording plugin and a checker | 3 wall-clock defects at first |
 | [check-of-corrected-verdicts](measurements/check-of-corrected-verdicts.md) | Do the corrected verdicts hold for another tester? | Mostly; the entry lists what did not | |
 | [check-of-replaced-tests](measurements/check-of-replaced-tests.md) | Are the replaced fault tests as strict as before? | Not all were | 6 of 10 tightened |
+| [promise-check-after-redesign](measurements/promise-check-after-redesign.md) | Do the promises hold with handovers, moving replicas and recomputation? | Recorded runs under combined faults | 5 defects, 4 of them after a rebuild |
 | [scale](measurements/scale.md) | What do small tests miss? | A stale journal reader | 12 of 102,400 seeds |
 | [intermittent-failures](measurements/intermittent-failures.md) | Are rare failures product faults? | Some; others are test races | 13 failures in 42,100 C++ runs, then 0 |
 | [review](measurements/review.md) | What did a model's review find? | Defects in the ring and `verify` | 3 defects |

@@ -71,6 +71,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [Recovery reported the loss of a record that a peer had](journal/recovery-reported-a-false-loss.md)
 - [A recovery waited for a stalled disk without a deadline](journal/recovery-waited-for-a-stalled-disk.md)
 - [A replica took a replica of another group for its peer](journal/replica-joined-another-group.md)
+- [A replica returned to a directory of a lost attempt](journal/replica-returned-to-lost-attempt.md)
 - [Restored replicas were still refused](journal/restored-replicas-still-refused.md)
 - [A rewritten or moved cluster file hid a run's machines](journal/rewritten-cluster-file-hid-replicas.md)
 - [A stalled disk held a host that was unpacking a build](journal/stalled-disk-held-unpacking-host.md)

@@ -43,7 +43,7 @@ The rebuild needed no new replica protocol: new replicas recover from both peers
 | The seal of the manifests | It stood for all feed streams | The sequencer and the coordinator check each |
 | A host that has finished or ended | Its seal may be lost | It restarts too |
 | An extent in a group that the session has left | No process remembers it | The configuration lists each group beside which a session has run |
-| An old directory on a machine that returns | A replica that moved there could not replace its commits, and would never recover | The machine gets no replica of the group in that launch. In later ones, a replica that moves renames any directory that it finds |
+| An old directory on a machine that returns | A replica that moved there could not replace its commits, and would never recover | The machine gets no replica of the group in that launch. After a rebuild, and in later launches, a replica that moves renames any directory that it finds |
 | The old replicas, which may be alive behind a partition | They are a quorum for a process that still has their addresses | The version that restarts the users removes those addresses |
 
 `recomputed_from_event` is the frontier of the surviving records, if the stream's last extent is in a rebuilt group. At first the controller named the sessions, but a new launch does not know where they have been, and named all. It is an upper bound on the damage: a session whose survivor was complete reports it too, because nothing proves that.

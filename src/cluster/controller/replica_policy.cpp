@@ -194,8 +194,10 @@ std::optional<MachineIndex> find_replica_target(const ConfigurationDraft& draft,
 
 void move_replica(ConfigurationDraft& draft, NodeIndex replica, MachineIndex target) {
   draft.assign_node(replica, target);
-  // The target may have a copy from before a rebuild in an earlier launch, with commits that differ from the group's.
-  if (draft.setup.recomputable_streams && get_launch_number(draft.version) > 1)
+  // The target may have a copy from before a rebuild, with commits that differ from the group's. The rebuilds of
+  // earlier launches are unknown.
+  if (draft.setup.recomputable_streams &&
+      (get_launch_number(draft.version) > 1 || std::ranges::count(draft.rebuilt_groups, replica / kGroupSize) > 0))
     draft.nodes[replica].move_number = draft.version;
   if (has_recovered(draft, replica)) draft.unrecovered_replicas.push_back(replica);
   draft.placement_version = draft.version;

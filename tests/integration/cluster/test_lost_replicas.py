@@ -136,3 +136,25 @@ def test_replica_that_returns_in_a_later_launch_keeps_but_ignores_the_first_atte
     finish_program(launcher)
     assert digest_exports(output_directory) == expected_digests
     assert list(network.directory.glob("data1/run-*/journal/journal-0.abandoned-*/wal-0"))
+
+
+def test_replica_ignores_the_directory_that_it_left_before_a_rebuild(network, tape, expected_digests):
+    network.start_machines(9, MACHINES)
+    launcher, output_directory = start_until_hold(network, tape)
+    network.power_off_machine(1)
+    wait_for_three_copies(launcher, output_directory, [1])
+    [moved_replica] = [node for node in read_status(output_directory)["nodes"]
+                       if node["role"] == "journal" and node["machine"] not in ("machine2", "machine3")]
+    for number in (2, 3):
+        network.power_off_machine(number)
+    wait_for_three_copies(launcher, output_directory, [1, 2, 3])
+    network.start_machine(1)
+    wait_until(lambda: "machine1 can take nodes" in (output_directory / "annotations.txt").read_text())
+    # Only machine1 is left for this replica.
+    lost_number = int(moved_replica["machine"].removeprefix("machine"))
+    network.power_off_machine(lost_number)
+    wait_for_three_copies(launcher, output_directory, [2, 3, lost_number])
+    assert list(network.directory.glob(f"data1/run-*/journal/{moved_replica['name']}.abandoned-*"))
+    (network.directory / "hold").unlink()
+    finish_program(launcher)
+    assert digest_exports(output_directory) == expected_digests
