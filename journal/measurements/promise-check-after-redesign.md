@@ -31,7 +31,7 @@ After the run, exports are compared again, without one machine unless the last s
 | [A verdict described sessions that had been lost](../bugs/verdicts/verdict-preceded-recomputation.md) | Reading the launcher | c51bdf6 |
 | [`verify` called a recomputed run damaged](../bugs/journal/lost-attempt-failed-verify.md) | The second load | cd3a474 |
 | With `--feed-from`, later batches lacked their instruments, and still got `identical` | Reading the sequencer | b6e7b71, which its author had found first |
-| [A run hung after two rebuilds of one group](../bugs/journal/replica-returned-to-lost-attempt.md) | The second load | The commit that adds this entry |
+| [A run hung after two rebuilds of one group](../bugs/journal/replica-returned-to-lost-attempt.md) | The second load | 65bcf5c |
 
 ## Runs that passed
 
@@ -43,6 +43,7 @@ After the run, exports are compared again, without one machine unless the last s
 | a22e469 | | | Three more runs of `serve` on machines. All 158 regression scripts of earlier releases |
 | 4b7cc9c | 8 | 11 | 157 of the scripts; see below |
 | f6c1060, the last whole check | 8 | 11 | All 158 scripts. A twelfth run on machines hung, which is the last defect above |
+| 65bcf5c, with all fixes | 1 | 2 | 158 of the scripts; the others did not run or finish. Six more runs on machines, with the seed that had hung, passed before its last rebase |
 
 These failures were errors of the check. It was corrected for the first two:
 
