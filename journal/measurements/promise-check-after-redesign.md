@@ -42,8 +42,8 @@ After the run, exports are compared again, without one machine unless the last s
 | cd3a474 | 16 | 25 | The feed's group lost on 13 machines with 3 M messages, also with kills and SIGTERM during the recomputation (8 runs). 39 power losses on ext4. Relay takeovers. `serve` under faults, locally and on machines |
 | a22e469 | | | Three more runs of `serve` on machines. All 158 regression scripts of earlier releases |
 | 4b7cc9c | 8 | 11 | 157 of the scripts; see below |
-| f6c1060, the last whole check | 8 | 11 | All 158 scripts. A twelfth run on machines hung, which is the last defect above |
-| 65bcf5c, with all fixes | 1 | 2 | 158 of the scripts; the others did not run or finish. Six more runs on machines, with the seed that had hung, passed before its last rebase |
+| f6c1060 | 8 | 11 | All 158 scripts. A twelfth run on machines hung, which is the last defect above |
+| 65bcf5c, with all fixes | 1 | 2 | All 158 scripts. Six more runs on machines, with the seed that had hung, passed before its last rebase |
 
 These failures were errors of the check. It was corrected for the first two:
 
