@@ -34,3 +34,8 @@ where the woken receiver preempts the sender. So one send in 31 is timed with th
 
 The first version used the `quorum` time of the fastest tenth. On a machine with a load of 70 that was 2.5 ms, against 0.33 ms when idle, so the limit followed the load. It now uses the fastest 1%.
 A run cannot measure an idle commit by itself, so on a machine that is never idle the limit is still too high.
+
+## Cost
+
+A loop with one `live` step's calls, which are two waits, one commit's samples and one send, took 257, 257 and 261 ns. That is 0.4% of a `live` worker's 66 us per step and at most 0.6% of a `sim` worker's 41.
+Its memory was warm, whereas a real step touches up to seven more cache lines. Whole runs differ by several percent, so they cannot confirm a cost this small.

@@ -40,3 +40,45 @@ with seed 7601 and no kills, had correct verdicts. The probe's least commit ther
 
 A typical commit was now within 16% of the probe's, and the second round trip was gone. Yet the night took 2.7 times the limit, because the window made every `live` session wait for those on the worst machines.
 The run of the earlier design on this cluster was lost before its output had been copied, so there is no ratio.
+
+## Independent hosts and handovers
+
+Commit b090ef4 adds [hosts without a common window](../decisions/independent-hosts.md), [handovers](../decisions/session-moves.md) and [compact records](../decisions/compact-records.md). It alternated with 80d32ff, which is the design
+of 5b9f063 with the profile, on another cluster of 131 small machines at scale 0.05 without kills. The probe took 1.61 ms for the median writer, and 1.15 and 2.25 ms for the best and worst tenth.
+The last verdicts came after **76.7, 65.3 and 68.4 s, against 171.4, 164.5 and 159.8 s**, for the seeds 7611 to 7613. These are the profiles of the first, which is the worst for both:
+
+| | 80d32ff | b090ef4 |
+|---|---|---|
+| Limit: 32,828 commits at the probe's median | 53 s | 53 s |
+| `sim`: half, 90% and the last machine | 112, 112, 166 s | 39, 53, 63 s |
+| `live` | 163, 163, 170 s | 37, 53, 74 s |
+| Verdicts | Not recorded | 45, 56, 76 s |
+| Cores until 90%: computing, sending, disk, waiting, stolen | 21, 1.4, 1.1, 69, 7% | 46, 2.5, 3.0, 39, 10% |
+| The slowest session's round, p50 and p99 in us | 62, 4,348 | 48, 1,014 |
+| Its quorum | 4,582, 25,840 | 1,446, 7,700 |
+| Its wake-up | 117, 3,643 | 32, 906 |
+| Its compute, commit, gateway, feed and fault, s | 16, 134, 18, 0.6, 0 | 7.5, 62, 1.0, 1.5, 1.9 |
+| Why it was last | It had 22,638 commits on a machine with 37% stolen, and all waited for it | It had the most commits |
+| Machines excluded; sessions restarted; handed over | 1; 18; 0 | 7; 36; 87 |
+| CPU seconds: replicas; hosts; publishers; gateways and engines; workers | 454; 641; 187; 287; 407 | 628; 554; 136; 195; 396 |
+| Network | 21.2 GB in 14.2 M packets | 17.5 GB in 10.7 M |
+
+**What stands in the way.** The last session is now the one with the most steps. Its median commit, 1.6 ms, equals the probe's, but its mean is 2.07 ms, because 1% take over 9 ms. It spends 0.23 ms more per step
+in computing or waiting for its core. Start-up and the last verdict add 4 s, which a full night amortizes. Neither bytes nor CPU time have been halved: every machine now flushes for two peers, and `live` and `sim` receive the feed on two machines.
+A second instance on a replica's machine was not built. The earlier probe's 1.04 against 1.40 ms would take up to a quarter off the median, and whether it helps the tail is unknown.
+
+## One machine
+
+Commit 0ea631b alternated with 5b9f063 at scale 0.1 with seed 7621 and the kills: **57.7, 44.1 and 44.0 s against 69.4, 58.7 and 51.5 s**. The first pair had 19 to 36 s of steal time, and the others at most 2. The second run's profile:
+
+| | |
+|---|---|
+| Limit | 24.9 s, for 797 CPU seconds |
+| `live`; verdicts: half, 90%, last | 39.5, 39.8, 39.9 s; 42.0, 42.3, 43.7 s |
+| Cores | Computing 75%, sending 8.5%, disk 0.1%, waiting 16% |
+| Hops of all sessions, p50 and p99 in us | Round 32 and 293. Quorum 645 and 3,050. Flush 230 and 1,354. Wake-up 238 and 7,011 |
+| The busiest session | 54,086 commits of 579 us, and 74 us each for the gateway |
+| CPU seconds, with those of 5b9f063's quietest run | `live` workers 233 (206), `sim` workers 147 (122), replays 135 (140), gateways and engines 125 (202), replicas 74 (101), hosts 71 (73) |
+
+Workers use 16% more CPU time than before, which is **not explained**. The compact encoding and moves between cores are candidates. The [profile's counters](../decisions/profile.md#cost) explain under 1%, if their memory is warm.
+The verdicts take 4 s after the last `live` seal. [local-rounds](../decisions/local-rounds.md) has a full night.
