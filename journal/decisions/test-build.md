@@ -49,3 +49,18 @@ default member initializer cut the unit to 21 s, in each of the two sanitizer bu
 
 The unit tests of `cluster` and `adapters` start hardly any thread, so adding them alone would have proved nothing. Four small runs take 23 CPU seconds. A supervisor restarts a node that the sanitizer
 has stopped, and a run with a planted race exited with status 0. The test therefore looks for report files, and found that race.
+
+## A fast loop on many cores
+
+With one translation unit per module, a full build took 82 s on 32 cores because one unit did, and any edit in that module cost as much. These are single measurements on 32 cores.
+
+| Change | Result |
+|---|---|
+| Units of at most six files of one directory, except in the modules of a step | The program and its tests build in 58 s, and the longest unit takes 31 s. The CPU time rises, because each unit parses its headers |
+| `ccache`, with the checkout as its base directory | A further checkout of the same commit builds in 30 s and 100 CPU seconds, on a loaded machine |
+| pytest by case instead of by file | 3 minutes, of which the longest test takes 70 s. Module fixtures are repeated in each worker |
+| Simulations by case, and all stages side by side | `make test` in a new checkout takes 6.5 minutes with a partly filled cache. It needs 115 CPU minutes, so the cores are now the limit |
+| An edit of one journal source, and `make test-quick` | 47 s |
+
+**Wrong guess:** that smaller units were free of risk. Whole-module units had hidden six missing includes, and a new file moves the boundaries between units, so a further one can appear with an unrelated change.
+`UNITY=OFF` finds them all. One file per unit was not made the default: checking only the syntax of each file takes 14 CPU minutes, nearly as much as the whole build.
