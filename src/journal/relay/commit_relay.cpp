@@ -83,7 +83,7 @@ class CommitRelay::Implementation final : RelayEnvironment {
     peer.mailbox_index = index;
     writers_.resize(std::max<std::size_t>(writers_.size(), index + 1));
     writers_[index] = &peer;
-    return send_local_message(peer.socket, encode_value(WriterWelcome{index, peer.task->get_index()}),
+    return send_local_message(peer.socket, encode_value(OpenWriterReply{index, peer.task->get_index()}),
                               std::array{file.get(), doorbell_file_.get(), wakeup_.get()});
   }
 

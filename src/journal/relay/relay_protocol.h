@@ -9,7 +9,7 @@
 
 namespace lomond::journal {
 
-// Answered by a WriterWelcome, with the descriptors of the mailbox, the doorbell and the relay's eventfd.
+// Answered by an OpenWriterReply, with the descriptors of the mailbox, the doorbell and the relay's eventfd.
 struct WriterHello {
   std::string stream;
   std::uint64_t epoch_number = 0;
@@ -17,7 +17,7 @@ struct WriterHello {
   bool has_steps = false;  // Its process is then scheduled as a session, and the stream gets a tail for its followers.
 };
 
-struct WriterWelcome {
+struct OpenWriterReply {
   MailboxIndex mailbox_index = 0;
   TaskIndex task_index = 0;  // Its turn_signal announces each reply.
 };

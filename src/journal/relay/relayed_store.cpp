@@ -38,8 +38,8 @@ class MailboxClient {
  public:
   MailboxClient(RelayConnection connection, const TaskTable& tasks)
       : socket_(std::move(connection.socket)),
-        welcome_(decode_value<WriterWelcome>(connection.reply.bytes)),
-        turn_signal_(tasks.slots.at(welcome_.task_index).turn_signal),
+        open_reply_(decode_value<OpenWriterReply>(connection.reply.bytes)),
+        turn_signal_(tasks.slots.at(open_reply_.task_index).turn_signal),
         mailbox_mapping_(connection.reply.descriptors.at(0).get(), true),
         doorbell_mapping_(connection.reply.descriptors.at(1).get(), true),
         wakeup_(std::move(connection.reply.descriptors.at(2))) {}
@@ -50,7 +50,7 @@ class MailboxClient {
     append_time_ =
         request == RelayRequest::kRecordEnd && progress != kBackgroundProgress ? get_monotonic_time() : kNever;
     mailbox_.post_request(request, payload, progress);
-    if (doorbell_.announce_request(welcome_.mailbox_index, progress)) eventfd_write(wakeup_.get(), 1);
+    if (doorbell_.announce_request(open_reply_.mailbox_index, progress)) eventfd_write(wakeup_.get(), 1);
   }
 
   // Returns nullopt if the relay has ended.
@@ -60,7 +60,7 @@ class MailboxClient {
     const auto has_reply = [this] { return mailbox_.request == RelayRequest::kNone; };
     while (!turn_signal_.wait_for(kRelayCheckPeriod, has_reply)) {
       if (is_closed_by_peer(socket_)) return std::nullopt;
-      doorbell_.announce_request(welcome_.mailbox_index, kRealTimeProgress);
+      doorbell_.announce_request(open_reply_.mailbox_index, kRealTimeProgress);
       eventfd_write(wakeup_.get(), 1);
     }
     record_commit({append_time_, mailbox_.round_time, mailbox_.commit_time, wait_time});
@@ -71,7 +71,7 @@ class MailboxClient {
 
  private:
   FileDescriptor socket_;
-  WriterWelcome welcome_;
+  OpenWriterReply open_reply_;
   const Futex& turn_signal_;
   SharedMapping mailbox_mapping_;
   SharedMapping doorbell_mapping_;
