@@ -19,7 +19,8 @@ def test_replicas_are_deleted_only_after_the_outputs_are_copied(tmp_path, networ
     network.start_machines(4, MACHINES)
     text = '[cluster]\nfailure_timeout = "4s"\n' + write_strategies(tmp_path, {"writer": WRITER})
     run = run_spec(tmp_path, generate_tape(tmp_path / "day.itch", 1000, 1), text, "--cluster", network.cluster_file)
-    expected_content = (next(tmp_path.glob("data4/run-*/work/live/writer/out/*")) / "trades.csv").read_bytes()
+    work_directory = next(tmp_path.glob("data4/run-*/work"))
+    expected_content = (next(work_directory.glob("live/writer/out/*")) / "trades.csv").read_bytes()
     network.power_off_machine(4)
     result = run_program("collect", run, "--delete-replicas", expected_status=3)
     assert "nothing was deleted" in result.stderr and len(list(tmp_path.glob("data*/run-*"))) == 4
