@@ -12,7 +12,6 @@ constexpr std::size_t kListedMachineCount = 5;
 // The share of commits that count as unhindered.
 constexpr double kIdleCommitShare = 0.01;
 constexpr std::uint64_t kMinAdvisedCommitCount = 1000;
-constexpr std::string_view kCpuCounterPrefix = "cpu_ms.";
 
 double round_share(double share) { return std::round(share * 1e4) / 1e4; }
 
@@ -21,13 +20,6 @@ double to_microseconds(Duration duration) { return std::round(static_cast<double
 std::uint64_t get_count(const CounterTotals& counters, std::string_view name) {
   const auto entry = counters.find(std::string(name));
   return entry == counters.end() ? 0 : entry->second;
-}
-
-Duration get_cpu_time(const CounterTotals& counters) {
-  Duration time = 0;
-  for (const auto& [name, value] : counters)
-    time += name.starts_with(kCpuCounterPrefix) ? static_cast<Duration>(value) * kMillisecond : 0;
-  return time;
 }
 
 bool is_trading_path(SessionPath path) { return path == SessionPath::kLive || path == SessionPath::kSim; }
@@ -39,7 +31,7 @@ SessionSeconds divide_session_time(const SessionRecord& session) {
   const Duration unblocked_time = get_time(Activity::kCompute);
   // A replay or check also waits for the stream that it follows, which counts as its feed.
   const Duration compute_time =
-      is_trading_path(session.path) ? unblocked_time : std::min(unblocked_time, get_cpu_time(session.counters));
+      is_trading_path(session.path) ? unblocked_time : std::min(unblocked_time, sum_cpu_time(session.counters));
   return {to_seconds(compute_time), to_seconds(get_time(Activity::kCommit)), to_seconds(get_time(Activity::kGateway)),
           to_seconds(get_time(Activity::kFeed) + unblocked_time - compute_time),
           to_seconds(get_time(Activity::kRecovery) + session.unmeasured_time)};
@@ -138,7 +130,7 @@ std::string advise_on_predictors(const RunMeasurements& run, const RunProfile& p
     return "";
   const ProfileSession& session = profile.slowest_sessions.front();
   const double cpu_seconds =
-      to_seconds(get_cpu_time(run.counters)) + 2e-3 * static_cast<double>(get_count(run.counters, "cpu_ms.sim_worker"));
+      to_seconds(sum_cpu_time(run.counters)) + 2e-3 * static_cast<double>(get_count(run.counters, "cpu_ms.sim_worker"));
   const double half_duration = profile.duration_seconds / 2;
   if (session.commit_count < kMinAdvisedCommitCount || session.seconds.commit < half_duration ||
       cpu_seconds / count_cores(run) > half_duration)
@@ -162,12 +154,12 @@ ProfileLimit compute_limit(const RunMeasurements& run) {
       return fmt::format("the {} serial commits of {}/{} at {:.0f} us, the quorum time of the fastest 1%", count,
                          get_name(session.path), session.strategy, to_microseconds(idle_commit));
     });
-    add_bound(get_cpu_time(session.counters), "session",
+    add_bound(sum_cpu_time(session.counters), "session",
               [&] { return fmt::format("the CPU time of {}/{}", get_name(session.path), session.strategy); });
   }
   if (run.samples.empty()) return limit;
   const double core_count = count_cores(run);
-  const Duration cpu_time = get_cpu_time(run.counters);
+  const Duration cpu_time = sum_cpu_time(run.counters);
   add_bound(static_cast<Duration>(static_cast<double>(cpu_time) / core_count), "cores",
             [&] { return fmt::format("{:.0f} CPU seconds on {:.0f} cores", to_seconds(cpu_time), core_count); });
   return limit;

@@ -8,17 +8,6 @@
 #include "journal/directory/replica_markers.h"
 
 namespace lomond {
-namespace {
-
-Duration sum_cpu_time(const CounterTotals& counters) {
-  Duration cpu_time = 0;
-  for (const auto& [name, value] : counters) {
-    if (name.starts_with("cpu_ms.")) cpu_time += static_cast<Duration>(value) * kMillisecond;
-  }
-  return cpu_time;
-}
-
-}  // namespace
 
 LaunchMember::LaunchMember(EventLoop& loop, LaunchPlan& plan, MachineIndex machine, const SecretKey& key,
                            const Path& directory, Endpoint first_endpoint, Handlers handlers)

@@ -37,6 +37,14 @@ void add_counters(CounterTotals& totals, const std::vector<CounterValue>& counte
   for (const auto& [name, value] : counters) totals[name] = combine_counter(name, totals[name], value);
 }
 
+Duration sum_cpu_time(const CounterTotals& counters) {
+  Duration cpu_time = 0;
+  for (const auto& [name, value] : counters) {
+    if (name.starts_with(kCpuCounterPrefix)) cpu_time += static_cast<Duration>(value) * kMillisecond;
+  }
+  return cpu_time;
+}
+
 std::vector<CounterValue> list_counters(const CounterTotals& totals) {
   std::vector<CounterValue> counters;
   for (const auto& [name, value] : totals) counters.push_back({name, value});

@@ -12,7 +12,10 @@ namespace lomond {
 
 using CounterTotals = std::map<std::string, std::uint64_t>;
 
+inline constexpr std::string_view kCpuCounterPrefix = "cpu_ms.";
+
 void add_counters(CounterTotals& totals, const std::vector<CounterValue>& counters);
+Duration sum_cpu_time(const CounterTotals& counters);
 std::vector<CounterValue> list_counters(const CounterTotals& totals);
 
 // Of one session, over its processes.
